@@ -335,3 +335,90 @@ async fn an_autoscaler_sees_what_is_lacking_and_a_host_can_finish_before_it_leav
     assert!(run.wait_with_output().await.unwrap().status.success() && first.wait().await.unwrap().success());
     assert!(!events().contains("subgraph_moved") && !events().contains("engine_lost"), "{}", events());
 }
+
+#[cfg(target_os = "linux")]
+mod operating {
+    use super::*;
+
+    /// Marks its start with its host's folder, and waits for the gate.
+    const GATED: &str = r#"
+        treatment gated(folder: String) -> Stream<Byte> {
+            let step = sh('''echo "$PWD" >> "$F/starts"; until [ -e "$F/open" ]; do sleep .05; done''', env: { F: folder }, OPTION)
+            step.stdout
+        }"#;
+
+    async fn start_gated(site: &Site, url: &str, option: &str, body: &str) -> Child {
+        let gated = GATED.replace("OPTION", option);
+        let program = format!("{gated}\ntreatment main(folder: String) {{ {body} | stdout() }}");
+        std::fs::write(site.path("main.flow"), program).unwrap();
+        let folder = PathBuf::from(format!("folder={}", site.0.path().display()));
+        let run =
+            site.start(&format!("run -q main.flow --state st --deadline 30s --orchestrator {url}"), Some(&folder));
+        eventually("a start", async || !starts(site).is_empty()).await;
+        run
+    }
+
+    fn starts(site: &Site) -> Vec<String> {
+        std::fs::read_to_string(site.path("starts")).unwrap_or_default().lines().map(String::from).collect()
+    }
+
+    async fn open_and_succeed(site: &Site, mut run: Child) {
+        std::fs::write(site.path("open"), "").unwrap();
+        assert!(tokio::time::timeout(WAIT_MAX, run.wait()).await.unwrap().unwrap().success());
+    }
+
+    #[tokio::test]
+    async fn a_step_that_is_moved_by_hand_keeps_the_needs_around_it() {
+        let (site, _orchestrator, url) = fleet("").await;
+        let _tagged = site.host(places::binary().as_ref(), &url, "--name a --tags big --cpus 2 --scratch tagged").await;
+        let _plain = site.host(places::binary().as_ref(), &url, "--name b --cpus 64 --scratch plain").await;
+        let run = start_gated(&site, &url, "check: true", r#"gated(folder) on engine(tags: ["big"])"#).await;
+        let moved = Command::new(places::binary()).args(["hand-off", "st", "step"]).current_dir(&site.0).status();
+        assert!(moved.await.unwrap().success());
+        eventually("the move", async || starts(&site).len() == 2).await;
+        open_and_succeed(&site, run).await;
+        assert!(starts(&site).iter().all(|place| place.contains("/tagged/")), "{:?}", starts(&site));
+    }
+
+    #[tokio::test]
+    async fn an_engine_behind_a_script_is_drained_and_not_cut_off() {
+        let (site, _orchestrator, url) = fleet("").await;
+        let script = format!("'{}' engine\nexit $?\n", Path::new(&places::binary()).display());
+        std::fs::write(site.path("wrap"), script).unwrap();
+        let host = site.host(places::binary().as_ref(), &url, "--name a --scratch a -- sh wrap").await;
+        let run = start_gated(&site, &url, "once: true", "gated(folder) on engine()").await;
+        let _spare = site.host(places::binary().as_ref(), &url, "--name b --scratch b").await;
+        offshoot_os::terminate_process(host.id().unwrap()).unwrap();
+        let events = || std::fs::read_to_string(site.path("st/events.jsonl")).unwrap();
+        eventually("a second request", async || events().matches("engine_requested").count() > 1).await;
+        open_and_succeed(&site, run).await;
+    }
+
+    #[tokio::test]
+    async fn the_only_host_can_leave_though_its_engine_waits_for_a_child() {
+        let (site, _orchestrator, url) = fleet("").await;
+        let mut host = site.host(places::binary().as_ref(), &url, "--scratch a").await;
+        let body = "{ range(3) | each(n => gated(folder) on engine(), width: 1) } on engine()";
+        let run = start_gated(&site, &url, "check: true", body).await;
+        offshoot_os::terminate_process(host.id().unwrap()).unwrap();
+        let events = || std::fs::read_to_string(site.path("st/events.jsonl")).unwrap();
+        eventually("the drain", async || events().matches("engine_requested").count() > 2).await;
+        std::fs::write(site.path("open"), "").unwrap();
+        tokio::time::timeout(WAIT_MAX, host.wait()).await.unwrap().unwrap();
+        let _host = site.host(places::binary().as_ref(), &url, "--scratch a").await;
+        open_and_succeed(&site, run).await;
+    }
+
+    #[tokio::test]
+    #[ignore = "needs root"]
+    async fn a_token_file_that_is_replaced_is_covered_again() {
+        let (site, _orchestrator, url) = fleet("").await;
+        let _host = site.host(places::binary().as_ref(), &url, "--scratch a").await;
+        std::fs::copy(site.path("token"), site.path("new")).unwrap();
+        std::fs::rename(site.path("new"), site.path("token")).unwrap();
+        let step = format!(r#"exec(["cat", "{}"])"#, site.path("token").display());
+        std::fs::write(site.path("main.flow"), format!("treatment main() {{ {step} on engine() | stdout() }}"))
+            .unwrap();
+        eventually("the cover", async || site.printed(&url).await.is_empty()).await;
+    }
+}

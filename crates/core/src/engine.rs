@@ -3,6 +3,7 @@
 use crate::checkpoints::CheckpointStore;
 use crate::coordinator::{Coordinator, Directive, LOG_DELIVERY_MAX};
 use crate::execution::{self, Execution, Plans};
+use crate::placement::Remnant;
 use crate::validation::{Validity, require};
 use crate::wire::{Body, FromRoot, ToRoot};
 use crate::{Action, Archive, CommandOrder, EngineId, Input, Message, Outcome, Peer, Settings, Status, Time};
@@ -176,7 +177,12 @@ impl Engine {
         }
         self.execution.placement_mut().note_peer(from);
         match body {
-            Body::FromRoot(FromRoot::Shutdown { orphaned }) => self.exit(orphaned),
+            Body::FromRoot(FromRoot::Shutdown { orphaned }) => {
+                if orphaned.is_some() {
+                    self.tell_root(ToRoot::CommandsStopped);
+                }
+                self.exit(orphaned);
+            }
             Body::FromRoot(FromRoot::StopCommands) => {
                 self.stop_commands();
                 self.shut_down(None);
@@ -193,7 +199,7 @@ impl Engine {
             Body::Lending(notes) => self.execution.streams_mut().on_notes(from, notes),
             Body::Chunks { portions, pieces } => self.execution.streams_mut().on_chunks(from, portions, pieces),
             Body::ToDelegate { attempt, order } => self.execution.on_order(from, attempt, order),
-            Body::ToOwner { attempt, news } => self.execution.on_delegate_news(attempt, news),
+            Body::ToOwner { attempt, news } => self.execution.on_delegate_news(from.id, attempt, news),
         }
     }
 
@@ -234,6 +240,7 @@ impl Engine {
         if self.execution.placement().is_beat_due() {
             let busy = self.execution.take_progress();
             self.execution.placement_mut().beat(busy);
+            self.execution.report_full_spool();
             if let Some(coordinator) = &mut self.coordinator {
                 coordinator.review_shortage();
                 coordinator.review_patience(self.execution.has_working_command());
@@ -337,6 +344,8 @@ impl Engine {
                 }
             }
             Directive::SaveLastOutput => self.execution.begin_saving(),
+            Directive::HoldCommands => self.execution.placement_mut().add_remnant(Remnant::EarlierRoot, &[]),
+            Directive::LetCommandsStart => self.execution.placement_mut().remove_remnant(Remnant::EarlierRoot),
             Directive::StopMain => self.execution.stop_main(),
             Directive::DropProvisionalCheckpoints => self.execution.drop_provisional_checkpoints(),
             Directive::StopCommands => self.stop_commands(),
@@ -456,6 +465,8 @@ impl Engine {
                 let outcome = outcome.clone();
                 self.coordinator().finish_commands();
                 self.collect_actions();
+                let last_record = self.coordinator().last_record(&outcome);
+                self.actions.extend(last_record.map(Action::Journal));
                 self.actions.push_back(Action::Finish(outcome));
                 self.life = Life::Over;
             }

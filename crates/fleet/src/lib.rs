@@ -12,5 +12,5 @@ mod policy;
 pub use broker::Broker;
 pub use forecast::{Forecast, forecast};
 pub use messages::{Backlog, Decision, EngineId, Milestone, Notice, Order, Priority, Want, is_among};
-pub use past::Past;
+pub use past::{Past, blank_items};
 pub use policy::Policy;

@@ -19,3 +19,8 @@ pub struct Past {
 pub(crate) fn without_items(name: &str) -> String {
     name.split('[').map(|part| part.split_once(']').map_or(part, |(_, rest)| rest)).collect()
 }
+
+/// The name that all items' attempts at one step share, and no other step: `movie[]/sh` is not `movie/sh`.
+pub fn blank_items(name: &str) -> String {
+    Vec::from_iter(name.split('[').map(|part| part.find(']').map_or(part, |at| &part[at..]))).join("[")
+}

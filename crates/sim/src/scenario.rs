@@ -148,6 +148,8 @@ pub struct Scenario {
     pub plant: Option<Plant>,
     /// Whether its runs have `--reuse`.
     pub reuses: bool,
+    /// Whether it is a written program with `duplicate`, whose scripts needn't say so.
+    pub has_unmarked_races: bool,
 }
 
 impl Scenario {
@@ -195,6 +197,7 @@ impl Scenario {
             arguments,
             inputs,
             lets,
+            has_unmarked_races: options.program.is_some() && text.contains("duplicate: true"),
             cleans_up: text.contains(crate::generate::CLEAN_UP),
             settings,
             timing,

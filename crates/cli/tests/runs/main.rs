@@ -64,12 +64,14 @@ mod faults {
     mod commands;
     mod durability;
     mod holders;
+    mod inner_moves;
     mod input;
     mod last_output;
     mod loss;
     mod moving;
     mod network;
     mod orphans;
+    mod overlaps;
     mod overload;
     mod resume;
     mod stragglers;
@@ -89,6 +91,7 @@ mod limits {
     mod items;
     mod memory;
     mod publishing;
+    mod scarce;
     mod spool;
     mod status;
     mod system;

@@ -67,7 +67,7 @@ impl Coordinator {
         // The engines go first, so that they stop their commands before they hear that their work is dropped.
         let children = self.members.iter().filter(|(_, member)| member.parent == Some(self.outbox.me.id));
         let children: Vec<EngineId> = children.map(|(&engine, _)| engine).collect();
-        children.into_iter().for_each(|child| self.release_engine(child));
+        children.into_iter().for_each(|child| self.release_engine(child, true));
         self.direct(Directive::StopMain);
     }
 
@@ -206,10 +206,15 @@ impl Coordinator {
         let patience = self.settings.lease.min(self.settings.grace + LOG_DELIVERY_MAX);
         if outcome.status != Status::Succeeded {
             let at_work = self.members.iter().filter(|(_, member)| member.parent.is_some());
-            self.departing.extend(at_work.map(|(&engine, _)| (engine, Time::MAX)));
+            for engine in Vec::from_iter(at_work.map(|(&engine, _)| engine)) {
+                self.departing.insert(engine, Time::MAX);
+                self.follow_orphan(engine, self.now + self.settings.lease);
+            }
         } else {
             let silent = self.members.iter().filter(|(_, member)| member.is_silent);
-            Vec::from_iter(silent.map(|(&engine, _)| engine)).into_iter().for_each(|engine| self.on_release(engine));
+            Vec::from_iter(silent.map(|(&engine, _)| engine))
+                .into_iter()
+                .for_each(|engine| self.on_release(engine, false));
         }
         self.departing.values_mut().for_each(|until| *until = (*until).min(self.now + patience));
         self.direct(Directive::StopCommands);
@@ -251,12 +256,12 @@ impl Coordinator {
     }
 
     /// A silent engine is ended at once: it isn't waited for only to hear the end of a log.
-    pub(super) fn on_release(&mut self, engine: EngineId) {
+    pub(super) fn on_release(&mut self, engine: EngineId, is_awaited: bool) {
         let is_written_off = !self.awaits_finally() && self.members.get(&engine).is_some_and(|it| it.is_silent);
         if is_written_off {
             self.broker.write_off(engine);
         }
-        self.release_engine(engine);
+        self.release_engine(engine, is_awaited);
         if is_written_off {
             self.on_commands_stopped(engine);
         }
@@ -289,7 +294,7 @@ impl Coordinator {
     /// Call it when the root has no stopped commands of its own left. Says whether it did anything.
     pub fn conclude_if_quiet(&mut self) -> bool {
         let Stage::Stopping { main, concluding: concluding @ None, .. } = &mut self.stage else { return false };
-        if !self.departing.is_empty() || self.orphans_until.is_some() {
+        if !self.departing.is_empty() || self.orphans_until.is_some() || self.orphans.are_of_earlier_root() {
             return false;
         }
         let (id, succeeded) = (*concluding.insert(self.outbox.new_id()), main.status == Status::Succeeded);

@@ -46,6 +46,8 @@ impl Coordinator {
     ) -> Result<CheckpointStore, String> {
         let (layout, mut records) = (self.layout(), records.peekable());
         let is_new = records.peek().is_none();
+        // Earlier releases didn't say.
+        self.orphans.journalled = (!is_new && !self.settings.single).then_some(self.settings.lease);
         for record in records {
             let record = record?;
             self.ledger.added_bytes += record.len();
@@ -61,6 +63,7 @@ impl Coordinator {
                         }
                         checkpoints.apply(update);
                     }
+                    Entry::Orphans(lease) => self.orphans.journalled = lease,
                     Entry::Claim(path) => _ = self.once.started.insert(path),
                     Entry::Unfinished(path, Some(name)) => _ = self.once.unfinished.insert(path, name),
                     Entry::Unfinished(path, None) => _ = self.once.unfinished.remove(&path),
@@ -78,7 +81,7 @@ impl Coordinator {
             self.journal(JournalOrder::Allowance(self.ledger.settled_bytes));
         }
         if is_new {
-            self.journal(JournalOrder::Append { record: encode([Entry::Layout(layout)]) });
+            self.journal(JournalOrder::Append { record: encode([Entry::Layout(layout), Entry::Orphans(None)]) });
         }
         Ok(checkpoints)
     }
@@ -105,7 +108,7 @@ impl Coordinator {
         if self.ledger.added_bytes > growth_min {
             let names =
                 self.once.unfinished.iter().map(|(path, name)| Entry::Unfinished(path.clone(), Some(name.clone())));
-            let head = [Entry::Layout(self.layout())].into_iter().chain(names);
+            let head = [Entry::Layout(self.layout()), Entry::Orphans(self.orphans.journalled)].into_iter().chain(names);
             let record = encode(head.chain(self.once.started.iter().cloned().map(Entry::Claim)));
             let records = [vec![Record::in_memory(record)], execution.checkpoints().records()].concat();
             (self.ledger.compacted_bytes, self.ledger.added_bytes) = (records.iter().map(Record::len).sum(), 0);

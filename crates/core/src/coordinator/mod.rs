@@ -7,6 +7,7 @@ mod commands;
 mod ending;
 mod ledger;
 mod once;
+mod orphans;
 mod requests;
 mod roster;
 mod validation;
@@ -48,6 +49,9 @@ pub(crate) enum Directive {
     /// As [`FromRoot::SaveLastOutput`].
     SaveLastOutput,
     StopMain,
+    /// Those of an earlier root may still run.
+    HoldCommands,
+    LetCommandsStart,
     /// Forget every checkpoint that could be contradicted.
     DropProvisionalCheckpoints,
     /// Stop the root's commands, and hear them out with those of the engines that are departing.
@@ -65,6 +69,8 @@ pub(crate) struct Coordinator {
     broker: Broker,
     /// What the orchestrator was last told.
     lacks_engines: bool,
+    /// The latest [`ToRoot::SpoolFull`], and when it came.
+    full_spool: Option<(String, Time)>,
     /// Every engine that has arrived and hasn't been let go or given up, the root included.
     members: BTreeMap<EngineId, Member>,
     /// The broker's number for each want, by its parent and the parent's number; and the other way round.
@@ -72,6 +78,8 @@ pub(crate) struct Coordinator {
     wanters: BTreeMap<u64, (EngineId, u64, String)>,
     /// Only for subgraphs that have been started more than once.
     attempts: BTreeMap<String, Attempts>,
+    /// How many engines each subgraph has lost, by its path. Names needn't differ.
+    losses: BTreeMap<Path, u32>,
     /// How often each command has started, by a digest of its name.
     log_attempts: BTreeMap<u64, u32>,
     /// By their engine, and its number for them.
@@ -91,6 +99,7 @@ pub(crate) struct Coordinator {
     departing: BTreeMap<EngineId, Time>,
     /// Until when engines that were given up may still run commands, if `finally` has to wait for that.
     orphans_until: Option<Time>,
+    orphans: orphans::Orphans,
     ledger: Ledger,
     once: OnceCommands,
     /// Whom to tell what, once the journal or the log has saved something.
@@ -117,10 +126,12 @@ impl Coordinator {
             directives: VecDeque::new(),
             broker,
             lacks_engines: false,
+            full_spool: None,
             members: BTreeMap::from([(me.id, Member::new(me, setup.pid))]),
             wants: BTreeMap::new(),
             wanters: BTreeMap::new(),
             attempts: BTreeMap::new(),
+            losses: BTreeMap::new(),
             log_attempts: BTreeMap::new(),
             commands: BTreeMap::new(),
             last_words: BTreeMap::new(),
@@ -131,6 +142,7 @@ impl Coordinator {
             departing: BTreeMap::new(),
             orphans_until: None,
             failure: None,
+            orphans: orphans::Orphans::default(),
             ledger: Ledger::default(),
             once: OnceCommands::default(),
             receipts: BTreeMap::new(),
@@ -139,6 +151,7 @@ impl Coordinator {
         };
         let checkpoints =
             coordinator.replay(run.records, CheckpointStore::new(&setup.settings.limits, setup.archive.clone()))?;
+        coordinator.outwait_earlier_root();
         while coordinator.follow_broker() {}
         coordinator.review_patience(false);
         match run.ended {
@@ -171,6 +184,7 @@ impl Coordinator {
             .chain(self.broker.poll_timeout())
             .chain(self.deadline)
             .chain(self.orphans_until)
+            .chain(self.orphans.poll_timeout())
             .chain(self.saving.as_ref().and_then(|saving| saving.lingers_until))
             .chain(self.failure.as_ref().map(|(_, until)| *until))
             .min()
@@ -179,11 +193,12 @@ impl Coordinator {
     pub fn tick(&mut self) {
         self.broker.tick(self.now);
         self.expire_queries();
+        self.expire_orphans();
         self.check_deadline();
     }
 
     pub fn is_fenced_off(&self, from: Peer, body: &Body) -> bool {
-        let harmless = matches!(body, Body::ToRoot(ToRoot::Hello { .. } | ToRoot::Redone(_)))
+        let harmless = matches!(body, Body::ToRoot(ToRoot::Hello { .. } | ToRoot::Redone(_) | ToRoot::CommandsStopped))
             || self.departing.contains_key(&from.id) && body.concerns_log();
         !harmless && !self.members.contains_key(&from.id)
     }
@@ -210,8 +225,18 @@ impl Coordinator {
             ToRoot::Silence { engine, is_silent } => {
                 self.members.entry(engine).and_modify(|member| member.is_silent = is_silent);
             }
-            ToRoot::Release { engine } => self.on_release(engine),
-            ToRoot::Lost { engine, reason, subgraphs, charged } => self.on_lost(engine, &reason, subgraphs, charged),
+            ToRoot::Release { engine, is_awaited } => {
+                self.on_release(engine, is_awaited);
+                if is_awaited {
+                    self.await_orphans(from, engine);
+                }
+            }
+            ToRoot::Lost { engine, reason, subgraphs, charged } => {
+                self.on_lost(engine, &reason, subgraphs, charged);
+                self.await_orphans(from, engine);
+            }
+            ToRoot::SpoolFull(subgraph) => self.full_spool = Some((subgraph, self.now)),
+            ToRoot::Leaving => self.broker.leaving(self.now, from.id),
             ToRoot::Faulty { engine, reason } => self.revoke(engine, reason, true),
             ToRoot::Moved { subgraph, from: engine, reason } => {
                 // Leaving its parent, it has yet to make its first attempt on an engine of its own.
@@ -237,7 +262,7 @@ impl Coordinator {
             ToRoot::Log { id, name, text } => self.on_log(from, id, name, text),
             ToRoot::Mask { id, text } => self.tell(from, FromRoot::Masked { id, text: (self.mask)(text) }),
             ToRoot::Saved { had_live_command } => self.on_last_output_saved(from.id, had_live_command),
-            ToRoot::CommandsStopped => self.on_commands_stopped(from.id),
+            ToRoot::CommandsStopped => self.on_gone(from.id),
             ToRoot::Redone(bytes) => self.bytes_redone = self.bytes_redone.max(bytes),
             ToRoot::WhoIsGone(mut engines) => {
                 engines.retain(|engine| !self.members.contains_key(engine));
@@ -261,6 +286,7 @@ impl Coordinator {
     }
 
     pub fn on_saved(&mut self, id: u64) {
+        self.admit_if_saved(id);
         if let Some((to, receipt)) = self.receipts.remove(&id)
             && (self.members.contains_key(&to.id) || self.departing.contains_key(&to.id))
         {

@@ -2,6 +2,7 @@
 
 use super::Coordinator;
 use crate::checkpoints::Path;
+use crate::plan::Contents;
 use crate::wire::FromRoot;
 use crate::wire::journal::{Entry, encode};
 use crate::{EngineId, JournalOrder, Outcome, Peer, Status};
@@ -84,7 +85,11 @@ impl Coordinator {
 
     /// The step at this path is part of an acknowledged cut.
     pub(super) fn on_stored(&mut self, path: &Path) {
-        if self.once.running.remove(path).is_some() {
+        if let Some(engine) = self.once.running.remove(path) {
+            // What a live command has printed can't be replayed.
+            if self.territory_of(path).step(path).is_ok_and(|(_, step)| !step.contents.has(Contents::LIVE)) {
+                self.broker.unpin(engine);
+            }
             self.once.unfinished.remove(path);
             self.journal(JournalOrder::Append { record: encode([Entry::Unfinished(path.clone(), None)]) });
 

@@ -1,6 +1,7 @@
 //! The run's engines: passes wants to the broker, gives engines to parents, and counts attempts.
 
 use super::{Coordinator, Directive};
+use crate::checkpoints::{Path, without_keys};
 use crate::wire::FromRoot;
 use crate::{Action, CommandEnding, Event, Outcome, Peer, Status, Time};
 use offshoot_fleet::{Decision, EngineId, Notice, Order, Past, Want};
@@ -17,6 +18,7 @@ pub(super) struct Member {
     /// `None` for the root, and until it is given to a parent.
     pub parent: Option<EngineId>,
     pub depth: u32,
+    assigned_at: Time,
     /// By its parent's word.
     pub is_silent: bool,
     children: BTreeSet<EngineId>,
@@ -26,7 +28,16 @@ pub(super) struct Member {
 
 impl Member {
     pub fn new(peer: Peer, pid: u32) -> Self {
-        Self { peer, pid, parent: None, depth: 0, is_silent: false, children: BTreeSet::new(), subgraph: None }
+        Self {
+            peer,
+            pid,
+            parent: None,
+            depth: 0,
+            assigned_at: Time::ZERO,
+            is_silent: false,
+            children: BTreeSet::new(),
+            subgraph: None,
+        }
     }
 }
 
@@ -36,7 +47,6 @@ pub(super) struct Attempts {
     restarts: u32,
     /// Whether the next restart has been counted, as the duplicate that will carry on.
     is_duplicated: bool,
-    losses: u32,
 }
 
 impl Coordinator {
@@ -44,16 +54,16 @@ impl Coordinator {
         1 + self.attempts.get(subgraph).map_or(0, |attempts| attempts.restarts)
     }
 
-    pub(super) fn note_restart(&mut self, subgraph: &str) -> &mut Attempts {
+    pub(super) fn note_restart(&mut self, subgraph: &str) {
         let attempts = self.attempts.entry(subgraph.into()).or_default();
         attempts.restarts += u32::from(!std::mem::take(&mut attempts.is_duplicated));
-        attempts
     }
 
     pub fn on_notice(&mut self, notice: Notice) {
         // An engine that exits by itself has first seen its messages taken.
         if let Notice::Exited { engine, .. } = notice {
             self.on_commands_stopped(engine);
+            self.forget_orphan(engine);
         }
         if self.is_over() {
             return;
@@ -61,8 +71,17 @@ impl Coordinator {
         self.broker.notice(self.now, notice);
     }
 
+    /// The last word of an engine that was sent away.
+    pub(super) fn on_gone(&mut self, engine: EngineId) {
+        self.on_commands_stopped(engine);
+        self.forget_orphan(engine);
+        self.direct(Directive::Forget(engine));
+    }
+
     pub(super) fn on_hello(&mut self, peer: Peer, pid: u32) {
-        if self.broker.arrived(self.now, peer.id) {
+        if let Some((_, greetings)) = &mut self.orphans.unsaved {
+            greetings.push((peer, pid));
+        } else if self.broker.arrived(self.now, peer.id) {
             self.members.insert(peer.id, Member::new(peer, pid));
             self.direct(Directive::KeepIdle(peer));
             if self.has_enough_copies() {
@@ -98,6 +117,8 @@ impl Coordinator {
             Decision::Order(order) => {
                 if let Order::Release { engine, .. } = order {
                     self.dismiss(engine, None);
+                } else if let Order::Start { .. } = order {
+                    self.journal_lease();
                 }
                 self.outbox.act(Action::Order(order));
             }
@@ -107,24 +128,40 @@ impl Coordinator {
             Decision::Postpone { engine } => self.postpone(engine),
             Decision::Unload { engine } => self.tell_parent(engine, FromRoot::Unload { engine }),
             Decision::KeepInputs { engine } => self.tell_parent(engine, FromRoot::KeepInputs { engine }),
-            Decision::Exited { engine, reason } => self.give_up_for_parent(engine, reason, true),
+            Decision::Exited { engine, reason } => {
+                self.give_up_for_parent(engine, reason, true);
+                self.forget_orphan(engine);
+            }
             Decision::NoEngine { want, message } => {
                 if let Some((_, _, subgraph)) = self.wanters.remove(&want) {
-                    self.end_run(Outcome { subgraph: Some(subgraph), ..Outcome::new(Status::NoEngine, message) });
+                    self.end_for_lack_of_engine(subgraph, message);
                 }
             }
         }
         true
     }
 
+    fn end_for_lack_of_engine(&mut self, subgraph: String, message: String) {
+        let outcome = match self.full_spool.take().filter(|(_, at)| self.now < *at + self.settings.lease) {
+            Some((producer, _)) => {
+                let why = format!(
+                    "the spool can't hold its output until its place is free: raise --spool, or give the run more engines. {message}"
+                );
+                Outcome::of(&producer, Status::OverLimit, &why)
+            }
+            None => Outcome { subgraph: Some(subgraph), ..Outcome::new(Status::NoEngine, message) },
+        };
+        self.end_run(outcome);
+    }
+
     fn assign(&mut self, id: u64, engine: EngineId) {
-        let Some((parent, want, _)) = self.wanters.remove(&id) else { return self.release_engine(engine) };
+        let Some((parent, want, _)) = self.wanters.remove(&id) else { return self.release_engine(engine, false) };
         self.wants.remove(&(parent, want));
         let owner = self.members.get_mut(&parent).expect("a want goes with its parent");
         let (to, depth) = (owner.peer, owner.depth + 1);
         owner.children.insert(engine);
         let member = self.members.get_mut(&engine).expect("it has arrived");
-        (member.parent, member.depth) = (Some(parent), depth);
+        (member.parent, member.depth, member.assigned_at) = (Some(parent), depth, self.now);
         let engine = member.peer;
         self.direct(Directive::StopKeeping(engine.id));
         if self.saving.is_some() {
@@ -180,8 +217,13 @@ impl Coordinator {
         engines
     }
 
-    pub(super) fn release_engine(&mut self, engine: EngineId) {
+    /// If it `is_awaited`, commands may run there that the root has not heard of, or that are still in their grace.
+    pub(super) fn release_engine(&mut self, engine: EngineId, is_awaited: bool) {
         for engine in self.subtree(engine).into_iter().rev() {
+            if is_awaited {
+                self.departing.insert(engine, self.now + self.settings.lease);
+                self.follow_orphan(engine, self.now + self.settings.lease);
+            }
             self.dismiss(engine, None);
             self.broker.finished(self.now, engine);
         }
@@ -191,7 +233,7 @@ impl Coordinator {
     fn postpone(&mut self, engine: EngineId) {
         let reason = "its inputs are far off".into();
         self.tell_parent(engine, FromRoot::Revoked { engine, reason, charged: false });
-        self.release_engine(engine);
+        self.release_engine(engine, true);
     }
 
     pub fn experience(&self, complete: bool) -> Past {
@@ -211,6 +253,9 @@ impl Coordinator {
         let parent = self.parent_of(engine);
         if self.members.get(&engine).is_some_and(|member| !member.children.is_empty()) {
             self.expect_orphans();
+        }
+        for orphan in self.subtree(engine).into_iter().filter(|_| parent.is_some()) {
+            self.follow_orphan(orphan, self.now + self.settings.lease);
         }
         self.give_up(engine, &reason);
         parent.into_iter().for_each(|to| self.tell(to, FromRoot::Revoked { engine, reason: reason.clone(), charged }));
@@ -235,21 +280,28 @@ impl Coordinator {
         }
     }
 
-    pub(super) fn on_lost(&mut self, engine: EngineId, reason: &str, subgraphs: Vec<String>, charged: bool) {
+    pub(super) fn on_lost(&mut self, engine: EngineId, reason: &str, subgraphs: Vec<(String, Path)>, charged: bool) {
+        if !self.members.contains_key(&engine) {
+            self.renew_orphans(engine);
+        }
         // A child's first lease counts from its own start, and may outlast its parent's.
         if self.subtree(engine).into_iter().skip(1).any(|below| self.has_commands_on(below)) {
             self.expect_orphans();
+        }
+        for below in self.subtree(engine).into_iter().skip(1) {
+            self.follow_orphan(below, self.members[&below].assigned_at + self.settings.lease);
         }
         // Otherwise it would keep its place for a grace, and a sound engine would be given back instead.
         if self.members.get(&engine).is_some_and(|member| member.is_silent) && self.broker.is_place_wanted(engine) {
             self.broker.write_off(engine);
         }
         self.give_up(engine, reason);
-        for subgraph in subgraphs {
+        for (subgraph, path) in subgraphs {
             let most = self.settings.attempts;
-            let attempts = self.note_restart(&subgraph);
-            attempts.losses += u32::from(charged);
-            if attempts.losses >= most {
+            self.note_restart(&subgraph);
+            let losses = self.losses.entry(without_keys(&path)).or_default();
+            *losses += u32::from(charged);
+            if *losses >= most {
                 let message =
                     format!("it lost {most} engines, which is all that --attempts allows; the last: {reason}");
                 return self.end_run(Outcome::of(&subgraph, Status::Failed, &message));

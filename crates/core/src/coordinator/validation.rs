@@ -23,8 +23,9 @@ impl Coordinator {
             ToRoot::Started { engine, .. }
             | ToRoot::Advanced { engine, .. }
             | ToRoot::Silence { engine, .. }
-            | ToRoot::Release { engine }
+            | ToRoot::Release { engine, .. }
             | ToRoot::Lost { engine, .. } => require(is_own_or_gone(engine), "word of another engine's child"),
+            ToRoot::CommandsStopped => require(!self.members.contains_key(&from.id), "a stop that nobody ordered"),
             ToRoot::Faulty { engine, .. } => require(*engine != self.outbox.me.id, "a request to give up the root"),
             ToRoot::Claim { path, .. } => {
                 let (_, step) = self.territory_of(path).step(path)?;
@@ -49,7 +50,8 @@ impl Coordinator {
             | ToRoot::Log { .. }
             | ToRoot::Mask { .. }
             | ToRoot::Saved { .. }
-            | ToRoot::CommandsStopped
+            | ToRoot::Leaving
+            | ToRoot::SpoolFull(_)
             | ToRoot::Redone(_)
             | ToRoot::WhoIsGone(_)
             | ToRoot::Report { .. }

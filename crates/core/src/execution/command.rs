@@ -4,8 +4,9 @@ use super::evaluator::Evaluator;
 use super::recovery::Going;
 use super::remembering::{InputDigests, Memento};
 use super::{NodeId, State};
-use crate::checkpoints::{Cut, End, Pos};
+use crate::checkpoints::{Cut, End, Path, Pos};
 use crate::execution::Execution;
+use crate::placement::Remnant;
 use crate::plan::Contents;
 use crate::streams::Next;
 use crate::wire::{Begun, ToRoot};
@@ -56,6 +57,7 @@ enum Exit {
 
 pub(crate) struct CommandRun {
     id: u64,
+    path: Path,
     stage: Stage,
     feeds: Vec<Feed>,
     /// The inputs of which one must have begun before it is claimed.
@@ -160,7 +162,9 @@ impl Execution {
         let paused_until =
             retry_pause(self.nodes[id].failures).filter(|_| spec.errand.is_none()).map(|it| self.now + it);
         paused_until.into_iter().for_each(|due| self.set_alarm(due, id));
-        spec.held = spec.once || spec.live || paused_until.is_some() || !self.has_turn(id);
+        let path = self.node_path(id);
+        let is_held = spec.errand.is_none() && self.placement.is_held(&path);
+        spec.held = spec.once || spec.live || paused_until.is_some() || is_held || !self.has_turn(id);
         spec.shared_tree = self.shared_tree(id);
         spec.reports_exit = self.is_in_lane(id) || self.is_contested(self.top_of(id));
         if let Some(errand) = &mut spec.errand {
@@ -175,6 +179,7 @@ impl Execution {
         let waits = self.nodes[id].step().contents.has(Contents::CLAIMED_ON_INPUT);
         let piped = piped.filter(|_| waits).map(|(input, _)| input).collect();
         let run = CommandRun {
+            path,
             piped,
             errand: spec.errand.as_ref().map(|errand| errand.task),
             is_announced: false,
@@ -224,8 +229,22 @@ impl Execution {
         let State::Command(run) = &self.nodes[id].state else { return };
         let has_input = run.piped.iter().any(|&input| run.feeds[input] != Feed::Ready);
         let is_ready = matches!(run.stage, Stage::AwaitingInput) && !run.is_paused(self.now);
-        if is_ready && (has_input || run.piped.is_empty()) && self.await_turn(id) {
+        if is_ready && !self.is_held(id) && (has_input || run.piped.is_empty()) && self.await_turn(id) {
             if self.nodes[id].step().contents.has(Contents::ONCE) { self.claim(id) } else { self.let_start(id) }
+        }
+    }
+
+    /// Whether it is a command that waits for an earlier attempt to be gone.
+    pub(super) fn is_held(&self, id: NodeId) -> bool {
+        let State::Command(run) = &self.nodes[id].state else { return false };
+        matches!(run.stage, Stage::AwaitingInput) && self.placement.is_held(&run.path)
+    }
+
+    pub(super) fn wake_unstarted_commands(&mut self) {
+        for id in Vec::from_iter(self.commands.values().copied()) {
+            if matches!(self.command(id).stage, Stage::AwaitingInput) {
+                self.wake(id);
+            }
         }
     }
 
@@ -342,6 +361,9 @@ impl Execution {
         self.masking.remove(&run.id);
         if self.commands.remove(&run.id).is_some() && run.is_spawned() {
             self.stop_command(run.id, None);
+            if run.has_started() && run.errand.is_none() {
+                self.placement.add_remnant(Remnant::Command(run.id), &run.path);
+            }
         } else if run.is_announced && matches!(run.exit, Some(Exit::Own(_))) {
             self.announce_stop(run.id);
         }
@@ -401,7 +423,10 @@ impl Execution {
         match (event, name) {
             (CommandEvent::Log(text), Some(name)) => self.outbox.tell_root(ToRoot::Log { id, name, text }),
             (CommandEvent::Log(_), None) => self.outbox.act(Action::Command { id, order: CommandOrder::LogSaved }),
-            (CommandEvent::Finished(_), _) => drop(self.stopped_commands.remove(&id)),
+            (CommandEvent::Finished(_), _) => {
+                self.stopped_commands.remove(&id);
+                self.placement.remove_remnant(Remnant::Command(id));
+            }
             _ => {}
         }
         None
@@ -420,6 +445,7 @@ impl Execution {
             let command = self.command(id).id;
             self.commands.remove(&command);
             self.stop_command(command, None);
+            self.placement.add_remnant(Remnant::Command(command), &self.node_path(id));
             self.command(id).exit = Some(Exit::Stopped);
             return self.end_once_drained(id);
         }

@@ -3,6 +3,7 @@
 use super::frame::Guest;
 use super::{Consumer, Execution, FrameId, NodeId, Parent, Producer};
 use crate::checkpoints::{Checkpoint, End, Update};
+use crate::placement::Remnant;
 use crate::streams::StreamId;
 use crate::wire::{Start, ToDelegate, ToOwner};
 use crate::{EngineId, Peer};
@@ -34,7 +35,19 @@ impl Execution {
                 self.follow_premises(id);
             }
             (ToDelegate::Acknowledged(heads), Some(id)) => self.acknowledge_items_in(id, &heads),
-            (ToDelegate::Abort, Some(id)) => self.drop_guest(id),
+            (ToDelegate::Abort, id) => {
+                let path = id.map(|id| self.guest(id).place.path.clone());
+                id.into_iter().for_each(|id| self.drop_guest(id));
+                self.placement.on_aborted(owner, attempt, path);
+            }
+            (ToDelegate::Hold, Some(id)) => {
+                let (guest, path) = (self.guest(id).id, self.guest(id).place.path.clone());
+                self.placement.add_remnant(Remnant::Above(guest), &path);
+            }
+            (ToDelegate::Proceed, Some(id)) => {
+                let guest = self.guest(id).id;
+                self.placement.remove_remnant(Remnant::Above(guest));
+            }
             (ToDelegate::Recall, Some(id)) => self.on_recall(id),
             (ToDelegate::Unshare(name), _) => self.unshare(name),
             (ToDelegate::Race, Some(id)) => self.on_race(id),
@@ -47,6 +60,9 @@ impl Execution {
         let contest = self.new_contest(&start);
         let (args, kept_bytes) = self.receive_arguments(owner.id, &mut start);
         let guest_id = self.placement.admit_guest(owner, attempt);
+        if start.is_held {
+            self.placement.add_remnant(Remnant::Above(guest_id), &start.place.path);
+        }
         // The root's own committed checkpoints are the true ones.
         let is_root = self.outbox.is_root();
         let checkpoints = start

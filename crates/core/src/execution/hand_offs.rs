@@ -6,11 +6,11 @@ use super::scope::Site;
 use super::{Consumer, Execution, NodeId, Parent, Producer, State};
 use crate::EngineId;
 use crate::checkpoints::{Checkpoint, Update};
-use crate::placement::{Event, HandOffId, Home, PoolId, PoolUse, Subgraph, Tenure};
+use crate::placement::{Event, HandOffId, Home, PoolId, PoolUse, Remnant, Subgraph, Tenure};
 use crate::plan::{Contents, Plan, PlanId};
 use crate::streams::{ReaderId, StreamId};
 use crate::wire::{Role, Source, Start, ToDelegate, ToOwner, ToRoot};
-use offshoot_fleet::Milestone;
+use offshoot_fleet::{Milestone, blank_items};
 use offshoot_graph::{Needs, Op, Place};
 use slotmap::{Key, KeyData};
 use std::sync::Arc;
@@ -75,6 +75,7 @@ impl Execution {
             Event::Gone(engine) => self.streams.on_gone(engine),
             Event::Dismissed { is_place_wanted } => self.streams.close(is_place_wanted),
             Event::Recalled => self.streams.recall(),
+            Event::RemnantGone => self.wake_unstarted_commands(),
             Event::Unplaced(it)
             | Event::Placed(it)
             | Event::MayMove(it)
@@ -83,6 +84,7 @@ impl Execution {
             | Event::UnderstudyPlaced(it)
             | Event::UnderstudyDropped(it)
             | Event::Promoted(it)
+            | Event::Returned(it)
                 if !self.hand_offs.contains_key(it) => {}
             Event::UnderstudyPlaced(hand_off) => self.add_understudy(hand_off),
             Event::UnderstudyDropped(hand_off) => {
@@ -90,6 +92,10 @@ impl Execution {
                 self.remove_understudy(self.hand_offs[hand_off], senders);
             }
             Event::Promoted(hand_off) => self.follow_promotion(hand_off),
+            Event::Returned(hand_off) => {
+                self.unplace(self.hand_offs[hand_off]);
+                self.reset(self.hand_offs[hand_off]);
+            }
             Event::Dequeued(hand_off) => self.follow_queueing(hand_off),
             Event::MayRecall(hand_off) => self.consider_recall(hand_off),
             Event::Unplaced(hand_off) => self.unplace(self.hand_offs[hand_off]),
@@ -134,6 +140,7 @@ impl Execution {
         let mut start = Start {
             lane,
             role,
+            is_held: self.placement.hold(hand_off, attempt),
             premises,
             plans,
             plan,
@@ -236,7 +243,10 @@ impl Execution {
         }
     }
 
-    pub fn on_delegate_news(&mut self, attempt: u64, news: ToOwner) {
+    pub fn on_delegate_news(&mut self, engine: EngineId, attempt: u64, news: ToOwner) {
+        if let ToOwner::Stopped = news {
+            self.placement.remove_remnant(Remnant::Attempt { engine, attempt });
+        }
         let Some(hand_off) = self.placement.hand_off_of(attempt) else { return };
         let id = self.hand_offs[self.placement.first_of(hand_off)];
         if let ToOwner::Checkpoints { .. } | ToOwner::Aligned { .. } | ToOwner::Commit(_) = news {
@@ -262,6 +272,7 @@ impl Execution {
             ToOwner::Retry => self.placement.retry_elsewhere(hand_off),
             ToOwner::TurnOver { length, round_trip } => self.placement.on_turn_over(hand_off, length, round_trip),
             ToOwner::GivenBack => self.placement.on_given_back(hand_off),
+            ToOwner::Stopped => unreachable!("its attempt has ended"),
             ToOwner::Displaced => self.placement.replace_delegate(hand_off),
         }
     }
@@ -287,6 +298,14 @@ impl Execution {
     pub(super) fn unload(&mut self, engine: EngineId) {
         for hand_off in self.placement.hand_offs_on(engine) {
             self.nodes[self.hand_offs[hand_off]].outs.iter().for_each(|&out| self.streams.take_in(out));
+        }
+    }
+
+    /// Tells the root if a child can't be unloaded.
+    pub fn report_full_spool(&mut self) {
+        let is_stuck = |&&id: &&NodeId| self.nodes[id].outs.iter().any(|&out| self.streams.cannot_take_in(out));
+        if let Some(&id) = self.hand_offs.values().find(is_stuck) {
+            self.outbox.tell_root(ToRoot::SpoolFull(self.node_name(id)));
         }
     }
 
@@ -317,13 +336,20 @@ impl Execution {
             // A pool's users stay with it.
             let placeable = placeable && (pool_name(step).is_some() || !node.step().contents.has(Contents::POOLED));
             let running = matches!(node.state, State::Scope(_)) && !node.done && !self.feeding.holds(id);
+            // Elsewhere it would start out of turn.
+            let running = running && self.has_turn(id) && !self.is_understudy(self.top_of(id));
             placeable && running && !step.label.is_empty() && format!("/{}", self.node_name(id)).ends_with(&suffix)
         });
         let movable: Vec<NodeId> = movable.map(|(id, _)| id).collect();
         for &id in &movable {
+            // A race is judged by the commands on this engine, so all of its guest moves.
+            if self.is_contested(self.top_of(id)) {
+                self.placement.leave();
+                continue;
+            }
             let hand_off = self.scope(id).hand_off.unwrap_or_else(|| {
                 let subgraph = self.subgraph(id);
-                let hand_off = self.placement.adopt_local(subgraph);
+                let hand_off = self.placement.adopt_local(subgraph, self.needs_around(id).unwrap_or_default());
                 self.attach(id, hand_off)
             });
             self.placement.move_on_request(hand_off);
@@ -339,7 +365,7 @@ impl Execution {
             self.deferring(id).filter(|_| matches!(node.step().node.op, Op::Scope { place: Place::Deferred, .. }));
         let limit = limit.map(|outer| self.nodes[outer].frame);
         let mut foreseen = self.items_foreseen(id, size).filter(|_| limit.is_none()).unwrap_or(0);
-        let mut steps = vec![node.index];
+        let (mut steps, mut call) = (vec![node.index], String::new());
         for frame in self.ancestry(node.frame).take_while(|&frame| Some(frame) != limit) {
             if let Parent::Scope { node, .. } | Parent::Item { node, .. } = self.frames[frame].parent {
                 steps.push(self.nodes[node].index);
@@ -349,11 +375,13 @@ impl Execution {
                     tenure = Tenure::Each { each: pool_owner(node), innermost: tenure == Tenure::Item };
                     (width, last_items) = (width.saturating_mul(self.width_of(node) as usize), self.last_items(node));
                 }
-                Parent::Guest(guest) if guest.pooled => tenure = Tenure::Engine,
+                Parent::Guest(guest) if guest.pooled => {
+                    (tenure, call) = (Tenure::Engine, blank_items(&guest.place.name))
+                }
                 _ => {}
             }
         }
-        let mut step = (self.frames[self.frames[node.frame].top].plan_id, steps);
+        let mut step = (self.frames[self.frames[node.frame].top].plan_id, steps, call);
         if let Some(name) = pool_name(&node.step().node) {
             (tenure, step, width, last_items) =
                 (self.declaration(node.frame, name), Default::default(), usize::MAX, None);

@@ -206,6 +206,7 @@ impl Execution {
             FromRoot::Frozen { id } => self.placement.on_frozen(id),
             FromRoot::Gone(engines) => engines.into_iter().for_each(|engine| self.forget(engine)),
             FromRoot::EnoughCopies => self.may_copy = false,
+            FromRoot::Cleared { engine } => self.placement.on_cleared(engine),
             FromRoot::Shed => self.placement.shed_idle_members(),
             FromRoot::Expectant { engine } => self.placement.excuse_child(engine),
             FromRoot::Unload { engine } => self.unload(engine),

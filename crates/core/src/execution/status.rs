@@ -17,7 +17,10 @@ const HELD_GATE_PATIENCE: Time = Time::from_secs(5);
 impl Execution {
     /// Whether a command is running that waits for neither input nor a reader. One that pauses will go on by itself.
     pub fn has_working_command(&self) -> bool {
-        self.commands.values().any(|&id| matches!(self.wait_of(id), Some(Wait::Nothing | Wait::Retry)))
+        // A held command's wait ends by itself, as a pause does.
+        self.commands
+            .values()
+            .any(|&id| self.is_held(id) || matches!(self.wait_of(id), Some(Wait::Nothing | Wait::Retry)))
     }
 
     pub(super) fn parts(&self) -> Vec<Part> {
@@ -89,7 +92,7 @@ impl Execution {
                     delegate.map_or(Wait::Engine(String::new()), Wait::Delegate)
                 }
             },
-            State::Waiting | State::Command(_) if self.is_queued_command(id) => Wait::Turn,
+            State::Waiting | State::Command(_) if self.is_queued_command(id) || self.is_held(id) => Wait::Turn,
             State::Command(run) if run.is_paused(self.now) => Wait::Retry,
             State::Waiting if node.step().duty == Duty::Gate => Wait::Command(self.holder_of_gate(id)?),
             _ if self.waiters.contains(id) => Wait::Memory,

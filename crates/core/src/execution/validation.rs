@@ -41,7 +41,7 @@ impl Execution {
                 require(frame.plan.outputs.len() > *port as usize, NO_SUCH_PORT)
             }
             (ToDelegate::Premises(_) | ToDelegate::Acknowledged(_) | ToDelegate::Abort | ToDelegate::Recall, _)
-            | (ToDelegate::Unshare(_), _)
+            | (ToDelegate::Unshare(_) | ToDelegate::Hold | ToDelegate::Proceed, _)
             | (ToDelegate::Race | ToDelegate::Promote(Role::Sole | Role::Contender), _)
             | (_, None) => Ok(()),
         }
@@ -97,7 +97,7 @@ impl Execution {
                 commit.updates().try_for_each(|update| territory.validate_update(&update))
             }
             ToOwner::Displaced | ToOwner::Retry | ToOwner::TurnOver { .. } | ToOwner::GivenBack => Ok(()),
-            ToOwner::Succeeded | ToOwner::Stalled | ToOwner::Withdrawn => Ok(()),
+            ToOwner::Succeeded | ToOwner::Stalled | ToOwner::Withdrawn | ToOwner::Stopped => Ok(()),
         }
     }
 

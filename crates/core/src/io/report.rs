@@ -215,7 +215,7 @@ pub enum Wait {
     /// A reader on another engine.
     Credit,
     Disk,
-    /// It is a command that is queued on a pool's engine.
+    /// It is a command that is queued on a pool's engine, or waits for its last attempt to be gone.
     Turn,
     /// Its turn at the engine's memory.
     Memory,

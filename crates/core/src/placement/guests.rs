@@ -1,6 +1,6 @@
 //! The delegate's side of a hand-off: whose subgraphs this engine runs.
 
-use super::{GuestId, Placement};
+use super::{GuestId, Placement, Remnant};
 use crate::wire::{Body, ToOwner};
 use crate::{EngineId, Peer};
 
@@ -16,6 +16,7 @@ impl Placement {
     pub fn remove_guest(&mut self, id: GuestId) {
         let (owner, attempt) = self.guests.remove(id).expect("the guest exists");
         self.guests_by_attempt.remove(&(owner.id, attempt));
+        self.remove_remnant(Remnant::Above(id));
     }
 
     pub fn guest(&self, owner: EngineId, attempt: u64) -> Option<GuestId> {

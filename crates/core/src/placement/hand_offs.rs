@@ -4,7 +4,7 @@ use super::lanes::Recall;
 use super::moving::Move;
 use super::stragglers::{Kind, Pace};
 use super::understudies::Understudy;
-use super::{Event, HandOffId, Placement, PoolId, Purpose};
+use super::{Event, HandOffId, Placement, PoolId, Purpose, Remnant};
 use crate::checkpoints::Path;
 use crate::plan::PlanId;
 use crate::wire::{Body, Lease, ToDelegate, ToRoot};
@@ -90,11 +90,20 @@ pub(super) struct HandOff {
     /// In a named pool: whether an input that it was started on is being made again.
     pub has_lost_input: bool,
     pub has_given_way: bool,
+    /// It was moved off this engine by hand, and asks for engines itself. The run may have no room for that extra level.
+    pub may_return: bool,
     pub pace: Pace,
     /// Its understudy, which is a hand-off of its own; and if it is one, whose.
     pub second: Option<HandOffId>,
     pub understudy: Option<Understudy>,
     losses: u32,
+}
+
+impl HandOff {
+    /// What the root does for a command, such as looking in the cache, starts none.
+    pub fn starts_commands(&self) -> bool {
+        self.subgraph.runs_commands && !matches!(self.home, Home::Root)
+    }
 }
 
 impl Placement {
@@ -125,6 +134,7 @@ impl Placement {
             turn_at: self.now,
             has_lost_input: false,
             has_given_way: false,
+            may_return: false,
             pace: Pace::default(),
             second: None,
             understudy: None,
@@ -163,6 +173,11 @@ impl Placement {
         if let HandOff { home: Home::Pool(pool), site: Site::Nowhere, .. } = self.hand_offs[id] {
             self.stop_waiting_in_pool(pool, id);
         }
+        // A reader that has stopped it may have passed on references to what it made.
+        if self.is_shipped(id) && self.first_of(id) == id && !self.hand_offs[id].subgraph.runs_commands {
+            let child = self.delegate_of(id).and_then(|engine| self.children.get_mut(&engine));
+            child.into_iter().for_each(|child| child.may_hold |= !child.is_silent);
+        }
         self.end_attempt(id);
         self.hand_offs.remove(id);
     }
@@ -177,7 +192,7 @@ impl Placement {
         let (id, parent) = (self.outbox.new_id(), self.outbox.me.id);
         self.wants.insert(id, purpose);
         let Subgraph { name: subgraph, items, path, nests, followers, .. } = self.hand_offs[hand_off].subgraph.clone();
-        let moves = optional && purpose == Purpose::HandOff(hand_off);
+        let moves = optional && purpose == Purpose::HandOff(hand_off) && !self.hand_offs[hand_off].may_return;
         let followers = followers.filter(|_| self.hand_offs[hand_off].losses == 0 && !optional);
         let is_silent = |engine: &EngineId| self.children.get(engine).is_some_and(|child| child.is_silent);
         let replaces = self.delegate_of(self.first_of(hand_off)).filter(is_silent);
@@ -194,7 +209,7 @@ impl Placement {
 
     pub fn on_assigned(&mut self, want: u64, engine: Peer) {
         let Some(purpose) = self.wants.remove(&want) else {
-            return self.outbox.tell_root(ToRoot::Release { engine: engine.id });
+            return self.outbox.tell_root(ToRoot::Release { engine: engine.id, is_awaited: false });
         };
         self.add_child(engine, purpose);
         self.outbox.send(engine, Body::Lease(Lease::Adopt));
@@ -310,7 +325,12 @@ impl Placement {
         if stays && stage == Stage::Running {
             self.outbox.send(delegate, Body::ToDelegate { attempt, order: ToDelegate::Abort });
         }
-        match child.map(|child| child.purpose) {
+        let purpose = child.map(|child| child.purpose);
+        let hand_off @ HandOff { subgraph, understudy, .. } = &self.hand_offs[id];
+        if stage == Stage::Running && hand_off.starts_commands() && !subgraph.may_race && understudy.is_none() {
+            self.add_remnant(Remnant::Attempt { engine: delegate.id, attempt }, &subgraph.path.clone());
+        }
+        match purpose {
             Some(Purpose::HandOff(_)) => self.release_child(delegate.id),
             Some(Purpose::Pool(pool)) => self.free_pool_slot(pool, delegate.id, id),
             _ => {}
@@ -331,7 +351,8 @@ impl Placement {
         };
         let (lost, understudies): (Vec<_>, Vec<_>) = lost.into_iter().partition(|&id| self.first_of(id) == id);
         let started = lost.iter().filter(|&&id| !self.hand_offs[id].is_queued);
-        let subgraphs = started.map(|&id| self.hand_offs[id].subgraph.name.clone()).collect();
+        let subgraphs = started.map(|&id| &self.hand_offs[id].subgraph).map(|it| (it.name.clone(), it.path.clone()));
+        let subgraphs = subgraphs.collect();
         self.outbox.tell_root(ToRoot::Lost { engine, reason, subgraphs, charged });
         understudies.into_iter().for_each(|second| self.drop_understudy(self.first_of(second)));
         for id in lost {
@@ -342,7 +363,10 @@ impl Placement {
             // The new request comes first, so that it gets whichever engine a move or an understudy had on its way.
             let early_want = self.understudy_of(id).and_then(|second| self.hand_offs[second].want.take());
             let want = self.hand_offs[id].want.take();
-            if !self.promote(id) {
+            if self.hand_offs[id].may_return {
+                self.end_attempt(id);
+                self.events.push_back(Event::Returned(id));
+            } else if !self.promote(id) {
                 self.replace_delegate(id);
             }
             want.into_iter().chain(early_want).for_each(|want| self.unwant(want));

@@ -30,7 +30,7 @@ impl Placement {
 
     fn remove_child(&mut self, engine: EngineId) {
         self.children.remove(&engine);
-        self.outbox.tell_root(ToRoot::Release { engine });
+        self.outbox.tell_root(ToRoot::Release { engine, is_awaited: self.has_remains_on(engine) });
         self.events.push_back(Event::Gone(engine));
     }
 

@@ -8,7 +8,7 @@
 
 use super::hand_offs::{Site, Stage};
 use super::pools::{Member, Pool, Tenure};
-use super::{Event, HandOffId, Home, Placement, PoolId};
+use super::{Event, HandOffId, Home, Placement, PoolId, Remnant};
 use crate::wire::{Lane, ToDelegate};
 use crate::{EngineId, MoveReason, Time};
 
@@ -157,7 +157,11 @@ impl Placement {
         if self.hand_offs[id].lane.is_none() {
             (self.hand_offs[id].goes_alone, self.hand_offs[id].move_reason) = (true, MoveReason::GaveWay);
         }
+        let site = self.hand_offs[id].site;
         self.requeue(id);
+        if let Site::On { delegate, attempt, .. } = site {
+            self.remove_remnant(Remnant::Attempt { engine: delegate.id, attempt });
+        }
     }
 
     /// Queues waiting items, in order, apart from as many as the engines on their way have slots for.

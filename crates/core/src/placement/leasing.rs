@@ -53,6 +53,9 @@ impl Placement {
             // The guard stops the root's own commands if it freezes.
             return self.outbox.act(Action::LeaseUntil(self.now + self.lease_length));
         }
+        if self.leaving && !self.wants.is_empty() {
+            self.outbox.tell_root(ToRoot::Leaving);
+        }
         self.outbox.act(Action::LeaseUntil(self.own_expiry()));
         self.outbox.send(self.parent, Body::Lease(Lease::Ask { sent: self.now, working: busy }));
         let kin = |id: &EngineId| [self.outbox.root.id, self.parent.id].contains(id) || self.children.contains_key(id);

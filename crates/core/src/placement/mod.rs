@@ -14,6 +14,7 @@ mod lease;
 mod leasing;
 mod moving;
 mod pools;
+mod remains;
 mod reserves;
 mod silence;
 mod stragglers;
@@ -23,6 +24,7 @@ mod validation;
 pub(crate) use admission::Supply;
 pub(crate) use hand_offs::{Home, Subgraph};
 pub(crate) use pools::{PoolUse, Tenure};
+pub(crate) use remains::Remnant;
 
 use crate::outbox::Outbox;
 use crate::plan::PlanId;
@@ -65,6 +67,10 @@ pub(crate) enum Event {
     Dismissed {
         is_place_wanted: bool,
     },
+    /// Commands that were held may be free to start.
+    RemnantGone,
+    /// It was moved off this engine by hand, and has lost its place. It is to run here again.
+    Returned(HandOffId),
     /// Its chunks are to be taken off it now.
     Recalled,
     /// The pool of this `each` could queue another item.
@@ -135,6 +141,7 @@ pub(crate) struct Placement {
     freezes: BTreeMap<u64, HandOffId>,
     /// Every engine that it has exchanged messages with and doesn't know to be gone.
     peers: BTreeSet<EngineId>,
+    remains: remains::Remains,
     leaving: bool,
     service: holders::Service,
 }
@@ -164,6 +171,7 @@ impl Placement {
             pools: SlotMap::default(),
             freezes: BTreeMap::new(),
             peers: BTreeSet::new(),
+            remains: remains::Remains::default(),
             leaving: false,
             service: holders::Service::Working,
         }

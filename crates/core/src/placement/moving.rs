@@ -19,8 +19,11 @@ pub(super) struct Move {
 
 impl Placement {
     /// Takes on a subgraph that runs on this engine, so that it can be moved.
-    pub fn adopt_local(&mut self, subgraph: Subgraph) -> HandOffId {
-        self.add_hand_off(subgraph, Home::Engine(Needs::default()), Site::Here)
+    pub fn adopt_local(&mut self, subgraph: Subgraph, needs: Needs) -> HandOffId {
+        let may_return = subgraph.nests;
+        let id = self.add_hand_off(subgraph, Home::Engine(needs), Site::Here);
+        self.hand_offs[id].may_return = may_return;
+        id
     }
 
     pub fn move_on_request(&mut self, id: HandOffId) {

@@ -2,6 +2,7 @@
 
 use super::hand_offs::HandOff;
 use super::{Event, HandOffId, Home, Placement, PoolId, Purpose, Subgraph};
+use crate::checkpoints::Path;
 use crate::plan::PlanId;
 use crate::wire::ToRoot;
 use crate::{EngineId, MoveReason, Time};
@@ -62,16 +63,17 @@ pub(super) struct Request {
     pub want: u64,
     optional: bool,
     needs: Needs,
-    /// The item that it was made for, by which the root ranks it.
+    /// Those of the user that it was made for, by which the root ranks it.
     items: Vec<u64>,
+    path: Path,
 }
 
 /// A pool, as a hand-off that is about to wait in it sees it.
 #[derive(Debug)]
 pub(crate) struct PoolUse {
-    /// Its place in the program: the plan that this engine was given, and the steps from there. Its users then differ
-    /// only in their item numbers, so none waits for another's output.
-    pub step: (PlanId, Vec<usize>),
+    /// Its place in the program: the plan that this engine was given, the steps from there, and the call that gave it if
+    /// there may be several. Its users then differ only in their item numbers, so none waits for another's output.
+    pub step: (PlanId, Vec<usize>, String),
     pub tenure: Tenure,
     pub needs: Needs,
     pub size: usize,
@@ -117,8 +119,8 @@ pub(super) struct Pool {
 }
 
 impl Request {
-    fn serves(&self, items: &[u64]) -> bool {
-        !self.optional && *self.items <= *items
+    fn serves(&self, user: &Subgraph, is_unordered: bool) -> bool {
+        !self.optional && if is_unordered { self.path <= user.path } else { self.items <= user.items }
     }
 }
 
@@ -366,8 +368,23 @@ impl Placement {
             let needs = &self.hand_offs[*hand_off].pool_needs;
             pool.members_for(needs).next().is_some() || pool.wants.iter().any(|request| request.needs == *needs)
         };
+        // A new engine goes to the user that it was asked for: a later one may be unable to finish without that.
+        let first = self.first_waiting(pool).and_then(|it| Some((it, pool.free_member(&self.hand_offs[it])?)));
+        if pool.usage.is_unordered && first.is_some_and(|(_, engine)| pool.members[&engine].used == 0) {
+            return first;
+        }
         let mut items = pool.waiting.iter().take_while(is_provided_for);
         items.find_map(|&(_, hand_off)| Some((hand_off, pool.free_member(&self.hand_offs[hand_off])?)))
+    }
+
+    /// The waiting user that is earliest in the program.
+    fn first_waiting(&self, pool: &Pool) -> Option<HandOffId> {
+        let mut waiting = pool.waiting.iter().map(|&(_, hand_off)| hand_off);
+        if pool.usage.is_unordered {
+            waiting.min_by_key(|&it| &self.hand_offs[it].subgraph.path)
+        } else {
+            waiting.next()
+        }
     }
 
     /// The hand-offs on leaving members that can be started again elsewhere, once those queued there have been recalled.
@@ -396,18 +413,18 @@ impl Placement {
 
     /// Asks for engines while there are items to place, up to the pool's size. The run can't do without the first.
     fn grow_pool(&mut self, id: PoolId) {
-        let stranded = self.stranded(id);
+        let (stranded, waiting) = (self.stranded(id), self.first_waiting(&self.pools[id]));
         let pool = &mut self.pools[id];
         if pool.is_mixed {
             return self.grow_mixed_pool(id, stranded);
         }
-        let waiting = pool.waiting.first().map(|&(_, hand_off)| hand_off);
         let unstarted = || pool.queued().chain(pool.early.first().map(|&(_, hand_off)| hand_off)).next();
         let Some(hand_off) = waiting.or(stranded.first().copied()).or_else(unstarted) else { return };
         let staying = pool.staying().count();
         // A required request that was made for a later item would wait behind steps that need this one.
-        let items = &self.hand_offs[hand_off].subgraph.items;
-        let mut essential = staying == 0 && !pool.waiting.is_empty() && !pool.wants.iter().any(|it| it.serves(items));
+        let is_served =
+            pool.wants.iter().any(|it| it.serves(&self.hand_offs[hand_off].subgraph, pool.usage.is_unordered));
+        let mut essential = staying == 0 && !pool.waiting.is_empty() && !is_served;
         let unstarted = (pool.waiting.len() + pool.queued().count()).min(pool.spare_width());
         let placeless = (unstarted + stranded.len()).saturating_sub(pool.free_slots());
         let foreseen = pool.items.saturating_add(pool.usage.foreseen).min(pool.usage.width).saturating_sub(staying);
@@ -423,8 +440,8 @@ impl Placement {
 
     pub(super) fn request(&mut self, id: PoolId, hand_off: HandOffId, optional: bool) -> Request {
         let needs = self.hand_offs[hand_off].pool_needs.clone();
-        let items = self.hand_offs[hand_off].subgraph.items.clone();
-        Request { want: self.want(hand_off, Purpose::Pool(id), needs.clone(), optional), optional, needs, items }
+        let Subgraph { items, path, .. } = self.hand_offs[hand_off].subgraph.clone();
+        Request { want: self.want(hand_off, Purpose::Pool(id), needs.clone(), optional), optional, needs, items, path }
     }
 
     /// Each of the first items gets a slot of its kind, now or on an engine that is asked for. At the pool's size, an idle
@@ -446,8 +463,11 @@ impl Placement {
             if room.is_some_and(|room| *claims <= room) {
                 continue;
             }
-            let (optional, items) = (room.is_some(), &self.hand_offs[hand_off].subgraph.items);
-            let request = match unclaimed.iter().position(|it| it.needs == needs && (optional || it.serves(items))) {
+            let (optional, user) = (room.is_some(), &self.hand_offs[hand_off].subgraph);
+            let request = match unclaimed
+                .iter()
+                .position(|it| it.needs == needs && (optional || it.serves(user, pool.usage.is_unordered)))
+            {
                 Some(at) => unclaimed.swap_remove(at),
                 None if pool.staying().count() + pool.wants.len() + unclaimed.len() < size => {
                     self.request(id, hand_off, optional)

@@ -70,7 +70,9 @@ impl Placement {
     /// Whether its understudy has an engine, and only needs leave to race.
     pub fn awaits_race(&self, id: HandOffId) -> bool {
         self.understudy_of(id).map(|second| &self.hand_offs[second]).is_some_and(|second| {
+            // From the checkpoints of commands that have succeeded, it would win at once, and without their output.
             second.subgraph.may_race
+                && !(second.subgraph.runs_commands && self.hand_offs[id].pace.has_succeeded)
                 && matches!(second.site, Site::On { .. })
                 && second.understudy.is_some_and(|it| !it.is_racing)
         })
@@ -162,6 +164,9 @@ impl Placement {
         if stage == Stage::Unshipped {
             self.events.extend([Event::UnderstudyDropped(id), Event::Unplaced(id), Event::Placed(id)]);
         } else {
+            if self.hold(id, attempt) {
+                self.tell_delegate(id, ToDelegate::Hold);
+            }
             self.tell_delegate(id, ToDelegate::Promote(self.role_of(id)));
             self.events.push_back(Event::Promoted(id));
         }

@@ -22,6 +22,10 @@ impl Placement {
 
     pub fn validate_delegate_news(&self, from: Peer, attempt: u64, news: &ToOwner) -> Validity {
         const NOT_ITS_OWN: &str = "news of a subgraph that it doesn't run";
+        require(
+            !matches!(news, ToOwner::Stopped) || self.hand_off_of(attempt).is_none(),
+            "a stop that nobody ordered",
+        )?;
         let Some(id) = self.hand_off_of(attempt) else {
             // Outside a pool, a child goes with its one attempt.
             let purpose = self.children.get(&from.id).map(|child| child.purpose);

@@ -123,6 +123,10 @@ impl Streams {
         self.usage.unread >= self.limits.buffer_bytes / 2 + self.spool_quota() / 2 || self.is_spool_full(id)
     }
 
+    pub fn cannot_take_in(&self, id: StreamId) -> bool {
+        self.streams[id].taken_in && self.slow_reader(id).is_some() && self.is_out_of_room(id)
+    }
+
     /// The full streams, if it is time to look at them. Each is to be given to [`Self::review_stall`].
     pub fn take_stalled(&mut self) -> Vec<StreamId> {
         if self.stall_review_at().is_none_or(|due| self.now < due) {

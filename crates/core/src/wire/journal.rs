@@ -13,6 +13,8 @@ pub(crate) enum Entry {
     Claim(Path),
     /// The name of a claimed command, for advice, until its outputs are stored.
     Unfinished(Path, Option<String>),
+    /// How long the commands of other engines may outlive the root, if there may be any.
+    Orphans(Option<crate::Time>),
 }
 
 pub(crate) fn encode(entries: impl IntoIterator<Item = Entry>) -> Vec<u8> {

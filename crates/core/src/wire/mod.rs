@@ -198,6 +198,9 @@ pub(crate) enum ToDelegate {
     Race,
     /// To an understudy: it is the first attempt now.
     Promote(Role),
+    /// None of its commands may start, since those of an earlier attempt may still run.
+    Hold,
+    Proceed,
 }
 
 /// Whether an attempt at a scope has another beside it.
@@ -227,7 +230,7 @@ pub(crate) struct Start {
     pub blocks: Vec<(u32, Pos, bool)>,
     /// For each input, its name if a command may share it.
     pub shared: Vec<Option<SharedName>>,
-    /// Of the attempt, its lane, its role and the five above. A plan doesn't know the types of its arguments, so they can be
+    /// Of the attempt, its lane, role and hold, and the five above. A plan doesn't know the types of its arguments, so they can be
     /// checked only by this.
     pub digest: u64,
     pub inputs: Vec<Source>,
@@ -241,12 +244,15 @@ pub(crate) struct Start {
     /// If its commands must take turns with those of other items.
     pub lane: Option<Lane>,
     pub role: Role,
+    /// As [`ToDelegate::Hold`].
+    pub is_held: bool,
     pub premises: Premises,
 }
 
 impl Start {
     pub fn compute_digest(&self, attempt: u64) -> u64 {
-        digest_of(&(attempt, self.plan, &self.place, &self.args, &self.blocks, &self.shared, self.lane, self.role))
+        let part = (self.lane, self.role, self.is_held);
+        digest_of(&(attempt, self.plan, &self.place, &self.args, &self.blocks, &self.shared, part))
     }
 }
 
@@ -329,6 +335,8 @@ pub(crate) enum ToOwner {
     Stalled,
     /// It was an understudy, and failed. The delegate has dropped it.
     Withdrawn,
+    /// Answers an abort, once no command of the attempt runs, here or below.
+    Stopped,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -424,12 +432,14 @@ pub(crate) enum ToRoot {
     },
     Release {
         engine: EngineId,
+        /// Whether commands may still run there, so that [`FromRoot::Cleared`] must answer.
+        is_awaited: bool,
     },
-    /// `subgraphs` were running there. The loss counts against them if `charged`.
+    /// `subgraphs` were running there. The loss counts against them if `charged`. [`FromRoot::Cleared`] answers.
     Lost {
         engine: EngineId,
         reason: String,
-        subgraphs: Vec<String>,
+        subgraphs: Vec<(String, Path)>,
         charged: bool,
     },
     /// It sent a message that makes no sense.
@@ -486,7 +496,11 @@ pub(crate) enum ToRoot {
         name: String,
         text: Bytes,
     },
-    /// Answers [`FromRoot::StopCommands`], after the last of its log.
+    /// Its spool can take no more of what this subgraph makes, which would let that free its engine.
+    SpoolFull(String),
+    /// It is being drained, and waits for an engine.
+    Leaving,
+    /// Answers [`FromRoot::StopCommands`], after the last of its log. An orphan says it as it kills them.
     CommandsStopped,
     Redone(u64),
     /// Which of these engines are gone?
@@ -578,6 +592,10 @@ pub(crate) enum FromRoot {
     },
     /// Stop your commands, send what they still print, and exit.
     StopCommands,
+    /// No command runs any more on your former child, or below it.
+    Cleared {
+        engine: EngineId,
+    },
     /// Let go of idle engines: the run needs their places.
     Shed,
     /// The run's state has no room for more spare copies.

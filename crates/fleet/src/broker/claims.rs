@@ -5,7 +5,7 @@
 //! have served it. Among essential claims, the earlier in the program goes first.
 
 use crate::forecast::SiteId;
-use crate::past::without_items;
+use crate::past::blank_items;
 use crate::{EngineId, Want};
 use offshoot_graph::Needs;
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,7 +42,10 @@ pub(super) struct Claim {
     /// Where its deadline is counted from.
     pub since: Duration,
     pub engine: Option<EngineId>,
-    pub pinned: bool,
+    /// The engines at or below it, once for each `once` command that they run.
+    pins: Vec<EngineId>,
+    /// It was the earliest that waited when nothing moved, so it is essential wherever it stands.
+    is_promoted: bool,
     pub activity: Activity,
 }
 
@@ -89,6 +92,10 @@ pub(super) struct Claims {
 }
 
 impl Claim {
+    pub fn is_pinned(&self) -> bool {
+        !self.pins.is_empty()
+    }
+
     pub fn urgency(&self, claim: ClaimId) -> Urgency {
         let path = if self.standing == Standing::Essential { self.want.path.clone() } else { Vec::new() };
         Urgency { standing: self.standing, path, items: self.want.items.clone(), claim }
@@ -104,7 +111,7 @@ impl Claim {
 }
 
 fn place(want: &Want) -> Place {
-    (want.parent, without_items(&want.subgraph))
+    (want.parent, blank_items(&want.subgraph))
 }
 
 impl std::ops::Index<ClaimId> for Claims {
@@ -124,8 +131,16 @@ impl Claims {
         self.by_parent.insert((want.parent, id));
         site.into_iter().for_each(|site| _ = self.by_site.entry(site).or_default().insert(id));
         let activity = Activity::default();
-        let mut claim =
-            Claim { want, site, standing: Standing::Optional, since: now, engine: None, pinned: false, activity };
+        let mut claim = Claim {
+            want,
+            site,
+            standing: Standing::Optional,
+            since: now,
+            engine: None,
+            pins: Vec::new(),
+            is_promoted: false,
+            activity,
+        };
         claim.standing = self.standing(id, &claim);
         self.all.insert(id, claim);
         self.list(id);
@@ -181,13 +196,31 @@ impl Claims {
 
     pub fn pin(&mut self, now: Duration, engine: EngineId) {
         for id in self.lineage(engine).collect::<Vec<_>>() {
-            self.edit(id, |claim| claim.pinned = true);
+            self.edit(id, |claim| claim.pins.push(engine));
             self.review(now, Some(id));
         }
     }
 
+    pub fn unpin(&mut self, now: Duration, engine: EngineId) {
+        let place = |id, claim: &Claim| Some((id, claim.pins.iter().position(|&it| it == engine)?));
+        for (id, at) in Vec::from_iter(self.working().filter_map(|(_, id, claim)| place(id, claim))) {
+            self.edit(id, |claim| _ = claim.pins.swap_remove(at));
+            self.review(now, Some(id));
+        }
+    }
+
+    pub fn promote(&mut self, now: Duration, id: ClaimId) {
+        self.edit(id, |claim| claim.is_promoted = true);
+        self.review(now, Some(id));
+    }
+
+    /// The waiting claim that is first in the program, of those that aren't optional.
+    pub fn earliest_waiting(&self) -> Option<ClaimId> {
+        self.by_want.values().copied().filter(|&id| !self[id].want.optional).min_by_key(|&id| &self[id].want.path)
+    }
+
     /// A pool's engine has gone on to another item.
-    pub fn set_place(&mut self, engine: EngineId, items: Vec<u64>, path: Vec<u64>) {
+    pub fn set_place(&mut self, now: Duration, engine: EngineId, items: Vec<u64>, path: Vec<u64>) {
         let Some(id) = self.of_engine(engine) else { return };
         let claim = self.all.get_mut(&id).expect("the claim exists");
         claim.activity.unloaded = false;
@@ -197,8 +230,12 @@ impl Claims {
         }
         let before = std::mem::replace(&mut claim.want.items, items);
         if let Some(line) = self.places.get_mut(&place(&claim.want)).filter(|_| !claim.want.optional) {
+            let was_first = line.first().map(|&(_, first)| first);
             line.remove(&(before, id));
             line.insert((claim.want.items.clone(), id));
+            let is_first = line.first().map(|&(_, first)| first);
+            self.review(now, was_first);
+            self.review(now, is_first);
         }
     }
 
@@ -206,7 +243,7 @@ impl Claims {
     pub fn note_progress(&mut self, now: Duration, engine: EngineId) -> bool {
         let Some(claim) = self.by_engine.get(&engine).and_then(|id| self.all.get_mut(id)) else { return false };
         claim.activity.has_worked = true;
-        let counts = !(claim.pinned && claim.activity.unloaded);
+        let counts = !(claim.is_pinned() && claim.activity.unloaded);
         if counts {
             claim.activity.since = now;
         }
@@ -291,7 +328,7 @@ impl Claims {
         let first =
             || self.places.get(&place(&claim.want)).and_then(BTreeSet::first).is_some_and(|first| first.1 == id);
         match self.of_engine(claim.want.parent).map_or(Standing::Essential, |parent| self[parent].standing) {
-            _ if claim.pinned => Standing::Essential,
+            _ if claim.is_pinned() || claim.is_promoted => Standing::Essential,
             _ if claim.want.optional => Standing::Optional,
             _ if !first() => Standing::Later,
             Standing::Optional => Standing::Propping,

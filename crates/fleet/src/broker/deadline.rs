@@ -11,6 +11,8 @@ use std::time::Duration;
 const WATCH_PERIOD: Duration = Duration::from_secs(1);
 /// For a jam to be looked at, once its engines are known to stand still.
 const VERDICT_TIME: Duration = Duration::from_millis(1500);
+/// A source whose spool is full needs a lease to say so, and hears at the next beat that it should.
+const QUIET_TIMES_BEFORE_FAILING: u32 = 4;
 
 impl Broker {
     /// The engine is freeing its place, or working towards that.
@@ -51,6 +53,17 @@ impl Broker {
         self.stock.decisions.push_back(Decision::NoEngine { want: want.id, message });
         self.claims.remove(self.now, id);
         true
+    }
+
+    /// Whether a want is near its deadline while the run's own engines hold the places, and stand still. If they wait for
+    /// room in the spool, that should be the verdict.
+    pub(super) fn is_about_to_fail(&self) -> bool {
+        let first = self.claims.queued_kinds().filter_map(|needs| self.first_due(needs)).min();
+        first.is_some_and(|(due, id)| {
+            due <= self.now + self.quiet_time * QUIET_TIMES_BEFORE_FAILING
+                && self.verdict_on_rivals(id).is_some_and(|at| at <= self.now)
+                && !self.waits_for_earlier_item(id)
+        })
     }
 
     /// Under a short deadline, it isn't known by then whether the run's own engines will free a place.

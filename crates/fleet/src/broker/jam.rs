@@ -41,7 +41,7 @@ impl Broker {
         let all_stuck = rivals.iter().all(|&(engine, ..)| self.claims.is_stuck(engine));
         let mut victims: Vec<_> = rivals
             .iter()
-            .filter(|(_, _, claim)| !claim.pinned && claim.want.path > want.want.path)
+            .filter(|(_, _, claim)| !claim.is_pinned() && claim.want.path > want.want.path)
             .filter(|(_, _, claim)| {
                 all_stuck || is_quiet(claim) && (claim.activity.unloaded || !claim.activity.has_worked)
             })
@@ -67,13 +67,29 @@ impl Broker {
         true
     }
 
+    /// Standings are a guess at what the run can't do without. When nothing moves, the earliest step that waits is
+    /// essential whatever they say, if a later one has a place to give it.
+    pub(super) fn promote_earliest(&mut self) {
+        let Some(id) = self.claims.earliest_waiting() else { return };
+        let want = &self.claims[id];
+        let Some(shortage) = self.shortage(&want.want.needs).filter(|_| want.standing > Standing::Essential) else {
+            return;
+        };
+        let rivals = || self.rivals(want, &shortage.among).map(|(.., claim)| claim);
+        let is_quiet = self.claims.working().all(|(.., claim)| self.quiet_at(claim) <= self.now);
+        if is_quiet && rivals().any(|claim| !claim.is_pinned() && claim.want.path > want.want.path) {
+            self.claims.promote(self.now, id);
+            self.stale = true;
+        }
+    }
+
     /// Moves engines off the only machine that would do, unless one of them is getting on with its work.
     pub(super) fn step_aside(&mut self, engines: &[EngineId]) {
         let is_short = |needs| self.shortage(needs).is_some() && !self.claims.queue(needs).essential.is_empty();
         let may_go = |&engine: &EngineId| match self.claims.of_engine(engine).map(|id| &self.claims[id]) {
             Some(claim) => {
                 let is_idle = self.claims.is_stuck(engine) || self.quiet_at(claim) <= self.now;
-                !claim.pinned && (is_idle || claim.standing > Standing::Essential)
+                !claim.is_pinned() && (is_idle || claim.standing > Standing::Essential)
             }
             None => true,
         };

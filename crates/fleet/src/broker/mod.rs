@@ -78,8 +78,10 @@ impl Broker {
     /// Replaces any waiting want with the same id.
     pub fn want(&mut self, now: Duration, want: Want) {
         self.unwant(now, want.id);
-        want.replaces.into_iter().for_each(|engine| self.expect_loss(engine));
+        // First, or it would count as one of the engines that are foreseen below it.
+        let replaces = want.replaces;
         self.take_want(want);
+        replaces.into_iter().for_each(|engine| self.expect_loss(engine));
     }
 
     /// Asks at once for all that is below a silent engine, since that would be lost with it.
@@ -163,13 +165,19 @@ impl Broker {
 
     /// The engine now works at this place, which may be later than the one that it was wanted for.
     pub fn working_on(&mut self, engine: EngineId, items: Vec<u64>, path: Vec<u64>) {
-        self.claims.set_place(engine, items, path);
+        self.claims.set_place(self.now, engine, items, path);
     }
 
-    /// The engine is about to start a `once` command, so neither it nor its ancestors are ever evicted.
+    /// The engine is about to start a `once` command, so neither it nor its ancestors are evicted until `unpin`.
     pub fn pin(&mut self, engine: EngineId) {
         self.stale = true;
         self.claims.pin(self.now, engine);
+    }
+
+    /// The outputs of one of its `once` commands are stored, so another attempt would only replay them.
+    pub fn unpin(&mut self, engine: EngineId) {
+        self.stale = true;
+        self.claims.unpin(self.now, engine);
     }
 
     /// The engine is silent and about to be released. It would never use its time to stop, so it gets none.
@@ -285,6 +293,7 @@ impl Broker {
     pub fn is_busy(&mut self, now: Duration) -> bool {
         self.set_time(now);
         let is_awaited = self.claims.waiting().any(|claim| !claim.want.optional || claim.want.replaces.is_some());
+        let is_awaited = is_awaited && !self.is_about_to_fail();
         is_awaited || self.claims.working().any(|(_, _, claim)| self.now < self.quiet_at(claim))
     }
 

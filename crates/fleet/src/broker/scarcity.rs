@@ -45,14 +45,20 @@ pub(super) struct Scarcity {
 
 impl Broker {
     pub(super) fn queued(&mut self, engine: EngineId, reason: String, among: Needs) {
-        let Some(record) = self.stock.get(engine).filter(|record| record.stage == Stage::Asked) else { return };
+        // It is said again when another limit comes to stand in its way.
+        let Some(record) = self.stock.get(engine).filter(|it| matches!(it.stage, Stage::Asked | Stage::Queued)) else {
+            return;
+        };
+        let is_new = record.stage == Stage::Asked;
         self.scarcity.crowded.insert(among.clone(), self.now + CROWDED_TIME);
         let kind = self.stock.kind(&record.needs.clone());
-        kind.pace.queued();
         if kind.shortage.replace(Shortage { reason, among }).is_none() {
             kind.relief_at = self.now + SETTLE_TIME;
         }
-        self.stock.advance(self.now, engine, Stage::Queued);
+        if is_new {
+            kind.pace.queued();
+            self.stock.advance(self.now, engine, Stage::Queued);
+        }
     }
 
     /// Gives way to another run.
@@ -69,6 +75,23 @@ impl Broker {
             }
         }
         self.scarcity.crowded.insert(among, self.now + CROWDED_TIME);
+    }
+
+    /// The engine is being drained. If it only waits for a child that isn't coming, it gives its work back: that child's
+    /// host may be waiting for it to end.
+    pub fn leaving(&mut self, now: Duration, engine: EngineId) {
+        self.tick(now);
+        let is_in_vain = |id: ClaimId| {
+            let Claim { want, since, .. } = &self.claims[id];
+            *since + PATIENCE <= self.now && self.stock.kinds.get(&want.needs).is_none_or(|kind| kind.unused() == 0)
+        };
+        let is_idle = |claim: &Claim| !claim.is_pinned() && self.quiet_at(claim) <= self.now;
+        if self.claims.of_engine(engine).is_some_and(|id| is_idle(&self.claims[id]))
+            && self.claims.is_stuck(engine)
+            && self.claims.children(engine).all(is_in_vain)
+        {
+            self.evict(engine);
+        }
     }
 
     /// The engine is finishing.
@@ -173,6 +196,9 @@ impl Broker {
         };
         let Some(victim) = victim else {
             let has_evicted = among.filter(|_| essential).is_some_and(|among| self.break_jam(urgency.claim, &among));
+            if !has_evicted {
+                self.promote_earliest();
+            }
             return if has_evicted { RELEASE_TIME } else { REVIEW_PERIOD };
         };
         self.evict(victim);
@@ -201,7 +227,7 @@ impl Broker {
     /// The engine that is least missed: one that is stuck anyway, or else the least urgent.
     fn victim(&self, among: &Needs, may_go: impl Fn(&Claim, bool) -> bool) -> Option<EngineId> {
         let rivals = self.claims.working().filter(|(engine, _, claim)| {
-            !claim.pinned && is_among(&claim.want.needs, among) && self.is_working(*engine)
+            !claim.is_pinned() && is_among(&claim.want.needs, among) && self.is_working(*engine)
         });
         let rated = rivals.map(|(engine, id, claim)| (self.claims.is_stuck(engine), claim, id, engine));
         let allowed = rated.filter(|(stuck, claim, ..)| may_go(claim, *stuck));

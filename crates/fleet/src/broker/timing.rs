@@ -146,6 +146,8 @@ impl Broker {
         for id in self.claims.at_site(site).clone() {
             match self.claims[id].engine {
                 _ if !must_wait(&self.claims[id].want) => continue,
+                // While engines are short, two steps could take turns at looking as if they were under way.
+                None if self.is_crowded(&self.claims[id].want.needs) => continue,
                 None => {
                     let want = self.claims.remove(self.now, id).expect("it exists").want;
                     self.schedule.later.entry(site).or_default().held.insert(want.id, want);
@@ -168,7 +170,7 @@ impl Broker {
         let claim = &self.claims[id];
         let is_idle = !claim.activity.has_worked || self.quiet_at(claim) <= self.now;
         let is_guess = self.schedule.later[&site].guessed.contains(&claim.want.id);
-        is_guess && is_idle && self.schedule.site(site).is_inert && !claim.pinned
+        is_guess && is_idle && self.schedule.site(site).is_inert && !claim.is_pinned()
     }
 
     /// Whether the command is at work, or its engine is on its way. A resumed run may never start it.
@@ -177,7 +179,11 @@ impl Broker {
             // It is the first item's command, and a later item's engine may be waiting for that item to end.
             let claims = self.schedule.forecast.commands[id].site.into_iter().flat_map(|it| self.claims.at_site(it));
             let first = claims.map(|&claim| &self.claims[claim]).find(|it| it.want.items.iter().all(|&item| item == 0));
-            first.is_some_and(|claim| claim.engine.is_none() || self.now < claim.activity.bound_at + self.quiet_time)
+            // An optional want has no deadline, so it may wait for ever.
+            first.is_some_and(|claim| match claim.engine {
+                None => !claim.want.optional,
+                Some(_) => self.now < claim.activity.bound_at + self.quiet_time,
+            })
         };
         match self.schedule.progress(id) {
             Progress::Ahead => is_coming(),

@@ -33,6 +33,7 @@ pub struct Command {
     pub witness: Witness,
     /// Its place among the attempts of its name.
     pub attempt: usize,
+    pub has_started: bool,
     /// As in [`crate::oracle::Ending`].
     pub followed: usize,
     /// Whether a step is scheduled.
@@ -72,6 +73,7 @@ impl Command {
             process: Process::start(script, 0),
             witness: Witness::new(spec),
             attempt: 0,
+            has_started: false,
             followed: 0,
             laid_out: Vec::new(),
             busy: false,
@@ -98,7 +100,7 @@ impl Command {
 
     /// Starts its process, as this attempt.
     pub fn start(&mut self, attempt: usize, ends_at: Time) {
-        (self.attempt, self.ends_at) = (attempt, ends_at);
+        (self.attempt, self.ends_at, self.has_started) = (attempt, ends_at, true);
         self.process = Process::start(self.process.script.clone(), attempt as u64 + 1);
         self.laid_out.drain(..).for_each(|piece| self.process.read(&piece));
     }

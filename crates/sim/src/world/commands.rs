@@ -94,9 +94,25 @@ impl World<'_> {
         id < self.root || self.effort.events.iter().any(is_given_up)
     }
 
+    /// Only `duplicate` lets a command start beside another attempt at it, even an earlier root's.
+    fn check_alone(&self, engine: EngineId, script: &Script) -> Checked {
+        let is_guarded = |machine: &Machine| machine.guarded_until.is_none_or(|until| until > self.now);
+        let runs_it = |machine: &Machine| {
+            machine
+                .commands
+                .values()
+                .any(|it| it.process.script.name == script.name && it.is_running() && it.has_started)
+        };
+        let may_race = script.duplicate || self.scenario.has_unmarked_races;
+        let others = self.machines.iter().filter(|(_, machine)| is_guarded(machine) && runs_it(machine));
+        let others = Vec::from_iter(others.map(|(&other, _)| other).filter(|_| !may_race));
+        Failure::unless(others.is_empty(), Check::Lease, "two attempts at once", (&script.name, engine, others))
+    }
+
     fn record_start(&mut self, engine: EngineId, script: &Script) -> Checked {
         self.check_order(engine, script)?;
         self.check_clean_up(engine, script)?;
+        self.check_alone(engine, script)?;
         let attempts = self.history.entry(script.name.clone()).or_default();
         let attempt = attempts.len();
         Failure::unless(!script.once || attempt == 0, Check::Once, "a once command started twice", &script.name)?;

@@ -13,6 +13,7 @@ mod links;
 mod moving;
 mod named_pools;
 mod only_once;
+mod places;
 mod queueing;
 mod repeating;
 mod resuming;

@@ -51,3 +51,17 @@ fn each_consumer_of_a_shuffle_gets_its_own_parts() {
     assert_eq!(by_path.len(), 9);
     assert_eq!(folder.text("received").lines().collect::<Vec<_>>(), by_path);
 }
+
+#[test]
+fn a_stopped_item_keeps_its_engine_while_its_chunks_are_wanted() {
+    let folder = Folder::new();
+    std::fs::create_dir(folder.path("in")).unwrap();
+    let inputs = ["in/a", "in/b", "in/c"].map(|name| folder.input(name, 8 * MIB));
+    let body = r#"read_files("in/*")
+        | each(f => { f.data | xor(1) | file(f.path) } on engine(), width: 2) | take(1) | write_files("out")"#;
+    for _ in 0..5 {
+        let events = folder.start_body(body, "--timeout 60s").succeeds().events;
+        assert_eq!(events.started().iter().filter(|it| it.subgraph.contains("[0]")).count(), 1);
+        assert_same(&folder.read("out/a"), &xor(inputs[0].clone(), 1));
+    }
+}

@@ -101,7 +101,7 @@ fn what_a_moved_command_prints_as_it_stops_stays_in_its_own_log() {
         if [ "$(tally step)" = 2 ]; then echo second >&2; hold go; exit; fi
         trap 'hold stopping; echo "first stops" >&2; exit 1' TERM
         hold never & wait
-    ''') on engine()"#;
+    ''', duplicate: true) on engine()"#;
     let mut run = folder.start_body(body, "--lease 30s --grace 30s");
     run.until_held("never", 1);
     folder.ask(&format!("hand-off {} work", run.state));

@@ -116,8 +116,9 @@ fn a_zombie_that_wakes_after_its_parent_died_changes_nothing() {
     let (parent, zombie) = (run.engine_at(2), run.engine_at(3));
     folder.signal(zombie.pid, Signal::STOP);
     run.lose(&parent);
-    run.until_held("step", 2);
+    run.engine(&zombie.subgraph, 2);
     let woke = folder.try_signal(zombie.pid, Signal::CONT);
+    run.until_held("step", 2);
     folder.release("go");
     run.succeeds();
     assert!(woke, "the zombie was ended before it could wake");

@@ -1,0 +1,82 @@
+//! No attempt at a command starts while the one before it runs.
+
+use crate::support::processes::Signal;
+use crate::support::*;
+
+/// It fails if another attempt has its lock, and takes a second to stop.
+const ALONE: &str = r#"
+    exec 9> "$LC_TEST_FOLDER/lock"
+    flock -n 9
+    trap 'sleep 1; exit 1' TERM
+    hold work"#;
+
+fn finish_with_second_attempt(folder: &Folder, mut run: Run<'_>) {
+    run.until_held("work", 2);
+    folder.release("work");
+    run.succeeds();
+}
+
+#[test]
+fn a_drained_command_is_gone_first() {
+    for place in ["engine()", "pool(size: 1)"] {
+        let folder = Folder::new();
+        let mut run = folder.start_body(&format!("range(1) | each(n => sh('''{ALONE}''') on {place}) | stdout()"), "");
+        run.until_held("work", 1);
+        let engine = run.engine_at(1).engine;
+        folder.ask(&format!("drain {} {engine}", run.state));
+        finish_with_second_attempt(&folder, run);
+    }
+}
+
+#[test]
+fn a_command_that_is_moved_off_the_root_is_gone_first() {
+    let folder = Folder::new();
+    let mut run = folder.start_body(&format!("let work = sh('''{ALONE}'''); work | stdout()"), "");
+    run.until_held("work", 1);
+    folder.ask(&format!("hand-off {} work", run.state));
+    finish_with_second_attempt(&folder, run);
+}
+
+#[test]
+fn a_command_that_is_taken_back_is_gone_first() {
+    let folder = Folder::new();
+    let source = "sh('''head -c 100000 /dev/urandom; hold source''') on engine()";
+    let script = ALONE.replace("hold work", "head -c 1000 > /dev/null; hold work");
+    let mut run = folder.start_body(&format!("{source} | sh('''{script}''') | stdout()"), "");
+    run.until_held("work", 1);
+    let engine = run.engine_at(1);
+    run.lose(&engine);
+    folder.release("source");
+    finish_with_second_attempt(&folder, run);
+}
+
+#[test]
+fn a_frozen_engine_that_is_drained_is_waited_out() {
+    let folder = Folder::new();
+    let mut run = folder.start_body(&format!("sh('''{ALONE}''') on engine() | stdout()"), "--lease 5s");
+    run.until_held("work", 1);
+    let engine = run.engine_at(1);
+    folder.signal(engine.pid, Signal::STOP);
+    folder.ask(&format!("drain {} {}", run.state, engine.engine));
+    finish_with_second_attempt(&folder, run);
+}
+
+#[test]
+fn a_frozen_engine_below_a_killed_one_is_waited_out() {
+    let folder = Folder::new();
+    let body = format!("{{ sh('''{ALONE}''') on engine() | xor(0) }} on engine() | stdout()");
+    let mut run = folder.start_body(&body, "--lease 5s");
+    run.until_held("work", 1);
+    folder.signal(run.engine_at(2).pid, Signal::STOP);
+    folder.kill(run.engine_at(1).pid);
+    finish_with_second_attempt(&folder, run);
+}
+
+#[test]
+fn a_killed_roots_engines_are_waited_out() {
+    let folder = Folder::new();
+    let mut run = folder.start_body(&format!("sh('''{ALONE}''') on engine() | stdout()"), "--lease 5s");
+    run.until_held("work", 1);
+    let (state, _) = run.crash();
+    finish_with_second_attempt(&folder, folder.resume(&state, "--lease 3s"));
+}

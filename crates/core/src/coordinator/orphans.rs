@@ -1,0 +1,112 @@
+//! Follows the engines that were sent away with commands, until each says that those are gone or its lease has ended.
+//! Their former parents hold the next attempts until then. The engines of an earlier root can only be waited out.
+
+use super::{Coordinator, Directive};
+use crate::wire::FromRoot;
+use crate::wire::journal::{Entry, encode};
+use crate::{EngineId, JournalOrder, Outcome, Peer, Status, Time};
+use std::collections::BTreeMap;
+
+struct Orphan {
+    /// Itself, and the engines that were above it.
+    lineage: Vec<EngineId>,
+    until: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Orphans {
+    engines: BTreeMap<EngineId, Orphan>,
+    /// The parents that wait for [`FromRoot::Cleared`], by their former children.
+    awaited: BTreeMap<EngineId, Peer>,
+    /// The journal's last [`Entry::Orphans`].
+    pub journalled: Option<Time>,
+    /// While that is being saved: its receipt, and the engines that have greeted the root meanwhile, with their pids.
+    pub unsaved: Option<(u64, Vec<(Peer, u32)>)>,
+    earlier_until: Option<Time>,
+}
+
+impl Orphans {
+    pub fn are_of_earlier_root(&self) -> bool {
+        self.earlier_until.is_some()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.engines.values().map(|orphan| orphan.until).chain(self.earlier_until).min()
+    }
+}
+
+impl Coordinator {
+    /// Call it while the engine is still on the roster.
+    pub(super) fn follow_orphan(&mut self, engine: EngineId, until: Time) {
+        let lineage = std::iter::successors(Some(engine), |it| self.members.get(it)?.parent).collect();
+        self.orphans.engines.insert(engine, Orphan { lineage, until });
+    }
+
+    /// Its parent has only now stopped renewing its lease, so the wait counts from here if it was given up before.
+    pub(super) fn renew_orphans(&mut self, engine: EngineId) {
+        let below = self.orphans.engines.values_mut().filter(|orphan| orphan.lineage.contains(&engine));
+        below.for_each(|orphan| orphan.until = self.now + self.settings.lease);
+    }
+
+    pub(super) fn await_orphans(&mut self, parent: Peer, engine: EngineId) {
+        self.orphans.awaited.insert(engine, parent);
+        self.answer_if_cleared(engine);
+    }
+
+    /// The engine's commands are gone.
+    pub(super) fn forget_orphan(&mut self, engine: EngineId) {
+        let Some(Orphan { lineage, .. }) = self.orphans.engines.remove(&engine) else { return };
+        lineage.into_iter().for_each(|above| self.answer_if_cleared(above));
+    }
+
+    fn answer_if_cleared(&mut self, engine: EngineId) {
+        let Some(&parent) = self.orphans.awaited.get(&engine) else { return };
+        if !self.orphans.engines.values().any(|orphan| orphan.lineage.contains(&engine)) {
+            self.orphans.awaited.remove(&engine);
+            if self.members.contains_key(&parent.id) {
+                self.tell(parent, FromRoot::Cleared { engine });
+            }
+        }
+    }
+
+    pub(super) fn expire_orphans(&mut self) {
+        let expired = self.orphans.engines.iter().filter(|(_, orphan)| orphan.until <= self.now);
+        Vec::from_iter(expired.map(|(&engine, _)| engine)).into_iter().for_each(|engine| self.forget_orphan(engine));
+        if self.orphans.earlier_until.take_if(|until| *until <= self.now).is_some() {
+            self.direct(Directive::LetCommandsStart);
+        }
+    }
+
+    /// Holds every command, and `finally`, if the last root didn't see its engines off.
+    pub(super) fn outwait_earlier_root(&mut self) {
+        if let Some(lease) = self.orphans.journalled {
+            self.orphans.earlier_until = Some(self.now.saturating_add(lease));
+            self.direct(Directive::HoldCommands);
+        }
+    }
+
+    /// An engine is asked for. None is let in until a later root is sure to know that it may outlive this one.
+    pub(super) fn journal_lease(&mut self) {
+        let lease = Some(self.settings.lease);
+        if self.orphans.journalled < lease {
+            self.orphans.journalled = lease;
+            let id = self.outbox.new_id();
+            self.orphans.unsaved = Some((id, Vec::new()));
+            self.journal(JournalOrder::Commit { id, record: encode([Entry::Orphans(lease)]), acks: Vec::new() });
+        }
+    }
+
+    pub(super) fn admit_if_saved(&mut self, id: u64) {
+        if let Some((_, greetings)) = self.orphans.unsaved.take_if(|(receipt, _)| *receipt == id) {
+            greetings.into_iter().for_each(|(peer, pid)| self.on_hello(peer, pid));
+        }
+    }
+
+    /// Spares a later root the wait, if every engine is known to be gone.
+    pub fn last_record(&mut self, outcome: &Outcome) -> Option<JournalOrder> {
+        self.expire_orphans();
+        let is_resumable = outcome.status != Status::Succeeded && self.orphans.journalled.is_some();
+        (is_resumable && self.orphans.poll_timeout().is_none())
+            .then(|| JournalOrder::Append { record: encode([Entry::Orphans(None)]) })
+    }
+}
