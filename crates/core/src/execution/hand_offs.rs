@@ -296,6 +296,7 @@ impl Execution {
 
     /// Takes in what a child makes, so that it can end before its readers do.
     pub(super) fn unload(&mut self, engine: EngineId) {
+        self.placement.recall_from_member(engine);
         for hand_off in self.placement.hand_offs_on(engine) {
             self.nodes[self.hand_offs[hand_off]].outs.iter().for_each(|&out| self.streams.take_in(out));
         }

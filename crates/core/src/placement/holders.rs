@@ -50,6 +50,13 @@ impl Placement {
         self.outbox.send(self.children[&engine].peer, Body::Lease(Lease::Recall));
     }
 
+    /// A pool's engine may still hold what its finished items have lent. If it were given back with that, they would run again.
+    pub fn recall_from_member(&mut self, engine: EngineId) {
+        if self.children.get(&engine).is_some_and(|child| child.may_hold) {
+            self.recall_holder(engine);
+        }
+    }
+
     pub(super) fn recall_holders(&mut self) {
         let holders = self.children.iter().filter(|(_, child)| child.purpose == Purpose::Holder);
         holders.map(|(&engine, _)| engine).collect::<Vec<_>>().into_iter().for_each(|it| self.recall_holder(it));

@@ -152,3 +152,18 @@ fn so_is_one_that_cannot_keep_the_input() {
     run.ends("over_limit").assert_says("--spool");
     assert!(feeder.join().unwrap().is_err());
 }
+
+#[test]
+fn a_pools_engine_hands_over_what_it_has_lent_before_it_is_given_back() {
+    let body = r#"
+        let workers = pool(size: 1, slots: 2)
+        let input = random_bytes(200000, 91) | chunks(50001) | each(part => part.data | sh('''cat'''), width: 1)
+        let rounds = input | chunks(66667) | each(round => {
+            let copy = input | chunks(66667) | each(it => it.data | sh('''cat''', repeatable: true) on engine(), width: 1)
+            copy | zstd(1) on workers | unzstd() on pool(size: 2, slots: 2, tags: ["gpu"])
+        }, width: 1)
+        rounds | sh('''cat''', repeatable: true) on workers | sha256() | bytes() | stdout()
+    "#;
+    let ended = Folder::new().start_body(body, "--lease 2s --capacity 1 --timeout 100s").succeeds();
+    assert_eq!(ended.text(), printed_on("--single", body));
+}
