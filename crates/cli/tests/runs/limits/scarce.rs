@@ -70,7 +70,10 @@ fn a_named_pools_new_engine_goes_to_its_earliest_user() {
         let v29 = v27
         "{v29 | sha256()}" | bytes() | stdout()
     "#;
-    assert_eq!(printed_on("--capacity 3", body), printed_on("--single", body));
+    // The circle needs the steps to come in one order, which most runs have.
+    let (folders, expected) = ([(); 4].map(|()| Folder::new()), printed_on("--single", body));
+    let runs = folders.each_ref().map(|folder| folder.start_body(body, "--lease 2s --capacity 3"));
+    runs.into_iter().for_each(|run| assert_eq!(run.succeeds().text(), expected));
 }
 
 #[test]
