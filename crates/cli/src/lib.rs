@@ -77,6 +77,9 @@ pub fn main_with(extra: impl Fn(&mut Registry)) -> ExitCode {
     offshoot_builtins::typed::abort_on_own_panics();
     offshoot_run::secrets::conceal_credentials();
     offshoot_os::supervise::leave_an_init_behind();
+    let mut own = Registry::default();
+    extra(&mut own);
+    offshoot_engine::note_own_treatments(&own);
     let result = match parse_command() {
         Ok(command) => command.run(Treatments { extra: &extra }),
         Err(request) if !request.use_stderr() => {

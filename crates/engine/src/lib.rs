@@ -14,6 +14,7 @@ mod resident;
 mod root;
 mod spool;
 mod squeeze;
+mod version;
 mod workers;
 
 pub use child::run_child;
@@ -21,6 +22,7 @@ pub use root::control::{ask_root, is_live};
 pub use root::events::EventFile;
 pub use root::logs::{LogEntry, LogReader};
 pub use root::{Launch, Orchestrator, REPLACED, Root, Successor};
+pub use version::note_own_treatments;
 
 /// Tells the user. It may be called under the core's lock.
 fn warn(message: impl std::fmt::Display) {

@@ -63,7 +63,7 @@ impl Membership {
             silence: self.settings.lease / 4,
             relay: root.map(link_peer),
             memory_bytes: self.memory_bytes,
-            ..Options::default()
+            version: crate::version::version()?,
         };
         let network = Network::bind(runtime.clone(), &self.keys, id, options, Arc::new(driver.clone()))?;
         let me = core_peer(network.local());

@@ -3,6 +3,7 @@
 use crate::error::{Error, ErrorKind, Result, explain};
 use crate::exchange::{Connector, exchange};
 use crate::settings::Settings;
+use crate::signer::Signer;
 use bytes::Bytes;
 use futures::{Stream, stream};
 use http::{Method, Response, StatusCode};
@@ -23,6 +24,7 @@ pub struct Bucket {
     pub name: String,
     pub client: AmazonS3,
     pub settings: Settings,
+    signer: Signer,
 }
 
 /// A request that is made without the library.
@@ -47,9 +49,12 @@ impl Bucket {
 
     fn connect(name: &str) -> Result<Self, String> {
         let settings = Settings::from_environment().map_err(|error| error.message)?;
-        let builder = settings.builder.clone().with_bucket_name(name).with_http_connector(Connector);
+        let signer = Signer::default();
+        let builder = settings.builder.clone().with_bucket_name(name).with_http_connector(Connector(signer.clone()));
         let client = builder.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() }).build();
-        Ok(Self { name: name.into(), client: client.map_err(|error| explain(&error))?, settings })
+        let client = client.map_err(|error| explain(&error))?;
+        signer.set(client.credentials().clone(), settings.region.clone());
+        Ok(Self { name: name.into(), client, settings, signer })
     }
 
     pub fn path_of(&self, key: &str) -> String {
@@ -76,7 +81,7 @@ impl Bucket {
         let signer = AwsAuthorizer::new(&keys, "s3", &self.settings.region).with_sign_payload(len == 0);
         signer.try_authorize(&mut signed, None)?;
 
-        let answer = exchange(&signed.into_parts().0, len, body).await.map_err(Error::other)?;
+        let answer = exchange(&signed.into_parts().0, &self.signer, len, body).await.map_err(Error::other)?;
         let kind = match answer.status() {
             status if status.is_success() => return Ok(answer),
             StatusCode::NOT_FOUND => ErrorKind::Missing,

@@ -6,6 +6,7 @@
 use crate::answers::{Trouble, expected_document, judge};
 use crate::error::explain;
 use crate::limits::{self, FIRST_SILENCE_MAX, PAUSES, SILENCES_MAX};
+use crate::signer::Signer;
 use backon::Retryable;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -19,7 +20,7 @@ use object_store::client::{
 };
 use parking_lot::Mutex;
 use std::io;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
@@ -34,13 +35,36 @@ const BYTES_A_SECOND_MIN: u64 = 256 << 10;
 /// How soon a wait notices that the process is ending.
 const CHECK_PERIOD: Duration = Duration::from_secs(1);
 
+static REPEATED_BEGINS: AtomicU32 = AtomicU32::new(0);
+
+/// How often this process has repeated a request to begin an upload. Each may have left one whose id nobody knows.
+pub fn repeated_begins() -> u32 {
+    REPEATED_BEGINS.load(Relaxed)
+}
+
 /// `body` gives `len` bytes, anew for each try. A lasting refusal is an answer, whose body is its reason.
-pub async fn exchange<S>(request: &Parts, len: u64, body: impl Fn() -> S) -> Result<Response<Bytes>, String>
+pub async fn exchange<S>(
+    request: &Parts,
+    signer: &Signer,
+    len: u64,
+    body: impl Fn() -> S,
+) -> Result<Response<Bytes>, String>
 where
     S: Stream<Item = io::Result<Bytes>> + Send + 'static,
 {
     let silences = AtomicU32::new(0);
-    let once = || try_once(request, len, body(), FIRST_SILENCE_MAX * (1 << silences.load(Relaxed)));
+    let (began, is_repeat) = (Instant::now(), AtomicBool::new(false));
+    let once = || {
+        let (body, is_repeat) = (body(), is_repeat.swap(true, Relaxed));
+        let silence = FIRST_SILENCE_MAX * (1 << silences.load(Relaxed));
+        async move {
+            if is_repeat && expected_document(request) == Some("InitiateMultipartUploadResult") {
+                REPEATED_BEGINS.fetch_add(1, Relaxed);
+            }
+            let renewed = if is_repeat { signer.renew(request, began.elapsed()).await } else { None };
+            try_once(renewed.as_ref().unwrap_or(request), len, body, silence).await
+        }
+    };
     let is_worth_another = |trouble: &Trouble| match trouble {
         _ if limits::is_ending() => false,
         Trouble::Passing(_) => true,
@@ -122,12 +146,12 @@ fn client() -> Result<&'static reqwest::Client, Trouble> {
 }
 
 /// Takes the library's requests.
-#[derive(Debug)]
-pub struct Connector;
+#[derive(Clone, Debug)]
+pub struct Connector(pub Signer);
 
 impl HttpConnector for Connector {
     fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Self))
+        Ok(HttpClient::new(self.clone()))
     }
 }
 
@@ -136,7 +160,8 @@ impl HttpService for Connector {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (request, body) = request.into_parts();
         let whole = || body.clone().into_data_stream().map_err(io::Error::other);
-        let answer = exchange(&request, body.content_length() as u64, || whole().map_ok(pieces).try_flatten()).await;
+        let answer =
+            exchange(&request, &self.0, body.content_length() as u64, || whole().map_ok(pieces).try_flatten()).await;
         let answer = answer.map_err(|why| HttpError::new_boxed(HttpErrorKind::Unknown, why.into()))?;
         Ok(answer.map(Into::into))
     }

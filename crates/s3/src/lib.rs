@@ -14,9 +14,11 @@ mod object;
 mod profile;
 mod runtime;
 mod settings;
+mod signer;
 mod upload;
 
 pub use error::{Error, ErrorKind, Result, explain};
+pub use exchange::repeated_begins;
 pub use listing::Listed;
 pub use object::{Head, Metadata, Object};
 pub use runtime::{Task, wait};

@@ -9,10 +9,10 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use tokio::sync::Mutex;
 
-/// Keys are fetched again after this long. Tools that hand out temporary ones renew them at least ten minutes ahead.
+/// Keys are fetched again after this long, or once half of the time that they had left has passed.
 const KEYS_AGE_MAX: Duration = Duration::from_secs(60);
 
 type Entries = BTreeMap<String, String>;
@@ -20,6 +20,7 @@ type Entries = BTreeMap<String, String>;
 pub struct Profile {
     name: String,
     entries: Entries,
+    /// With when to fetch them again.
     keys: Mutex<Option<(Instant, Arc<AwsCredential>)>>,
 }
 
@@ -29,6 +30,7 @@ struct PrintedKeys {
     access_key_id: String,
     secret_access_key: String,
     session_token: Option<String>,
+    expiration: Option<String>,
 }
 
 impl Profile {
@@ -54,22 +56,24 @@ impl CredentialProvider for Profile {
 
     async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
         let mut known = self.keys.lock().await;
-        if let Some((_, keys)) = known.as_ref().filter(|(fetched, _)| fetched.elapsed() < KEYS_AGE_MAX) {
+        if let Some((_, keys)) = known.as_ref().filter(|(due, _)| Instant::now() < *due) {
             return Ok(keys.clone());
         }
         let name = self.name.clone();
         let keys = tokio::task::spawn_blocking(move || fetch_keys(&name)).await?;
-        let keys = keys.map_err(|why| object_store::Error::Generic { store: "S3", source: why.into() })?;
-        Ok(known.insert((Instant::now(), Arc::new(keys))).1.clone())
+        let (keys, life) = keys.map_err(|why| object_store::Error::Generic { store: "S3", source: why.into() })?;
+        let due = Instant::now() + life.map_or(KEYS_AGE_MAX, |life| KEYS_AGE_MAX.min(life / 2));
+        Ok(known.insert((due, Arc::new(keys))).1.clone())
     }
 }
 
-fn fetch_keys(name: &str) -> Result<AwsCredential, String> {
+/// With how long they last, if that is known.
+fn fetch_keys(name: &str) -> Result<(AwsCredential, Option<Duration>), String> {
     let mut entries = read_entries(name)?;
     let mut take = |name: &str| entries.remove(name);
     match (take("role_arn"), take("aws_access_key_id").zip(take("aws_secret_access_key")), take("credential_process")) {
         (None, Some((key_id, secret_key)), _) => {
-            Ok(AwsCredential { key_id, secret_key, token: take("aws_session_token") })
+            Ok((AwsCredential { key_id, secret_key, token: take("aws_session_token") }, None))
         }
         (None, None, Some(command)) => {
             run_for_keys(&command).map_err(|why| format!("the `credential_process` of the profile `{name}` {why}"))
@@ -81,7 +85,7 @@ fn fetch_keys(name: &str) -> Result<AwsCredential, String> {
     }
 }
 
-fn run_for_keys(command: &str) -> Result<AwsCredential, String> {
+fn run_for_keys(command: &str) -> Result<(AwsCredential, Option<Duration>), String> {
     let [shell, flag] = if cfg!(windows) { ["cmd", "/C"] } else { ["sh", "-c"] };
     let output = Command::new(shell).args([flag, command]).stdin(Stdio::null()).stderr(Stdio::inherit()).output();
     let output = output.map_err(|error| format!("can't be started: {error}"))?;
@@ -90,7 +94,12 @@ fn run_for_keys(command: &str) -> Result<AwsCredential, String> {
     }
     // The parser's message might quote a key.
     let keys: PrintedKeys = serde_json::from_slice(&output.stdout).map_err(|_| "doesn't print keys in JSON")?;
-    Ok(AwsCredential { key_id: keys.access_key_id, secret_key: keys.secret_access_key, token: keys.session_token })
+    let end = keys.expiration.and_then(|text| chrono::DateTime::parse_from_rfc3339(&text).ok());
+    let life = end.map(|end| SystemTime::from(end).duration_since(SystemTime::now()).unwrap_or_default());
+    Ok((
+        AwsCredential { key_id: keys.access_key_id, secret_key: keys.secret_access_key, token: keys.session_token },
+        life,
+    ))
 }
 
 /// The file of keys overrides the file of settings.

@@ -39,6 +39,10 @@ impl Treatment for Catching {
         matches!(self, Self::Running(treatment) if treatment.saves_between_items())
     }
 
+    fn has_deferred_files(&self) -> Option<bool> {
+        if let Self::Running(treatment) = self { treatment.has_deferred_files() } else { None }
+    }
+
     fn skim(&mut self, length: u64) -> Option<crate::Skim> {
         if let Self::Running(treatment) = self { treatment.skim(length) } else { None }
     }

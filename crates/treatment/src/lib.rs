@@ -37,6 +37,12 @@ pub trait Treatment: Send {
         false
     }
 
+    /// For one that takes files, and saves or gives several together: whether some that have ended wait for that now. It
+    /// is then given [`Input::Room`] between two files when little else has come, and must catch up.
+    fn has_deferred_files(&self) -> Option<bool> {
+        None
+    }
+
     /// Stands in for a step with `length` bytes of data, whole items or part of a body, that it needn't see. They may then
     /// stay on another engine. With `None` it is given them as usual. It is asked only if its [`Reads`] allows.
     fn skim(&mut self, _length: u64) -> Option<Skim> {

@@ -105,12 +105,22 @@ pub enum Cost {
 
 /// The built-ins that an engine binary knows.
 #[derive(Clone, Default)]
-pub struct Registry(BTreeMap<&'static str, Builtin>);
+pub struct Registry(BTreeMap<&'static str, Builtin>, Option<&'static str>);
 
 impl Registry {
     /// Replaces any built-in of the same name.
     pub fn add(&mut self, builtin: Builtin) {
         self.0.insert(builtin.name(), builtin);
+    }
+
+    /// Names the behaviour of a binary's own treatments. Engines then need only agree on this, and not be one and the
+    /// same file, so they may be built for several systems.
+    pub fn set_version(&mut self, version: &'static str) {
+        self.1 = Some(version);
+    }
+
+    pub fn version(&self) -> Option<&'static str> {
+        self.1
     }
 
     pub fn get(&self, name: &str) -> Option<&Builtin> {

@@ -78,6 +78,28 @@ fn a_wrong_parameter_fails_the_run_in_the_treatments_own_words() {
 }
 
 #[test]
+fn an_engine_of_another_build_is_refused() {
+    let folder = tempfile::tempdir_in(places::disk()).unwrap();
+    std::fs::write(folder.path().join("readings"), "").unwrap();
+    let other = folder.path().join("other");
+    // Other processes write it, so that no child of this one inherits it while it is open.
+    let mut copy = Command::new("sh");
+    copy.args(["-c", r#"cp "$0" "$1" && echo >> "$1""#]).arg(places::built().join("spikes")).arg(&other);
+    assert!(copy.status().unwrap().success());
+    let token = ("OFFSHOOT_TOKEN", "the-token-of-a-test-orchestrator");
+    let mut orchestrator = Command::new(other);
+    orchestrator.args("orchestrator --backend local --listen 127.0.0.1:0 --scratch scratch".split(' '));
+    let mut orchestrator = orchestrator.current_dir(&folder).envs([token]).stdout(Stdio::piped()).spawn().unwrap();
+    let url = BufReader::new(orchestrator.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let output =
+        spikes(folder.path(), &format!("source=readings --orchestrator {url}")).envs([token]).output().unwrap();
+    offshoot_os::terminate_process(orchestrator.id()).unwrap();
+    orchestrator.wait().unwrap();
+    let is_named = String::from_utf8_lossy(&output.stderr).contains("with treatments of build");
+    assert!(!output.status.success() && is_named, "{output:?}");
+}
+
+#[test]
 fn the_manual_shows_this_code() {
     let (_, code) = include_str!("../src/main.rs").split_once("\n\n").unwrap();
     assert!(include_str!("../../../docs/rust-treatments.md").contains(code));

@@ -21,6 +21,8 @@ const INLINE_BYTES_MAX: u64 = 8 << 10;
 const STEPS_IN_A_ROW: usize = 4;
 /// A slow stream checkpoints this often.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
+/// A built-in that defers files catches up this often, however many more there are.
+const DEFERRED_TIME_MAX: Duration = Duration::from_secs(1);
 
 pub(crate) struct BuiltinRun {
     /// `None` while a job has it.
@@ -186,6 +188,11 @@ impl Execution {
         let Some(reserved) = reserved else { return Ok(false) };
         let mut digests = Digests::default();
         let inputs = match wants {
+            Want::Input(port) if self.should_catch_up(id, port) => {
+                // So that a checkpoint follows.
+                self.builtin(id).checkpointed_at = Time::ZERO;
+                vec![Input::Room]
+            }
             Want::Input(port) => {
                 let reader = self.nodes[id].inputs()[port];
                 if self.skim(id, reader, room) {
@@ -206,7 +213,15 @@ impl Execution {
                         return Ok(true);
                     }
                     Next::End => (vec![Input::End], vec![self.streams.pos(reader)]),
-                    Next::Pieces(pieces) => pieces.into_iter().map(|(piece, pos)| (Input::Piece(piece), pos)).unzip(),
+                    Next::Pieces(mut pieces) => {
+                        // Only between two files can it catch up, or have a state.
+                        if self.deferred_files(id).is_some()
+                            && let Some(last) = pieces.iter().rposition(|(piece, _)| *piece == Piece::FileEnd)
+                        {
+                            pieces.truncate(last + 1);
+                        }
+                        pieces.into_iter().map(|(piece, pos)| (Input::Piece(piece), pos)).unzip()
+                    }
                 };
                 let to = ends[ends.len() - 1];
                 small = to.offset - from.offset <= INLINE_BYTES_MAX && (small || !to.ended());
@@ -236,6 +251,19 @@ impl Execution {
         let treatment = self.take_treatment(id);
         self.perform(id, Work::Step { treatment, inputs, room: room.max(1) as usize, digests }, inline, reserved)?;
         Ok(inline)
+    }
+
+    fn deferred_files(&mut self, id: NodeId) -> Option<bool> {
+        self.builtin(id).treatment.as_ref()?.has_deferred_files()
+    }
+
+    /// Files don't wait for others that may be long in coming.
+    fn should_catch_up(&mut self, id: NodeId, port: usize) -> bool {
+        let reader = self.nodes[id].inputs()[port];
+        let unread =
+            self.streams.head(self.streams.stream_of(reader)).offset.saturating_sub(self.streams.pos(reader).offset);
+        let is_overdue = self.builtin(id).checkpointed_at + DEFERRED_TIME_MAX <= self.now;
+        self.deferred_files(id) == Some(true) && (unread < self.limits.chunk_bytes_max || is_overdue)
     }
 
     /// The memory for the next step, or `None` if it must wait for that.

@@ -12,6 +12,7 @@ use crate::folder::{DATA, LOCK, open_private};
 use crate::journal::{already_a_run, no_run, read_if_begun};
 use crate::prefix::Prefix;
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use offshoot_graph::Location;
@@ -36,6 +37,9 @@ const NUMBER_DIGITS: usize = 20;
 const HEADER_BYTES_MAX: u64 = 256;
 /// Against a live root, which takes numbers and removes objects meanwhile.
 const TRIES_MAX: usize = 50;
+/// After this many of a live root's objects in a row, several numbers are tried at once.
+const REFUSALS_IN_TURN: u32 = 4;
+const FENCES_AT_ONCE: u64 = 16;
 /// How often a root asks whether it is fenced, before it gives up.
 const FENCE_ASKS_MAX: u32 = 3;
 /// A replaced root that is running finds that out in a quarter of its lease.
@@ -114,8 +118,12 @@ impl Mirror {
         let mirror = Self::for_root(url)?;
         if !wait(mirror.put(0, "", 0, Bytes::new()))? {
             // A root that died before its first record left nothing to resume.
-            let begun = Self::peek(url, false)?.map(|copy| read_if_begun(copy.path(), |_| {})).transpose()?.flatten();
-            return if begun.is_some() { already_a_run(url) } else { Self::take_over(url, &|| Ok(())) };
+            let has_not_begun = || {
+                let begun = Self::peek(url, false)?.map(|copy| read_if_begun(copy.path(), |_| {})).transpose()?;
+                if begun.flatten().is_some() { already_a_run(url) } else { Ok(()) }
+            };
+            // It may also be alive, and about to write that.
+            return Self::fence(url, &has_not_begun, true);
         }
         // Some servers ignore the condition, and would let two roots overwrite each other's records.
         let stranger = mirror.writer.wrapping_add(1);
@@ -129,15 +137,26 @@ impl Mirror {
     /// Fences any other root, and then fetches the folder. `may_fence` is asked again after each sign of a new root. So
     /// if a rival makes it fail before putting its own fence, this one never comes after that.
     pub fn take_over(url: &Path, may_fence: &dyn Fn() -> Result<()>) -> Result<Self> {
+        Self::fence(url, may_fence, false)
+    }
+
+    fn fence(url: &Path, may_fence: &dyn Fn() -> Result<()>, asks_after_any_write: bool) -> Result<Self> {
         let mut newest = wait(list(&series_of(url)?))?.pop().map_or_else(|| no_run(url), Ok)?;
         let (mirror, mut must_ask) = (Self::for_root(url)?, true);
+        let mut refusals = 0;
         for _ in 0..TRIES_MAX {
             if std::mem::replace(&mut must_ask, true) {
                 may_fence()?;
+                refusals = 0;
             }
-            newest += 1;
-            if let Some(other) = wait(mirror.put_as(mirror.writer, newest, "", 0, Bytes::new()))? {
-                must_ask = header_of(&other).is_none_or(|header| header.name.is_empty());
+            // A busy root takes numbers faster than they can be tried in turn. It stops at the first fence that it meets.
+            let numbers = newest + 1..=newest + if refusals < REFUSALS_IN_TURN { 1 } else { FENCES_AT_ONCE };
+            newest = *numbers.end();
+            let others = wait(try_join_all(numbers.map(|it| mirror.put_as(mirror.writer, it, "", 0, Bytes::new()))))?;
+            if others.last().is_some_and(Option::is_some) {
+                let is_fence = |other: &Bytes| header_of(other).is_none_or(|header| header.name.is_empty());
+                must_ask = asks_after_any_write || others.iter().flatten().any(is_fence);
+                refusals += 1;
                 continue;
             }
             // The number may have been free only because its object had been removed.

@@ -367,7 +367,12 @@ impl Uploader {
 
 async fn begin(store: Arc<Store>, object: Object, metadata: Metadata) -> Result<Upload> {
     ask(store.clone(), Question::Uploads { object: object.to_string() }).await?;
+    let repeats = offshoot_s3::repeated_begins();
     let upload = object.begin_upload(&metadata).await?;
+    if offshoot_s3::repeated_begins() != repeats {
+        // There may be a second, which the root looks for if it has counted one that never ends.
+        ask(store.clone(), Question::Uploads { object: object.to_string() }).await?;
+    }
     ask(store, Question::FirstSeen { key: super::leftovers::id_key(&upload), value: 0 }).await.map(|_| upload)
 }
 
@@ -383,6 +388,7 @@ impl Treatment for Uploader {
         match input {
             Input::Piece(piece) => return self.take(piece).or_else(|fault| self.try_again(fault)),
             Input::End => self.end().or_else(|fault| self.try_again(fault))?,
+            Input::Room if !self.state.complete => return self.settle().or_else(|fault| self.try_again(fault)),
             Input::Room => {}
         }
         out.value(&Value::Int(self.state.received.len as i64));
@@ -399,6 +405,10 @@ impl Treatment for Uploader {
     fn shed(&mut self, scratch: &Path) -> Result<()> {
         self.filling.iter_mut().try_for_each(|part| part.shed(scratch))?;
         self.await_requests().or_else(|fault| self.try_again(fault))
+    }
+
+    fn has_deferred_files(&self) -> Option<bool> {
+        self.is_tree.then(|| !self.unsaved.is_empty() && self.state.boundaries.is_multiple_of(2))
     }
 
     fn save(&self) -> Option<Vec<u8>> {

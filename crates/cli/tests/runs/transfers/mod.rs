@@ -3,6 +3,7 @@
 mod memory;
 mod objects;
 mod references;
+mod stores;
 mod urls;
 
 use std::io::{BufRead, BufReader, Read};
@@ -11,6 +12,13 @@ use std::sync::Arc;
 
 /// Gives its URL. `answer` gets the number of earlier requests, a request's head in lower case, and its connection.
 fn serve(answer: impl Fn(usize, &str, &mut TcpStream) -> std::io::Result<()> + Send + Sync + 'static) -> String {
+    serve_bodies(move |count, head, _, socket| answer(count, &head.to_lowercase(), socket))
+}
+
+/// The same with the head as it came, and the body.
+fn serve_bodies(
+    answer: impl Fn(usize, &str, Vec<u8>, &mut TcpStream) -> std::io::Result<()> + Send + Sync + 'static,
+) -> String {
     let (listener, answer) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(answer));
     let url = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {
@@ -19,10 +27,11 @@ fn serve(answer: impl Fn(usize, &str, &mut TcpStream) -> std::io::Result<()> + S
             std::thread::spawn(move || {
                 let mut reader = BufReader::new(&socket);
                 let lines = reader.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty());
-                let head = Vec::from_iter(lines).join("\n").to_lowercase();
+                let head = Vec::from_iter(lines).join("\n");
                 let len = header(&head, "content-length").map_or(0, |len| len.parse().unwrap());
-                reader.read_exact(&mut vec![0; len])?;
-                answer(count, &head, &mut socket)
+                let mut body = vec![0; len];
+                reader.read_exact(&mut body)?;
+                answer(count, &head, body, &mut socket)
             });
         }
     });

@@ -31,15 +31,13 @@ const OBJECT_BYTES_MAX: u64 = 256 << 20;
 const WHOLE_BYTES_MAX: usize = 1 << 20;
 /// A file is its start, its record and its end.
 const UNGIVEN_MAX: usize = 3 * REQUESTS_MAX;
-/// From this length on, the questions that staging needs are asked while more of the body comes.
-const PREPARED_FROM_BYTES: usize = 256 << 10;
 /// Smaller pieces are joined, so that none holds a larger allocation.
 const SHARED_PIECE_BYTES_MIN: usize = 32 << 10;
 /// How much of a hidden object is read at once, to compare it.
 const COMPARED_BYTES_MAX: u64 = 1 << 20;
 
 pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
-    Ok(Box::new(Stager {
+    let mut stager = Stager {
         store: store.clone(),
         folder: start.args[0].to_text(),
         least_bytes: start.args[1].as_int() as usize,
@@ -55,7 +53,12 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
         ungiven: VecDeque::new(),
         given_at: None,
         is_done: false,
-    }))
+    };
+    // Later, what it had taken would have to be made again for the root.
+    if store.line.get().is_some() && stager.may_stage()? {
+        stager.reach_folder()?;
+    }
+    Ok(Box::new(stager))
 }
 
 struct Stager {
@@ -63,7 +66,7 @@ struct Stager {
     folder: String,
     /// What is shorter is sent along.
     least_bytes: usize,
-    /// The root is asked once that matters.
+    /// `None` until the root has been asked.
     may_stage: Option<bool>,
     step: u64,
     edition: Edition,
@@ -130,10 +133,6 @@ impl Stager {
                 continue;
             }
             self.held.push(data.split_to((self.held_bytes_max() - self.held.len).min(data.len())));
-            if self.held.len >= PREPARED_FROM_BYTES && self.may_stage.is_none() && self.may_stage()? {
-                // The answer is remembered, and matters only if the body proves long.
-                _ = self.reach_folder();
-            }
             if self.held.len == self.held_bytes_max() {
                 if self.is_worth_staging()? { self.begin(out)? } else { self.flush(out)? }
             }
@@ -328,7 +327,8 @@ impl Treatment for Stager {
                 self.give(is_due, out)?;
                 self.given_at = is_due.then(Instant::now).or(self.given_at);
             }
-            Input::End | Input::Room => {
+            Input::Room => self.give(true, out)?,
+            Input::End => {
                 self.flush(out)?;
                 self.give(true, out)?;
                 self.is_done = true;
@@ -348,6 +348,10 @@ impl Treatment for Stager {
     fn shed(&mut self, scratch: &Path) -> Result<()> {
         let Some(staging) = &mut self.staging else { return Ok(()) };
         staging.uploader.shed(scratch).map_err(|fault| reach::give_up(&self.store, &staging.uploader.folder, fault))
+    }
+
+    fn has_deferred_files(&self) -> Option<bool> {
+        Some(self.held.len == 0 && matches!(self.ungiven.back(), Some(Ungiven::Ready(Piece::FileEnd))))
     }
 
     fn save(&self) -> Option<Vec<u8>> {
