@@ -12,7 +12,7 @@ use super::contact::Greeted;
 use super::hub::Hub;
 use super::pipe_task::PipeTask;
 use crate::Peer;
-use crate::protocol::{CONTROL, DialOutcome, Signal, URGENT};
+use crate::protocol::{CONTROL, DialOutcome, Signal, Terms, URGENT};
 use crate::wire::greeting::{self, Heard, Purpose};
 use crate::wire::handshake::Secured;
 
@@ -68,7 +68,8 @@ async fn connect(task: &PipeTask, patience: Duration) -> Result<(), Failure> {
     let from_there = || within(patience, ask_peer_to_dial(task));
     // Bulk pipes first go the way that is known to work: that of the control pipe. A request may wait behind its data.
     match control {
-        None => from_here().await,
+        // The relay is the same way from both sides, and waiting for the peer would cost this pipe its turns there.
+        None | Some(Terms { relayed: true, .. }) => from_here().await,
         Some(control) if control.dialled_here || shuns_direct || task.pipe == URGENT => match from_here().await {
             Err(Failure::Other) => from_there().await,
             outcome => outcome,
