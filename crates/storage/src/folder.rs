@@ -51,6 +51,13 @@ pub struct Folder {
     pub quota: Quota,
 }
 
+/// A refused opening has no store to [close](Folder::close) it.
+impl Drop for Folder {
+    fn drop(&mut self) {
+        let _ = self.lock.unlock();
+    }
+}
+
 impl Folder {
     pub fn lock(path: &Path) -> Result<Self> {
         let path = fs::canonicalize(path).cant("open the state folder", path)?;
@@ -67,8 +74,9 @@ impl Folder {
     }
 
     pub fn mirrored(mirror: Mirror) -> Result<Self> {
-        let copy = Self::lock(mirror.copy.path())?;
-        Ok(Self { mirror: Some(mirror), ..copy })
+        let mut copy = Self::lock(mirror.copy.path())?;
+        copy.mirror = Some(mirror);
+        Ok(copy)
     }
 
     pub fn is_mirrored(&self) -> bool {
@@ -149,5 +157,19 @@ fn size_of_tree(path: &Path) -> std::io::Result<u64> {
     match found(fs::symlink_metadata(path))? {
         Some(metadata) if metadata.is_dir() => fs::read_dir(path)?.map(|entry| size_of_tree(&entry?.path())).sum(),
         metadata => Ok(metadata.map_or(0, |metadata| metadata.len())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dropped_folder_is_free_though_a_process_that_is_starting_has_a_copy_of_its_lock() {
+        let state = tempfile::tempdir().unwrap();
+        let folder = Folder::lock(state.path()).unwrap();
+        let _copy = folder.lock.try_clone().unwrap();
+        drop(folder);
+        assert!(Folder::lock(state.path()).is_ok());
     }
 }
