@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The client always followed from 0.
 - **Fix:** It first asks how long the ended run's `stdout` and `stderr` are, and follows from there.
 - **Test:** `following_a_resumed_run_prints_only_what_is_new` (crates/cli/tests/service/repeats.rs).
-- **Cost:** Three more requests, and a new header. The whole output is at `GET /v1/runs/ID/stdout`.
+- **Cost:** Three more requests, and a new header. What this service has of the output is at `GET /v1/runs/ID/stdout`.
