@@ -13,3 +13,6 @@ Status: fixed
   `a_run_whose_own_scratch_files_can_never_fit_ends` (crates/cli/tests/service/interruptions.rs).
 - **Cost:** A run that is too large for a disk that is over half full keeps its place, and is tried again up to once an
   hour, until it is cancelled.
+
+The first fix tried the disk after the failed write, and could find room again by then: its test failed 7 of 60 runs on a
+loaded machine. Now a failed write to a scratch folder that lies in the run's own counts by itself, and 200 of 200 passed.

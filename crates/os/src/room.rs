@@ -10,6 +10,7 @@ const PROBE_BYTES: usize = 512 << 10;
 const PROBE_FILE: &str = "room";
 
 static WATCHED: OnceLock<PathBuf> = OnceLock::new();
+static SCRATCH_IS_WATCHED: AtomicBool = AtomicBool::new(false);
 static HAS_LACKED_ROOM: AtomicBool = AtomicBool::new(false);
 
 /// Whether the disk, or the user's quota on it, has no room left. If so, the watched folder is tried at once, before
@@ -20,6 +21,18 @@ pub fn is_disk_full(error: &io::Error) -> bool {
         HAS_LACKED_ROOM.store(true, Relaxed);
     }
     is_full
+}
+
+/// The same for a write to the engine's scratch folder. If that is in the watched one nothing is tried, since the
+/// writer may have freed its files already.
+pub fn is_scratch_full(error: &io::Error) -> bool {
+    HAS_LACKED_ROOM.fetch_or(says_full(error) && SCRATCH_IS_WATCHED.load(Relaxed), Relaxed);
+    is_disk_full(error)
+}
+
+/// Says where the engine's scratch folder is, for [`is_scratch_full`].
+pub fn note_scratch(folder: &Path) {
+    SCRATCH_IS_WATCHED.store(WATCHED.get().is_some_and(|watched| folder.starts_with(watched)), Relaxed);
 }
 
 /// Chooses the one folder that [`has_lacked_room`] is about. No user's file may be in it.

@@ -124,5 +124,5 @@ impl Limit {
 
 pub fn scratch_fault(error: io::Error) -> Fault {
     let message = format!("can't use a temporary file in the engine's scratch folder: {error}");
-    if offshoot_os::is_disk_full(&error) { Fault::OverLimit(message) } else { Fault::Trouble(message) }
+    if offshoot_os::is_scratch_full(&error) { Fault::OverLimit(message) } else { Fault::Trouble(message) }
 }

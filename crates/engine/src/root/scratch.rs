@@ -18,6 +18,7 @@ impl Scratch {
     pub fn prepare(chosen: Option<&Path>, state: &Path) -> Self {
         let folder = chosen.map_or_else(|| state.join(offshoot_run::folder::SCRATCH), Path::to_owned);
         let folder = std::path::absolute(&folder).unwrap_or(folder);
+        offshoot_os::note_scratch(&folder);
         let scratch = Self { folder, commands: chosen.is_none().then(offshoot_os::disk_temp_dir) };
         if scratch.folder.exists() {
             scratch.remove();
