@@ -14,9 +14,9 @@ outlast its own.
 overlapping path are held meanwhile, and so are hand-offs, whose delegates hold all that is in them. Engines, inputs and
 files are still got ready. A pool's engine answers an abort once its commands are gone. For an engine that has left the
 tree the root answers (`coordinator/orphans.rs`), once all below it have said so, have exited, or are past their leases.
-Holding the assignment of an engine was considered, but misses pools and promoted understudies. Not covered: an orphan's
-word is sent as it kills its commands, not after, and a command that was stopped by its readers isn't followed once its
-hand-off has finished.
+Holding the assignment of an engine was considered, but misses pools and promoted understudies. See also
+[gone-before-its-commands](gone-before-its-commands.md). Not covered: a command that was stopped by its readers isn't
+followed once its hand-off has finished.
 
 **Test.** `a_frozen_engine_below_a_killed_one_is_waited_out`, in `crates/cli/tests/runs/faults/overlaps.rs`. The
 simulator now fails any seed in which two attempts run at once.

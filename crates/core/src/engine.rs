@@ -178,10 +178,10 @@ impl Engine {
         self.execution.placement_mut().note_peer(from);
         match body {
             Body::FromRoot(FromRoot::Shutdown { orphaned }) => {
-                if orphaned.is_some() {
-                    self.tell_root(ToRoot::CommandsStopped);
-                }
-                self.exit(orphaned);
+                let word = (self.root, Message(Body::ToRoot(ToRoot::CommandsStopped)));
+                let last_word = orphaned.is_some().then_some(word);
+                self.act(Action::Exit { orphaned, last_word });
+                self.life = Life::Over;
             }
             Body::FromRoot(FromRoot::StopCommands) => {
                 self.stop_commands();
@@ -478,7 +478,7 @@ impl Engine {
     }
 
     fn exit(&mut self, orphaned: Option<String>) {
-        self.act(Action::Exit { orphaned });
+        self.act(Action::Exit { orphaned, last_word: None });
         self.life = Life::Over;
     }
 }

@@ -1,6 +1,7 @@
 //! An engine that an orchestrator started.
 
 use crate::driver::{Driver, Ending, Wiring};
+use crate::network::Outgoing;
 use crate::network::{Bootstrap, FLUSH_WAIT_MAX};
 use crate::process::Process;
 use crate::{commands, folders};
@@ -76,8 +77,12 @@ fn serve(
     process.on_stop_signal(move |_| signalled.hand_in([Input::Leave]));
 
     let (ending, Wiring { network, runner, .. }) = driver.run(Wiring { core, network, runner, root: None });
-    let Ending::Exit { orphaned } = ending else { unreachable!("only the root finishes a run") };
+    let Ending::Exit { orphaned, last_word } = ending else { unreachable!("only the root finishes a run") };
     let grace = orphaned.is_none();
     process.runtime().block_on(async { tokio::join!(runner.shutdown(grace), network.flush(FLUSH_WAIT_MAX)) });
+    if let Some((to, message)) = last_word {
+        Outgoing::new(to, &message, &mut Default::default()).send(&network);
+        process.runtime().block_on(network.flush(FLUSH_WAIT_MAX));
+    }
     Ok(orphaned)
 }

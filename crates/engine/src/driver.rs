@@ -11,7 +11,7 @@ use crate::workers::{Task, Workers};
 use crate::{commands, network};
 use bytes::Bytes;
 use offshoot_commands::Runner;
-use offshoot_core::{Action, Engine, Input, Outcome, Peer, Reply, Request, Time};
+use offshoot_core::{Action, Engine, Input, Message, Outcome, Peer, Reply, Request, Time};
 use offshoot_graph::Piece;
 use offshoot_link::{Network, Receiver};
 use offshoot_storage::Store;
@@ -38,7 +38,7 @@ pub struct Wiring {
 /// The core's last action.
 pub enum Ending {
     Finish(Outcome),
-    Exit { orphaned: Option<String> },
+    Exit { orphaned: Option<String>, last_word: Option<(Peer, Message)> },
 }
 
 /// Takes inputs from any thread. It exists before the core does, because the core needs the network's address.
@@ -157,7 +157,7 @@ impl Driver {
 
     /// Stops the core where it stands.
     pub fn abandon(&self, orphaned: Option<String>) {
-        self.0.state.wait().lock().ending.get_or_insert(Ending::Exit { orphaned });
+        self.0.state.wait().lock().ending.get_or_insert(Ending::Exit { orphaned, last_word: None });
         self.0.alarm.notify_one();
     }
 
@@ -257,7 +257,7 @@ impl Driver {
                 })
             })),
             Action::Finish(outcome) => return Some(Ending::Finish(outcome)),
-            Action::Exit { orphaned } => return Some(Ending::Exit { orphaned }),
+            Action::Exit { orphaned, last_word } => return Some(Ending::Exit { orphaned, last_word }),
             Action::Order(order) => wiring.root().order(order),
             Action::Journal(order) => wiring.root().journal(order),
             Action::Remember(attempt, memo) => wiring.root().cache.remember(attempt, memo),

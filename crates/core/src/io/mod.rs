@@ -141,6 +141,8 @@ pub enum Action {
     /// The last action of any other engine. With an `orphaned` reason, kill commands without any grace.
     Exit {
         orphaned: Option<String>,
+        /// To be sent once they are gone.
+        last_word: Option<(Peer, Message)>,
     },
 }
 

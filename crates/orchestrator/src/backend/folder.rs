@@ -1,7 +1,7 @@
 //! An engine's scratch folder, and what it tells of the engine after its supervisor has died.
 //!
-//! Two files in it are locked, and a lock ends with the processes that hold it. The engine holds `engine.lock`, as
-//! its standard output. Its supervisor holds `engine.json`, which says what it was started for.
+//! Two files in it are locked, and a lock ends with the processes that hold it. The engine and its guard hold
+//! `engine.lock`, as their standard output. Its supervisor holds `engine.json`, which says what it was started for.
 
 use super::Key;
 use offshoot_graph::Needs;
@@ -44,6 +44,10 @@ impl Orphan {
 
 fn is_locked(file: &File) -> bool {
     matches!(file.try_lock(), Err(fs::TryLockError::WouldBlock))
+}
+
+pub(super) fn is_occupied(folder: &Path) -> bool {
+    File::open(folder.join(LOCK_FILE)).is_ok_and(|lock| is_locked(&lock))
 }
 
 /// Gives the locked file that the engine must inherit.

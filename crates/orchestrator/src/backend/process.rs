@@ -25,6 +25,9 @@ const REMOVE_ATTEMPTS_MAX: u32 = 5;
 const REMOVE_PAUSE: Duration = Duration::from_millis(200);
 /// An engine that was taken over isn't this process's child, so its end has to be looked for.
 const ORPHAN_POLL_PERIOD: Duration = Duration::from_millis(100);
+/// How long a dead engine's guard gets to kill its commands. A wrapper's other children may hold the lock for ever.
+const GUARD_PATIENCE: Duration = Duration::from_secs(10);
+const GUARD_POLL_PERIOD: Duration = Duration::from_millis(5);
 
 /// Engines outlive this, so that stopping an orchestrator or a host's agent stops no run.
 #[derive(Clone)]
@@ -165,16 +168,27 @@ impl Processes {
             input = None;
             child.wait().await
         };
-        tokio::select! {
-            _ = life => {}
+        let has_died = tokio::select! {
+            status = life => !status?.success(),
             // Only the engine is killed: its guard must live to kill its commands.
             () = Wish::time_up(&mut wish) => {
                 _ = self.0.engine_pid(key).map(offshoot_os::kill_process);
                 _ = child.start_kill();
+                false
             }
-        }
+        };
         self.set_pid(key, None);
+        if has_died {
+            _ = tokio::time::timeout(GUARD_PATIENCE, self.outwait_guard(key)).await;
+        }
         Ok(format!("its process ended ({})", child.wait().await?))
+    }
+
+    /// A run takes an engine's end to mean that its commands are gone, and starts them again.
+    async fn outwait_guard(&self, key: Key) {
+        while folder::is_occupied(&self.0.folder(key)) {
+            sleep(GUARD_POLL_PERIOD).await;
+        }
     }
 
     async fn watch_orphan(self, orphan: Orphan, mut wish: watch::Receiver<Wish>) {

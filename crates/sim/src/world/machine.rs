@@ -257,7 +257,8 @@ impl World<'_> {
             Action::WritePage { page, pieces } => self.write_page(id, page, pieces)?,
             Action::ReadPage { page } => self.read_page(id, page)?,
             Action::DropPage { page } => self.machine(id).spool.drop_page(page)?,
-            Action::Exit { orphaned } if id != self.root => {
+            Action::Exit { orphaned, last_word } if id != self.root => {
+                last_word.into_iter().for_each(|(to, message)| self.send(id, to.id, message));
                 self.count(if orphaned.is_some() { "engines orphaned" } else { "engines ended" });
                 self.remove(id, true);
             }

@@ -2,6 +2,7 @@
 
 use crate::support::processes::Signal;
 use crate::support::*;
+use std::time::Duration;
 
 /// It fails if another attempt has its lock, and takes a second to stop.
 const ALONE: &str = r#"
@@ -70,6 +71,38 @@ fn a_frozen_engine_below_a_killed_one_is_waited_out() {
     folder.signal(run.engine_at(2).pid, Signal::STOP);
     folder.kill(run.engine_at(1).pid);
     finish_with_second_attempt(&folder, run);
+}
+
+#[test]
+fn an_orphan_whose_guard_is_slow_is_waited_for() {
+    let folder = Folder::new();
+    let body = format!("{{ sh('''{ALONE}''') on engine() | xor(0) }} on engine() | stdout()");
+    let mut run = folder.start_body(&body, "--lease 30s");
+    run.until_held("work", 1);
+    let guard = processes::guard_of(run.engine_at(2).pid).unwrap();
+    folder.signal(guard, Signal::STOP);
+    let parent = run.engine_at(1);
+    run.lose(&parent);
+    std::thread::sleep(Duration::from_secs(1));
+    folder.try_signal(guard, Signal::CONT);
+    finish_with_second_attempt(&folder, run);
+}
+
+#[test]
+#[ignore = "needs root and strace"]
+fn a_killed_engines_slow_guard_is_waited_for() {
+    let folder = Folder::new();
+    let mut run = folder.start_body(&format!("sh('''{ALONE}''') on engine() | stdout()"), "--lease 30s");
+    run.until_held("work", 1);
+    let engine = run.engine_at(1);
+    let guard = processes::guard_of(engine.pid).unwrap();
+    let mut strace = folder.command("strace");
+    strace.args(["-qq", "-o", "calls", "-e", "trace=kill", "-e", "inject=kill:delay_enter=500ms:when=1..4"]);
+    let mut strace = strace.arg(format!("-p{guard}")).spawn().unwrap();
+    wait_until("strace attached", || processes::is_traced(guard));
+    run.lose(&engine);
+    finish_with_second_attempt(&folder, run);
+    strace.wait().unwrap();
 }
 
 #[test]

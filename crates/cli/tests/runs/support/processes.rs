@@ -54,6 +54,10 @@ pub fn children(pid: u32) -> Vec<u32> {
     lists.collect::<Vec<_>>().join(" ").split_whitespace().map(|pid| pid.parse().unwrap()).collect()
 }
 
+pub fn guard_of(engine: u32) -> Option<u32> {
+    children(engine).into_iter().find(|&pid| command_line(pid).last().is_some_and(|it| it == "guard"))
+}
+
 fn figure(pid: u32, file: &str, name: &str) -> Option<usize> {
     let text = fs::read_to_string(format!("/proc/{pid}/{file}")).ok()?;
     text.lines().find_map(|line| line.strip_prefix(name))?.split_whitespace().next()?.parse().ok()
@@ -61,8 +65,7 @@ fn figure(pid: u32, file: &str, name: &str) -> Option<usize> {
 
 /// With its guard, and without its commands.
 pub(super) fn peak_resident_bytes(engine: u32) -> usize {
-    let guards = children(engine).into_iter().filter(|&pid| command_line(pid).last().is_some_and(|it| it == "guard"));
-    guards.chain([engine]).filter_map(|pid| figure(pid, "status", "VmHWM:")).sum::<usize>() << 10
+    guard_of(engine).into_iter().chain([engine]).filter_map(|pid| figure(pid, "status", "VmHWM:")).sum::<usize>() << 10
 }
 
 pub fn is_traced(pid: u32) -> bool {

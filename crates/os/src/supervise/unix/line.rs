@@ -12,7 +12,6 @@ use std::io::{self, ErrorKind, IoSlice, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, IntoRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::process::Stdio;
 use std::sync::atomic::{AtomicI32, AtomicU32, Ordering};
 use std::time::Duration;
 use tokio::io::Interest;
@@ -27,12 +26,13 @@ static STOP_SIGNALS: AtomicU32 = AtomicU32::new(0);
 pub struct GuardLine(tokio::net::UnixStream);
 
 impl GuardLine {
-    /// The guard gets a process group of its own, so that a signal to the engine's group misses it.
+    /// The guard gets a process group of its own, so that a signal to the engine's group misses it. It inherits the
+    /// standard output, by which an engine's supervisor tells that the commands are gone too.
     pub fn start(mut guard: Command) -> io::Result<(Self, Child)> {
         let (ours, theirs) = UnixStream::pair()?;
         ours.set_nonblocking(true)?;
         let line = Self(tokio::net::UnixStream::from_std(ours)?);
-        Ok((line, guard.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).process_group(0).spawn()?))
+        Ok((line, guard.stdin(OwnedFd::from(theirs)).process_group(0).spawn()?))
     }
 
     /// One at a time.
