@@ -15,5 +15,4 @@ quick `touch`, and which a hit's new dates can't reproduce.
 
 **Test.** `attempts::surroundings::the_cache_tells_equal_times_from_a_later_path_that_is_newer`, in `crates/cli/tests/runs`.
 
-**Cost.** Two fresh checkouts, or two runs of a command that isn't cached, often differ in their ties, and their reader then
-misses. `tar() | untar()` takes the times away. Speed not measured.
+**Cost.** It caused [cache-misses-fresh-checkout](cache-misses-fresh-checkout.md). Speed not measured.

@@ -7,15 +7,13 @@ use crate::store::Store;
 use bytes::Bytes;
 use offshoot_core::CommandOrder;
 use offshoot_graph::{
-    CacheErrand, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader, FileTime, Piece,
+    CacheErrand, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader, FileTime, Piece, TIME_STEP_NS,
 };
 use std::io;
 use std::time::SystemTime;
 
 const OUTPUTS: [CommandOutput; 3] = [CommandOutput::Stdout, CommandOutput::Stderr, CommandOutput::Files];
 const LOG_PIECE_BYTES: usize = 64 << 10;
-/// Between the times of a hit's files. It is the finest step that all common file systems keep.
-const TIME_STEP_NS: i64 = 100;
 const UNREADABLE: &str = "its entry is damaged, or went away while it was read";
 
 enum Found {

@@ -28,7 +28,7 @@ pub use edition::Edition;
 pub use eval::{Arena, EvalError, Folded, Folding, Items, Lambda, View, eval};
 pub use expr::{BinaryOp, Expr};
 pub use failure::Failure;
-pub use file::{EachItem, FileForm, FileHeader, FileKind, FileLayout, FileNotes, FileTime, Hole};
+pub use file::{Burst, EachItem, FileForm, FileHeader, FileKind, FileLayout, FileNotes, FileTime, Hole, TIME_STEP_NS};
 pub use function::Function;
 pub use location::{Location, ObjectUrl};
 pub use needs::{Needs, NeedsExpr};

@@ -1,6 +1,6 @@
 //! What stands for a stream of bytes or files in the cache's keys, and in the notes for `--reuse`.
 
-use crate::{Edition, FileHeader, FileTime, Piece, file};
+use crate::{Burst, Edition, FileHeader, FileTime, Piece, file};
 use blake3::Hasher;
 use std::collections::BTreeMap;
 
@@ -20,6 +20,8 @@ pub struct StreamDigest {
 #[derive(Clone, Debug, Default)]
 struct Dating {
     origins: BTreeMap<u64, u32>,
+    /// By the origins' numbers.
+    bursts: Vec<Burst>,
     times: Vec<Dated>,
     /// For each file that an item gave, short hashes of its path and of its items.
     givers: Vec<[[u8; 8]; 2]>,
@@ -39,15 +41,18 @@ impl StreamDigest {
             Piece::FileStart(header) => {
                 let part = file::digested_part(header);
                 self.files.update(&(part.len() as u64).to_le_bytes()).update(part);
-                if let Some(Dating { origins, times, givers, is_exact }) = &mut self.dating {
-                    let (FileHeader { path, notes, .. }, next) = (FileHeader::decode(header), origins.len() as u32);
+                if let Some(Dating { origins, bursts, times, givers, is_exact }) = &mut self.dating {
+                    let (header, next) = (FileHeader::decode(header), origins.len() as u32);
+                    let FileHeader { path, notes, .. } = &header;
                     if *is_exact && !notes.items.is_empty() {
                         let items = postcard::to_stdvec(&notes.items).expect("it is plain data");
-                        givers.push([short_hash(&path), short_hash(&items)]);
+                        givers.push([short_hash(path), short_hash(&items)]);
                     }
                     // Archives hold their own times, so those of two can be compared.
                     let origin = if notes.is_unpacked() { crate::FileNotes::ANY_ARCHIVE } else { notes.origin };
                     let origin = *origins.entry(origin).or_insert(next);
+                    bursts.resize(origins.len(), Burst::default());
+                    bursts[origin as usize].add(&header);
                     times.push((origin, notes.time.unwrap_or(FileTime::MAX), times.len() as u32));
                 }
             }
@@ -77,14 +82,15 @@ impl StreamDigest {
 
     /// Of that, of the order of the times within each origin, and of the items that gave a path more than once.
     pub fn with_order(&mut self) -> [u8; 32] {
-        let (mut hasher, Dating { mut times, mut givers, is_exact, .. }) =
+        let (mut hasher, Dating { bursts, mut times, mut givers, is_exact, .. }) =
             (self.ended(), self.dating.take().unwrap_or_default());
         times.sort_unstable();
         let mut last = None;
         for (origin, time, place) in times {
             hasher.update(&origin.to_le_bytes()).update(&place.to_le_bytes());
             if is_exact {
-                hasher.update(&[u8::from(last.replace((origin, time)) == Some((origin, time)))]);
+                let is_tied = last.replace((origin, time)) == Some((origin, time));
+                hasher.update(&[u8::from(is_tied && !bursts[origin as usize].holds())]);
             }
         }
         // Whether a path that comes again replaces its file or clashes with it depends on the items that gave the two.

@@ -14,12 +14,14 @@ mod lasting;
 mod launch;
 mod modes;
 mod output;
+mod records;
 mod services;
 mod shared;
 mod spill;
 mod steps;
 mod tail;
 mod timeout;
+mod untying;
 mod worker;
 
 pub use feeds::Feed;

@@ -3,15 +3,15 @@
 //! They are read-only, but their owner can undo that and root ignores it. So they are looked at again after each command,
 //! and no result counts that may rest on a changed one.
 
-use super::folder::Folder;
-use super::{Attempt, Feed, Feeds, KILLED, Step, failure, trouble};
+use super::folder::{Folder, Layer};
+use super::{Attempt, Feed, Feeds, KILLED, Step, failure, records, trouble};
 use crate::resources::Resources;
-use offshoot_filetree::{TreeWriter, hard_link};
+use offshoot_filetree::hard_link;
 use offshoot_graph::CommandOutcome;
 use offshoot_os::{file_identity, file_mode, path_bytes, path_from_bytes, set_file_mode, set_modified};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File, Metadata};
-use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -26,7 +26,7 @@ pub type TreeMaker = watch::Sender<Option<Step<Arc<Tree>>>>;
 
 pub struct Tree {
     root: PathBuf,
-    /// A file of its entries by their relative paths, with each folder before what is in it. Each follows its length.
+    /// A file of its entries by their relative paths, with each folder before what is in it.
     list: PathBuf,
 }
 
@@ -62,7 +62,8 @@ pub async fn keep_tree(attempt: Arc<Attempt>, feeds: Feeds, maker: TreeMaker) {
 
 async fn lay_out(attempt: &Attempt, folder: &Folder, mut feeds: Feeds) -> Step<Arc<Tree>> {
     let (failed, root) = (|error| failure("its shared files could not be laid out", error), folder.work());
-    let mut writer = TreeWriter::new(&root);
+    // A cached command may be among its users.
+    let mut writer = Layer::new(folder, attempt.spec.edition, true);
     while let Feed::Pieces(pieces) = feeds.next(attempt).await? {
         let write = move || pieces.iter().try_for_each(|piece| writer.piece(piece)).map(|()| writer);
         writer = attempt.resources.on_disk(write).await.map_err(failed)?;
@@ -115,8 +116,7 @@ impl Tree {
                     has_new_file |= metadata.modified()? + CLOCK_TICK > SystemTime::now();
                     Entry::File(outline(&fs::metadata(&on_disk)?))
                 };
-                let encoded = postcard::to_stdvec(&(path_bytes(&path), entry)).expect("plain data");
-                entries.write_all(&[&(encoded.len() as u32).to_le_bytes()[..], &encoded].concat())?;
+                records::write(&mut entries, &(path_bytes(&path), entry))?;
             }
         }
         if has_new_file {
@@ -126,13 +126,10 @@ impl Tree {
     }
 
     fn for_each(&self, mut visit: impl FnMut(&Path, Entry) -> io::Result<()>) -> io::Result<()> {
-        let (mut list, mut length, mut encoded) = (BufReader::new(File::open(&self.list)?), [0; 4], Vec::new());
+        let mut list = BufReader::new(File::open(&self.list)?);
         while !list.fill_buf()?.is_empty() {
-            list.read_exact(&mut length)?;
-            encoded.resize(u32::from_le_bytes(length) as usize, 0);
-            list.read_exact(&mut encoded)?;
-            let (path, entry) = postcard::from_bytes(&encoded).map_err(io::Error::other)?;
-            visit(&path_from_bytes(path), entry)?;
+            let (path, entry): (Vec<u8>, Entry) = records::read(&mut list)?;
+            visit(&path_from_bytes(&path), entry)?;
         }
         Ok(())
     }

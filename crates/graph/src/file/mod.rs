@@ -2,10 +2,12 @@
 //!
 //! A header says all that is needed to filter, list or plan for a file, so its body can travel apart from it.
 
+mod burst;
 mod encoding;
 mod form;
 mod parcel;
 
+pub use burst::Burst;
 pub(crate) use encoding::is_header;
 pub use encoding::{digested_part, record_of};
 pub use form::FileForm;
@@ -25,6 +27,8 @@ pub const NUMBER_FIELD: &str = "~number";
 
 /// Nanoseconds since 1970.
 pub type FileTime = i64;
+/// The finest step between times that all common file systems keep.
+pub const TIME_STEP_NS: FileTime = 100;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum FileKind {

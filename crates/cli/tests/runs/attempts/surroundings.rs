@@ -42,6 +42,28 @@ fn items_with_one_label_have_their_own_cache_folders() {
 }
 
 #[test]
+fn checkouts_whose_ties_differ_share_a_cached_result_that_is_true_of_each() {
+    for option in ["files", "shared"] {
+        let folder = Folder::new();
+        let script = "tally ran > /dev/null; for pair in 'b a' 'c b' 'd c'; do set -- $pair; [ $1 -nt $2 ] && echo -n y || echo -n n; done";
+        let body =
+            format!("let tree = read_files(\"in/*\"); sh('''{script}''', {option}: tree, cache: true) | stdout()");
+        folder.write("p.flow", format!("treatment main() {{ {body} }}"));
+        let run = |milliseconds: [u64; 4]| {
+            for (name, milliseconds) in ["in/a", "in/b", "in/c", "in/d"].into_iter().zip(milliseconds) {
+                folder.write(name, "");
+                let time = std::time::UNIX_EPOCH + std::time::Duration::from_millis(100_000 + milliseconds);
+                std::fs::File::open(folder.path(name)).unwrap().set_modified(time).unwrap();
+            }
+            folder.start_file("p.flow", "").succeeds().text().to_owned()
+        };
+        assert_eq!([run([0, 0, 4, 4]), run([0, 4, 4, 4]), run([0, 4, 8, 12])], ["yyy"; 3]);
+        assert_eq!(folder.tally("ran"), 1);
+        assert_eq!([run([0; 4]), run([4, 4, 0, 8]), run([0, 0, 0, 5000])], ["nnn", "nny", "nny"]);
+    }
+}
+
+#[test]
 fn the_cache_tells_equal_times_from_a_later_path_that_is_newer() {
     let folder = Folder::new();
     let program = r#"treatment main() {
