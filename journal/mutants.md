@@ -37,9 +37,14 @@ The five that change nothing, judged by reading:
 | `execution/groups.rs`, line 178 | It adds a search that finds nothing |
 | `execution/node.rs`, line 471 | It adds a review that changes nothing |
 
-Most of the missed ones seem to cost only time, traffic or memory, which few stories measure. Some matter more: what a group does
-after a refused commit (`execution/groups.rs`), a commit from an engine that is no longer a member (`coordinator/ledger.rs`), and
-the committed position of a staged sink (`execution/staging.rs`). Those need stories first.
+Most of the missed ones seem to cost only time, traffic or memory, which few stories measure. Three mattered more, and a model has
+since seen each caught with its guard off:
+
+| Guard | Caught by |
+|---|---|
+| A group doesn't take a refused commit for accepted (`execution/groups.rs`) | `stories/refused_commits.rs`. No commit was refused in 12,000 seeds, so the story misstates one. The first of that function's tests of `accepted` can still be left out unnoticed. |
+| A commit from an engine that is no longer a member is dropped (`coordinator/ledger.rs`) | The same file. 12,000 seeds never reached it. |
+| No commit goes below a sink's committed position (`execution/staging.rs`) | `they_do_while_engines_and_roots_die`. It reached the guard before, but the simulated storage ignored an earlier state, and now fails on one. |
 
 A fingerprint of each seed's trace would catch most of them. It was rejected, since it fails on every change, right or wrong.
 

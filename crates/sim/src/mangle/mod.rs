@@ -41,6 +41,16 @@ fn to_json(message: &Message) -> Json {
     serde_json::to_value(message).expect("a message has only plain types")
 }
 
+/// If it is a commit, the same with other digests of what its steps have read.
+pub fn misstate_commit(message: &Message) -> Option<Message> {
+    let mut json = to_json(message);
+    let cut = json.pointer_mut("/ToOwner/news/Commit/cut")?.as_array_mut()?;
+    for digest in cut.iter_mut().filter_map(|step| step.pointer_mut("/1/ins/0/1")) {
+        *digest = (digest.as_u64()? ^ 1).into();
+    }
+    serde_json::from_value(json).ok()
+}
+
 /// The names of its outermost variants.
 fn kind_of(json: &Json) -> String {
     let (mut kind, mut at) = (String::new(), json);

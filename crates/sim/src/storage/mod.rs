@@ -181,10 +181,10 @@ impl Disk {
         }
         let staging = self.staged(state)?;
         let longer = staging.is_sealed() && staging.acknowledged.as_ref().is_some_and(|end| end.length != state.length);
-        if longer || (state.complete && staging.is_past(state)) {
+        if longer || staging.is_past(state) {
             return Err(self.violation("an acknowledged output changed its length", state));
         }
-        if !staging.is_past(state) && !staging.is_sealed() {
+        if !staging.is_sealed() {
             staging.acknowledged = Some(state.clone());
         }
         Ok(())

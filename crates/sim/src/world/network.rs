@@ -3,6 +3,7 @@
 use super::machine::{Task, peer};
 use super::{Checked, Due, World};
 use crate::check::{Check, Failure, Lie};
+use crate::mangle::misstate_commit;
 use crate::mangle::{Mangled, Mangling, Survey};
 use bytes::Bytes;
 use offshoot_core::{EngineId, Input, Message, Time};
@@ -65,6 +66,7 @@ pub struct Network {
     delivered: u64,
     /// Whether the message that is being delivered is a mangled one.
     pub is_lying: bool,
+    pub misstates_next_commit: bool,
 }
 
 impl Network {
@@ -111,6 +113,10 @@ impl World<'_> {
         let message = Message::decode(letter.bytes.clone()).ok_or_else(undecodable)?;
         if message.is_bulk() {
             self.progress();
+        }
+        if let Some(misstated) = self.network.misstates_next_commit.then(|| misstate_commit(&message)).flatten() {
+            self.network.misstates_next_commit = false;
+            return self.hand_over(&letter, misstated);
         }
         self.network.delivered += 1;
         let place = self.network.delivered;

@@ -225,6 +225,12 @@ impl<'a> Scene<'a> {
         must(self.world.heal(self.held_links.remove(at).1));
     }
 
+    /// So that the root refuses it, as it does one that a rollback has crossed.
+    pub fn misstate_next_commit(&mut self) {
+        self.world.note_strike(Hazard::Partition, self.root());
+        self.world.network.misstates_next_commit = true;
+    }
+
     pub fn freeze(&mut self, engine: EngineId) {
         self.world.note_strike(Hazard::Freeze, engine);
         self.world.machine(engine).held.get_or_insert_default();

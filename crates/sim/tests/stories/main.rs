@@ -15,6 +15,7 @@ mod named_pools;
 mod only_once;
 mod places;
 mod queueing;
+mod refused_commits;
 mod repeating;
 mod resuming;
 mod retrying;
