@@ -169,6 +169,24 @@ fn a_frozen_engine_costs_a_whole_lease_only_without_the_word() {
 }
 
 #[test]
+fn at_full_capacity_a_frozen_readers_replacement_takes_its_place_and_not_its_producers() {
+    story(
+        r#"let made = exec(["make", "prelude=3000"]) on engine()
+        made | exec(["use"]) on engine() | write("data")"#,
+    )
+    .with(|it| it.weather.capacity = Some(2))
+    .tell(|run| {
+        run.keep_running("make");
+        run.until(|run| run.starts("make") == 1 && run.starts("use") == 1);
+        run.freeze(run.place_of("use").unwrap());
+        run.until(|run| run.starts("use") == 2);
+        run.let_exit("make");
+        run.finish();
+        assert_eq!((run.starts("make"), run.engines_lost()), (1, 1));
+    });
+}
+
+#[test]
 fn a_hand_off_with_no_command_needs_no_word() {
     for place in PLACES {
         story(&format!(r#"range(1) | each(n => random_bytes(3000) | xor(1) on {place}) | write("data")"#)).tell(
