@@ -147,6 +147,8 @@ fn an_engine_that_reaches_its_parent_but_not_the_root_is_given_up() {
         let mut run = folder.start_body(body, &format!("{options} --lease 3s"));
         let engine = run.engine_at(2);
         run.until("its command has started", |events| !events.of("command_started").is_empty());
+        // Or the root would get round the cut, by dialling from the parent's address.
+        namespace.tool("ip route replace 10.9.0.0/16 via 10.9.0.9 src 10.9.0.1");
         namespace.drop_packets("ip saddr 10.9.1.1 ip daddr 10.9.0.1");
         run.until_lost(&engine);
         run.crash();
