@@ -17,6 +17,7 @@ mod reuse;
 mod shelf;
 mod store;
 mod threads;
+mod uses;
 mod watch;
 
 pub use desk::{Desk, Hooks, Patron};

@@ -3,6 +3,7 @@
 //! Each root adds a file to the state's `finished-1` folder, named by its incarnation. It is a run of [`Note`]s, each in
 //! postcard after its length in 4 bytes and its seal. Nothing is synced: what is lost or damaged only runs again.
 
+use crate::uses::Uses;
 use offshoot_core::{AttemptId, Finished, Subject};
 use offshoot_graph::StepId;
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,7 @@ pub const FOLDER: &str = "finished-1";
 /// A root notes no more results than this, and a later run reads no more in all, since it holds them in memory.
 pub const NOTE_BYTES_MAX: usize = 16 << 20;
 /// A new number retires all notes.
-const SEAL_CONTEXT: &str = "offshoot reuse notes 2";
+const SEAL_CONTEXT: &str = "offshoot reuse notes 3";
 
 /// A root's incarnation, and how many commands had started under it.
 pub type Moment = (u64, u64);
@@ -25,6 +26,7 @@ pub type Moment = (u64, u64);
 #[derive(Serialize, Deserialize)]
 pub struct Attempt {
     pub name: String,
+    pub number: u32,
     pub step: StepId,
     pub identity: [u8; 32],
     pub waits: bool,
@@ -51,6 +53,8 @@ enum Note {
     Failed(Attempt),
     /// This step has started again, so its result is taken back.
     Withdrawn(StepId),
+    /// There was no room to note an attempt.
+    Gap,
 }
 
 /// What the notes of all of a run's roots come to.
@@ -62,6 +66,9 @@ pub struct Noted {
     pub finished: HashMap<StepId, (Attempt, Box<Finished>)>,
     /// By identity and name.
     pub failed: HashSet<([u8; 32], String)>,
+    pub uses: Uses,
+    /// Whether some attempts are missing from those.
+    pub has_gap: bool,
     pub bytes: usize,
 }
 
@@ -81,13 +88,19 @@ impl Noted {
             // What can't be read may have withdrawn any result.
             if content.is_empty() || !rest.is_empty() {
                 noted.finished.clear();
+                noted.has_gap = true;
             }
         }
+        noted.uses.sort();
         noted
     }
 
     fn add(&mut self, note: Note) {
+        if let Note::Finished(attempt, _) | Note::Failed(attempt) = &note {
+            self.uses.add(attempt);
+        }
         match note {
+            Note::Gap => self.has_gap = true,
             Note::Setting(setting) => self.setting = setting,
             Note::Reuses(before) => self.reuses = Some(before),
             Note::Finished(attempt, finished) => _ = self.finished.insert(attempt.step, (attempt, finished)),
@@ -115,6 +128,7 @@ pub struct Notebook {
     setting: Setting,
     writer: Option<(mpsc::Sender<Vec<u8>>, JoinHandle<()>)>,
     bytes: usize,
+    has_gap: bool,
     now: Moment,
     running: HashMap<AttemptId, Attempt>,
     /// The steps whose results are noted.
@@ -125,7 +139,7 @@ impl Notebook {
     pub fn new(state: &Path, incarnation: u64, setting: Setting, reuses: Option<PathBuf>) -> Self {
         let (folder, steps) = (state.join(FOLDER), Noted::load(state).finished.into_keys().collect());
         let (now, running) = ((incarnation, 0), HashMap::new());
-        let mut notebook = Self { folder, setting, writer: None, bytes: 0, now, running, steps };
+        let mut notebook = Self { folder, setting, writer: None, bytes: 0, has_gap: false, now, running, steps };
         reuses.into_iter().for_each(|earlier| notebook.note(&Note::Reuses(earlier)));
         notebook
     }
@@ -134,25 +148,27 @@ impl Notebook {
         &mut self,
         id: AttemptId,
         name: String,
-        Subject { step, identity, waits, .. }: Subject,
+        Subject { step, number, identity, waits, .. }: Subject,
         is_repeat: bool,
     ) {
         self.now.1 += 1;
         let stands_since = if is_repeat { self.now } else { (self.now.0, 0) };
-        self.running.insert(id, Attempt { name, step, identity, waits, started: self.now, stands_since });
+        self.running.insert(id, Attempt { name, number, step, identity, waits, started: self.now, stands_since });
         if self.steps.remove(&step) {
             self.note(&Note::Withdrawn(step));
         }
     }
 
     pub fn end(&mut self, id: AttemptId, finished: Option<Box<Finished>>) {
-        let Some(attempt) = self.running.remove(&id).filter(|_| self.bytes < NOTE_BYTES_MAX) else { return };
-        if let Some(finished) = finished {
+        let Some(attempt) = self.running.remove(&id) else { return };
+        if let Some(finished) = finished.filter(|_| self.bytes < NOTE_BYTES_MAX) {
             self.steps.insert(attempt.step);
             self.note(&Note::Finished(attempt, finished));
         } else if self.bytes < NOTE_BYTES_MAX / 2 {
             // The other half is left for results.
             self.note(&Note::Failed(attempt));
+        } else if !std::mem::replace(&mut self.has_gap, true) {
+            self.note(&Note::Gap);
         }
     }
 

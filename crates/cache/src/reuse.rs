@@ -5,8 +5,9 @@
 
 use crate::entry::{Outputs, times_of};
 use crate::notes::{Attempt, Moment, NOTE_BYTES_MAX, Noted};
+use crate::uses::{Use, Uses};
 use offshoot_core::Finished;
-use offshoot_graph::{CacheErrand, CommandOption, FileTime, Op, Piece, Program, StepId, StreamDigest};
+use offshoot_graph::{CacheErrand, Cause, CommandOption, FileTime, Op, Piece, Program, StepId, StreamDigest};
 use offshoot_storage::{StoredStream, local_folder};
 use parking_lot::Mutex;
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -73,9 +74,9 @@ impl Taken {
     }
 
     /// What a command with these causes must have followed, if anything. `None` if it can't be taken at all.
-    pub fn followed_by(&self, causes: &[u32]) -> Option<Option<Origin>> {
-        causes.iter().try_fold(None, |followed: Option<Origin>, cause| match self.origins.get(cause) {
-            _ if !self.is_first_root || *cause == CacheErrand::NEVER_REUSED => None,
+    pub fn followed_by(&self, causes: &[Cause]) -> Option<Option<Origin>> {
+        causes.iter().try_fold(None, |followed: Option<Origin>, cause| match self.origins.get(&cause.number) {
+            _ if !self.is_first_root || *cause == Cause::NEVER_REUSED => None,
             // It is in a branch that wasn't taken, or a later item.
             None => Some(followed),
             Some(&origin) => followed.map_or(origin, |followed| followed.join(origin?)).map(Some),
@@ -87,6 +88,21 @@ struct EarlierRun {
     state: PathBuf,
     wiring: [u8; 32],
     failed: HashSet<([u8; 32], String)>,
+    /// `None` if some aren't known, as when it took results from another run.
+    uses: Option<Uses>,
+}
+
+impl EarlierRun {
+    /// Whether this run has taken every step that the attempt may have followed, of those that it needn't have run.
+    fn is_matched(&self, about: &CacheErrand, attempt: &Attempt, is_taken: impl Fn(&Use) -> bool) -> bool {
+        about.causes.iter().filter(|cause| cause.varies).all(|cause| match &self.uses {
+            Some(uses) if cause.is_in_other_items => {
+                uses.of(cause.number).iter().filter(|it| it.started < attempt.started).all(&is_taken)
+            }
+            Some(uses) => uses.in_sight_of(cause.number, &attempt.name).all(&is_taken),
+            None => false,
+        })
+    }
 }
 
 /// With the number of its run.
@@ -117,7 +133,8 @@ impl Earlier {
                 let results = earlier.commands.entry(finished.identity).or_default().entry(finished.inputs.clone());
                 results.or_default().push((earlier.runs.len(), attempt, finished));
             }
-            earlier.runs.push(EarlierRun { state, wiring: noted.setting.wiring, failed: noted.failed });
+            let uses = (next.is_none() && !noted.has_gap).then_some(noted.uses);
+            earlier.runs.push(EarlierRun { state, wiring: noted.setting.wiring, failed: noted.failed, uses });
         }
         earlier
     }
@@ -146,6 +163,7 @@ impl Earlier {
             attempt.name == about.name
                 && (about.causes.is_empty() || self.runs[run].wiring == wiring)
                 && followed.is_none_or(|it| it.run == run && it.stands_since <= attempt.started)
+                && self.runs[run].is_matched(about, attempt, |it| taken.lock().takers.contains_key(&(run, it.step)))
         };
         let may_borrow = about.causes.is_empty() && is_first_root && !has_failed;
         let own = results.iter().filter(|(run, attempt, _)| is_own(*run, attempt));

@@ -21,7 +21,7 @@ mod types;
 mod value;
 
 pub use command::{
-    CacheErrand, CacheTask, Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec,
+    CacheErrand, CacheTask, Cause, Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec,
     OnFailure, OptionKind, OptionRow, Service, ServiceProgram, SharedTree, StepId, platform, waits_for_miss,
 };
 pub use edition::Edition;

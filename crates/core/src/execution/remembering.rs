@@ -120,6 +120,7 @@ impl Execution {
         let Op::Command(command) = &self.nodes[id].step().node.op else { unreachable!("it is a command") };
         let subject = (command.is_cached() || command.may_be_reused()).then(|| Subject {
             step: self.step_id(id),
+            number: command.number,
             identity: identity(spec, &self.needs_around(id)),
             waits: command.has(CommandOption::After),
             cached_on: command.is_cached().then(offshoot_graph::platform),

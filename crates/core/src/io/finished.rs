@@ -12,6 +12,7 @@ pub type AttemptId = (EngineId, u64);
 pub struct Subject {
     /// As in [`offshoot_graph::CacheErrand`].
     pub step: StepId,
+    pub number: u32,
     pub identity: [u8; 32],
     /// Whether it has `after`.
     pub waits: bool,

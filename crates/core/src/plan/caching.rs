@@ -14,8 +14,8 @@
 
 use super::rewrite::{Draft, node};
 use offshoot_graph::{
-    BinaryOp, CacheErrand, CacheTask, Command, CommandOption, CommandOutput, Expr, Graph, GraphId, Node, OnFailure, Op,
-    Place, Shape, Type, Value, WireId,
+    BinaryOp, CacheErrand, CacheTask, Cause, Command, CommandOption, CommandOutput, Expr, Graph, GraphId, Node,
+    OnFailure, Op, Place, Shape, Type, Value, WireId,
 };
 use offshoot_treatment::Hidden;
 
@@ -30,8 +30,7 @@ struct Cached<'a> {
     outputs: Vec<Shape>,
     read: [bool; 3],
     /// As in [`CacheErrand`].
-    number: u32,
-    causes: Vec<u32>,
+    causes: Vec<Cause>,
     add_graph: &'a mut dyn FnMut(Graph) -> GraphId,
 }
 
@@ -54,10 +53,7 @@ pub(super) fn expand(
     add_graph: &mut dyn FnMut(Graph) -> GraphId,
 ) {
     let (counts, graph) = (draft.reader_counts(), &mut draft.graph);
-    let mut next_number = draft.lineages.first;
     for step in std::mem::take(&mut graph.nodes) {
-        let number = next_number;
-        next_number += u32::from(matches!(step.op, Op::Command(_)));
         let mut command = match &step.op {
             Op::Command(command) if command.has(CommandOption::Cache) || command.is_reused => {
                 Command { is_reused: false, ..(**command).clone() }
@@ -82,7 +78,6 @@ pub(super) fn expand(
             inputs: shapes(&step.inputs),
             outputs: shapes(&step.outputs),
             read: [0, 1, 2].map(|port| counts[step.outputs[port] as usize] > 0),
-            number,
             causes: Vec::from_iter(
                 draft.lineages.causes(&step, super::reads(&step).any(|it| follows_sink[it as usize])),
             ),
@@ -185,7 +180,7 @@ impl Cached<'_> {
     fn errand(&self, task: CacheTask) -> Command {
         let (mut command, steps) = (self.command.clone(), self.command.steps.clone());
         command.options.retain(|option, _| option.row().keyed || *option == CommandOption::Timeout);
-        let (number, causes) = (self.number, self.causes.clone());
+        let (number, causes) = (self.command.number, self.causes.clone());
         let errand = CacheErrand {
             task,
             outputs: self.read,

@@ -3,13 +3,13 @@
 //! The program's commands are numbered. A wire's *lineage* is the nearest commands upstream of it.
 
 use super::{bodies, reads};
-use offshoot_graph::{CacheErrand, CommandOption, Graph, GraphId, Node, Op};
+use offshoot_graph::{Cause, CommandOption, Graph, GraphId, Node, Op};
 use std::collections::BTreeSet;
 
-pub(super) type Lineage = BTreeSet<u32>;
+pub(super) type Lineage = BTreeSet<Cause>;
 
 /// In a graph's summary: whatever its arguments and inputs come from.
-const INHERITED: u32 = CacheErrand::NEVER_REUSED - 1;
+const INHERITED: Cause = Cause::of(u32::MAX - 1);
 
 /// What a graph is given.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,8 +26,6 @@ pub(super) struct Heritage {
 pub(super) struct Lineages {
     heritage: Heritage,
     wires: Vec<Lineage>,
-    /// The number of its first command.
-    pub first: u32,
 }
 
 /// It is empty unless the run has `--reuse`.
@@ -36,7 +34,6 @@ pub(super) struct Family(Vec<Summary>);
 
 #[derive(Clone, Default, PartialEq)]
 struct Summary {
-    first: u32,
     outputs: Vec<Lineage>,
     /// At any depth.
     commands: Lineage,
@@ -46,18 +43,26 @@ fn is_command(node: &&Node) -> bool {
     matches!(node.op, Op::Command(_))
 }
 
+pub(super) fn number_commands(graphs: &mut [Graph]) {
+    let ops = graphs.iter_mut().flat_map(|graph| &mut graph.nodes).map(|node| &mut node.op);
+    let commands = ops.filter_map(|op| if let Op::Command(command) = op { Some(command) } else { None });
+    commands.zip(0..).for_each(|(command, number)| command.number = number);
+}
+
+/// A command in one of the node's bodies, as it is seen from outside the node.
+fn seen_past(node: &Node, cause: Cause) -> Cause {
+    let is_command = ![INHERITED, Cause::NEVER_REUSED].contains(&cause);
+    Cause { varies: cause.varies || is_command && matches!(node.op, Op::If { .. } | Op::Each { .. }), ..cause }
+}
+
 impl Family {
     pub fn new(graphs: &[Graph]) -> Self {
         let mut nodes = graphs.iter().flat_map(|graph| &graph.nodes);
         if !nodes.any(|node| matches!(&node.op, Op::Command(command) if command.is_reused)) {
             return Self::default();
         }
-        let mut next = 0;
-        let blank = |graph: &Graph| {
-            let first = next;
-            next += graph.nodes.iter().filter(is_command).count() as u32;
-            Summary { first, outputs: vec![Lineage::new(); graph.outputs.len()], commands: Lineage::new() }
-        };
+        let blank =
+            |graph: &Graph| Summary { outputs: vec![Lineage::new(); graph.outputs.len()], commands: Lineage::new() };
         let (mut family, mut is_growing) = (Self(graphs.iter().map(blank).collect()), true);
         while std::mem::take(&mut is_growing) {
             for (id, graph) in (0..).zip(graphs) {
@@ -70,24 +75,27 @@ impl Family {
 
     fn summarise(&self, id: GraphId, graph: &Graph) -> Summary {
         let inputs = vec![Lineage::from([INHERITED]); graph.inputs as usize];
-        let Lineages { wires, first, .. } =
+        let Lineages { wires, .. } =
             self.trace(id, graph, &Heritage { arguments: [INHERITED].into(), inputs, causes: Lineage::new() });
         let own = graph.nodes.iter().filter(is_command).flat_map(|node| &wires[node.outputs[0] as usize]);
-        let inner = graph.nodes.iter().flat_map(|node| bodies(&node.op)).flat_map(|it| &self.0[it as usize].commands);
+        let inner = graph.nodes.iter().flat_map(|node| {
+            bodies(&node.op).flat_map(|it| &self.0[it as usize].commands).map(move |&cause| seen_past(node, cause))
+        });
         let outputs = graph.outputs.iter().map(|&wire| wires[wire as usize].clone()).collect();
-        Summary { first, outputs, commands: own.chain(inner).copied().collect() }
+        Summary { outputs, commands: own.copied().chain(inner).collect() }
     }
 
     /// `graph` has the commands of the program's graph `id`.
     pub fn trace(&self, id: GraphId, graph: &Graph, heritage: &Heritage) -> Lineages {
-        let Some(&Summary { first, .. }) = self.0.get(id as usize) else { return Lineages::default() };
+        if self.0.get(id as usize).is_none() {
+            return Lineages::default();
+        }
         let mut wires = vec![Lineage::new(); graph.wires.len()];
         wires[..graph.inputs as usize]
             .iter_mut()
             .rev()
             .zip(&heritage.inputs)
             .for_each(|(it, given)| it.clone_from(given));
-        let mut number = first;
         for node in &graph.nodes {
             let read: Lineage =
                 reads(node).flat_map(|it| &wires[it as usize]).chain(&heritage.arguments).copied().collect();
@@ -95,26 +103,26 @@ impl Family {
                 let summaries = || bodies(&node.op).map(|body| &self.0[body as usize]);
                 let mut lineage: Lineage = summaries().flat_map(|it| it.outputs.get(port)).flatten().copied().collect();
                 match &node.op {
-                    Op::Command(command) if command.is_reused => lineage.extend([number]),
-                    Op::Command(_) => lineage.extend([CacheErrand::NEVER_REUSED]),
+                    Op::Command(command) if command.is_reused => lineage.extend([Cause::of(command.number)]),
+                    Op::Command(_) => lineage.extend([Cause::NEVER_REUSED]),
                     // Its outputs end only when all that its items hold has.
                     Op::Each { .. } => lineage.extend(summaries().flat_map(|it| &it.commands)),
                     Op::Scope { .. } => {}
                     Op::If { .. } | Op::Value | Op::Builtin { .. } => lineage.extend([INHERITED]),
                 }
+                let mut lineage: Lineage = lineage.into_iter().map(|cause| seen_past(node, cause)).collect();
                 if lineage.remove(&INHERITED) {
                     lineage.extend(&read);
                 }
                 wires[wire as usize] = lineage;
             }
-            number += u32::from(is_command(&node));
         }
-        Lineages { heritage: heritage.clone(), wires, first }
+        Lineages { heritage: heritage.clone(), wires }
     }
 }
 
 impl Lineages {
-    fn of(&self, wire: u32) -> impl Iterator<Item = u32> {
+    fn of(&self, wire: u32) -> impl Iterator<Item = Cause> {
         self.wires.get(wire as usize).into_iter().flatten().copied()
     }
 
@@ -130,7 +138,7 @@ impl Lineages {
             op => matches!(op, Op::If { .. }),
         };
         let mut causes = if waits { self.of_values(node) } else { Lineage::new() };
-        causes.extend(self.heritage.causes.iter().copied().chain(follows_sink.then_some(CacheErrand::NEVER_REUSED)));
+        causes.extend(self.heritage.causes.iter().copied().chain(follows_sink.then_some(Cause::NEVER_REUSED)));
         causes
     }
 
@@ -143,7 +151,8 @@ impl Lineages {
         if let Op::Each { body, is_linked, .. } = node.op {
             arguments.extend(self.of(node.inputs[0]));
             // An item may be after any earlier one.
-            causes.extend(family.0[body as usize].commands.iter().filter(|_| is_linked));
+            let commands = family.0[body as usize].commands.iter().filter(|_| is_linked);
+            causes.extend(commands.map(|&cause| Cause { is_in_other_items: cause.varies, ..cause }));
         }
         let inputs = node.inputs.iter().rev().map(|&wire| self.of(wire).collect()).collect();
         Heritage { arguments, inputs, causes }

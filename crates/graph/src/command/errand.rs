@@ -26,9 +26,9 @@ pub struct CacheErrand {
     pub outputs: [bool; 3],
     /// The names of the command's steps, if it has any.
     pub steps: Vec<String>,
-    /// For `Reuse`: the command's number in the program, and those of the commands that must have been reused too.
+    /// For `Reuse`: the command's number in the program, and the commands that must have been reused too.
     pub number: u32,
-    pub causes: Vec<u32>,
+    pub causes: Vec<Cause>,
     /// The command's name. This and the rest are known only when it starts.
     pub name: String,
     /// What the nearest hand-off around it asks for.
@@ -40,8 +40,25 @@ pub struct CacheErrand {
 
 impl CacheErrand {
     pub const MISS: i64 = 1;
-    /// Among the `causes`: a sink, or a command that always runs again.
-    pub const NEVER_REUSED: u32 = u32::MAX;
+}
+
+/// A command that another waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cause {
+    pub number: u32,
+    /// Whether it is in a branch or an `each` that the other isn't in, so that runs may differ in how often they have it.
+    pub varies: bool,
+    /// Whether an item waits for it in other items of the same `each`.
+    pub is_in_other_items: bool,
+}
+
+impl Cause {
+    /// A sink, or a command that always runs again.
+    pub const NEVER_REUSED: Self = Self::of(u32::MAX);
+
+    pub const fn of(number: u32) -> Self {
+        Self { number, varies: false, is_in_other_items: false }
+    }
 }
 
 /// The system and processor of this engine.

@@ -5,7 +5,7 @@ mod events;
 mod kinds;
 mod options;
 
-pub use errand::{CacheErrand, CacheTask, StepId, platform, waits_for_miss};
+pub use errand::{CacheErrand, CacheTask, Cause, StepId, platform, waits_for_miss};
 pub use events::{CommandEvent, CommandOutcome, CommandOutput};
 pub use kinds::{OptionKind, Service, ServiceProgram};
 pub use options::{CommandOption, CommandSpec, OptionRow, SharedTree};
@@ -38,6 +38,9 @@ pub struct Command {
     pub errand: Option<CacheErrand>,
     /// Nor is this: see [`crate::Program::reuse`].
     pub is_reused: bool,
+    /// Its place among the program's commands, once that is planned.
+    #[serde(skip)]
+    pub number: u32,
 }
 
 /// What becomes of a command that fails, after its retries.
@@ -161,6 +164,7 @@ mod tests {
             edition: Edition::LATEST,
             errand: None,
             is_reused: false,
+            number: 0,
         };
         command.specify(|expr| crate::eval(expr, &[], 1000))
     }

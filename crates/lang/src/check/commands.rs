@@ -45,6 +45,7 @@ impl Checker<'_> {
             edition: self.edition,
             errand: None,
             is_reused: false,
+            number: 0,
         };
         let node = Node { blocks, ..node(&call.name.text, Op::Command(command.into()), Vec::new(), inputs) };
         let like = self.new_parameter(&results(!steps.is_empty()), &mut std::iter::empty());

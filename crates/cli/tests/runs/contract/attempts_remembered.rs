@@ -280,3 +280,39 @@ fn a_test_whose_failure_was_accepted_is_not_given_the_pass_of_its_twin() {
     folder.write("db", "broken");
     assert_eq!(reuse(&folder, body, &first).succeeds().text(), "1 0");
 }
+
+#[test]
+fn a_result_that_followed_a_step_is_not_reused_when_that_step_is_left_out() {
+    const MIGRATE: &str = r#"(bytes("{i}") | sh('''tally migrate >/dev/null; cat >"HERE/db" ''')).status"#;
+    const TEST: &str = r#"bytes("1") | sh('''tally test >/dev/null; cmp - "HERE/db" ''', after: [migrated])"#;
+    let branch = format!("let i = 1; let migrated = if COUNT == 2 {{ {MIGRATE} }} else {{ 0 }}; {TEST}");
+    let list = format!("let migrated = range(COUNT) | each(i => {MIGRATE}, width: 1) | count(); {TEST}");
+    let in_item = format!("range(1) | each(_ => {{ {branch} }})");
+    for body in [branch, list, in_item] {
+        let folder = Folder::new();
+        let body = body.replace("COUNT", r#"(read("count") | count())"#);
+        folder.write("count", "..");
+        let first = start(&folder, &body, "").succeeds();
+        let migrations = folder.tally("migrate");
+        let second = reuse(&folder, &body, &first).succeeds();
+        assert_eq!((folder.tally("migrate"), folder.tally("test")), (migrations, 1), "{body}");
+
+        folder.write("count", ".");
+        folder.write("db", "0");
+        reuse(&folder, &body, &first).ends("failed");
+        reuse(&folder, &body, &second).ends("failed");
+    }
+}
+
+#[test]
+fn another_items_steps_are_not_among_those_that_a_result_followed() {
+    let folder = Folder::new();
+    let body = r#"range(read("count") | count()) | each(i => {
+        let built = if i >= 0 { (bytes("{i}") | sh("cat")).status } else { 0 }
+        bytes("{i}") | sh("tally test >/dev/null; cat", after: [built])
+    }) | stdout()"#;
+    folder.write("count", "...");
+    let first = start(&folder, body, "").succeeds();
+    folder.write("count", "..");
+    assert_eq!((reuse(&folder, body, &first).succeeds().text(), folder.tally("test")), ("01", 3));
+}
