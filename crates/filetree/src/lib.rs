@@ -24,6 +24,7 @@ pub use holes::{LongestHoles, locate, write_sparse};
 pub use own::{is_own, mark_own, mark_service_data};
 pub use reader::{Body, Entry, TreeReader};
 pub use remove::remove_tree;
+pub use unpacked::path_hash;
 pub use walk::{Found, KEY_BYTES_MAX, Walk};
 pub use writer::{TreeWriter, hard_link, lost_first_name};
 

@@ -113,7 +113,7 @@ impl FileNotes {
         Self::ARCHIVE_MARK << Self::CALL_BITS | call >> (u64::BITS - Self::CALL_BITS)
     }
 
-    /// Its origin, if that tells which archive it is from. A hard link with no body may name only a file of its own.
+    /// Its origin, if that tells which archive it is from, and which version of its path there. A hard link with no body may name only a file of its own.
     pub fn archive(&self) -> Option<u64> {
         Some(self.origin).filter(|origin| origin >> Self::CALL_BITS == Self::ARCHIVE_MARK)
     }

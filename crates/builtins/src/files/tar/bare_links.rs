@@ -3,7 +3,7 @@
 use crate::files::paths::refuse;
 use crate::support::{Limit, state};
 use bytes::Bytes;
-use offshoot_filetree::lost_first_name;
+use offshoot_filetree::{lost_first_name, path_hash};
 use offshoot_graph::{FileHeader, FileKind};
 use offshoot_treatment::Fault;
 use serde::{Deserialize, Serialize};
@@ -23,10 +23,6 @@ pub struct BareLinks {
     /// The archive that each of `packed` is from, where that is known. It is saved apart.
     #[serde(skip)]
     pub archives: BTreeMap<u64, u64>,
-}
-
-fn key(path: &[u8]) -> u64 {
-    u64::from_le_bytes(*blake3::hash(path).as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
 fn weight(header: &Bytes) -> usize {
@@ -52,7 +48,7 @@ impl BareLinks {
         self.has_forgotten |= self.packed.len() * NAME_BYTES >= limit.0;
         self.forget(&file.path);
         if !self.has_forgotten {
-            let key = key(&file.path);
+            let key = path_hash(&file.path);
             self.packed.insert(key);
             self.archives.extend(file.notes.archive().map(|archive| (key, archive)));
         }
@@ -61,8 +57,8 @@ impl BareLinks {
 
     /// Another file takes this path, and a link would be unpacked as that.
     fn forget(&mut self, path: &[u8]) {
-        if !self.archives.is_empty() && self.archives.remove(&key(path)).is_some() {
-            self.packed.remove(&key(path));
+        if !self.archives.is_empty() && self.archives.remove(&path_hash(path)).is_some() {
+            self.packed.remove(&path_hash(path));
         }
     }
 
@@ -79,7 +75,7 @@ impl BareLinks {
 
     fn missing<'a>(&self, file: &'a FileHeader) -> Option<&'a Bytes> {
         let is_packed = |key| self.packed.contains(&key) && self.archives.get(&key).copied() == file.notes.archive();
-        file.layout.same_as.as_ref().filter(|first| file.lacks_content() && !is_packed(key(first)))
+        file.layout.same_as.as_ref().filter(|first| file.lacks_content() && !is_packed(path_hash(first)))
     }
 
     pub fn bytes(&self) -> usize {

@@ -53,7 +53,7 @@ pub struct WaitingFolders {
     /// By parent, outermost first, and then by path.
     levels: Vec<(Vec<u8>, Siblings)>,
     bytes: usize,
-    /// Whether the latest folder came in GNU's own form. Its writers go into a folder at once, so the order can be kept.
+    /// Whether the latest folder came from a writer that goes into a folder at once, so that the order can be kept.
     pub is_depth_first: bool,
 }
 

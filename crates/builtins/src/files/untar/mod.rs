@@ -5,6 +5,7 @@
 mod attributes;
 mod folders;
 mod sparse;
+mod versions;
 
 use super::paths::{self, refuse};
 use super::{BLOCK_BYTES, padding};
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use sparse::{Pending, Run};
 use std::collections::{BTreeSet, VecDeque};
 use tar::{GnuExtSparseHeader, Header};
+use versions::Versions;
 
 /// The most that a long name, or the extended attributes of one entry, may take.
 const EXTENSION_BYTES_MAX: u64 = 1 << 20;
@@ -29,18 +31,18 @@ pub const UNTAR: Entry = Entry {
     signature: "untar(data: Stream<Byte>) -> Stream<File>",
     doc: "The files, links and empty folders of a tar archive, in its order and with their modes, times and holes. A `/` that\n\
           starts a path is dropped. A hard link has no `data`, and needs the file that it names. The run fails if the archive\n\
-          is damaged or cut short, if a path has a `..` or lies under a link, or if an entry is a device or a pipe. Unless the\n\
-          archive is in GNU's own form, an empty folder comes after the rest of the folder that it is in.",
+          is damaged or cut short, if a path has a `..` or lies under a link, or if an entry is a device or a pipe. Unless\n\
+          the archive is from `tar()`, an empty folder comes after the rest of the folder that it is in.",
     cost: Cost::Heavy,
     fails: Fails::OnInput,
     takes: Takes::Declared,
     reads: Reads::All,
     start: |start| {
         let is_first_form = FileForm::of_arguments(start.args) == FileForm::First;
-        let (edition, (at, more, waiting)) = (start.edition, Default::default());
+        let (edition, (at, more, waiting, versions)) = (start.edition, Default::default());
         let origin =
             if edition >= Edition::Fourth { FileNotes::origin_of_archive(start.path) } else { FileNotes::ANY_ARCHIVE };
-        drive(start, Untar { limit: Limit::of(start), edition, is_first_form, origin, at, more, waiting })
+        drive(start, Untar { limit: Limit::of(start), edition, is_first_form, origin, at, more, waiting, versions })
     },
 };
 
@@ -52,6 +54,7 @@ struct Untar {
     at: Place,
     more: More,
     waiting: WaitingFolders,
+    versions: Versions,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -125,6 +128,12 @@ fn has_right_checksum(header: &Header) -> bool {
         sum == others().map(|&byte| u32::from(byte)).sum::<u32>()
             || sum as i32 == others().map(|&byte| i32::from(byte as i8)).sum::<i32>()
     })
+}
+
+/// Whether it is as our `tar` writes one, which has seven digits for the checksum where other tools have six. Those of GNU
+/// tar and of bsdtar can't be told apart, though their orders differ.
+fn is_like_our_own(header: &Header) -> bool {
+    header.as_gnu().is_some_and(|fields| fields.cksum[6].is_ascii_digit() && fields.username_bytes().is_empty())
 }
 
 /// As other tools do, it takes an absolute path as one inside the folder.
@@ -270,7 +279,7 @@ impl Untar {
             self.at.padding_left = if kind == b'D' { (size as usize).saturating_add(padding(size)) } else { 0 };
             if !path.is_empty() {
                 self.more.folders.open(path.clone(), file.mode, file.notes.time);
-                (self.at.folder, self.waiting.is_depth_first) = (Some((path, file.mode)), header.as_gnu().is_some());
+                (self.at.folder, self.waiting.is_depth_first) = (Some((path, file.mode)), is_like_our_own(header));
             }
             return Ok(());
         }
@@ -342,9 +351,12 @@ impl Untar {
         Ok(())
     }
 
-    fn start_entry(&self, mut header: FileHeader, body_bytes: u64, out: &mut Output) {
+    fn start_entry(&mut self, mut header: FileHeader, body_bytes: u64, out: &mut Output) {
         self.more.folders.describe(&mut header);
         (header.notes.body_bytes, header.notes.origin) = (Some(body_bytes), self.origin);
+        if self.edition >= Edition::Fourth && header.kind != FileKind::Folder {
+            header.notes.origin = FileNotes::origin_of_archive(&[self.origin, self.versions.number(&header)]);
+        }
         let target = if self.is_first_form { header.to_first_form() } else { Bytes::new() };
         out.piece(header.to_piece());
         out.data(target);
@@ -365,7 +377,7 @@ impl Untar {
         self.waiting.enter(next_path, &mut self.more.folders);
     }
 
-    fn give_folder(&self, path: Vec<u8>, mode: u32, time: Option<FileTime>, out: &mut Output) {
+    fn give_folder(&mut self, path: Vec<u8>, mode: u32, time: Option<FileTime>, out: &mut Output) {
         let mut header = FileHeader::new(path, FileKind::Folder, mode);
         header.notes.time = time;
         self.start_entry(header, 0, out);
@@ -379,7 +391,7 @@ impl Untar {
 }
 
 impl Stage for Untar {
-    type State = (Place, Added<More>, Added<WaitingFolders>);
+    type State = (Place, Added<More>, Added<WaitingFolders>, Added<Versions>);
     const MAY_HOLD_MUCH: bool = true;
 
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
@@ -412,16 +424,18 @@ impl Stage for Untar {
     }
 
     fn memory(&self, input_bytes: usize) -> Memory {
-        Memory { held: self.held_bytes(), working: input_bytes, ..Memory::default() }
+        Memory { held: self.held_bytes() + self.versions.bytes(), working: input_bytes, ..Memory::default() }
     }
 
     fn save(&self) -> Option<Self::State> {
         let is_small = self.held_bytes() <= state::HELD_BYTES_MAX;
-        is_small.then(|| (self.at.clone(), Added(self.more.clone()), Added(self.waiting.clone())))
+        is_small.then(|| {
+            (self.at.clone(), Added(self.more.clone()), Added(self.waiting.clone()), Added(self.versions.clone()))
+        })
     }
 
-    fn restore(&mut self, (at, Added(more), Added(waiting)): Self::State) {
-        (self.at, self.more, self.waiting) = (at, more, waiting);
+    fn restore(&mut self, (at, Added(more), Added(waiting), Added(versions)): Self::State) {
+        (self.at, self.more, self.waiting, self.versions) = (at, more, waiting, versions);
     }
 
     fn is_sound(&self, _: &Start<'_>) -> bool {

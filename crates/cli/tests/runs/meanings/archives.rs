@@ -24,14 +24,16 @@ fn a_hard_link_from_an_archive_never_gets_another_files_bytes() {
 
 #[test]
 fn folders_that_bsdtar_lists_together_keep_their_modes_and_are_not_empty() {
-    let folder = made_by(
-        "mkdir -p t/{a,b/deep,c,empty}; touch t/{a,b/deep,c}/key; chmod 700 t/*; touch -d @1000 t/*
-         tar cf in.tar --format=pax --no-recursion t t/{b,empty,c,a} t/a/key t/c/key t/b/deep t/b/deep/key",
-    );
-    assert_eq!(paths(&folder, r#"read("in.tar") | untar()"#), "t/a/key t/c/key t/b/deep/key t/empty");
-    let body = r#"read("in.tar") | untar() | filter(f => f.kind == "file") | write_files("out")"#;
-    folder.start_body(body, "").succeeds();
-    assert_eq!(shell(&folder, "stat -c '%a %Y' out/t/*"), "700 1000\n".repeat(3));
+    for form in ["pax", "gnu"] {
+        let folder = made_by(&format!(
+            "mkdir -p t/{{a,b/deep,c,empty}}; touch t/{{a,b/deep,c}}/key; chmod 700 t/*; touch -d @1000 t/*
+             tar cf in.tar --format={form} --no-recursion t t/{{b,empty,c,a}} t/a/key t/c/key t/b/deep t/b/deep/key"
+        ));
+        assert_eq!(paths(&folder, r#"read("in.tar") | untar()"#), "t/a/key t/c/key t/b/deep/key t/empty");
+        let body = r#"read("in.tar") | untar() | filter(f => f.kind == "file") | write_files("out")"#;
+        folder.start_body(body, "").succeeds();
+        assert_eq!(shell(&folder, "stat -c '%a %Y' out/t/*"), "700 1000\n".repeat(3));
+    }
 }
 
 #[test]
@@ -57,4 +59,25 @@ fn tar_keeps_a_time_before_1970() {
         packed | untar() | write_files("out")"#;
     folder.start_body(body, "").succeeds();
     assert_eq!(shell(&folder, "tar xf t 2> /dev/null; stat -c %Y scan out/scan"), "-152323200\n".repeat(2));
+}
+
+#[test]
+fn a_hard_link_gets_only_its_own_version_of_a_path() {
+    let folder = made_by("echo old > a; ln a b; tar cf in.tar a b; rm a; echo new > a; ln a c; tar rf in.tar a c");
+    let start = |files: &str, rest: &str| {
+        let text = format!(
+            r#"treatment show(files: Stream<File>) {{ sh('''cat [bc]''', files: files) | stdout() }}
+            treatment main() {{ let all = read("in.tar") | untar(); {files} | {rest} }}"#
+        );
+        folder.start(&text, "")
+    };
+    let named = |path| format!(r#"all | filter(f => f.path == "{path}")"#);
+    for mixed in [format!("concat(all | skip(2), {})", named("b")), format!("concat(all | take(1), {})", named("c"))] {
+        for rest in [r#"write_files("out")"#, r#"tar() | write("out.tar")"#, "show()"] {
+            start(&mixed, rest).ends("failed").assert_says("hard link to `a`");
+        }
+    }
+    for whole in ["all", "all | tar() | untar()", r#"all | sort_by(f => f.path) | filter(f => f.path != "a")"#] {
+        assert_eq!(start(whole, "show()").succeeds().text(), "old\nnew\n", "{whole}");
+    }
 }
