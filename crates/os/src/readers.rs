@@ -4,17 +4,23 @@ use std::io;
 use std::path::Path;
 
 /// Whether every user who may reach the folder `from` may also read the file at `path`. Both are canonical.
+///
+/// If the way there has a hidden name, every user at all must. Tools keep secrets under such names, and trust the home
+/// or project folder around them.
 pub fn may_all_read(path: &Path, from: &Path) -> bool {
     let allows = |path: &Path, bits: u32| {
         let mode = path.metadata().and_then(|found| mode_without_acl(path, crate::file_mode(&found)));
         mode.is_ok_and(|mode| mode & bits == bits)
     };
+    let is_shared = |folder: &Path| from.starts_with(folder);
+    let is_hidden = |part: &Path| part.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."));
+    let may_be_secret = path.ancestors().take_while(|part| !is_shared(part)).any(is_hidden);
     !crate::HAS_MODES
         || allows(path, 0o044)
             && path
                 .ancestors()
                 .skip(1)
-                .take_while(|folder| !from.starts_with(folder))
+                .take_while(|folder| may_be_secret || !is_shared(folder))
                 .all(|folder| allows(folder, 0o011))
 }
 

@@ -88,8 +88,25 @@ pub fn choose(graphs: &mut [Graph], entries: &[(GraphId, usize)], edition: Editi
 }
 
 /// Files from `emit` are there to be saved early. They come in the order of their times, which a later attempt keeps.
+/// Kept files come in the order of their paths, so only one may follow.
 fn shows_times(command: &Command, times: Times) -> bool {
-    times == Times::Packed || times == Times::Saved && !command.has(CommandOption::Emit)
+    times == Times::Packed || times == Times::Saved && (!command.has(CommandOption::Emit) || may_keep_several(command))
+}
+
+/// A name with an extension is taken for a file's.
+fn may_keep_several(command: &Command) -> bool {
+    let names_a_file = |glob: &[u8]| {
+        let name = glob.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+        !glob.iter().any(|byte| b"*?[".contains(byte)) && name.iter().skip(1).any(|&byte| byte == b'.')
+    };
+    let lists = [CommandOption::Keep, CommandOption::KeepOptional].map(|option| command.options.get(&option));
+    match lists {
+        [None, None] => false,
+        [Some(Expr::List(globs)), None] | [None, Some(Expr::List(globs))] => {
+            !matches!(&globs[..], [Expr::Const(Value::String(glob))] if names_a_file(glob))
+        }
+        _ => true,
+    }
 }
 
 /// Lets a run's files carry less, where its arguments show that they are saved on a disk and not in an object store,

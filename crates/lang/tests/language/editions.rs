@@ -30,6 +30,10 @@ fn a_command_whose_times_are_saved_or_packed_is_not_repeatable() {
         ("keep", "tar()", true),
         ("keep", r#"each(f => f.data | file(f.path)) | write_files("out")"#, true),
         ("emit", r#"write_files("out")"#, true),
+        (r#"keep: ["index.m3u8"], emit"#, r#"write_files("out")"#, true),
+        (r#"keep: ["*.o"], emit"#, r#"write_files("out")"#, false),
+        (r#"keep: ["build"], emit"#, r#"write_files("out")"#, false),
+        (r#"keep: ["a.o"], keep_optional: ["z.c"], emit"#, r#"write_files("out")"#, false),
     ] {
         let body = format!(r#"exec(["make"], {option}: ["*"], repeatable: true).files | {rest}"#);
         let is_repeatable = |edition| command(edition, &body).has(CommandOption::Repeatable);

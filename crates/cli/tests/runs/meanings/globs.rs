@@ -96,6 +96,18 @@ fn a_link_out_of_the_tree_gives_only_what_every_user_may_read() {
 }
 
 #[test]
+fn a_link_gives_no_hidden_file_that_a_folder_around_the_tree_protects() {
+    let folder = made_by(
+        "umask 022; mkdir -p in .config; echo key > .config/id; echo key > .env; chmod 700 .
+         ln -s ../.config/id in/key; ln -s ../.env in/env; ln -s ../.config in/config",
+    );
+    for glob in ["in/k*", "in/e*", "in/*/id"] {
+        let run = folder.start_body(&format!(r#"read_files("{glob}") | each(f => f.data) | stdout()"#), "");
+        assert_eq!(run.ends("failed").assert_says("every user may read").text(), "");
+    }
+}
+
+#[test]
 #[ignore = "needs setfacl"]
 fn a_copy_of_a_file_with_an_acl_is_open_to_nobody_else() {
     let folder = made_by(
