@@ -1,19 +1,16 @@
 # emit-blind-spots
 
-Status: open
+Status: fixed
 
-**Found by** a model, testing the documents' caveats.
-
-**How it showed.** A file that a command makes and removes in a new folder, before the engine has begun to watch that
-folder, is never given, and nothing says so. It takes an engine that stands still from the `mkdir` until the removal.
-
-**Cause.** `inotify` watches one folder at a time, and only one that exists.
-
-**Fix.** Writes through a memory map, the other blind spot, now show when their writer closes the file. For new folders none
-was found. Making the glob's folders beforehand fails a plain `mkdir`. A folder's times don't tell a removal from a later
-creation. Failing whenever a folder is watched late would refuse sound runs after any pause. `fanotify` can watch a whole
-disk, but only for root. A command avoids it by writing in its working folder, or in one that came with its `files`.
-
-**Test.** None.
-
-**Cost.** None. Speed not measured.
+- **Found by** a model, testing the documents' caveats.
+- **How it showed.** A file that a command made and removed in a new folder while its engine was paused was never given,
+  with exit 0.
+- **Cause.** `inotify` watches one folder at a time, and only one that exists.
+- **Fix.** The guard, which goes on while its engine is held up, watches new folders too and notes their files. When the
+  engine comes to such a folder it asks for those, and fails the step if one is gone, as it does in any other folder. Writes
+  through a memory map show when their writer closes the file. What remains is
+  [emit-misses-brief-file](emit-misses-brief-file.md).
+- **Test.** `attempts::emitted::a_file_that_came_and_went_in_a_new_folder_while_the_engine_was_paused_is_not_missed`, in
+  `crates/cli/tests/runs`.
+- **Cost.** A second watch for each folder that a glob reaches, one inotify instance for the guard meanwhile, and a question
+  to the guard for each batch of new folders. Speed not measured.

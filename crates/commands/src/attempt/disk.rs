@@ -1,17 +1,21 @@
 //! Finds out whether a command's failure may be its scratch disk's, which the command's status doesn't say.
 
 use super::{Attempt, Step, trouble};
+use crate::runner::lock;
 use offshoot_graph::CommandOutcome;
 use std::convert::Infallible;
 use std::io::{self, Write};
 use std::path::Path;
-use std::time::Duration;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
 use tokio::sync::SetOnce;
 
 /// A disk that can't take this much is full. Only a write tells that under a quota, or with no inode left.
 const PROBE_BYTES: usize = 256 << 10;
 /// Many programs remove what they have written when they fail, so the disk is also looked at while they run.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// A disk with less room than [`TIGHT_BYTES`] is measured more often, in proportion.
+const MEASURE_EVERY_MIN: Duration = Duration::from_millis(5);
 const NEARLY_FULL_BYTES: u64 = 64 << 20;
 /// Those looks write less, so that they don't take the last room from another write.
 const LOOK_BYTES: usize = 16 << 10;
@@ -25,9 +29,37 @@ const NO_SPACE: &[u8] = b"No space left on device";
 pub struct DiskSigns {
     /// It has taken no more.
     trouble: SetOnce<CommandOutcome>,
-    was_tight: SetOnce<()>,
+    room: Mutex<Option<Room>>,
     /// The command has said that some disk is full.
     was_named: SetOnce<()>,
+}
+
+/// How the free bytes have gone.
+#[derive(Clone, Copy)]
+struct Room {
+    last: u64,
+    least: u64,
+    most_since_least: u64,
+    /// Between two measurements.
+    largest_fall: u64,
+}
+
+impl Room {
+    fn then(known: Option<Self>, last: u64) -> Self {
+        let room = known.unwrap_or(Self { last, least: last, most_since_least: last, largest_fall: 0 });
+        Self {
+            last,
+            least: room.least.min(last),
+            most_since_least: if last < room.least { last } else { room.most_since_least.max(last) },
+            largest_fall: room.largest_fall.max(room.last.saturating_sub(last)),
+        }
+    }
+
+    /// Whether it was about to run out when room was made, and so may have between two measurements.
+    fn has_turned_at_the_brink(self) -> bool {
+        self.least < TIGHT_BYTES.min(2 * self.largest_fall)
+            && self.most_since_least - self.least > self.largest_fall / 2
+    }
 }
 
 impl DiskSigns {
@@ -44,13 +76,21 @@ fn probe(folder: &Path, bytes: usize) -> io::Result<()> {
 }
 
 impl Attempt {
-    /// Never ends.
-    pub(super) async fn watch_disk(&self, folder: &Path) -> Infallible {
+    /// Await it before the command starts. What it gives never ends.
+    pub(super) async fn watch_disk(&self, folder: &Path) -> impl Future<Output = Infallible> {
+        self.follow_room(folder, self.measure_room(folder).await.last)
+    }
+
+    async fn follow_room(&self, folder: &Path, mut free_bytes: u64) -> Infallible {
+        let mut looked = Instant::now();
         loop {
-            tokio::time::sleep(LOOK_EVERY).await;
-            if self.free_bytes(folder).await < NEARLY_FULL_BYTES {
+            if free_bytes < NEARLY_FULL_BYTES && looked.elapsed() >= LOOK_EVERY {
                 self.probe_disk(folder, LOOK_BYTES).await;
+                looked = Instant::now();
             }
+            let share = free_bytes.min(TIGHT_BYTES) as f64 / TIGHT_BYTES as f64;
+            tokio::time::sleep(LOOK_EVERY.mul_f64(share).max(MEASURE_EVERY_MIN)).await;
+            free_bytes = self.measure_room(folder).await.last;
         }
     }
 
@@ -61,29 +101,32 @@ impl Attempt {
             return result;
         }
         self.probe_disk(folder, PROBE_BYTES).await;
+        let room = self.measure_room(folder).await;
+        if room.has_turned_at_the_brink() {
+            let (place, bytes) = (folder.display(), room.least);
+            let why = format!("it failed when its scratch disk was filling up, at {place}: {bytes} bytes were left");
+            _ = self.disk.trouble.set(CommandOutcome::OverLimit(why));
+        }
         self.disk.trouble.get().cloned().map_or(result, Err)
     }
 
     /// The same for a command that has made room again before any look. Call it once its whole log has been seen.
     pub(super) async fn blame_disk_by_log(&self, folder: &Path, result: Step<i64>) -> Step<i64> {
         let has_failed = self.is_flawed.initialized() && result != Err(CommandOutcome::Lost);
-        if has_failed && self.disk.was_named.initialized() {
-            self.free_bytes(folder).await;
-            if self.disk.was_tight.initialized() {
-                let context = format!("it failed when its scratch disk had little room, at {}", folder.display());
-                return Err(CommandOutcome::OverLimit(format!("{context}, and said: {}", NO_SPACE.escape_ascii())));
-            }
+        if has_failed && self.disk.was_named.initialized() && self.measure_room(folder).await.least < TIGHT_BYTES {
+            let context = format!("it failed when its scratch disk had little room, at {}", folder.display());
+            return Err(CommandOutcome::OverLimit(format!("{context}, and said: {}", NO_SPACE.escape_ascii())));
         }
         result
     }
 
-    async fn free_bytes(&self, folder: &Path) -> u64 {
+    async fn measure_room(&self, folder: &Path) -> Room {
         let own = folder.to_owned();
-        let bytes = self.resources.on_disk(move || offshoot_os::free_disk_bytes(&own)).await.unwrap_or(u64::MAX);
-        if bytes < TIGHT_BYTES {
-            _ = self.disk.was_tight.set(());
-        }
-        bytes
+        let bytes = self.resources.on_disk(move || offshoot_os::free_disk_bytes(&own)).await;
+        let mut room = lock(&self.disk.room);
+        let bytes = bytes.ok().or(room.map(|it| it.last)).unwrap_or(TIGHT_BYTES);
+        let known = Room::then(*room, bytes);
+        *room.insert(known)
     }
 
     async fn probe_disk(&self, folder: &Path, bytes: usize) {

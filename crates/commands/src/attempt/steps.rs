@@ -44,9 +44,10 @@ impl Attempt {
                 (_, Err(outcome)) => Err(outcome),
             }
         };
+        let watch = self.watch_disk(&folder.root).await;
         let result = tokio::select! {
             result = run => result,
-            never = self.watch_disk(&folder.root) => match never {},
+            never = watch => match never {},
         };
         (if result.is_ok() { result } else { self.blame_disk(&folder.root, result).await }, tasks)
     }

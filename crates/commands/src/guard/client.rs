@@ -4,13 +4,14 @@ use super::protocol::{Exit, Launch, Report, Request, Standing, decode, encode};
 use crate::resources::on_thread;
 use crate::runner::lock;
 use crate::shortage::{Activity, Shortage};
-use offshoot_graph::CommandOutcome;
+use offshoot_graph::{CommandOutcome, CommandSpec};
 use offshoot_os::supervise::{GuardLine, PipeEnd, is_shortage, kill_tagged};
+use offshoot_os::{path_bytes, path_from_bytes};
 use std::collections::HashMap;
 use std::ffi::OsString;
 use std::io;
 use std::ops::RangeInclusive;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -45,6 +46,9 @@ pub struct Process {
     tag: u64,
     reports: tokio::sync::Mutex<mpsc::UnboundedReceiver<Report>>,
 }
+
+/// Has the guard note a command's `emit` files in new folders, until it is dropped.
+pub struct Lookout(Process);
 
 /// All of a guard's tags, if this could be its first.
 pub fn tags_from(first: u64) -> Option<RangeInclusive<u64>> {
@@ -82,12 +86,12 @@ impl Guard {
 
     /// Has it remove this folder once the engine is gone.
     pub fn entrust(&self, folder: &Path) {
-        self.send(Request::Folder(offshoot_os::path_bytes(folder).to_vec()), Vec::new());
+        self.send(Request::Folder(path_bytes(folder).to_vec()), Vec::new());
     }
 
     /// Has it clear what commands leave in the slots here, once the engine is gone.
     pub fn entrust_slots(&self, base: &Path) {
-        self.send(Request::Slots(offshoot_os::path_bytes(base).to_vec()), Vec::new());
+        self.send(Request::Slots(path_bytes(base).to_vec()), Vec::new());
     }
 
     pub fn is_alive(&self) -> bool {
@@ -111,6 +115,12 @@ impl Guard {
     /// `ends` are as [`Request::Start`] says.
     pub fn launch(self: &Arc<Self>, launch: Launch, ends: Vec<PipeEnd>) -> Process {
         self.ask(|tag| Request::Start { tag, launch }, ends)
+    }
+
+    /// Call it before the command is launched.
+    pub fn post_lookout(self: &Arc<Self>, work: &Path, spec: &CommandSpec) -> Lookout {
+        let (work, edition, globs) = (path_bytes(work).into(), spec.edition, spec.emit.clone());
+        Lookout(self.ask(|tag| Request::PostLookout { tag, work, edition, globs }, Vec::new()))
     }
 
     /// Sends a request under a new tag, and listens for that.
@@ -253,5 +263,23 @@ impl Process {
 impl Drop for Process {
     fn drop(&mut self) {
         lock(&self.guard.listeners).remove(&self.tag);
+    }
+}
+
+impl Lookout {
+    /// Gives the files that it has seen below these folders, which are no longer new.
+    pub async fn relieve(&self, folders: &[PathBuf]) -> Result<Vec<PathBuf>, CommandOutcome> {
+        let folders = folders.iter().map(|folder| path_bytes(folder).into()).collect();
+        self.0.guard.send(Request::RelieveLookout { tag: self.0.tag, folders }, Vec::new());
+        match self.0.next_report().await? {
+            Report::Sighted(paths) => Ok(paths.iter().map(|path| path_from_bytes(path)).collect()),
+            _ => Err(CommandOutcome::Lost),
+        }
+    }
+}
+
+impl Drop for Lookout {
+    fn drop(&mut self) {
+        self.0.guard.send(Request::DismissLookout { tag: self.0.tag }, Vec::new());
     }
 }

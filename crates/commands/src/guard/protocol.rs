@@ -1,6 +1,7 @@
 //! What an engine and its guard tell each other. Both are the same program, so there is no version.
 
 use bytes::Bytes;
+use offshoot_graph::Edition;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io;
 use std::time::Duration;
@@ -33,6 +34,21 @@ pub enum Request {
         tag: u64,
         question: u64,
     },
+    /// For the files that these globs of `emit` match in new folders below `work`.
+    PostLookout {
+        tag: u64,
+        work: Vec<u8>,
+        edition: Edition,
+        globs: Vec<Bytes>,
+    },
+    /// The engine now watches these folders itself. The answer is [`Report::Sighted`].
+    RelieveLookout {
+        tag: u64,
+        folders: Vec<Vec<u8>>,
+    },
+    DismissLookout {
+        tag: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,6 +71,7 @@ pub enum Report {
     Exited(Exit),
     Lost,
     Looked(Standing),
+    Sighted(Vec<Vec<u8>>),
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]

@@ -1,9 +1,11 @@
 //! The guard process: one thread that starts commands, and sees to it that all they started is gone when they are over.
 
 use super::leftovers::{Leftovers, Verdict};
+use super::lookouts::Lookouts;
 use super::protocol::{Exit, Launch, Report, Request, Standing, decode, encode};
+use crate::attempt::Pattern;
 use offshoot_os::supervise::{EngineLine, PipeEnd, ProcessTrees};
-use offshoot_os::{now, os_string_from_bytes, path_from_bytes};
+use offshoot_os::{now, os_string_from_bytes, path_bytes, path_from_bytes};
 use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::path::PathBuf;
@@ -38,9 +40,10 @@ pub fn guard_main() -> ! {
 fn serve() -> io::Result<()> {
     let line = EngineLine::accept()?;
     offshoot_os::raise_open_file_limit()?;
-    let (commands, lease, folder, slots, signals_seen, starts_from, postponed) = Default::default();
+    let (commands, lease, folder, slots, signals_seen, starts_from, postponed, lookouts) = Default::default();
     let trees = ProcessTrees::new()?;
-    let mut server = Server { line, trees, commands, lease, folder, slots, signals_seen, starts_from, postponed };
+    let mut server =
+        Server { line, trees, commands, lease, folder, slots, signals_seen, starts_from, postponed, lookouts };
     let reason = loop {
         if let Err(error) = server.step() {
             break error;
@@ -61,6 +64,7 @@ struct Server {
     starts_from: Duration,
     /// The starts that wait for that time.
     postponed: Vec<(Request, Vec<PipeEnd>)>,
+    lookouts: Lookouts,
 }
 
 #[derive(Default)]
@@ -93,7 +97,9 @@ impl Running {
 
 impl Server {
     fn step(&mut self) -> io::Result<()> {
-        for message in self.line.wait(self.longest_wait())? {
+        let messages = self.line.wait(self.longest_wait(), self.lookouts.watch())?;
+        self.lookouts.step();
+        for message in messages {
             self.handle(decode(&message.bytes)?, message.ends);
         }
         for (request, ends) in std::mem::take(&mut self.postponed) {
@@ -110,7 +116,10 @@ impl Server {
         let lease = self.lease.map(|until| until.saturating_sub(now()).min(LEASE_CHECK_PERIOD));
         let waits =
             self.commands.values().filter_map(|command| if command.is_ending() { Some(SWEEP_PERIOD) } else { lease });
-        waits.chain((!self.postponed.is_empty()).then_some(SWEEP_PERIOD)).min()
+        waits
+            .chain((!self.postponed.is_empty()).then_some(SWEEP_PERIOD))
+            .chain(self.lookouts.is_busy().then_some(Duration::ZERO))
+            .min()
     }
 
     /// A drain signals only the engine. So a signal to the guard is a shutdown or the like, which may have reached the
@@ -164,6 +173,15 @@ impl Server {
                 };
                 self.report(question, Report::Looked(standing));
             }
+            Request::PostLookout { tag, work, edition, globs } => {
+                self.lookouts.post(tag, path_from_bytes(&work), Pattern::all(edition, &globs).unwrap_or_default());
+            }
+            Request::RelieveLookout { tag, folders } => {
+                let sighted =
+                    self.lookouts.hand_over(tag, &Vec::from_iter(folders.iter().map(|it| path_from_bytes(it))));
+                self.report(tag, Report::Sighted(sighted.iter().map(|path| path_bytes(path).into()).collect()));
+            }
+            Request::DismissLookout { tag } => self.lookouts.dismiss(tag),
         }
     }
 

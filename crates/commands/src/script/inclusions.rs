@@ -3,11 +3,12 @@
 //! The command's words are put in an array. A function hands them to this same program, which prints shell code that
 //! replaces them with words for the wrapped text. They go on its input, since they may hold secrets.
 
-use super::scan::Inclusion;
+use super::scan::{Inclusion, OWN_NAME, outline};
 use super::{Part, WATCH, has, wrapped};
 use offshoot_os::{path_bytes, path_from_bytes};
 use std::io::{self, Read, Write};
 use std::ops::Range;
+use std::path::PathBuf;
 
 /// A plain assignment would take the status of a `$(...)` among the words.
 const START: &[u8] = b"{ declare _sh_status=$? _sh_words=(";
@@ -16,6 +17,8 @@ const HOOK: &[u8] = b"); { ${_sh_hook:-:} && :; } 2>&-; ";
 const RUN: &[u8] = b"\"${_sh_words[@]}\"; } ";
 /// Where the pipe of a `source <(...)` is put, since an array's would be closed before it is read.
 const PIPED: &[u8] = b"/dev/fd/61";
+/// It is set for this program if the script may signal its jobs.
+const SIGNALS_JOBS: &str = "_sh_signals_jobs";
 
 /// As [`wrapped`] takes them.
 pub fn edits(script: &[u8], Inclusion { prefix, end, is_piped }: &Inclusion) -> [(Range<usize>, u8, Vec<u8>); 2] {
@@ -25,7 +28,7 @@ pub fn edits(script: &[u8], Inclusion { prefix, end, is_piped }: &Inclusion) -> 
 }
 
 /// Defines the function. Text that can hold neither a pipeline nor another inclusion costs no process.
-pub fn hook() -> Vec<u8> {
+pub fn hook(signals_jobs: bool) -> Vec<u8> {
     // The guard is the shell's parent, and that name holds even if the file has been replaced.
     let program = match cfg!(target_os = "linux") {
         true => b"/proc/$PPID/exe".to_vec(),
@@ -37,6 +40,7 @@ pub fn hook() -> Vec<u8> {
     let end = b" script 2>/dev/null) || _sh_code=";
     [
         start.as_bytes(),
+        if signals_jobs { format!("{SIGNALS_JOBS}=1 ") } else { String::new() }.as_bytes(),
         &program,
         end,
         &quoted(WATCH.as_bytes()),
@@ -58,7 +62,10 @@ pub fn script_main() -> ! {
 
 fn replacement(words: &[&[u8]]) -> Option<Vec<u8>> {
     let refusal = |why: String| [b"echo ", &quoted(why.as_bytes())[..], b" >&2; exit 2"].concat();
-    let if_changed = |text: &[u8], part| Some(wrapped(text, part).unwrap_or_else(refusal)).filter(|new| new != text);
+    let is_signalled = std::env::var_os(SIGNALS_JOBS).is_some();
+    let if_changed = |text: &[u8], part: Part<'_>| {
+        Some(wrapped(text, part, is_signalled).unwrap_or_else(refusal)).filter(|new| new != text)
+    };
     let all_quoted = |words: &[&[u8]]| Vec::from_iter(words.iter().map(|word| quoted(word))).join(&b' ');
     let new_words = match words {
         [b"eval", b"--", parts @ ..] | [b"eval", parts @ ..] => {
@@ -68,35 +75,41 @@ fn replacement(words: &[&[u8]]) -> Option<Vec<u8>> {
             if_changed(text, Part::Included).map(|new| all_quoted(&[&[b"trap", &new[..]], signals].concat()))
         }
         [_, b"--", name, arguments @ ..] | [_, name, arguments @ ..] => {
-            let (text, is_piped) = (sourced(name)?, *name == PIPED);
+            let ((file, text), is_piped) = (sourced(name)?, *name == PIPED);
+            let mut naming = Vec::new();
             let new = match if_changed(&text, Part::Included) {
                 new if is_piped => new.unwrap_or(text),
                 None => return Some(Vec::new()),
-                // A file that asks for its own name must be read under it.
-                Some(_) if has(&text, "BASH_SOURCE") > 0 => return None,
-                Some(new) => new,
+                Some(new) if has(&text, OWN_NAME) == 0 => new,
+                // Only a file that is read under its name has that everywhere. The watch makes up for all but substitutions.
+                Some(_) if outline(&text).map_or(true, |it| it.substitutions.is_empty()) => return None,
+                Some(_) => {
+                    let variable = format!("_sh_file_{:x}", offshoot_filetree::path_hash(path_bytes(&file)));
+                    naming = [variable.as_bytes(), b"=(", &quoted(path_bytes(&file)), b"); "].concat();
+                    if_changed(&text, Part::Sourced(&variable))?
+                }
             };
             // In an array it is neither traced by `set -x` nor exported by `set -a`.
             let text = [b"_sh_text=(", &all_quoted(&[&[&new[..]], arguments].concat())[..], b"); "].concat();
             let command = br#"_sh_words=(eval '. /dev/fd/62 "${_sh_text[@]:1}" 62<<<"${_sh_text[0]}"')"#;
-            return Some([&text[..], command].concat());
+            return Some([&naming, &text[..], command].concat());
         }
         _ => return None,
     };
     Some(new_words.map_or_else(Vec::new, |words| [b"_sh_words=(", &words[..], b")"].concat()))
 }
 
-/// The text that `source` would read, unless reading it here would take that away.
-fn sourced(name: &[u8]) -> Option<Vec<u8>> {
+/// The file that `source` would read, and its text, unless reading it here would take that away.
+fn sourced(name: &[u8]) -> Option<(PathBuf, Vec<u8>)> {
     if name == PIPED {
         let text = std::fs::read(path_from_bytes(name)).ok()?;
-        return Some(text.into_iter().filter(|&byte| byte != 0).collect());
+        return Some((path_from_bytes(name), text.into_iter().filter(|&byte| byte != 0).collect()));
     }
     let (path, search) = (path_from_bytes(name), std::env::var_os("PATH").unwrap_or_default());
     let on_path = std::env::split_paths(&search).filter(|_| !name.contains(&b'/')).map(|folder| folder.join(&path));
     let file = on_path.chain([path.clone()]).find(|file| file.is_file())?;
     let is_descriptor = file.starts_with("/dev") || file.starts_with("/proc");
-    std::fs::read(&file).ok().filter(|text| !is_descriptor && !text.contains(&0))
+    std::fs::read(&file).ok().filter(|text| !is_descriptor && !text.contains(&0)).map(|text| (file, text))
 }
 
 fn quoted(text: &[u8]) -> Vec<u8> {

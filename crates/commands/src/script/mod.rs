@@ -46,15 +46,17 @@ const WATCH: &str = "{ _sh_before=$?; } 2>&-; set -T; trap : RETURN; trap '{ [[ 
     { ((!_sh_before)) || (builtin exit $_sh_before) && ((1)); } 2>&-; ";
 
 pub fn argv(script: &[u8]) -> Result<Vec<Bytes>, String> {
-    let text = wrapped(script, Part::Whole)?;
+    let text = wrapped(script, Part::Whole, false)?;
     Ok(["bash", "-e", "-o", "pipefail", "-c"].map(Bytes::from).into_iter().chain([text.into()]).collect())
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Part {
+enum Part<'a> {
     /// It starts with what its wrappers need, and those of any text that it includes.
     Whole,
     Included,
+    /// With the variable that holds the file's name, since it won't be read under that.
+    Sourced(&'a str),
 }
 
 /// Whether it may signal a job's early stages, as `kill %1`, `kill $(jobs -p)` and `pkill -P $$` do. `$!` is the last.
@@ -70,7 +72,8 @@ fn has(text: &[u8], word: &str) -> usize {
     text.windows(word.len()).filter(|it| *it == word.as_bytes()).count()
 }
 
-fn wrapped(script: &[u8], part: Part) -> Result<Vec<u8>, String> {
+/// `is_signalled` says that the script which includes it may signal its jobs.
+fn wrapped(script: &[u8], part: Part<'_>, is_signalled: bool) -> Result<Vec<u8>, String> {
     let outline = match scan::outline(script) {
         Ok(outline) => outline,
         Err(Stop::Unknown) => Outline { is_partial: true, ..Outline::default() },
@@ -81,9 +84,9 @@ fn wrapped(script: &[u8], part: Part) -> Result<Vec<u8>, String> {
             ));
         }
     };
-    let Outline { early_stages, inclusions, substitutions, is_partial } = outline;
+    let Outline { early_stages, inclusions, substitutions, own_names, is_partial } = outline;
     // A signal to a job would hit its wrappers, and not its programs.
-    let may_signal = signals_jobs(script);
+    let may_signal = is_signalled || signals_jobs(script);
     // Each is a part of the script, a number that orders what meets at one place, and what replaces that part.
     let mut edits: Vec<(Range<usize>, u8, Vec<u8>)> = vec![(script.len()..script.len(), 7, Vec::new())];
     let mut replace = |place, order, parts: &[&str]| edits.push((place, order, parts.concat().into()));
@@ -100,6 +103,10 @@ fn wrapped(script: &[u8], part: Part) -> Result<Vec<u8>, String> {
         replace(start..start, 2, &[STAGE_START, if is_lone_input { "command cat " } else { "" }]);
         replace(end..end, 3, &substitutions::end(script[start - 2] == b'>'));
     }
+    if let Part::Sourced(variable) = part {
+        let stays = |name: &Range<usize>| !inclusions.iter().any(|it| it.prefix.contains(&name.start));
+        own_names.into_iter().filter(stays).for_each(|name| replace(name, 6, &[variable]));
+    }
     edits.extend(inclusions.iter().flat_map(|inclusion| inclusions::edits(script, inclusion)));
     edits.sort_by_key(|(place, order, _)| (place.start, *order));
     let (mut text, mut copied) = (Vec::new(), 0);
@@ -107,7 +114,7 @@ fn wrapped(script: &[u8], part: Part) -> Result<Vec<u8>, String> {
         let may_substitute = !substitutions.is_empty() || !inclusions.is_empty();
         text.extend(if may_substitute { substitutions::PRELUDE } else { "" }.bytes());
         text.extend(STRICT_SUBSTITUTIONS.bytes());
-        text.extend(if inclusions.is_empty() { Vec::new() } else { inclusions::hook() });
+        text.extend(if inclusions.is_empty() { Vec::new() } else { inclusions::hook(may_signal) });
     }
     text.extend(if is_partial { WATCH } else { "" }.bytes());
     for (place, _, new) in edits {

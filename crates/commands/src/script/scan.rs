@@ -6,6 +6,8 @@ use std::ops::Range;
 /// The scanner recurses. No script that a person wrote comes near this.
 const DEPTH_MAX: usize = 100;
 
+pub const OWN_NAME: &str = "BASH_SOURCE";
+
 #[derive(Default)]
 pub struct Outline {
     /// Each stage of a pipeline but its last. They may nest.
@@ -13,6 +15,8 @@ pub struct Outline {
     pub inclusions: Vec<Inclusion>,
     /// The inside of each `<(...)` and `>(...)`.
     pub substitutions: Vec<Range<usize>>,
+    /// Each [`OWN_NAME`] that is expanded to the name of the file that it stands in.
+    pub own_names: Vec<Range<usize>>,
     /// Whether it may run pipelines that none of those leads to.
     pub is_partial: bool,
 }
@@ -485,6 +489,7 @@ impl<'t> Scanner<'t> {
 
     /// One byte, escape, quotation or expansion.
     fn unit(&mut self, quoted: bool) -> Scanned {
+        self.note_own_name();
         let (length, scan): (usize, fn(&mut Self) -> Scanned) = match self.rest() {
             [] => return Err(Stop::Unknown),
             [b'\\', _, ..] | [b'$', b'$', ..] => (2, |_| Ok(())),
@@ -499,6 +504,17 @@ impl<'t> Scanner<'t> {
         };
         self.at += length;
         self.nested(scan)
+    }
+
+    fn note_own_name(&mut self) {
+        let [b'$', rest @ ..] = self.rest() else { return };
+        let brace = usize::from(rest.starts_with(b"{"));
+        let Some(after) = rest[brace..].strip_prefix(OWN_NAME.as_bytes()) else { return };
+        let is_other_element = brace == 1 && after.starts_with(b"[") && !after.starts_with(b"[0]");
+        if !is_other_element && !after.first().copied().is_some_and(is_in_name) {
+            let start = self.at + 1 + brace;
+            self.outline.own_names.push(start..start + OWN_NAME.len());
+        }
     }
 
     fn substitution(&mut self) -> Scanned {

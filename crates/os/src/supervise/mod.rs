@@ -1,6 +1,7 @@
 //! What it takes to run commands under a guard process: pipes, the line between an engine and its guard, and whole
 //! process trees.
 
+mod arrivals;
 mod changes;
 mod frame;
 mod init;
@@ -15,6 +16,7 @@ use unix as system;
 #[cfg(windows)]
 use windows as system;
 
+pub use arrivals::{Arrival, ArrivalWatch};
 pub use changes::{Change, FolderWatch, has_writer};
 pub use init::leave_an_init_behind;
 pub use privacy::{Exposure, conceal_memory, conceal_variables};

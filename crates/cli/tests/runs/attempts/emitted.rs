@@ -1,6 +1,6 @@
 //! `emit` gives only whole files, and gives them as `keep` would.
 
-use crate::support::processes::Signal;
+use crate::support::processes::{Signal, guard_of};
 use crate::support::*;
 use std::os::unix::fs::PermissionsExt;
 
@@ -41,6 +41,7 @@ fn after_the_first(rest: &str, status: &str) -> Ended {
 fn a_new_mode_or_folder_for_a_file_fails_the_command() {
     after_the_first("chmod 700 o/*.ts", "failed").assert_says("`o/1.ts` got another mode");
     after_the_first("chmod 500 o", "failed").assert_says("`o` got another mode");
+    after_the_first("chmod a+rwx o", "failed").assert_says("`o` got another mode");
     after_the_first("mkdir new; echo final > new/2.ts; mv o old; mv new o", "failed").assert_says("`o/2.ts` was moved");
     assert_eq!(after_the_first("chmod -R u+r o", "succeeded").text(), "1\ndraft\n");
 }
@@ -116,8 +117,7 @@ fn a_command_that_exits_by_itself_gives_what_it_closed_late_and_keep_fills_a_gap
 }
 
 #[test]
-fn a_folder_may_be_opened_up_and_a_held_series_may_lose_its_complete_files() {
-    assert_eq!(after_the_first("chmod a+rwx o", "succeeded").text(), "1\ndraft\n");
+fn a_held_series_may_lose_its_complete_files() {
     let folder = Folder::new();
     let program = r#"treatment main() {
         sh('''
@@ -139,4 +139,61 @@ fn a_file_that_was_opened_before_its_folder_was_watched_is_not_complete() {
         until [ $(stat -c %h o/2.ts) = 2 ]; do sleep 0.01; done; sleep 0.2; echo one >&3; echo two >&4
     ''', emit: ["o/*.ts"])"#;
     assert_eq!(given(call), "o/1.ts=one o/2.ts=two true");
+}
+
+#[test]
+fn a_file_that_came_and_went_in_a_new_folder_while_the_engine_was_paused_is_not_missed() {
+    for (rest, status) in
+        [("rm o/a/1.ts; echo 3 > o/a/3.ts", "failed"), ("rm -r o", "failed"), ("rm o/a/tmp", "succeeded")]
+    {
+        let body = format!(
+            r#"sh('''
+                hold start; mkdir -p o/a; echo 1 > o/a/1.ts; echo 2 > o/a/2.ts; touch o/a/tmp
+                stat -c %i o/a > "$LC_TEST_FOLDER/inode"; hold watched; {rest}; tally done
+            ''', emit: ["o/*/*.ts"]).files | each(it => it.data) | stdout()"#
+        );
+        let folder = Folder::new();
+        let mut run = folder.start_body(&body, "--lease 10m");
+        run.until_held("start", 1);
+        let guard = guard_of(run.pid()).unwrap();
+        folder.signal(run.pid(), Signal::STOP);
+        folder.release("start");
+        run.until_held("watched", 1);
+        let watch = format!(" ino:{:x} ", folder.text("inode").trim().parse::<u64>().unwrap());
+        wait_until("the guard had listed the folder", || {
+            let all = std::fs::read_dir(format!("/proc/{guard}/fdinfo")).unwrap().flatten();
+            all.filter_map(|it| std::fs::read_to_string(it.path()).ok()).any(|it| it.contains(&watch))
+                && std::fs::read_to_string(format!("/proc/{guard}/stat")).unwrap().contains(") S ")
+        });
+        folder.release("watched");
+        run.until_held("done", 1);
+        folder.signal(run.pid(), Signal::CONT);
+        let ended = run.ends(status);
+        match status {
+            "failed" => _ = ended.assert_says(".ts` was removed or renamed too soon"),
+            _ => assert_eq!(ended.text(), "1\n2\n"),
+        }
+    }
+}
+
+#[test]
+fn a_folder_that_is_being_unpacked_comes_with_its_last_mode() {
+    for (mode, last) in [("700", "755"), ("755", "555")] {
+        let body = format!(
+            r#"let made = sh('''
+                for n in 1 2 3; do touch -d @1000 $n.ts; done; mkdir -m {mode} o; cp -p [123].ts o
+                until [ $(stat -c %h o/3.ts) = 2 ]; do sleep 0.01; done; sleep 0.3; chmod {last} o
+            ''', emit: ["o/*.ts"])
+            exec(["stat", "-c", "%a", "o"], files: made.files | take(1)) | stdout()"#
+        );
+        assert_eq!(Folder::new().start_body(&body, "").succeeds().text().trim(), last);
+    }
+}
+
+#[test]
+fn a_copied_file_comes_with_the_first_that_is_written_after_it() {
+    let body = r#"sh('''
+        echo 1 > 1.ts; touch -d @1000 1.ts; mkdir o; cp -p 1.ts o; echo 2 > o/2.ts; echo 3 > o/3.ts; hold seen
+    ''', emit: ["o/*.ts"]).files | each(it => it.data | sh('''release seen; cat''')) | stdout()"#;
+    assert_eq!(Folder::new().start_body(body, "").succeeds().text(), "1\n2\n3\n");
 }

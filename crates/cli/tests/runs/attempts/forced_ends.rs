@@ -94,3 +94,23 @@ fn a_full_scratch_disk_is_blamed_though_the_command_has_tidied_up() {
         folder.start_body(body, "--scratch disk/scratch").ends("over_limit").assert_says("scratch disk");
     });
 }
+
+#[test]
+#[ignore = "needs root"]
+fn a_scratch_disk_that_was_filling_up_is_blamed_though_the_command_says_nothing() {
+    isolated(|namespace, folder| {
+        namespace.mount_small_disk(folder, "disk", 32);
+        let check = |script: &str| {
+            let body = format!(r#"let tests = try {{ sh('''{script}''') }}; "{{tests.ok}}" | bytes() | stdout()"#);
+            folder.start_body(&body, "--scratch disk/scratch")
+        };
+        // Its last write is one that no look can see, since it takes no room.
+        let fill = "trap 'rm work.*' EXIT; fallocate -l 30M work.1; sleep 2; fallocate -l 30M work.2 2> /dev/null";
+        check(fill).ends("over_limit").assert_says("scratch disk");
+        for own_failure in
+            ["fallocate -l 30M work; sleep 0.5; false", "fallocate -l 2M work; sleep 0.5; rm work; false"]
+        {
+            assert_eq!(check(own_failure).succeeds().text(), "false");
+        }
+    });
+}

@@ -73,3 +73,19 @@ fn sourced_text_is_not_traced_or_exported() {
     let ended = run(script, "set +x; : guarded | cat; echo got $1", "succeeded");
     assert!(ended.text().contains("got word") && !ended.text().contains("guarded"), "{}", ended.text());
 }
+
+#[test]
+fn a_file_that_asks_for_its_name_gets_it_and_is_strict() {
+    let names = "f() { echo $BASH_SOURCE; }; echo ${BASH_SOURCE[0]%b} \"${BASH_SOURCE##*/}\" '$BASH_SOURCE'";
+    let script = "echo ': $BASH_SOURCE <(:)' > other; . ./lib; . ./other; f";
+    let printed = run(script, &format!("{names}; cat <(:)"), "succeeded");
+    assert_eq!(printed.text(), "./li lib $BASH_SOURCE\n./lib\n");
+    assert_eq!(run(script, &format!("{names}; {UNPACK}"), "failed").outcome["exit_code"], 3);
+}
+
+#[test]
+fn a_script_can_signal_a_job_that_included_text_has_started() {
+    let library = "(trap 'echo signalled > f; exit' TERM; : > f; for n in $(seq 2000); do sleep 0.01; done) | cat &";
+    let script = ". ./lib; until [ -e f ]; do sleep 0.01; done; kill $(jobs -p); wait; cat f";
+    assert_eq!(run(script, library, "succeeded").text(), "signalled\n");
+}

@@ -6,7 +6,7 @@
 use super::tracker::Tracker;
 use crate::attempt::keep::Stamp;
 use crate::attempt::{Attempt, Step, failure, trouble};
-use crate::guard::{Process, Standing};
+use crate::guard::{Lookout, Process, Standing};
 use crate::resources::on_thread;
 use offshoot_graph::CommandOutcome;
 use offshoot_os::supervise::is_shortage;
@@ -132,6 +132,7 @@ fn drop_doubtful(tracker: &mut Tracker, end: StepEnd) {
 pub async fn follow(
     attempt: &Attempt,
     mut tracker: Tracker,
+    lookout: Option<Lookout>,
     mut cues: mpsc::UnboundedReceiver<Cue>,
     given: mpsc::UnboundedSender<(u64, Stamp)>,
 ) -> Step<()> {
@@ -140,12 +141,17 @@ pub async fn follow(
     loop {
         let has_more;
         (tracker, has_more) = with(tracker, Tracker::catch_up).await?;
+        if let Some(lookout) = lookout.as_ref().filter(|_| !tracker.new_folders.is_empty()) {
+            let sighted = lookout.relieve(&tracker.new_folders).await?;
+            (tracker, ()) = with(tracker, |tracker| tracker.account_for(sighted)).await?;
+        }
         match cue.take_if(|cue| !has_more || matches!(cue, Cue::Began(_))) {
             None => {}
             Some(Cue::Began(process)) => running = Some(process),
             Some(Cue::Ended(end, _noted)) => {
                 (running, question) = (None, None);
                 have_all_passed &= end == StepEnd::Passed;
+                (tracker, ()) = with(tracker, Tracker::release_all_copies).await?;
                 drop_doubtful(&mut tracker, end);
                 tracker.end_step(end == StepEnd::Passed);
                 let count = tracker.complete.len();

@@ -9,6 +9,7 @@ pub use tracker::Pattern;
 
 use super::folder::Folder;
 use super::{Attempt, Reads, Step, keep, trouble};
+use crate::guard::Lookout;
 use follower::Cue;
 use offshoot_filetree::{Glob, TreeReader};
 use offshoot_graph::{CommandOutput, CommandSpec, Edition};
@@ -19,6 +20,7 @@ use tracker::Tracker;
 
 pub struct Emitter {
     tracker: Tracker,
+    lookout: Option<Lookout>,
     aside: PathBuf,
     /// The working folder, if links into it are made relative.
     left: Option<PathBuf>,
@@ -38,10 +40,12 @@ impl Emitter {
             return Ok((None, sender));
         }
         let left = is_faithful(&attempt.spec).then(|| work.clone());
+        let lookout =
+            patterns.iter().any(Pattern::has_folders).then(|| attempt.guard.post_lookout(&work, &attempt.spec));
         let own = attempt.clone();
         let start = move || {
             let tracker = Tracker::start(patterns, work, aside.clone(), &own.spec)?;
-            Ok(Self { tracker, aside, left, cues })
+            Ok(Self { tracker, lookout, aside, left, cues })
         };
         match attempt.resources.on_disk(start).await {
             Ok(emitter) => Ok((Some(emitter), sender)),
@@ -67,7 +71,7 @@ impl Emitter {
             Ok(())
         };
         let follow = async {
-            let followed = follower::follow(attempt, self.tracker, self.cues, complete).await;
+            let followed = follower::follow(attempt, self.tracker, self.lookout, self.cues, complete).await;
             let followed = followed.inspect_err(|_| _ = attempt.abandoned.set(()));
             if attempt.spec.salvage { Ok(followed) } else { followed.map(Ok) }
         };

@@ -19,6 +19,9 @@ const BACKLOG_MAX: usize = 100_000;
 const CHANGES_PER_REFILL: usize = 32;
 const REFILLS_PER_CALL: usize = 32;
 
+const OTHER_MODE: &str = "got another mode after it, or a file in it, was complete";
+const TOO_SOON: &str = "was removed or renamed too soon";
+
 pub struct Pattern {
     pub glob: Glob,
     /// The folders that it starts with, and how deep its files lie, if that is fixed.
@@ -45,7 +48,11 @@ impl Pattern {
         wanted.into_iter().map(pattern).collect()
     }
 
-    fn may_match_in(&self, folder: &Path) -> bool {
+    pub fn has_folders(&self) -> bool {
+        self.depth_max > 0
+    }
+
+    pub fn may_match_in(&self, folder: &Path) -> bool {
         (self.fixed.starts_with(folder) || folder.starts_with(&self.fixed)) && folder.iter().count() <= self.depth_max
     }
 }
@@ -55,6 +62,15 @@ pub struct Tracker {
     /// In the order that they became so, each with the number of its series. A change under another name shows only
     /// in the stamp.
     pub complete: VecDeque<(usize, Complete, Stamp)>,
+    /// Those that have appeared since the last [`Self::account_for`].
+    pub new_folders: Vec<PathBuf>,
+    /// The files that have been set aside since the first of those.
+    found_since: HashSet<PathBuf>,
+    /// For each series, the complete files that are older than their new folder. `tar x` and `cp -a` set a folder's mode
+    /// last, so these wait for a file that isn't a copy, or for their step's end.
+    copies: Vec<Vec<(Complete, Stamp)>>,
+    /// The watched folders that were there at the command's start.
+    first_folders: HashSet<PathBuf>,
     series: Vec<Series>,
     /// For each series, the modes that its complete files had. A name stands for all up to the next.
     modes: Vec<BTreeMap<Name, u32>>,
@@ -84,6 +100,10 @@ impl Tracker {
         let (watch, (complete, folder_modes, numbered, backlog, listed, maybe_open)) =
             (FolderWatch::new()?, Default::default());
         let mut tracker = Self {
+            new_folders: Vec::new(),
+            found_since: HashSet::new(),
+            copies: patterns.iter().map(|_| Vec::new()).collect(),
+            first_folders: HashSet::new(),
             watch,
             complete,
             series,
@@ -148,7 +168,11 @@ impl Tracker {
 
     fn follow(&mut self, path: PathBuf, change: Change) -> io::Result<()> {
         match change {
-            Change::NewFolder => return self.enter(path),
+            Change::NewFolder if !self.patterns.iter().any(|pattern| pattern.may_match_in(&path)) => return Ok(()),
+            Change::NewFolder => {
+                self.new_folders.push(path.clone());
+                return self.enter(path);
+            }
             Change::FolderMovedAway => return self.leave(&path),
             Change::FolderRelabelled => return self.check_mode(&path, self.folder_modes.get(&path).copied()),
             Change::Created | Change::Arrived if self.listed.contains(&path) => return Ok(()),
@@ -171,34 +195,66 @@ impl Tracker {
                 let path = path_from_bytes(&file.name.path);
                 let metadata = self.link(file.number, &path).symlink_metadata()?;
                 let mode = file_mode(&metadata);
-                self.copy_folders(file.number, &path)?;
                 if self.modes[series].last_key_value().is_none_or(|(_, &last)| last != mode) {
                     self.modes[series].insert(file.name.clone(), mode);
                 }
-                self.complete.push_back((series, file, stamp_of(&metadata)));
+                let is_copy = path
+                    .parent()
+                    .filter(|it| self.gives_folders && !self.first_folders.contains(*it))
+                    .is_some_and(|folder| {
+                        let made = self.work.join(folder).symlink_metadata().and_then(|it| it.created());
+                        made.is_ok_and(|made| metadata.modified().is_ok_and(|written| written < made))
+                    });
+                // Its folders may be gone when it is released.
+                is_copy.then(|| self.copy_folders(file.number, &path)).transpose()?;
+                self.copies[series].push((file, stamp_of(&metadata)));
+                (!is_copy).then(|| self.release_copies(series)).transpose()?;
             }
         }
         Ok(())
     }
 
-    /// Makes the folders around a file that is set aside like those that the command has it in.
-    fn copy_folders(&mut self, number: u64, path: &Path) -> io::Result<()> {
-        for folder in path.ancestors().skip(1).filter(|it| self.gives_folders && !it.as_os_str().is_empty()) {
-            let Ok(own) = self.work.join(folder).symlink_metadata() else { continue };
-            offshoot_os::set_modified(&self.link(number, folder), file_identity(&own).modified_ns)?;
-            offshoot_os::set_file_mode(&self.link(number, folder), file_mode(&own))?;
-            self.folder_modes.insert(folder.into(), file_mode(&own));
+    fn release_copies(&mut self, series: usize) -> io::Result<()> {
+        for (file, stamp) in std::mem::take(&mut self.copies[series]) {
+            for (folder, mode) in self.copy_folders(file.number, &path_from_bytes(&file.name.path))? {
+                if *self.folder_modes.entry(folder.clone()).or_insert(mode) != mode {
+                    return Err(wrong(&folder, OTHER_MODE));
+                }
+            }
+            self.complete.push_back((series, file, stamp));
         }
         Ok(())
     }
 
+    pub fn release_all_copies(&mut self) -> io::Result<()> {
+        (0..self.series.len()).try_for_each(|series| self.release_copies(series))
+    }
+
+    /// Fails if a file that the guard has seen in the new folders can no longer be set aside.
+    pub fn account_for(&mut self, sighted: Vec<PathBuf>) -> io::Result<()> {
+        self.new_folders.clear();
+        let found = std::mem::take(&mut self.found_since);
+        let missed =
+            sighted.iter().find(|path| !found.contains(*path) && self.work.join(path).symlink_metadata().is_err());
+        missed.map_or(Ok(()), |path| Err(wrong(path, TOO_SOON)))
+    }
+
+    /// Makes the folders around a file that is set aside like those that the command has it in, and gives their modes.
+    fn copy_folders(&self, number: u64, path: &Path) -> io::Result<Vec<(PathBuf, u32)>> {
+        let mut modes = Vec::new();
+        for folder in path.ancestors().skip(1).filter(|it| self.gives_folders && !it.as_os_str().is_empty()) {
+            let Ok(own) = self.work.join(folder).symlink_metadata() else { continue };
+            offshoot_os::set_modified(&self.link(number, folder), file_identity(&own).modified_ns)?;
+            offshoot_os::set_file_mode(&self.link(number, folder), file_mode(&own))?;
+            modes.push((folder.into(), file_mode(&own)));
+        }
+        Ok(modes)
+    }
+
     fn check_mode(&self, path: &Path, given: Option<u32>) -> io::Result<()> {
         let now = self.work.join(path).symlink_metadata().ok().map(|it| file_mode(&it));
-        // `tar` and `cp -p` open a folder up only once it is filled.
-        let is_changed =
-            |given, now: u32| if self.folder_modes.contains_key(path) { given & !now != 0 } else { given != now };
-        match given.zip(now).is_some_and(|(given, now)| is_changed(given, now)) {
-            true => Err(wrong(path, "got another mode after it, or a file in it, was complete")),
+        match given.zip(now).is_some_and(|(given, now)| given != now) {
+            true => Err(wrong(path, OTHER_MODE)),
             false => Ok(()),
         }
     }
@@ -221,7 +277,7 @@ impl Tracker {
 
     /// The command has been accepted.
     pub fn complete_all(&mut self) -> io::Result<()> {
-        self.advance(true)
+        self.advance(true).and_then(|()| self.release_all_copies())
     }
 
     fn enter(&mut self, top: PathBuf) -> io::Result<()> {
@@ -231,6 +287,7 @@ impl Tracker {
             if !self.patterns.iter().any(|pattern| pattern.may_match_in(&folder)) {
                 continue;
             }
+            self.first_folders.extend((!has_started).then(|| folder.clone()));
             let on_disk = self.work.join(&folder);
             let is_new = self.watch.add(&on_disk, folder.clone());
             let entries = match is_new.and_then(|is_new| is_new.then(|| on_disk.read_dir()).transpose()) {
@@ -293,10 +350,11 @@ impl Tracker {
         let path = path_from_bytes(&name.path);
         if matches!(change, Change::Created | Change::Arrived) {
             self.numbered += 1;
+            self.found_since.extend((!self.new_folders.is_empty()).then(|| path.clone()));
             let link = self.link(self.numbered, &path);
             link.parent().map_or(Ok(()), fs::create_dir_all)?;
             fs::hard_link(self.work.join(&path), link).map_err(|error| match error.kind() {
-                ErrorKind::NotFound => wrong(&path, "was removed or renamed too soon"),
+                ErrorKind::NotFound => wrong(&path, TOO_SOON),
                 _ => error,
             })?;
         }
