@@ -247,8 +247,11 @@ impl Coordinator {
             }
             ToRoot::Reached { name, milestone } => self.broker.command(self.now, from.id, &name, milestone),
             ToRoot::Working(engines) => engines.into_iter().for_each(|id| self.broker.progress(self.now, id)),
-            ToRoot::Claim { .. } if self.is_winding_up() => {}
-            ToRoot::Claim { id, path, name } => self.on_claim(from, id, path, &name),
+            ToRoot::Claim { .. } if self.is_winding_up() || self.is_given_back(from.id) => {}
+            ToRoot::Claim { id, may_wait: true, .. } if !self.broker.can_spare(from.id) => {
+                self.tell(from, FromRoot::ClaimLater { id });
+            }
+            ToRoot::Claim { id, path, name, .. } => self.on_claim(from, id, path, &name),
             ToRoot::Freeze { id, path } => self.on_freeze(from, id, path),
             ToRoot::Unfreeze { id } => self.unfreeze(|engine, freeze| (engine, freeze) == (from.id, id)),
             ToRoot::Secrets { id, places } => {

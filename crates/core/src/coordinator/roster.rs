@@ -24,6 +24,10 @@ pub(super) struct Member {
     children: BTreeSet<EngineId>,
     /// The last that it took.
     subgraph: Option<String>,
+    /// Whether it took another before that, whose output it may still hold.
+    has_had_others: bool,
+    /// Whether its parent has been told to take its work back.
+    is_given_back: bool,
 }
 
 impl Member {
@@ -37,6 +41,8 @@ impl Member {
             is_silent: false,
             children: BTreeSet::new(),
             subgraph: None,
+            has_had_others: false,
+            is_given_back: false,
         }
     }
 }
@@ -123,7 +129,7 @@ impl Coordinator {
                 self.outbox.act(Action::Order(order));
             }
             Decision::Assign { want, engine } => self.assign(want, engine),
-            Decision::Evict { engine } => self.revoke(engine, "it was given back for more urgent work".into(), false),
+            Decision::Evict { engine } => self.evict(engine),
             Decision::Advise(advice) => self.outbox.act(Action::Advise(advice)),
             Decision::Postpone { engine } => self.postpone(engine),
             Decision::Unload { engine } => self.tell_parent(engine, FromRoot::Unload { engine }),
@@ -177,7 +183,7 @@ impl Coordinator {
         }
         let attempt = self.attempt(&subgraph).max(losses.saturating_add(1));
         let Some(member) = self.members.get_mut(&engine) else { return };
-        member.subgraph = Some(subgraph.clone());
+        member.has_had_others |= member.subgraph.replace(subgraph.clone()).is_some();
         let (parent, depth, pid) = (member.parent.expect("it has a parent"), member.depth, member.pid);
         self.outbox.act(Action::Event(Event::EngineStarted { engine, parent, depth, pid, subgraph, attempt }));
     }
@@ -227,6 +233,23 @@ impl Coordinator {
             self.dismiss(engine, None);
             self.broker.finished(self.now, engine);
         }
+    }
+
+    /// If what finished items have made went with the engine, they would need its place again, and so on for ever.
+    fn evict(&mut self, engine: EngineId) {
+        match self.members.get_mut(&engine).filter(|member| member.has_had_others) {
+            Some(member) => {
+                member.is_given_back = true;
+                self.tell_parent(engine, FromRoot::GiveBack { engine });
+            }
+            None => self.revoke(engine, "it was given back for more urgent work".into(), false),
+        }
+    }
+
+    /// Whether all work on the engine is about to be stopped.
+    pub(super) fn is_given_back(&self, engine: EngineId) -> bool {
+        let above = |member: &&Member| self.members.get(&member.parent?);
+        std::iter::successors(self.members.get(&engine), above).any(|member| member.is_given_back)
     }
 
     /// The engine ends as if it had finished, and its parent asks for another.

@@ -8,7 +8,7 @@ use crate::checkpoints::{Cut, End, Path, Pos};
 use crate::execution::Execution;
 use crate::placement::Remnant;
 use crate::plan::Contents;
-use crate::streams::Next;
+use crate::streams::{Next, StreamId};
 use crate::wire::{Begun, ToRoot};
 use crate::{Action, CommandEnding, CommandOrder, Outcome, Status, Time};
 use bytes::Bytes;
@@ -24,6 +24,8 @@ const STREAMS: [CommandOutput; 3] = [CommandOutput::Stdout, CommandOutput::Stder
 /// The pause before the first retry. Each later one is twice as long, up to the most.
 const RETRY_PAUSE_MIN: Time = Time::from_millis(500);
 const RETRY_PAUSE_MAX: Time = Time::from_secs(60);
+/// How often a `once` command that waits for all of its input looks whether that has come.
+const WHOLE_INPUT_INTERVAL: Time = Time::from_millis(100);
 /// Far more than a failure's message takes, so that no secret in that part has been cut before it is masked.
 const LAST_LOGGED_BYTES_MAX: usize = 8 * Failure::LOG_BYTES_MAX;
 
@@ -62,6 +64,8 @@ pub(crate) struct CommandRun {
     feeds: Vec<Feed>,
     /// The inputs of which one must have begun before it is claimed.
     piped: Vec<usize>,
+    /// If the root has put its claim off until those have ended: when it looks next.
+    put_off_until: Option<Time>,
     /// Whether a request for each output is outstanding.
     reading: [bool; 3],
     /// Whether it is killed when its readers stop.
@@ -99,6 +103,10 @@ impl CommandRun {
 
     pub(super) fn is_paused(&self, now: Time) -> bool {
         self.paused_until.is_some_and(|until| now < until)
+    }
+
+    pub(super) fn is_put_off(&self) -> bool {
+        self.put_off_until.is_some() && matches!(self.stage, Stage::AwaitingInput)
     }
 
     pub(super) fn has_exited(&self) -> bool {
@@ -181,6 +189,7 @@ impl Execution {
         let run = CommandRun {
             path,
             piped,
+            put_off_until: None,
             errand: spec.errand.as_ref().map(|errand| errand.task),
             is_announced: false,
             memento: None,
@@ -249,9 +258,35 @@ impl Execution {
     }
 
     fn claim(&mut self, id: NodeId) {
+        let (may_wait, now) = (!self.inputs_to_come(id).is_empty(), self.now);
+        if let Some(due) = self.command(id).put_off_until.as_mut().filter(|_| may_wait) {
+            if *due <= now {
+                *due = now + WHOLE_INPUT_INTERVAL;
+                self.set_alarm(now + WHOLE_INPUT_INTERVAL, id);
+            }
+            return;
+        }
         self.command(id).stage = Stage::Claiming;
-        let claim = ToRoot::Claim { id: self.command(id).id, path: self.node_path(id), name: self.node_name(id) };
+        let (path, name) = (self.node_path(id), self.node_name(id));
+        let claim = ToRoot::Claim { id: self.command(id).id, path, name, may_wait };
         self.outbox.tell_root(claim);
+    }
+
+    /// The piped inputs that haven't ended, but will, and that the spool has room for.
+    fn inputs_to_come(&self, id: NodeId) -> Vec<StreamId> {
+        let node = &self.nodes[id];
+        let State::Command(run) = &node.state else { unreachable!("it is a command") };
+        let risks = |input: usize| node.plan.wires[node.step().node.inputs[input] as usize].risks;
+        let ends = |&&input: &&usize| !risks(input).has(Contents::UNCHECKED) && !risks(input).has(Contents::ENDLESS);
+        let streams = run.piped.iter().filter(ends).map(|&input| self.streams.stream_of(node.inputs()[input]));
+        streams.filter(|&it| !self.streams.head(it).ended() && !self.streams.is_out_of_room(it)).collect()
+    }
+
+    pub(super) fn on_claim_later(&mut self, command: u64) {
+        let Some(id) = self.claiming(command) else { return };
+        self.inputs_to_come(id).into_iter().for_each(|input| self.streams.await_whole(input));
+        (self.command(id).stage, self.command(id).put_off_until) = (Stage::AwaitingInput, Some(self.now));
+        self.wake(id);
     }
 
     fn spawn(&mut self, id: NodeId) {

@@ -75,7 +75,8 @@ impl Execution {
         let is_from_search = |&wire: &u32| node.plan.wires[wire as usize].risks.has(Contents::SEARCH);
         !node.checkpoints.is_empty()
             && !self.withholds_output(self.top_of(id))
-            && node.outs.iter().any(|&out| self.streams.has_unsought(out))
+            // What keeps a result for later items never says, and they may be waiting for this item's memory.
+            && node.outs.iter().flat_map(|&out| self.streams.unsought(out)).any(|it| !self.result_keepers.contains(&it))
             && !node.outs.iter().any(|&out| self.streams.is_awaited(out))
             && !node.step().node.inputs.iter().any(is_from_search)
     }

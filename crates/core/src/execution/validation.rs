@@ -111,6 +111,7 @@ impl Execution {
             | FromRoot::Secrets { id, .. }
             | FromRoot::Masked { id, .. }
             | FromRoot::ClaimAgain { id }
+            | FromRoot::ClaimLater { id }
             | FromRoot::Committed { id, .. } => self.outbox.validate_id(*id),
             _ => Ok(()),
         }

@@ -1,8 +1,8 @@
 //! An engine that has finished its work stays as a *holder* while others may still fetch its output.
 
 use super::{Event, Placement, Purpose};
-use crate::EngineId;
 use crate::wire::{Body, Lease, ToRoot};
+use crate::{EngineId, MoveReason};
 
 /// How far this engine is from being let go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +25,18 @@ impl Placement {
             }
             Some(_) => self.remove_child(engine),
             None => {}
+        }
+    }
+
+    /// Starts the items of a pool's engine again elsewhere. Unlike a lost one, it first hands over what it holds.
+    pub fn give_back(&mut self, engine: EngineId) {
+        let Some(Purpose::Pool(pool)) = self.children.get(&engine).map(|child| child.purpose) else { return };
+        self.places_wanted_until = self.now + self.beat_interval();
+        self.vacate_member(pool, engine);
+        // The last first, or a queued item would get the turn of the one before it.
+        while let Some(&hand_off) = self.pools[pool].members[&engine].running.last() {
+            self.hand_offs[hand_off].move_reason = MoveReason::GaveWay;
+            self.requeue(hand_off);
         }
     }
 

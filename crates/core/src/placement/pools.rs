@@ -207,7 +207,8 @@ impl Placement {
     /// Its command has failed and has retries left, and its delegate has dropped it.
     pub fn retry_elsewhere(&mut self, id: HandOffId) {
         let delegate = self.delegate_of(id);
-        self.note_finished(id, false);
+        // What a repeatable command printed before it failed stays good, and may be only there.
+        self.note_finished(id, true);
         self.hand_offs[id].failed_on.extend(delegate);
         self.hand_offs[id].move_reason = MoveReason::Retry;
         self.requeue(id);

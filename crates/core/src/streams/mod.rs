@@ -10,6 +10,7 @@
 
 mod appetite;
 mod buffer;
+mod large;
 mod parcels;
 mod reading;
 mod receiving;
@@ -112,6 +113,7 @@ pub(crate) struct Streams {
     /// Streams that were full when last asked, and when to look at them again.
     blocked: Vec<StreamId>,
     stall_review: Option<Time>,
+    large: large::LargeValues,
     backlog: Backlog,
     usage: Usage,
     spool: Spool,
@@ -147,6 +149,7 @@ impl Streams {
             channels: BTreeMap::new(),
             blocked: Vec::new(),
             stall_review: None,
+            large: Default::default(),
             backlog: Backlog::default(),
             usage: Usage::default(),
             spool: Spool::default(),
@@ -178,7 +181,7 @@ impl Streams {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.stall_review_at().into_iter().chain(self.shelf.poll_timeout()).min()
+        [self.stall_review_at(), self.shelf.poll_timeout(), self.large.poll_timeout()].into_iter().flatten().min()
     }
 
     /// How much its streams have been given since this was last asked.

@@ -485,6 +485,12 @@ impl Streams {
         self.counted_readers(id).any(|reader| reader.mode == Mode::Unsought)
     }
 
+    /// The readers that have yet to say where they start.
+    pub fn unsought(&self, id: StreamId) -> impl Iterator<Item = ReaderId> {
+        let is_unsought = |&it: &ReaderId| self.readers[it].counts() && self.readers[it].mode == Mode::Unsought;
+        self.streams[id].readers.iter().copied().filter(is_unsought)
+    }
+
     pub(super) fn counted_readers(&self, id: StreamId) -> impl Iterator<Item = &Reader> {
         self.streams[id].readers.iter().map(|&reader| &self.readers[reader]).filter(|reader| reader.counts())
     }

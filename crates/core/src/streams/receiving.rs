@@ -1,5 +1,6 @@
 //! The consumer's end of a channel: a stream whose data comes from another engine.
 
+use super::large::LargeValue;
 use super::shelf::Reference;
 use super::{Check, Event, Mode, Part, Reader, StreamId, Streams};
 use crate::checkpoints::{End, Pos, validate_files};
@@ -122,6 +123,7 @@ impl Streams {
             received: stream.head,
             limit,
             window,
+            admitted: 0,
             stopped: self.wants_only_the_end(id),
             stuck: stream.stall.stuck,
             need: Need::Unsure,
@@ -137,7 +139,7 @@ impl Streams {
         let mut credit = self.credit(id);
         let channel = self.inbound_channel(id).expect("it has a channel");
         let last = channel.granted;
-        credit.limit = credit.limit.max(last.limit);
+        (credit.limit, credit.admitted) = (credit.limit.max(last.limit), last.admitted);
         credit.stopped |= last.stopped;
         let more = credit.limit - last.limit;
         let worth_sending = more > credit.window / 2 || (more > 0 && last.limit <= credit.received.offset);
@@ -148,6 +150,13 @@ impl Streams {
                 (channel.producer, Upstream::Credit { sender: channel.sender, channel: channel.id, credit });
             self.outbox.send(to, Body::Upstream(message));
         }
+    }
+
+    /// Lets the large value that ends here come.
+    pub(super) fn admit(&mut self, id: StreamId, end: u64) {
+        let channel = self.inbound_channel(id).expect("it has a channel");
+        (channel.granted.admitted, channel.owes_confirmation) = (channel.granted.admitted.max(end), true);
+        self.grant_credit(id);
     }
 
     /// Tells the producer of an inbound stream what its readers need of it, as it stands.
@@ -172,6 +181,7 @@ impl Streams {
             }
             Downstream::RollBack(offset) => self.take_rollback(id, offset),
             Downstream::Ask { insists } => self.events.push_back(Event::Asked(id, insists)),
+            Downstream::Large { end, bytes } => self.large.announced.push_back(LargeValue { channel, end, bytes }),
             Downstream::Batch(batch) => {
                 let waited = self.now.saturating_sub(batch.echo);
                 let channel = self.inbound_channel(id).expect("it has a channel");

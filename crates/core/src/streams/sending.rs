@@ -34,6 +34,8 @@ pub(super) struct Channel {
     confirming: u64,
     /// Where each batch of data ends that the consumer has yet to confirm.
     unconfirmed: VecDeque<u64>,
+    /// Where the last large value ends that was announced.
+    announced: u64,
     /// The rank up to which the consumer has been told that its data is settled.
     settled: u64,
 }
@@ -76,6 +78,7 @@ impl Streams {
                     credit,
                     confirming: pos.offset,
                     unconfirmed: VecDeque::new(),
+                    announced: 0,
                     settled: 0,
                 });
                 self.seek(id, pos);
@@ -129,7 +132,7 @@ impl Streams {
     }
 
     fn next_batch(&mut self, id: ReaderId) -> Option<Batch> {
-        let Channel { consumer, credit, batches: sent, ref unconfirmed, .. } = *self.channel(id)?;
+        let Channel { consumer, credit, batches: sent, ref unconfirmed, announced, .. } = *self.channel(id)?;
         let is_crowded = unconfirmed.len() >= UNCONFIRMED_BATCHES_MAX;
         let reader = &self.readers[id];
         let (stream, from) = (reader.stream, reader.pos);
@@ -150,11 +153,13 @@ impl Streams {
             Accepts::Either if !self.streams[stream].shared => Reading::References,
             Accepts::Either | Accepts::References => Reading::Lending,
         };
+        let has_credit = has_credit && announced <= credit.admitted;
         let has_credit = has_credit && !(reading == Reading::Lending && self.waits_to_lend(stream));
         let mut batch = Batch::default();
         let mut bytes_max = if has_credit { self.chunk(window) } else { 0 };
         while batch.end.is_none() {
             match self.look(id, std::mem::take(&mut bytes_max), reading) {
+                Next::Pieces(pieces) if self.announce_if_large(id, &pieces[0]) => break,
                 Next::Pieces(pieces) => {
                     let after = pieces.last().expect("there are pieces").1;
                     self.advance_pinned(id, after);
@@ -189,6 +194,18 @@ impl Streams {
             channel.confirming = pos.offset;
         }
         (pos != from || batch.barrier || batch.confirm).then_some(batch)
+    }
+
+    /// Says whether the piece, which has this position after it, must wait to be admitted.
+    fn announce_if_large(&mut self, id: ReaderId, (part, Pos { offset: end, .. }): &(Part, Pos)) -> bool {
+        let Channel { consumer, id: channel, credit, .. } = *self.channel(id).expect("it is sending");
+        let bytes = if let Part::Here(piece) = part { piece.size() as u64 } else { 0 };
+        let must_wait = bytes > self.unannounced_bytes_max(credit.window) && *end > credit.admitted;
+        if must_wait {
+            self.channel(id).expect("it is sending").announced = *end;
+            self.outbox.send(consumer, Body::Downstream { channel, news: Downstream::Large { end: *end, bytes } });
+        }
+        must_wait
     }
 
     /// What a sender's consumer has said that it needs. If that is nothing yet, it is asked.

@@ -155,8 +155,13 @@ impl Streams {
         self.outbox.act(Action::DropPage { page });
     }
 
-    /// Makes room in memory, if it is filling up.
+    /// Spills, if the memory is filling up, and lets in what has waited for that.
     pub fn spill(&mut self) {
+        self.make_room();
+        self.admit_large_values();
+    }
+
+    fn make_room(&mut self) {
         let (buffer, page_bytes) = (self.limits.buffer_bytes, self.limits.page_bytes);
         let threshold = self.spill_memory();
         while self.usage.memory.saturating_sub(self.spool.writing_bytes) > threshold && !self.spool.is_saturated() {

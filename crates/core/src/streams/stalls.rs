@@ -5,7 +5,7 @@
 //! reader is *stuck*: waiting for some other input, and not merely busy. At the quota, its data is dropped and made
 //! again when it asks.
 
-use super::{Mode, ReaderId, Remaking, StreamId, Streams, Waiting};
+use super::{Mode, ReaderId, Remaking, Stream, StreamId, Streams, Waiting};
 use crate::{Time, Wait};
 use std::time::Duration;
 
@@ -91,7 +91,7 @@ impl Streams {
     /// Whether the stream may take more than its window.
     pub(super) fn may_run_ahead(&self, id: StreamId) -> bool {
         let (stream, buffer) = (&self.streams[id], self.limits.buffer_bytes);
-        let whole_quota = stream.stall.stuck && stream.stall.starving;
+        let whole_quota = (stream.stall.stuck && stream.stall.starving) || self.must_come_whole(id);
         let allowed = buffer / 2 + if whole_quota { self.spool_quota() } else { self.spool_quota() / 2 };
         // Others may fill the memory, but a starved reader can always be fed through the stream's reserved share. So
         // can a later item go on, if no write will make room: otherwise it holds a sender that an earlier one may need.
@@ -124,7 +124,13 @@ impl Streams {
     }
 
     pub fn cannot_take_in(&self, id: StreamId) -> bool {
-        self.streams[id].taken_in && self.slow_reader(id).is_some() && self.is_out_of_room(id)
+        self.must_come_whole(id) && self.slow_reader(id).is_some() && self.is_spool_full(id)
+    }
+
+    /// Whether it is taken in while its reader stands still, as one does that waits for the producer's place.
+    fn must_come_whole(&self, id: StreamId) -> bool {
+        let Stream { taken_in, stall, .. } = &self.streams[id];
+        *taken_in && stall.pin.is_some() && self.now >= stall.moved_at + OVERFLOW_PATIENCE
     }
 
     /// The full streams, if it is time to look at them. Each is to be given to [`Self::review_stall`].

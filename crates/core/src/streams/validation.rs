@@ -41,7 +41,9 @@ impl Streams {
                 require(agrees && open.is_none(), "a seek that contradicts itself")
             }
             (Upstream::Credit { .. }, Some(open)) => {
-                let keeps_its_word = credit.limit >= open.credit.limit && credit.stopped >= open.credit.stopped;
+                let keeps_its_word = credit.limit >= open.credit.limit
+                    && credit.admitted >= open.credit.admitted
+                    && credit.stopped >= open.credit.stopped;
                 require(keeps_its_word, "a credit that takes one back")
             }
             (Upstream::Credit { .. }, None) => Ok(()),
@@ -62,6 +64,7 @@ impl Streams {
         match news {
             Downstream::Batch(batch) => self.validate_batch(id, channel, batch),
             Downstream::Ask { .. } => Ok(()),
+            &Downstream::Large { end, bytes } => require(bytes <= end && end <= OFFSET_MAX, "an impossible position"),
             Downstream::StartAt(pos) => require(pos.is_possible() && !pos.ended(), "an impossible position"),
             &Downstream::RollBack(offset) => require(offset <= OFFSET_MAX, "an impossible position"),
         }

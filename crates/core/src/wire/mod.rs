@@ -92,6 +92,8 @@ pub(crate) struct Credit {
     /// Nothing that starts at or after this offset may be sent.
     pub limit: u64,
     pub window: u64,
+    /// Where the last value ends that was announced by [`Downstream::Large`], and may come.
+    pub admitted: u64,
     /// The consumer wants nothing more but the end.
     pub stopped: bool,
     /// The consumer is waiting for some other input.
@@ -124,6 +126,11 @@ pub(crate) enum Downstream {
     Ask {
         /// Nothing more will come without an answer.
         insists: bool,
+    },
+    /// The next value is larger than the window, and waits to be admitted.
+    Large {
+        end: u64,
+        bytes: u64,
     },
 }
 
@@ -465,6 +472,8 @@ pub(crate) enum ToRoot {
         id: u64,
         path: Path,
         name: String,
+        /// Whether more of its input is to come, and could be waited for.
+        may_wait: bool,
     },
     /// Asks to hear when no `once` command under this path is running, and to let none start until `Unfreeze`.
     Freeze {
@@ -618,4 +627,12 @@ pub(crate) enum FromRoot {
     },
     /// The run is ending. Stop all work, but save what `once` and `live` commands have given.
     SaveLastOutput,
+    /// The command's input may need its engine's place, so claim it again when all of that has come.
+    ClaimLater {
+        id: u64,
+    },
+    /// The place of this engine of a pool is needed. Take its items back, and let it hand over what earlier ones made.
+    GiveBack {
+        engine: EngineId,
+    },
 }

@@ -26,6 +26,9 @@ const CROWDED_TIME: Duration = Duration::from_secs(60);
 const PARKED_TIME_MIN: Duration = Duration::from_secs(5);
 const PARKED_TIME_MAX: Duration = Duration::from_secs(300);
 
+/// Hand-offs are seldom deeper than this, so as many engines will do for the rest of a run.
+const UNPINNED_ENGINES_MIN: usize = 4;
+
 /// This many such items make a pool worth suggesting.
 const BRIEF_ITEMS_MAX: u32 = 10;
 
@@ -35,6 +38,8 @@ pub(super) struct Scarcity {
     pub evicted: BTreeSet<EngineId>,
     /// Until when the engines among each key are scarce.
     crowded: BTreeMap<Needs, Duration>,
+    /// Every key that has ever been there.
+    limits_met: BTreeSet<Needs>,
     parked_until: Option<Duration>,
     parked_time: Duration,
     /// Items that were done sooner than their engines started, while others queued.
@@ -50,6 +55,7 @@ impl Broker {
             return;
         };
         let is_new = record.stage == Stage::Asked;
+        self.scarcity.limits_met.insert(among.clone());
         self.scarcity.crowded.insert(among.clone(), self.now + CROWDED_TIME);
         let kind = self.stock.kind(&record.needs.clone());
         if kind.shortage.replace(Shortage { reason, among }).is_none() {
@@ -59,6 +65,16 @@ impl Broker {
             kind.pace.queued();
             self.stock.advance(self.now, engine, Stage::Queued);
         }
+    }
+
+    /// Whether the rest of the run is likely to find places if this engine, and those above it, are pinned.
+    pub fn can_spare(&self, engine: EngineId) -> bool {
+        let lineage = Vec::from_iter(self.claims.lineage(engine));
+        self.scarcity.limits_met.iter().all(|among| {
+            let rivals = self.claims.working().filter(|(.., claim)| is_among(&claim.want.needs, among));
+            let (own, others): (Vec<_>, Vec<_>) = rivals.partition(|(_, id, _)| lineage.contains(id));
+            own.is_empty() || others.iter().filter(|(.., claim)| !claim.is_pinned()).count() >= UNPINNED_ENGINES_MIN
+        })
     }
 
     /// Gives way to another run.

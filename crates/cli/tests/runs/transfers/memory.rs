@@ -76,3 +76,11 @@ fn tiny_writes_for_a_frozen_reader_are_gathered() {
     run.succeeds().assert_kept_to(64);
     assert_eq!(folder.read("out/3").len(), 100_000);
 }
+
+#[test]
+fn large_values_from_many_engines_come_in_turn() {
+    let folder = Folder::new();
+    folder.write("in", vec![b'a'; 3_000_000]);
+    let item = format!(r#"{{ exec(["cat", "{}"]) | text() }} on engine()"#, folder.path("in").display());
+    assert_counts(&folder, &format!("range(60) | each(n => {item}, width: 60) | map(t => len(t))"), "", 64, 60);
+}

@@ -1,0 +1,72 @@
+//! Runs that are short of places, memory or spool, and once hung, failed or did work twice.
+
+use offshoot_core::{Event, Status};
+use offshoot_sim::{Options, Story, simulate};
+use std::time::Duration;
+
+fn story(body: &str) -> Story {
+    Story::new(&format!("treatment main(dir: String, out: String) {{{body}}}"))
+}
+
+fn assert_passes(seed: u64) {
+    assert_eq!(simulate(seed, &Options::default(), None).failure, None, "replay with --seed {seed}");
+}
+
+#[test]
+fn a_linked_item_that_is_revived_does_not_wait_for_items_that_wait_for_its_memory() {
+    assert_passes(201_021_633);
+}
+
+#[test]
+fn an_engine_on_which_a_command_failed_stays_for_what_it_printed() {
+    assert_passes(201_018_570);
+}
+
+#[test]
+fn output_that_waits_for_its_producers_place_may_take_the_whole_spool() {
+    story(r#"random_bytes(6000) on engine() | xor(1) on engine() | write("data")"#)
+        .with(|it| {
+            (it.weather.capacity, it.weather.deadline) = (Some(1), Some(Duration::from_secs(100)));
+            (it.settings.limits.buffer_bytes, it.weather.spool_bytes) = (1000, Some(8000));
+        })
+        .tell(|run| _ = run.await_ending(Status::Succeeded));
+}
+
+#[test]
+fn a_once_command_leaves_the_last_place_to_what_it_reads() {
+    story(
+        r#"
+        let parts = range(3) | each(n => {
+            let gate = exec(["gate{n}", "works_ms=3000"])
+            exec(["part{n}", "prelude=300"], after: [gate]) on engine()
+        }, width: 1)
+        parts | exec(["upload", "once=1"], once: true) on engine() | write("data")
+        "#,
+    )
+    .with(|it| (it.weather.capacity, it.weather.deadline) = (Some(1), Some(Duration::from_secs(100))))
+    .tell(|run| {
+        run.await_ending(Status::Succeeded);
+        assert_eq!(run.starts("upload"), 1);
+    });
+}
+
+#[test]
+fn a_pools_engine_that_is_given_back_first_hands_over_what_earlier_items_made() {
+    story(
+        r#"
+        range(2) | each(n => {
+            let made = range(1) | each(_ => {
+                exec(["make{n}", "prelude=60", "differs_from=0", "works_ms={n * 60000}"]) on pool(size: 1)
+            })
+            made | xor(1) on engine()
+        }, width: 2) | write("data")
+        "#,
+    )
+    .with(|it| (it.weather.capacity, it.settings.limits.lend_bytes_min) = (Some(1), 1))
+    .tell(|run| {
+        run.await_ending(Status::Succeeded);
+        assert!(run.starts("make1") > 1, "no engine was given back");
+        assert!(!run.events().iter().any(|event| matches!(event, Event::EngineLost { .. })));
+        assert_eq!(run.starts("make0"), 1);
+    });
+}
