@@ -68,7 +68,7 @@ fn a_stored_program_is_not_refused() {
 
 #[test]
 fn nothing_is_staged_above_a_computed_folder() {
-    for (url, stays) in [("s3://bucket/{name}/x", false), ("s3://bucket/out/{name}.ts", true)] {
+    for (url, stays) in [("s3://bucket/{name}/x", false), ("s3://bucket/{name}.ts", false), ("s3://bucket/x", true)] {
         let body = format!(r#"items(["a"]) | each(name => exec(["make"]) on engine() | write("{url}"))"#);
         let stages = |edition| {
             let mut program = recorded(edition, &body);

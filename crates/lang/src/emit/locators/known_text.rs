@@ -10,17 +10,13 @@ const KNOWN_BYTES_MAX: usize = 2048;
 pub struct Known {
     pub start: Vec<u8>,
     pub is_whole: bool,
-    /// Whether a `/` is written after what is known.
-    pub goes_deeper: bool,
 }
 
 impl Known {
     fn of(expr: &Expr, variables: &[Self]) -> Self {
-        let empty = Self { start: Vec::new(), is_whole: true, goes_deeper: false };
+        let empty = Self { start: Vec::new(), is_whole: true };
         match expr {
-            Expr::Const(Value::String(text)) => {
-                empty.then(Self { start: text.to_vec(), is_whole: true, goes_deeper: false })
-            }
+            Expr::Const(Value::String(text)) => empty.then(Self { start: text.to_vec(), is_whole: true }),
             Expr::Var(variable) => variables.get(*variable as usize).cloned().unwrap_or_default(),
             Expr::Interpolate(_) | Expr::Binary(BinaryOp::Add, ..) => {
                 expr.children().into_iter().fold(empty, |known, part| known.then(Self::of(part, variables)))
@@ -31,7 +27,6 @@ impl Known {
     }
 
     fn then(mut self, next: Self) -> Self {
-        self.goes_deeper |= next.goes_deeper || !self.is_whole && next.start.contains(&b'/');
         if self.is_whole {
             self.start.extend(next.start);
             self.is_whole = next.is_whole && self.start.len() <= KNOWN_BYTES_MAX;
@@ -42,8 +37,7 @@ impl Known {
 
     fn or(&self, other: &Self) -> Self {
         let shared = self.start.iter().zip(&other.start).take_while(|(a, b)| a == b).count();
-        let goes_deeper = [self, other].iter().any(|it| it.goes_deeper || it.start[shared..].contains(&b'/'));
-        Self { start: self.start[..shared].into(), is_whole: self.is_whole && self == other, goes_deeper }
+        Self { start: self.start[..shared].into(), is_whole: self.is_whole && self == other }
     }
 
     /// As far as its last `/`.

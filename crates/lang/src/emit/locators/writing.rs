@@ -28,8 +28,9 @@ pub fn stage_early(wiring: &mut Wiring, texts: &KnownTexts, edition: crate::Edit
     for sink in wiring.calls_of(&["write", "write_files"]) {
         let (is_tree, known) =
             (builtin_name(wiring.node(sink)) != "write", texts.of(sink.0, &wiring.node(sink).args[0]));
-        // Rights and notifications go by prefix, so the bytes mustn't lie above the folder that they are meant for.
-        if edition >= crate::Edition::Fourth && (known.goes_deeper || is_tree && !known.is_whole) {
+        // Rights and notifications go by prefix, so the bytes mustn't lie above the folder that they are meant for. Any
+        // computed part may hold a `/`.
+        if edition >= crate::Edition::Fourth && !known.is_whole {
             continue;
         }
         let folder = if is_tree && known.is_whole { &known.start } else { known.folder() };
