@@ -19,6 +19,19 @@ pub enum Listed {
 }
 
 impl Listed {
+    /// By this, a folder sorts as what is in it does.
+    fn place(&self) -> String {
+        match self {
+            Self::Object { object, .. } => object.key().to_owned(),
+            Self::Folder(folder) => folder.prefix(),
+        }
+    }
+
+    pub fn object(&self) -> &Object {
+        let (Self::Object { object, .. } | Self::Folder(object)) = self;
+        object
+    }
+
     pub fn into_object(self) -> Object {
         let (Self::Object { object, .. } | Self::Folder(object)) = self;
         object
@@ -31,7 +44,7 @@ impl Object {
         self.list(start, None)
     }
 
-    /// The objects and folders right in this folder whose names start with `start`.
+    /// The objects and folders right in this folder whose names start with `start`, in the order of their keys.
     pub fn list_level(&self, start: &str) -> BoxStream<'static, Result<Listed>> {
         self.list(start, Some("/"))
     }
@@ -50,7 +63,7 @@ impl Object {
     fn list(&self, start: &str, delimiter: Option<&'static str>) -> BoxStream<'static, Result<Listed>> {
         let (folder, prefix) = (self.clone(), self.prefix() + start);
         let first = PaginatedListOptions { delimiter: delimiter.map(Into::into), ..Default::default() };
-        let pages = stream::try_unfold(Some(first), move |options| {
+        let pages = stream::try_unfold((Some(first), Vec::new()), move |(options, held)| {
             let (folder, prefix) = (folder.clone(), prefix.clone());
             async move {
                 let Some(options) = options else { return Result::<_>::Ok(None) };
@@ -64,16 +77,18 @@ impl Object {
                 let folders = page.result.common_prefixes.into_iter().map(|key| Listed::Folder(at(key)));
                 let token = page.page_token.filter(|token| !token.trim().is_empty());
                 let next = token.map(|token| PaginatedListOptions { page_token: Some(token), ..options });
-                let mut entries: Vec<_> = objects.chain(folders).collect();
-                if delimiter.is_some() {
-                    entries.sort_by_cached_key(|entry| match entry {
-                        Listed::Object { object, .. } => object.key().to_owned(),
-                        Listed::Folder(folder) => folder.prefix(),
-                    });
-                }
-                Ok(Some((stream::iter(entries).map(Result::<_>::Ok), next)))
+                let mut entries: Vec<_> = objects.chain(folders).chain(held).collect();
+                let held = if delimiter.is_some() { sort_level(&mut entries, next.is_some()) } else { Vec::new() };
+                Ok(Some((stream::iter(entries).map(Result::<_>::Ok), (next, held))))
             }
         });
         pages.try_flatten().fuse().boxed()
     }
+}
+
+/// Takes out the folders that must wait for the next page. After `a/`, that may bring `a.txt`.
+fn sort_level(entries: &mut Vec<Listed>, has_more: bool) -> Vec<Listed> {
+    entries.sort_by_cached_key(Listed::place);
+    let last_name = entries.iter().map(|entry| entry.object().key()).max().unwrap_or_default();
+    entries.split_off(entries.partition_point(|entry| !has_more || *entry.place() <= *last_name))
 }

@@ -1,7 +1,8 @@
 //! `read_files` on object storage.
 //!
 //! Not every server lists keys in the order of their bytes: SeaweedFS gives `a/b` before `a.txt`. So keys pass through
-//! a window that sorts them, and a restart lists from the beginning, since "after this key" could skip some.
+//! a window that sorts them, and a restart lists from the beginning, since "after this key" could skip some. If a
+//! folder that fills the window has such a name beside it, the rest is listed a level at a time.
 
 use super::download::Download;
 use super::footprint::ObjectGlob;
@@ -26,6 +27,7 @@ use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_s3::{Listed, Metadata, Object, Task};
 use offshoot_treatment::{Memory, Start, Treatment};
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeTo;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -99,7 +101,10 @@ fn list(store: &Arc<Store>, url: &ObjectUrl, start: Start, position: &Position) 
         matches,
         record: Bytes::new(),
         store: store.clone(),
-        listed: search(&base, text).fuse(),
+        listed: search(&base, text, false).fuse(),
+        text: Some(text.into()),
+        last_listed: String::new(),
+        alone: Vec::new(),
         base,
         glob,
         names: (start.edition >= Edition::Fourth).then(BTreeMap::new),
@@ -129,6 +134,12 @@ fn escaped_below(fixed: &Path, exclusion: &[u8]) -> Option<Bytes> {
 struct ObjectListing {
     store: Arc<Store>,
     listed: Fuse<BoxStream<'static, offshoot_s3::Result<Listed>>>,
+    /// The glob, until it is listed by levels.
+    text: Option<String>,
+    /// The path of the last object that the server gave.
+    last_listed: String,
+    /// Folders above the next match that are known to have no name beside them which could come late.
+    alone: Vec<String>,
     name: String,
     matches: Matches,
     base: Object,
@@ -175,6 +186,7 @@ impl ObjectListing {
         {
             let Listed::Object { object, etag, len } = listed? else { continue };
             let path = object.key().strip_prefix(&self.base.prefix()).unwrap_or_default();
+            path.clone_into(&mut self.last_listed);
             let is_wanted = path.as_bytes() > &self.after[..]
                 && (self.takes(path, false).await? || len == 0 && self.takes(path, true).await?);
             if !is_wanted || self.records.is_record(&object).await? {
@@ -193,6 +205,32 @@ impl ObjectListing {
             }
         }
         Ok(())
+    }
+
+    /// Whether the server may have yet to list something that comes before the window's first path.
+    async fn may_overtake(&mut self) -> Result<bool> {
+        let first = self.window.first_key_value().filter(|_| self.text.is_some() && !self.listed.is_done());
+        let Some((path, _)) = first else { return Ok(false) };
+        self.alone.retain(|folder| path.starts_with(folder));
+        let goes_on = |name: &str, start: &str, bytes: RangeTo<u8>| {
+            name.strip_prefix(start).and_then(|rest| rest.bytes().next()).is_some_and(|next| bytes.contains(&next))
+        };
+        for folder in path.match_indices('/').map(|(end, _)| &path[..end]) {
+            if !goes_on(&self.last_listed, folder, ..b'/' + 1) || self.alone.iter().any(|it| it == folder) {
+                continue;
+            }
+            let inner = self.base.below(folder)?;
+            let mut beside = inner.parent().list_level(folder.rsplit('/').next().unwrap_or(folder));
+            while let Some(entry) = beside.next().await.transpose()? {
+                match entry.object().key() {
+                    key if key == inner.key() => {}
+                    key if goes_on(key, inner.key(), ..b'/') => return Ok(true),
+                    _ => break,
+                }
+            }
+            self.alone.push(folder.into());
+        }
+        Ok(false)
     }
 
     async fn takes(&mut self, path: &str, is_folder: bool) -> Result<bool> {
@@ -217,6 +255,13 @@ impl ObjectListing {
     async fn register_more(&mut self) -> Result<()> {
         while self.registered.len() < REGISTERED_KEYS_MAX {
             self.fill_window().await?;
+            if self.may_overtake().await?
+                && let Some(text) = self.text.take()
+            {
+                (self.listed, self.after) = (search(&self.base, &text, true).fuse(), self.last.clone().into());
+                self.window.clear();
+                continue;
+            }
             let Some((path, (etag, len))) = self.window.pop_first() else { break };
             let download = Download::new(self.base.below(&path)?, etag, len, self.buffer_bytes_max);
             self.last.clone_from(&path);

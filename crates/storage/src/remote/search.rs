@@ -10,21 +10,26 @@ use std::sync::Arc;
 type Found = BoxStream<'static, Result<Listed>>;
 
 /// The objects below `base` that `glob` may match, and perhaps others. `base` is the glob's fixed leading folders.
-pub fn search(base: &Object, glob: &str) -> Found {
+/// `by_level` takes a request for each folder below a `**`, and gives the order of bytes on every server.
+pub fn search(base: &Object, glob: &str, by_level: bool) -> Found {
     let parts = glob.split('/').filter(|part| !matches!(*part, "" | ".")).map(String::from);
     let depth = base.prefix().matches('/').count();
     let below = (glob.ends_with('/') || glob.ends_with("/.")).then(|| "**".into());
-    search_in(base.clone(), parts.chain(below).skip(depth).collect(), 0)
+    search_in(base.clone(), parts.chain(below).skip(depth).collect(), 0, by_level)
 }
 
-fn search_in(folder: Object, parts: Arc<[String]>, at: usize) -> Found {
-    let Some(part) = parts.get(at).filter(|part| *part != "**") else { return folder.list_tree("") };
+fn search_in(folder: Object, parts: Arc<[String]>, at: usize, by_level: bool) -> Found {
+    let Some(part) = parts.get(at).filter(|part| *part != "**") else {
+        return if by_level { walk(&folder) } else { folder.list_tree("") };
+    };
     let start = &part[..part.find(['*', '?', '[', '\\']).unwrap_or(part.len())];
     let (is_last, is_literal) = (at + 1 == parts.len(), start == part);
     // A `**` may stand for nothing.
     let takes_objects = parts[at + 1..].iter().all(|later| later == "**");
     if is_literal && !takes_objects {
-        return folder.below(part).map_or_else(|_| stream::empty().boxed(), |it| search_in(it, parts.clone(), at + 1));
+        return folder
+            .below(part)
+            .map_or_else(|_| stream::empty().boxed(), |it| search_in(it, parts.clone(), at + 1, by_level));
     }
     // A last part that only has escapes names a folder too, and takes what is below it.
     let takes_folders = !is_last || is_literal || part.contains('\\');
@@ -37,7 +42,7 @@ fn search_in(folder: Object, parts: Arc<[String]>, at: usize) -> Found {
         };
         let found = match entry {
             Listed::Folder(inner) if takes_folders && name_fits(&inner) || inner.key() == spelt_out => {
-                search_in(inner, parts.clone(), at + 1)
+                search_in(inner, parts.clone(), at + 1, by_level)
             }
             Listed::Object { .. } if takes_objects => stream::iter([Ok(entry)]).boxed(),
             _ => stream::empty().boxed(),
@@ -49,4 +54,12 @@ fn search_in(folder: Object, parts: Arc<[String]>, at: usize) -> Found {
         }
     };
     listed.map_ok(descend).try_buffered(REQUESTS_MAX).try_flatten().boxed()
+}
+
+fn walk(folder: &Object) -> Found {
+    let descend = |entry| match entry {
+        Listed::Folder(inner) => walk(&inner),
+        object => stream::iter([Ok(object)]).boxed(),
+    };
+    folder.list_level("").map_ok(descend).try_flatten().boxed()
 }
