@@ -8,8 +8,8 @@ Found by a model, testing connectors.
 
 **Cause.** `_stage` found out only after it had taken megabytes, which the root then needed again.
 
-**Fix.** It finds out as it starts, before it takes a byte. Keys that may read but not write still show only at the
-first upload, and the command may then run again.
+**Fix.** It finds out as it starts, before it takes a byte. For keys that may only read, see
+[read-only-keys-run-twice](read-only-keys-run-twice.md).
 
 **Test.** `a_command_on_an_engine_without_keys_runs_once`, in `crates/cli/tests/runs/transfers/stores.rs`.
 

@@ -105,6 +105,11 @@ fn has_cached_command(program: &Program) -> bool {
 }
 
 impl Ready {
+    /// For a run that needs no root after all.
+    pub fn end_events(self, outcome: Outcome) -> Result {
+        self.events.map_or(Ok(()), |events| events.finish(outcome)).map_err(Error::failed_to("write the events"))
+    }
+
     /// An error means that nothing ran.
     pub fn run(self, root: Root, state: &Path, treatments: Treatments<'_>) -> Result<Outcome> {
         let Self { prepared, secrets, orchestrator, events } = self;

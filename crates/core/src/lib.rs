@@ -33,3 +33,4 @@ pub use engine::{Engine, Mask, Run, Secrets, Setup};
 pub use io::*;
 pub use offshoot_fleet::EngineId;
 pub use wire::Message;
+pub use wire::journal::is_claim;

@@ -12,6 +12,7 @@ fn start(record: &[u8]) -> Result<Engine, String> {
         Program { graphs: vec![graph], main: 0, parameters: vec![], finally: None, edition: Default::default() };
     let settings = Settings {
         again: Vec::new(),
+        is_state_a_copy: false,
         single: true,
         lease: Time::from_secs(10),
         attempts: 1,

@@ -1,7 +1,8 @@
 //! Where runs are kept on this machine, and the names in a state folder.
 
-use offshoot_storage::STATE_NAMES;
+use offshoot_graph::Location;
 pub use offshoot_storage::{LOCAL_STATE_VARIABLE, local_folder as local};
+use offshoot_storage::{NOTES_FOLDER, STATE_NAMES};
 use std::path::Path;
 
 /// Where a run keeps its record if it isn't told.
@@ -15,6 +16,12 @@ pub const LOG: &str = "commands.log";
 pub(crate) const OUTCOME: &str = "outcome.json";
 /// The engines' scratch folders, unless the user puts them elsewhere.
 pub const SCRATCH: &str = "scratch";
+
+/// Where a small object of this name goes, if the state is in object storage.
+pub(crate) fn note_url(state: &Path, name: &str) -> Option<String> {
+    let state = state.to_str().filter(|url| Location::is_object(url.as_bytes()))?;
+    Some(format!("{}/{NOTES_FOLDER}/{name}", state.trim_end_matches('/')))
+}
 
 /// A name in the folder that a new run would need for itself. The events are left out, as the user may name that file.
 pub fn taken_name(state: &Path) -> Option<&'static str> {

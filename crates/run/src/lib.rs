@@ -11,6 +11,7 @@ mod record;
 pub mod residence;
 pub mod secrets;
 mod sources;
+pub mod success;
 pub mod turn;
 
 pub use briefing::Briefing;

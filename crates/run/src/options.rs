@@ -152,7 +152,19 @@ impl Options {
         let policy = Policy { deadline, ask_ahead: !self.no_ask_ahead, extra, spares };
         let limits = Limits::new(self.memory, self.spool.max(1));
         let (direct, again) = (!self.relay, self.again.clone());
-        Settings { single, lease, attempts, direct, timeout, finally_timeout, grace, again, policy, limits }
+        Settings {
+            single,
+            lease,
+            attempts,
+            direct,
+            timeout,
+            finally_timeout,
+            grace,
+            again,
+            is_state_a_copy: false,
+            policy,
+            limits,
+        }
     }
 }
 

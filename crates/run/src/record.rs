@@ -3,7 +3,7 @@
 use crate::error::{Error, Result};
 use crate::options::GivenOptions;
 use crate::sources::Sources;
-use offshoot_graph::{Location, Program, Value};
+use offshoot_graph::{Program, Value};
 use offshoot_s3::notes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -89,8 +89,8 @@ impl Record {
         state: &Path,
         call: impl FnOnce(&str) -> offshoot_s3::Result<T>,
     ) -> io::Result<Option<T>> {
-        let Some(state) = state.to_str().filter(|url| Location::is_object(url.as_bytes())) else { return Ok(None) };
-        let url = format!("{}/.offshoot/{OPTIONS_FILE_STEM}-{}.json", state.trim_end_matches('/'), self.id);
+        let name = format!("{OPTIONS_FILE_STEM}-{}.json", self.id);
+        let Some(url) = crate::folder::note_url(state, &name) else { return Ok(None) };
         let timeout = self.options.parse().ok().and_then(|options| options.timeout);
         offshoot_s3::limits::within(timeout, || call(&url)).map(Some).map_err(io::Error::other)
     }

@@ -6,7 +6,7 @@
 //! | `heirs/TURN` | Who has taken the run from that turn. The first to write it wins, and does so before it fences. |
 //! | `endings/TURN` | How the run ended in that turn. Its root writes it, since its service may be down. |
 
-use offshoot_core::{Outcome, Status};
+use offshoot_core::Outcome;
 use offshoot_s3::{Result, notes};
 use serde::{Deserialize, Serialize};
 
@@ -89,12 +89,6 @@ pub fn succeed(state: &str, own: Option<&Turn>) -> Result<bool> {
         own.unwrap_or(&Turn { state: state.into(), name: "by-hand".into() }).begin()?;
     }
     Ok(true)
-}
-
-/// How the run has succeeded, if it has done so in a service.
-pub fn success(state: &str) -> Result<Option<Outcome>> {
-    let ending = Turn::last(state)?.map_or(Ok(None), |last| last.ending())?;
-    Ok(ending.filter(|outcome| outcome.status == Status::Succeeded))
 }
 
 fn keeper_url(state: &str) -> String {

@@ -165,6 +165,7 @@ impl Scenario {
         let (lease, direct) = (Duration::from_secs(dice.one_of([2, 10])), dice.percent(75));
         let settings = Settings {
             again: Vec::new(),
+            is_state_a_copy: false,
             single: dice.percent(2),
             lease,
             attempts: 1000,

@@ -5,7 +5,7 @@
 //! | `lock` | Empty. The root holds a lock on it. |
 //! | `journal` | What has happened since the last compaction. |
 //! | `ledger` | Facts that compaction keeps for good: finished outputs and the identities of sources. |
-//! | `data/` | Standard input, stored streams, and what `append` and `stdout` have staged. |
+//! | `data/` | Standard input, stored streams, what `append` and `stdout` have staged, the seal, and lists of uploads. |
 
 use crate::error::{Context, Result, fail, found};
 use crate::quota::Quota;
@@ -91,6 +91,11 @@ impl Folder {
     /// Only a mirrored folder can be taken over.
     pub fn tenure(&self, patience: Duration) -> Tenure {
         self.mirror.as_ref().map_or(Tenure::Ours, |mirror| mirror.tenure(patience))
+    }
+
+    /// An object of this name beside the record, if that is in object storage. Globs pass over it.
+    pub fn note(&self, name: &str) -> Result<Option<offshoot_s3::Object>> {
+        self.mirror.as_ref().map(|mirror| mirror.note(name)).transpose()
     }
 
     /// The mirror, if there is one, and its name for a path in the folder.

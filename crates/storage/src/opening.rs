@@ -109,7 +109,7 @@ impl Recalled {
         })?;
         folder.quota.set_allowance(stored_bytes);
         let mut root = Root::new(folder, journal, &header, summary.incarnation + 1, areas, observer);
-        (root.uploaded, root.relinked) = (uploaded, relinked.into());
+        (root.uploaded, root.relinked, root.seal) = (uploaded, relinked.into(), summary.seal.into());
         (*root.identities.lock(), *root.sinks.lock(), *root.closed_folders.lock()) = (identities, sinks, closed);
         Ok(Self { root, summary, run: header.run, untidy, last_acks })
     }

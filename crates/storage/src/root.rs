@@ -6,6 +6,7 @@ use crate::folder::Folder;
 use crate::footprint::Footprint;
 use crate::journal::{Header, Journal};
 use crate::remote::Leftovers;
+use crate::seal::Seal;
 use crate::sinks::{ClosedFolders, Printer, Route, SinkState, Sinks, check_replaceable, nearest_folder};
 use crate::sources::{Identities, Intake, Relinked};
 use crate::staging::{Areas, hidden_name, stem_of};
@@ -53,6 +54,8 @@ pub struct Root {
     /// New folders, which the next commit makes durable.
     pub unsynced: Mutex<Syncs>,
     pub leftovers: Leftovers,
+    /// `None` also once the state is known to be a copy.
+    pub seal: Mutex<Option<Seal>>,
     /// By their places.
     pub secrets: OnceLock<BTreeMap<Bytes, Bytes>>,
     pub stdin: Arc<Intake>,
@@ -92,6 +95,7 @@ impl Root {
             folder,
             unsynced: Mutex::default(),
             leftovers: Leftovers::default(),
+            seal: Mutex::default(),
             secrets: OnceLock::new(),
             stdin: Arc::default(),
             stdout: Arc::default(),

@@ -240,6 +240,7 @@ impl Store {
         Sinks::close(root, is_final);
         if is_final {
             remote::sweep(root);
+            crate::seal::discard(root);
             root.folder.remove_data();
         }
         if succeeded { verdict } else { Ok(()) }

@@ -125,6 +125,7 @@ pub fn resume(
     let root = match successor.take_over(turn.as_ref(), only_ends, timeout) {
         Err(outcome) if outcome.status == Status::Succeeded => {
             say!("the run has already succeeded");
+            ready.end_events(outcome.clone())?;
             let saved = Ending::now(outcome.clone(), None, false).save(state, true);
             return saved.map(|()| outcome).map_err(Error::failed_to("record how the run ended"));
         }

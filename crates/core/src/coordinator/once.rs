@@ -59,6 +59,8 @@ impl Coordinator {
         let is_allowed = self.settings.again.iter().any(|given| is_within(name, given) || is_within(given, name));
         let refusal = if !self.once.started_here.insert(path.clone()) {
             Some("had started when it was lost")
+        } else if self.settings.is_state_a_copy && !is_allowed && !self.once.started.contains(&path) {
+            Some("may have started unrecorded, since the run's state is a copy or was restored")
         } else {
             (!self.once.started.insert(path.clone()) && !is_allowed)
                 .then_some("has started before, and no success of it was saved")

@@ -26,6 +26,8 @@ pub struct Settings {
     pub grace: Duration,
     /// The names of `once` and `live` commands that may start in this incarnation although they did in an earlier one.
     pub again: Vec<String>,
+    /// The journal is from a copy of the run's state, so any of those commands may have started without its knowledge.
+    pub is_state_a_copy: bool,
     pub policy: Policy,
     pub limits: Limits,
 }

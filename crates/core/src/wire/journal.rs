@@ -17,6 +17,11 @@ pub(crate) enum Entry {
     Orphans(Option<crate::Time>),
 }
 
+/// Whether the record of a commit lets a `once` or `live` command start.
+pub fn is_claim(record: &[u8]) -> bool {
+    matches!(decode(record).next(), Some(Ok(Entry::Claim(_))))
+}
+
 pub(crate) fn encode(entries: impl IntoIterator<Item = Entry>) -> Vec<u8> {
     let add = |record, entry| postcard::to_extend(&entry, record).expect("an entry always encodes");
     entries.into_iter().fold(Vec::new(), add)

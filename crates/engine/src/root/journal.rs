@@ -18,6 +18,7 @@ struct Group {
     printing: Vec<u64>,
     record: Vec<u8>,
     acks: Vec<Bytes>,
+    has_claim: bool,
 }
 
 /// Runs until the queue closes. Nothing is written after a failure, since later records may rest on the lost one.
@@ -52,6 +53,7 @@ pub fn write(
             commit @ JournalOrder::Commit { .. } => {
                 next = group.gather([commit].into_iter().chain(queue.try_iter()));
                 let acks: Vec<_> = group.acks.iter().map(|ack| &ack[..]).collect();
+                let health = health.and_then(|()| if group.has_claim { store.outdate_copies() } else { Ok(()) });
                 health.and_then(|()| store.commit(&group.record, &acks))
             }
         };
@@ -75,6 +77,7 @@ impl Group {
             let JournalOrder::Commit { id, record, acks } = order else { return Some(order) };
             self.ids.push(id);
             self.printing.extend(acks.iter().any(|ack| Store::ends_stdout(ack)).then_some(id));
+            self.has_claim |= acks.is_empty() && offshoot_core::is_claim(&record);
             self.record.extend(record);
             self.acks.extend(acks);
             if self.ids.len() == GROUP_COMMITS_MAX || self.record.len() >= GROUP_RECORD_BYTES_MAX {

@@ -11,6 +11,7 @@ use crate::driver::{Driver, Ending, Wiring};
 use crate::network::{Bootstrap, FLUSH_WAIT_MAX, Membership};
 use offshoot_cache::{Desk, Hooks, Patron};
 use offshoot_core::{Engine, EngineId, Input, JournalOrder, Outcome, Run, Setup, Status};
+use offshoot_graph::{CommandOption, Op, Program};
 use offshoot_link::RunKeys;
 use offshoot_orchestrator::{Client, Local, LocalOptions};
 use offshoot_os::Stderr;
@@ -35,6 +36,7 @@ pub struct Live {
     driver: Driver,
     local: Option<Local>,
     interruption: Interruption,
+    run_id: String,
     turn: Option<Turn>,
     writers: Writers,
     tenure: Watch,
@@ -56,13 +58,17 @@ struct Writers {
 
 impl Live {
     pub fn start(root: &mut Root, launch: Launch, scratch: &Scratch) -> Result<(Self, Wiring), String> {
-        let Launch { name, program, arguments, registry, base, settings, memory_bytes, seed, listen, .. } = launch;
+        let Launch { name, program, arguments, registry, base, mut settings, memory_bytes, seed, listen, .. } = launch;
         let (runtime, incarnation) = (&root.process.runtime().clone(), root.store.incarnation());
         let id = EngineId::from(incarnation - 1) * ENGINES_PER_INCARNATION_MAX;
         let folder = scratch.folder.join(format!("root-{incarnation}"));
         offshoot_filetree::mark_own(&folder).map_err(cannot(&format!("make `{}`", scratch.folder.display())))?;
         root.store.set_secrets(launch.secrets.clone());
         root.store.set_spool_quota(settings.limits.spool_bytes);
+        if has_once_command(&program) {
+            let is_a_copy = offshoot_s3::limits::within(settings.timeout, || root.store.is_a_copy());
+            settings.is_state_a_copy = is_a_copy.map_err(|fault| Outcome::from(fault).message)?;
+        }
 
         let driver = Driver::new(&folder, root.store(), memory_bytes);
         let runner = commands::runner(runtime, &driver, scratch.commands.as_ref().unwrap_or(&folder), settings.grace)
@@ -139,6 +145,7 @@ impl Live {
                 driver,
                 local,
                 interruption,
+                run_id: launch.id,
                 turn: launch.turn,
                 writers,
                 tenure,
@@ -157,6 +164,7 @@ impl Live {
             driver,
             local,
             interruption,
+            run_id,
             turn,
             writers,
             tenure,
@@ -213,6 +221,11 @@ impl Live {
         }
         let cause = interruption.found().filter(|_| loss.is_none()).map(|(cause, _)| cause);
         outcome.message = super::logs::masked_message(&outcome.message, &secrets);
+        if outcome.status == Status::Succeeded
+            && let Err(error) = offshoot_run::success::note(&root.place, &run_id, &outcome)
+        {
+            crate::warn(format!("cannot tell other machines that the run has succeeded: {error}"));
+        }
         if let Some(Err(error)) = turn.filter(|_| loss.is_none() && cause.is_none()).map(|turn| turn.end(&outcome)) {
             crate::warn(format!("cannot tell standbys that the run has ended: {error}"));
         }
@@ -310,6 +323,11 @@ fn mark_as_begun(root: &Root, must_be_known: bool) -> Result<(), String> {
         }
     };
     mark().map_err(cannot("write in the state folder"))
+}
+
+fn has_once_command(program: &Program) -> bool {
+    let mut ops = program.graphs.iter().flat_map(|graph| &graph.nodes).map(|node| &node.op);
+    ops.any(|op| matches!(op, Op::Command(it) if it.has(CommandOption::Once) || it.has(CommandOption::Live)))
 }
 
 fn open_cache(settings: offshoot_cache::Settings, patron: Patron<'_>, driver: &Driver, root: &Root) -> Desk {

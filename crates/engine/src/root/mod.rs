@@ -126,6 +126,7 @@ pub struct Successor {
     process: Process,
     reception: Reception,
     state: PathBuf,
+    run_id: String,
 }
 
 impl Successor {
@@ -137,7 +138,7 @@ impl Successor {
             .map_err(|error| error.to_string())?;
         make_local_folder(state)?;
         let presence = Presence::new(state, &process, &reception)?;
-        Ok((Self { presence, process, reception, state: state.into() }, record))
+        Ok((Self { presence, process, reception, state: state.into(), run_id: record.id.clone() }, record))
     }
 
     /// Replaces a live root if the state is in object storage, so whatever can be refused should have been by now.
@@ -151,14 +152,14 @@ impl Successor {
     }
 
     fn open(self, turn: Option<&Turn>, only_ends: bool) -> Result<Root, Outcome> {
-        let (Self { presence, process, reception, state }, events) = (self, Events::default());
+        let (Self { presence, process, reception, state, run_id }, events) = (self, Events::default());
         let invalid = |message: String| Outcome::new(Status::Invalid, message);
         let url = state.to_str().filter(|url| Location::is_object(url.as_bytes())).map(|url| url.trim_end_matches('/'));
         let unreadable = |error: offshoot_s3::Error| invalid(error.to_string());
         if turn.map_or(Ok(false), Turn::has_heir).map_err(unreadable)? {
             return Err(invalid(turn::TAKEN_OVER.into()));
         }
-        if let Some(success) = url.map_or(Ok(None), turn::success).map_err(unreadable)? {
+        if let Some(success) = offshoot_run::success::noted(&state, &run_id).map_err(unreadable)? {
             return Err(success);
         }
         // It is first asked once nothing else can refuse this root, since it ends the turn of the run's last keeper.

@@ -1,6 +1,7 @@
 //! What the journal and the ledger hold. The order of fields and variants is part of the format.
 
 use crate::footprint::{self, Paths};
+use crate::seal::Seal;
 use crate::sinks::{PrintedFile, SinkState};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -71,6 +72,8 @@ pub enum Entry<'a> {
     },
     /// The last commit has uploads, and nothing of it is reported before the journal durably says that it is published.
     Completing,
+    /// What tells this state from a copy of it.
+    Sealed(Seal),
 }
 
 impl Entry<'_> {
@@ -114,6 +117,7 @@ pub struct Summary {
     pub is_completing: bool,
     pub printed: u64,
     pub printed_file: Option<PrintedFile>,
+    pub seal: Option<Seal>,
     pub sinks: BTreeMap<u64, OpenSink>,
 }
 
@@ -148,6 +152,7 @@ impl Summary {
             Entry::Published(state) => self.sink(state).published = state.clone(),
             Entry::Settled(state) => drop(self.sinks.remove(&state.id)),
             Entry::PrintingTo(file) => self.printed_file = Some(*file),
+            Entry::Sealed(seal) => self.seal = Some(*seal),
             Entry::Printed(offset) => self.printed = *offset,
             Entry::Revoked => self.sinks.values_mut().for_each(|sink| sink.acknowledged = sink.published.clone()),
             Entry::Record(_) | Entry::Source { .. } | Entry::Listed { .. } | Entry::Folders(_) => {}
@@ -173,6 +178,7 @@ impl Summary {
             .into_iter()
             .chain(totals)
             .chain(self.printed_file.map(Entry::PrintingTo))
+            .chain(self.seal.map(Entry::Sealed))
             .chain(sinks)
     }
 }

@@ -37,11 +37,12 @@ impl Completion {
     /// Works on many at once, and then gives their batch to `after`.
     fn for_each(
         &self,
+        root: &Root,
         (from, to): (&SinkState, &SinkState),
         work: impl AsyncFn(&Staged) -> Result<()>,
         after: impl Fn(&[Staged]) -> Result<()>,
     ) -> Result<()> {
-        to.uploads.visit(&self.target, from.files(), |batch, _| {
+        to.uploads.visit(Some(root), &self.target, from.files(), |batch, _| {
             let work = stream::iter(batch).map(|staged| work(staged));
             wait(work.buffer_unordered(REQUESTS_MAX).try_collect()).and_then(|()| after(batch))
         })
@@ -67,7 +68,7 @@ impl Completion {
             }
             Ok(())
         };
-        self.for_each((from, to), check, |_| Ok(()))?;
+        self.for_each(root, (from, to), check, |_| Ok(()))?;
         if is_whole.into_inner() { Ok(()) } else { Err(Fault::StaleState) }
     }
 
@@ -113,7 +114,7 @@ impl Publisher for Completion {
             })?;
             self.prepare_upload(root, staged, upload).await
         };
-        self.for_each((from, to), prepare, |_| Ok(())).or_else(|fault| self.explain(fault))
+        self.for_each(root, (from, to), prepare, |_| Ok(())).or_else(|fault| self.explain(fault))
     }
 
     fn publish(&mut self, root: &Root, from: &SinkState, to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
@@ -130,13 +131,13 @@ impl Publisher for Completion {
             }
             if written.is_empty() { Ok(()) } else { Fact::Written(written).note(root) }
         };
-        self.for_each((from, to), publish, note).or_else(|fault| self.explain(fault))
+        self.for_each(root, (from, to), publish, note).or_else(|fault| self.explain(fault))
     }
 
     fn tidy(&mut self, _from: &SinkState, to: &SinkState) {
         if to.complete {
             let remove = |_: &[Staged], place: Option<&Object>| place.map_or(Ok(()), |it| wait(it.remove().map(Ok)));
-            let _ = to.uploads.visit(&self.target, 0, remove);
+            let _ = to.uploads.visit(None, &self.target, 0, remove);
         }
     }
 

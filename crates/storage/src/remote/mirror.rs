@@ -32,6 +32,8 @@ const VERSION: u8 = 1;
 pub const LOCAL_STATE_VARIABLE: &str = "OFFSHOOT_LOCAL_STATE";
 const COPY_PREFIX: &str = "offshoot-state-";
 const SERIES_NAME: &str = "record";
+/// Below a state in object storage. Globs pass over it.
+pub const NOTES_FOLDER: &str = ".offshoot";
 const NUMBER_DIGITS: usize = 20;
 /// Enough of an object to hold its header.
 const HEADER_BYTES_MAX: u64 = 256;
@@ -198,6 +200,10 @@ impl Mirror {
             self.remove_where(|other, file| other < number && file == name);
         }
         Ok(())
+    }
+
+    pub fn note(&self, name: &str) -> Result<Object> {
+        Ok(self.series.parent().below(&format!("{NOTES_FOLDER}/{name}"))?)
     }
 
     pub fn is_newly_taken(&self) -> bool {

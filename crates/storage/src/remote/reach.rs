@@ -3,6 +3,7 @@
 //! The program didn't ask for `_fetch` and `_stage` to run here, so they mustn't fail for it. Whatever goes wrong sends
 //! them to the root, whose answer counts.
 
+use super::leftovers::hidden_name;
 use super::registrar::{Question, ask};
 use super::wait;
 use crate::encoding::key_of;
@@ -11,7 +12,7 @@ use crate::store::Store;
 use offshoot_s3::Object;
 use offshoot_treatment::Fault;
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -19,13 +20,17 @@ use std::time::{Duration, Instant};
 const FIRST_ANSWER_WAIT: Duration = Duration::from_secs(5);
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(120);
 
-/// By bucket: when it last failed, or `None` if it works.
 #[derive(Default)]
-pub struct Reach(Mutex<BTreeMap<String, Option<Instant>>>);
+pub struct Reach {
+    /// When each last failed, or `None` if it works.
+    buckets: Mutex<BTreeMap<String, Option<Instant>>>,
+    /// The folders in which this engine has been able to stage.
+    writable: Mutex<BTreeSet<String>>,
+}
 
 /// For a bucket that the program itself reads on this engine.
 pub(super) fn trust(store: &Store, object: &Object) {
-    store.reach.0.lock().insert(object.bucket().into(), None);
+    store.reach.buckets.lock().insert(object.bucket().into(), None);
 }
 
 /// An engine whose endpoint isn't the root's may have another store's bucket of that name, so it sends it nothing.
@@ -34,7 +39,7 @@ pub fn object(store: &Arc<Store>, url: &str) -> Result<Object> {
         return Ok(Object::parse(url)?);
     }
     let object = Object::parse(url).map_err(|_| Fault::OnlyOnRoot)?;
-    let known = store.reach.0.lock().get(object.bucket()).copied();
+    let known = store.reach.buckets.lock().get(object.bucket()).copied();
     match known {
         Some(None) => return Ok(object),
         Some(Some(failed_at)) if failed_at.elapsed() < TRY_AGAIN_AFTER => return Err(Fault::OnlyOnRoot),
@@ -44,8 +49,22 @@ pub fn object(store: &Arc<Store>, url: &str) -> Result<Object> {
         let is_same = ask(store.clone(), Question::Endpoint { object: url.into() }).await? == endpoint_of(&object);
         Ok(is_same && matches!(tokio::time::timeout(FIRST_ANSWER_WAIT, object.head()).await, Ok(Ok(_))))
     })?;
-    store.reach.0.lock().insert(object.bucket().into(), (!works).then(Instant::now));
+    store.reach.buckets.lock().insert(object.bucket().into(), (!works).then(Instant::now));
     if works { Ok(object) } else { Err(Fault::OnlyOnRoot) }
+}
+
+/// Tries what staging needs, since the keys may allow only reading. The end of the run removes what that leaves.
+pub(super) fn try_writing(store: &Arc<Store>, folder: &Object) -> Result<()> {
+    if store.reach.writable.lock().contains(&folder.to_string()) {
+        return Ok(());
+    }
+    let tried = wait(async {
+        let run_id = ask(store.clone(), Question::Stages { folder: folder.to_string() }).await?;
+        let object = folder.below(&hidden_name(run_id, fastrand::u64(..)))?;
+        object.write([]).await?;
+        Ok(object.head().await?)
+    });
+    tried.map(|_| _ = store.reach.writable.lock().insert(folder.to_string())).map_err(|it| give_up(store, folder, it))
 }
 
 pub(super) fn endpoint_of(object: &Object) -> u64 {
@@ -57,6 +76,6 @@ pub fn give_up(store: &Store, object: &Object, fault: Fault) -> Fault {
     if store.line.get().is_none() {
         return fault;
     }
-    store.reach.0.lock().insert(object.bucket().into(), Some(Instant::now()));
+    store.reach.buckets.lock().insert(object.bucket().into(), Some(Instant::now()));
     Fault::OnlyOnRoot
 }

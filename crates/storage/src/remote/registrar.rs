@@ -47,6 +47,10 @@ pub(super) enum Question {
     MayStage { folder: String, is_away: bool },
     /// A glob has these matches from `first` on. Gives 0, or the place from 1 of the first that was once another.
     Lists { key: u64, first: u64, paths: Vec<u32> },
+    /// A batch of uploads is to go to this hidden object. Gives 1 if the root has kept it instead.
+    Batch { place: String, content: Vec<u8>, is_refused: bool },
+    /// Gives 1 if the store has lost an upload of this state, whose batches the engine can't read.
+    IsStale(Box<SinkState>),
 }
 
 /// A refusal says whether it is a matter of a limit.
@@ -66,14 +70,15 @@ impl Store {
     }
 
     /// Takes a message from another engine's store, and gives the reply if there is one. It may block.
-    pub fn answer(&self, message: &[u8]) -> Result<Option<Vec<u8>>> {
+    pub fn answer(self: &Arc<Self>, message: &[u8]) -> Result<Option<Vec<u8>>> {
         if let Some(line) = self.line.get() {
             let (number, answer) = decode::<(u64, Answer)>(message)?;
             _ = line.waiting.lock().remove(&number).map(|asker| asker.send(answer));
             return Ok(None);
         }
         let (number, question) = decode::<(u64, Question)>(message)?;
-        let answer: Answer = register(self.root()?, question)
+        self.root()?;
+        let answer: Answer = register(self, question)
             .map_err(|fault| (matches!(fault, Fault::OverLimit(_)), crate::Error::from(fault).to_string()));
         Ok(Some(encode(&(number, answer))))
     }
@@ -84,7 +89,7 @@ pub(super) async fn ask(store: Arc<Store>, question: Question) -> Result<u64> {
     let Some(line) = store.line.get() else {
         return match question {
             // It may wait for the journal, which may wait for these threads.
-            _ if store.root().is_ok() => tokio::task::spawn_blocking(move || register(store.root()?, question))
+            _ if store.root().is_ok() => tokio::task::spawn_blocking(move || register(&store, question))
                 .await
                 .or_else(|error| fail(error.to_string()))?,
             Question::FirstSeen { value, .. } => Ok(value),
@@ -105,7 +110,8 @@ pub(super) async fn ask(store: Arc<Store>, question: Question) -> Result<u64> {
     }
 }
 
-fn register(root: &Root, question: Question) -> Result<u64> {
+fn register(store: &Arc<Store>, question: Question) -> Result<u64> {
+    let root = store.root()?;
     match question {
         Question::Reads(objects) => register_reads(root, objects)?,
         Question::Globs(edition, glob) => {
@@ -121,6 +127,13 @@ fn register(root: &Root, question: Question) -> Result<u64> {
             let differs = root.identities.lock().check_listed(&root.journal, key, first, paths)?;
             return Ok(differs.map_or(0, |place| place as u64 + 1));
         }
+        Question::Batch { place, content, is_refused } => {
+            return super::batch::keep_if_need_be(root, &Object::parse(place)?, &content, is_refused).map(u64::from);
+        }
+        Question::IsStale(state) => match super::upload::check_staged(store, &Object::parse(&state.path)?, &state) {
+            Err(Fault::StaleState) => return Ok(1),
+            checked => checked?,
+        },
         Question::Acknowledged(state) => {
             let sink = Sinks::find(root, &state.first())?;
             return Ok(sink.map_or(u64::MAX, |sink| sink.lock().acknowledged().files()));

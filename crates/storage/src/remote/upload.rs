@@ -58,7 +58,7 @@ pub fn start(store: &Arc<Store>, place: &ObjectUrl, kind: Kind, start: Start) ->
 }
 
 /// A state is stale if the store has lost an upload that it names, so that an earlier one makes that again.
-fn check_staged(store: &Arc<Store>, target: &Object, state: &SinkState) -> Result<()> {
+pub(super) fn check_staged(store: &Arc<Store>, target: &Object, state: &SinkState) -> Result<()> {
     if state.uploads == Batch::default() {
         return Ok(());
     }
@@ -70,9 +70,14 @@ fn check_staged(store: &Arc<Store>, target: &Object, state: &SinkState) -> Resul
         }
         _ => Ok(()),
     };
-    state.uploads.visit(target, wait(acknowledged())?, |staged, _| {
+    let checked = state.uploads.visit(store.root().ok(), target, wait(acknowledged())?, |staged, _| {
         wait(stream::iter(staged).map(check).buffer_unordered(REQUESTS_MAX).try_collect())
-    })
+    });
+    match checked {
+        Err(Fault::OnlyOnRoot) if wait(ask(store.clone(), Question::IsStale(state.clone().into())))? == 0 => Ok(()),
+        Err(Fault::OnlyOnRoot) => Err(Fault::StaleState),
+        checked => checked,
+    }
 }
 
 struct Uploader {
@@ -311,7 +316,7 @@ impl Uploader {
     fn settle(&mut self) -> Result<()> {
         self.await_requests()?;
         self.state.uploads.staged.append(&mut self.unsaved);
-        self.state.uploads.shrink(&self.folder, self.run_id)?;
+        self.state.uploads.shrink(&self.store, &self.folder, self.run_id)?;
         self.saved_at = Some(Instant::now());
         Ok(())
     }

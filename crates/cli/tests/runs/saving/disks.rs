@@ -95,7 +95,9 @@ fn a_restored_folder_finds_what_was_acknowledged_on_another_disk() {
         run.crash();
         folder.write("go", "other\n");
         folder.release("live");
-        folder.resume("backup", "").ends("diverged");
+        let refused = folder.resume("backup", "").ends("failed");
+        let again = format!("--again {}", refused.assert_says("is a copy").outcome["subgraph"].as_str().unwrap());
+        folder.resume("backup", &again).ends("diverged");
         assert_eq!(shell(folder, "cat disk/.offshoot-*/.recording*"), "first");
     });
 }

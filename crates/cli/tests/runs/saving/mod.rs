@@ -5,6 +5,7 @@ mod links;
 mod naming;
 mod printing;
 mod reopening;
+mod restoring;
 mod sinks;
 mod sources;
 

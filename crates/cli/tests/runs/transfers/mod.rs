@@ -1,8 +1,10 @@
 //! Bytes on their way between engines, or from a server.
 
+mod listings;
 mod memory;
 mod objects;
 mod references;
+mod rights;
 mod stores;
 mod urls;
 

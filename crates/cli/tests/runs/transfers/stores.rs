@@ -9,18 +9,18 @@ use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
-/// One bucket in memory. An upload has one part, and its id is its number.
+/// One bucket in memory. An upload's id is its number.
 #[derive(Default)]
-struct Bucket {
-    objects: BTreeMap<String, Vec<u8>>,
-    uploads: BTreeMap<String, (String, Vec<u8>)>,
+pub struct Bucket {
+    pub objects: BTreeMap<String, Vec<u8>>,
+    uploads: BTreeMap<String, (String, BTreeMap<usize, Vec<u8>>)>,
     uploads_begun: usize,
 }
 
-type Answer = (String, Vec<u8>);
+pub type Answer = (String, Vec<u8>);
 
 impl Bucket {
-    fn answer(&mut self, request: &str, body: Vec<u8>) -> Answer {
+    pub fn answer(&mut self, request: &str, body: Vec<u8>) -> Answer {
         let target = request.split(' ').nth(1).unwrap().replace("%2F", "/");
         let (path, query) = target.split_once('?').unwrap_or((&target, ""));
         let key = path.trim_start_matches("/test").trim_start_matches('/').to_owned();
@@ -30,7 +30,7 @@ impl Bucket {
         match (request.split(' ').next().unwrap(), value("uploadId")) {
             ("POST", None) if value("uploads").is_some() => {
                 self.uploads_begun += 1;
-                self.uploads.insert(self.uploads_begun.to_string(), (key, Vec::new()));
+                self.uploads.insert(self.uploads_begun.to_string(), (key, BTreeMap::new()));
                 document("InitiateMultipartUploadResult", &format!("<UploadId>{}</UploadId>", self.uploads_begun))
             }
             ("GET", None) if value("uploads").is_some() => {
@@ -40,11 +40,17 @@ impl Bucket {
                 document("ListMultipartUploadsResult", &String::from_iter(self.uploads.iter().map(item)))
             }
             ("PUT", Some(id)) => {
-                self.uploads.get_mut(id).unwrap().1 = body;
-                status("200 OK")
+                let copied = header(request, "x-amz-copy-source").map(|source| {
+                    self.objects[&source["test/".len()..]][range_in(request, "x-amz-copy-source-range").unwrap()]
+                        .to_vec()
+                });
+                let number = value("partNumber").unwrap().parse().unwrap();
+                self.uploads.get_mut(id).unwrap().1.insert(number, copied.unwrap_or(body));
+                document("CopyPartResult", "<ETag>1</ETag>")
             }
             ("POST", Some(id)) => {
-                self.objects.extend(self.uploads.remove(id));
+                let whole = |(key, parts): (_, BTreeMap<_, _>)| (key, Vec::from_iter(parts.into_values()).concat());
+                self.objects.extend(self.uploads.remove(id).map(whole));
                 document("CompleteMultipartUploadResult", "<ETag>1</ETag>")
             }
             ("DELETE", Some(id)) => status(self.uploads.remove(id).map_or("404 None", |_| "204 Done")),
@@ -63,15 +69,24 @@ impl Bucket {
                 status("200 OK")
             }
             ("POST" | "DELETE", _) => status("403 Nothing Is Removed"),
-            _ => match (self.objects.get(&key), header(request, "range")) {
+            _ => match (self.objects.get(&key), range_in(request, "range")) {
                 (None, _) => status("404 None"),
                 (Some(data), None) => ("200 OK".into(), data.clone()),
                 (Some(data), Some(range)) => {
-                    let last = range.rsplit('-').next().unwrap().parse::<usize>().unwrap().min(data.len() - 1);
-                    (format!("206 Part\r\ncontent-range: bytes 0-{last}/{}", data.len()), data[..=last].into())
+                    let (first, last) = (*range.start(), (data.len() - 1).min(*range.end()));
+                    let status = format!("206 Part\r\ncontent-range: bytes {first}-{last}/{}", data.len());
+                    (status, data[first..=last].into())
                 }
             },
         }
+    }
+
+    /// Answers a request to remove the objects that its body lists.
+    pub fn remove(&mut self, body: &[u8]) -> Answer {
+        let keys = str::from_utf8(body).unwrap().split("<Key>").filter_map(|it| Some(it.split_once("</Key>")?.0));
+        let keys = keys.inspect(|key| _ = self.objects.remove(*key));
+        let removed = String::from_iter(keys.map(|key| format!("<Deleted><Key>{key}</Key></Deleted>")));
+        ("200 OK".into(), format!("<DeleteResult>{removed}</DeleteResult>").into())
     }
 
     fn records(&self) -> Vec<String> {
@@ -79,8 +94,13 @@ impl Bucket {
     }
 }
 
+fn range_in(request: &str, name: &str) -> Option<std::ops::RangeInclusive<usize>> {
+    let (first, last) = header(request, name)?.strip_prefix("bytes=")?.split_once('-')?;
+    Some(first.parse().ok()?..=last.parse().ok()?)
+}
+
 /// `answer` gets a request's head and body. It gives `None` to close the connection instead.
-fn start_store(
+pub fn start_store(
     bucket: &Arc<Mutex<Bucket>>,
     answer: impl Fn(&mut Bucket, &str, Vec<u8>) -> Option<Answer> + Send + Sync + 'static,
 ) -> String {
@@ -91,7 +111,7 @@ fn start_store(
     })
 }
 
-fn offshoot(folder: &Folder, store: &str, line: &str) -> Command {
+pub fn offshoot(folder: &Folder, store: &str, line: &str) -> Command {
     let mut command = folder.command(&crate::places::binary());
     command.args(line.split(' ')).env("AWS_ENDPOINT_URL", store);
     command.envs([("AWS_ACCESS_KEY_ID", "key"), ("AWS_SECRET_ACCESS_KEY", "secret")]);
@@ -99,7 +119,7 @@ fn offshoot(folder: &Folder, store: &str, line: &str) -> Command {
 }
 
 #[track_caller]
-fn assert_exits(command: &mut Command, code: i32) {
+pub fn assert_exits(command: &mut Command, code: i32) {
     let output = command.output().unwrap();
     assert_eq!(output.status.code(), Some(code), "{output:?}");
 }

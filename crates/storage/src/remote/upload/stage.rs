@@ -56,7 +56,7 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     };
     // Later, what it had taken would have to be made again for the root.
     if store.line.get().is_some() && stager.may_stage()? {
-        stager.reach_folder()?;
+        reach::try_writing(store, &stager.reach_folder()?)?;
     }
     Ok(Box::new(stager))
 }

@@ -1,0 +1,102 @@
+//! Tells a run's own state from a copy of it, which may be older than the last `once` command that the run started.
+//!
+//! The state holds an empty file, its *seal*, and the journal says when and where that was made. No copy can keep those.
+//! Each start of a `once` command makes a new seal and removes the last, so a restore over the state itself shows too.
+
+use crate::encoding::key_of;
+use crate::error::{Context, Result, found};
+use crate::folder::{DATA, Folder, open_private};
+use crate::journal::Entry;
+use crate::root::Root;
+use crate::store::Store;
+use offshoot_os::{create_private_dir, file_identity, sync_dir};
+use serde::{Deserialize, Serialize};
+use std::fs;
+use std::path::PathBuf;
+use std::time::UNIX_EPOCH;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Seal {
+    number: u64,
+    identity: u64,
+    /// The number of the one before, whose root may have died before it removed that.
+    replaces: Option<u64>,
+}
+
+impl Store {
+    /// Whether the state is a copy, for a run that has `once` commands. One that has no seal yet is given its first.
+    pub fn is_a_copy(&self) -> Result<bool> {
+        let root = self.root()?;
+        let noted = *root.seal.lock();
+        let Some(seal) = noted else { return replace(root, None).map(|()| false) };
+        if identity(&root.folder, seal.number)? != Some(seal.identity) {
+            // So the journal keeps the old one, and every later root finds the same.
+            *root.seal.lock() = None;
+            return Ok(true);
+        }
+        seal.replaces.map_or(Ok(()), |number| remove(&root.folder, number)).map(|()| false)
+    }
+
+    /// Call it before a `once` command starts.
+    pub fn outdate_copies(&self) -> Result<()> {
+        let root = self.root()?;
+        let last = *root.seal.lock();
+        last.map_or(Ok(()), |last| replace(root, Some(last.number)))
+    }
+}
+
+/// For a run that has succeeded.
+pub fn discard(root: &Root) {
+    _ = root.seal.lock().take().map(|seal| remove(&root.folder, seal.number));
+}
+
+fn replace(root: &Root, replaces: Option<u64>) -> Result<()> {
+    let (folder, number) = (&root.folder, fastrand::u64(..));
+    make(folder, number)?;
+    let Some(identity) = identity(folder, number)? else { return crate::error::fail("the run's new seal has gone") };
+    let seal = Seal { number, identity, replaces };
+    root.journal.append(&Entry::Sealed(seal))?;
+    root.journal.sync()?;
+    *root.seal.lock() = Some(seal);
+    replaces.map_or(Ok(()), |number| remove(folder, number))
+}
+
+fn name(number: u64) -> String {
+    format!("seal-{number:016x}")
+}
+
+fn path(folder: &Folder, number: u64) -> PathBuf {
+    folder.path.join(DATA).join(name(number))
+}
+
+fn make(folder: &Folder, number: u64) -> Result<()> {
+    if let Some(note) = folder.note(&name(number))? {
+        return Ok(offshoot_s3::wait(note.write([]))?);
+    }
+    let (data, path) = (folder.path.join(DATA), path(folder, number));
+    create_private_dir(&data).cant("make", &data)?;
+    let synced = open_private(&path)?.sync_all();
+    synced.and_then(|()| sync_dir(&data)).and_then(|()| sync_dir(&folder.path)).cant("sync", &path)
+}
+
+/// `None` if it isn't there.
+fn identity(folder: &Folder, number: u64) -> Result<Option<u64>> {
+    if let Some(note) = folder.note(&name(number))? {
+        return Ok(offshoot_s3::wait(note.head())?.map(|head| key_of(&(note.to_string(), head.modified_s))));
+    }
+    let path = path(folder, number);
+    Ok(found(path.metadata()).cant("read", &path)?.map(|metadata| {
+        // The change time also moves with a new owner or link, so it serves only where there is no better.
+        let born = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok()).filter(|it| !it.is_zero());
+        let file = file_identity(&metadata);
+        key_of(&(file.inode, born.map_or(file.changed_ns, |born| born.as_nanos() as i64)))
+    }))
+}
+
+fn remove(folder: &Folder, number: u64) -> Result<()> {
+    if let Some(note) = folder.note(&name(number))? {
+        return Ok(offshoot_s3::notes::remove(&note.to_string())?);
+    }
+    let path = path(folder, number);
+    found(fs::remove_file(&path).and_then(|()| sync_dir(&folder.path.join(DATA)))).map(drop).cant("remove", &path)
+}
