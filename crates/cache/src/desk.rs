@@ -8,7 +8,7 @@ use crate::watch::{Watch, Watched};
 use bytes::Bytes;
 use offshoot_core::{AttemptId, CommandOrder, Finished, Memo};
 use offshoot_graph::{CacheErrand, CacheTask, CommandEvent, CommandOutcome, CommandSpec, Piece, Program, item};
-use offshoot_os::Locale;
+use offshoot_os::{Locale, is_of_locale};
 use parking_lot::{Condvar, Mutex};
 use std::collections::{HashMap, VecDeque};
 use std::path::{Path, PathBuf};
@@ -66,13 +66,6 @@ pub(crate) struct Errand {
 
 /// The core wants no more of an errand.
 pub(crate) struct Stopped;
-
-/// Terminals and `ssh` pass other things in names that start with `LC_`, which differ from one login to the next.
-fn is_of_locale(variable: &str) -> bool {
-    const CATEGORIES: &str =
-        "ALL ADDRESS COLLATE CTYPE IDENTIFICATION MEASUREMENT MESSAGES MONETARY NAME NUMERIC PAPER TELEPHONE TIME";
-    variable.strip_prefix("LC_").is_none_or(|category| CATEGORIES.split(' ').any(|it| it == category))
-}
 
 impl Desk {
     /// The cache isn't touched before the first errand.

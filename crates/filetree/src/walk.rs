@@ -13,6 +13,7 @@ use std::collections::BinaryHeap;
 use std::fs::{self, FileType, Metadata};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 /// For the keys of all open folders together. A folder of a million short names is then listed about ten times.
 pub const KEY_BYTES_MAX: usize = 6 << 20;
@@ -22,6 +23,8 @@ const KEY_BYTES_MIN: usize = 128 << 10;
 const KEY_OVERHEAD_BYTES: usize = 40;
 
 type Key = Box<[u8]>;
+/// It is asked about a folder's path.
+pub type WasEmpty = Arc<dyn Fn(&[u8]) -> bool + Send + Sync>;
 
 /// Yields each match, and ends after the first error.
 pub struct Walk {
@@ -30,6 +33,7 @@ pub struct Walk {
     after: Vec<u8>,
     key_bytes_max: usize,
     open: Vec<Folder>,
+    was_empty: Option<WasEmpty>,
 }
 
 struct Folder {
@@ -71,12 +75,17 @@ impl Iterator for Walk {
 impl Walk {
     pub(crate) fn new(glob: Glob, root: PathBuf, after: Vec<u8>) -> Self {
         let open = vec![Folder::new(Vec::new(), root.clone(), glob.start(), true)];
-        Self { glob, root, after, key_bytes_max: KEY_BYTES_MAX, open }
+        Self { glob, root, after, key_bytes_max: KEY_BYTES_MAX, open, was_empty: None }
     }
 
     /// Holds fewer names than usual. Large folders are then listed more often.
     pub fn with_memory_bytes(self, key_bytes_max: usize) -> Self {
         Self { key_bytes_max, ..self }
+    }
+
+    /// Such a folder still counts as empty while nothing in it matches, as when outputs that are excluded have come.
+    pub fn remembering(self, was_empty: WasEmpty) -> Self {
+        Self { was_empty: Some(was_empty), ..self }
     }
 
     /// Of the names that it holds, and could list again.
@@ -276,7 +285,16 @@ impl Walk {
         let position = (in_range(name) || in_range(&entered)).then(|| self.glob.advance(position, name)).flatten();
         let position = position.filter(|position| self.glob.may_match_below(position))?;
         // One that can't be listed is entered, which reports it by its own name.
-        let is_empty = || fs::read_dir(on_disk()).is_ok_and(|mut entries| entries.next().is_none());
+        let is_passed_over = |entry: fs::DirEntry| {
+            let name = entry.file_name();
+            let name = offshoot_os::os_str_bytes(&name);
+            self.edition() >= Edition::Fourth && own::is_own_name(name) && !self.glob.names(&position, name)
+        };
+        let was_empty = || self.was_empty.as_ref().is_some_and(|ask| ask(&[&folder.prefix, name].concat()));
+        let is_empty = || {
+            fs::read_dir(on_disk()).is_ok_and(|mut entries| entries.all(|entry| entry.is_ok_and(is_passed_over)))
+                || was_empty() && !self.has_match_in(folder, name)
+        };
         let key = if self.glob.takes_tree(&position) && is_empty() { name } else { &entered };
         in_range(key).then(|| key.into())
     }

@@ -36,8 +36,8 @@ pub use locks::{try_lock_advisory, unlock_advisory};
 pub use machine::{disk_temp_dir, host_name, is_own_file, own_process_group, total_memory_bytes};
 pub use memory::{ResidentSize, peak_rss_bytes, release_code_pages};
 pub use names::{
-    HOME_VARIABLES, Locale, TEMPORARY_VARIABLES, os_str_bytes, os_string_from_bytes, own_locale, path_bytes,
-    path_from_bytes,
+    HOME_VARIABLES, Locale, TEMPORARY_VARIABLES, is_of_locale, os_str_bytes, os_string_from_bytes, own_locale,
+    path_bytes, path_from_bytes,
 };
 pub use predecessor::lock_after_predecessor;
 pub use process::{kill_process, raise_open_file_limit, sign, signer, terminate_process};

@@ -36,3 +36,10 @@ pub fn own_locale() -> Locale {
     let all = std::env::vars_os().filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
     all.filter(|(name, _)| name.starts_with("LC_") || ["TZ", "LANG", "LANGUAGE"].contains(&name.as_str())).collect()
 }
+
+/// Terminals and `ssh` pass other things in names that start with `LC_`, which differ from one login to the next.
+pub fn is_of_locale(variable: &str) -> bool {
+    const CATEGORIES: &str =
+        "ALL ADDRESS COLLATE CTYPE IDENTIFICATION MEASUREMENT MESSAGES MONETARY NAME NUMERIC PAPER TELEPHONE TIME";
+    variable.strip_prefix("LC_").is_none_or(|category| CATEGORIES.split(' ').any(|it| it == category))
+}

@@ -1,12 +1,13 @@
 //! Turns paths from programs and archives into those of a file stream.
 
+use crate::support::quoted;
 use offshoot_treatment::Fault;
 
 /// The longest path or link target, as on Linux.
 pub const PATH_BYTES_MAX: usize = 4096;
 
 pub fn refuse(path: &[u8], reason: impl std::fmt::Display) -> Fault {
-    Fault::Failed(format!("`{:.200}` {reason}", String::from_utf8_lossy(path)))
+    Fault::Failed(format!("{} {reason}", quoted(path, 200)))
 }
 
 /// `path` without `.` parts or spare slashes, if it stays inside its folder. It is empty if it names the folder itself.

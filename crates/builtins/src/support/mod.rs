@@ -126,3 +126,12 @@ pub fn scratch_fault(error: io::Error) -> Fault {
     let message = format!("can't use a temporary file in the engine's scratch folder: {error}");
     if offshoot_os::is_scratch_full(&error) { Fault::OverLimit(message) } else { Fault::Trouble(message) }
 }
+
+/// Data for a message, in quotes. The root knows a secret that was cut short by the mark that follows them.
+pub fn quoted(text: &[u8], bytes_max: usize) -> String {
+    let text = String::from_utf8_lossy(text);
+    match text.len() > bytes_max {
+        true => format!("\"{}\"...", &text[..text.floor_char_boundary(bytes_max)]),
+        false => format!("`{text}`"),
+    }
+}

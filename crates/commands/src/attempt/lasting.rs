@@ -33,8 +33,10 @@ impl Attempt {
         let (Some(about), Some((host, line))) = (&self.spec.step, self.resources.folders.get()) else {
             return Ok(None);
         };
-        let command =
-            postcard::to_stdvec(&(&self.spec.argv, &self.spec.later_steps, &self.spec.env)).expect("plain data");
+        let (spec, locale) = (&self.spec, self.resources.locale.get_or_init(offshoot_os::own_locale));
+        let locale = Vec::from_iter(locale.iter().filter(|(name, _)| offshoot_os::is_of_locale(name)));
+        let command = postcard::to_stdvec(&(&spec.argv, &spec.later_steps, &spec.env, &spec.services, locale))
+            .expect("plain data");
         let wish = Wish::new(&self.spec.cache_folders, self.spec.same_path, blake3::hash(&command).into())
             .map_err(CommandOutcome::Failed)?;
         let about = postcard::to_stdvec(&(about, offshoot_graph::platform(), wish.folders())).expect("plain data");

@@ -5,9 +5,9 @@ use super::launch::{Launched, launch};
 use super::{Attempt, KILLED, Step};
 use crate::guard::{Exit, Process};
 use crate::mask::Mask;
-use crate::script;
+use crate::script::{self, Author};
 use bytes::Bytes;
-use offshoot_graph::{CommandOutcome, CommandOutput, Service, ServiceProgram};
+use offshoot_graph::{CommandOutcome, CommandOutput, Service};
 use offshoot_os::supervise::PipeReader;
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,23 +36,21 @@ struct Signals {
 impl Services {
     pub async fn start(&mut self, attempt: &Arc<Attempt>, folder: &Folder) -> Step<()> {
         for service in &attempt.spec.services {
-            let (signals, launched) = (Arc::<Signals>::default(), start(attempt, folder, service, &service.run).await?);
+            let (signals, launched) =
+                (Arc::<Signals>::default(), start(attempt, folder, service, Author::Service).await?);
             let watch = tokio::spawn(watch(attempt.clone(), service.name.clone(), launched, signals.clone()));
             self.0.push((signals.clone(), watch));
             await_ready(attempt, folder, service).await?;
             signals.ready.set(()).ok();
-        }
-        if !self.0.is_empty() {
-            // What a `ready` that failed has left is no failure of the command's.
-            let work = folder.work();
-            attempt.resources.on_disk(move || script::take_note(&work)).await;
+            check_substitutions(attempt, folder).await?;
         }
         Ok(())
     }
 
     /// Fails if one of them had ended by itself.
-    pub async fn stop(self) -> Step<()> {
-        let mut result = Ok(());
+    pub async fn stop(self, attempt: &Attempt, folder: &Folder) -> Step<()> {
+        let is_moot = self.0.is_empty() || attempt.abandoned.initialized();
+        let mut result = if is_moot { Ok(()) } else { check_substitutions(attempt, folder).await };
         for (signals, watch) in self.0.into_iter().rev() {
             signals.unwanted.set(()).ok();
             result = watch.await.unwrap_or(Err(KILLED)).and(result);
@@ -61,9 +59,21 @@ impl Services {
     }
 }
 
-async fn start(attempt: &Attempt, folder: &Folder, service: &Service, program: &ServiceProgram) -> Step<Launched> {
+async fn take_note(attempt: &Attempt, folder: &Folder, author: Author) -> Option<i64> {
+    let work = folder.work();
+    attempt.resources.on_disk(move || script::take_note(&work, author)).await
+}
+
+/// A service's shell would act on their failure only after its program, which doesn't end.
+async fn check_substitutions(attempt: &Attempt, folder: &Folder) -> Step<()> {
+    let failed = |status| format!("a `<(...)` or `>(...)` in one of its services ended with status {status}");
+    take_note(attempt, folder, Author::Service).await.map(failed).map(CommandOutcome::Failed).map_or(Ok(()), Err)
+}
+
+async fn start(attempt: &Attempt, folder: &Folder, service: &Service, author: Author) -> Step<Launched> {
+    let program = if author == Author::Probe { &service.ready } else { &service.run };
     let failed = |why: &str| CommandOutcome::Failed(format!("its service `{}`: {why}", service.name));
-    let argv = if program.is_script { script::argv(&program.argv[0]) } else { Ok(program.argv.clone()) };
+    let argv = if program.is_script { script::argv_of(author, &program.argv[0]) } else { Ok(program.argv.clone()) };
     let argv = argv.map_err(|why| failed(&why))?;
     if argv.first().is_none_or(Bytes::is_empty) {
         return Err(failed("it names no program"));
@@ -170,7 +180,7 @@ async fn await_ready(attempt: &Attempt, folder: &Folder, service: &Service) -> S
     let (mut pause, mut said) = (PROBE_PAUSE_MIN, Vec::new());
     while let Some(left) = patience.checked_sub(began.elapsed()) {
         let (Launched { process, outputs, .. }, gone) =
-            (start(attempt, folder, service, &service.ready).await?, SetOnce::new());
+            (start(attempt, folder, service, Author::Probe).await?, SetOnce::new());
         let probe = async {
             let status = run_until(&process, at_most(left)).await;
             gone.set(()).ok();
@@ -181,8 +191,9 @@ async fn await_ready(attempt: &Attempt, folder: &Folder, service: &Service) -> S
             beginning(attempt, &outputs[0].pipe, &gone),
             beginning(attempt, &outputs[1].pipe, &gone)
         );
+        let noted = take_note(attempt, folder, Author::Probe).await;
         match status? {
-            End::Own(0) => return Ok(()),
+            End::Own(0) if noted.is_none() => return Ok(()),
             End::Own(_) => said = [out, error].concat(),
             End::Stopped(_) => {}
         }

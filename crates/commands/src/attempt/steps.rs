@@ -39,7 +39,7 @@ impl Attempt {
                 services.start(self, folder).await?;
                 self.run_steps(folder, argvs, feeds, reads, cues, &mut tasks).await
             };
-            match (ran.await, services.stop().await) {
+            match (ran.await, services.stop(self, folder).await) {
                 (result, Ok(())) => result,
                 (_, Err(outcome)) => Err(outcome),
             }
@@ -97,7 +97,7 @@ impl Attempt {
         let mut result = self.await_status(process, timer).await;
         if script::may_leave_note(argv) {
             let work = folder.work();
-            let noted = self.resources.on_disk(move || script::take_note(&work)).await;
+            let noted = self.resources.on_disk(move || script::take_note(&work, script::Author::Command)).await;
             if let Some(status) = noted.filter(|_| result.is_ok() && !self.abandoned.initialized()) {
                 result = self.judge(Exit { status, ..Exit::default() });
             }

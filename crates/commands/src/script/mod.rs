@@ -17,7 +17,7 @@ mod scan;
 mod substitutions;
 
 pub use inclusions::script_main;
-pub use substitutions::{READER_NAME, may_leave_note, take_note};
+pub use substitutions::{Author, READER_NAME, may_leave_note, take_note};
 
 use bytes::Bytes;
 use scan::{Outline, Stop};
@@ -46,14 +46,18 @@ const WATCH: &str = "{ _sh_before=$?; } 2>&-; set -T; trap : RETURN; trap '{ [[ 
     { ((!_sh_before)) || (builtin exit $_sh_before) && ((1)); } 2>&-; ";
 
 pub fn argv(script: &[u8]) -> Result<Vec<Bytes>, String> {
-    let text = wrapped(script, Part::Whole, false)?;
+    argv_of(Author::Command, script)
+}
+
+pub fn argv_of(author: Author, script: &[u8]) -> Result<Vec<Bytes>, String> {
+    let text = wrapped(script, Part::Whole(author), false)?;
     Ok(["bash", "-e", "-o", "pipefail", "-c"].map(Bytes::from).into_iter().chain([text.into()]).collect())
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Part<'a> {
     /// It starts with what its wrappers need, and those of any text that it includes.
-    Whole,
+    Whole(Author),
     Included,
     /// With the variable that holds the file's name, since it won't be read under that.
     Sourced(&'a str),
@@ -110,9 +114,9 @@ fn wrapped(script: &[u8], part: Part<'_>, is_signalled: bool) -> Result<Vec<u8>,
     edits.extend(inclusions.iter().flat_map(|inclusion| inclusions::edits(script, inclusion)));
     edits.sort_by_key(|(place, order, _)| (place.start, *order));
     let (mut text, mut copied) = (Vec::new(), 0);
-    if part == Part::Whole {
+    if let Part::Whole(author) = part {
         let may_substitute = !substitutions.is_empty() || !inclusions.is_empty();
-        text.extend(if may_substitute { substitutions::PRELUDE } else { "" }.bytes());
+        text.extend(if may_substitute { author.prelude() } else { String::new() }.bytes());
         text.extend(STRICT_SUBSTITUTIONS.bytes());
         text.extend(if inclusions.is_empty() { Vec::new() } else { inclusions::hook(may_signal) });
     }

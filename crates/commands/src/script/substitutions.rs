@@ -12,7 +12,7 @@ macro_rules! note {
     };
 }
 
-pub const PRELUDE: &str = concat!(
+const PRELUDE: &str = concat!(
     "_sh_note=${PWD%/*}/",
     note!(),
     "; builtin trap '{ [[ ! -s $_sh_note ]] || { builtin read _sh_status <\"$_sh_note\"; builtin exit $_sh_status; }; } 2>&-' URG; "
@@ -39,14 +39,37 @@ pub fn end(is_reader: bool) -> Vec<&'static str> {
     }
 }
 
+/// Whose script it is. Those that share a folder leave their notes apart.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Author {
+    Command,
+    Service,
+    Probe,
+}
+
+impl Author {
+    fn ending(self) -> &'static str {
+        match self {
+            Self::Command => "",
+            Self::Service => "-of-service",
+            Self::Probe => "-of-probe",
+        }
+    }
+
+    /// What its script starts with.
+    pub(super) fn prelude(self) -> String {
+        format!("{PRELUDE}_sh_note+={}; ", self.ending())
+    }
+}
+
 /// Whether the script that these arguments run may leave a note.
 pub fn may_leave_note(argv: &[bytes::Bytes]) -> bool {
     argv.last().is_some_and(|text| text.starts_with(PRELUDE.as_bytes()))
 }
 
 /// The status of a substitution that failed in a script which began in `work`. It blocks.
-pub fn take_note(work: &Path) -> Option<i64> {
-    let note = work.with_file_name(note!());
+pub fn take_note(work: &Path, author: Author) -> Option<i64> {
+    let note = work.with_file_name([note!(), author.ending()].concat());
     let text = std::fs::read_to_string(&note).ok()?;
     _ = std::fs::remove_file(note);
     Some(text.lines().next().and_then(|status| status.parse().ok()).unwrap_or(1))

@@ -181,6 +181,7 @@ impl Checker<'_> {
             if is_gate {
                 self.lint_gate(&operand, item.span);
             }
+            let operand = if self.edition >= crate::Edition::Fourth { self.compute_unread(operand) } else { operand };
             let (values, _) = operand.clone().split();
             if values.is_empty() {
                 let help = "wait for a command's `.status`, a sink's result, or a stream's `| count()`";

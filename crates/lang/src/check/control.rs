@@ -45,6 +45,7 @@ impl Checker<'_> {
             (operand, Some(wanted)) => checker.coerce(operand, &wanted?, value.span),
             (operand, None) => Some(operand),
         });
+        let holds = operand.as_ref().is_some_and(|it| self.is_never_false(it));
         // A `let` starts with the graph around it, so its plain values are as well computed there.
         self.draft.values.append(&mut draft.values);
         let operand = match draft.is_pure() {
@@ -54,7 +55,8 @@ impl Checker<'_> {
             }
             false => self.let_scope(&name.text, draft, operand?),
         };
-        Some(self.define(operand, &name.text))
+        let defined = self.define(operand, &name.text);
+        self.note_assertion(Some(defined), holds)
     }
 
     /// Makes a subgraph of a `let`'s nodes. Only what they produce goes through its outputs.
@@ -102,8 +104,10 @@ impl Checker<'_> {
         let condition = self.expr_of(condition, &Ty::Bool);
         let empty = || Some(Branch { draft: Draft::default(), result: Operand::Nothing, span });
         let (then, otherwise) = (self.branch(then, used), otherwise.map_or_else(empty, |expr| self.branch(expr, used)));
+        let holds = [&then, &otherwise].iter().all(|it| it.as_ref().is_some_and(|it| self.is_never_false(&it.result)));
         let (condition, branches) = (condition?, self.agree(then?, otherwise?)?);
-        self.choose(condition, branches)
+        let result = self.choose(condition, branches);
+        self.note_assertion(result, holds)
     }
 
     /// Runs one of two branches, whose results have one type.

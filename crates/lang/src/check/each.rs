@@ -3,11 +3,11 @@
 use super::arguments::{Given, Piped};
 use super::drafts::node;
 use super::linking::{files_back, own_item};
-use super::lints::runs_once;
 use super::operand::Operand;
 use super::types::Ty;
 use super::{Checker, Context, all};
 use crate::diagnostics::{Diagnostic, Span};
+use crate::emit::runs_once;
 use crate::emit::{Owner, Ports, Symbol, is_sink, numbered, walk};
 use crate::syntax::ast;
 use offshoot_graph::{Expr, Function, Node, Op, Place, Value};

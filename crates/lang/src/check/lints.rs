@@ -4,14 +4,9 @@ use super::Checker;
 use super::operand::Operand;
 use super::types::Ty;
 use crate::diagnostics::{Diagnostic, Span};
-use crate::emit::unheeded_tries;
+use crate::emit::{runs_once, unheeded_tries};
 use crate::syntax::ast::{self, ExprKind, Operator};
-use offshoot_graph::{BinaryOp, CommandOption, Expr, Function, Op};
-
-/// Whether it is never repeated, and so has an effect outside the run.
-pub fn runs_once(op: &Op) -> bool {
-    matches!(op, Op::Command(it) if it.has(CommandOption::Once) || it.has(CommandOption::Live))
-}
+use offshoot_graph::{BinaryOp, Expr, Function, Value};
 
 /// Whether it only asks something. `passed && deploy()` does more.
 fn is_question(expr: &ast::Expr) -> bool {
@@ -45,11 +40,31 @@ impl Checker<'_> {
         );
     }
 
+    /// As for `passed || fail("why")`.
+    pub fn is_never_false(&self, operand: &Operand) -> bool {
+        matches!(operand, Operand::Value(ty, expr) if *ty == Ty::Never || self.is_true(expr))
+    }
+
+    pub fn is_true(&self, expr: &Expr) -> bool {
+        match expr {
+            Expr::Const(Value::Bool(true)) => true,
+            Expr::Var(symbol) => self.assertions.contains(symbol),
+            Expr::Binary(BinaryOp::And, left, right) => self.is_true(left) && self.is_true(right),
+            _ => false,
+        }
+    }
+
+    /// Notes that a result is never `false`, if that is so.
+    pub fn note_assertion(&mut self, result: Option<Operand>, is_never_false: bool) -> Option<Operand> {
+        self.assertions.extend(result.as_ref().and_then(Operand::symbol).filter(|_| is_never_false));
+        result
+    }
+
     /// For something in the `after` of a sink or a `once` command.
     pub fn lint_gate(&mut self, gate: &Operand, span: Span) {
         let mut has_bool = false;
         gate.clone().map_leaves(&mut |leaf| {
-            has_bool |= matches!(leaf, Operand::Value(Ty::Bool, _));
+            has_bool |= matches!(leaf, Operand::Value(Ty::Bool, _)) && !self.is_never_false(&leaf);
             leaf
         });
         self.lint(

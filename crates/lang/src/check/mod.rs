@@ -82,6 +82,8 @@ struct Checker<'a> {
     searches: Vec<(GraphId, Span)>,
     /// The place of each `try`, by its body.
     tries: std::collections::HashMap<GraphId, Span>,
+    /// The blocks that are `true` if they arrive.
+    assertions: std::collections::HashSet<crate::emit::Symbol>,
     /// The variables that pools are known by.
     pools: std::collections::HashSet<crate::emit::Symbol>,
     /// The treatments that are being written out in a lambda, outermost first.
@@ -114,6 +116,7 @@ pub fn check(
         named_blocks: Vec::new(),
         searches: Vec::new(),
         tries: Default::default(),
+        assertions: Default::default(),
         pools: Default::default(),
         written_out: Vec::new(),
         work: 0,

@@ -35,6 +35,9 @@ impl Checker<'_> {
             true => is_lazy && lets.any(Expr::can_fail),
             false => is_lazy && (self.edition >= Edition::Third || self.fail_calls > fail_calls),
         };
+        let holds = |(ty, expr): &(Ty, Expr)| *ty == Ty::Never || self.is_true(expr);
+        let holds = holds(&b)
+            && (operator == Operator::Plain(BinaryOp::Or) || operator == Operator::Plain(BinaryOp::And) && holds(&a));
         let is_branch = is_apart || (operator == Operator::OrElse && b.1.can_fail());
         if !is_apart {
             self.draft.append(std::mem::take(&mut draft));
@@ -54,7 +57,8 @@ impl Checker<'_> {
         }
         let [condition, known, right] = as_choice(expr);
         let branch = |draft, expr| Branch { draft, result: Operand::Value(ty.clone(), expr), span };
-        self.choose(condition, [branch(Draft::default(), known), branch(draft, right)])
+        let result = self.choose(condition, [branch(Draft::default(), known), branch(draft, right)]);
+        self.note_assertion(result, holds)
     }
 }
 

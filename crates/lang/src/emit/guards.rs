@@ -46,6 +46,11 @@ pub fn is_sink(op: &Op, registry: &Registry) -> bool {
     registry.get(name).is_some_and(|builtin| matches!(builtin.role, Role::Sink { .. }))
 }
 
+/// Whether it is never repeated, and so has an effect outside the run.
+pub fn runs_once(op: &Op) -> bool {
+    matches!(op, Op::Command(it) if it.has(CommandOption::Once) || it.has(CommandOption::Live))
+}
+
 impl Copier<'_> {
     fn id(&mut self, variant: Variant) -> GraphId {
         let next = self.order.len() as GraphId;

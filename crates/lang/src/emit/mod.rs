@@ -19,8 +19,8 @@ pub mod walk;
 
 pub use file_forms::fit_to_arguments;
 pub use finish::finish;
-pub use guards::is_sink;
-use offshoot_graph::{Expr, Graph, GraphId, Node, Op, Shape};
+pub use guards::{is_sink, runs_once};
+use offshoot_graph::{Expr, Graph, GraphId, Node, Op, Shape, WireId};
 use std::collections::{BTreeSet, HashMap, HashSet};
 pub use unheeded::unheeded_tries;
 
@@ -65,6 +65,8 @@ pub struct Builder {
     /// By symbol: a wire's shape, or `None` for a variable.
     shapes: Vec<Option<Shape>>,
     pub graphs: Vec<(Graph, Owner)>,
+    /// Of each closed graph. Those of a node's blocks follow them.
+    variable_counts: HashMap<GraphId, u32>,
 }
 
 impl Draft {
@@ -147,6 +149,12 @@ impl Builder {
         false
     }
 
+    /// The blocks that an expression of a closed graph's node uses.
+    fn blocks_used(&self, id: GraphId, node: &Node, expr: &Expr) -> Vec<WireId> {
+        let places = walk::variables(expr).into_iter().filter_map(|it| it.checked_sub(self.variable_counts[&id]));
+        places.map(|place| node.blocks[place as usize]).collect()
+    }
+
     /// A number for a graph that is closed later.
     pub fn reserve(&mut self, owner: Owner) -> GraphId {
         self.graphs.push((Graph::default(), owner));
@@ -162,6 +170,7 @@ impl Builder {
     /// `ports` must hold all that the draft uses from outside.
     pub fn close(&mut self, id: GraphId, mut draft: Draft, ports: &Ports) {
         let variables = numbered(ports.args.iter().chain(draft.values.iter().map(|(symbol, _)| symbol)));
+        self.variable_counts.insert(id, variables.len() as u32);
         let wire_symbols: Vec<_> = ports.inputs.iter().chain(draft.nodes.iter().flat_map(|n| &n.outputs)).collect();
         let shapes = wire_symbols.iter().filter_map(|&&symbol| self.shapes[symbol as usize].clone()).collect();
         let wires = numbered(wire_symbols);

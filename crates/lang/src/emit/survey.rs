@@ -55,7 +55,10 @@ impl<'a> Survey<'a> {
                 walk::bodies(&node.op).into_iter().for_each(|body| users[body as usize].push(id));
                 let can_fail = self.fails(&node.op) != Fails::Never || !self.risky(node).is_empty();
                 let meets_input = self.tries_input(node) || self.dead_ends(id, node).next().is_some();
-                found.extend((can_fail || is_sink(&node.op, self.registry) || meets_input).then_some(id));
+                // Its engine takes its last output for its failures, so something must read those.
+                let is_search =
+                    self.is_thorough && walk::bodies(&node.op).iter().any(|&it| self.owner(it) == Owner::Search);
+                found.extend((can_fail || is_search || is_sink(&node.op, self.registry) || meets_input).then_some(id));
             }
         }
         while let Some(id) = found.pop() {

@@ -1,6 +1,6 @@
 //! Finds each `try` whose streams are saved, while nothing asks whether they were cut short.
 
-use super::{Builder, Owner, is_sink, walk};
+use super::{Builder, Owner, is_sink, runs_once, walk};
 use offshoot_graph::{GraphId, Node, Op, Shape, WireId};
 use offshoot_treatment::{Hidden, Registry};
 
@@ -8,8 +8,10 @@ use offshoot_treatment::{Hidden, Registry};
 type Fate = u8;
 /// Something does more with it than pass it on.
 const HEEDED: Fate = 1;
-/// It is a stream, and so is all between it and a sink.
+/// It, or what is made of it, reaches a sink or a `once` command.
 const SAVED: Fate = 2;
+/// It is a block whose value is used, and not only waited for.
+const READ: Fate = 4;
 
 /// Gives their bodies. A treatment's wire has the fates that it has in any of its calls.
 pub fn unheeded_tries(builder: &Builder, registry: &Registry) -> Vec<GraphId> {
@@ -23,13 +25,23 @@ pub fn unheeded_tries(builder: &Builder, registry: &Registry) -> Vec<GraphId> {
             if let (Op::Scope { body, .. }, Some((&failures, results))) = (&node.op, node.outputs.split_last())
                 && builder.owner(*body) == Owner::Try
                 && fates[failures as usize] & HEEDED == 0
-                && results.iter().any(|&wire| fates[wire as usize] & SAVED != 0)
+                && has_unheeded_stream(builder, *body, |port| fates[results[port] as usize])
             {
                 found.push(*body);
             }
         }
     }
     found
+}
+
+/// A block that comes from the same step as a stream, such as a command's `status`, is missing if that was cut short.
+fn has_unheeded_stream(builder: &Builder, body: GraphId, fate_of: impl Fn(usize) -> Fate) -> bool {
+    let graph = &builder.graphs[body as usize].0;
+    let maker = |port: usize| graph.nodes.iter().position(|node| node.outputs.contains(&graph.outputs[port]));
+    let (streams, blocks): (Vec<_>, Vec<_>) = (0..graph.outputs.len())
+        .partition(|&port| matches!(graph.wires[graph.outputs[port] as usize], Shape::Stream(_)));
+    let read = Vec::from_iter(blocks.into_iter().filter(|&port| fate_of(port) & READ != 0).filter_map(maker));
+    streams.into_iter().any(|port| fate_of(port) & SAVED != 0 && !maker(port).is_some_and(|it| read.contains(&it)))
 }
 
 /// Whether it is one of the steps by which a `try` makes its `ok` and `failures`, and hands them on.
@@ -44,25 +56,47 @@ fn only_passes_on(node: &Node) -> bool {
 fn spread(builder: &Builder, registry: &Registry, id: usize, fates: &mut [Vec<Fate>]) -> bool {
     let mut has_grown = false;
     let mut add = |fates: &mut [Vec<Fate>], graph: usize, wire: WireId, fate: Fate| {
-        let is_stream = matches!(builder.graphs[graph].0.wires[wire as usize], Shape::Stream(_));
-        let (known, fate) = (&mut fates[graph][wire as usize], if is_stream { fate } else { fate & !SAVED });
+        let known = &mut fates[graph][wire as usize];
         has_grown |= fate & !*known != 0;
         *known |= fate;
     };
+    let saves = |op: &Op| is_sink(op, registry) || runs_once(op);
     for node in builder.graphs[id].0.nodes.iter().rev() {
         let later = node.outputs.iter().fold(0, |all, &wire| all | fates[id][wire as usize]);
         let own = match &node.op {
             _ if only_passes_on(node) => later,
-            op if is_sink(op, registry) => HEEDED | SAVED,
-            _ => HEEDED | later,
+            op if saves(op) => HEEDED | SAVED,
+            _ => HEEDED | later & !READ,
         };
         let bodies = walk::bodies(&node.op);
         let read_here = if bodies.is_empty() { node.inputs.len() } else { matches!(node.op, Op::Each { .. }).into() };
-        node.blocks.iter().chain(&node.inputs[..read_here]).for_each(|&wire| add(fates, id, wire, own));
+        // The rest are the blocks of a sink's `after`.
+        let passed_on = if Hidden::of(&node.op) == Some(Hidden::Until) { 1 } else { read_here };
+        node.inputs[..passed_on].iter().for_each(|&wire| add(fates, id, wire, own));
+        node.blocks
+            .iter()
+            .chain(&node.inputs[passed_on..read_here])
+            .for_each(|&wire| add(fates, id, wire, own & HEEDED));
+        if !node.blocks.is_empty() {
+            let as_value = match &node.op {
+                _ if only_passes_on(node) => own,
+                // It only chooses what is saved.
+                Op::If { .. } | Op::Each { .. } => HEEDED | READ,
+                Op::Scope { body, .. } if builder.reaches(*body, saves) => HEEDED | READ | SAVED,
+                _ => own | READ,
+            };
+            let mut copy = node.clone();
+            let used =
+                walk::expressions(&mut copy).into_iter().flat_map(|it| builder.blocks_used(id as GraphId, node, it));
+            used.for_each(|wire| add(fates, id, wire, as_value));
+        }
         for body in bodies.into_iter().map(|body| body as usize) {
             let inner = &builder.graphs[body].0;
             for (&inner, &outer) in inner.outputs.iter().zip(&node.outputs) {
-                add(fates, body, inner, fates[id][outer as usize]);
+                // A block of a failed `try` is missing, and not cut short.
+                let is_whole = builder.owner(body as GraphId) == Owner::Try
+                    && matches!(builder.graphs[body].0.wires[inner as usize], Shape::Block(_));
+                add(fates, body, inner, fates[id][outer as usize] & if is_whole { HEEDED } else { !0 });
             }
             // The items of an `each` are an input of its body only if they are files.
             for (&outer, inner) in node.inputs.iter().rev().zip((0..inner.inputs as usize).rev()) {

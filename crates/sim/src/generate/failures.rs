@@ -32,8 +32,14 @@ impl Generator {
         };
         scope.absorb(&inner);
         let name = self.write_let(scope, &format!("try {}", inner.block(&format!("{} | {pipeline}{rest}", data.name))));
+        self.accept_any_part(scope, &name);
         scope.vars.push(Var::new(format!("{name}.value"), Kind::Bytes, data.size));
         scope.vars.push(Var::new(format!("len({name}.failures)"), Kind::Int, BLOCK_BYTES));
+    }
+
+    /// The real compiler refuses to save what a `try` gives unless it is told this.
+    fn accept_any_part(&self, scope: &mut Scope, name: &str) {
+        scope.lines.extend(self.real_commands.then(|| format!("if {name}.ok {{}}")));
     }
 
     /// A `fail` that nothing catches. It costs the run its success and one output.
@@ -62,6 +68,7 @@ impl Generator {
         }
         scope.absorb(&inner);
         let name = self.write_let(scope, &format!("try {}", inner.block(&command)));
+        self.accept_any_part(scope, &name);
         for (part, kind, size) in parts {
             let var = if kind == Kind::Int { format!("({name}.{part} ?? 7)") } else { format!("{name}.{part}") };
             scope.vars.push(Var::new(var, kind, size));

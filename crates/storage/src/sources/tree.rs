@@ -16,7 +16,7 @@ use crate::store::Store;
 use bytes::Bytes;
 use offshoot_filetree::{self as filetree, Glob, TreeReader, Walk};
 use offshoot_graph::file::digested_part;
-use offshoot_graph::{FileForm, FileKind, FileLayout};
+use offshoot_graph::{Edition, FileForm, FileKind, FileLayout};
 use offshoot_os::{path_bytes, path_from_bytes};
 use offshoot_treatment::{Memory, Start, Treatment};
 use serde::{Deserialize, Serialize};
@@ -117,14 +117,19 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     files::start(&start, |position| {
         let key_bytes_max = filetree::KEY_BYTES_MAX.min(start.value_bytes_max);
         let walk = source.walk(position.after.as_deref()).with_memory_bytes(key_bytes_max);
+        let asked = store.clone();
+        let walk = walk.remembering(Arc::new(move |path| {
+            asked.root().is_ok_and(|root| root.identities.lock().is_known(empty_key(key, path)) == Ok(true))
+        }));
         let reader = (!is_absent).then(|| TreeReader::new(walk, form, key));
         let (store, body, first) = (store.clone(), Body::Held(Bytes::new()), position.files);
         // The first form has other matches, and each has other headers.
         let matches = Matches::new(key_of(&(key, form == FileForm::First)), first);
-        let key = if form == FileForm::First { key } else { key_of(&(key, form)) };
+        let (glob_key, key) = (key, if form == FileForm::First { key } else { key_of(&(key, form)) });
         Ok(LocalListing {
             store,
             key,
+            glob_key: Some(glob_key).filter(|_| start.edition >= Edition::Fourth),
             name,
             form,
             is_located: extra_argument(start.args, 3).is_some(),
@@ -139,9 +144,16 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     })
 }
 
+/// Known for each folder that a glob has given as empty.
+fn empty_key(glob_key: u64, path: &[u8]) -> u64 {
+    key_of(&("empty", glob_key, path))
+}
+
 struct LocalListing {
     store: Arc<Store>,
     key: u64,
+    /// That of every call with this glob, if its empty folders are remembered.
+    glob_key: Option<u64>,
     name: String,
     form: FileForm,
     /// Whether it gives records in place of bodies.
@@ -174,6 +186,10 @@ impl LocalListing {
     }
 
     fn open(&mut self, filetree::Entry { header, body }: filetree::Entry) -> Result<Match> {
+        if let Some(glob_key) = self.glob_key.filter(|_| header.kind == FileKind::Folder) {
+            let root = self.store.root()?;
+            root.identities.lock().first_seen(&root.journal, empty_key(glob_key, &header.path), 0)?;
+        }
         let (identity, len) = match body {
             filetree::Body::OnDisk(path, metadata) => {
                 // The glob's own claim doesn't reach where a link leads.

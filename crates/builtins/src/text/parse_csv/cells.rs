@@ -1,6 +1,7 @@
 //! Turns a row's cells into an item.
 
 use super::numbers::Numbers;
+use crate::support::quoted;
 use icu_normalizer::ComposingNormalizerBorrowed;
 use offshoot_graph::{Type, View, item};
 use offshoot_treatment::Fault;
@@ -69,7 +70,7 @@ impl Columns {
         let put = fields.iter().zip(places).try_for_each(|((name, ty), place)| {
             let cell = place.and_then(|place| cells.get(place).copied()).unwrap_or_default();
             put_cell(cell, ty, numbers, is_strict, out)
-                .map_err(|wanted| format!("`{name}` is `{:.200}`, which isn't {wanted}", String::from_utf8_lossy(cell)))
+                .map_err(|wanted| format!("`{name}` is {}, which isn't {wanted}", quoted(cell, 200)))
         });
         put.inspect_err(|_| out.truncate(start))
     }
@@ -98,7 +99,7 @@ fn column(
         (None, _) if !matches!(ty, Type::Option(_)) || names.iter().any(may_be_meant) => {
             let all = names.join(&b", "[..]);
             let hint = if str::from_utf8(&all).is_err() { ". They aren't UTF-8: save the file as that" } else { "" };
-            Err(format!("no column is named `{name}`. The names are `{:.500}`{hint}", String::from_utf8_lossy(&all)))
+            Err(format!("no column is named `{name}`. The names are {}{hint}", quoted(&all, 500)))
         }
         (place, _) => Ok(place),
     }

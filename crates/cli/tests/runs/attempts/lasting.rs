@@ -135,3 +135,20 @@ fn a_step_that_waits_for_its_path_leaves_room_on_the_disk() {
         }
     });
 }
+
+#[test]
+fn inputs_are_new_under_another_time_zone_or_service() {
+    let folder = Folder::new();
+    folder.write("in/a", "");
+    let program = r#"treatment main(word: String) {
+        sh('''mkdir -p t; [ t/made -nt a ] || echo $TZ $(cat word) > t/made; cat t/made''', files: read_files("in/*"),
+            services: (tell: (run: ["sh", "-c", "echo {word} > word; exec sleep 600"], ready: ["test", "-s", "word"])), cache_folders: ["t"])
+            | stdout()
+    }"#;
+    folder.write("p.flow", program);
+    for (zone, word) in [("UTC0", "a"), ("JST-9", "a"), ("JST-9", "b")] {
+        let mut command = folder.command(&crate::places::binary());
+        command.args(["run", "p.flow", "--scratch", "scratch", &format!("word={word}")]).env("TZ", zone);
+        assert_eq!(String::from_utf8(command.output().unwrap().stdout).unwrap(), format!("{zone} {word}\n"));
+    }
+}

@@ -89,3 +89,39 @@ fn a_script_can_signal_a_job_that_included_text_has_started() {
     let script = ". ./lib; until [ -e f ]; do sleep 0.01; done; kill $(jobs -p); wait; cat f";
     assert_eq!(run(script, library, "succeeded").text(), "signalled\n");
 }
+
+#[test]
+fn a_failed_substitution_counts_in_a_worker_and_in_a_service() {
+    let folder = Folder::new();
+    folder.write(
+        "in/serve",
+        r#"cat $1 > /dev/null; touch up; while read -r line; do echo "${line%%,*}, \"result\": 1}"; done; sleep 600"#,
+    );
+    let worker = |status| {
+        let call = format!(r#"sh('''bash serve <(exit {status})''', files: read_files("in/*"), worker: true)"#);
+        folder.start_body(&format!("items([0]) | to_json() | {call} | stdout()"), "")
+    };
+    assert_eq!(worker(0).succeeds().text(), "1\n");
+    assert_eq!(worker(3).ends("failed").outcome["exit_code"], 3);
+    let beside = |status| {
+        let service = format!("(run: '''bash serve <(exit {status})''', ready: '''cat <(test -e up)''')");
+        folder.start_body(&format!(r#"exec(["true"], files: read_files("in/*"), services: (db: {service}))"#), "")
+    };
+    beside(0).succeeds();
+    beside(3).ends("failed").assert_says("with status 3");
+}
+
+#[test]
+fn a_long_secret_that_a_built_in_quotes_in_part_is_hidden() {
+    let folder = Folder::new();
+    folder.write("key", format!("q7Zr0wXk{}", "n4Jd8sLc2b".repeat(60)));
+    for (script, rest) in [
+        ("echo n; echo $KEY", "parse_csv<{ n: Int }>() | count()"),
+        ("echo $KEY; echo 1", "parse_csv<{ n: Int }>() | count()"),
+        ("touch a; tar cP --transform s,a,../$KEY, a", "untar() | count()"),
+    ] {
+        let program = format!("treatment main(key: Secret) {{ sh('''{script}''', env: {{ KEY: key }}) | {rest} }}");
+        let ended = folder.start(&program, "key=file:key").ends("failed");
+        assert!(!ended.assert_says("***").stderr.contains("q7Zr"), "{}", ended.stderr);
+    }
+}

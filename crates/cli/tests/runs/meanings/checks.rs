@@ -56,8 +56,14 @@ fn a_bool_is_no_gate_for_what_cannot_be_undone() {
         r#"text | bytes() | write("a", after: [tests.ok])"#,
         r#"text | bytes() | append("a", after: tests)"#,
         r#"exec(["deploy"], after: [tests.ok], once: true)"#,
+        r#"let half = flag && (tests.ok || fail("no")); text | bytes() | write("a", after: [half])"#,
     ];
-    let accepted = [r#"exec(["clean"], after: [tests.ok])"#, r#"exec(["tell"], once: true, after: [tests.failures])"#];
+    let accepted = [
+        r#"exec(["clean"], after: [tests.ok])"#,
+        r#"exec(["tell"], once: true, after: [tests.failures])"#,
+        r#"let passed = tests.ok || fail("no"); text | bytes() | write("a", after: [passed])"#,
+        r#"exec(["deploy"], once: true, after: [(flag || fail("no")) && if tests.ok { true } else { fail("no") }])"#,
+    ];
     assert_refuses(r#"let tests = try { exec(["test"]) }"#, &refused, "`if tests.ok", &accepted);
 }
 
@@ -65,6 +71,10 @@ fn a_bool_is_no_gate_for_what_cannot_be_undone() {
 fn what_a_try_gives_is_not_saved_while_nothing_asks_how_it_went() {
     let refused = [
         r#"dump | gzip() | write("a")"#,
+        r#"dump | text() | trim() | bytes() | write("a")"#,
+        r#"let all = dump | lines() | collect(); if flag { items(all) | unlines() | write("a") }"#,
+        r#"dump | exec(["deploy"], once: true)"#,
+        r#"dump | write("a", after: [dump.status])"#,
         r#"let unused = dump.ok; if flag { dump.files | write_files("a") }"#,
         r#"range(2) | each(n => try { exec(["dump"]) on engine() }) | exec(["cat"]) | write("a")"#,
     ];
@@ -74,6 +84,10 @@ fn what_a_try_gives_is_not_saved_while_nothing_asks_how_it_went() {
         r#"dump | write("a"); dump.failures | to_json() | stdout()"#,
         r#"let all = range(2) | each(n => try { exec(["dump"]) }); all | write("a"); all.ok | to_json() | stdout()"#,
         r#"dump | exec(["cat"])"#,
+        r#"if is_some(dump.status) { dump | write("a") }"#,
+        r#"dump | write("a", after: [unwrap(dump.status)])"#,
+        r#"text | bytes() | write("a", after: [dump | count()])"#,
+        r#"(if (dump | text()) == "yes" { bytes("a") } else { bytes("b") }) | write("a")"#,
     ];
     assert_refuses(r#"let dump = try { exec(["dump"], keep: ["a"]) }"#, &refused, "`ok`", &accepted);
 }
@@ -112,4 +126,20 @@ fn try_catches_a_hard_link_that_tar_cannot_pack() {
     let body = r#"let packed = try { read("in.tar") | untar() | filter(f => f.path != "a") | tar() | count() }
         packed.failures[0].message | bytes() | stdout()"#;
     assert!(folder.start_body(body, "").succeeds().text().contains("`b` can't be packed"));
+}
+
+#[test]
+fn what_stands_in_after_is_computed_first() {
+    let folder = Folder::new();
+    let body =
+        r#"let dump = try { exec(["false"]) }; if dump.ok {}; dump | write("out", after: [unwrap(dump.status)])"#;
+    folder.start_body(body, "").ends("failed").assert_says("`unwrap`");
+    assert!(!folder.has("out"));
+}
+
+#[test]
+fn a_search_that_cannot_fail_may_be_bound_inside_a_try_or_another_search() {
+    let bound = r#"let all = range(2) | each(n => bytes("x{n}"), stop_early: true); all"#;
+    assert_eq!(printed(&format!("let it = try {{ {bound} }}; if it.ok {{ it.value | stdout() }}")), "x0x1");
+    assert_eq!(printed(&format!("range(2) | each(m => {{ {bound} }}, stop_early: true) | stdout()")), "x0x1x0x1");
 }

@@ -24,6 +24,10 @@ fn an_exclusion_may_be_written_from_above_the_fixed_folders() {
     let without = |leave: &str| paths(&folder, &format!(r#"read_files("site/public/**", exclude: ["{leave}"])"#));
     assert_eq!(["site/**/*.key", "site/*/tls", "**/public/tls"].map(without), ["index"; 3]);
     assert_eq!(["*/*/*", "**/public/**", "**/site", "other/**/*.key"].map(without), ["index tls/a.key"; 4]);
+    assert_eq!(
+        ["**/public/**/*.key", "**/site/**/*.key", "**/site/*/tls"].map(without),
+        ["index", "index tls/a.key", "index tls/a.key"]
+    );
 }
 
 #[test]
@@ -150,4 +154,16 @@ fn waiting_globs_of_a_large_folder_keep_to_the_memory() {
     let folder = made_by("mkdir in; cd in; seq -f '%0200g' 8000 | xargs touch");
     let body = r#"range(100) | each(n => exec(["true"], files: read_files("in/*")) on engine(), width: 100)"#;
     folder.start_body(body, "--memory 64MiB --refuse 1 --deadline 10s").ends("no_engine").assert_kept_to(64);
+}
+
+#[test]
+fn an_empty_folder_stays_a_match_when_the_run_has_put_excluded_files_in_it() {
+    let folder = made_by("mkdir -p in/{dist,src}; touch in/src/a");
+    let body = r#"read_files("in/**", exclude: ["**/*.tar"]) | tar() | write("in/dist/1.tar")
+        let saved = sh('''until [ -e "$LC_TEST_FOLDER/in/dist/1.tar" ]; do sleep 0.01; done''').status
+        if saved == 0 { read_files("in/**", exclude: ["**/*.tar"]) | tar() | write("in/dist/2.tar") }"#;
+    folder.start_body(body, "").succeeds();
+    assert_eq!(shell(&folder, "cd in/dist; cmp 1.tar 2.tar; tar tf 1.tar"), "dist/\nsrc/a\n");
+    let staging = made_by("mkdir -p in/dist; touch in/dist/.offshoot-0123456789abcdef-0123456789abcdef");
+    assert_eq!(paths(&staging, r#"read_files("in/**")"#), "dist");
 }

@@ -6,6 +6,7 @@ use super::{TEXT_BYTES_MAX, too_long};
 use crate::attempt::spill::Spill;
 use crate::attempt::{Attempt, KILLED, Step, broken_pipe};
 use crate::mask::Mask;
+use crate::script::{self, Author};
 use bytes::Bytes;
 use offshoot_graph::{CommandOutcome, CommandOutput};
 use offshoot_os::supervise::PipeReader;
@@ -152,10 +153,17 @@ impl<'a> Hearing<'a> {
     }
 
     /// Gives the item's status. Unless there is an answer, the worker is gone afterwards.
-    pub async fn conclude(&mut self, worker: &Worker, heard: Step<bool>) -> Step<i64> {
+    pub async fn conclude(&mut self, worker: &Worker, mut heard: Step<bool>) -> Step<i64> {
         // A worker that a shutdown has signalled may answer with an error, or with what it has so far.
         if self.answer.is_some() && worker.is_lost().await {
             self.answer = None;
+        }
+        // Its shell would act on a failed substitution only after its program, which doesn't end.
+        if let Some(work) = worker.noted_beside.clone().filter(|_| self.answer.is_some())
+            && let Some(status) =
+                self.attempt.resources.on_disk(move || script::take_note(&work, Author::Command)).await
+        {
+            (self.answer, heard) = (None, Err(CommandOutcome::Rejected(status)));
         }
         let status = match self.answer.clone() {
             Some(answer) => answer,

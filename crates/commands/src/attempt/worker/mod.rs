@@ -97,7 +97,18 @@ impl Attempt {
         let launch::Launched { process, mut inputs, mut outputs, timer } =
             launch::launch(self, folder, 0, argv).await?;
         let (stdin, stdout, stderr) = (inputs.remove(0).pipe, outputs.remove(0).pipe, outputs.remove(0).pipe);
-        Ok(Worker { kind, folder: folder.give_away(), process, stdin, stdout, stderr, timer, exit: Default::default() })
+        let noted_beside = crate::script::may_leave_note(argv).then(|| folder.work());
+        Ok(Worker {
+            kind,
+            folder: folder.give_away(),
+            noted_beside,
+            process,
+            stdin,
+            stdout,
+            stderr,
+            timer,
+            exit: Default::default(),
+        })
     }
 
     async fn give(&self, output: CommandOutput, text: &Spill, mut reads: Reads) -> Step<()> {

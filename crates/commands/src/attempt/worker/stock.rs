@@ -44,6 +44,8 @@ impl FilesHash {
 pub struct Worker {
     pub kind: Kind,
     pub folder: PathBuf,
+    /// Its working folder, if it is a script that may leave a note of a failed substitution.
+    pub noted_beside: Option<PathBuf>,
     pub process: Arc<Process>,
     pub stdin: Arc<PipeWriter>,
     pub stdout: PipeReader,
