@@ -15,7 +15,8 @@ could be given back. The command's input then goes to the spool, and it claims a
 is full. Meanwhile its engine can be given back like any other. An input that may never end isn't waited for. Nor can the
 root know of a limit that no request has met yet.
 
-**Test.** `a_once_command_leaves_the_last_place_to_what_it_reads`, in `crates/sim/tests/scarcity.rs`.
+**Test.** `a_once_command_stops_waiting_for_input_that_has_no_room`, for a hang that the first form of the fix had, and
+`a_once_command_leaves_the_last_place_to_what_it_reads`, in `crates/sim/tests/scarcity.rs`.
 
 **Cost.** With few engines such a command starts later, and its input passes through the spool. A new message between
 engines. Speed not measured.

@@ -38,6 +38,8 @@ pub enum Milestone {
     /// It has succeeded, or its files have begun to come.
     Delivered,
     Failed,
+    /// The attempt is over, whether or not it had got to one of those.
+    Ended,
 }
 
 /// How much a run needs an engine. An orchestrator that is short of capacity serves the highest first.

@@ -9,7 +9,13 @@ fn story(body: &str) -> Story {
 }
 
 fn assert_passes(seed: u64) {
-    assert_eq!(simulate(seed, &Options::default(), None).failure, None, "replay with --seed {seed}");
+    assert_passes_at_size(seed, Options::default().recipe.steps_max);
+}
+
+fn assert_passes_at_size(seed: u64, size: u64) {
+    let mut options = Options::default();
+    options.recipe.steps_max = size;
+    assert_eq!(simulate(seed, &options, None).failure, None, "replay with --seed {seed} --size {size}");
 }
 
 #[test]
@@ -69,4 +75,41 @@ fn a_pools_engine_that_is_given_back_first_hands_over_what_earlier_items_made() 
         assert!(!run.events().iter().any(|event| matches!(event, Event::EngineLost { .. })));
         assert_eq!(run.starts("make0"), 1);
     });
+}
+
+#[test]
+fn the_earliest_user_of_a_named_pool_that_stands_still_is_relieved_first() {
+    let mut options = Options::default();
+    options.recipe.has_followers = true;
+    assert_eq!(simulate(42_715, &options, None).failure, None);
+}
+
+#[test]
+fn an_item_does_not_give_way_to_a_later_step_of_its_named_pool() {
+    assert_passes(311_216_576);
+}
+
+#[test]
+fn a_command_that_was_stopped_holds_no_engine_back() {
+    assert_passes(311_092_854);
+}
+
+#[test]
+fn a_step_whose_kept_input_has_overflowed_does_not_take_turns_for_ever() {
+    assert_passes_at_size(311_103_155, 15);
+}
+
+#[test]
+fn a_moved_step_that_has_no_room_for_its_children_returns() {
+    assert_passes_at_size(311_206_006, 6);
+}
+
+#[test]
+fn a_once_command_stops_waiting_for_input_that_has_no_room() {
+    assert_passes(311_276_377);
+}
+
+#[test]
+fn a_large_value_that_is_no_longer_wanted_holds_no_other_back() {
+    assert_passes(311_188_235);
 }

@@ -258,9 +258,12 @@ impl Execution {
     }
 
     fn claim(&mut self, id: NodeId) {
-        let (may_wait, now) = (!self.inputs_to_come(id).is_empty(), self.now);
+        let (inputs, now) = (self.inputs_to_come(id), self.now);
+        let is_due = self.command(id).put_off_until.is_some_and(|due| due <= now);
+        let is_stuck = |&input: &StreamId| is_due && self.streams.held_by(input) == Some(crate::Wait::Reader);
+        let may_wait = !inputs.is_empty() && !inputs.iter().any(is_stuck);
         if let Some(due) = self.command(id).put_off_until.as_mut().filter(|_| may_wait) {
-            if *due <= now {
+            if is_due {
                 *due = now + WHOLE_INPUT_INTERVAL;
                 self.set_alarm(now + WHOLE_INPUT_INTERVAL, id);
             }

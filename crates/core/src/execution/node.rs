@@ -17,6 +17,7 @@ use crate::plan::{self, Contents, Duty, Plan, Step};
 use crate::streams::{Next, ReaderId, StreamId};
 use crate::{Outcome, Time};
 use bytes::Bytes;
+use offshoot_fleet::Milestone;
 use offshoot_graph::{Op, Piece, Value, item};
 use offshoot_treatment::Fault;
 use std::sync::Arc;
@@ -170,6 +171,9 @@ impl Execution {
     pub(super) fn halt(&mut self, id: NodeId) {
         self.waiters.remove(id);
         self.leave_share(id, false);
+        if matches!(self.nodes[id].state, State::Command(_)) {
+            self.report_milestone(id, Milestone::Ended);
+        }
         match std::mem::replace(&mut self.nodes[id].state, State::Waiting) {
             State::Command(run) => self.halt_command(&run),
             State::Scope(scope) => self.halt_scope(id, *scope),

@@ -181,7 +181,7 @@ impl Execution {
             }
             RemadeTooOften(stream, times) => {
                 let message =
-                    format!("its output was made again {times} times, and each time a reader lost part of it");
+                    format!("its output was made again {times} times, and each time the spool lost part of it");
                 self.fail(Outcome::of(&self.stream_name(stream), Status::OverLimit, &message));
             }
         }

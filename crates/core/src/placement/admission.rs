@@ -114,7 +114,8 @@ impl Placement {
             self.hand_offs[queued].goes_alone = true;
             return self.recall(queued);
         }
-        let Some(entry) = pool.waiting.iter().chain(&pool.early).find(|(_, it)| could_help(*it)).cloned() else {
+        let helpers = pool.waiting.iter().chain(&pool.early).filter(|(_, it)| could_help(*it));
+        let Some(entry) = helpers.min_by_key(|(_, it)| &self.hand_offs[*it].subgraph.path).cloned() else {
             return;
         };
         let members = pool.members_for(&self.hand_offs[entry.1].pool_needs);

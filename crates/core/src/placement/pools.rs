@@ -541,12 +541,16 @@ impl Placement {
     pub(super) fn preempt_pools(&mut self) {
         for id in self.pools.keys().collect::<Vec<_>>() {
             let pool = &self.pools[id];
-            let Some((urgent, _)) = pool.waiting.first().filter(|_| self.stands_still(pool)) else {
+            // The numbers of items say nothing of which of two steps comes first.
+            let order = |hand_off: HandOffId| {
+                let Subgraph { items, path, .. } = &self.hand_offs[hand_off].subgraph;
+                if pool.usage.is_unordered { path } else { items }.clone()
+            };
+            let Some(urgent) = self.first_waiting(pool).filter(|_| self.stands_still(pool)).map(order) else {
                 continue;
             };
-            let running: BTreeSet<(Vec<u64>, HandOffId)> =
-                pool.running().map(|hand_off| (self.hand_offs[hand_off].subgraph.items.clone(), hand_off)).collect();
-            if running.iter().any(|(items, _)| items <= urgent) {
+            let running = BTreeSet::from_iter(pool.running().map(|hand_off| (order(hand_off), hand_off)));
+            if running.iter().any(|(order, _)| *order <= urgent) {
                 continue;
             }
             for (_, latest) in running.into_iter().rev() {

@@ -38,7 +38,8 @@ impl Streams {
 
     /// Its stream, unless it has come or is no longer wanted.
     fn awaiting(&self, value: &LargeValue) -> Option<StreamId> {
-        self.channels.get(&value.channel).copied().filter(|&id| self.streams[id].head.offset < value.end)
+        let is_awaited = |&id: &StreamId| self.streams[id].head.offset < value.end && !self.wants_only_the_end(id);
+        self.channels.get(&value.channel).copied().filter(is_awaited)
     }
 
     /// Call it once the spool has been given all that it can take.

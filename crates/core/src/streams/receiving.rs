@@ -111,7 +111,7 @@ impl Streams {
         self.outbox.send(producer, Body::Upstream(Upstream::Seek { sender, token, channel, pos, credit, is_guess }));
     }
 
-    fn wants_only_the_end(&self, id: StreamId) -> bool {
+    pub(super) fn wants_only_the_end(&self, id: StreamId) -> bool {
         let stream = &self.streams[id];
         stream.inbound.is_some() && (stream.head.ended() || (!stream.is_block() && self.is_unwanted(id)))
     }

@@ -211,7 +211,7 @@ impl Streams {
     /// What a sender's consumer has said that it needs. If that is nothing yet, it is asked.
     pub fn ask(&mut self, id: ReaderId, insists: bool) -> Need {
         let head = self.streams[self.readers[id].stream].head;
-        let Some(&mut Channel { consumer, id: channel, credit, .. }) = self.channel(id) else {
+        let Some(&mut Channel { consumer, id: channel, credit, announced, .. }) = self.channel(id) else {
             if !std::mem::replace(&mut self.readers[id].sender.as_mut().expect("it is a sender").asks, true) {
                 self.touch(self.readers[id].stream);
             }
@@ -219,6 +219,10 @@ impl Streams {
         };
         if credit.need == Need::All || (credit.need == Need::Next && credit.received == head) {
             return credit.need;
+        }
+        // Its answer would be about the value that it has yet to admit.
+        if announced > credit.admitted && !credit.stopped {
+            return Need::Unsure;
         }
         // A consumer that is ahead has said all that it can, and each answer would only bring the next question.
         if insists || credit.need != Need::Next || credit.received.offset <= head.offset {

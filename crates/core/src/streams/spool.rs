@@ -107,6 +107,9 @@ impl Streams {
         let stream = &mut self.streams[id];
         stream.buffer.pass(pin.min(stream.head.offset));
         let kept_from = retained_from.filter(|_| stream.stall.overflows == 0);
+        if stream.deposit == Deposit::Kept && stream.stall.overflows > 0 {
+            stream.deposit = Deposit::Spoiled;
+        }
         if kept_from != Some(0) && stream.head.offset > self.limits.whole_bytes_max {
             stream.buffer.trim(kept_from.map_or(pin, |from| from.min(pin)), &mut self.spool.dropped);
         }

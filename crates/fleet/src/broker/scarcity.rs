@@ -217,6 +217,10 @@ impl Broker {
             }
             return if has_evicted { RELEASE_TIME } else { REVIEW_PERIOD };
         };
+        // It would only come back, and be stuck again, for as long as the optional engine above it stays.
+        let is_prop = |&id: &ClaimId| self.claims[id].standing == Standing::Propping && self.claims.is_stuck(victim);
+        let prop = self.claims.of_engine(victim).filter(is_prop);
+        let victim = prop.and_then(|id| self.abandon_optional_ancestor(id)).unwrap_or(victim);
         self.evict(victim);
         EVICTION_TIME
     }

@@ -104,6 +104,8 @@ impl Schedule {
                 Progress::Over { at: now, took: Some(now - ends.fold(since, Duration::max)) }
             }
             (Milestone::Delivered, Progress::Over { .. }) => return,
+            (Milestone::Ended, Progress::Running { engine: own, .. }) if own != engine => return,
+            (Milestone::Ended, Progress::Ahead | Progress::Over { .. }) => return,
             _ => Progress::Over { at: now, took: None },
         };
         if milestone == Milestone::Delivered {
