@@ -12,8 +12,8 @@ Status: fixed
   (`execution/stamping.rs`). An `each` with commands stamps its outputs anew whenever an item runs again.
 - **Weighed:** Waiting until the blocks are settled would copy every build, and hang behind a command that still runs.
   Passing the rollback on doesn't survive a crash between two journal records. A stamp on every position would also
-  cover `first()` and the items of an `each`, which start before the command has ended. Those are still known by their
-  bytes alone, as docs/storage.md says.
+  cover `first()` and the items of an `each`, which start before the command has ended. That came with
+  [early-value-keeps-discarded-attempt](early-value-keeps-discarded-attempt.md).
 - **Test:** crates/sim/tests/stories/following.rs, and `they_hold_when_commands_share_a_world_outside`: the simulator's
   `--followers` failed 12 of 2,000 seeds before the fix.
 - **Cost:** A stored end has a new last variant; old ones have no stamp, and keep their keys. A stamp has 32 bits. A

@@ -7,6 +7,7 @@ pub(crate) mod cuts;
 mod digests;
 mod frontier;
 mod leaves;
+mod marks;
 mod position;
 mod span;
 mod store;
@@ -16,6 +17,7 @@ mod validation;
 pub use digests::Digests;
 pub(crate) use digests::SPAN_BYTES_MIN;
 pub(crate) use frontier::Frontier;
+pub(crate) use marks::{Marks, Variation};
 pub(crate) use position::{End, OFFSET_MAX, Pos, Stamp, digest_of};
 pub(crate) use span::Span;
 pub(crate) use store::{CheckpointStore, Update};
@@ -55,7 +57,7 @@ pub(crate) struct Checkpoint {
     pub done: bool,
     /// Whether it may be part of a cut that is acknowledged.
     pub aligned: bool,
-    pub nondeterministic: bool,
+    pub variation: Variation,
     /// For a sink, the state is what gets acknowledged.
     pub sink: Option<Staging>,
     /// If done, each output that is small enough to keep whole.
@@ -82,7 +84,8 @@ impl Checkpoint {
     pub fn weight(&self) -> u64 {
         const FIXED_BYTES: usize = 320;
         let saved = self.saved.iter().flatten().flatten().map(|piece| size_of::<Piece>() + piece.size());
-        let positions = (self.ins.len() + self.outs.len()) * size_of::<Pos>();
+        let marks: usize = self.variation.marks().iter().map(|marks| size_of_val(&marks.earlier[..])).sum();
+        let positions = (self.ins.len() + self.outs.len()) * size_of::<Pos>() + marks;
         (FIXED_BYTES * (1 + self.inner.len()) + positions + self.state.len() + saved.sum::<usize>()) as u64
     }
 
@@ -96,7 +99,16 @@ impl Checkpoint {
     }
 
     pub fn ending(&self, port: usize) -> Ending {
-        Ending { pos: self.outs[port], pieces: self.saved.get(port).cloned().flatten() }
+        Ending { pos: self.outs[port], marks: self.marks(port), pieces: self.saved.get(port).cloned().flatten() }
+    }
+
+    pub fn is_nondeterministic(&self) -> bool {
+        !matches!(self.variation, Variation::None)
+    }
+
+    /// Of what one output has been given.
+    pub fn marks(&self, port: usize) -> Marks {
+        self.variation.marks().get(port).unwrap_or(&Marks::default()).up_to(self.outs[port])
     }
 }
 
@@ -104,6 +116,7 @@ impl Checkpoint {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Ending {
     pub pos: Pos,
+    pub marks: Marks,
     pub pieces: Option<Vec<Piece>>,
 }
 

@@ -25,7 +25,7 @@ pub(super) fn crc(state: u64, bytes: &[u8]) -> u64 {
     digest.get_state()
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum End {
     #[default]
     NotYet,
@@ -52,7 +52,7 @@ impl End {
     }
 }
 
-/// Tells apart the attempts at commands that the end of a nondeterministic connection rests on, since two attempts may
+/// Tells apart the attempts at commands that a part of a nondeterministic connection rests on, since two attempts may
 /// give the same bytes and leave the world outside different. The default rests on none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Stamp(u32);
@@ -82,7 +82,9 @@ pub(crate) struct Pos {
     pub digest: u64,
     /// Whether it is past the connection's end, which is at `offset`.
     pub end: End,
-    /// Only a full end has one.
+    /// Of the data just before it.
+    pub mark: Stamp,
+    /// Of the end. Only a full one has one.
     pub stamp: Stamp,
 }
 
@@ -97,15 +99,15 @@ enum StoredEnd {
     Caught(u16),
     Refused,
     Failed,
-    Stamped(Stamp),
+    Stamped { end: End, mark: Stamp, stamp: Stamp },
 }
 
 impl From<Pos> for StoredPos {
     fn from(pos: Pos) -> Self {
         let end = match pos.end {
+            end if pos.rests_on() != Stamp::default() => StoredEnd::Stamped { end, mark: pos.mark, stamp: pos.stamp },
             End::NotYet => StoredEnd::NotYet,
-            End::Full if pos.stamp == Stamp::default() => StoredEnd::Full,
-            End::Full => StoredEnd::Stamped(pos.stamp),
+            End::Full => StoredEnd::Full,
             End::Short => StoredEnd::Short,
             End::Caught(level) => StoredEnd::Caught(level),
             End::Refused => StoredEnd::Refused,
@@ -121,7 +123,7 @@ impl From<StoredPos> for Pos {
         match end {
             StoredEnd::NotYet => pos,
             StoredEnd::Full => pos.with_end(End::Full),
-            StoredEnd::Stamped(stamp) => pos.ending(End::Full, stamp),
+            StoredEnd::Stamped { end, mark, stamp } => Self { mark, ..pos }.ending(end, stamp),
             StoredEnd::Short => pos.with_end(End::Short),
             StoredEnd::Caught(level) => pos.with_end(End::Caught(level)),
             StoredEnd::Refused => pos.with_end(End::Refused),
@@ -134,7 +136,17 @@ impl Pos {
     pub const START: Self = Self::at(0, u64::MAX);
 
     pub const fn at(offset: u64, digest: u64) -> Self {
-        Self { offset, digest, end: End::NotYet, stamp: Stamp(0) }
+        Self { offset, digest, end: End::NotYet, mark: Stamp(0), stamp: Stamp(0) }
+    }
+
+    /// The place in the data alone, as a buffer knows it.
+    pub fn bare(self) -> Self {
+        Self::at(self.offset, self.digest)
+    }
+
+    /// The stamp of all that comes before it.
+    pub fn rests_on(self) -> Stamp {
+        if self.stamp == Stamp::default() { self.mark } else { self.stamp }
     }
 
     /// Each unit of offset is one byte to the CRC, and no piece counts its own offset. So a [`super::Span`] works.
@@ -168,7 +180,7 @@ impl Pos {
 
     /// Whether any connection has such a place.
     pub fn is_possible(self) -> bool {
-        self.offset <= OFFSET_MAX && (self.offset > 0 || self.digest == Self::START.digest)
+        self.offset <= OFFSET_MAX && (self.offset > 0 || self.with_end(End::NotYet) == Self::START)
     }
 
     pub fn with_end(self, end: End) -> Self {
@@ -177,23 +189,6 @@ impl Pos {
 
     pub fn ending(self, end: End, stamp: Stamp) -> Self {
         Self { end, stamp: if end == End::Full { stamp } else { Stamp::default() }, ..self }
-    }
-
-    /// For an end that can be settled, as a replay is told it.
-    pub fn end_to_number(self) -> i64 {
-        match self.end {
-            End::Caught(level) => level.into(),
-            End::Refused => -1,
-            _ => -2 - i64::from(self.stamp.0),
-        }
-    }
-
-    pub fn end_from_number(number: i64) -> (End, Stamp) {
-        match u16::try_from(number) {
-            Ok(level) => (End::Caught(level), Stamp::default()),
-            Err(_) if number == -1 => (End::Refused, Stamp::default()),
-            Err(_) => (End::Full, Stamp((-2_i64).wrapping_sub(number) as u32)),
-        }
     }
 
     pub fn ended(self) -> bool {

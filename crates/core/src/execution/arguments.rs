@@ -110,7 +110,8 @@ impl Execution {
         let new_bytes = new_bytes.sum();
         let mut args = self.arguments.take(owner, start.plan, std::mem::take(&mut start.args));
         for (value, &(port, pos, settled)) in args.drain(own_count..).zip(&start.blocks) {
-            let ending = Ending { pos, pieces: Some(vec![Piece::Data(value.as_bytes().clone())]) };
+            let ending =
+                Ending { pos, marks: Default::default(), pieces: Some(vec![Piece::Data(value.as_bytes().clone())]) };
             start.inputs[port as usize] = Source::Ended { ending, settled };
         }
         (args, new_bytes)

@@ -367,9 +367,7 @@ impl Execution {
             None => {
                 let state = is_sink.then(|| treatment.save()).flatten();
                 let end = self.nodes[id].inputs().first().map(|&reader| self.streams.pos(reader).end);
-                let frame = &self.frames[self.nodes[id].frame];
-                let replayed =
-                    (frame.plan.is_copier && !is_sink).then(|| Pos::end_from_number(frame.variables[1].as_int()).0);
+                let replayed = self.replayed(id).map(|ending| ending.pos.end);
                 let end = end.filter(|end| is_sink && end.is_failure()).or(replayed).unwrap_or(End::Full);
                 self.finish(id, end, state.unwrap_or_default().into(), Cut::new());
             }
@@ -381,6 +379,8 @@ impl Execution {
             }
             Some(Failing::Own(why)) => {
                 let failure = Failure::new(&self.node_name(id), &why, None).to_value();
+                let stamp = self.last_stamp(id);
+                self.streams.mark(self.nodes[id].outs[1], stamp);
                 self.streams.produce(self.nodes[id].outs[1], [Piece::Data(item::to_bytes(&failure))]);
                 self.finish_ports(id, |port| [End::Caught(0), End::Full][port], Default::default(), Cut::new());
             }
@@ -408,6 +408,7 @@ impl Execution {
         let (treatment, mut out) = (self.builtin(id).treatment.as_mut().expect("it isn't in a job"), Output::new(1));
         match end {
             End::Caught(level) if treatment.take_failure(level, &mut out) => {
+                self.stamp_output(id);
                 self.streams.produce(self.nodes[id].outs[0], out.pieces)
             }
             _ => self.skip(id, end),
@@ -476,6 +477,7 @@ impl Execution {
             moved = moved.max(pos.offset - from.offset);
             self.streams.advance(reader, pos);
         }
+        self.stamp_output(id);
         self.streams.set_digests(digests);
         self.streams.produce(self.nodes[id].outs[0], pieces);
         self.streams.set_digests(Digests::default());
@@ -531,6 +533,7 @@ impl Execution {
             self.streams.advance(reader, end);
             self.pass_news(id, reader, at);
             if skim == Skim::Pass {
+                self.stamp_output(id);
                 self.streams.forward(out, at, [(part, end)]);
             }
             at = end;

@@ -4,7 +4,7 @@ use super::evaluator::Evaluator;
 use super::recovery::Going;
 use super::remembering::{InputDigests, Memento};
 use super::{NodeId, State};
-use crate::checkpoints::{Cut, End, Path, Pos};
+use crate::checkpoints::{Cut, End, Path, Pos, Stamp};
 use crate::execution::Execution;
 use crate::placement::Remnant;
 use crate::plan::Contents;
@@ -59,6 +59,7 @@ enum Exit {
 
 pub(crate) struct CommandRun {
     id: u64,
+    pub(super) stamp: Stamp,
     path: Path,
     stage: Stage,
     feeds: Vec<Feed>,
@@ -194,6 +195,7 @@ impl Execution {
             is_announced: false,
             memento: None,
             id: self.outbox.new_id(),
+            stamp: self.new_stamp(),
             feeds: vec![Feed::Ready; self.nodes[id].inputs().len()],
             reading: [false; 3],
             stoppable: spec.check.is_none() && !status_read && spec.read.contains(&true),
@@ -685,7 +687,7 @@ impl Execution {
                 if self.is_live(id) {
                     self.produce_live(id, out, pieces, output == CommandOutput::Files);
                 } else {
-                    self.streams.produce(out, pieces);
+                    self.produce_stamped(id, out, pieces);
                 }
             }
             CommandEvent::Log(text) => {
@@ -783,8 +785,14 @@ impl Execution {
         self.fail_command(id, &message, Some(code));
     }
 
+    fn produce_stamped(&mut self, id: NodeId, out: StreamId, pieces: Vec<Piece>) {
+        let stamp = self.command(id).stamp;
+        self.streams.mark(out, stamp);
+        self.streams.produce(out, pieces);
+    }
+
     fn give_last(&mut self, id: NodeId, output: CommandOutput, value: &Value) {
-        self.streams.produce(self.nodes[id].outs[output as usize], [Piece::Data(item::to_bytes(value))]);
+        self.produce_stamped(id, self.nodes[id].outs[output as usize], vec![Piece::Data(item::to_bytes(value))]);
         self.finish(id, End::Full, Bytes::new(), Cut::new());
     }
 

@@ -59,7 +59,7 @@ impl Execution {
         let plan = &self.frames[top].plan;
         // What may only end when its readers stop can't wait for its end.
         let is_unending = plan.outputs.iter().any(|&wire| plan.wires[wire as usize].risks.has(Contents::UNCHECKED));
-        let varies = plan.own_steps().any(|step| step.contents.has(Contents::UNREPEATABLE));
+        let varies = plan.own_steps().any(|step| step.differs_by_attempt());
         let withholds = match role {
             Role::Sole | Role::Contender if answers_whole => !has_succeeded,
             Role::Sole => false,

@@ -7,10 +7,11 @@
 
 use super::frame::Frame;
 use super::node::Node;
+use super::stamping::replay_argument;
 use super::{Execution, FrameId, NodeId, Parent, Producer, State};
 use crate::Time;
 use crate::checkpoints::cuts::Keeping;
-use crate::checkpoints::{Checkpoint, Cut, Path, Pos, Update};
+use crate::checkpoints::{Checkpoint, Cut, Ending, Path, Pos, Update};
 use crate::plan::{Contents, Copying, Duty, Need, Plan, reads};
 use crate::streams::Next;
 use bytes::Bytes;
@@ -89,12 +90,17 @@ impl Execution {
     /// The arguments of a copy or a replay, or `None` if a replay must wait for its commit.
     pub(super) fn copy_arguments(&self, frame: FrameId, wire: WireId) -> Option<Vec<Value>> {
         let detail = match self.frames[frame].copies[&wire].stage {
-            Stage::Copying => (copying(&self.frames[frame].plan, wire).need == Need::None).into(),
+            Stage::Copying => Value::Int((copying(&self.frames[frame].plan, wire).need == Need::None).into()),
             Stage::Committing { .. } => return None,
-            Stage::Settled { end, .. } => end.end_to_number(),
+            Stage::Settled { end, .. } => {
+                let frame = &self.frames[frame];
+                let producer = &self.nodes[frame.nodes[copying(&frame.plan, wire).producer as usize]];
+                let last = producer.checkpoints.last().expect("it is frozen");
+                replay_argument(Ending { pos: end, ..last.ending(producer.port_of(frame.streams[wire as usize])) })
+            }
         };
         let key: Vec<String> = self.replay_path(frame, wire).iter().map(u64::to_string).collect();
-        Some(vec![Value::string(key.join(".")), Value::Int(detail)])
+        Some(vec![Value::string(key.join(".")), detail])
     }
 
     /// Starts a new frame's needed copies, and takes up those that an earlier attempt has had committed.

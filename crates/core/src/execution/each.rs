@@ -78,8 +78,8 @@ pub(crate) struct Each {
     /// With `stop_early`: whether a reader needs the head item, and how that has failed.
     head_is_needed: bool,
     head_failure: Option<Failure>,
-    /// If its items hold commands: for its outputs. It is new whenever an item has to run again.
-    stamp: Option<Stamp>,
+    /// For its outputs. It is new whenever an item has to run again, or to be joined again.
+    pub(super) stamp: Stamp,
     /// If its items wait for one another.
     links: Option<Box<linking::Links>>,
 }
@@ -140,7 +140,7 @@ impl Execution {
             keeper
         });
         let keepers = keepers.collect();
-        let stamp = self.nodes[id].step().contents.has(Contents::COMMAND).then(|| self.new_stamp());
+        let stamp = self.new_stamp();
         let node = &mut self.nodes[id];
         let head = node.checkpoints.last().map_or(0, |checkpoint| head_of(checkpoint));
         node.state = State::Each(Box::new(Each {
@@ -264,12 +264,7 @@ impl Execution {
     }
 
     fn renew_stamp(&mut self, id: NodeId) {
-        let stamp = self.new_stamp();
-        self.each(id).stamp.iter_mut().for_each(|old| *old = stamp);
-    }
-
-    pub(super) fn stamp_of_items(&self, id: NodeId) -> Option<Stamp> {
-        if let State::Each(each) = &self.nodes[id].state { each.stamp } else { None }
+        self.each(id).stamp = self.new_stamp();
     }
 
     /// Finds the first item that isn't done, after a change to this one.

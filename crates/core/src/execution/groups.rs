@@ -4,7 +4,7 @@ use super::recovery::Going;
 use super::{Event, Execution, FrameId, NodeId, Parent};
 use crate::Time;
 use crate::checkpoints::cuts::{Choice, Facts, Keeping, Search, Use, position};
-use crate::checkpoints::{Checkpoint, Cut, Path, Pos, Uncaught};
+use crate::checkpoints::{Checkpoint, Cut, Path, Pos, Uncaught, Variation};
 use crate::plan::{Contents, Duty, Group, Plan, Terminal, reads};
 use crate::wire::{Commit, ToOwner};
 use offshoot_graph::WireId;
@@ -290,7 +290,9 @@ impl Execution {
         let plan = &self.frames[frame].plan;
         let at = |ends: &[Terminal]| ends.iter().map(|&end| position(of(end.step), end)).collect();
         let (ins, outs) = (at(&plan.input_readers), at(&plan.output_producers));
-        Checkpoint { ins, outs, aligned: true, ..Checkpoint::default() }
+        let marks = |end: &Terminal| of(end.step).map(|it| it.marks(end.port as usize)).unwrap_or_default();
+        let variation = Variation::new(false, plan.output_producers.iter().map(marks));
+        Checkpoint { ins, outs, variation, aligned: true, ..Checkpoint::default() }
     }
 
     /// The last checkpoint of a frame whose nodes are done, once its closed groups are acknowledged and its open one

@@ -292,7 +292,7 @@ impl Execution {
 
     /// Root only: forgets all that could be contradicted.
     pub fn drop_provisional_checkpoints(&mut self) {
-        self.checkpoints.remove(&[], |checkpoint, committed| checkpoint.nondeterministic && !committed);
+        self.checkpoints.remove(&[], |checkpoint, committed| checkpoint.is_nondeterministic() && !committed);
     }
 
     pub fn take_unjournalled(&mut self) -> Vec<Update> {

@@ -10,7 +10,7 @@ use super::scope::Scope;
 use super::values::{Decoded, own_bytes};
 use super::{Consumer, FrameId, NodeId, Parent};
 use crate::budget::Charge;
-use crate::checkpoints::{self, Checkpoint, Cut, End, Pos, Staging, Uncaught};
+use crate::checkpoints::{self, Checkpoint, Cut, End, Pos, Staging, Uncaught, Variation};
 use crate::execution::Execution;
 use crate::execution::Producer;
 use crate::plan::{self, Contents, Duty, Plan, Step};
@@ -409,7 +409,10 @@ impl Execution {
             ins: node.readers.iter().map(|&reader| self.streams.pos(reader)).collect(),
             outs: node.outs.iter().map(|&out| self.streams.head(out)).collect(),
             state,
-            nondeterministic: node.step().nondeterministic,
+            variation: Variation::new(
+                node.step().nondeterministic,
+                node.outs.iter().map(|&out| self.streams.marks(out)),
+            ),
             sink: node.is_sink().then_some(staging),
             ..Checkpoint::default()
         }

@@ -61,6 +61,7 @@ impl Execution {
             // A node with checkpoints waits for its readers, who must first be told where it is.
             if self.streams.head(out) != Pos::START || !self.nodes[id].checkpoints.is_empty() {
                 self.streams.restart_at(out, start);
+                self.nodes[id].checkpoints.last().inspect(|last| self.streams.set_marks(out, last.marks(port)));
             }
             let aligned = self.nodes[id].checkpoints.iter().filter(|checkpoint| checkpoint.aligned);
             aligned.for_each(|checkpoint| self.streams.restore_barrier(out, checkpoint.outs[port]));
@@ -176,6 +177,7 @@ impl Execution {
                 Going::ToReplay => self.streams.truncate(out, pos),
                 Going::ToRollBack => self.streams.roll_back(out, pos),
             }
+            self.nodes[id].checkpoints.last().inspect(|last| self.streams.set_marks(out, last.marks(port)));
         }
     }
 

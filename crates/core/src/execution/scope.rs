@@ -2,7 +2,7 @@
 
 use super::evaluator::Evaluator;
 use super::{Execution, FrameId, NodeId, Parent, Producer, State};
-use crate::checkpoints::Checkpoint;
+use crate::checkpoints::{Checkpoint, Variation};
 use crate::placement::{HandOffId, Home};
 use crate::plan::{Contents, PlanId, is_remote_path};
 use crate::streams::{ReaderId, StreamId};
@@ -153,7 +153,9 @@ impl Execution {
     pub(super) fn with_blocks(&self, id: NodeId, mut checkpoint: Checkpoint) -> Checkpoint {
         let node = &self.nodes[id];
         checkpoint.ins.splice(..0, node.readers[..node.blocks_ended].iter().map(|&reader| self.streams.pos(reader)));
-        checkpoint.nondeterministic = node.step().nondeterministic;
+        if node.step().nondeterministic && !checkpoint.is_nondeterministic() {
+            checkpoint.variation = Variation::Uniform;
+        }
         checkpoint
     }
 

@@ -119,7 +119,7 @@ impl Execution {
     fn is_hindered(&self, id: NodeId) -> bool {
         let node = &self.nodes[id];
         let lacks_input = |&sender: &ReaderId| self.streams.has_sent_all(sender) || !self.streams.can_reread(sender);
-        let is_held_back = |&out| !node.step().contents.has(Contents::UNREPEATABLE) && self.streams.may_be_full(out);
+        let is_held_back = |&out| !node.step().differs_by_attempt() && self.streams.may_be_full(out);
         // A second attempt would stop somewhere else, which takes every reader back.
         let is_stopped = |&out| self.streams.head(out).end == End::Short;
         node.inputs().iter().any(lacks_input)

@@ -168,6 +168,11 @@ impl Step {
         matches!(self.node.op, Op::Builtin { .. }) && self.contents.has(Contents::SINK)
     }
 
+    /// Whether its readers can tell two attempts at it apart, by their bytes or their stamps.
+    pub fn differs_by_attempt(&self) -> bool {
+        self.contents.has(Contents::UNREPEATABLE) || (self.nondeterministic && self.contents.has(Contents::COMMAND))
+    }
+
     /// Whether it is the scope in which the planner has wrapped a sink.
     pub fn is_root_sink(&self) -> bool {
         matches!(self.node.op, Op::Scope { place: Place::Root, .. }) && self.contents.has(Contents::SINK)

@@ -33,7 +33,7 @@ pub(crate) use references::Reading;
 pub(crate) use stalls::Diagnosis;
 pub(crate) use stream::{Remaking, Waiting};
 
-use crate::checkpoints::{Digests, End, Ending, Pos, SPAN_BYTES_MIN, Span, Stamp};
+use crate::checkpoints::{Digests, End, Ending, Marks, Pos, SPAN_BYTES_MIN, Span, Stamp};
 use crate::outbox::Outbox;
 use crate::plan::Wire;
 use crate::{Action, Limits, Peer, Settings, Time};
@@ -310,13 +310,31 @@ impl Streams {
         }
     }
 
+    /// Says what the data that it is given from now on rests on. A block is known by its end alone.
+    pub fn mark(&mut self, id: StreamId, stamp: Stamp) {
+        let stream = &mut self.streams[id];
+        if stream.nondeterministic && !stream.is_block() {
+            stream.marks.change(stream.head.offset, stamp);
+        }
+    }
+
+    /// Of all that has been produced.
+    pub fn marks(&self, id: StreamId) -> Marks {
+        self.streams[id].marks.up_to(self.streams[id].head)
+    }
+
+    /// They agree with its head, and may go on beyond that.
+    pub fn set_marks(&mut self, id: StreamId, marks: Marks) {
+        self.streams[id].marks = marks;
+    }
+
     pub fn produce(&mut self, id: StreamId, pieces: impl IntoIterator<Item = Piece>) {
         let stream = &mut self.streams[id];
         assert!(!stream.head.ended(), "data follows the end of a connection");
         let before = stream.head.offset;
         for piece in pieces {
             let end = self.digests.after(stream.head, stream.file_form, &piece);
-            let start = std::mem::replace(&mut stream.head, end);
+            let start = std::mem::replace(&mut stream.head, end).bare();
             stream.buffer.push_cell(buffer::Cell { start, end, part: Part::Here(piece) });
         }
         self.note_produced(id, before);
@@ -328,7 +346,7 @@ impl Streams {
         assert!(!stream.head.ended(), "data follows the end of a connection");
         let before = stream.head.offset;
         for (part, to) in parts {
-            let (start, is_long) = (stream.head, to.offset - from.offset >= SPAN_BYTES_MIN);
+            let (start, is_long) = (stream.head.bare(), to.offset - from.offset >= SPAN_BYTES_MIN);
             stream.head = match &part {
                 Part::Far(reference) => reference.span.end_from(start),
                 Part::Here(Piece::Data(_)) if is_long => Span::between(from, to).end_from(start),
@@ -342,6 +360,7 @@ impl Streams {
 
     fn note_produced(&mut self, id: StreamId, before: u64) {
         let stream = &mut self.streams[id];
+        stream.head = stream.marks.stamp(stream.head);
         if stream.head.offset == before {
             return;
         }
@@ -388,6 +407,7 @@ impl Streams {
             return;
         }
         if stream.head == ending.pos && (ending.pieces.is_none() || self.whole(id).is_some()) {
+            self.set_marks(id, ending.marks.up_to(ending.pos));
             return self.end_stamped(id, ending.pos.end, ending.pos.stamp);
         }
         self.restart_at(id, Pos::START);
@@ -397,7 +417,7 @@ impl Streams {
             .into_iter()
             .flatten()
             .fold(Pos::START, |pos, piece| stream.buffer.push(pos, stream.file_form, piece));
-        stream.head = ending.pos;
+        (stream.head, stream.marks) = (ending.pos, ending.marks.up_to(ending.pos));
         self.account(id);
     }
 

@@ -270,7 +270,8 @@ impl Streams {
                 Next::Wait
             }
             Found::Cells(..) => {
-                let parts = self.gather(stream_id, pos, bytes_max, reading);
+                let mut parts = self.gather(stream_id, pos.bare(), bytes_max, reading);
+                parts.iter_mut().for_each(|(_, end)| *end = self.streams[stream_id].marks.stamp(*end));
                 self.readers[id].waiting = if parts.is_empty() { Waiting::Chunk } else { Waiting::No };
                 if !parts.is_empty() {
                     self.prefetch(stream_id, pos.offset);
@@ -283,10 +284,11 @@ impl Streams {
         }
     }
 
-    /// What follows `pos` in memory, as far as the next barrier. Nothing, if the bytes of a reference must come first.
+    /// What follows `pos` in memory, as far as a barrier or a new stamp. Nothing, if the bytes of a reference must come first.
     fn gather(&mut self, id: StreamId, pos: Pos, bytes_max: u64, reading: Reading) -> Vec<(Part, Pos)> {
         let lends = reading == Reading::Lending && self.may_lend(id);
         let stop = self.streams[id].barrier_after(pos.offset).map_or(u64::MAX, |barrier| barrier.offset);
+        let stop = stop.min(self.streams[id].marks.next_change(pos.offset));
         // A new attempt's data is taken apart from what precedes it, so that it is known for news.
         let fresh_from = self.streams[id].fresh_from.filter(|&fresh| fresh > pos.offset && self.streams[id].is_raw());
         let stop = fresh_from.map_or(stop, |fresh| fresh.min(stop));

@@ -235,6 +235,7 @@ impl Streams {
         if let Some(after) = batch.after {
             let before = self.streams[id].head;
             require(!before.ended(), "data after the end of its connection")?;
+            self.mark(id, after.mark);
             let (mut pieces, mut taken) = (batch.pieces.into_iter(), 0);
             for (after, loan) in batch.loans {
                 self.produce(id, pieces.by_ref().take((after - std::mem::replace(&mut taken, after)) as usize));
@@ -252,8 +253,12 @@ impl Streams {
         if batch.barrier {
             self.checkpoint_barrier(id);
         }
-        let Some(end) = batch.end else { return Ok(()) };
         let stream = &mut self.streams[id];
+        let last = batch.end.filter(|end| end.offset > stream.head.offset).unwrap_or(stream.head);
+        if batch.marks.is_some() || last != stream.head {
+            stream.marks = batch.marks.unwrap_or_default().up_to(last);
+        }
+        let Some(end) = batch.end else { return Ok(()) };
         let fails_earlier = end.end == End::Failed && !stream.nondeterministic && end.offset < stream.head.offset;
         if !fails_earlier {
             let is_here = end.with_end(End::NotYet) == stream.head.with_end(End::NotYet);

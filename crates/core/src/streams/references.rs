@@ -206,7 +206,7 @@ impl Streams {
         stream.stall.overflows += u32::from(has_overflowed && unread.is_some());
         if let Some(start) = unread.filter(|_| is_flowing) {
             self.close_channel(id);
-            self.truncate(id, start);
+            self.truncate(id, self.streams[id].marks.stamp(start));
         }
         self.drop_pages();
         self.account(id);

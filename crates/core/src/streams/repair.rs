@@ -112,7 +112,7 @@ impl Streams {
     /// The stream's position at an offset, if that is known without the disk.
     pub(super) fn pos_at(&self, id: StreamId, offset: u64) -> Option<Pos> {
         let stream = &self.streams[id];
-        match stream.buffer.find(offset) {
+        let found = match stream.buffer.find(offset) {
             Found::Cells(cells, at) => match &cells[at].part {
                 Part::Here(piece) => cells[at].pos_at(Some(piece), offset),
                 Part::Far(reference) if reference.is_parcel && offset > cells[at].start.offset => {
@@ -127,7 +127,8 @@ impl Streams {
             _ if offset == 0 => Some(Pos::START),
             _ if offset == stream.head.offset => Some(stream.head.with_end(End::NotYet)),
             _ => stream.barriers.iter().rfind(|barrier| barrier.offset == offset).copied(),
-        }
+        };
+        found.map(|pos| stream.marks.stamp(pos))
     }
 
     pub fn set_rewind_due(&mut self, id: StreamId, is_due: bool) {
@@ -213,7 +214,8 @@ impl Streams {
     fn cut_back(&mut self, id: StreamId, keep: Pos, head: Pos) {
         let stream = &mut self.streams[id];
         stream.log = None;
-        stream.buffer.truncate(keep, &mut self.spool.dropped);
+        stream.buffer.truncate(keep.bare(), &mut self.spool.dropped);
+        stream.marks = stream.marks.up_to(head);
         while stream.barriers.pop_back_if(|barrier| barrier.offset > keep.offset).is_some() {}
         (stream.head, stream.presumed, stream.settled) = (head, false, stream.settled.min(keep.offset * 2));
         for &reader in &stream.readers {

@@ -101,13 +101,14 @@ impl Streams {
             return here;
         }
         let settled = stream.nondeterministic && self.is_wholly_settled(reader.stream);
-        if let Source::Ended { ending: ending @ Ending { pos, pieces: Some(_) }, .. } = &sender.announced
+        if let Source::Ended { ending: ending @ Ending { pos, pieces: Some(_), .. }, .. } = &sender.announced
             && *pos == stream.head
         {
             return Source::Ended { ending: ending.clone(), settled };
         }
         if let Some(pieces) = self.whole(reader.stream) {
-            return Source::Ended { ending: Ending { pos: stream.head, pieces: Some(pieces) }, settled };
+            let ending = Ending { pos: stream.head, marks: self.marks(reader.stream), pieces: Some(pieces) };
+            return Source::Ended { ending, settled };
         }
         // A block is likely to fit in a message once it exists, and a scope that hasn't started may be bypassed.
         if unplaced || (stream.is_block() && !stream.head.ended() && !sender.asks) { Source::Unknown } else { here }
@@ -145,8 +146,10 @@ impl Streams {
         let pieces = (is_shared && !stream.presumed).then(|| stream.buffer.whole(stream.head.offset))??;
         let [Piece::Data(value)] = &pieces[..] else { return None };
         let block = (value.clone(), stream.head, stream.nondeterministic && self.is_wholly_settled(stream_id));
-        self.readers[id].sender.as_mut().expect("it is a sender").announced =
-            Source::Ended { ending: Ending { pos: block.1, pieces: Some(pieces) }, settled: block.2 };
+        self.readers[id].sender.as_mut().expect("it is a sender").announced = Source::Ended {
+            ending: Ending { pos: block.1, marks: Default::default(), pieces: Some(pieces) },
+            settled: block.2,
+        };
         Some(block)
     }
 

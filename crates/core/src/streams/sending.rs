@@ -113,10 +113,14 @@ impl Streams {
         while let Some(told) = self.channel(id).map(|channel| channel.settled) {
             let (batch, settled) = (self.next_batch(id), self.settled_part(id));
             let Some(batch) = batch.or_else(|| (settled > told).then(Batch::default)) else { return };
+            let has_gap = self.readers[id].mode == Mode::Stopped || self.channel(id).is_some_and(|it| it.batches == 0);
+            let reader = &self.readers[id];
+            let marks = has_gap.then(|| self.streams[reader.stream].marks.up_to(reader.pos));
+            let marks = marks.filter(|marks| !marks.is_uniform());
             let channel = self.channel(id).expect("a batch has a channel");
             channel.settled = settled;
-            let news =
-                Downstream::Batch(Batch { number: channel.batches, echo: channel.credit.sent, settled, ..batch });
+            let (number, echo) = (channel.batches, channel.credit.sent);
+            let news = Downstream::Batch(Batch { number, echo, settled, marks, ..batch });
             channel.batches += 1;
             let (to, channel) = (channel.consumer, channel.id);
             self.outbox.send(to, Body::Downstream { channel, news });

@@ -7,7 +7,7 @@ use super::stalls::Stall;
 use super::windows::Usage;
 use super::{ReaderId, StreamId};
 use crate::Time;
-use crate::checkpoints::{End, Pos};
+use crate::checkpoints::{End, Marks, Pos};
 use crate::plan::{Contents, Wire};
 use offshoot_graph::{FileForm, Shape, Type};
 use std::collections::VecDeque;
@@ -47,7 +47,9 @@ pub(super) struct Stream {
     pub head: Pos,
     /// Whether `head` is only what a reader claims, until the producer on another engine confirms it.
     pub presumed: bool,
+    /// Its positions are bare: they get their stamps from `marks` as they are given out.
     pub buffer: Buffer,
+    pub marks: Marks,
     /// Where items of an `each` ended, in order: readers checkpoint there, so that their checkpoints line up.
     pub barriers: VecDeque<Pos>,
     pub nondeterministic: bool,
@@ -203,6 +205,7 @@ impl Stream {
             head: Pos::START,
             presumed: false,
             buffer: Buffer::default(),
+            marks: Marks::default(),
             barriers: VecDeque::new(),
             nondeterministic: false,
             is_from_search: false,

@@ -156,6 +156,8 @@ pub(crate) struct Batch {
     pub loans: Vec<(u32, Loan)>,
     /// Where the pieces end, if there are any. Damage is then found before they are used, and not only at the end.
     pub after: Option<Pos>,
+    /// Of all the data so far, if that has several stamps and the consumer may not have been sent every part.
+    pub marks: Option<crate::checkpoints::Marks>,
     /// An item of `each` ends after the pieces.
     pub barrier: bool,
     pub end: Option<Pos>,

@@ -71,7 +71,11 @@ impl Generator {
 
     /// A command that waits for the one that is bound to `name`, by a value that is the same for all of its attempts.
     fn follower(&mut self, scope: &mut Scope, name: &str, follows: String) {
-        let awaited = match self.dice.range(0..=4) {
+        let awaited = match self.dice.range(0..=6) {
+            5 | 6 => {
+                let passed = self.write_let(scope, &format!("{name}.stdout | xor(1)"));
+                format!("({passed} | take(1) | count()){}", self.place(scope))
+            }
             0 => format!("{name}.stdout | filter(byte => false) | count(){}", self.place(scope)),
             1 => format!("{{ {name}.status + 1 }}{}", self.place(scope)),
             2 => format!("range(2) | each(x => x + {name}.status) | count(){}", self.place(scope)),
@@ -80,9 +84,10 @@ impl Generator {
         let awaited = self.write_let(scope, &awaited);
         let script = Script { prelude: 8, follows: Some(follows), ..self.plain_script(scope) };
         let (argv, place) = (script.argv(), self.place(scope));
-        let call = match self.dice.percent(70) {
-            true => format!("(exec({argv}, after: [{awaited}]){place}).stdout"),
-            false => format!("if {awaited} >= 0 {{ (exec({argv}){place}).stdout }} else {{ \"\" | bytes() }}"),
+        let call = match self.dice.range(0..=9) {
+            0..=4 => format!("(exec({argv}, after: [{awaited}]){place}).stdout"),
+            5..=7 => format!("{name}.stdout | take(1) | map(byte => 0) | each(x => (exec({argv}){place}).stdout)"),
+            _ => format!("if {awaited} >= 0 {{ (exec({argv}){place}).stdout }} else {{ \"\" | bytes() }}"),
         };
         self.bind(scope, Kind::Bytes, script.prelude + TAIL_BYTES_MAX, &call);
     }

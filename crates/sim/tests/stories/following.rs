@@ -101,3 +101,37 @@ fn a_live_command_that_is_lost_is_the_one_that_is_named() {
         assert_eq!(run.outcomes()[0].subgraph.as_deref(), Some("victim/exec"));
     });
 }
+
+/// Each attempt at `deploy` begins with the same bytes, and the first is lost once `smoke` has passed.
+fn is_taken_back_early(deployed: &str, waiting: &str) {
+    let deploy = r#"(exec(["deploy", "prelude=400", "differs_from=300"]) on engine()).stdout"#;
+    let deployed = deployed.replace("DEPLOY", deploy);
+    let smoke = waiting.replace("SMOKE", SMOKE);
+    let program =
+        format!("let deployed = {deployed}\nlet smoke = {smoke}\nconcat(deployed, smoke) | write(\"released\")");
+    story(&program).tell(|run| {
+        ["deploy", "ahead"].into_iter().for_each(|name| run.keep_running(name));
+        run.until(|run| run.successes("smoke") == 1);
+        run.wait_ms(400);
+        run.lose("deploy");
+        run.until(|run| run.starts("deploy") == 2);
+        run.finish();
+        assert_eq!((run.starts("deploy"), run.starts("smoke")), (2, 2), "{program}");
+    });
+}
+
+const AFTER_THE_START: &str = "(exec(SMOKE, after: [(deployed | take(1) | count()) on engine()]) on engine()).stdout";
+/// An item that has been joined is forgotten, so another stays ahead of it.
+const ITEM_OF_THE_START: &str = r#"deployed | take(2) | enumerate()
+    | each(it => if it.index == 0 { exec(["ahead", "prelude=4"]).stdout } else { exec(SMOKE).stdout }, width: 2)"#;
+const DEPLOYMENTS: [&str; 3] = ["DEPLOY", "range(1) | each(n => DEPLOY)", r#"concat("" | bytes(), DEPLOY) | xor(1)"#];
+
+#[test]
+fn so_is_what_waits_only_for_the_start_of_its_output() {
+    DEPLOYMENTS.into_iter().for_each(|deployed| is_taken_back_early(deployed, AFTER_THE_START));
+}
+
+#[test]
+fn so_is_an_item_that_was_cut_from_its_output() {
+    DEPLOYMENTS.into_iter().for_each(|deployed| is_taken_back_early(deployed, ITEM_OF_THE_START));
+}

@@ -105,7 +105,8 @@ impl Execution {
         while let Some(watcher) = self.named_watcher(id, number, place) {
             (pos, place) = (Span::between(Pos::START, self.streams.pos(watcher)).end_from(pos), place + 1);
         }
-        self.streams.adopt_ending(out, Ending { pos: pos.with_end(End::Full), pieces: None });
+        self.streams
+            .adopt_ending(out, Ending { pos: pos.with_end(End::Full), marks: Default::default(), pieces: None });
         End::Full
     }
 }

@@ -2,9 +2,10 @@
 
 use super::lingering::Joined;
 use super::{Item, Join};
-use crate::checkpoints::{Checkpoint, End, Pos};
+use crate::checkpoints::{Checkpoint, End, Pos, Stamp};
 use crate::execution::Execution;
-use crate::execution::NodeId;
+use crate::execution::{NodeId, State};
+use crate::plan::Contents;
 use crate::streams::{Next, Part, ReaderId, Reading};
 use offshoot_graph::{Failure, Shape};
 
@@ -120,10 +121,23 @@ impl Execution {
                     if let (false, Part::Here(piece)) = (is_result, &pieces[0].0) {
                         self.note_needed_failure(id, piece);
                     }
+                    self.streams.mark(out, self.stamp_of_head(id));
                     self.streams.forward(out, from, pieces.into_iter().filter(|_| !dropping));
                 }
             }
         }
+    }
+
+    /// For what the head item gives. If that rests on the item alone, a replay has the same.
+    fn stamp_of_head(&self, id: NodeId) -> Stamp {
+        let node = &self.nodes[id];
+        let State::Each(each) = &node.state else { unreachable!("it is a running each") };
+        let varies = |&outer: &ReaderId| self.streams.is_nondeterministic(self.streams.stream_of(outer));
+        let is_plain = !node.step().contents.has(Contents::COMMAND)
+            && each.links.is_none()
+            && !node.inputs()[1..].iter().any(varies)
+            && each.items[0].body.is_none_or(|body| self.streams.marks(body).is_uniform());
+        each.items[0].frame.filter(|_| is_plain).map_or(each.stamp, |frame| self.frame_stamp(frame))
     }
 
     /// The head item took back some of what was joined.
@@ -134,6 +148,7 @@ impl Execution {
         join.barriers.retain(|(inside, _)| inside.offset <= offset);
         let (reader, (inside, joined)) = (join.reader, join.barriers.last().copied().unwrap_or(item_start));
         self.streams.seek(reader, inside);
+        self.renew_stamp(id);
         if port == self.results(id).len() {
             self.each(id).head_failure = None;
         }

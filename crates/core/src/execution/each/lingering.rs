@@ -111,6 +111,7 @@ impl Execution {
 
     /// Makes this item the head, with nothing of it joined.
     pub(super) fn rejoin(&mut self, id: NodeId, number: u64) {
+        self.renew_stamp(id);
         let each = self.each(id);
         while each.head > number {
             let Joined { item, starts } = each.lingering.pop_back().expect("it lingers");

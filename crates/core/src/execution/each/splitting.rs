@@ -74,7 +74,7 @@ impl Execution {
         let start = self.streams.pos(reader);
         let is_opened = self.streams.is_opened(self.streams.stream_of(reader));
         let peek = if is_opened { Streams::peek } else { Streams::peek_headers };
-        let piece = match peek(&mut self.streams, reader, has_place.into()) {
+        let (piece, Pos { mark, .. }) = match peek(&mut self.streams, reader, has_place.into()) {
             Next::Wait => return false,
             Next::Barrier => return true,
             Next::End => {
@@ -85,7 +85,7 @@ impl Execution {
                 }
                 return false;
             }
-            Next::Pieces(mut pieces) => pieces.swap_remove(0).0,
+            Next::Pieces(mut pieces) => pieces.swap_remove(0),
         };
         let (value, piece) = match piece {
             Piece::Data(batch) => {
@@ -98,7 +98,8 @@ impl Execution {
             Piece::FileStart(header) => (file::record_of(&header), Piece::FileStart(header)),
             Piece::FileEnd => unreachable!("a file ends only after it starts"),
         };
-        self.streams.advance(reader, start.after_in(self.streams.file_form(self.streams.stream_of(reader)), &piece));
+        let read = start.after_in(self.streams.file_form(self.streams.stream_of(reader)), &piece);
+        self.streams.advance(reader, Pos { mark, ..read });
         match is_linked {
             true => self.add_linked_item(id, start, value, &piece),
             false => self.start_item(id, start, value, &piece),
@@ -106,10 +107,11 @@ impl Execution {
         true
     }
 
-    /// What stands for an item in paths, if it could differ between attempts.
+    /// What stands for the item that has just been read in paths, if it could differ between attempts.
     pub(super) fn item_key(&self, id: NodeId, piece: &Piece) -> Option<u64> {
         let items = self.streams.stream_of(self.items_reader(id));
-        let digest = || Pos::START.after_in(self.streams.file_form(items), piece).digest;
+        let stamp = self.streams.pos(self.items_reader(id)).mark;
+        let digest = || stamp.mark(Pos::START.after_in(self.streams.file_form(items), piece).digest);
         self.streams.is_nondeterministic(items).then(|| checkpoints::key(digest()))
     }
 
@@ -158,6 +160,7 @@ impl Execution {
             let body = self.add_stream(Producer::Item(id, number), &plan.wires[0]);
             self.streams.set_retained(body, restarts || plan.wires[0].is_reread);
             self.streams.set_remaking(body, Remaking::Restarting);
+            self.streams.mark(body, self.streams.pos(self.items_reader(id)).mark);
             if parcel.is_none() {
                 self.produce_file_edge(body, piece.clone());
             }
@@ -224,6 +227,7 @@ impl Execution {
         for (part, pos) in pieces.into_iter().take_while(|(part, _)| !part.is_parcel()) {
             let from = self.streams.pos(reader);
             self.streams.advance(reader, pos);
+            self.streams.mark(body, pos.mark);
             if matches!(part, Part::Here(Piece::FileEnd)) {
                 let parcel = self.each(id).items.back_mut().and_then(|item| item.parcel.as_mut());
                 let (ended, files) =
