@@ -6,9 +6,14 @@ Status: open
 - **How it showed:** With the same bytes, a pause decides whether the run succeeds: (a) a built-in fails just past what
   `head` needs; (b) a step fails on output that a caught command takes back.
 - **Cause:** (a) A command doesn't say how much it needed. (b) The failure wasn't held.
-- **Tried:** (b) is fixed with [retry-garbage-ends-run](retry-garbage-ends-run.md). For (a), two designs were weighed
-  and neither was built. Always reading such an input to its end hangs `tail -f | ... | head -1`, which works today.
-  Dropping the failure if the command exits needs to know that it isn't waiting for more, and an empty pipe doesn't
-  tell: a command that has read all and still works looks the same as one that waits.
+- **Tried:** (b) is fixed with [retry-garbage-ends-run](retry-garbage-ends-run.md). For (a), a rule that ignores timing must
+  count such a failure always or never.
+  - Always: this was built for every input that is known to end, which was then read on after the command's exit. It gave one
+    status with and without a pause. It was undone, since `range(1_000_000_000_000) | to_json() | exec(["head", "-n", "2"])`
+    no longer ended, and a bad line far beyond what `head` needs failed a run that passes today. On `stdin()` it can't be
+    had at all: `tail -f | ... | head -1` must end, and until it does it looks just like a pause before a bad line.
+  - Never, unless the command was waiting for more: a pipe doesn't tell that. A command that has read all and still works looks
+    the same as one that waits, and in `cat | head -1` one process does wait. A false end, or a byte of bait, would let the
+    command act on input that it was never given.
 - **Test:** For (b), `nor_does_one_that_fails_on_what_a_caught_command_takes_back`
   (crates/cli/tests/runs/contract/caught.rs).

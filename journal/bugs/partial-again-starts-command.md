@@ -1,8 +1,13 @@
 # partial-again-starts-command
 
-Status: open
+Status: fixed
 
-- **Found by** a model, as what remains after the fix of [again-goes-in-circles](again-goes-in-circles.md).
-- **How it shows.** `resume` with only some of the `--again` names that it needs can start one `once` command and then stop it.
-  It has no test yet.
-- **Tried.** Nothing beyond that fix.
+- **Found by:** a model, as what remained after the fix of [again-goes-in-circles](again-goes-in-circles.md). A model worked
+  on the fix.
+- **How it showed:** `resume` with only some of the `--again` names that it needed started one `once` command, and stopped it
+  when the next was refused.
+- **Cause:** Each claim was judged by its own name.
+- **Fix:** No `once` or `live` command starts while the journal names another that was cut off, and isn't allowed. A run of an
+  earlier release has no such names.
+- **Test:** `no_once_command_starts_while_another_still_needs_its_name_given` (crates/cli/tests/runs/faults/again.rs).
+- **Cost:** Such a `resume` fails sooner, and asks for a name even if that command would never have been reached.

@@ -8,4 +8,6 @@ Status: open
 - **Cause:** A cut needs a barrier of the first to fall where an item of the second ends.
 - **Tried:** Nothing was built. Storing the first one's outputs would make the stream deterministic, but stored streams
   are never removed, so an endless run would only fill the disk instead. A real fix has the cutter keep its unfinished
-  item in a checkpoint, which may be far over their limit of 16 KiB.
+  item in a checkpoint, which may be far over their limit of 64 KiB.
+  The first case began to pass when that limit rose from 16 KiB: a piece then ended near enough to the end of a batch
+  once in 21 MB, by chance. With `skip(500)` between equal pieces none does, and 0 bytes are acknowledged as before.

@@ -7,7 +7,7 @@ Status: fixed
   before the retry.
 - **Cause:** A failure counted as soon as it was needed, though its input could still be taken back.
 - **Fix:** A built-in or a command that fails on such an input passes over the rest of that attempt, or item, first
-  (`execution/revoking.rs`). The failure of an `each`'s item, or one on a value that was taken early, doesn't wait yet.
+  (`execution/revoking.rs`). For the item of an `each`, see [retry-garbage-fails-item](retry-garbage-fails-item.md).
 - **Test:** `a_step_that_fails_on_an_attempt_which_is_retried_does_not_fail_the_run`
   (crates/cli/tests/runs/contract/caught.rs).
 - **Cost:** A true failure is reported only when the command before it has ended.

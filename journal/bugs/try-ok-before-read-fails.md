@@ -9,4 +9,4 @@ Status: fixed
   the `try`. It doesn't wait for a source's stream that the `try` hands on: all of that would have to be spooled before a
   reader under `if ok` could start.
 - **Test:** `ok_is_not_true_before_a_read_that_ends_the_run` (crates/cli/tests/runs/meanings/sources.rs).
-- **Cost:** `ok` comes later. A stream that is handed on can still end the run after a true `ok`.
+- **Cost:** `ok` comes later. For a stream that is handed on, see [try-ok-before-stream-fails](try-ok-before-stream-fails.md).

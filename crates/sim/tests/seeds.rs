@@ -34,6 +34,15 @@ fn every_promise_holds_while_faults_hit() {
     }
 }
 
+/// In the first an `each` is replayed for one output after its other is acknowledged. In the second a `live` command
+/// starts again, and is committed before one of its stores has reported.
+#[test]
+fn seeds_that_once_diverged_pass() {
+    for seed in [900_827, 5_000_445] {
+        assert_eq!(simulate(seed, &Options::default(), None).failure, None, "replay with --seed {seed}");
+    }
+}
+
 /// Faults fall closer together in a small program, and hit more of it.
 #[test]
 fn they_hold_in_small_programs() {
@@ -152,4 +161,9 @@ fn stream_data_may_arrive_in_any_order() {
     for seed in 0..SEEDS / 10 {
         assert_eq!(simulate(seed, &options, None).failure, None, "replay with --seed {seed} --overtaking");
     }
+}
+
+#[test]
+fn a_lost_live_command_whose_input_has_since_failed_is_not_skipped() {
+    assert_eq!(simulate(311_183_525, &Options::default(), None).failure, None);
 }

@@ -186,7 +186,9 @@ impl Claims {
                 "the run writes to `stdout` twice. Join the streams first, with `concat` or as the result of `each`",
             );
         }
-        self.clash(path, format!("the run writes `{}` twice. Give each output its own path", path.display()))
+        let advice =
+            "Give each output its own path. Start a new run for that, since `resume` keeps what this one has saved";
+        self.clash(path, format!("the run writes `{}` twice. {advice}", path.display()))
     }
 
     fn clash<T>(&self, path: &Path, message: String) -> Result<T> {

@@ -119,6 +119,12 @@ impl Store {
         }
     }
 
+    /// For a resumed run: fails if its saved `stdin()` had ended, and this process is given another input.
+    pub fn check_input(&self) -> Result<(), Fault> {
+        let root = self.root()?;
+        root.stdin.check_offer(root)
+    }
+
     /// The process has been signalled to stop. Whatever feeds `stdin()` may have been too, so its end no longer counts.
     pub fn note_signal(&self) {
         self.root.iter().for_each(|root| root.stdin.note_signal());
@@ -217,6 +223,7 @@ impl Store {
     /// Does all that could still fail a run that has succeeded, and leaves the store open.
     pub fn confirm_success(&self) -> Result<(), Fault> {
         let root = self.root()?;
+        root.stdin.verdict_on_offer()?;
         root.stdout.drain(root, true)?;
         self.check_outputs()?;
         root.journal.sync()

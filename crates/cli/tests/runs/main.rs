@@ -60,6 +60,7 @@ mod contract {
 
 /// Engines that die, freeze, are cut off or are moved.
 mod faults {
+    mod again;
     mod cancel;
     mod commands;
     mod durability;

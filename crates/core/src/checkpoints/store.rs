@@ -84,7 +84,11 @@ impl CheckpointStore {
                 if checkpoint.done && checkpoint.sink.is_some() {
                     entry.checkpoints = Vec::new();
                 }
-                entry.committed = Some(checkpoint);
+                // A cut leaves out a reader that has yet to report, and may then have an older place for its producer.
+                let is_later = |old: &Arc<Checkpoint>| !old.done && old.progress() > checkpoint.progress();
+                if !entry.committed.as_ref().is_some_and(is_later) {
+                    entry.committed = Some(checkpoint);
+                }
             }),
             Update::ForgetItems { each, below } => self.forget_items(each, below),
             Update::Settled { path, end } => entries.change(path, |entry| entry.settled = end),
@@ -201,6 +205,13 @@ mod tests {
         assert_eq!(offsets(&store, &[0]), [5]);
         store.remove(&[], |_, committed| committed);
         assert!(store.is_empty());
+    }
+
+    #[test]
+    fn what_is_committed_never_goes_back() {
+        let mut store = store_with(&[]);
+        [5, 4].into_iter().for_each(|offset| store.apply(Update::Committed { path: vec![0], checkpoint: at(offset) }));
+        assert_eq!(offsets(&store, &[0]), [5]);
     }
 
     #[test]

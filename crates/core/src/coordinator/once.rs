@@ -56,24 +56,31 @@ impl Coordinator {
         {
             return freeze.held.push((from, id));
         }
-        let is_allowed = self.settings.again.iter().any(|given| is_within(name, given) || is_within(given, name));
-        let refusal = if !self.once.started_here.insert(path.clone()) {
-            Some("had started when it was lost")
-        } else if self.settings.is_state_a_copy && !is_allowed && !self.once.started.contains(&path) {
-            Some("may have started unrecorded, since the run's state is a copy or was restored")
+        const CUT_OFF: &str = "has started before, and no success of it was saved";
+        let (once, again) = (&self.once, &self.settings.again);
+        let is_allowed = |name: &str| again.iter().any(|given| is_within(name, given) || is_within(given, name));
+        let refusal = if once.started_here.contains(&path) {
+            Some((name, "had started when it was lost"))
+        } else if once.started.contains(&path) && !is_allowed(name) {
+            Some((name, CUT_OFF))
+        } else if self.settings.is_state_a_copy && !is_allowed(name) {
+            Some((name, "may have started unrecorded, since the run's state is a copy or was restored"))
         } else {
-            (!self.once.started.insert(path.clone()) && !is_allowed)
-                .then_some("has started before, and no success of it was saved")
+            // The refusal of that one would stop this one half-way.
+            let mut cut_off = once.unfinished.iter().filter(|(other, _)| !once.started_here.contains(*other));
+            cut_off.find(|(_, other)| !is_allowed(other)).map(|(_, other)| (other.as_str(), CUT_OFF))
         };
-        if let Some(why) = refusal {
+        if let Some((name, why)) = refusal {
             // Naming one at a time would start each only to stop it at the next.
             let others = self.once.unfinished.values().filter(|other| *other != name);
             // Earlier releases journalled no names.
-            let is_nameless = !self.once.unfinished.contains_key(&path);
+            let is_nameless = !once.unfinished.values().any(|known| known == name);
             let others = others.chain(self.settings.again.iter().filter(|_| is_nameless));
             let message = format!("this command {why}, and it may run only once. {}", advice(name, others));
             return self.end_run(Outcome::of(name, Status::Failed, &message));
         }
+        self.once.started.insert(path.clone());
+        self.once.started_here.insert(path.clone());
         self.once.running.insert(path.clone(), from.id);
         self.broker.pin(from.id);
         self.once.unfinished.insert(path.clone(), name.into());

@@ -9,8 +9,9 @@ use crate::execution::Execution;
 use crate::io::{Reserved, Stepped, Unstarted, Work};
 use crate::plan::Contents;
 use crate::streams::{Next, Part, ReaderId, Waiting};
+use crate::wire::ToRoot;
 use crate::{Action, Digests, Job, JobDone, Outcome, Status, Time, Wait};
-use offshoot_graph::{Failure, Op, Piece, Value, item};
+use offshoot_graph::{Failure, Op, Piece, Shape, Type, Value, item};
 use offshoot_treatment::{Cost, Failing, Fault, Hidden, Input, Memory, Output, Reads, Role, Skim, Treatment, Want};
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,6 +57,9 @@ pub(crate) struct BuiltinRun {
     reserved: Option<Reserved>,
     /// What its last step took without having announced it.
     unforeseen_bytes: u64,
+    /// The message of a caught failure may quote a secret, and only the root knows them all.
+    masking: Option<u64>,
+    pub(super) masked: Option<String>,
 }
 
 impl BuiltinRun {
@@ -141,6 +145,8 @@ impl Execution {
             is_shedding: false,
             reserved: None,
             unforeseen_bytes: 0,
+            masking: None,
+            masked: None,
         };
         self.nodes[id].state = State::Builtin(Box::new(run));
         self.perform(id, Work::Start(Box::new(unstarted)), cost != Cost::Blocking, self.reserve(0, 0))?;
@@ -337,6 +343,21 @@ impl Execution {
 
     pub(super) fn halt_builtin(&mut self, run: &BuiltinRun) {
         run.idle_ticket.into_iter().for_each(|ticket| self.waiters.remove_idle(ticket));
+        run.masking.inspect(|request| _ = self.masking.remove(request));
+    }
+
+    /// `None` until the root has answered. A stored run of an earlier edition may have acknowledged it as it is.
+    fn masked(&mut self, id: NodeId, message: String) -> Option<String> {
+        if self.nodes[id].plan.edition < offshoot_graph::Edition::Fourth {
+            return Some(message);
+        }
+        if self.builtin(id).masking.is_none() {
+            let request = self.outbox.new_id();
+            self.builtin(id).masking = Some(request);
+            self.masking.insert(request, id);
+            self.outbox.tell_root(ToRoot::Mask { id: request, text: message.into() });
+        }
+        self.builtin(id).masked.take()
     }
 
     /// Whether it holds a sink's end back for its `after`. Only a group's last cut includes such a step.
@@ -378,6 +399,7 @@ impl Execution {
                 self.hold(id, Outcome::of(&self.node_name(id), Status::Failed, &why), in_stream);
             }
             Some(Failing::Own(why)) => {
+                let Some(why) = self.masked(id, why) else { return };
                 let failure = Failure::new(&self.node_name(id), &why, None).to_value();
                 let stamp = self.last_stamp(id);
                 self.streams.mark(self.nodes[id].outs[1], stamp);
@@ -496,10 +518,17 @@ impl Execution {
         let due = run.moved - run.checkpointed >= every || now >= run.checkpointed_at + interval;
         if due || run.role == (Role::Sink { live: true }) {
             self.checkpoint_builtin(id, false);
-        } else if run.idle_checkpoint_at.is_none() && self.holds_source_back(id) {
+        } else if run.idle_checkpoint_at.is_none() && (self.holds_source_back(id) || self.holds_files_back(id)) {
             self.builtin(id).idle_checkpoint_at = Some(now + interval);
             self.set_alarm(now + interval, id);
         }
+    }
+
+    /// Whether it is a sink whose finished files would appear with its next checkpoint.
+    fn holds_files_back(&self, id: NodeId) -> bool {
+        let node = &self.nodes[id];
+        let has_files = || *self.streams.shape(self.streams.stream_of(node.inputs()[0])) == Shape::Stream(Type::File);
+        node.is_sink() && !node.step().nondeterministic && has_files()
     }
 
     fn checkpoint_if_idle(&mut self, id: NodeId) {

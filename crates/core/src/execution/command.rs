@@ -165,7 +165,7 @@ impl Execution {
         spec.read = STREAMS.map(|output| self.is_read(id, output));
         let status_read = self.is_read(id, CommandOutput::Status);
         let retries = spec.retries;
-        self.nodes[id].failures = self.failures_at_owner(id).unwrap_or(self.nodes[id].failures);
+        self.recall_failures(id);
         spec.salvage =
             command.on_failure == OnFailure::Catch && !command.is_searched && self.nodes[id].failures >= retries;
         let paused_until =
@@ -195,7 +195,7 @@ impl Execution {
             is_announced: false,
             memento: None,
             id: self.outbox.new_id(),
-            stamp: self.new_stamp(),
+            stamp: self.new_stamp(id),
             feeds: vec![Feed::Ready; self.nodes[id].inputs().len()],
             reading: [false; 3],
             stoppable: spec.check.is_none() && !status_read && spec.read.contains(&true),
@@ -600,9 +600,14 @@ impl Execution {
         }
     }
 
+    /// Whether it is a live command that readers may have some output of, from this attempt or an earlier one.
+    fn is_followed(&mut self, id: NodeId) -> bool {
+        self.is_live(id) && (self.command(id).has_started() || !self.nodes[id].checkpoints.is_empty())
+    }
+
     /// How much it had printed when its input failed is down to timing, so that is taken back.
     fn skip_command(&mut self, id: NodeId, end: End) {
-        if self.is_live(id) && self.command(id).has_started() {
+        if self.is_followed(id) {
             // Its readers have some of its output, and so can't be skipped.
             if end == End::Failed {
                 // `resume` tries that failure again, so no `try` may make a result of it.
@@ -676,15 +681,18 @@ impl Execution {
             }
             CommandEvent::Output { output, pieces } => {
                 let out = self.nodes[id].outs[output as usize];
-                let emits = || matches!(&self.nodes[id].step().node.op, Op::Command(it) if it.has(CommandOption::Emit));
-                if output == CommandOutput::Files && self.streams.head(out).offset == 0 && !emits() {
+                let emits = matches!(&self.nodes[id].step().node.op, Op::Command(it) if it.has(CommandOption::Emit));
+                if output == CommandOutput::Files && self.streams.head(out).offset == 0 && !emits {
                     self.report_milestone(id, Milestone::Delivered);
                 }
                 self.command(id).reading[output as usize] = false;
                 let offset = self.streams.head(out).offset;
                 self.command(id).memento.iter_mut().for_each(|it| it.add_output(output as usize, offset, &pieces));
                 let out = self.nodes[id].outs[output as usize];
-                if self.is_live(id) {
+                if self.is_live(id) && output == CommandOutput::Files && !emits {
+                    // Kept files are saved all together, since another attempt gives them again under the same names.
+                    self.streams.produce(out, pieces);
+                } else if self.is_live(id) {
                     self.produce_live(id, out, pieces, output == CommandOutput::Files);
                 } else {
                     self.produce_stamped(id, out, pieces);
@@ -740,8 +748,11 @@ impl Execution {
 
     pub(super) fn on_masked(&mut self, command: u64, text: &[u8]) {
         let Some(id) = self.masking.remove(&command) else { return };
-        let run = self.command(id);
-        (run.is_masking, run.last_logged) = (false, text.into());
+        match &mut self.nodes[id].state {
+            State::Command(run) => (run.is_masking, run.last_logged) = (false, text.into()),
+            State::Builtin(run) => run.masked = Some(String::from_utf8_lossy(text).into()),
+            _ => unreachable!("a step that is halted no longer waits for this"),
+        }
         self.wake(id);
     }
 
@@ -753,6 +764,7 @@ impl Execution {
         self.report_milestone(id, if is_accepted { Milestone::Delivered } else { Milestone::Failed });
         let (code, message) = match outcome {
             CommandOutcome::Accepted(code) => {
+                self.report_failures(id, 0);
                 let (run, last) = (self.command(id), Value::Int(code));
                 let status = if run.steps.is_empty() {
                     last
@@ -779,8 +791,12 @@ impl Execution {
             if self.failures_at_owner(id).is_some() {
                 return self.hand_back(id);
             }
+            self.report_failures(id, self.nodes[id].failures);
             // Readers that stayed ahead of it might be rolled back later, when its new output is already gone.
             return self.go_back(id, Going::ToRollBack, |_| false);
+        }
+        if self.command(id).retries > 0 {
+            self.report_failures(id, 0);
         }
         self.fail_command(id, &message, Some(code));
     }
@@ -807,11 +823,11 @@ impl Execution {
         };
         let message = &format!("{message}{advice}");
         let failure = Failure::new(&self.step_name(id), message, exit_code);
-        let is_followed = self.is_live(id) && self.command(id).has_started();
+        let is_followed = self.is_followed(id);
         match self.command(id).on_failure {
             OnFailure::KeepGoing if !is_followed => self.fail_step(id, failure, true),
             OnFailure::EndRun | OnFailure::KeepGoing => {
-                self.fail(Outcome { exit_code, ..Outcome::of(&failure.name, Status::Failed, message) })
+                self.fail_node(id, Outcome { exit_code, ..Outcome::of(&failure.name, Status::Failed, message) })
             }
             OnFailure::Catch => {
                 let failure = failure.with_log(&self.command(id).last_logged);

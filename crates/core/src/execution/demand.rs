@@ -45,6 +45,8 @@ pub(super) struct Held {
     in_stream: bool,
     /// Whether it is needed, and only waits to hear whether its input is taken back.
     is_needed: bool,
+    /// Whether it is left to an `each` around the step.
+    is_passed_on: bool,
 }
 
 /// One trace downstream.
@@ -81,14 +83,36 @@ impl Execution {
         let inputs = 0..self.nodes[id].inputs().len();
         let (revocable, others): (Vec<_>, Vec<_>) = inputs.partition(|&input| has_read && self.is_revocable(id, input));
         if is_needed && revocable.is_empty() {
-            return self.fail(outcome);
+            return self.fail_node(id, outcome);
         }
         if !in_stream && revocable.is_empty() {
             self.seek_inputs(id);
         }
         self.halt(id);
         others.into_iter().for_each(|input| self.streams.stop(self.nodes[id].inputs()[input]));
-        self.nodes[id].state = State::Holding(Box::new(Held { outcome, in_stream, is_needed }));
+        self.nodes[id].state = State::Holding(Box::new(Held { outcome, in_stream, is_needed, is_passed_on: false }));
+        self.review_held(id);
+    }
+
+    /// The failure counts, unless the item that the node is in is taken back.
+    pub(super) fn fail_node(&mut self, id: NodeId, outcome: Outcome) {
+        let frame = self.nodes[id].frame;
+        if self.revoker_of(frame).is_some() {
+            self.halt(id);
+            let held = Held { outcome: outcome.clone(), in_stream: false, is_needed: true, is_passed_on: true };
+            self.nodes[id].state = State::Holding(Box::new(held));
+        }
+        self.fail_frame(frame, outcome);
+    }
+
+    /// Stops an `each` one of whose items has failed, until it has heard out the attempt that the item came from.
+    pub(super) fn hold_for_item(&mut self, id: NodeId, outcome: Outcome) {
+        self.checkpoint_each(id);
+        self.halt(id);
+        self.release_pools(id);
+        self.nodes[id].inputs()[1..].iter().for_each(|&outer| self.streams.stop(outer));
+        let held = Held { outcome, in_stream: false, is_needed: true, is_passed_on: false };
+        self.nodes[id].state = State::Holding(Box::new(held));
         self.review_held(id);
     }
 
@@ -97,6 +121,7 @@ impl Execution {
         let State::Holding(held) = &node.state else { unreachable!("it holds a failure") };
         let outcome = held.outcome.clone();
         let need = match held.in_stream.then(|| node.outs[0]) {
+            _ if held.is_passed_on => return,
             _ if held.is_needed => Need::All,
             Some(out) if self.streams.is_unwanted(out) => return self.finish(id, End::Short, Bytes::new(), Cut::new()),
             Some(out) => self.need_of(out, trace),
@@ -110,7 +135,7 @@ impl Execution {
         }
         let count = self.nodes[id].inputs().len();
         if (0..count).filter(|&input| self.hear_out(id, input)).count() == count {
-            self.fail(outcome);
+            self.fail_node(id, outcome);
         }
     }
 

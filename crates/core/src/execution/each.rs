@@ -80,6 +80,10 @@ pub(crate) struct Each {
     head_failure: Option<Failure>,
     /// For its outputs. It is new whenever an item has to run again, or to be joined again.
     pub(super) stamp: Stamp,
+    /// The last barrier in the stream of items. No retry upstream takes back what is before it.
+    firm: u64,
+    /// An item whose failure ends the run, unless it is taken back.
+    failed_item: Option<(u64, Box<Outcome>)>,
     /// If its items wait for one another.
     links: Option<Box<linking::Links>>,
 }
@@ -140,7 +144,7 @@ impl Execution {
             keeper
         });
         let keepers = keepers.collect();
-        let stamp = self.new_stamp();
+        let stamp = self.new_stamp(id);
         let node = &mut self.nodes[id];
         let head = node.checkpoints.last().map_or(0, |checkpoint| head_of(checkpoint));
         node.state = State::Each(Box::new(Each {
@@ -173,6 +177,8 @@ impl Execution {
             head_is_needed: false,
             head_failure: None,
             stamp,
+            firm: 0,
+            failed_item: None,
             links: node.step().node.output_for_items().map(|_| Box::default()),
         }));
         self.run_each(id);
@@ -198,7 +204,27 @@ impl Execution {
         item.body.into_iter().for_each(|body| self.remove_stream(body));
     }
 
+    /// For the item whose value ends at `read`.
+    pub(super) fn is_item_revocable(&self, id: NodeId, read: Pos) -> bool {
+        let (State::Each(each), reader) = (&self.nodes[id].state, self.items_reader(id)) else { return false };
+        self.is_revocable(id, 0)
+            && read.offset > each.firm
+            && !self.streams.pos(reader).ended()
+            && !self.streams.is_settled_at(reader, read)
+    }
+
+    pub(super) fn note_failed_item(&mut self, id: NodeId, number: u64, outcome: Outcome) {
+        let failed = &mut self.each(id).failed_item;
+        if failed.as_ref().is_none_or(|(first, _)| number < *first) {
+            *failed = Some((number, outcome.into()));
+        }
+        self.wake(id);
+    }
+
     pub(super) fn run_each(&mut self, id: NodeId) {
+        if let Some((_, outcome)) = self.each(id).failed_item.take() {
+            return self.hold_for_item(id, *outcome);
+        }
         if self.is_linked(id) {
             self.split_items(id);
             self.run_links(id);
@@ -264,7 +290,7 @@ impl Execution {
     }
 
     fn renew_stamp(&mut self, id: NodeId) {
-        self.each(id).stamp = self.new_stamp();
+        self.each(id).stamp = self.new_stamp(id);
     }
 
     /// Finds the first item that isn't done, after a change to this one.
@@ -436,6 +462,8 @@ impl Execution {
         let read = self.streams.pos(reader).with_end(End::NotYet);
         let each = self.each(id);
         let dropped = each.items.split_off((number - each.head) as usize);
+        each.failed_item.take_if(|(failed, _)| *failed >= number);
+        each.firm = each.firm.min(dropped.front().map_or(read, |item| item.start).offset);
         each.running -= dropped.iter().filter(|item| item.done.is_none()).count() as u64;
         (each.exhausted, each.ended_until, each.front) = (false, None, each.front.min(number));
         if !dropped.is_empty() {

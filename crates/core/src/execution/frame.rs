@@ -50,6 +50,7 @@ pub(super) struct Guest {
     pub contest: Option<Box<super::contests::Contest>>,
     /// As in [`crate::wire::Start`].
     pub failures: Option<i64>,
+    pub earlier_failures: super::retries::Failures,
     pub premises: Premises,
     /// For each input, the command to name if a replay of it differs.
     pub suspects: Vec<Option<String>>,

@@ -86,6 +86,7 @@ impl Execution {
             turn: None,
             contest,
             failures: start.failures,
+            earlier_failures: start.earlier_failures,
             premises: start.premises,
             suspects: start.suspects,
             senders: senders.clone(),

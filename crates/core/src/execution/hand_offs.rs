@@ -154,6 +154,7 @@ impl Execution {
             checkpoints,
             pooled,
             failures,
+            earlier_failures: self.failures_in(id),
         };
         start.digest = start.compute_digest(attempt);
         self.placement.tell_delegate(hand_off, ToDelegate::Start(Box::new(start)));
@@ -269,6 +270,8 @@ impl Execution {
             }
             ToOwner::Aligned { checkpoint, .. } => self.checkpoint_scope(id, Arc::unwrap_or_clone(checkpoint)),
             ToOwner::Commit(commit) => self.pass_commit(node.frame, Some(id), commit),
+            ToOwner::Failures { path, count } => self.pass_failures(id, path, count),
+            ToOwner::Failed(outcome) => self.fail_frame(node.frame, *outcome),
             ToOwner::Retry => self.placement.retry_elsewhere(hand_off),
             ToOwner::TurnOver { length, round_trip } => self.placement.on_turn_over(hand_off, length, round_trip),
             ToOwner::GivenBack => self.placement.on_given_back(hand_off),

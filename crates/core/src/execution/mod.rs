@@ -33,6 +33,7 @@ mod node;
 mod queueing;
 mod recovery;
 mod remembering;
+mod retries;
 mod revoking;
 mod routing;
 mod saving;

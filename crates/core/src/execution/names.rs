@@ -120,6 +120,7 @@ impl Execution {
             items: self.item_numbers(id),
             needs: self.needs_around(id),
             stamp: self.body_stamp(id),
+            is_revocable: self.revoker_of(self.nodes[id].frame).is_some(),
         }
     }
 

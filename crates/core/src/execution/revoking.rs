@@ -1,16 +1,38 @@
 //! A step may fail on data that is then taken back with no fault at all, such as the error page that a download prints
-//! before it is retried. So its failure counts only once the attempt that gave the data has ended.
+//! before it is retried. So its failure counts only once the attempt that gave the data has ended. A step
+//! in an item that was cut from such data leaves its failure to the `each`, which does the waiting.
 
-use super::{Execution, NodeId};
+use super::{Execution, FrameId, NodeId, Parent};
+use crate::Outcome;
 use crate::plan::Contents;
 use crate::streams::{Next, Reading};
+use crate::wire::ToOwner;
 
 impl Execution {
     /// Whether an input may still be taken back, and is known to end.
     pub(super) fn is_revocable(&self, id: NodeId, input: usize) -> bool {
         let node = &self.nodes[id];
         let wire = &node.plan.wires[node.step().node.inputs[input] as usize];
-        wire.nondeterministic && wire.risks.has(Contents::REVOCABLE) && !wire.risks.has(Contents::UNCHECKED)
+        let may_not_end = wire.risks.has(Contents::UNCHECKED.with(Contents::UNBROKEN, true));
+        wire.nondeterministic && wire.risks.has(Contents::REVOCABLE) && !may_not_end
+    }
+
+    /// The innermost item around a frame that may still be taken back, or the guest that is in one.
+    pub(super) fn revoker_of(&self, frame: FrameId) -> Option<FrameId> {
+        self.ancestry(frame).find(|&frame| match &self.frames[frame].parent {
+            &Parent::Item { node, read, .. } => self.is_item_revocable(node, read),
+            Parent::Guest(guest) => guest.place.is_revocable,
+            Parent::Run(_) | Parent::Scope { .. } => false,
+        })
+    }
+
+    /// Ends the run for a failure in the frame, now or once it is known to stand.
+    pub(super) fn fail_frame(&mut self, frame: FrameId, outcome: Outcome) {
+        let Some(revoker) = self.revoker_of(frame) else { return self.fail(outcome) };
+        match self.frames[revoker].parent {
+            Parent::Item { node, number, .. } => self.note_failed_item(node, number, outcome),
+            _ => self.tell_owner(revoker, ToOwner::Failed(outcome.into())),
+        }
     }
 
     /// Passes over an input up to the end of its present attempt, or item. Says whether it has got there.

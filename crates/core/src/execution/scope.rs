@@ -1,6 +1,7 @@
 //! A scope runs a plan on its own streams: here, or on another engine. Its neighbours can't tell which.
 
 use super::evaluator::Evaluator;
+use super::retries::Failures;
 use super::{Execution, FrameId, NodeId, Parent, Producer, State};
 use crate::checkpoints::{Checkpoint, Variation};
 use crate::placement::{HandOffId, Home};
@@ -30,11 +31,13 @@ pub(super) struct Scope {
     pub premises: Premises,
     /// If a second attempt has an engine, the senders of its inputs.
     pub understudy: Vec<ReaderId>,
+    pub failures: Failures,
 }
 
 impl Scope {
     pub fn new(body: PlanId, args: Vec<Value>) -> Self {
-        Self { body, args, site: Site::Nowhere, hand_off: None, premises: Premises::default(), understudy: Vec::new() }
+        let (premises, understudy, failures) = Default::default();
+        Self { body, args, site: Site::Nowhere, hand_off: None, premises, understudy, failures }
     }
 }
 

@@ -19,8 +19,10 @@ pub(super) fn replay_argument(ending: Ending) -> Value {
 }
 
 impl Execution {
-    pub(super) fn new_stamp(&mut self) -> Stamp {
-        Stamp::of(&(self.outbox.me.id, self.outbox.new_id()))
+    /// A step that doesn't vary has none. It may be replayed for one output after another has been acknowledged.
+    pub(super) fn new_stamp(&mut self, id: NodeId) -> Stamp {
+        let varies = self.nodes[id].step().varies;
+        if varies { Stamp::of(&(self.outbox.me.id, self.outbox.new_id())) } else { Stamp::default() }
     }
 
     pub(super) fn stamp_of(&self, first: Stamp, readers: &[ReaderId]) -> Stamp {
@@ -75,7 +77,7 @@ impl Execution {
             }
             State::Command(run) => run.stamp,
             State::Each(each) => each.stamp,
-            _ => self.new_stamp(),
+            _ => self.new_stamp(id),
         }
     }
 

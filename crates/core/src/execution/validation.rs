@@ -96,6 +96,10 @@ impl Execution {
                 let territory = territory();
                 commit.updates().try_for_each(|update| territory.validate_update(&update))
             }
+            ToOwner::Failures { path, count } => {
+                territory().step(path).and(require((0..i64::MAX).contains(count), "an impossible count"))
+            }
+            ToOwner::Failed(outcome) => require(outcome.status == crate::Status::Failed, "a failure that isn't one"),
             ToOwner::Displaced | ToOwner::Retry | ToOwner::TurnOver { .. } | ToOwner::GivenBack => Ok(()),
             ToOwner::Succeeded | ToOwner::Stalled | ToOwner::Withdrawn | ToOwner::Stopped => Ok(()),
         }

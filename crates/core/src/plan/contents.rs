@@ -1,6 +1,6 @@
 //! What a step or a graph holds, at any depth.
 
-use super::risks::{self, UNCHECKED_COMMAND, Unending};
+use super::risks::{self, Endless, ITSELF, Unending};
 use super::{Wire, bodies, setbacks};
 use offshoot_graph::CommandOption::{Duplicate, Live, Once, Repeatable, Retries, Shared};
 use offshoot_graph::{Graph, Node, OnFailure, Op, Place};
@@ -49,6 +49,8 @@ impl Contents {
     pub const TAKES_BACK: Self = Self(1 << 22);
     /// Only of a wire: a retry, or a caught command whose input fails, may take back what has come so far.
     pub const REVOCABLE: Self = Self(1 << 24);
+    /// Only of a wire: it may go on for ever, with no end of an attempt or of an item on the way.
+    pub const UNBROKEN: Self = Self(1 << 25);
     /// A hand-off to a pool that has a name. Of a wire: it comes from one, or from any hand-off in a linked item.
     pub const POOLED: Self = Self(1 << 27);
     /// A `cache: true` command, or an errand for one.
@@ -83,14 +85,14 @@ pub(super) struct Inventory<'a> {
     is_interactive: bool,
     graphs: Vec<Contents>,
     /// For each output of each of the program's own graphs.
-    unending: Vec<Vec<Unending>>,
+    unending: [Vec<Vec<Unending>>; Endless::ALL.len()],
 }
 
 impl<'a> Inventory<'a> {
     pub fn new(graphs: &[Graph], registry: &'a Registry, single: bool) -> Self {
         let mut ops = graphs.iter().flat_map(|graph| &graph.nodes).map(|node| &node.op);
         let is_interactive = ops.any(|op| matches!(op, Op::Builtin { name, .. } if name == "stdin"));
-        let unending = graphs.iter().map(|graph| vec![0; graph.outputs.len()]).collect();
+        let unending = Endless::ALL.map(|_| graphs.iter().map(|graph| vec![0; graph.outputs.len()]).collect());
         let mut inventory =
             Self { registry, single, is_interactive, graphs: vec![Contents::default(); graphs.len()], unending };
         let mut callers = vec![Vec::new(); graphs.len()];
@@ -102,9 +104,12 @@ impl<'a> Inventory<'a> {
             let ops = graphs[id].nodes.iter().map(|node| inventory.of(&node.op).with(inventory.risks(node), true));
             let contents = ops.fold(Contents::default(), |all, one| all.with(one, true));
             let contents = contents.with(Contents::REREADS, setbacks::rereads_an_input(&graphs[id], &inventory));
-            let unending = risks::unending_outputs(&graphs[id], &inventory.unending);
-            if (inventory.graphs[id], &inventory.unending[id]) != (contents, &unending) {
-                (inventory.graphs[id], inventory.unending[id]) = (contents, unending);
+            let mut has_changed = std::mem::replace(&mut inventory.graphs[id], contents) != contents;
+            for (way, known) in Endless::ALL.into_iter().zip(&mut inventory.unending) {
+                let unending = risks::unending_outputs(way, &graphs[id], known);
+                has_changed |= std::mem::replace(&mut known[id], unending) != known[id];
+            }
+            if has_changed {
                 stale.extend(&callers[id]);
             }
         }
@@ -144,14 +149,18 @@ impl<'a> Inventory<'a> {
         }
     }
 
-    /// Whether this output may come from an unchecked command, with nothing between that is known to end.
-    pub fn is_unending(&self, node: &Node, port: usize, wires: &[Wire]) -> bool {
-        let inputs: Vec<_> = node
-            .inputs
-            .iter()
-            .map(|&wire| Unending::from(wires[wire as usize].risks.has(Contents::UNCHECKED)))
-            .collect();
-        risks::unending(node, port, &inputs, &self.unending) & UNCHECKED_COMMAND != 0
+    /// The ways in which this output may never end, as risks.
+    pub fn unending(&self, node: &Node, port: usize, wires: &[Wire]) -> Contents {
+        Endless::ALL.into_iter().zip(&self.unending).fold(Contents::default(), |all, (way, known)| {
+            let inputs = node.inputs.iter().map(|&wire| Unending::from(wires[wire as usize].risks.has(way.risk())));
+            // The planner has wrapped such a source by now.
+            let is_source = way == Endless::Source
+                && self.of(&node.op).has(Contents::ENDLESS)
+                && node.inputs.is_empty()
+                && matches!(node.op, Op::Scope { place: Place::Root, .. });
+            let unending = risks::unending(way, node, port, &Vec::from_iter(inputs), known);
+            all.with(way.risk(), is_source || unending & ITSELF != 0)
+        })
     }
 
     pub fn of(&self, op: &Op) -> Contents {

@@ -125,6 +125,8 @@ pub(crate) struct Step {
     /// Whether it holds a sink, or a command whose outputs the root stores.
     pub acknowledges: bool,
     pub nondeterministic: bool,
+    /// Whether it could really give something else another time, and isn't only taken to by the graph around it.
+    pub varies: bool,
     /// Whether the values that it starts with could differ between attempts.
     pub nondeterministic_blocks: bool,
     pub group: Option<u32>,
@@ -170,7 +172,7 @@ impl Step {
 
     /// Whether its readers can tell two attempts at it apart, by their bytes or their stamps.
     pub fn differs_by_attempt(&self) -> bool {
-        self.contents.has(Contents::UNREPEATABLE) || (self.nondeterministic && self.contents.has(Contents::COMMAND))
+        self.contents.has(Contents::UNREPEATABLE) || (self.varies && self.contents.has(Contents::COMMAND))
     }
 
     /// Whether it is the scope in which the planner has wrapped a sink.

@@ -2,7 +2,7 @@
 //! would decide whether the failure is seen.
 
 use super::{Contents, Wire, bodies};
-use offshoot_graph::{Graph, Node, Op, Shape, WireId};
+use offshoot_graph::{CommandOption, Graph, Node, Op, Shape, WireId};
 use offshoot_treatment::Hidden;
 
 /// The risks of a node's outputs. `own` is what it holds or does itself.
@@ -30,40 +30,67 @@ pub(super) fn of_outputs(node: &Node, own: Contents, wires: &[Wire]) -> Contents
         .with(C::BREAKS_OFF, joins && inputs.has(C::STILLBORN))
 }
 
-/// What may keep a stream from ending: an unchecked command, in the lowest bit, or any of its graph's inputs.
+/// A way in which a stream may never end.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Endless {
+    /// It comes from an unchecked command, with nothing between that is known to end.
+    Command,
+    /// It comes from `stdin()` or a `live` command, with no command between, nor an `each`, whose items end.
+    Source,
+}
+
+impl Endless {
+    pub const ALL: [Self; 2] = [Self::Command, Self::Source];
+
+    pub fn risk(self) -> Contents {
+        if self == Self::Command { Contents::UNCHECKED } else { Contents::UNBROKEN }
+    }
+}
+
+/// What may keep a stream from ending: a step of its graph, in the lowest bit, or any of that graph's inputs.
 pub(super) type Unending = u64;
-pub(super) const UNCHECKED_COMMAND: Unending = 1;
+pub(super) const ITSELF: Unending = 1;
 
 fn input_bit(input: usize) -> Unending {
     2 << input.min(62)
 }
 
 /// For each output of a graph, given what is known so far for those of every graph.
-pub(super) fn unending_outputs(graph: &Graph, graphs: &[Vec<Unending>]) -> Vec<Unending> {
+pub(super) fn unending_outputs(way: Endless, graph: &Graph, graphs: &[Vec<Unending>]) -> Vec<Unending> {
     let mut wires: Vec<Unending> = (0..graph.inputs as usize).map(input_bit).collect();
     wires.resize(graph.wires.len(), 0);
     for node in &graph.nodes {
         let inputs: Vec<Unending> = node.inputs.iter().map(|&wire| wires[wire as usize]).collect();
         for (port, &wire) in node.outputs.iter().enumerate() {
             let is_stream = matches!(graph.wires[wire as usize], Shape::Stream(_));
-            wires[wire as usize] = if is_stream { unending(node, port, &inputs, graphs) } else { 0 };
+            wires[wire as usize] = if is_stream { unending(way, node, port, &inputs, graphs) } else { 0 };
         }
     }
     graph.outputs.iter().map(|&wire| wires[wire as usize]).collect()
 }
 
 /// For one output of a node, given the same for its inputs. What runs to its end anyway is known to end.
-pub(super) fn unending(node: &Node, port: usize, inputs: &[Unending], graphs: &[Vec<Unending>]) -> Unending {
+pub(super) fn unending(
+    way: Endless,
+    node: &Node,
+    port: usize,
+    inputs: &[Unending],
+    graphs: &[Vec<Unending>],
+) -> Unending {
     let of_inputs = |which: Unending| {
         inputs.iter().enumerate().filter(|&(at, _)| which & input_bit(at) != 0).fold(0, |all, (_, one)| all | one)
     };
     // The planner's own graphs hold one built-in.
-    let of_body = |body: u32| graphs.get(body as usize).map_or(!UNCHECKED_COMMAND, |outputs| outputs[port]);
+    let of_body = |body: u32| graphs.get(body as usize).map_or(!ITSELF, |outputs| outputs[port]);
     let inside = bodies(&node.op).fold(0, |all, body| all | of_body(body));
     match &node.op {
+        Op::Command(command) if way == Endless::Source => Unending::from(command.has(CommandOption::Live)),
+        Op::Builtin { name, .. } if way == Endless::Source && name == "stdin" => ITSELF,
+        // Its first input is that of its items.
+        Op::Each { .. } if way == Endless::Source => inputs[1..].iter().fold(inside & ITSELF, |all, one| all | one),
         Op::Command(command) => Unending::from(command.may_be_unchecked()),
-        Op::Builtin { .. } if node.outputs.len() > 1 => 0,
-        Op::Scope { .. } | Op::If { .. } => (inside & UNCHECKED_COMMAND) | of_inputs(inside),
-        Op::Value | Op::Builtin { .. } | Op::Each { .. } => (inside & UNCHECKED_COMMAND) | of_inputs(Unending::MAX),
+        Op::Builtin { .. } if way == Endless::Command && node.outputs.len() > 1 => 0,
+        Op::Scope { .. } | Op::If { .. } => (inside & ITSELF) | of_inputs(inside),
+        Op::Value | Op::Builtin { .. } | Op::Each { .. } => (inside & ITSELF) | of_inputs(Unending::MAX),
     }
 }

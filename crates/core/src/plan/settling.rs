@@ -69,6 +69,7 @@ fn added(node: Node, duty: Duty, contents: Contents) -> Step {
         contents,
         acknowledges: false,
         nondeterministic: true,
+        varies: false,
         nondeterministic_blocks: false,
         group,
         after,

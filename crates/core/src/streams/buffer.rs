@@ -180,7 +180,11 @@ impl Buffer {
 
     /// The lowest offset that it holds.
     pub fn base(&self) -> Option<u64> {
-        self.pages.front().map(|page| page.start.offset).or(self.cells.front().map(|cell| cell.start.offset))
+        self.first().map(|pos| pos.offset)
+    }
+
+    pub fn first(&self) -> Option<Pos> {
+        self.pages.front().map(|page| page.start).or(self.cells.front().map(|cell| cell.start))
     }
 
     /// Adds a piece that starts at `start`, and gives the position after it.

@@ -70,7 +70,11 @@ impl Streams {
         {
             return;
         }
-        let is_guess = is_for_absent_reader && stream.missed_at.is_none() && !self.will_be_needed_whole(id);
+        let is_trimmed = stream.is_endless && !stream.nondeterministic;
+        let is_guess = is_for_absent_reader
+            && stream.missed_at.is_none()
+            && !self.will_be_needed_whole(id)
+            && !(is_trimmed && stream.buffer.base().is_some());
         let (producer, sender, mut token) = (*engine, *sender, token.clone());
         // With no data to keep, start wherever the hindmost reader is. The producer checks its digest.
         let needs_check = |reader: &Reader| {
@@ -78,7 +82,7 @@ impl Streams {
                 && if stream.nondeterministic { reader.check != Check::Good } else { stream.owes_items_to(reader) }
         };
         let start = if is_for_absent_reader {
-            stream.missed_at.filter(|_| stream.nondeterministic && stream.head == Pos::START)
+            stream.missed_at.filter(|_| (stream.nondeterministic || is_trimmed) && stream.head == Pos::START)
         } else {
             let claims = self.counted_readers(id).filter(|reader| reader.mode == Mode::Active || needs_check(reader));
             claims.map(|reader| reader.pos).min_by_key(|pos| pos.rank())
@@ -95,6 +99,8 @@ impl Streams {
         token.push(channel);
         self.channels.insert(channel, id);
         let stream = &mut self.streams[id];
+        // The source may have dropped that part by the next time.
+        stream.missed_at.take_if(|_| is_trimmed);
         let early = BTreeMap::new();
         stream.inbound.as_mut().expect("it is inbound").channel = Some(Channel {
             producer,

@@ -1,6 +1,6 @@
 //! The producer's end of a channel: a reader that sends what it reads to another engine.
 
-use super::{Check, Mode, Next, Part, ReaderId, Reading, Streams};
+use super::{Check, Mode, Next, Part, ReaderId, Reading, StreamId, Streams};
 use crate::Peer;
 use crate::checkpoints::Pos;
 use crate::wire::{Accepts, Batch, Body, Credit, Downstream, Need, Source, Upstream};
@@ -63,7 +63,7 @@ impl Streams {
     pub fn on_upstream(&mut self, from: Peer, message: Upstream) {
         let (Upstream::Seek { sender, .. } | Upstream::Credit { sender, .. }) = message;
         let Some(&id) = self.senders.get(&sender) else { return };
-        let floor = self.streams[self.readers[id].stream].floor;
+        let floor = self.floor_for_guesses(self.readers[id].stream);
         let sender = self.readers[id].sender.as_mut().expect("it is a sender");
         let credit = match message {
             Upstream::Seek { channel, pos, is_guess: true, .. } if pos.offset < floor.offset => {
@@ -102,6 +102,16 @@ impl Streams {
         let stream = reader.stream;
         self.streams[stream].window = self.streams[stream].window.max(credit.window.saturating_add(first_window));
         self.touch(stream);
+    }
+
+    /// Where a consumer starts that has no reader yet. Only the root knows how far back an endless source can still go,
+    /// so nothing is made again from one unless a reader asks.
+    fn floor_for_guesses(&self, id: StreamId) -> Pos {
+        let stream = &self.streams[id];
+        if stream.nondeterministic || !stream.is_endless {
+            return stream.floor;
+        }
+        stream.buffer.first().unwrap_or(stream.head).bare()
     }
 
     fn channel(&mut self, id: ReaderId) -> Option<&mut Channel> {

@@ -56,6 +56,8 @@ pub(super) struct Stream {
     /// Whether it comes from an `each` with `stop_early`. The items that its readers had come to must run to their ends in
     /// any later attempt too, and only the places where those stopped tell which they are.
     pub is_from_search: bool,
+    /// Whether it is made from a source whose old data is dropped.
+    pub is_endless: bool,
     /// The rank up to which its data is settled.
     pub settled: u64,
     /// The highest offset that has ever been. It may be made again, but never anew.
@@ -209,6 +211,7 @@ impl Stream {
             barriers: VecDeque::new(),
             nondeterministic: false,
             is_from_search: false,
+            is_endless: false,
             settled: 0,
             ever_settled: 0,
             fixed: None,
@@ -253,6 +256,7 @@ impl Stream {
     pub fn describe(&mut self, wire: &Wire) {
         self.nondeterministic |= wire.nondeterministic;
         self.is_from_search |= wire.risks.has(Contents::SEARCH);
+        self.is_endless |= wire.risks.has(Contents::ENDLESS);
         self.remaking = self.remaking.max(if wire.costly { Remaking::Costly } else { Remaking::Cheap });
         self.retained |= wire.retained;
         self.opened |= wire.opened;

@@ -250,6 +250,8 @@ pub(crate) struct Start {
     pub pooled: bool,
     /// If its one command is to be retried by its owner: how often it has failed.
     pub failures: Option<i64>,
+    /// The same for any other command in it that an earlier delegate was retrying, by path.
+    pub earlier_failures: std::collections::BTreeMap<Path, i64>,
     /// If its commands must take turns with those of other items.
     pub lane: Option<Lane>,
     pub role: Role,
@@ -260,7 +262,7 @@ pub(crate) struct Start {
 
 impl Start {
     pub fn compute_digest(&self, attempt: u64) -> u64 {
-        let part = (self.lane, self.role, self.is_held);
+        let part = (self.lane, self.role, self.is_held, &self.earlier_failures);
         digest_of(&(attempt, self.plan, &self.place, &self.args, &self.blocks, &self.shared, part))
     }
 }
@@ -293,6 +295,8 @@ pub(crate) struct Place {
     pub needs: Option<Needs>,
     /// Of the blocks that the graph and those around it have waited for.
     pub stamp: crate::checkpoints::Stamp,
+    /// Whether it is in an item that a retry upstream may yet take back.
+    pub is_revocable: bool,
 }
 
 /// An attempt at a command that has just started.
@@ -330,6 +334,13 @@ pub(crate) enum ToOwner {
     Displaced,
     /// Its one command has failed and has retries left. The delegate has dropped it.
     Retry,
+    /// A command in it has failed this often, and the delegate tries it again. With 0, it no longer does.
+    Failures {
+        path: Path,
+        count: i64,
+    },
+    /// A step in it has failed, which ends the run unless the item that it is in is taken back.
+    Failed(Box<crate::Outcome>),
     /// Its commands have exited, and the next in its lane has the turn.
     TurnOver {
         length: Time,

@@ -174,7 +174,11 @@ impl Successor {
         let mut records = Records::new(&folder::local(&state));
         let open = if only_ends { Store::open_to_end } else { Store::open_if };
         let opened = open(&state, observer(events.clone()), &is_our_turn, &mut |record| records.add(record));
-        let (store, _) = opened.map_err(|error| match error {
+        let opened = opened.and_then(|(store, _)| match only_ends {
+            true => Ok(store),
+            false => store.check_input().map(|()| store).map_err(offshoot_storage::Error::Run),
+        });
+        let store = opened.map_err(|error| match error {
             offshoot_storage::Error::Folder(message) => invalid(message),
             offshoot_storage::Error::Run(fault) => {
                 Scratch::prepare(None, &folder::local(&state)).remove();

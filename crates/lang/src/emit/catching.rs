@@ -171,7 +171,7 @@ impl Catcher {
             let blocks =
                 (0..self.graph.inputs).filter(|&wire| matches!(self.graph.wires[wire as usize], Shape::Block(_)));
             let passed_on =
-                self.graph.outputs.iter().copied().filter(|&wire| survey.carries_input(self.original, wire));
+                self.graph.outputs.iter().copied().filter(|&wire| survey.carries_failure(self.original, wire));
             self.awaited.extend(blocks.chain(passed_on));
             for port in 0..self.graph.outputs.len() {
                 self.graph.outputs[port] = self.whole_files(self.graph.outputs[port], survey);

@@ -120,10 +120,7 @@ impl<'a> Survey<'a> {
             Shape::Block(_) => matches!(node.op, Op::Builtin { .. }),
             Shape::Stream(_) => is_unread && self.is_made_unheard(id, wire, &mut { STEPS_FOLLOWED_MAX }),
         };
-        let carries = move |&wire: &WireId| {
-            self.catches_all && self.carries(id, wire, self.is_thorough, &mut { STEPS_FOLLOWED_MAX })
-        };
-        node.outputs.iter().copied().filter(ends_here).filter(carries)
+        node.outputs.iter().copied().filter(ends_here).filter(move |&wire| self.carries_failure(id, wire))
     }
 
     /// Whether a step that isn't heard makes this stream. One that is only passed along, or a command's, is left unread.
@@ -138,9 +135,10 @@ impl<'a> Survey<'a> {
         }
     }
 
-    /// Whether the failure of one of the graph's inputs could get to this wire with no step on the way that is heard.
-    pub fn carries_input(&self, id: GraphId, wire: WireId) -> bool {
-        self.catches_all && self.carries(id, wire, false, &mut { STEPS_FOLLOWED_MAX })
+    /// Whether the failure of a source, or of one of the graph's inputs, could get to this wire with no step on the way
+    /// that is heard.
+    pub fn carries_failure(&self, id: GraphId, wire: WireId) -> bool {
+        self.catches_all && self.carries(id, wire, self.is_thorough, &mut { STEPS_FOLLOWED_MAX })
     }
 
     fn carries(&self, id: GraphId, wire: WireId, or_source: bool, steps_left: &mut u32) -> bool {

@@ -1,7 +1,8 @@
 //! Copies standard input to a log in the state folder, on a thread that the process never has to wait for.
 //!
 //! Bytes that a root had read and not yet saved die with it, so what is left of the same pipe can't be trusted. If the
-//! input hadn't ended, a resumed run wants it again from its start, and checks it against the log.
+//! input hadn't ended, a resumed run wants it again from its start, and checks it against the log. If it
+//! had, none is needed, but any that is given is checked too: that end may have been its producer's death.
 
 use super::tape::Tape;
 use crate::error::{Context, Result, fail};
@@ -14,10 +15,12 @@ use bytes::{Buf, Bytes};
 use offshoot_os::create_private_dir;
 use offshoot_treatment::Fault;
 use parking_lot::{Condvar, Mutex};
-use std::io::{self, Read};
+use std::io::{self, IsTerminal, Read};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
+
+type Input = Box<dyn Read + Send>;
 
 /// A frame is one of these, and then any data.
 const BEGIN: u8 = 0;
@@ -31,6 +34,8 @@ const READ_AHEAD_BYTES_MAX: u64 = 8 << 20;
 const WAIT_MAX: Duration = Duration::from_millis(200);
 /// A signal to a whole pipeline ends its producer too. This is how long after the pipe's end that signal may be heard.
 const SIGNAL_DELAY_MAX: Duration = Duration::from_millis(250);
+/// How long `resume` waits for the first byte of an input that it doesn't need. An inherited pipe may never give one.
+const OFFER_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Intake {
@@ -40,13 +45,23 @@ pub struct Intake {
 
 #[derive(Default)]
 struct State {
-    input: Option<Box<dyn Read + Send>>,
+    input: Option<Input>,
     log: Option<Arc<Tape>>,
+    /// An earlier root's log, and its last tag, until a reader starts.
+    opened: Option<(Arc<Tape>, Option<u8>)>,
+    offer: Option<Offer>,
     /// The furthest offset in the log that a reader has asked for.
     wanted: u64,
     fault: Option<Fault>,
     /// Whether the process has been signalled, so that an end of the input may be its producer's death.
     is_signalled: bool,
+}
+
+/// What a resumed run was given, although its input had ended.
+enum Offer {
+    Silent,
+    Comparing,
+    Judged(Result<()>),
 }
 
 pub enum Arrival {
@@ -103,21 +118,58 @@ impl Intake {
         }
         create_private_dir(&root.folder.path.join(DATA)).cant("write in", &root.folder.path)?;
         root.folder.quota.note_stdin();
-        let (log, last_tag) = Tape::open(&root.folder)?;
-        let (has_begun, log) = (last_tag.is_some() || log.input_bytes() > 0, Arc::new(log));
+        let (log, last_tag) = state.opened.take().map_or_else(|| open(root), Ok)?;
+        let has_begun = last_tag.is_some() || log.input_bytes() > 0;
         if last_tag != Some(END) {
-            let input = state.input.take().unwrap_or_else(|| {
-                offshoot_os::grow_stdin_pipe(FRAME_BYTES_MAX * 2);
-                Box::new(offshoot_os::Patient(io::stdin()))
-            });
-            let (folder, journal) = (root.folder.clone(), root.journal.clone());
-            let copier =
-                Copier { intake: self.clone(), log: log.clone(), folder, journal, input, hasher: Hasher::new() };
+            let copier = self.copier(root, &log, state.input.take(), false);
             let (intake, is_resumed) = (self.clone(), root.incarnation > 1);
             let run = move || copier.run(has_begun, is_resumed).unwrap_or_else(|fault| intake.fail(fault));
             std::thread::Builder::new().name("stdin".into()).spawn(run).cant("start reading", Path::new("stdin"))?;
         }
         Ok(state.log.insert(log).clone())
+    }
+
+    fn copier(self: &Arc<Self>, root: &Root, log: &Arc<Tape>, input: Option<Input>, had_ended: bool) -> Copier {
+        let input = input.unwrap_or_else(|| {
+            offshoot_os::grow_stdin_pipe(FRAME_BYTES_MAX * 2);
+            Box::new(offshoot_os::Patient(io::stdin()))
+        });
+        let (folder, journal) = (root.folder.clone(), root.journal.clone());
+        Copier { intake: self.clone(), log: log.clone(), folder, journal, input, hasher: Hasher::new(), had_ended }
+    }
+
+    /// Fails if an earlier root saved an input to its end, and this one is given another.
+    pub fn check_offer(self: &Arc<Self>, root: &Root) -> Result<()> {
+        if io::stdin().is_terminal() || !Tape::exists(&root.folder)? {
+            return Ok(());
+        }
+        let mut state = self.state.lock();
+        if let (log, Some(END)) = state.opened.insert(open(root)?).clone() {
+            let (copier, intake) = (self.copier(root, &log, state.input.take(), true), self.clone());
+            state.offer = Some(Offer::Silent);
+            let compare = move || intake.note_offer(Offer::Judged(copier.compare_whole()));
+            std::thread::Builder::new().name("stdin".into()).spawn(compare).cant("read", Path::new("stdin"))?;
+            self.changed.wait_while_for(&mut state, |state| matches!(state.offer, Some(Offer::Silent)), OFFER_PATIENCE);
+        }
+        drop(state);
+        self.verdict_on_offer()
+    }
+
+    /// It waits for the end of an offer that has begun.
+    pub fn verdict_on_offer(&self) -> Result<()> {
+        let mut state = self.state.lock();
+        self.changed
+            .wait_while(&mut state, |state| matches!(state.offer, Some(Offer::Comparing)) && !state.is_signalled);
+        match &state.offer {
+            Some(Offer::Judged(verdict)) => verdict.clone(),
+            Some(Offer::Comparing) => fail("it was stopped while `stdin` was compared with the saved input"),
+            Some(Offer::Silent) | None => Ok(()),
+        }
+    }
+
+    fn note_offer(&self, offer: Offer) {
+        self.state.lock().offer = Some(offer);
+        self.changed.notify_all();
     }
 
     /// The frame at `offset`, once it is durable.
@@ -142,14 +194,20 @@ impl Intake {
     }
 }
 
+fn open(root: &Root) -> Result<(Arc<Tape>, Option<u8>)> {
+    Tape::open(&root.folder).map(|(log, last_tag)| (log.into(), last_tag))
+}
+
 struct Copier {
     intake: Arc<Intake>,
     log: Arc<Tape>,
     folder: Arc<Folder>,
     journal: Arc<Journal>,
-    input: Box<dyn Read + Send>,
+    input: Input,
     /// Of all the input so far.
     hasher: Hasher,
+    /// Whether the log has the input's end, so that it only compares.
+    had_ended: bool,
 }
 
 impl Copier {
@@ -174,7 +232,7 @@ impl Copier {
                 length => length.cant("read", Path::new("stdin"))?,
             };
             if length == 0 && is_silent_resume {
-                return not_repeated("is empty");
+                return self.not_repeated("is empty");
             }
             is_silent_resume = false;
             if length == 0 && !self.intake.is_true_end() {
@@ -191,6 +249,21 @@ impl Copier {
             if length == 0 {
                 return Ok(());
             }
+        }
+    }
+
+    fn compare_whole(mut self) -> Result<()> {
+        let mut byte = [0];
+        if self.input.read_exact(&mut byte).is_err() {
+            return Ok(());
+        }
+        self.intake.note_offer(Offer::Comparing);
+        self.input = Box::new(Read::chain(io::Cursor::new(byte), self.input));
+        let length = self.skip_saved()?;
+        match self.input.read_exact(&mut byte) {
+            Ok(()) => self.not_repeated(&format!("goes on after {length} bytes")),
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(()),
+            Err(error) => Err(error).cant("read", Path::new("stdin")),
         }
     }
 
@@ -216,8 +289,8 @@ impl Copier {
             self.hasher.update(saved);
             match same {
                 _ if same == saved.len() => Ok(()),
-                _ if same == again.len() => not_repeated(&format!("ends after {skipped} bytes")),
-                _ => not_repeated(&format!("differs at byte {skipped}")),
+                _ if same == again.len() => self.not_repeated(&format!("ends after {skipped} bytes")),
+                _ => self.not_repeated(&format!("differs at byte {skipped}")),
             }
         })?;
         self.pass_over(&mut skipped, log.input_bytes()).map(|()| skipped)
@@ -227,16 +300,24 @@ impl Copier {
         let mut dropped = self.input.by_ref().take(to.saturating_sub(*skipped));
         *skipped += io::copy(&mut dropped, &mut self.hasher).cant("read", Path::new("stdin"))?;
         match self.log.digest_before(*skipped) {
-            _ if *skipped < to => not_repeated(&format!("ends after {skipped} bytes")),
-            Some(digest) if digest != self.digest() => not_repeated(&format!("differs in its first {skipped} bytes")),
+            _ if *skipped < to => self.not_repeated(&format!("ends after {skipped} bytes")),
+            Some(digest) if digest != self.digest() => {
+                self.not_repeated(&format!("differs in its first {skipped} bytes"))
+            }
             _ => Ok(()),
         }
     }
-}
 
-fn not_repeated<T>(problem: &str) -> Result<T> {
-    fail(format!(
-        "`stdin` hadn't ended when the run stopped, so `resume` needs the same input again, from its start. \
-         What it was given {problem}"
-    ))
+    fn not_repeated(&self, problem: &str) -> Result<()> {
+        fail(match self.had_ended {
+            false => format!(
+                "`stdin` hadn't ended when the run stopped, so `resume` needs the same input again, from its start. \
+                 What it was given {problem}"
+            ),
+            true => format!(
+                "`stdin` had ended when the run stopped, but what `resume` was given {problem}. If what fed the run was \
+                 cut off, start a new run. To go on with the saved input, give `resume` none"
+            ),
+        })
+    }
 }

@@ -47,6 +47,16 @@ impl Part {
         }
     }
 
+    /// In order.
+    fn all_in(folder: &Folder) -> Result<Vec<Self>> {
+        let (data, mut parts) = (folder.path.join(DATA), Vec::new());
+        for entry in crate::error::found(fs::read_dir(&data)).cant("read", &data)?.into_iter().flatten() {
+            parts.extend(entry.cant("read", &data)?.file_name().to_str().and_then(Self::named));
+        }
+        parts.sort();
+        Ok(parts)
+    }
+
     /// What its own offsets are short of those in the series.
     fn base(self) -> u64 {
         self.offset - MAGIC_BYTES
@@ -67,13 +77,13 @@ struct State {
 }
 
 impl Tape {
+    pub fn exists(folder: &Folder) -> Result<bool> {
+        Ok(!Part::all_in(folder)?.is_empty())
+    }
+
     /// Also gives the last tag in its last log.
     pub fn open(folder: &Arc<Folder>) -> Result<(Self, Option<u8>)> {
-        let (data, mut earlier) = (folder.path.join(DATA), Vec::new());
-        for entry in fs::read_dir(&data).cant("read", &data)? {
-            earlier.extend(entry.cant("read", &data)?.file_name().to_str().and_then(Part::named));
-        }
-        earlier.sort();
+        let mut earlier = Part::all_in(folder)?;
         let part = earlier.pop().unwrap_or(Part::FIRST);
         let (mut last_tag, mut input_bytes) = (None, part.input_bytes);
         Log::save_end_again(folder, &part.name())?;

@@ -99,3 +99,80 @@ fn a_try_that_joins_saved_files_with_a_new_attempts_is_resumed() {
     resumed.succeeds();
     assert_eq!(folder.text("out"), "done\n".repeat(7));
 }
+
+#[test]
+fn a_built_ins_failure_hides_the_secret_that_it_quotes() {
+    let folder = Folder::new();
+    folder.write("token", "s3cr3t-value-123");
+    let program = r#"treatment main(token: Secret) {
+        let config = sh('''echo "$T"''', env: { T: token })
+        let checked = try { config | lines() | map(line => to_int(line)) on engine() | count() }
+        checked.failures[0].message | bytes() | stdout()
+    }"#;
+    let ended = folder.run(program, "token=file:token");
+    assert!(ended.text().contains("\"***\""), "{}", ended.text());
+}
+
+#[test]
+fn an_item_that_fails_on_an_attempt_which_is_retried_does_not_fail_the_run() {
+    let check = r#"sh('''[ "$N" = 42 ]; echo $N''', env: { N: n })"#;
+    outlasts_an_error_page(&format!("lines() | each(n => {check}.stdout)"));
+    outlasts_an_error_page(&format!("lines() | each(n => range(1) | each(m => {check}.stdout) on pool(size: 2))"));
+    outlasts_an_error_page("lines() | each(n => to_int(n)) on engine() | to_json()");
+}
+
+#[test]
+fn an_item_that_fails_on_the_last_attempt_does() {
+    let body = r#"sh("seq 300000", retries: 1) | lines() | each(n => exec(["false"]).stdout on engine()) | stdout()"#;
+    Folder::new().start_body(body, "").ends("failed").assert_says("status 1");
+}
+
+#[test]
+fn a_failure_on_an_endless_stream_does_not_wait_for_a_retry_that_has_no_part_in_it() {
+    let tail = r#"sh("echo x; hold tail", live: true)"#;
+    let logs = [
+        format!(r#"{{ sh("true", retries: 1); {tail}.stdout }} on engine()"#),
+        format!(r#"concat(sh("echo 0", retries: 1), {tail})"#),
+        r#"concat(sh("echo 0", retries: 1), stdin())"#.into(),
+    ];
+    for log in logs {
+        let folder = Folder::new();
+        let body = format!("let log = {log}\nlog | lines() | map(line => to_int(line)) | to_json() | append(\"out\")");
+        let mut run = folder.start_body(&body, "");
+        run.feed(b"x\n");
+        let _open = run.take_input();
+        run.ends("failed").assert_says("into an Int");
+    }
+}
+
+#[test]
+fn a_lost_engine_renews_no_retries() {
+    let command = r#"sh('''[ $(tally attempt) != 3 ] || hold third; exit 1''', retries: 2) on engine()"#;
+    for body in [command.into(), format!("{{ {command} }} on engine()")] {
+        let folder = Folder::new();
+        let mut run = folder.start_body(&body, "");
+        run.until_held("third", 1);
+        let engine = run.engine_at(1);
+        run.lose(&engine);
+        run.ends("failed");
+        assert_eq!(folder.tally("attempt"), 4, "{body}");
+    }
+}
+
+#[test]
+fn a_search_that_is_lost_after_its_item_gave_its_result_hears_out_a_search_inside_that() {
+    let folder = Folder::new();
+    let body = r#"
+        range(2) | each(i => {
+            let probe = try { range(3) | each(j => sh("hold probe; exit 1").status, stop_early: true) | first() }
+            i
+        }, stop_early: true) on engine() | to_json() | write("out")"#;
+    let mut run = folder.start_body(body, "");
+    run.until_held("probe", 1);
+    run.until("the first result has come", |events| events.received("out") > 0);
+    let engine = run.engine_at(1);
+    run.lose(&engine);
+    folder.release("probe");
+    run.succeeds();
+    assert_eq!(folder.text("out"), "0\n1\n");
+}

@@ -242,3 +242,15 @@ fn standard_streams_may_be_non_blocking() {
     assert!(root.wait().unwrap().success());
     assert_same(&printed, &content);
 }
+
+#[test]
+fn files_appear_while_the_command_behind_them_is_silent() {
+    let folder = Folder::new();
+    let body = r#"
+        let late = exec(["hold", "late"], repeatable: true) | file("late")
+        concat("a" | bytes() | file("early"), late) | write_files("out")"#;
+    let mut run = folder.start_body(body, "");
+    run.until("the first file has appeared", |_| folder.has("out/early"));
+    folder.release("late");
+    run.succeeds();
+}

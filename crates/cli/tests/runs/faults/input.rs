@@ -80,3 +80,41 @@ fn an_input_that_cannot_be_read_is_not_an_empty_one() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("can't read `stdin`"), "{output:?}");
     assert!(!folder.has("out"));
 }
+
+#[test]
+fn resume_refuses_more_input_than_there_was_before_its_saved_end() {
+    let folder = Folder::new();
+    let mut run = folder.start_body(r#"stdin() | sh("cat; hold reader") | write("out")"#, "");
+    offer(&mut run, b"first ");
+    run.until_held("reader", 1);
+    let (state, _) = run.crash();
+    folder.release("reader");
+    for (given, problem) in [("first second", "goes on after 6 bytes"), ("other ", "differs at byte 0")] {
+        let mut refused = folder.resume(&state, "");
+        offer(&mut refused, given.as_bytes());
+        refused.ends("failed").assert_says(problem);
+        assert!(!folder.has("out"));
+    }
+    let mut resumed = folder.resume(&state, "");
+    offer(&mut resumed, b"first ");
+    resumed.succeeds();
+    assert_eq!(folder.text("out"), "first ");
+}
+
+/// `early` finds no place, so the root takes in a stream that had gone round it. Nothing tells when, hence the pause.
+#[test]
+fn input_that_was_dropped_is_not_asked_for_on_behalf_of_a_reader_that_waits() {
+    let (folder, input) = (Folder::new(), noise(32 * MIB, 0));
+    let body = r#"
+        let gate = exec(["hold", "gate"], repeatable: true)
+        let early = exec(["true"], after: [gate], repeatable: true) on engine()
+        stdin() | xor(1) on engine() | xor(1) on engine() | append("out")"#;
+    let mut run = folder.start_body(body, "--spool 8MiB --capacity 2 --no-ask-ahead");
+    run.feed(&input[..30 * MIB]);
+    run.until("it was acknowledged", |events| events.acknowledged("out") == 30 * MIB);
+    folder.release("gate");
+    crate::support::keep_up_for(6.0);
+    offer(&mut run, &input[30 * MIB..]);
+    run.succeeds();
+    assert_same(&folder.read("out"), &input);
+}

@@ -31,12 +31,15 @@ fn ok_is_not_true_before_a_read_that_ends_the_run() {
     for (answer, rest) in [
         ("403 Forbidden\r\nContent-Length: 0\r\nConnection: close\r\n\r\n", ""),
         ("200 OK\r\nContent-Length: 9\r\nConnection: close\r\n\r\ncut", "| text()"),
+        ("200 OK\r\nContent-Length: 9\r\nConnection: close\r\n\r\ncut", ""),
     ] {
         let folder = Folder::new();
         let body = format!(
             r#"let got = try {{ read("{}") {rest} }}
-            if got.ok {{ exec(["tally", "deployed"], once: true) }}"#,
-            answering(answer)
+            if got.ok {{ exec(["tally", "deployed"], once: true) }}
+            {}"#,
+            answering(answer),
+            if rest.is_empty() { r#"got.value | write("copy")"# } else { "" }
         );
         let ended = folder.start_body(&body, "").exits();
         assert_eq!((&*ended.status, folder.tally("deployed")), ("failed", 0), "{answer}");

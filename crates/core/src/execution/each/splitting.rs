@@ -76,7 +76,10 @@ impl Execution {
         let peek = if is_opened { Streams::peek } else { Streams::peek_headers };
         let (piece, Pos { mark, .. }) = match peek(&mut self.streams, reader, has_place.into()) {
             Next::Wait => return false,
-            Next::Barrier => return true,
+            Next::Barrier => {
+                self.each(id).firm = start.offset;
+                return true;
+            }
             Next::End => {
                 self.each(id).exhausted = true;
                 // Linked items start only now.

@@ -258,7 +258,10 @@ impl Execution {
             return Need::All;
         }
         let joins: Vec<_> = each.items[0].joins.iter().map(|join| join.reader).collect();
-        let waiting = results.iter().zip(joins).filter(|(_, join)| self.streams.is_drained(*join)).map(|(&out, _)| out);
+        // A reader that an earlier attempt gave more can't say what it needs, so nothing would be joined for it.
+        let waits =
+            |&(&out, join): &(&StreamId, _)| self.streams.is_drained(join) || self.streams.has_reader_ahead(out);
+        let waiting = results.iter().zip(joins).filter(waits).map(|(&out, _)| out);
         self.need_of_any(&waiting.collect::<Vec<_>>(), trace).at_most_next()
     }
 }
