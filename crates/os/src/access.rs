@@ -15,11 +15,22 @@ mod system {
     const OWNER_BITS: u32 = 0o700;
     const SHARED_BITS: u32 = 0o077;
     const STICKY_BIT: u32 = 0o1000;
+    #[cfg(target_os = "linux")]
+    const POSIX: &str = "system.posix_acl_access";
 
     /// Makes an empty file that is as open as the umask, or its folder's default ACL, allows. Gives its mode.
     pub fn create_most_open_file(path: &Path) -> io::Result<u32> {
         let file = fs::File::options().write(true).create(true).truncate(false).mode(0o777).open(path)?;
         Ok(file.metadata()?.mode() & 0o777)
+    }
+
+    /// A file's group, unless it has a POSIX ACL or can't be looked at.
+    pub fn group_without_acl(path: &Path) -> Option<u32> {
+        #[cfg(target_os = "linux")]
+        if rustix::fs::getxattr(path, POSIX, &mut [0u8; 0]).is_ok() {
+            return None;
+        }
+        Some(path.metadata().ok()?.gid())
     }
 
     /// Gives `new` the `mode`, and the owner, group and ACL of the file at `old`. Where this user can't pass the group or
@@ -62,7 +73,6 @@ mod system {
     fn copy_acl(old: &Path, new: &Path) -> io::Result<Acl> {
         use rustix::fs::{XattrFlags, getxattr, removexattr, setxattr};
         use rustix::io::Errno;
-        const POSIX: &str = "system.posix_acl_access";
         const NFS: &str = "system.nfs4_acl";
         const ACL_BYTES_MAX: usize = 64 << 10;
         for name in [POSIX, NFS] {
@@ -134,6 +144,10 @@ mod system {
 
     pub fn create_most_open_file(path: &Path) -> io::Result<u32> {
         std::fs::File::create(path).map(|_| 0o777)
+    }
+
+    pub fn group_without_acl(_path: &Path) -> Option<u32> {
+        Some(0)
     }
 
     pub fn pass_access_on(_old: &Path, _metadata: &Metadata, new: &Path, mode: u32) -> io::Result<()> {

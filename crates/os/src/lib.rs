@@ -24,7 +24,9 @@ mod stdio;
 pub mod supervise;
 mod trees;
 
-pub use access::{create_most_open_file, have_one_owner, is_user_name, pass_access_on, why_irreplaceable};
+pub use access::{
+    create_most_open_file, group_without_acl, have_one_owner, is_user_name, pass_access_on, why_irreplaceable,
+};
 pub use clock::now;
 pub use files::{
     FileIdentity, HAS_MODES, create_dir, create_private_dir, file_identity, file_mode, free_disk_bytes,

@@ -5,7 +5,7 @@
 
 use crate::answers::{Trouble, expected_document, judge};
 use crate::error::explain;
-use crate::limits::{self, FIRST_SILENCE_MAX, PAUSES, SILENCES_MAX};
+use crate::limits::{self, CHECK_PERIOD, FIRST_SILENCE_MAX, PAUSES, SILENCES_MAX};
 use crate::signer::Signer;
 use backon::Retryable;
 use bytes::Bytes;
@@ -32,8 +32,6 @@ const PIECE_BYTES_MAX: usize = 256 << 10;
 /// The last of a body drains from the socket unseen. It is taken to go at least this fast.
 const SOCKET_BYTES_MAX: u64 = 4 << 20;
 const BYTES_A_SECOND_MIN: u64 = 256 << 10;
-/// How soon a wait notices that the process is ending.
-const CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 static REPEATED_BEGINS: AtomicU32 = AtomicU32::new(0);
 

@@ -18,6 +18,8 @@ pub const SILENCES_MAX: u32 = 4;
 pub const LAST_SILENCE_MAX: Duration = FIRST_SILENCE_MAX.saturating_mul(1 << (SILENCES_MAX - 1));
 /// Once the run has failed, so that a silent store can't hold its end up.
 const FINAL_SILENCE_MAX: Duration = Duration::from_secs(3);
+/// How soon a wait notices that the process is ending.
+pub(crate) const CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// The pauses between tries. They add up to half a minute, which outlasts a server's restart or a `SlowDown`.
 pub const PAUSES: ExponentialBuilder = ExponentialBuilder::new()
@@ -62,6 +64,17 @@ pub(crate) fn is_ending() -> bool {
 
 pub(crate) fn silence_max(wanted: Duration) -> Duration {
     if is_ending() { FINAL_SILENCE_MAX } else { wanted }
+}
+
+/// Gives `work` up after `time`, or sooner if the process is ending.
+pub async fn briefly<T>(time: Duration, work: impl Future<Output = T>) -> Option<T> {
+    let (mut work, began) = (std::pin::pin!(work), Instant::now());
+    while began.elapsed() < silence_max(time) {
+        if let Ok(done) = tokio::time::timeout(CHECK_PERIOD, &mut work).await {
+            return Some(done);
+        }
+    }
+    None
 }
 
 /// Whether the same request may get a better answer later.

@@ -217,7 +217,10 @@ impl Upload {
     /// Follows a completion that didn't find the upload. An earlier try may have taken it, and still be at work, so this
     /// looks for the object for as long as a silent store is waited for.
     pub async fn appears(&self, is_ours: impl Fn(&Head) -> bool) -> Result<bool> {
-        let end = Instant::now() + FIRST_SILENCE_MAX * ((1 << SILENCES_MAX) - 1);
+        self.appears_by(Instant::now() + FIRST_SILENCE_MAX * ((1 << SILENCES_MAX) - 1), is_ours).await
+    }
+
+    pub async fn appears_by(&self, end: Instant, is_ours: impl Fn(&Head) -> bool) -> Result<bool> {
         while !self.object.head().await?.is_some_and(|head| is_ours(&head)) {
             if is_ending() || Instant::now() >= end {
                 return Ok(false);

@@ -105,6 +105,9 @@ pub fn revoke_if_lost(root: &Root, summary: &mut Summary, last_acks: &[SinkState
     if unfinished().any(has_printed) || !unfinished().any(|sink| last_acks.contains(&sink.acknowledged)) {
         return fail(format!("can't write `{name}`: its staged upload has expired or been aborted. Start a new run"));
     }
+    for sink in unfinished().filter(|sink| sink.acknowledged.kind == Kind::Uploads) {
+        remote::Completion::new(&sink.acknowledged)?.note_stranded(root, &sink.published, &sink.acknowledged)?;
+    }
     root.journal.append(&Entry::Revoked)?;
     summary.apply(&Entry::Revoked);
     root.journal.sync()

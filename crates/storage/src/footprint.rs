@@ -178,6 +178,17 @@ pub fn check_outputs(root: &Root) -> Result<()> {
     remote.finish()
 }
 
+/// Fails if an object has appeared that only a revoked commit had.
+pub fn check_nothing_is_stranded(root: &Root) -> Result<()> {
+    if root.incarnation == 1 {
+        return Ok(());
+    }
+    visit(root, |entry| match entry {
+        Entry::Remote(Fact::Stranded(object)) => crate::remote::check_given_again(root, object),
+        _ => Ok(()),
+    })
+}
+
 /// Learns which files earlier roots have published, and warns if a folder of them has gone, as an unmounted volume does.
 pub fn recall_written(root: &Root) -> Result<()> {
     let (mut last, mut gone) = (PathBuf::new(), None);

@@ -6,7 +6,7 @@ use crate::remote::Mirror;
 use crate::sinks::{Kind, SinkState, labelled_parts, printed_part};
 use crate::staging::Label;
 use offshoot_graph::Location;
-use offshoot_os::{path_bytes, path_from_bytes};
+use offshoot_os::{file_identity, path_bytes, path_from_bytes};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
@@ -60,6 +60,18 @@ pub fn written_paths(dir: &Path) -> Result<Vec<PathBuf>, Error> {
         _ => {}
     })?;
     Ok(written.into_iter().collect())
+}
+
+/// Whether the file at a path that the run has written is from before the run, as when a root on another machine wrote it.
+pub fn predating(dir: &Path) -> Result<impl Fn(&Path) -> bool + use<>, Error> {
+    let copy = Location::is_object(path_bytes(dir)).then(|| Mirror::peek(dir, false)).transpose()?.flatten();
+    let header = copy.map(|copy| journal::read(copy.path(), |_| {})).transpose()?.map(|(header, _)| header);
+    Ok(move |path: &Path| {
+        let (Some(run), Ok(file)) = (&header, path.symlink_metadata()) else { return false };
+        file.is_file()
+            && file_identity(&file).changed_ns < run.created_ns
+            && matches!(Label::read(run.run_id, path), Ok(None))
+    })
 }
 
 /// Every output that has started, sorted by path. It takes no lock and changes nothing, so the run may be live.

@@ -209,9 +209,10 @@ impl Store {
         self.root.as_ref().map_or(Tenure::Ours, |root| root.folder.tenure(patience))
     }
 
-    /// Fails if another run has replaced an output of this one. Like `commit`, it is for one thread.
+    /// For a success. Fails if another run has replaced an output, or one is of an abandoned attempt. Like `commit`, it is for one thread.
     pub fn check_outputs(&self) -> Result<(), Fault> {
-        footprint::check_outputs(self.root()?)
+        let root = self.root()?;
+        footprint::check_outputs(root).and_then(|()| footprint::check_nothing_is_stranded(root))
     }
 
     /// Replaces all earlier records by these, in one step.

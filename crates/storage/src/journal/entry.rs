@@ -58,7 +58,7 @@ pub enum Entry<'a> {
     Folders(Paths<u32>),
     /// The run reads whatever this could match on the disk. Kept in the ledger.
     Glob(crate::sources::tree::NotedGlob),
-    /// Where a link among a glob's fixed folders led. Kept in the ledger.
+    /// Where a link that a glob went through led. Kept in the ledger.
     GlobBase {
         given: &'a [u8],
         canonical: &'a [u8],

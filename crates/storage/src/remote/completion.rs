@@ -19,9 +19,12 @@ use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::Builder;
+use std::time::{Duration, Instant};
 
 /// How much of an object is in memory while it is compared.
 const COMPARED_BYTES_MAX: u64 = 512 << 10;
+/// How long a root looks for the object of an upload that has gone, which the last root may have been completing.
+const LAST_COMPLETION_WAIT: Duration = Duration::from_secs(20);
 /// Each takes a thread.
 const SINKS_AT_ONCE_MAX: usize = 32;
 
@@ -50,13 +53,16 @@ impl Completion {
 
     /// Looks at a commit that an earlier root left unfinished. Its state is stale if the store has lost any of it.
     pub fn check_unfinished(&self, root: &Root, from: &SinkState, to: &SinkState) -> Result<()> {
-        let is_whole = AtomicBool::new(true);
+        let (is_whole, patience_end) = (AtomicBool::new(true), Instant::now() + LAST_COMPLETION_WAIT);
         let check = async |staged: &Staged| {
             let Some(upload) = staged.upload(&self.target)? else { return Ok(()) };
+            if was_completed(root, staged)? {
+                return Ok(());
+            }
             // In this order, since the last root's completion may still be at work.
             let (is_lost, object) = (upload.is_lost(staged.parts.len()).await, &upload.object);
             match object.head().await? {
-                Some(head) if is_published(root, object, &head, staged).await? => {}
+                Some(head) if is_published(root, object, &head, staged).await? => note_completed(root, staged)?,
                 Some(head)
                     if run_of(&head.metadata).is_some()
                         && head.modified_s > root.created_ns / 1_000_000_000
@@ -64,12 +70,30 @@ impl Completion {
                 {
                     return replaced("another run", Path::new(&object.to_string()));
                 }
-                _ => _ = is_whole.fetch_and(!is_lost, Relaxed),
+                _ if !is_lost => {}
+                _ if upload.appears_by(patience_end, |head| has_stamp(head, staged)).await? => {
+                    note_completed(root, staged)?
+                }
+                _ => is_whole.store(false, Relaxed),
             }
             Ok(())
         };
         self.for_each(root, (from, to), check, |_| Ok(()))?;
         if is_whole.into_inner() { Ok(()) } else { Err(Fault::StaleState) }
+    }
+
+    /// Follows `check_unfinished`, for a commit that is to be revoked. What has appeared of it must be given again.
+    pub fn note_stranded(&self, root: &Root, from: &SinkState, to: &SinkState) -> Result<()> {
+        let note = |staged: &Staged| {
+            let Some(upload) = staged.upload(&self.target)? else { return Ok(()) };
+            if !was_completed(root, staged)? {
+                return Ok(());
+            }
+            let name = upload.object.to_string();
+            root.identities.lock().first_seen(&root.journal, stranding(&name), key_of(&staged.content))?;
+            Fact::Stranded(name).note_once(root)
+        };
+        to.uploads.visit(Some(root), &self.target, from.files(), |batch, _| batch.iter().try_for_each(note))
     }
 
     fn explain(&self, fault: Fault) -> Result<()> {
@@ -79,6 +103,9 @@ impl Completion {
     /// An upload that has expired must fail the commit before the journal has it.
     async fn prepare_upload(&self, root: &Root, staged: &Staged, upload: Upload) -> Result<()> {
         let object = &upload.object;
+        if is_stranded(root, object, staged)? {
+            return Ok(());
+        }
         let (head, is_lost) = futures::future::join(look(root, object), upload.is_lost(staged.parts.len())).await;
         match head? {
             Some(head) if is_published(root, object, &head, staged).await? => Ok(()),
@@ -119,7 +146,7 @@ impl Publisher for Completion {
 
     fn publish(&mut self, root: &Root, from: &SinkState, to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
         let publish = async |staged: &Staged| match staged.upload(&self.target)? {
-            Some(upload) => publish_upload(root, staged, upload).await.map(|()| root.leftovers.note_published()),
+            Some(upload) => publish_once(root, staged, upload).await.map(|()| root.leftovers.note_published()),
             None => Ok(self.target.with_key(&staged.key)?.mark_folder(&staged.folder_metadata()).await?),
         };
         let note = |batch: &[Staged]| {
@@ -153,6 +180,64 @@ fn owner(sink: &SinkState, staged: &Staged) -> u64 {
     key_of(&(sink.id, staged.index))
 }
 
+/// An object that has appeared may be taken away at once, and only the journal can then tell it from a lost upload.
+async fn publish_once(root: &Root, staged: &Staged, upload: Upload) -> Result<()> {
+    if is_stranded(root, &upload.object, staged)? {
+        root.identities.lock().first_seen(&root.journal, replaying(&upload.object.to_string()), 0)?;
+        upload.abort().await;
+    } else if !was_completed(root, staged)? {
+        publish_upload(root, staged, upload).await?;
+    }
+    note_completed(root, staged)?;
+    let journal = root.journal.clone();
+    tokio::task::spawn_blocking(move || journal.sync()).await.or_else(|error| fail(error.to_string()))?
+}
+
+fn completing(staged: &Staged) -> u64 {
+    key_of(&("completed", &staged.stamp))
+}
+
+fn was_completed(root: &Root, staged: &Staged) -> Result<bool> {
+    root.identities.lock().is_known(completing(staged))
+}
+
+fn note_completed(root: &Root, staged: &Staged) -> Result<()> {
+    root.identities.lock().first_seen(&root.journal, completing(staged), 0).map(drop)
+}
+
+/// Names the content with which an object has appeared in a commit that was revoked.
+fn stranding(object: &str) -> u64 {
+    key_of(&("stranded", object))
+}
+
+/// Names the fact that a later commit has that object again.
+fn replaying(object: &str) -> u64 {
+    key_of(&("given again", object))
+}
+
+/// Whether a revoked commit has shown these very bytes. It fails if it has shown others.
+fn is_stranded(root: &Root, object: &Object, staged: &Staged) -> Result<bool> {
+    match root.identities.lock().get(stranding(&object.to_string()))? {
+        Some(content) if content != key_of(&staged.content) => diverged(object),
+        content => Ok(content.is_some()),
+    }
+}
+
+/// For a run that is about to succeed.
+pub fn check_given_again(root: &Root, stranded: &str) -> Result<()> {
+    if root.identities.lock().is_known(replaying(stranded))? {
+        return Ok(());
+    }
+    Err(Fault::Diverged(format!(
+        "`{stranded}` had appeared when the store lost another upload. The step that then ran again didn't give it, so \
+         the outputs are of two attempts"
+    )))
+}
+
+fn has_stamp(head: &Head, staged: &Staged) -> bool {
+    stamp_of(&head.metadata) == Some(&staged.stamp)
+}
+
 async fn publish_upload(root: &Root, staged: &Staged, upload: Upload) -> Result<()> {
     let object = upload.object.clone();
     if root.incarnation > 1
@@ -166,14 +251,13 @@ async fn publish_upload(root: &Root, staged: &Staged, upload: Upload) -> Result<
     let completed = upload.complete(&staged.parts).await;
     match (completed, look(root, &object).await) {
         // The answer to an earlier try may have been lost.
-        (_, Ok(Some(head))) if stamp_of(&head.metadata) == Some(&staged.stamp) => Ok(()),
+        (_, Ok(Some(head))) if has_stamp(&head, staged) => Ok(()),
         (Ok(etag), Ok(Some(head))) if !head.has_etag(etag.as_deref()) => {
             fail(format!("can't write `{object}`: something else wrote it at the same time, and the store kept that"))
         }
         (Ok(_), looked) => looked.map(drop),
         (Err(error), _) if error.kind == ErrorKind::UploadLost => {
-            let is_ours = |head: &Head| stamp_of(&head.metadata) == Some(&staged.stamp);
-            if upload.appears(is_ours).await == Ok(true) { Ok(()) } else { lost(&object) }
+            if upload.appears(|head| has_stamp(head, staged)).await == Ok(true) { Ok(()) } else { lost(&object) }
         }
         (Err(error), _) => Err(error.into()),
     }
@@ -189,7 +273,7 @@ async fn look(root: &Root, object: &Object) -> Result<Option<Head>> {
 
 /// Whether this run has already published the same bytes. It fails if it has published others.
 async fn is_published(root: &Root, object: &Object, head: &Head, staged: &Staged) -> Result<bool> {
-    if stamp_of(&head.metadata) == Some(&staged.stamp) {
+    if has_stamp(head, staged) {
         return Ok(true);
     }
     if run_of(&head.metadata) != Some(root.run_id) {

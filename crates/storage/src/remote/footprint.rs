@@ -41,6 +41,8 @@ pub enum Fact {
     },
     /// Takes the place of `Glob`, which earlier releases wrote.
     GlobIn(Edition, ObjectGlob),
+    /// An object that has appeared in a commit which was then revoked.
+    Stranded(String),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -104,7 +106,7 @@ impl<'a> Audit<'a> {
     /// Takes over what an earlier root claimed. Fails, now or later, unless it is as that left it.
     pub fn recall(&mut self, fact: &Fact) -> Result<()> {
         match fact {
-            Fact::Folder(_) => {}
+            Fact::Folder(_) | Fact::Stranded(_) => {}
             Fact::Glob(glob) => glob.claim(Edition::Third, self.root)?,
             Fact::GlobIn(edition, glob) => glob.claim(*edition, self.root)?,
             Fact::Read(objects) => {

@@ -21,7 +21,7 @@ pub mod upload;
 pub mod web;
 
 pub use batch::Batch;
-pub use completion::{Completion, at_once};
+pub use completion::{Completion, at_once, check_given_again};
 pub use footprint::{Audit, Fact};
 pub use leftovers::{Leftovers, sweep, sweep_late};
 pub use lookout::look_out;

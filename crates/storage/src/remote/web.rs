@@ -28,7 +28,7 @@ use reqwest::redirect::Policy;
 use reqwest::{Client, Response, StatusCode, Url, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 /// In a row that bring no new byte. Fewer than for object storage, since each may download much again.
@@ -36,6 +36,10 @@ const RETRIES_MAX: usize = 6;
 const REDIRECTS_MAX: usize = 10;
 /// Each is an open connection, whose read may never come.
 const LOOKS_MAX: usize = 64;
+/// What each of those may take, since no step counts it.
+const LOOK_BYTES_MAX: usize = 64 << 10;
+/// How long `resume` tries to learn whether a URL has changed.
+const CHECK_TIME_MAX: Duration = Duration::from_secs(30);
 /// A stretch takes what comes in this time, up to this length. Each costs the root a journal entry.
 const STRETCH_TIME_MAX: Duration = Duration::from_millis(100);
 const STRETCH_BYTES_MAX: usize = 512 << 10;
@@ -44,8 +48,9 @@ const STRETCH_LEN_MASK: u64 = 2 * STRETCH_BYTES_MAX as u64 - 1;
 /// What an open answer may take in the HTTP library's buffers.
 const ANSWER_BYTES_MAX: usize = 1 << 20;
 
-fn client() -> Result<&'static Client> {
-    static CLIENT: LazyLock<reqwest::Result<Client>> = LazyLock::new(|| {
+fn client(may_lie_unread: bool) -> Result<&'static Client> {
+    static CLIENTS: [OnceLock<reqwest::Result<Client>>; 2] = [OnceLock::new(), OnceLock::new()];
+    let client = CLIENTS[usize::from(may_lie_unread)].get_or_init(|| {
         let redirects = Policy::custom(|next| {
             let was_secure = next.previous().iter().any(|url| url.scheme() == "https");
             match next.url().scheme() {
@@ -58,10 +63,11 @@ fn client() -> Result<&'static Client> {
         let builder = Client::builder().user_agent("offshoot").redirect(redirects).referer(false);
         let builder = builder.no_gzip().no_brotli().no_zstd().no_deflate();
         // On a shared HTTP/2 connection, downloads that wait their turn would leave no room for the one that is wanted.
-        let builder = builder.pool_max_idle_per_host(0).http2_initial_stream_window_size(ANSWER_BYTES_MAX as u32);
+        let window = if may_lie_unread { LOOK_BYTES_MAX } else { ANSWER_BYTES_MAX };
+        let builder = builder.pool_max_idle_per_host(0).http2_initial_stream_window_size(window as u32);
         builder.connect_timeout(FIRST_SILENCE_MAX).read_timeout(LAST_SILENCE_MAX).build()
     });
-    CLIENT.as_ref().map_err(|error| Fault::Failed(format!("can't make web requests: {}", explain(error))))
+    client.as_ref().map_err(|error| Fault::Failed(format!("can't make web requests: {}", explain(error))))
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -126,6 +132,7 @@ fn download(store: &Arc<Store>, url: Url, name: String, known_as: String, start:
         is_vouched: true,
         asks_for_ranges: true,
         source: None,
+        has_source_failed: false,
         answer: None,
         is_received: false,
         held: VecDeque::new(),
@@ -141,7 +148,10 @@ fn download(store: &Arc<Store>, url: Url, name: String, known_as: String, start:
 
 /// Fails if the server now gives another version. Gives false if it can't be told. `url` has no password or query.
 pub(super) async fn check_unchanged(root: &Root, url: &str) -> Result<bool> {
-    let Some(answer) = look(url).await?.filter(|answer| answer.status() == StatusCode::OK) else { return Ok(false) };
+    let answer = offshoot_s3::limits::briefly(CHECK_TIME_MAX, look(url, url)).await.and_then(Result::ok);
+    let Some(answer) = answer.filter(|answer| answer.status() == StatusCode::OK) else {
+        return Ok(false);
+    };
     let strong = header(&answer, ETAG).filter(|etag| etag.starts_with('"'));
     let strong = strong.map(|etag| (key_of(&url), key_of(&(Some(etag), None::<u64>))));
     let weak = weak_tags(&answer).into_iter().map(|(what, value)| (key_of(&(url, what)), value));
@@ -161,30 +171,39 @@ fn take_look(url: &Url) -> Option<Response> {
 
 /// Whether the server says that there is nothing there. A refusal or an outage fails the run, before any `ok` is true.
 pub fn is_absent(url: &str, name: &str) -> Result<bool> {
-    let answer = wait(look(url))?;
-    match answer.as_ref().map(Response::status) {
-        Some(StatusCode::NOT_FOUND | StatusCode::GONE) => Ok(true),
-        Some(StatusCode::OK) => {
+    let answer = wait(look(url, name))?;
+    match answer.status() {
+        StatusCode::NOT_FOUND | StatusCode::GONE => Ok(true),
+        StatusCode::OK => {
             let mut looks = LOOKS.lock();
-            looks.extend(Url::parse(url).ok().zip(answer));
+            looks.extend(Url::parse(url).ok().zip(Some(answer)));
             let excess = looks.len().saturating_sub(LOOKS_MAX);
             looks.drain(..excess);
             Ok(false)
         }
-        Some(status) if status.is_success() => Ok(false),
-        Some(status) => fail(format!("can't read `{name}`: the server answered {status}")),
-        None => fail(format!("can't read `{name}`: the server can't be reached, or is out of service")),
+        status if status.is_success() => Ok(false),
+        status => fail(format!("can't read `{name}`: the server answered {status}")),
     }
 }
 
 /// The head of an answer. Not every server takes `HEAD`, and a signed URL doesn't.
-async fn look(url: &str) -> Result<Option<Response>> {
-    let client = client()?;
+async fn look(url: &str, name: &str) -> Result<Response> {
     let once = || async {
-        let answer = client.get(url).header(ACCEPT_ENCODING, "identity").send().await.map_err(drop)?;
-        if is_passing(answer.status()) { Err(()) } else { Ok(answer) }
+        let answer = client(true)?.get(url).header(ACCEPT_ENCODING, "identity").send().await?;
+        if is_passing(answer.status()) { Err(Trouble::of_busy(&answer)) } else { Ok(answer) }
     };
-    Ok(once.retry(PAUSES.with_max_times(RETRIES_MAX)).await.ok())
+    with_retries(name, once).await
+}
+
+async fn with_retries<T, F: Future<Output = Result<T, Trouble>>>(name: &str, once: impl FnMut() -> F) -> Result<T> {
+    let pause = |trouble: &Trouble, usual: Option<Duration>| match trouble {
+        Trouble::Passing(_, asked) => usual.map(|usual| usual.max(asked.unwrap_or_default().min(LAST_SILENCE_MAX))),
+        Trouble::Final(_) => None,
+    };
+    once.retry(PAUSES.with_max_times(RETRIES_MAX)).adjust(pause).await.or_else(|trouble| match trouble {
+        Trouble::Final(fault) => Err(fault),
+        Trouble::Passing(why, _) => fail(format!("can't read `{name}`: {why}")),
+    })
 }
 
 /// For messages: a password or a query may be a secret.
@@ -205,6 +224,8 @@ struct Download {
     is_vouched: bool,
     /// Where its last whole answer came from, after any redirects. An ETag means nothing elsewhere.
     source: Option<Url>,
+    /// If so, the next try asks the URL itself where to go.
+    has_source_failed: bool,
     /// What a `try` was answered, which serves as its first answer.
     looked: Option<Response>,
     answer: Option<Response>,
@@ -225,6 +246,12 @@ enum Trouble {
     Final(Fault),
 }
 
+impl Trouble {
+    fn of_busy(answer: &Response) -> Self {
+        Self::Passing(format!("the server answers {}", answer.status()), asked_pause(answer))
+    }
+}
+
 impl From<Fault> for Trouble {
     fn from(fault: Fault) -> Self {
         Self::Final(fault)
@@ -240,12 +267,18 @@ impl From<reqwest::Error> for Trouble {
 impl Download {
     async fn connect(&mut self) -> Result<Response, Trouble> {
         // One byte early, since a range that starts at the very end is refused.
-        let from = self.received.len.checked_sub(1).filter(|_| self.asks_for_ranges);
+        let elsewhere = self.source.clone().filter(|source| !is_same_page(source, &self.url));
+        let from = self
+            .received
+            .len
+            .checked_sub(1)
+            .filter(|_| self.asks_for_ranges && (self.is_vouched || elsewhere.is_some()));
         let range = from.zip(self.state.version.as_ref().and_then(|edition| edition.etag.clone()));
-        let redirected = self.source.take().filter(|source| range.is_some() && !is_same_page(source, &self.url));
+        let redirected = elsewhere.clone().filter(|_| range.is_some() && !self.has_source_failed);
+        self.has_source_failed = redirected.is_some();
         let url = redirected.clone().unwrap_or_else(|| self.url.clone());
         // Without this header a server may compress as it likes.
-        let mut request = client()?.get(url.clone()).header(ACCEPT_ENCODING, "identity");
+        let mut request = client(false)?.get(url.clone()).header(ACCEPT_ENCODING, "identity");
         if let Some((from, etag)) = &range {
             request = request.header(RANGE, format!("bytes={from}-")).header(IF_MATCH, etag);
         }
@@ -268,13 +301,15 @@ impl Download {
                 self.source = Some(answer.url().clone());
             }
             (StatusCode::PARTIAL_CONTENT | StatusCode::RANGE_NOT_SATISFIABLE, Some((from, _))) => {
-                let is_of_same =
-                    etag.is_some() && is_same_page(answer.url(), &url) && (self.is_vouched || redirected.is_some());
-                let Some(len) = whole_len(&answer, from).filter(|_| is_of_same) else {
+                let is_of_same = is_same_page(answer.url(), elsewhere.as_ref().unwrap_or(&url));
+                if !is_of_same && elsewhere.is_some() {
+                    self.source = None;
+                    return Err(Trouble::Passing("it redirects to another place".into(), None));
+                }
+                let Some(len) = whole_len(&answer, from).filter(|_| is_of_same && etag.is_some()) else {
                     self.asks_for_ranges = false;
                     return Err(Trouble::Passing("the server gives another range".into(), None));
                 };
-                self.source = redirected;
                 self.pin(Edition { etag, len: Some(len) }, Vec::new()).await?;
                 self.skip(&mut answer, 1).await?;
             }
@@ -283,11 +318,10 @@ impl Download {
                 // Its signature may have run out, so the next try asks for a new one.
                 return Err(Trouble::Passing(format!("the server answers {status}"), None));
             }
-            (status, _) if is_passing(status) => {
-                return Err(Trouble::Passing(format!("the server answers {status}"), asked_pause(&answer)));
-            }
+            (status, _) if is_passing(status) => return Err(Trouble::of_busy(&answer)),
             (status, _) => fail(format!("can't read `{}`: the server answers {status}", self.name))?,
         }
+        self.has_source_failed = false;
         Ok(answer)
     }
 
@@ -446,16 +480,8 @@ impl Download {
     }
 
     async fn fill_with_retries(&mut self) -> Result<()> {
-        let pause = |trouble: &Trouble, usual: Option<Duration>| match trouble {
-            Trouble::Passing(_, asked) => usual.map(|usual| usual.max(asked.unwrap_or_default().min(LAST_SILENCE_MAX))),
-            Trouble::Final(_) => None,
-        };
-        let download = futures::lock::Mutex::new(&mut *self);
-        let fill = || async { download.lock().await.fill().await };
-        fill.retry(PAUSES.with_max_times(RETRIES_MAX)).adjust(pause).await.or_else(|trouble| match trouble {
-            Trouble::Final(fault) => Err(fault),
-            Trouble::Passing(why, _) => fail(format!("can't read `{}`: {why}", self.name)),
-        })
+        let (name, download) = (self.name.clone(), futures::lock::Mutex::new(self));
+        with_retries(&name, || async { download.lock().await.fill().await }).await
     }
 }
 

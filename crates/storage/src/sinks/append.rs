@@ -3,6 +3,7 @@
 use super::file::staging_file;
 use super::placing::{Mode, Placing, check_not_overtaken};
 use super::{Publisher, SinkState, Stager, bytes_of, not_staged};
+use crate::encoding::key_of;
 use crate::error::{Context, Result, diverged, fail, found};
 use crate::footprint::replaced;
 use crate::prefix::{Checkpoints, block_length};
@@ -10,8 +11,9 @@ use crate::root::Root;
 use crate::staging::{GROWING, Label, LockedFile, Occupant, Segmented, occupant};
 use crate::syncs::{Syncs, folder_of};
 use offshoot_graph::Piece;
-use offshoot_os::{file_identity, read_at, write_at};
+use offshoot_os::{file_identity, path_bytes, read_at, write_at};
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
@@ -21,10 +23,6 @@ pub struct GrowingFile {
     segmented: Segmented,
     /// Whether it may take the place of a file that holds something.
     may_replace: bool,
-    /// Whether it has put an empty file at `path`, where there was none.
-    has_made_file: bool,
-    /// How many folders it has made for that.
-    made_folders: usize,
     /// Whether what an earlier root published has been read back.
     is_verified: bool,
     /// Whether `prepare` has found that the file agrees with what `publish` is about to be given.
@@ -37,28 +35,33 @@ impl GrowingFile {
         let path = root.locate_output(&state.path)?;
         let mut segmented = Segmented::new(root, state.id);
         segmented.segments.trim(state.received.len..state.received.len);
-        Ok(Self {
-            id: state.id,
-            path,
-            segmented,
-            may_replace: true,
-            has_made_file: false,
-            made_folders: 0,
-            is_verified: false,
-            is_compared: false,
-        })
+        Ok(Self { id: state.id, path, segmented, may_replace: true, is_verified: false, is_compared: false })
     }
 
     /// Puts an empty file where there is none, so that a reader can follow it from the start.
     fn make_if_missing(&mut self, root: &Root) -> Result<()> {
         if found(self.path.symlink_metadata()).cant("write", &self.path)?.is_none() {
             root.claims.lock().check_writable(&self.path, self.id)?;
-            self.made_folders = root.make_folder(folder_of(&self.path))?;
-            let file = File::options().append(true).create(true).open(&self.path).cant("write", &self.path)?;
-            Label { owner: self.id, acknowledged: GROWING }.attach(root, &file);
-            self.has_made_file = true;
+            let made_folders = root.make_folder(folder_of(&self.path))?;
+            root.identities.lock().first_seen(&root.journal, self.making(), made_folders as u64)?;
+            match File::create_new(&self.path) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+                made => {
+                    _ = Label { owner: self.id, acknowledged: GROWING }.attach(root, &made.cant("write", &self.path)?)
+                }
+            }
         }
         Ok(())
+    }
+
+    /// Names the fact that some root has made that file.
+    fn making(&self) -> u64 {
+        key_of(&("made", self.id, path_bytes(&self.path)))
+    }
+
+    /// How many folders were made for that file. `None` if it wasn't made.
+    fn made_folders(&self, root: &Root) -> Result<Option<u64>> {
+        root.identities.lock().get(self.making())
     }
 
     fn check_nothing_is_lost(&self, old: &Occupant) -> Result<()> {
@@ -69,6 +72,17 @@ impl GrowingFile {
             )),
             _ => Ok(()),
         }
+    }
+
+    /// Makes an empty file its own where it stands, if it can. A rename would lose whatever is added to that meanwhile.
+    fn adopt(&self, root: &Root, old: &Occupant) -> Result<bool> {
+        let is_plain = matches!(old, Occupant::Foreign(old) if old.is_file() && offshoot_os::name_count(old) == 1);
+        if is_plain && LockedFile::is_held(&self.path) {
+            return fail(format!("another run is appending to `{}`", self.path.display()));
+        }
+        let Some(file) = is_plain.then(|| LockedFile::open_if_free(&self.path)).flatten() else { return Ok(false) };
+        self.check_nothing_is_lost(&Occupant::Foreign(file.0.metadata().cant("read", &self.path)?))?;
+        Ok(Label { owner: self.id, acknowledged: GROWING }.attach(root, &file.0))
     }
 
     /// The empty file that waits to replace what is at `path`, if there is one.
@@ -82,7 +96,7 @@ impl GrowingFile {
         self.make_if_missing(root)?;
         let old = occupant(root, &self.path, self.id)?;
         self.check_nothing_is_lost(&old)?;
-        if matches!(old, Occupant::Ours(_)) {
+        if matches!(old, Occupant::Ours(_)) || !self.may_replace && self.adopt(root, &old)? {
             syncs.content(&self.path);
             syncs.name(&self.path);
             return Ok(false);
@@ -188,6 +202,13 @@ impl Publisher for GrowingFile {
         Some(self)
     }
 
+    fn follow_links(&mut self, root: &Root, published: &SinkState) -> Result<()> {
+        if published.is_first() && self.made_folders(root)?.is_none() {
+            self.path = root.locate_output(&published.path)?;
+        }
+        Ok(())
+    }
+
     fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
         if !self.segmented.prepare(from.received, to.received, syncs)? {
             return not_staged(to, self.staging());
@@ -230,8 +251,11 @@ impl Publisher for GrowingFile {
                 self.prepare_successor(root, from, syncs)?;
             }
             match self.successor(root)? {
-                Some(staged) => Placing { root, staged: &staged, path: &self.path, owner: self.id, mode: Mode::Usual }
-                    .publish(syncs)?,
+                Some(staged) => {
+                    self.check_nothing_is_lost(&occupant(root, &self.path, self.id)?)?;
+                    Placing { root, staged: &staged, path: &self.path, owner: self.id, mode: Mode::Usual }
+                        .publish(syncs)?
+                }
                 None => root.footprint.note_written(&self.path, self.id)?,
             }
             syncs.name(&self.path);
@@ -266,11 +290,14 @@ impl Publisher for GrowingFile {
     fn discard(&mut self, root: &Root) {
         self.segmented.discard();
         _ = self.successor(root).map(|successor| successor.map(fs::remove_file));
+        let Ok(Some(made_folders)) = self.made_folders(root) else { return };
         let claims = root.claims.lock();
-        if self.has_made_file && !claims.is_owned(&self.path) && self.path.metadata().is_ok_and(|file| file.len() == 0)
+        if !Label::is_of_another_run(root.run_id, &self.path)
+            && !claims.is_owned(&self.path)
+            && self.path.metadata().is_ok_and(|file| file.len() == 0)
         {
             let _ = fs::remove_file(&self.path);
-            _ = self.path.ancestors().skip(1).take(self.made_folders).try_for_each(fs::remove_dir);
+            _ = self.path.ancestors().skip(1).take(made_folders as usize).try_for_each(fs::remove_dir);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! `write`: stages a file, and renames it when all of it is acknowledged.
 
 use super::placing::{Mode, Placing, check_not_overtaken, has_content, has_own_label, to_replace};
-use super::{Publisher, SinkState, Stager, bytes_of, not_staged};
+use super::{Publisher, SinkState, Stager, bytes_of, check_movable, not_staged};
 use crate::error::{Context, Result, diverged, found};
 use crate::root::Root;
 use crate::staging::{Label, NamingMark, Occupant, Staged, occupant};
@@ -84,6 +84,15 @@ impl Publisher for WholeFile {
 
     fn stager(&mut self) -> Option<&mut dyn Stager> {
         Some(self)
+    }
+
+    fn follow_links(&mut self, root: &Root, published: &SinkState) -> Result<()> {
+        let path = root.locate_output(&published.path)?;
+        if path != self.path {
+            check_movable(root, published, &self.staged.path, &root.staging_beside(&path, self.id))?;
+            self.path = path;
+        }
+        Ok(())
     }
 
     fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {

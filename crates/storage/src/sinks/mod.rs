@@ -75,6 +75,11 @@ pub trait Publisher: Send {
         None
     }
 
+    /// Looks its path up again, unless something of it has appeared. A link may have been made or turned since it began.
+    fn follow_links(&mut self, _root: &Root, _published: &SinkState) -> Result<()> {
+        Ok(())
+    }
+
     /// Checks that everything from `from` to `to` can be published, and says what must be synced first.
     fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()>;
 
@@ -109,6 +114,14 @@ fn destination(root: &Root, state: &SinkState) -> Result<Box<dyn Publisher>> {
 fn bytes_of(piece: &Piece) -> Result<&[u8]> {
     let Piece::Data(data) = piece else { return crate::error::fail("a sink of bytes was given a file") };
     Ok(data)
+}
+
+/// Fails unless a later root, which would look for it `beside` the sink's new place, would find its `staging`.
+fn check_movable(root: &Root, state: &SinkState, staging: &Path, beside: &Path) -> Result<()> {
+    if root.areas.find(beside)?.is_some_and(|found| found == staging) {
+        return Ok(());
+    }
+    crate::error::fail(format!("can't write `{}`: it leads elsewhere than when the sink began", state.name()))
 }
 
 fn not_staged<T>(state: &SinkState, staging: &Path) -> Result<T> {

@@ -63,6 +63,8 @@ pub struct Trial {
     is_direct: bool,
     /// The permission bits that a new file may have there.
     allowed: u32,
+    /// The group of a new file there, unless it gets an ACL too.
+    group: Option<u32>,
 }
 
 /// The last pair of folders that was tried in this commit.
@@ -77,6 +79,7 @@ impl Route {
         }
         let [there, here] = [to, from].map(|folder| folder.join(hidden_name(root.run_id, PROBE)));
         let allowed = offshoot_os::create_most_open_file(&there);
+        let group = offshoot_os::group_without_acl(&there);
         let moved = fs::rename(&there, &here);
         let removed = fs::remove_file(if moved.is_ok() { &here } else { &there });
         let allowed = allowed.and_then(|allowed| removed.map(|()| allowed)).cant("write in", to)?;
@@ -84,8 +87,8 @@ impl Route {
             Err(error) if error.kind() == ErrorKind::CrossesDevices => false,
             moved => moved.map(|()| true).cant("write in", to)?,
         };
-        self.0 = Some((from.into(), to.into(), Trial { is_direct, allowed }));
-        Ok(Trial { is_direct, allowed })
+        self.0 = Some((from.into(), to.into(), Trial { is_direct, allowed, group }));
+        Ok(Trial { is_direct, allowed, group })
     }
 }
 
@@ -94,12 +97,15 @@ impl Placing<'_> {
     pub fn prepare(&self, old: &Occupant, syncs: &mut Syncs) -> Result<()> {
         let Self { root, path, mode, .. } = *self;
         let folder = nearest_folder(path)?;
-        let Trial { is_direct, allowed } = root.route.lock().try_out(root, folder_of(self.staged), folder)?;
+        let Trial { is_direct, allowed, group } = root.route.lock().try_out(root, folder_of(self.staged), folder)?;
         let ready = if is_direct { self.staged.into() } else { self.carry_over(folder)?.0 };
         let metadata = ready.symlink_metadata().cant("read", &ready)?;
         match old {
             _ if metadata.is_symlink() => {}
             Occupant::Foreign(old) if old.is_file() => self.inherit(old, &ready).cant("set the rights to", path)?,
+            _ if is_direct && (group.is_none() || group != offshoot_os::group_without_acl(&ready)) => {
+                self.give_rights_of_new(folder, mode.of_new(allowed) | OWNER_USE).cant("set the rights to", path)?
+            }
             _ if file_mode(&metadata) == mode.of_new(allowed) | OWNER_USE => {}
             _ => set_mode(&ready, mode.of_new(allowed) | OWNER_USE).cant("set the mode of", path)?,
         }
@@ -191,6 +197,14 @@ impl Placing<'_> {
         offshoot_os::pass_access_on(self.path, old, new, self.mode.after(file_mode(old)) | OWNER_USE)
     }
 
+    /// Gives it the group and the ACL that it would have had if it had been made in `folder` just now.
+    fn give_rights_of_new(&self, folder: &Path, mode: u32) -> std::io::Result<()> {
+        let probe = folder.join(hidden_name(self.root.run_id, PROBE));
+        offshoot_os::create_most_open_file(&probe)?;
+        let given = probe.metadata().and_then(|new| offshoot_os::pass_access_on(&probe, &new, self.staged, mode));
+        fs::remove_file(&probe).and(given)
+    }
+
     fn rename(&self, ready: &Path) -> std::io::Result<()> {
         if let Mode::AtMost(mode) = self.mode
             && mode & OWNER_USE != OWNER_USE
@@ -236,7 +250,15 @@ pub fn nearest_folder(path: &Path) -> Result<&Path> {
     let is_there = |folder: &Path| folder.try_exists().cant("write in", folder);
     let nearest =
         path.ancestors().skip(1).find_map(|folder| is_there(folder).map(|is| is.then_some(folder)).transpose());
-    nearest.unwrap_or(Ok(path))
+    let nearest = nearest.unwrap_or(Ok(path))?;
+    // The system looks no further than the first part that is missing, so it hasn't said whether the rest could be names.
+    for name in path.iter().skip(nearest.iter().count()) {
+        match nearest.join(name).symlink_metadata() {
+            Err(error) if error.kind() == ErrorKind::InvalidFilename => return Err(error).cant("write", path),
+            _ => {}
+        }
+    }
+    Ok(nearest)
 }
 
 /// Some file systems have no modes to set.

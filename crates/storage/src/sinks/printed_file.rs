@@ -17,6 +17,7 @@ use std::path::Path;
 
 /// Sets its label apart from that of an output file.
 const LABEL_KIND: u8 = 2;
+const PAGE_BYTES: u64 = 4096;
 const STDOUT_PATH: &str = "/dev/stdout";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -87,12 +88,23 @@ impl Earlier {
                 let is_torn = printed.get(same) == Some(&0) && same < staged.len() && self.end <= doubtful.end;
                 match offshoot_os::file_behind(io::stdout()).filter(|_| is_torn) {
                     Some(file) => cut(&file, offset.wrapping_add(self.place.shift)).cant("write to", name)?,
-                    None => return Ok(doubtful.start),
+                    None => offset = self.own_part_before(offset).max(doubtful.start),
                 }
                 break;
             }
         }
         self.reader.sync_data().cant("sync", name).map(|()| offset)
+    }
+
+    /// How much of the stream is the run's own work, if another program's bytes differ from it at `offset`. Some of those
+    /// may have matched by chance. A write that a kill has cut short ends with a page.
+    fn own_part_before(&self, offset: u64) -> u64 {
+        match self.labelled {
+            Some(printed) if printed > offset => {
+                offset.saturating_sub(offset.wrapping_add(self.place.shift) % PAGE_BYTES)
+            }
+            printed => printed.unwrap_or(0),
+        }
     }
 }
 

@@ -275,6 +275,11 @@ impl Sink {
         self.follow_path(root, state)?;
         let from = self.published.clone();
         let destination = self.destination(root)?;
+        let began_at = destination.target().map(Path::to_owned);
+        destination.follow_links(root, &from)?;
+        if let Some(left) = began_at.filter(|path| Some(&**path) != destination.target()) {
+            root.claims.lock().release(&left, state.id);
+        }
         claim(root, destination, state.id)?;
         destination.prepare(root, &from, state, syncs)?;
         self.acknowledged = state.clone();
@@ -311,6 +316,14 @@ impl Sink {
     }
 
     fn discard(&mut self, root: &Root) {
+        // An earlier root may have made its empty file.
+        if self.destination.is_none()
+            && self.staging.is_some()
+            && self.acknowledged.kind == Kind::Append
+            && self.acknowledged.is_first()
+        {
+            self.destination = destination(root, &self.acknowledged).ok();
+        }
         if let Some(mut destination) = self.destination.take() {
             destination.discard(root);
             destination.target().inspect(|path| root.claims.lock().release(path, self.acknowledged.id));

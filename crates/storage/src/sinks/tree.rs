@@ -5,7 +5,7 @@ use super::layout::{LastFolder, Layout, body_in, is_staged};
 use super::manifest::{self, Place, Record};
 use super::placing::has_content;
 use super::spellings::Spellings;
-use super::{Publisher, SinkState, Stager, not_staged};
+use super::{Publisher, SinkState, Stager, check_movable, not_staged};
 use crate::error::{Context, Result, diverged, fail, found};
 use crate::prefix::Prefix;
 use crate::root::Root;
@@ -48,12 +48,17 @@ pub fn labelled_parts(staging: &Path, state: &SinkState) -> impl Iterator<Item =
     [(staging.join(MANIFEST), state.log.len)].into_iter().chain(body)
 }
 
+fn locate_dir(root: &Root, state: &SinkState) -> Result<PathBuf> {
+    let dir = root.locate_folder(&root.locate_for_writing(&state.path)?)?;
+    if found(dir.metadata()).cant("write in", &dir)?.is_some_and(|it| !it.is_dir()) {
+        return fail(format!("can't write files in `{}`: it isn't a folder", dir.display()));
+    }
+    Ok(dir)
+}
+
 impl Tree {
     pub fn new(root: &Root, state: &SinkState) -> Result<Self> {
-        let dir = root.locate_folder(&root.locate_for_writing(&state.path)?)?;
-        if found(dir.metadata()).cant("write in", &dir)?.is_some_and(|it| !it.is_dir()) {
-            return fail(format!("can't write files in `{}`: it isn't a folder", dir.display()));
-        }
+        let dir = locate_dir(root, state)?;
         let make = |staging: &Path| fs::create_dir(staging).cant("write in", &dir);
         let staging = root.staging_for(state, root.staging_in(&dir, state.id), make)?;
         let manifest = Staged::new(staging.join(MANIFEST), state.id);
@@ -258,6 +263,17 @@ impl Publisher for Tree {
 
     fn stager(&mut self) -> Option<&mut dyn Stager> {
         Some(self)
+    }
+
+    fn follow_links(&mut self, root: &Root, published: &SinkState) -> Result<()> {
+        if published.is_first()
+            && let dir = locate_dir(root, published)?
+            && dir != self.layout.dir
+        {
+            check_movable(root, published, &self.layout.staging, &root.staging_in(&dir, published.id))?;
+            self.layout.dir = dir;
+        }
+        Ok(())
     }
 
     fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {

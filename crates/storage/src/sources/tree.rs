@@ -13,6 +13,7 @@ use crate::journal::Entry;
 use crate::locators::{Locator, extra_argument, record_of_bytes};
 use crate::root::Root;
 use crate::store::Store;
+use crate::syncs::folder_of;
 use bytes::Bytes;
 use offshoot_filetree::{self as filetree, Glob, TreeReader, Walk};
 use offshoot_graph::file::digested_part;
@@ -21,7 +22,7 @@ use offshoot_os::{path_bytes, path_from_bytes};
 use offshoot_treatment::{Memory, Start, Treatment};
 use serde::{Deserialize, Serialize};
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// The glob of a call, and where it starts on disk.
@@ -29,7 +30,7 @@ pub struct LocalGlob {
     pattern: Pattern,
     glob: Glob,
     given_base: PathBuf,
-    /// Canonical, if it exists.
+    /// Canonical, as far as it exists.
     base: PathBuf,
     /// The one path that it names, if it has no wildcard.
     only: Option<PathBuf>,
@@ -39,7 +40,7 @@ impl LocalGlob {
     pub fn new(root: &Root, start: &Start) -> Result<Self> {
         let (mut pattern, args) = (Pattern::local(root, start)?, start.args);
         let given = root.locate_for_reading(path_bytes(&pattern.base))?;
-        let base = fs::canonicalize(&given).unwrap_or_else(|_| given.clone());
+        let base = canonical_so_far(&given);
         // A walk passes over these anyway, but the run may then write beside them.
         for own in root.folder.own_paths() {
             if let Ok(below) = own.strip_prefix(&base) {
@@ -65,19 +66,26 @@ impl LocalGlob {
 
     /// Fails if a link among its fixed folders has been turned since the run first went through it.
     fn note_base(&self, root: &Root) -> Result<()> {
-        if self.given_base == self.base {
-            return Ok(());
-        }
-        let (given, canonical, mut known) =
-            (path_bytes(&self.given_base), path_bytes(&self.base), root.identities.lock());
-        known.note_once(&root.journal, &Entry::GlobBase { given, canonical })?;
-        let is_unchanged = known.is_unchanged(&root.journal, key_of(&("base", given)), key_of(&canonical))?;
-        if is_unchanged { Ok(()) } else { changed(self.given_base.display()) }
+        if self.given_base == self.base { Ok(()) } else { note_link(root, &self.given_base, &self.base) }
     }
 
     pub fn walk(&self, after: Option<&[u8]>) -> Walk {
         self.glob.walk(&self.base, after)
     }
+}
+
+fn canonical_so_far(path: &Path) -> PathBuf {
+    let through =
+        |above: &Path| Some(above.canonicalize().ok()?.iter().chain(path.strip_prefix(above).ok()?).collect());
+    path.ancestors().find_map(through).unwrap_or_else(|| path.into())
+}
+
+/// Fails if the run has known this folder to lead elsewhere.
+fn note_link(root: &Root, folder: &Path, target: &Path) -> Result<()> {
+    let (given, canonical, mut known) = (path_bytes(folder), path_bytes(target), root.identities.lock());
+    known.note_once(&root.journal, &Entry::GlobBase { given, canonical })?;
+    let is_unchanged = known.is_unchanged(&root.journal, key_of(&("base", given)), key_of(&canonical))?;
+    if is_unchanged { Ok(()) } else { changed(folder.display()) }
 }
 
 /// A glob as the journal has it, since a call that has finished never starts again.
@@ -136,6 +144,8 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
             reader,
             listing_bytes: if source.only_file().is_some() { 0 } else { key_bytes_max },
             body,
+            base: source.base.clone(),
+            last_folder: PathBuf::new(),
             first,
             matches,
             unrecorded: Vec::new(),
@@ -163,6 +173,9 @@ struct LocalListing {
     /// The most that listing its folders takes.
     listing_bytes: usize,
     body: Body,
+    base: PathBuf,
+    /// That of the last match, by the way that the glob took.
+    last_folder: PathBuf,
     /// The index of the first of `unrecorded`.
     first: u64,
     /// A hash of each match since the last step, and then of the end.
@@ -185,11 +198,24 @@ impl LocalListing {
         len
     }
 
+    /// Notes the innermost link that the glob has gone through to a match, whose target depends on all before it.
+    fn note_way_to(&mut self, path: &[u8]) -> Result<()> {
+        let place = self.base.join(path_from_bytes(path));
+        if folder_of(&place) == self.last_folder {
+            return Ok(());
+        }
+        self.last_folder = folder_of(&place).into();
+        let mut below = self.last_folder.ancestors().take_while(|it| it.starts_with(&self.base) && *it != self.base);
+        let Some(link) = below.find(|folder| folder.is_symlink()) else { return Ok(()) };
+        note_link(self.store.root()?, link, &fs::canonicalize(link).cant("read", link)?)
+    }
+
     fn open(&mut self, filetree::Entry { header, body }: filetree::Entry) -> Result<Match> {
         if let Some(glob_key) = self.glob_key.filter(|_| header.kind == FileKind::Folder) {
             let root = self.store.root()?;
             root.identities.lock().first_seen(&root.journal, empty_key(glob_key, &header.path), 0)?;
         }
+        self.note_way_to(&header.path)?;
         let (identity, len) = match body {
             filetree::Body::OnDisk(path, metadata) => {
                 // The glob's own claim doesn't reach where a link leads.

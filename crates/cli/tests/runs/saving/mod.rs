@@ -3,6 +3,7 @@
 mod disks;
 mod links;
 mod naming;
+mod places;
 mod printing;
 mod reopening;
 mod restoring;

@@ -62,3 +62,18 @@ fn the_journal_names_the_file_durably_before_anything_is_printed() {
         calls.lines().skip_while(|call| *call != on_journal[0]).take_while(|call| !call.contains("/log>, \"word\""));
     assert!(after.into_iter().any(|call| call.contains("fdatasync(") && call.contains("state/journal>")), "{calls}");
 }
+
+#[test]
+#[ignore = "needs strace"]
+fn a_line_that_is_added_after_a_kill_repeats_nothing() {
+    let folder = Folder::new();
+    write_main(&folder, "main.flow", r#"sh("seq 1000000") | stdout()"#);
+    // It dies at the sync that follows its first write there, of which half is then dropped, as if the kill had cut it short.
+    let kill = r#"strace -f -qq -o calls -P "$PWD/log" -e trace=fdatasync -e inject=fdatasync:error=EIO:signal=KILL"#;
+    let script = format!(
+        r#"seq 1000000 > in; touch log; {kill} "$OFFSHOOT" run main.flow --state state >> log && exit 1
+        head -c $(($(stat -c %s log) / 8192 * 4096)) log > part; cat part > log; test -s log
+        echo -n '#' >> log; offshoot resume state >> log; tr -d '#' < log | cmp - in"#
+    );
+    shell(&folder, &script);
+}

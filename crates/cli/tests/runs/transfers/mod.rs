@@ -1,9 +1,11 @@
 //! Bytes on their way between engines, or from a server.
 
+mod completions;
 mod listings;
 mod memory;
 mod objects;
 mod references;
+mod retries;
 mod rights;
 mod stores;
 mod urls;

@@ -13,8 +13,10 @@ use std::sync::{Arc, Mutex};
 #[derive(Default)]
 pub struct Bucket {
     pub objects: BTreeMap<String, Vec<u8>>,
-    uploads: BTreeMap<String, (String, BTreeMap<usize, Vec<u8>>)>,
+    pub uploads: BTreeMap<String, (String, BTreeMap<usize, Vec<u8>>)>,
     uploads_begun: usize,
+    /// By key, the header that names the last upload that was begun.
+    stamps: BTreeMap<String, String>,
 }
 
 pub type Answer = (String, Vec<u8>);
@@ -30,6 +32,8 @@ impl Bucket {
         match (request.split(' ').next().unwrap(), value("uploadId")) {
             ("POST", None) if value("uploads").is_some() => {
                 self.uploads_begun += 1;
+                let stamp = request.lines().find(|line| line.starts_with("x-amz-meta-offshoot-upload"));
+                self.stamps.extend(stamp.map(|stamp| (key.clone(), format!("\r\n{stamp}"))));
                 self.uploads.insert(self.uploads_begun.to_string(), (key, BTreeMap::new()));
                 document("InitiateMultipartUploadResult", &format!("<UploadId>{}</UploadId>", self.uploads_begun))
             }
@@ -71,7 +75,7 @@ impl Bucket {
             ("POST" | "DELETE", _) => status("403 Nothing Is Removed"),
             _ => match (self.objects.get(&key), range_in(request, "range")) {
                 (None, _) => status("404 None"),
-                (Some(data), None) => ("200 OK".into(), data.clone()),
+                (Some(data), None) => (format!("200 OK{}", self.stamps.get(&key).map_or("", |it| it)), data.clone()),
                 (Some(data), Some(range)) => {
                     let (first, last) = (*range.start(), (data.len() - 1).min(*range.end()));
                     let status = format!("206 Part\r\ncontent-range: bytes {first}-{last}/{}", data.len());
