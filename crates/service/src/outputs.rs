@@ -46,6 +46,13 @@ pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packin
     }
     let is_finished = |path: &Path| path.ancestors().find_map(|above| outputs.get(above)) == Some(&true);
     let finished = written.iter().filter(|path| is_finished(path));
+    let is_stale = offshoot_storage::predating(state).map_err(unreadable)?;
+    if let Some(path) = finished.clone().find(|path| is_stale(path)) {
+        let name = path.strip_prefix(work).unwrap_or(path).display();
+        return Err(Error::Conflict(format!(
+            "`{name}` was written on another machine, and the one here is the upload"
+        )));
+    }
     let wanted = HashSet::<&Path>::from_iter(finished.flat_map(|path| path.ancestors()));
     let is_wanted = |path: &Path| match edition {
         // That release listed nothing, and had no uploads.

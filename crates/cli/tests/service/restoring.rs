@@ -1,7 +1,7 @@
 //! Runs that carry on after their service's data was restored, or after a turn at another service.
 
 use crate::object_storage::seaweed;
-use crate::support::Service;
+use crate::support::{CLEANING, Service, assert_contains};
 
 fn id_in(said: &str) -> &str {
     said.split_once("following run ").unwrap().1.split_whitespace().next().unwrap()
@@ -58,5 +58,105 @@ fn stdout_has_no_gap_when_a_run_comes_back_from_another_service() {
         let (printed, _) = first.command(&["submit", "--resume", &id, "--wait"], 0);
         assert!(!printed.is_empty() && "0\n1\n2\n3\n".ends_with(&printed), "{printed}");
         assert_eq!(first.text(&format!("/v1/runs/{id}/stdout")), printed);
+    });
+}
+
+/// A service whose data is put back to when a run was queued, after that run has begun. Gives the run's id.
+fn restored_to_queued(options: &[&str], restore: &str, kills_root: bool) -> (Service, String) {
+    let mut service = Service::new(&[options, &["--concurrency=0"]].concat());
+    service.write("p.flow", CLEANING);
+    service.write("a.hold", "");
+    let id =
+        service.command(&["submit", "p.flow", &service.gate("a"), "out=a.out", "--lease=2s"], 0).0.trim().to_owned();
+    service.kill();
+    service.shell("cp -a .offshoot/service backup");
+    service.start(options);
+    service.await_starts("a", 1);
+    let root = service.root_pid(&id);
+    service.kill();
+    if kills_root {
+        offshoot_os::kill_process(root).unwrap();
+        service.await_root_end(&id);
+    }
+    service.shell(restore);
+    (service, id)
+}
+
+#[test]
+fn a_cancel_reaches_a_root_that_the_restored_queue_does_not_know_of() {
+    let restore = "rm .offshoot/service/queue.db*; cp backup/queue.db* .offshoot/service";
+    let (mut service, id) = restored_to_queued(&[], restore, false);
+    service.start(&["--concurrency=0"]);
+    service.order(&id, "cancel", 200);
+    service.expect(&id, "cancelled");
+    let cleaned = std::fs::read_to_string(service.path("a.cleaned"));
+    service.release("a");
+    assert_eq!(cleaned.unwrap(), "cancelled\n");
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_run_that_only_the_store_knows_to_have_begun_is_carried_on_or_wound_up() {
+    const STATE: &str = "--state=s3://test/forgotten";
+    seaweed::with_bucket(|| {
+        for ending in ["succeeded", "cancelled"] {
+            let (mut service, id) =
+                restored_to_queued(&[STATE], "mv .offshoot/service lost; mv backup .offshoot/service", true);
+            service.release("a");
+            if ending == "cancelled" {
+                service.start(&[STATE, "--concurrency=0"]);
+                service.order(&id, "cancel", 200);
+            } else {
+                service.start(&[STATE]);
+            }
+            service.expect(&id, ending);
+            assert_eq!(service.read("a.cleaned"), format!("{ending}\n"));
+        }
+    });
+}
+
+#[test]
+fn a_root_of_an_earlier_release_is_replaced_when_it_needs_an_engine() {
+    let mut service = Service::new(&[]);
+    let id = service.submit_held("a");
+    service.kill();
+    // Like one of those, it has left no note, and gets no engine.
+    std::fs::remove_file(service.run_path(&id, "state/control.root")).unwrap();
+    std::fs::remove_file(service.path(".offshoot/service/orchestrator.token")).unwrap();
+    service.start(&[]);
+    service.release("a");
+    assert_eq!(service.expect_output(&id, "a")["deaths"], 1);
+}
+
+#[test]
+fn a_part_of_an_upload_that_is_damaged_on_the_disk_is_refused() {
+    let mut service = Service::new(&["--concurrency=0"]);
+    service.write("p.flow", r#"treatment main() { read("input") | stdout() }"#);
+    service.write("input", "hello");
+    let id = service.command(&["submit", "p.flow", "--upload", "input"], 0).0.trim().to_owned();
+    service.kill();
+    service.shell("sed -i s/hello/jello/ .offshoot/service/uploads/*");
+    service.start(&[]);
+    assert_contains(&service.expect(&id, "invalid")["message"], "damaged");
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn an_upload_is_not_served_for_an_output_that_another_machine_wrote() {
+    seaweed::with_bucket(|| {
+        let service = Service::new(&["--state=s3://test/stale-upload"]);
+        let program =
+            r#"treatment main(go: String) { sh('''test -e "$GO"; echo new''', env: { GO: go }) | write("notes") }"#;
+        service.write("p.flow", program);
+        service.write("notes", "old");
+        let go = format!("go={}", service.path("go").display());
+        let words = ["submit", "p.flow", &go, "--upload=notes", "--key=k", "--download=got"];
+        let id = id_in(&service.command(&words, 1).1).to_owned();
+        // For a while this is a machine that lacks the run's folder.
+        let work = service.run_path(&id, "work").display().to_string();
+        service.shell(&format!("touch go; mv '{work}' aside"));
+        service.command(&["resume", &format!("s3://test/stale-upload/{id}"), "--orchestrator=local"], 0);
+        service.shell(&format!("rm -r '{work}'; mv aside '{work}'"));
+        assert_contains(service.command(&words, 1).1, "written on another machine");
     });
 }

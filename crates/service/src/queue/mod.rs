@@ -59,6 +59,8 @@ pub struct Queue {
     /// Raised when the list of running runs may have changed.
     roll_changed: Notify,
     starts: Semaphore,
+    /// In Unix seconds. A row from before then may be from a backup, and not know that its run has begun.
+    opened_at: f64,
     /// Locked until the runs that an earlier service left have been looked over.
     adopting: Arc<RwLock<()>>,
 }
@@ -91,6 +93,7 @@ impl Queue {
             dispatch: Notify::new(),
             roll_changed: Notify::new(),
             starts: Semaphore::new(STARTS_AT_ONCE_MAX),
+            opened_at: now(),
             adopting: Arc::default(),
         });
         succession::start(&queue)?;
@@ -173,8 +176,9 @@ impl Queue {
     }
 
     pub async fn cancel(self: &Arc<Self>, id: &str) -> Result<Run> {
-        let queue = self.clone();
-        let cancel = move |db: &Connection, id: &str| match rows::cancel(db, id)? {
+        let (queue, row) = (self.clone(), self.row(id).await?);
+        let may_have_begun = self.may_be_in_store(&row) || self.folder(id).path.exists();
+        let cancel = move |db: &Connection, id: &str| match rows::cancel(db, id, may_have_begun)? {
             (row, Cancel::Ended) => queue.note_ending(db, &row).map(|()| (row, Cancel::Ended)),
             unended => Ok(unended),
         };
@@ -260,6 +264,11 @@ impl Queue {
     async fn row(&self, id: &str) -> Result<Row> {
         let id = id.to_owned();
         Ok(self.located(self.database.run(move |db| rows::get(db, &id)).await?))
+    }
+
+    /// Whether a run that has never been started, as far as its row knows, may yet have a state in object storage.
+    fn may_be_in_store(&self, row: &Row) -> bool {
+        row.run.submitted_at < self.opened_at && succession::turn_of(row).is_some()
     }
 
     fn located(&self, mut row: Row) -> Row {

@@ -7,7 +7,7 @@ use crate::folder::RunFolder;
 use crate::model::Submission;
 use crate::options::WEBHOOK_VARIABLE;
 use crate::{Error, Result, RunFile, ServeOptions, TOKEN_VARIABLE};
-use offshoot_core::Outcome;
+use offshoot_core::{Outcome, Reply, Request, Wait};
 use offshoot_run::Briefing;
 use offshoot_run::residence::has_begun;
 use std::fs::{self, File, TryLockError};
@@ -20,6 +20,7 @@ use std::time::Duration;
 /// So the lock is also tried after pauses that double from the first to the second of these.
 const RECHECK_MIN: Duration = Duration::from_millis(10);
 const RECHECK_MAX: Duration = Duration::from_secs(if cfg!(target_os = "linux") { 60 } else { 1 });
+const STRANDED_CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// What a new root is for.
 pub enum Errand {
@@ -134,6 +135,28 @@ impl Root {
             Self::Child(child) => child.id(),
             Self::Found { lock, pid, .. } => pid.filter(|_| is_held(lock).unwrap_or(false)),
         }
+    }
+}
+
+/// Kills a root of an earlier release once it waits for an engine, which this release won't give it. The next root
+/// carries on, and runs its `finally`.
+pub async fn replace_if_stranded(folder: RunFolder, watcher: FileWatcher) {
+    // Earlier releases left no such note.
+    while !has_begun(&folder.local_state) {
+        let (folder, watcher) = (folder.clone(), watcher.clone());
+        let look = move || {
+            if let Ok(Some(Reply::Status(engines))) = offshoot_engine::ask_root(&folder.local_state, Request::Status)
+                && engines.iter().flat_map(|engine| &engine.parts).any(|part| matches!(part.wait, Wait::Engine(_)))
+                && !has_begun(&folder.local_state)
+                && let Some(pid) = Root::find(&folder, &watcher)?.and_then(|root| root.pid())
+            {
+                log!("stopping the root in `{}`, whose release gets no engines here", folder.path.display());
+                _ = offshoot_os::kill_process(pid);
+            }
+            Ok(())
+        };
+        _ = crate::blocking(look).await;
+        tokio::time::sleep(STRANDED_CHECK_PERIOD).await;
     }
 }
 

@@ -228,11 +228,12 @@ pub enum Cancel {
     Noted,
 }
 
-pub fn cancel(db: &Connection, id: &str) -> Result<(Row, Cancel)> {
+/// A run `may_have_begun` although its row, which is from a backup, says otherwise.
+pub fn cancel(db: &Connection, id: &str, may_have_begun: bool) -> Result<(Row, Cancel)> {
     let row = get(db, id)?;
     Ok(match row.run.status {
         // Its earlier root may still run, and is owed a `finally`.
-        RunStatus::Queued if row.turns == 0 && submission(db, id)?.is_none() => {
+        RunStatus::Queued if row.turns == 0 && (may_have_begun || submission(db, id)?.is_none()) => {
             let sql = "UPDATE runs SET status = 'running', cancelling = 1, started_at = ?, turns = 1 WHERE id = ? RETURNING *";
             (one(db, sql, params![now(), id])?, Cancel::Dequeued)
         }

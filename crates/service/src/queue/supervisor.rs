@@ -1,6 +1,6 @@
 //! Sees one run through from its place in the queue to its end, over as many roots as that takes.
 
-use super::root::{Errand, Root};
+use super::root::{Errand, Root, replace_if_stranded};
 use super::rows::{self, Row};
 use super::{Queue, RETRY_PAUSE, compile, persist, succession};
 use crate::changes::Listener;
@@ -37,6 +37,8 @@ struct Supervisor {
     changes: Listener<String>,
     /// No root of this run has ever been started.
     is_first: bool,
+    /// Its state is in object storage, from a root that neither its row nor its folder knows of.
+    was_forgotten: bool,
     /// The time of the last ending that was looked at.
     seen_ending: Option<f64>,
     room_patience: Duration,
@@ -52,7 +54,17 @@ pub async fn supervise(queue: Arc<Queue>, row: Row, mut adoption: Option<Adoptio
     let (folder, changes) = (queue.folder(&row.run.id), queue.changes.listen(row.run.id.clone()));
     let is_first = adoption.is_none() && row.turns == 1;
     let (seen_ending, room_patience, had_ample_room) = (None, ROOM_PATIENCE_MIN, false);
-    let mut this = Supervisor { queue, row, folder, changes, is_first, seen_ending, room_patience, had_ample_room };
+    let mut this = Supervisor {
+        queue,
+        row,
+        folder,
+        changes,
+        is_first,
+        was_forgotten: false,
+        seen_ending,
+        room_patience,
+        had_ample_room,
+    };
     loop {
         this.refresh().await;
         let how = match adoption.take() {
@@ -192,7 +204,11 @@ impl Supervisor {
         };
         if let Some(root) = persist(find).await {
             drop(adoption);
-            return Ok(self.watch(root, false).await);
+            let folder = self.folder.clone();
+            let rescue = tokio::spawn(replace_if_stranded(folder, self.queue.watcher.clone()));
+            let how = self.watch(root, false).await;
+            rescue.abort();
+            return Ok(how);
         }
         if self.new_ending().await.is_none() {
             let (folder, state) = (self.folder.clone(), self.row.run.state.clone());
@@ -202,6 +218,15 @@ impl Supervisor {
     }
 
     async fn start(&mut self) -> Result<String> {
+        if self.is_first && self.queue.may_be_in_store(&self.row) {
+            let holds_run = || {
+                let state = self.row.run.state.clone();
+                blocking(move || super::holds_run(&state))
+            };
+            self.was_forgotten = persist(holds_run).await;
+            self.is_first = !self.was_forgotten;
+            self.refresh().await;
+        }
         if self.row.run.cancelling {
             return Ok("it was never started".into());
         }
@@ -222,7 +247,7 @@ impl Supervisor {
 
     /// Ends a run whose root has stopped, with one more that runs only its `finally`.
     async fn wind_up(mut self, status: Status, message: String, last: &Stop) {
-        if !self.owes_finally().await {
+        if !(self.was_forgotten && !self.folder.path.exists() || self.owes_finally().await) {
             let refusal = last.ending.as_ref().filter(|ending| ending.cause.is_none());
             return self.finish(status, message, refusal.map(|ending| ending.time)).await;
         }
@@ -239,6 +264,11 @@ impl Supervisor {
             }
             sleep(RETRY_PAUSE).await;
         };
+        if let Some(Ending { outcome, time, .. }) =
+            stop.ending.as_ref().filter(|it| it.outcome.status == Status::Succeeded)
+        {
+            return self.finish(outcome.status, outcome.message.clone(), Some(*time)).await;
+        }
         let message = match &stop.ending {
             Some(Ending { outcome, owes_finally: false, .. }) if outcome.status == status => outcome.message.clone(),
             _ => format!("{message}\n`finally` did not finish: {}", stop.message()),

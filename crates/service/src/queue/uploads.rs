@@ -53,7 +53,7 @@ impl Uploads {
         let fresh = folder.with_extension("new");
         _ = offshoot_filetree::remove_tree(&fresh);
         let unpack = || -> io::Result<()> {
-            archive::unpack(ids.iter().map(|id| fs::read(self.0.join(id)).map(Into::into)), &fresh)?;
+            archive::unpack(ids.iter().map(|id| self.read(id).map(Into::into)), &fresh)?;
             archive::sync_tree(&fresh).and_then(|()| fs::rename(&fresh, folder))
         };
         unpack().map_err(|error| {
@@ -65,6 +65,16 @@ impl Uploads {
                 _ => Error::cannot_write("unpack the upload")(error),
             }
         })
+    }
+
+    fn read(&self, id: &str) -> io::Result<Vec<u8>> {
+        let part = fs::read(self.0.join(id))?;
+        let is_sound = blake3::Hash::from_hex(id).is_ok_and(|hash| hash == blake3::hash(&part));
+        if is_sound {
+            Ok(part)
+        } else {
+            Err(io::Error::other("a part of it is damaged on the service's disk. Submit it again"))
+        }
     }
 
     fn remove_old(&self, is_used: impl Fn(&str) -> bool) -> io::Result<()> {
