@@ -16,4 +16,4 @@ the work moves.
 **Test.** `an_engine_that_reaches_its_parent_but_not_the_root_is_given_up`, in
 `crates/cli/tests/runs/faults/overload.rs`.
 
-**Cost.** Such a cut costs four leases.
+**Cost.** Such a cut costs four leases, and 30 s at least: see [congestion-called-a-cut](congestion-called-a-cut.md).

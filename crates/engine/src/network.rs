@@ -131,6 +131,10 @@ impl Outgoing {
         }
         self.squeeze.iter().for_each(|squeeze| squeeze.watch(&mut self.parts));
         self.parts.push(Bytes::from_static(self.addressee));
+        if self.lane == Lane::Urgent {
+            // A quiet connection waits behind no data, but a busy one repairs a lost packet sooner.
+            network.send(link_peer(self.to), Lane::Control, self.parts.clone());
+        }
         network.send(link_peer(self.to), self.lane, self.parts);
     }
 }

@@ -42,8 +42,11 @@ impl Granted {
         Self { heard: now, ask: None }
     }
 
+    /// Asks may come twice, and in any order.
     pub fn on_ask(&mut self, now: Time, sent: Time) {
-        (self.heard, self.ask) = (now, Some((sent, Time::ZERO)));
+        if self.ask.is_none_or(|(latest, _)| latest < sent) {
+            (self.heard, self.ask) = (now, Some((sent, Time::ZERO)));
+        }
     }
 
     /// The answer to the latest ask, as `sent` and a length, if that is more than the child already has.
@@ -87,6 +90,13 @@ mod tests {
         let (sent, length) = granted.answer(lease, Time::MAX).unwrap();
         assert_eq!(granted.answer(lease, Time::MAX), None);
         assert!(held.extend(sent, length) && !held.extend(sent, length));
+    }
+
+    #[test]
+    fn a_late_copy_of_an_ask_changes_nothing() {
+        let mut parent = Granted::new(at(0));
+        [(1, 1), (2, 2), (6, 1), (7, 2)].into_iter().for_each(|(now, sent)| parent.on_ask(at(now), at(sent)));
+        assert_eq!((parent.answer(LEASE, Time::MAX), parent.expiry(LEASE)), (Some((at(2), LEASE)), at(12)));
     }
 
     #[test]

@@ -9,6 +9,8 @@ const STALLS_MAX: u32 = 2;
 const SHUNNED_SILENCES: u32 = 64;
 /// A pipe that gets nowhere for this many is stuck. That leaves time to try the other ways.
 const STUCK_SILENCES: u32 = 12;
+/// TCP's pauses after lost packets don't shrink with the silence timeout.
+const STUCK_TIME_MIN: Duration = Duration::from_secs(30);
 
 pub struct Headway {
     silence: Duration,
@@ -44,16 +46,25 @@ impl Headway {
         }
     }
 
+    /// The other way has failed. The stalls may only have been congestion, which is worse for a relayed connection.
+    pub fn trust_direct_again(&mut self, now: Instant) {
+        self.shuns_direct_until = now;
+    }
+
     pub fn shuns_direct(&self, now: Instant) -> bool {
         now < self.shuns_direct_until
     }
 
     /// Only for a pipe that has messages.
     pub fn is_stuck(&self, now: Instant) -> bool {
-        now >= self.moved_at + self.silence * STUCK_SILENCES && (self.is_unheard(now) || self.stalls >= STALLS_MAX)
+        now >= self.moved_at + self.stuck_time() && (self.is_unheard(now) || self.stalls >= STALLS_MAX)
     }
 
     pub fn is_unheard(&self, now: Instant) -> bool {
-        now >= self.heard_at + self.silence * STUCK_SILENCES
+        now >= self.heard_at + self.stuck_time()
+    }
+
+    fn stuck_time(&self) -> Duration {
+        STUCK_TIME_MIN.max(self.silence * STUCK_SILENCES)
     }
 }

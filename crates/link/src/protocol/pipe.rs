@@ -295,6 +295,9 @@ impl Pipe {
 
     pub fn handle_dial_outcome(&mut self, now: Instant, outcome: DialOutcome) {
         self.redial.finish(now, outcome);
+        if outcome != DialOutcome::Connected {
+            self.headway.trust_direct_again(now);
+        }
         self.absent = outcome == DialOutcome::Absent && self.attachment.is_none();
         match (&mut self.attachment, outcome) {
             // The new connection may not be attached yet, and is no reason to dial a third.
