@@ -31,6 +31,7 @@ pub struct Attempt {
     pub identity: [u8; 32],
     pub waits: bool,
     pub started: Moment,
+    pub ended: Moment,
     /// What started before this may have followed an earlier attempt at the same step.
     pub stands_since: Moment,
 }
@@ -153,14 +154,17 @@ impl Notebook {
     ) {
         self.now.1 += 1;
         let stands_since = if is_repeat { self.now } else { (self.now.0, 0) };
-        self.running.insert(id, Attempt { name, number, step, identity, waits, started: self.now, stands_since });
+        self.running.insert(
+            id,
+            Attempt { name, number, step, identity, waits, started: self.now, ended: self.now, stands_since },
+        );
         if self.steps.remove(&step) {
             self.note(&Note::Withdrawn(step));
         }
     }
 
     pub fn end(&mut self, id: AttemptId, finished: Option<Box<Finished>>) {
-        let Some(attempt) = self.running.remove(&id) else { return };
+        let Some(attempt) = self.running.remove(&id).map(|it| Attempt { ended: self.now, ..it }) else { return };
         if let Some(finished) = finished.filter(|_| self.bytes < NOTE_BYTES_MAX) {
             self.steps.insert(attempt.step);
             self.note(&Note::Finished(attempt, finished));

@@ -76,7 +76,7 @@ impl Taken {
     /// What a command with these causes must have followed, if anything. `None` if it can't be taken at all.
     pub fn followed_by(&self, causes: &[Cause]) -> Option<Option<Origin>> {
         causes.iter().try_fold(None, |followed: Option<Origin>, cause| match self.origins.get(&cause.number) {
-            _ if !self.is_first_root || *cause == Cause::NEVER_REUSED => None,
+            _ if !self.is_first_root || cause.number == Cause::NEVER_REUSED.number => None,
             // It is in a branch that wasn't taken, or a later item.
             None => Some(followed),
             Some(&origin) => followed.map_or(origin, |followed| followed.join(origin?)).map(Some),
@@ -88,19 +88,22 @@ struct EarlierRun {
     state: PathBuf,
     wiring: [u8; 32],
     failed: HashSet<([u8; 32], String)>,
-    /// `None` if some aren't known, as when it took results from another run.
-    uses: Option<Uses>,
+    uses: Uses,
+    /// Not so if it took results from another run.
+    has_all_uses: bool,
 }
 
 impl EarlierRun {
-    /// Whether this run has taken every step that the attempt may have followed, of those that it needn't have run.
+    /// Whether the attempt followed just the steps that the errand's command has followed in this run.
     fn is_matched(&self, about: &CacheErrand, attempt: &Attempt, is_taken: impl Fn(&Use) -> bool) -> bool {
-        about.causes.iter().filter(|cause| cause.varies).all(|cause| match &self.uses {
-            Some(uses) if cause.is_in_other_items => {
-                uses.of(cause.number).iter().filter(|it| it.started < attempt.started).all(&is_taken)
-            }
-            Some(uses) => uses.in_sight_of(cause.number, &attempt.name).all(&is_taken),
-            None => false,
+        about.causes.iter().all(|cause| {
+            let in_sight = || self.uses.in_sight_of(cause.number, &attempt.name);
+            let is_none_left_out = || match cause.is_in_other_items {
+                true => self.uses.of(cause.number).iter().filter(|it| it.started < attempt.started).all(&is_taken),
+                false => in_sight().all(&is_taken),
+            };
+            (!cause.varies || self.has_all_uses && is_none_left_out())
+                && (!cause.is_conditional || in_sight().all(|it| it.ended < attempt.started || !is_taken(it)))
         })
     }
 }
@@ -133,8 +136,14 @@ impl Earlier {
                 let results = earlier.commands.entry(finished.identity).or_default().entry(finished.inputs.clone());
                 results.or_default().push((earlier.runs.len(), attempt, finished));
             }
-            let uses = (next.is_none() && !noted.has_gap).then_some(noted.uses);
-            earlier.runs.push(EarlierRun { state, wiring: noted.setting.wiring, failed: noted.failed, uses });
+            let (uses, has_all_uses) = (noted.uses, next.is_none() && !noted.has_gap);
+            earlier.runs.push(EarlierRun {
+                state,
+                wiring: noted.setting.wiring,
+                failed: noted.failed,
+                uses,
+                has_all_uses,
+            });
         }
         earlier
     }

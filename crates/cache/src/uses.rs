@@ -8,6 +8,7 @@ pub struct Use {
     name: String,
     pub step: StepId,
     pub started: Moment,
+    pub ended: Moment,
 }
 
 /// By the command's number. Call [`Self::sort`] before any search.
@@ -15,8 +16,13 @@ pub struct Use {
 pub struct Uses(HashMap<u32, Vec<Use>>);
 
 impl Uses {
-    pub fn add(&mut self, Attempt { number, name, step, started, .. }: &Attempt) {
-        self.0.entry(*number).or_default().push(Use { name: name.clone(), step: *step, started: *started });
+    pub fn add(&mut self, Attempt { number, name, step, started, ended, .. }: &Attempt) {
+        self.0.entry(*number).or_default().push(Use {
+            name: name.clone(),
+            step: *step,
+            started: *started,
+            ended: *ended,
+        });
     }
 
     pub fn sort(&mut self) {

@@ -7,7 +7,7 @@ use crate::execution::Producer;
 use crate::plan::Contents;
 use crate::streams::StreamId;
 use crate::wire::Place;
-use offshoot_graph::{Op, eval};
+use offshoot_graph::{Op, Value, eval};
 
 /// How many connections upstream a command is looked for.
 const SUSPECTS_MAX: usize = 64;
@@ -51,9 +51,12 @@ impl Execution {
 
     /// `None` if the item has none, or it is empty or can't be worked out.
     fn item_label(&self, item: FrameId, each: NodeId) -> Option<String> {
-        let node = &self.nodes[each].step().node;
-        let Op::Each { item_label: Some(label), .. } = &node.op else { return None };
-        let arguments = self.frames[item].variables.get(..=node.args.len())?;
+        self.label_for(each, self.frames[item].variables.get(..=self.nodes[each].step().node.args.len())?)
+    }
+
+    /// The same, from the arguments of an item's body.
+    pub(super) fn label_for(&self, each: NodeId, arguments: &[Value]) -> Option<String> {
+        let Op::Each { item_label: Some(label), .. } = &self.nodes[each].step().node.op else { return None };
         let text = eval(label, arguments, LABEL_VALUE_BYTES_MAX).ok()?.to_text();
         // Brackets tell where an item's part of a name ends, and a name is one line.
         let plain = text.chars().take(LABEL_CHARACTERS_MAX).map(|character| match character {
@@ -118,6 +121,7 @@ impl Execution {
             path: self.body_path(id),
             name: self.node_name(id),
             items: self.item_numbers(id),
+            links: self.links_around(id),
             needs: self.needs_around(id),
             stamp: self.body_stamp(id),
             is_revocable: self.revoker_of(self.nodes[id].frame).is_some(),

@@ -61,9 +61,9 @@ impl SecretSearch {
 }
 
 /// Of all that the program gives a command but its inputs.
-fn identity(spec: &CommandSpec, needs: &Option<Needs>) -> [u8; 32] {
+fn identity(spec: &CommandSpec, needs: &Option<Needs>, links: u64) -> [u8; 32] {
     let read = spec.errand.as_ref().map_or(spec.read, |errand| errand.outputs);
-    blake3::hash(&postcard::to_stdvec(&(spec.keyed(), read, needs)).expect("it is plain data")).into()
+    blake3::hash(&postcard::to_stdvec(&(spec.keyed(), read, needs, links)).expect("it is plain data")).into()
 }
 
 impl Memento {
@@ -121,7 +121,7 @@ impl Execution {
         let subject = (command.is_cached() || command.may_be_reused()).then(|| Subject {
             step: self.step_id(id),
             number: command.number,
-            identity: identity(spec, &self.needs_around(id)),
+            identity: identity(spec, &self.needs_around(id), self.links_around(id)),
             waits: command.has(CommandOption::After),
             cached_on: command.is_cached().then(offshoot_graph::platform),
         });

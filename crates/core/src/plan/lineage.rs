@@ -51,7 +51,7 @@ pub(super) fn number_commands(graphs: &mut [Graph]) {
 
 /// A command in one of the node's bodies, as it is seen from outside the node.
 fn seen_past(node: &Node, cause: Cause) -> Cause {
-    let is_command = ![INHERITED, Cause::NEVER_REUSED].contains(&cause);
+    let is_command = cause.number < INHERITED.number;
     Cause { varies: cause.varies || is_command && matches!(node.op, Op::If { .. } | Op::Each { .. }), ..cause }
 }
 
@@ -111,8 +111,12 @@ impl Family {
                     Op::If { .. } | Op::Value | Op::Builtin { .. } => lineage.extend([INHERITED]),
                 }
                 let mut lineage: Lineage = lineage.into_iter().map(|cause| seen_past(node, cause)).collect();
-                if lineage.remove(&INHERITED) {
-                    lineage.extend(&read);
+                let may_not_wait = !matches!(node.op, Op::Scope { .. } | Op::Value);
+                for inherited in Vec::from_iter(lineage.extract_if(.., |cause| cause.number == INHERITED.number)) {
+                    let is_conditional = may_not_wait || inherited.is_conditional;
+                    lineage.extend(
+                        read.iter().map(|&it| Cause { is_conditional: it.is_conditional || is_conditional, ..it }),
+                    );
                 }
                 wires[wire as usize] = lineage;
             }

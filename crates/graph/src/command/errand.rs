@@ -50,6 +50,8 @@ pub struct Cause {
     pub varies: bool,
     /// Whether an item waits for it in other items of the same `each`.
     pub is_in_other_items: bool,
+    /// Whether a step between the two decides, by its values or data, how much of it is waited for.
+    pub is_conditional: bool,
 }
 
 impl Cause {
@@ -57,7 +59,7 @@ impl Cause {
     pub const NEVER_REUSED: Self = Self::of(u32::MAX);
 
     pub const fn of(number: u32) -> Self {
-        Self { number, varies: false, is_in_other_items: false }
+        Self { number, varies: false, is_in_other_items: false, is_conditional: false }
     }
 }
 

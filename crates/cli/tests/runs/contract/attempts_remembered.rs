@@ -316,3 +316,29 @@ fn another_items_steps_are_not_among_those_that_a_result_followed() {
     folder.write("count", "..");
     assert_eq!((reuse(&folder, body, &first).succeeds().text(), folder.tally("test")), ("01", 3));
 }
+
+#[test]
+fn a_result_from_before_the_data_made_it_wait_is_not_reused() {
+    const WORK: &str = r#"sh('''cd "HERE"; if [ $JOB = report ]; then cat db; touch seen
+        else until [ -e seen ]; do sleep 0.01; done; echo new >db; fi''', env: { JOB: NAME }, stdin: bytes("x"))"#;
+    let job = |name: &str| WORK.replace("NAME", name);
+    let listed = format!(
+        r#"items([{{ name: "report", needs: if wait {{ ["migrate"] }} else {{ [] }} }}, {{ name: "migrate", needs: [] }}])
+        | each(job => {}, label: job => job.name, after: job => job.needs, width: 2).stdout | stdout()"#,
+        job("job.name")
+    );
+    let gated = format!(
+        "let migrate = {}\nlet gate = if wait {{ migrate.stdout | count() }} else {{ 0 }}\n{} | stdout()",
+        job(r#""migrate""#),
+        job(r#""report""#).replace("stdin:", "after: [gate], stdin:")
+    );
+    for body in [listed, gated] {
+        let (folder, body) = (Folder::new(), format!("let wait = (read(\"wait\") | count()) > 0\n{body}"));
+        folder.write("db", "old\n");
+        folder.write("wait", "");
+        let first = start(&folder, &body, "").succeeds();
+        assert_eq!(first.text(), "old\n");
+        folder.write("wait", "yes");
+        assert_eq!(reuse(&folder, &body, &first).succeeds().text(), "new\n", "{body}");
+    }
+}

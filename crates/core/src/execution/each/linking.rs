@@ -9,7 +9,7 @@
 
 use super::gathering::Gathering;
 use super::{Each, Item};
-use crate::checkpoints::{Checkpoint, End, Pos, Stamp};
+use crate::checkpoints::{Checkpoint, End, Pos, Stamp, digest_of};
 use crate::execution::{Consumer, Execution, NodeId, Parent, Producer, State};
 use crate::streams::{Next, ReaderId, Reading, StreamId};
 use crate::wire::Premises;
@@ -46,6 +46,9 @@ pub(super) struct Link {
     /// The items that it names, and those that name it.
     pub after: Vec<u64>,
     followers: Vec<u64>,
+    /// Digests of its name, and of the names in `after`.
+    name: u64,
+    awaited_names: u64,
     /// It skims the result, and then stays at its end to hear of a rollback.
     pub watcher: ReaderId,
     /// It keeps the result whole while some followers aren't done, and these are how many.
@@ -90,6 +93,16 @@ impl Execution {
         self.links_of(id).is_some()
     }
 
+    /// A digest of the names of the items that those around the node wait for. It is 0 if there are none.
+    pub(in crate::execution) fn links_around(&self, id: NodeId) -> u64 {
+        let of_frame = |frame| match &self.frames[frame].parent {
+            Parent::Item { node, number, .. } => Some(self.links_of(*node)?.all.get(*number as usize)?.awaited_names),
+            Parent::Guest(guest) => Some(guest.place.links),
+            Parent::Run(_) | Parent::Scope { .. } => None,
+        };
+        self.ancestry(self.nodes[id].frame).filter_map(of_frame).fold(0, u64::wrapping_add)
+    }
+
     /// Adds an item that has no frame yet.
     pub(super) fn add_linked_item(&mut self, id: NodeId, start: Pos, value: Value, piece: &Piece) {
         let (number, key) = (self.links(id).all.len() as u64, self.item_key(id, piece));
@@ -113,6 +126,9 @@ impl Execution {
                 self.streams.set_shared(self.streams.stream_of(watcher));
             }
         }
+        let arguments = Vec::from_iter(self.each(id).args.iter().chain([&value]).cloned());
+        let name = digest_of(&self.label_for(id, &arguments).unwrap_or(number.to_string()));
+        let awaited_names = after.iter().fold(0, |sum, &it| self.link(id, it).name.wrapping_add(sum));
         let read = self.streams.pos(self.items_reader(id));
         let each = self.each(id);
         each.items.push_back(Item { start, frame: None, body: None, parcel: None, joins, done: None });
@@ -125,6 +141,8 @@ impl Execution {
             read,
             after,
             followers,
+            name,
+            awaited_names,
             watcher,
             keeper,
             kept_for,
