@@ -170,7 +170,7 @@ impl Earlier {
         };
         let is_own = |run: usize, attempt: &Attempt| {
             attempt.name == about.name
-                && (about.causes.is_empty() || self.runs[run].wiring == wiring)
+                && (about.causes.is_empty() && !attempt.waits || self.runs[run].wiring == wiring)
                 && followed.is_none_or(|it| it.run == run && it.stands_since <= attempt.started)
                 && self.runs[run].is_matched(about, attempt, |it| taken.lock().takers.contains_key(&(run, it.step)))
         };

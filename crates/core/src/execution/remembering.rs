@@ -122,7 +122,7 @@ impl Execution {
             step: self.step_id(id),
             number: command.number,
             identity: identity(spec, &self.needs_around(id), self.links_around(id)),
-            waits: command.has(CommandOption::After),
+            waits: command.may_wait,
             cached_on: command.is_cached().then(offshoot_graph::platform),
         });
         if let Some((errand, subject)) = spec.errand.as_mut().zip(subject.as_ref()) {

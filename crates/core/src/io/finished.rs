@@ -14,7 +14,7 @@ pub struct Subject {
     pub step: StepId,
     pub number: u32,
     pub identity: [u8; 32],
-    /// Whether it has `after`.
+    /// As [`offshoot_graph::Command::may_wait`].
     pub waits: bool,
     /// Its engine's system and processor, if it has `cache: true`.
     pub cached_on: Option<String>,

@@ -43,10 +43,35 @@ fn is_command(node: &&Node) -> bool {
     matches!(node.op, Op::Command(_))
 }
 
-pub(super) fn number_commands(graphs: &mut [Graph]) {
-    let ops = graphs.iter_mut().flat_map(|graph| &mut graph.nodes).map(|node| &mut node.op);
-    let commands = ops.filter_map(|op| if let Op::Command(command) = op { Some(command) } else { None });
-    commands.zip(0..).for_each(|(command, number)| command.number = number);
+/// Fills in what every run notes of its commands, since any may be reused.
+pub(super) fn describe_commands(graphs: &mut [Graph]) {
+    let given_blocks = reached(graphs, |_, node| !node.blocks.is_empty() || matches!(node.op, Op::Each { .. }));
+    let chosen = reached(graphs, |id, node| match node.op {
+        Op::If { .. } => !node.blocks.is_empty() || given_blocks.contains(&id),
+        ref op => matches!(op, Op::Each { is_linked: true, .. }),
+    });
+    let mut numbers = 0..;
+    for (id, graph) in (0..).zip(graphs) {
+        for node in &mut graph.nodes {
+            if let Op::Command(command) = &mut node.op {
+                command.number = numbers.next().expect("it has no end");
+                command.may_wait = command.has(CommandOption::After) || chosen.contains(&id);
+            }
+        }
+    }
+}
+
+/// The bodies of the nodes that `fit`, at any depth.
+fn reached(graphs: &[Graph], fit: impl Fn(GraphId, &Node) -> bool) -> BTreeSet<GraphId> {
+    let nodes = (0..).zip(graphs).flat_map(|(id, graph)| graph.nodes.iter().map(move |node| (id, node)));
+    let mut due = Vec::from_iter(nodes.filter(|&(id, node)| fit(id, node)).flat_map(|(_, node)| bodies(&node.op)));
+    let mut found = BTreeSet::new();
+    while let Some(id) = due.pop() {
+        if found.insert(id) {
+            due.extend(graphs[id as usize].nodes.iter().flat_map(|node| bodies(&node.op)));
+        }
+    }
+    found
 }
 
 /// A command in one of the node's bodies, as it is seen from outside the node.

@@ -75,7 +75,7 @@ struct Planner<'a> {
 
 /// Plans a whole program. The first plan is `main`'s, and the second that of `finally`, if there is one.
 pub(crate) fn plan(mut program: Program, registry: &Registry, single: bool) -> Vec<Arc<Plan>> {
-    super::lineage::number_commands(&mut program.graphs);
+    super::lineage::describe_commands(&mut program.graphs);
     let inventory = Inventory::new(&program.graphs, registry, single);
     let (first_wrapper, edition) = (program.graphs.len(), program.edition);
     let (ids, wanted, copiers, cache_graphs) = Default::default();

@@ -41,6 +41,9 @@ pub struct Command {
     /// Its place among the program's commands, once that is planned.
     #[serde(skip)]
     pub number: u32,
+    /// Likewise, whether it has `after`, or is in a branch or an item that another command may start.
+    #[serde(skip)]
+    pub may_wait: bool,
 }
 
 /// What becomes of a command that fails, after its retries.
@@ -165,6 +168,7 @@ mod tests {
             errand: None,
             is_reused: false,
             number: 0,
+            may_wait: false,
         };
         command.specify(|expr| crate::eval(expr, &[], 1000))
     }

@@ -342,3 +342,15 @@ fn a_result_from_before_the_data_made_it_wait_is_not_reused() {
         assert_eq!(reuse(&folder, &body, &first).succeeds().text(), "new\n", "{body}");
     }
 }
+
+#[test]
+fn a_result_that_followed_a_step_is_not_reused_when_that_step_is_deleted() {
+    let migrate = r#"let migrated = (bytes("1") | sh('''cat >"HERE/db" ''')).status"#;
+    let test = |options| format!(r#"(bytes("1") | sh('''cmp - "HERE/db" '''{options})).status"#);
+    for followed in [test(", after: [migrated]"), format!("if migrated == 0 {{ {} }} else {{ 0 }}", test(""))] {
+        let folder = Folder::new();
+        let first = start(&folder, &format!("{migrate}\nlet test = {followed}"), "").succeeds();
+        folder.write("db", "0");
+        reuse(&folder, &format!("let test = {}", test("")), &first).ends("failed");
+    }
+}
