@@ -10,6 +10,7 @@ Status: fixed
   when less was left than twice the largest fall between two measurements, so a slow engine allows for more. A single
   request that is refused whole, or a disk that fills and empties between two measurements, still leaves no trace outside
   the command.
+  [half-empty-scratch-blamed](half-empty-scratch-blamed.md) narrowed that rule.
 - **Test.** `attempts::forced_ends::a_scratch_disk_that_was_filling_up_is_blamed_though_the_command_says_nothing`, in
   `crates/cli/tests/runs`.
 - **Cost.** One more `statvfs` before each command. A command that fails for its own reasons, having nearly filled the disk

@@ -411,3 +411,9 @@ fn shared_folders<'a>(patterns: &'a [Pattern<'a>], is_folder: IsFolder) -> (&'a 
     }
     (&first.parts[..names.len()], names)
 }
+
+/// The start of a pattern, up to the end of its last part with a brace, if that part is a folder's name.
+pub fn braced_folder(pattern: &[u8]) -> Option<&[u8]> {
+    let brace = pattern.iter().rposition(|&byte| byte == b'}')?;
+    Some(&pattern[..brace + pattern[brace..].iter().position(|&byte| byte == b'/')?])
+}

@@ -19,7 +19,7 @@ mod writer;
 pub use clashes::one_name;
 pub use confine::{check_link_target, check_relative, real_place};
 pub use folders::{Folders, ModeRule};
-pub use glob::{Glob, refuse_braces};
+pub use glob::{Glob, braced_folder, refuse_braces};
 pub use holes::{LongestHoles, locate, write_sparse};
 pub use own::{is_own, mark_own, mark_service_data};
 pub use reader::{Body, Entry, TreeReader};

@@ -22,6 +22,8 @@ const LOOK_BYTES: usize = 16 << 10;
 
 /// A command can fill this much between two looks.
 const TIGHT_BYTES: u64 = 1 << 30;
+/// And this much between two of the closest measurements, after a pause.
+const BURST_BYTES: u64 = 8 << 20;
 const NO_SPACE: &[u8] = b"No space left on device";
 
 /// What has been seen of an attempt's scratch disk.
@@ -35,30 +37,29 @@ pub struct DiskSigns {
 }
 
 /// How the free bytes have gone.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Room {
     last: u64,
     least: u64,
-    most_since_least: u64,
-    /// Between two measurements.
+    /// Between the last two measurements, and between any two.
+    last_fall: u64,
     largest_fall: u64,
+    /// It was about to run out when room was made, and so may have between two measurements.
+    has_turned_at_the_brink: bool,
 }
 
 impl Room {
     fn then(known: Option<Self>, last: u64) -> Self {
-        let room = known.unwrap_or(Self { last, least: last, most_since_least: last, largest_fall: 0 });
+        let room = known.unwrap_or(Self { last, least: last, ..Self::default() });
+        let brink = room.last_fall.min(TIGHT_BYTES).max(room.largest_fall.saturating_mul(2).min(BURST_BYTES));
+        let last_fall = room.last.saturating_sub(last);
         Self {
             last,
             least: room.least.min(last),
-            most_since_least: if last < room.least { last } else { room.most_since_least.max(last) },
-            largest_fall: room.largest_fall.max(room.last.saturating_sub(last)),
+            last_fall,
+            largest_fall: room.largest_fall.max(last_fall),
+            has_turned_at_the_brink: room.has_turned_at_the_brink || room.last < brink && last >= brink,
         }
-    }
-
-    /// Whether it was about to run out when room was made, and so may have between two measurements.
-    fn has_turned_at_the_brink(self) -> bool {
-        self.least < TIGHT_BYTES.min(2 * self.largest_fall)
-            && self.most_since_least - self.least > self.largest_fall / 2
     }
 }
 
@@ -102,7 +103,7 @@ impl Attempt {
         }
         self.probe_disk(folder, PROBE_BYTES).await;
         let room = self.measure_room(folder).await;
-        if room.has_turned_at_the_brink() {
+        if room.has_turned_at_the_brink {
             let (place, bytes) = (folder.display(), room.least);
             let why = format!("it failed when its scratch disk was filling up, at {place}: {bytes} bytes were left");
             _ = self.disk.trouble.set(CommandOutcome::OverLimit(why));

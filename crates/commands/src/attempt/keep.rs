@@ -2,7 +2,7 @@
 
 use super::{Attempt, KILLED, Reads, Step, failure};
 use bytes::Bytes;
-use offshoot_filetree::{Body, Entry, Found, Glob, TreeReader, locate, refuse_braces};
+use offshoot_filetree::{Body, Entry, Found, Glob, TreeReader, braced_folder, locate, refuse_braces};
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Edition, FileHeader, FileKind, Piece};
 use std::collections::HashSet;
 use std::fs::{File, Metadata};
@@ -76,8 +76,18 @@ impl Keep {
         let has_succeeded = result.is_ok() && (spec.check.is_some() || !attempt.is_flawed.initialized());
         let mut matched = Ok(());
         if has_succeeded && !required.is_empty() && !attempt.abandoned.initialized() {
-            let work = work.clone();
-            let missing = attempt.resources.on_disk(move || unmatched(&required, &work)).await.map_err(uncollected)?;
+            let (work, kept, mut required) = (work.clone(), spec.keep.clone(), required);
+            let missing = attempt
+                .resources
+                .on_disk(move || {
+                    let is_name = |text: &[u8]| {
+                        braced_folder(text).is_some_and(|it| work.join(offshoot_os::path_from_bytes(it)).is_dir())
+                    };
+                    required.retain(|(text, _)| kept.contains(text) || !is_name(text));
+                    unmatched(&required, &work)
+                })
+                .await
+                .map_err(uncollected)?;
             matched = missing.map_or(Ok(()), |why| Err(CommandOutcome::Failed(why)));
         }
         let is_read = spec.read[CommandOutput::Files as usize] && (matched.is_ok() || spec.salvage);

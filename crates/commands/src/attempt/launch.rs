@@ -60,7 +60,7 @@ pub fn prepare(spec: &CommandSpec) -> Result<Vec<Vec<Bytes>>, String> {
     let argvs = steps.map(|(step, argv)| match spec.scripts.contains(&step) {
         // Such a run may have acknowledged what its earlier scripts gave under that shell.
         true if spec.edition == Edition::Second => Ok(vec!["sh".into(), "-e".into(), "-c".into(), argv[0].clone()]),
-        true => script::argv(&argv[0]),
+        true => script::argv(spec.edition, script::Author::Command, &argv[0]),
         false => Ok(argv.clone()),
     });
     let argvs: Vec<_> = argvs.collect::<Result<_, _>>()?;
@@ -203,6 +203,8 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
         false => argv[0].clone(),
     };
     let (arguments, env) = (argv[1..].to_vec(), inherited.chain(own).chain(given).collect());
-    let (folder, has_stdin) = (path_bytes(&folder.work()).to_vec(), attempt.spec.stdin && step == 0);
+    // An earlier release gave an empty pipe, and tools tell the two apart.
+    let has_stdin = attempt.spec.stdin && step == 0 || attempt.spec.edition < Edition::Fourth;
+    let folder = path_bytes(&folder.work()).to_vec();
     Launch { program, arguments, env, folder, has_stdin, grace: attempt.resources.grace }
 }

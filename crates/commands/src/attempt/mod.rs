@@ -40,7 +40,6 @@ use offshoot_graph::{CommandEvent, CommandOption, CommandOutcome, CommandOutput,
 use std::collections::HashSet;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use tokio::sync::{Mutex, Notify, SetOnce, mpsc};
 
 pub type Events = Arc<dyn Fn(u64, CommandEvent) + Send + Sync>;
@@ -95,8 +94,8 @@ pub struct Attempt {
     /// Some step has ended with a status other than 0, even if that was accepted.
     is_flawed: SetOnce<()>,
     has_cut_service: SetOnce<()>,
-    /// The last step's process left others running.
-    had_leftovers: AtomicBool,
+    /// As in the last step's [`crate::guard::Exit`].
+    left_open: std::sync::Mutex<Vec<u64>>,
     /// The paths that `emit` has passed over in the middle of a series, which `keep` may still give.
     skipped: SetOnce<HashSet<Vec<u8>>>,
     disk: disk::DiskSigns,
@@ -173,7 +172,7 @@ impl Attempt {
             is_flawed,
             has_cut_service,
             disk: disk::DiskSigns::default(),
-            had_leftovers: AtomicBool::new(false),
+            left_open: Default::default(),
             skipped: SetOnce::new(),
         });
         let controls = Controls { attempt: attempt.clone(), feeds: feeders, reads: vec![stdout.0, stderr.0, files.0] };

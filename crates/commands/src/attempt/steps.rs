@@ -7,13 +7,16 @@ use super::services::Services;
 use super::timeout::Timer;
 use super::{Attempt, Feeds, Reads, Step};
 use crate::guard::{Exit, Process};
+use crate::runner::lock;
 use crate::script;
 use bytes::Bytes;
 use offshoot_graph::{CommandEvent, CommandOutcome};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
+
+/// The statuses that a signal gives.
+const SIGNALLED: std::ops::RangeInclusive<i64> = 129..=192;
 
 /// They may still carry what a step has left in its pipes.
 type PipeTasks = JoinSet<Step<()>>;
@@ -111,11 +114,13 @@ impl Attempt {
 
     /// The one verdict that the step's output, `emit`, `keep` and `cache_folders` go by.
     fn conclude_step(&self, step: usize, result: &Step<i64>) -> StepEnd {
-        let had_leftovers = self.had_leftovers.swap(false, Relaxed);
+        let left_open = std::mem::take(&mut *lock(&self.left_open));
         let end = match *result {
             _ if self.abandoned.initialized() => StepEnd::Stopped,
             Ok(status) if status == 0 || self.spec.check.is_some() => StepEnd::Passed,
-            Ok(..=128) | Err(CommandOutcome::Rejected(..=128)) if !had_leftovers => StepEnd::Failed,
+            Ok(status) | Err(CommandOutcome::Rejected(status)) if !SIGNALLED.contains(&status) => {
+                StepEnd::Failed(left_open)
+            }
             Ok(_) | Err(CommandOutcome::Rejected(_) | CommandOutcome::Failed(_)) => StepEnd::Killed,
             Err(_) => StepEnd::Stopped,
         };
@@ -147,8 +152,8 @@ impl Attempt {
         if timed_out { Err(CommandOutcome::TimedOut(status)) } else { Ok(status) }
     }
 
-    fn judge(&self, Exit { status, cut_off, had_leftovers, .. }: Exit) -> Step<i64> {
-        self.had_leftovers.fetch_or(had_leftovers, Relaxed);
+    fn judge(&self, Exit { status, cut_off, left_open, .. }: Exit) -> Step<i64> {
+        lock(&self.left_open).extend(left_open);
         match cut_off {
             _ if self.spec.check.as_ref().is_some_and(|accepted| !accepted.contains(&status)) => {
                 Err(CommandOutcome::Rejected(status))

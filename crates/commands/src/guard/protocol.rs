@@ -92,8 +92,8 @@ pub struct Exit {
     pub was_stopped: bool,
     /// And some of it was still there when its grace ended.
     pub outlasted_grace: bool,
-    /// Its own process left others running.
-    pub had_leftovers: bool,
+    /// The inodes of the files that were being written by what its own process left running.
+    pub left_open: Vec<u64>,
 }
 
 pub fn encode(message: &impl Serialize) -> Vec<u8> {

@@ -83,7 +83,7 @@ struct Running {
     /// The engine asked for that.
     is_stopped: bool,
     outlasted_grace: bool,
-    had_leftovers: bool,
+    left_open: BTreeSet<u64>,
     reported_from: Duration,
     /// How it ends will say nothing about the command.
     lost: bool,
@@ -258,7 +258,7 @@ impl Server {
         for (&tag, command) in self.commands.iter_mut().filter(|(_, command)| command.kill_at.is_none()) {
             let Some(leftovers) = &mut command.leftovers else { continue };
             let survivors = self.trees.survivors(tag, &command.pipes);
-            command.had_leftovers |= !survivors.is_empty();
+            command.left_open.extend(survivors.iter().flat_map(|it| &it.written_files));
             match leftovers.judge(now, &survivors) {
                 Verdict::Wait(daemons) => daemons.into_iter().for_each(|pid| _ = offshoot_os::kill_process(pid)),
                 Verdict::Over => command.kill_at = Some(now),
@@ -272,16 +272,19 @@ impl Server {
         self.trees.forget(tag);
         match self.commands.remove(&tag) {
             Some(Running {
-                lost: false,
-                status,
-                cut_off,
-                is_stopped: was_stopped,
-                outlasted_grace,
-                had_leftovers,
-                ..
+                lost: false, status, cut_off, is_stopped: was_stopped, outlasted_grace, left_open, ..
             }) => {
                 let status = status.unwrap_or(KILLED_STATUS);
-                self.report(tag, Report::Exited(Exit { status, cut_off, was_stopped, outlasted_grace, had_leftovers }));
+                self.report(
+                    tag,
+                    Report::Exited(Exit {
+                        status,
+                        cut_off,
+                        was_stopped,
+                        outlasted_grace,
+                        left_open: Vec::from_iter(left_open),
+                    }),
+                );
             }
             _ => self.report(tag, Report::Lost),
         }

@@ -4,7 +4,7 @@
 //! replaces them with words for the wrapped text. They go on its input, since they may hold secrets.
 
 use super::scan::{Inclusion, OWN_NAME, outline};
-use super::{Part, WATCH, has, wrapped};
+use super::{Part, Rules, WATCH, has, wrapped};
 use offshoot_os::{path_bytes, path_from_bytes};
 use std::io::{self, Read, Write};
 use std::ops::Range;
@@ -17,18 +17,21 @@ const HOOK: &[u8] = b"); { ${_sh_hook:-:} && :; } 2>&-; ";
 const RUN: &[u8] = b"\"${_sh_words[@]}\"; } ";
 /// Where the pipe of a `source <(...)` is put, since an array's would be closed before it is read.
 const PIPED: &[u8] = b"/dev/fd/61";
-/// It is set for this program if the script may signal its jobs.
+/// These are set for this program if the script has those [`Rules`].
 const SIGNALS_JOBS: &str = "_sh_signals_jobs";
+const LENIENT: &str = "_sh_lenient";
 
 /// As [`wrapped`] takes them.
-pub fn edits(script: &[u8], Inclusion { prefix, end, is_piped }: &Inclusion) -> [(Range<usize>, u8, Vec<u8>); 2] {
+pub fn edits(script: &[u8], Inclusion { prefix, end, is_piped, .. }: &Inclusion) -> [(Range<usize>, u8, Vec<u8>); 2] {
     let (word, redirection) = if *is_piped { (PIPED, &b"61< "[..]) } else { Default::default() };
     let after = [word, HOOK, &script[prefix.clone()], RUN, redirection].concat();
     [(prefix.clone(), 5, START.into()), (*end..*end, 0, after)]
 }
 
 /// Defines the function. Text that can hold neither a pipeline nor another inclusion costs no process.
-pub fn hook(signals_jobs: bool) -> Vec<u8> {
+pub(super) fn hook(rules: Rules) -> Vec<u8> {
+    let flags = [(SIGNALS_JOBS, rules.signals_jobs), (LENIENT, rules.is_lenient)];
+    let settings = String::from_iter(flags.iter().filter(|flag| flag.1).map(|(name, _)| format!("{name}=1 ")));
     // The guard is the shell's parent, and that name holds even if the file has been replaced.
     let program = match cfg!(target_os = "linux") {
         true => b"/proc/$PPID/exe".to_vec(),
@@ -40,7 +43,7 @@ pub fn hook(signals_jobs: bool) -> Vec<u8> {
     let end = b" script 2>/dev/null) || _sh_code=";
     [
         start.as_bytes(),
-        if signals_jobs { format!("{SIGNALS_JOBS}=1 ") } else { String::new() }.as_bytes(),
+        settings.as_bytes(),
         &program,
         end,
         &quoted(WATCH.as_bytes()),
@@ -62,9 +65,10 @@ pub fn script_main() -> ! {
 
 fn replacement(words: &[&[u8]]) -> Option<Vec<u8>> {
     let refusal = |why: String| [b"echo ", &quoted(why.as_bytes())[..], b" >&2; exit 2"].concat();
-    let is_signalled = std::env::var_os(SIGNALS_JOBS).is_some();
+    let [signals_jobs, is_lenient] = [SIGNALS_JOBS, LENIENT].map(|name| std::env::var_os(name).is_some());
+    let rules = Rules { signals_jobs, is_lenient };
     let if_changed = |text: &[u8], part: Part<'_>| {
-        Some(wrapped(text, part, is_signalled).unwrap_or_else(refusal)).filter(|new| new != text)
+        Some(wrapped(text, part, rules).unwrap_or_else(refusal)).filter(|new| new != text)
     };
     let all_quoted = |words: &[&[u8]]| Vec::from_iter(words.iter().map(|word| quoted(word))).join(&b' ');
     let new_words = match words {
@@ -82,7 +86,7 @@ fn replacement(words: &[&[u8]]) -> Option<Vec<u8>> {
                 None => return Some(Vec::new()),
                 Some(new) if has(&text, OWN_NAME) == 0 => new,
                 // Only a file that is read under its name has that everywhere. The watch makes up for all but substitutions.
-                Some(_) if outline(&text).map_or(true, |it| it.substitutions.is_empty()) => return None,
+                Some(_) if is_lenient || outline(&text).map_or(true, |it| it.substitutions.is_empty()) => return None,
                 Some(_) => {
                     let variable = format!("_sh_file_{:x}", offshoot_filetree::path_hash(path_bytes(&file)));
                     naming = [variable.as_bytes(), b"=(", &quoted(path_bytes(&file)), b"); "].concat();

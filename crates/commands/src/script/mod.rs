@@ -4,14 +4,6 @@
 //! exception, and no trap can change a pipeline's status afterwards. So each stage but the last is put in a wrapper that
 //! turns SIGPIPE into success. No line moves. See `journal/pipelines.md`.
 
-/// A wrapper's test of whether its body has only lost its reader. Any program may exit with 141, or meet another broken
-/// pipe. But the writing end of a pipe counts as readable only once it has no reader, and `read -t 0` just looks.
-macro_rules! lost_reader {
-    () => {
-        "[[ $_sh_status = 141 && -p /dev/stdout ]] && builtin read -t 0 <&1"
-    };
-}
-
 mod inclusions;
 mod scan;
 mod substitutions;
@@ -20,6 +12,7 @@ pub use inclusions::script_main;
 pub use substitutions::{Author, READER_NAME, may_leave_note, take_note};
 
 use bytes::Bytes;
+use offshoot_graph::Edition;
 use scan::{Outline, Stop};
 use std::ops::Range;
 
@@ -31,11 +24,28 @@ const STRICT_SUBSTITUTIONS: &str = "shopt -s inherit_errexit 2>&- || :; ";
 /// may have functions of its own with the names of built-ins.
 const STAGE_START: &str = "{ ( { _sh_status=$? _sh_word=$_; builtin trap - ERR INT QUIT; : \"$_sh_word\"; \
     ((!_sh_status)) || (builtin exit $_sh_status) && ((1)); } 2>&-; ";
-const STAGE_END: &str = concat!(
-    " ) <&0 & { builtin wait $! || { _sh_status=$?; if ",
-    lost_reader!(),
-    "; then builtin exit 0; fi; builtin exit $_sh_status; }; } 2>&-; } "
-);
+const STAGE_WAIT: &str = " ) <&0 & { builtin wait $! || { _sh_status=$?; if ";
+const STAGE_EXIT: &str = "; then builtin exit 0; fi; builtin exit $_sh_status; }; } 2>&-; } ";
+
+/// What a script passes on to the text that it includes.
+#[derive(Clone, Copy, Default)]
+struct Rules {
+    /// The script may signal its jobs.
+    signals_jobs: bool,
+    /// It is of a run that the second release began, and may pass only by that one's rules.
+    is_lenient: bool,
+}
+
+impl Rules {
+    /// A wrapper's test of whether its body has only lost its reader. Any program may exit with 141, or meet another broken
+    /// pipe. But the writing end of a pipe counts as readable only once it has no reader, and `read -t 0` just looks.
+    fn lost_reader(self) -> &'static str {
+        match self.is_lenient {
+            true => "[[ $_sh_status = 141 ]]",
+            false => "[[ $_sh_status = 141 && -p /dev/stdout ]] && builtin read -t 0 <&1",
+        }
+    }
+}
 
 /// For pipelines that couldn't be wrapped. It ends the script once one has failed only by SIGPIPE, since that may have
 /// made a condition false. The trap on returns only makes the other one run. What follows sees the `$?` that
@@ -45,12 +55,9 @@ const WATCH: &str = "{ _sh_before=$?; } 2>&-; set -T; trap : RETURN; trap '{ [[ 
     >&2 || :; kill -PIPE $$; exit 141; }' DEBUG; \
     { ((!_sh_before)) || (builtin exit $_sh_before) && ((1)); } 2>&-; ";
 
-pub fn argv(script: &[u8]) -> Result<Vec<Bytes>, String> {
-    argv_of(Author::Command, script)
-}
-
-pub fn argv_of(author: Author, script: &[u8]) -> Result<Vec<Bytes>, String> {
-    let text = wrapped(script, Part::Whole(author), false)?;
+pub fn argv(edition: Edition, author: Author, script: &[u8]) -> Result<Vec<Bytes>, String> {
+    let rules = Rules { is_lenient: edition < Edition::Fourth, ..Rules::default() };
+    let text = wrapped(script, Part::Whole(author), rules)?;
     Ok(["bash", "-e", "-o", "pipefail", "-c"].map(Bytes::from).into_iter().chain([text.into()]).collect())
 }
 
@@ -76,8 +83,7 @@ fn has(text: &[u8], word: &str) -> usize {
     text.windows(word.len()).filter(|it| *it == word.as_bytes()).count()
 }
 
-/// `is_signalled` says that the script which includes it may signal its jobs.
-fn wrapped(script: &[u8], part: Part<'_>, is_signalled: bool) -> Result<Vec<u8>, String> {
+fn wrapped(script: &[u8], part: Part<'_>, rules: Rules) -> Result<Vec<u8>, String> {
     let outline = match scan::outline(script) {
         Ok(outline) => outline,
         Err(Stop::Unknown) => Outline { is_partial: true, ..Outline::default() },
@@ -88,24 +94,28 @@ fn wrapped(script: &[u8], part: Part<'_>, is_signalled: bool) -> Result<Vec<u8>,
             ));
         }
     };
-    let Outline { early_stages, inclusions, substitutions, own_names, is_partial } = outline;
+    let Outline { early_stages, mut inclusions, substitutions, own_names, mut is_partial } = outline;
+    if rules.is_lenient {
+        is_partial |= inclusions.iter().any(|it| it.is_piped);
+        inclusions.retain(|it| it.is_plain && !it.is_piped);
+    }
     // A signal to a job would hit its wrappers, and not its programs.
-    let may_signal = is_signalled || signals_jobs(script);
+    let rules = Rules { signals_jobs: !rules.is_lenient && (rules.signals_jobs || signals_jobs(script)), ..rules };
     // Each is a part of the script, a number that orders what meets at one place, and what replaces that part.
     let mut edits: Vec<(Range<usize>, u8, Vec<u8>)> = vec![(script.len()..script.len(), 7, Vec::new())];
     let mut replace = |place, order, parts: &[&str]| edits.push((place, order, parts.concat().into()));
-    for stage in early_stages.iter().filter(|stage| !(stage.is_job && may_signal)) {
+    for stage in early_stages.iter().filter(|stage| !(stage.is_job && rules.signals_jobs)) {
         let Range { start, end } = stage.text;
         replace(start..start, 4, &[STAGE_START, if stage.is_time { "\\" } else { "" }]);
         match stage.joins_stderr {
-            true => replace(end..end + 2, 1, &[" 2>&1", STAGE_END, "|"]),
-            false => replace(end..end, 1, &[STAGE_END]),
+            true => replace(end..end + 2, 1, &[" 2>&1", STAGE_WAIT, rules.lost_reader(), STAGE_EXIT, "|"]),
+            false => replace(end..end, 1, &[STAGE_WAIT, rules.lost_reader(), STAGE_EXIT]),
         }
     }
     for &Range { start, end } in &substitutions {
         let is_lone_input = scan::is_lone_input(&script[start..end]);
         replace(start..start, 2, &[STAGE_START, if is_lone_input { "command cat " } else { "" }]);
-        replace(end..end, 3, &substitutions::end(script[start - 2] == b'>'));
+        replace(end..end, 3, &substitutions::end(script[start - 2] == b'>', rules));
     }
     if let Part::Sourced(variable) = part {
         let stays = |name: &Range<usize>| !inclusions.iter().any(|it| it.prefix.contains(&name.start));
@@ -118,7 +128,7 @@ fn wrapped(script: &[u8], part: Part<'_>, is_signalled: bool) -> Result<Vec<u8>,
         let may_substitute = !substitutions.is_empty() || !inclusions.is_empty();
         text.extend(if may_substitute { author.prelude() } else { String::new() }.bytes());
         text.extend(STRICT_SUBSTITUTIONS.bytes());
-        text.extend(if inclusions.is_empty() { Vec::new() } else { inclusions::hook(may_signal) });
+        text.extend(if inclusions.is_empty() { Vec::new() } else { inclusions::hook(rules) });
     }
     text.extend(if is_partial { WATCH } else { "" }.bytes());
     for (place, _, new) in edits {

@@ -46,6 +46,8 @@ pub struct Inclusion {
     pub end: usize,
     /// What follows that is the `<(...)` that it reads.
     pub is_piped: bool,
+    /// It is no `trap`, and starts with its bare name.
+    pub is_plain: bool,
 }
 
 pub enum Stop {
@@ -72,6 +74,8 @@ struct Scanner<'t> {
     awaited: Vec<HereDocument>,
     /// Where the last `=(` outside quotes was, or 0.
     last_array: usize,
+    /// Where each substitution starts that is, or will become, the target of a redirection.
+    redirected: Vec<usize>,
     outline: Outline,
 }
 
@@ -123,7 +127,15 @@ fn descriptor_length(text: &[u8]) -> usize {
 
 impl<'t> Scanner<'t> {
     fn new(text: &'t [u8]) -> Self {
-        Self { text, at: 0, depth: 0, awaited: Vec::new(), last_array: 0, outline: Outline::default() }
+        Self {
+            text,
+            at: 0,
+            depth: 0,
+            awaited: Vec::new(),
+            last_array: 0,
+            redirected: Vec::new(),
+            outline: Outline::default(),
+        }
     }
 
     fn rest(&self) -> &'t [u8] {
@@ -189,6 +201,7 @@ impl<'t> Scanner<'t> {
 
     /// Commands, up to and with `closer`. A branch of a `case` leaves what ends it.
     fn list(&mut self, closer: &str) -> Scanned {
+        let (mut is_condition, mut is_negated) = (matches!(closer, "fi" | "done"), false);
         loop {
             self.gaps()?;
             let is_over = match closer {
@@ -202,14 +215,30 @@ impl<'t> Scanner<'t> {
             } else if self.eat_keyword("time") {
                 self.blanks();
                 self.eat_keyword("-p");
-            } else if !(["then", "elif", "else", "do", "!"].iter().any(|word| self.eat_keyword(word))
-                || self.eat(";")
-                || self.eat("||")
-                || self.eat("&&")
-                || (!self.sees("&>") && self.eat("&")))
-            {
+            } else if ["then", "else", "do"].iter().any(|word| self.eat_keyword(word)) {
+                is_condition = false;
+            } else if self.eat_keyword("elif") {
+                is_condition = true;
+            } else if self.eat_keyword("!") {
+                is_negated = true;
+            } else if !(self.eat(";") || self.eat("||") || self.eat("&&") || (!self.sees("&>") && self.eat("&"))) {
+                let start = self.at;
                 self.nested(Self::pipeline)?;
+                let is_tested = std::mem::take(&mut is_negated) || is_condition || self.sees("||") || self.sees("&&");
+                let is_function = self.text[..start].trim_ascii_end().ends_with(b"()");
+                if is_tested && !is_function {
+                    self.spare_redirections(start);
+                }
             }
+        }
+    }
+
+    /// Bash turns `-e` off for the words of a command whose status is tested, but not for its redirections. A wrapper
+    /// there would take a failure for the script's.
+    fn spare_redirections(&mut self, from: usize) {
+        let spared = self.redirected.split_off(self.redirected.partition_point(|&start| start < from));
+        if !spared.is_empty() {
+            self.outline.substitutions.retain(|inside| !spared.contains(&inside.start));
         }
     }
 
@@ -248,6 +277,7 @@ impl<'t> Scanner<'t> {
         let (prefix, is_movable) =
             (start..self.at, self.outline.count() == found_before && has(&self.text[start..self.at], "PATH") == 0);
         let name = self.keyword().replace(['\\', '\'', '"'], "");
+        let is_plain = prefix.is_empty() && matches!(self.keyword(), "eval" | "source" | ".");
         let arguments = self.text.len() - self.rest()[self.keyword().len()..].trim_ascii_start().len();
         let words_end = self.words(false)?;
         let words = &self.text[prefix.end..words_end.unwrap_or(self.at)];
@@ -266,11 +296,13 @@ impl<'t> Scanner<'t> {
         let is_piped = matches!(&name[..], "source" | ".") && pipes.clone().any(is_sole_argument);
         // The words will be put in an array, where these would mean something else.
         let fits = is_piped || (pipes.count() == 0 && self.last_array < prefix.end.max(1));
+        self.redirected.extend(is_piped.then_some(arguments + 2));
         match words_end.filter(|_| is_movable && fits) {
             Some(end) => self.outline.inclusions.push(Inclusion {
                 prefix,
                 end: if is_piped { arguments } else { end },
                 is_piped,
+                is_plain,
             }),
             None => self.outline.is_partial = true,
         }
@@ -394,6 +426,7 @@ impl<'t> Scanner<'t> {
         let start = self.at;
         self.word()?;
         let word = &self.text[start..self.at];
+        self.redirected.extend(matches!(word, [b'<' | b'>', b'(', ..]).then_some(start + 2));
         if word.is_empty() {
             return Err(Stop::Unknown);
         } else if let Some("<<" | "<<-") = operator {

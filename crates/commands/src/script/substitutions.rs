@@ -4,6 +4,7 @@
 //! known. It leaves the status in a note beside the working folder, since the shell may have exited by then, and signals
 //! the shell, which stops after its current command. SIGURG does nothing to a program that has taken the shell's place.
 
+use super::Rules;
 use std::path::Path;
 
 macro_rules! note {
@@ -24,18 +25,22 @@ pub const READER_NAME: &str = "sh-reader";
 /// Follows the body of a stage's wrapper. A lost reader and the script's own `kill $!` are no failures. Nor is the
 /// guard's SIGKILL for a `<(...)` that is left after the shell's exit. The `false` finds out whether `-e` holds here, which
 /// it doesn't in a condition. An exported function has no note to write.
-pub fn end(is_reader: bool) -> Vec<&'static str> {
+pub(super) fn end(is_reader: bool, rules: Rules) -> Vec<&'static str> {
     let start = ") <&0 & { _sh_killed=; builtin trap '_sh_killed=1; builtin kill $!' TERM; ";
-    let wait = concat!(
+    let forgiven = if rules.is_lenient { "[[ $_sh_status = 14[13] ]]" } else { rules.lost_reader() };
+    let wait = [
         "builtin wait $! && builtin exit; _sh_status=$?; if [[ $_sh_killed ]] || { ",
-        lost_reader!(),
-        "; }; then builtin exit $_sh_status; fi; "
-    );
+        forgiven,
+        "; }; then builtin exit $_sh_status; fi; ",
+    ];
     let tell = "case ${_sh_note:+noted}$(builtin trap - ERR; builtin false; builtin echo lax) in noted) \
         builtin echo $_sh_status >> \"$_sh_note\"; builtin kill -URG $$;; esac; builtin exit $_sh_status; } 2>&-; } ";
-    match is_reader {
-        true => vec![start, "builtin printf ", READER_NAME, " 2>/dev/null >| /proc/self/comm || :; ", wait, tell],
-        false => vec![start, wait, "((_sh_status != 137)) || builtin kill -0 $$ || builtin exit; ", tell],
+    let naming = ["builtin printf ", READER_NAME, " 2>/dev/null >| /proc/self/comm || :; "];
+    match is_reader && !rules.is_lenient {
+        true => [&[start][..], &naming, &wait, &[tell]].concat(),
+        false => {
+            [&[start][..], &wait, &["((_sh_status != 137)) || builtin kill -0 $$ || builtin exit; ", tell]].concat()
+        }
     }
 }
 

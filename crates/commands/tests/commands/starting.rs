@@ -143,3 +143,19 @@ fn a_script_of_the_second_edition_is_run_by_plain_sh() {
     let (outcome, record) = Bench::new().run(spec, vec![]);
     assert_eq!((outcome, record.stdout().as_str()), (Accepted(0), "sh\n"));
 }
+
+#[test]
+fn a_run_that_the_second_release_began_keeps_its_shell_and_its_empty_pipe() {
+    for script in [
+        "yes | tee >(head -1 > /dev/null) | tail -1 > /dev/null",
+        "cat <(sh -c 'kill $$')",
+        "echo > >(cat > /dev/null; sleep 600)",
+        "test -p /dev/stdin",
+    ] {
+        let bench =
+            || Bench::with(&std::env::temp_dir(), std::time::Duration::from_secs(3), this_binary("support::guard"));
+        let outcome = |edition| bench().run(CommandSpec { edition, scripts: vec![0], ..exec(&[script]) }, vec![]).0;
+        assert_eq!(outcome(offshoot_graph::Edition::Third), Accepted(0), "{script}");
+        assert_ne!(outcome(offshoot_graph::Edition::Fourth), Accepted(0), "{script}");
+    }
+}

@@ -25,10 +25,16 @@ impl Checker<'_> {
     /// `written` is in the options' order.
     pub fn command_options(&mut self, written: Vec<(CommandOption, Given)>, steps: &[String]) -> Option<Options> {
         let spans: BTreeMap<_, _> = written.iter().map(|(option, given)| (*option, given.span)).collect();
+        let is_set = |given: &Given| {
+            !matches!(given.source, Source::Written(ast::Expr { kind: ExprKind::Literal(Value::Bool(false)), .. }))
+        };
+        let runs_once = written
+            .iter()
+            .any(|(option, given)| matches!(option, CommandOption::Once | CommandOption::Live) && is_set(given));
         let mut options = Options::default();
         let checked = all(written.into_iter().map(|(option, given)| {
             let (row, span, first_own) = (option.row(), given.span, self.builder.next_symbol());
-            let value = self.command_option(&row, given, steps, &mut options)?;
+            let value = self.command_option(&row, given, steps, runs_once, &mut options)?;
             if option == CommandOption::Shared && self.context.in_each && options.inputs.last() >= Some(&first_own) {
                 let error = Diagnostic::at(span, "these files are made anew for each item, so nothing shares them");
                 return self.fail(error.help("name them with a `let` before the `each`, or give them as `files`"));
@@ -55,6 +61,7 @@ impl Checker<'_> {
         row: &OptionRow,
         given: Given,
         steps: &[String],
+        runs_once: bool,
         options: &mut Options,
     ) -> Option<Expr> {
         const GIVEN: Expr = Expr::Const(Value::Bool(true));
@@ -65,7 +72,7 @@ impl Checker<'_> {
             OptionKind::Variables => return self.variables(given, &mut options.secrets),
             OptionKind::Services => return self.services(given),
             OptionKind::Blocks => {
-                options.blocks.extend(self.after(given, options.values.contains_key(&CommandOption::Once))?);
+                options.blocks.extend(self.after(given, runs_once)?);
                 return Some(GIVEN);
             }
             OptionKind::Statuses => {

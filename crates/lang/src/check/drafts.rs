@@ -149,9 +149,10 @@ impl Checker<'_> {
         node(label, Op::Scope { body, place }, ports.arg_exprs(), ports.inputs)
     }
 
-    /// Has `result` also work out each definition of a pure draft that could fail, as a graph would. A lambda doesn't.
+    /// Has `result` also work out each definition of a pure draft that could fail, as a graph would. A lambda does
+    /// that only for its statements.
     pub fn with_checks(&self, draft: &Draft, result: Expr) -> Expr {
-        if self.context.pure.is_some() || self.edition < crate::Edition::Fourth {
+        if self.edition < crate::Edition::Fourth {
             return result;
         }
         let blocks = draft.nodes.iter().map(|node| (node.outputs[0], &node.args[0]));
@@ -160,7 +161,8 @@ impl Checker<'_> {
         let (mut reached, mut parts) = (HashSet::new(), Vec::new());
         note_always_reached(&result, &mut reached);
         for (symbol, definition) in definitions.into_iter().rev() {
-            if definition.can_fail() && reached.insert(symbol) {
+            let is_due = self.context.pure.is_none() || self.statements.contains(&symbol);
+            if is_due && definition.can_fail() && reached.insert(symbol) {
                 parts.push(Expr::Var(symbol));
             }
             if reached.contains(&symbol) {

@@ -60,7 +60,12 @@ impl Checker<'_> {
         // The parts that a call gives have been computed by it. Any part of a bundle that is written out may go unread.
         let may_go_unread =
             matches!(expr.kind, ExprKind::Bundle(_)) || (matches!(operand, Operand::Value(..)) && !is_used);
-        Some(if may_go_unread { self.compute_unread(operand) } else { operand })
+        let first_new = self.builder.next_symbol();
+        let operand = if may_go_unread { self.compute_unread(operand) } else { operand };
+        if !is_used && self.context.pure.is_some() {
+            self.statements.extend(first_new..self.builder.next_symbol());
+        }
+        Some(operand)
     }
 
     fn not_a_call(&mut self, expr: &ast::Expr) -> Option<Operand> {

@@ -103,6 +103,7 @@ impl Checker<'_> {
             return self
                 .fail(Diagnostic::at(syntax.span, format!("{what} can only compute a value, not run a subgraph")));
         }
+        let expr = self.within(context, |checker| checker.with_checks(&draft, expr));
         Some((ty, self.inline(draft, expr, syntax.span)?))
     }
 

@@ -4,9 +4,10 @@ use super::Checker;
 use super::operand::Operand;
 use super::types::Ty;
 use crate::diagnostics::{Diagnostic, Span};
-use crate::emit::{runs_once, unheeded_tries};
+use crate::emit::{Owner, is_sink, runs_once, unheeded_tries};
 use crate::syntax::ast::{self, ExprKind, Operator};
-use offshoot_graph::{BinaryOp, Expr, Function, Value};
+use offshoot_graph::{BinaryOp, Expr, Function, Node, Op, Value};
+use offshoot_treatment::Hidden;
 
 /// Whether it only asks something. `passed && deploy()` does more.
 fn is_question(expr: &ast::Expr) -> bool {
@@ -18,6 +19,17 @@ fn is_question(expr: &ast::Expr) -> bool {
         _ => false,
     }
 }
+
+/// A `Bool`, or a list or an option of them.
+fn holds_verdicts(ty: &Ty) -> bool {
+    match ty {
+        Ty::List(item) | Ty::Option(item) => holds_verdicts(item),
+        _ => *ty == Ty::Bool,
+    }
+}
+
+const DROPPED: &str = "this statement's value is never used, so `false` would fail nothing";
+const DROPPED_HELP: &str = "to check it, add `|| fail(\"why\")`";
 
 impl Checker<'_> {
     fn lint(&mut self, is_mistake: bool, span: Span, title: &str, help: &str) {
@@ -32,12 +44,24 @@ impl Checker<'_> {
             matches!(statement.kind, ExprKind::Parenthesized(_) | ExprKind::Pipe(..) | ExprKind::Block(_));
         let is_test =
             matches!(result, Operand::Value(Ty::Bool, Expr::Call(function, _)) if *function != Function::Unwrap);
-        self.lint(
-            !is_passed_on && (is_test || is_question(statement)),
-            statement.span,
-            "this statement's value is never used, so `false` would fail nothing",
-            "to check it, add `|| fail(\"why\")`",
-        );
+        self.lint(!is_passed_on && (is_test || is_question(statement)), statement.span, DROPPED, DROPPED_HELP);
+        if let (ExprKind::Call(_), Operand::Value(Ty::Bool, Expr::Var(verdict))) = (&statement.kind, result)
+            && let Some(Node { op: Op::Scope { body, .. }, outputs, .. }) = self.draft.nodes.last()
+            && outputs.contains(verdict)
+            && self.builder.owner(*body) == Owner::Treatment
+        {
+            self.dropped_verdicts.push((*body, statement.span));
+        }
+    }
+
+    /// Once every graph is closed. A treatment that does something may be called for that alone.
+    pub fn lint_dropped_verdicts(&mut self) {
+        for (body, span) in std::mem::take(&mut self.dropped_verdicts) {
+            let acts = |op: &Op| {
+                matches!(op, Op::Command(_)) || is_sink(op, self.registry) || Hidden::of(op) == Some(Hidden::Fail)
+            };
+            self.lint(!self.builder.reaches(body, acts), span, DROPPED, DROPPED_HELP);
+        }
     }
 
     /// As for `passed || fail("why")`.
@@ -64,7 +88,7 @@ impl Checker<'_> {
     pub fn lint_gate(&mut self, gate: &Operand, span: Span) {
         let mut has_bool = false;
         gate.clone().map_leaves(&mut |leaf| {
-            has_bool |= matches!(leaf, Operand::Value(Ty::Bool, _)) && !self.is_never_false(&leaf);
+            has_bool |= matches!(&leaf, Operand::Value(ty, _) if holds_verdicts(ty)) && !self.is_never_false(&leaf);
             leaf
         });
         self.lint(

@@ -84,6 +84,10 @@ struct Checker<'a> {
     tries: std::collections::HashMap<GraphId, Span>,
     /// The blocks that are `true` if they arrive.
     assertions: std::collections::HashSet<crate::emit::Symbol>,
+    /// The body and the place of each call of a treatment whose `Bool` is dropped.
+    dropped_verdicts: Vec<(GraphId, Span)>,
+    /// The values of statements in lambdas.
+    statements: std::collections::HashSet<crate::emit::Symbol>,
     /// The variables that pools are known by.
     pools: std::collections::HashSet<crate::emit::Symbol>,
     /// The treatments that are being written out in a lambda, outermost first.
@@ -116,6 +120,8 @@ pub fn check(
         named_blocks: Vec::new(),
         searches: Vec::new(),
         tries: Default::default(),
+        dropped_verdicts: Vec::new(),
+        statements: Default::default(),
         assertions: Default::default(),
         pools: Default::default(),
         written_out: Vec::new(),
@@ -129,6 +135,7 @@ pub fn check(
     let finally = checker.finally(&parameters)?;
     if checker.diagnostics.is_empty() {
         checker.lint_tries();
+        checker.lint_dropped_verdicts();
     }
     if !checker.diagnostics.is_empty() {
         return None;

@@ -47,4 +47,6 @@ pub struct Survivor {
     pub reads: Vec<u64>,
     pub has_unread_input: bool,
     pub writes: Vec<u64>,
+    /// The inodes of the plain files that it has open for writing.
+    pub written_files: Vec<u64>,
 }

@@ -26,6 +26,11 @@ pub trait Listing: Send {
     /// Some bytes of that file, from an offset below its length.
     fn read(&mut self, offset: u64, room: usize) -> Result<Bytes>;
 
+    /// As the program writes its path.
+    fn has_folder(&self, _path: &[u8]) -> bool {
+        false
+    }
+
     /// Called before anything that has been listed is emitted.
     fn record(&mut self) -> Result<()> {
         Ok(())
@@ -61,8 +66,9 @@ pub fn start<L: Listing + 'static>(
         }
     }
     // Written for a shell, it would match nothing without a word.
-    let is_for_shell =
-        start.edition >= Edition::Fourth && offshoot_filetree::refuse_braces(start.args[0].as_bytes()).is_err();
+    let is_for_shell = start.edition >= Edition::Fourth
+        && offshoot_filetree::refuse_braces(start.args[0].as_bytes()).is_err()
+        && !offshoot_filetree::braced_folder(start.args[0].as_bytes()).is_some_and(|path| listing.has_folder(path));
     let required = (!is_optional(start.args) || is_for_shell).then(|| start.args[0].to_text());
     Ok(Box::new(Files { listing, position, required, len, is_done: false }))
 }

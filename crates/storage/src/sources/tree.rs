@@ -271,6 +271,10 @@ impl Listing for LocalListing {
         Memory { held, sheddable, working: if sheddable == 0 { self.listing_bytes } else { 0 }, growth: 0 }
     }
 
+    fn has_folder(&self, path: &[u8]) -> bool {
+        self.store.root().is_ok_and(|root| root.locate(path).is_dir())
+    }
+
     fn shed(&mut self) {
         self.reader.iter_mut().for_each(|reader| reader.walk_mut().shed());
     }

@@ -197,3 +197,31 @@ fn a_copied_file_comes_with_the_first_that_is_written_after_it() {
     ''', emit: ["o/*.ts"]).files | each(it => it.data | sh('''release seen; cat''')) | stdout()"#;
     assert_eq!(Folder::new().start_body(body, "").succeeds().text(), "1\n2\n3\n");
 }
+
+#[test]
+fn a_file_that_is_only_moved_into_a_new_folder_is_not_held_nor_is_a_live_commands_copy() {
+    for (date, options) in [(":", ""), ("touch -d @1000 t", ", live: true")] {
+        let body = format!(
+            r#"sh('''
+                for n in 1 2; do echo $n > t; {date}; sleep 0.05; mkdir -p o/$n; mv t o/$n/a.ts; done; hold seen
+            ''', emit: ["o/*/*.ts"]{options}).files | each(it => it.data | sh('''release seen; cat''')) | stdout()"#
+        );
+        assert_eq!(printed(&body), "1\n2\n");
+    }
+}
+
+#[test]
+fn copies_that_were_held_come_when_the_command_times_out() {
+    let call = r#"sh('''
+        echo 1 > 1.ts; echo 2 > 2.ts; touch -d @1000 *.ts; mkdir o; cp -p *.ts o; hold never
+    ''', emit: ["o/*.ts"], timeout: 5s)"#;
+    assert_eq!(given(call), "o/1.ts=1 false");
+}
+
+#[test]
+fn a_daemon_or_a_status_of_255_casts_no_doubt_on_files_that_were_closed_late() {
+    for (first, status) in [("sleep 600 > log < /dev/null &", 1), ("", 255)] {
+        let script = format!("{first} exec 3> 1.ts 4> 2.ts; echo whole >&3; exec 3>&-; exit {status}");
+        assert_eq!(given(&format!("sh('''{script}''', emit: [\"*.ts\"])")), "1.ts=whole false");
+    }
+}

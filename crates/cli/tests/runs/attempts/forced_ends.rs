@@ -107,9 +107,11 @@ fn a_scratch_disk_that_was_filling_up_is_blamed_though_the_command_says_nothing(
         // Its last write is one that no look can see, since it takes no room.
         let fill = "trap 'rm work.*' EXIT; fallocate -l 30M work.1; sleep 2; fallocate -l 30M work.2 2> /dev/null";
         check(fill).ends("over_limit").assert_says("scratch disk");
-        for own_failure in
-            ["fallocate -l 30M work; sleep 0.5; false", "fallocate -l 2M work; sleep 0.5; rm work; false"]
-        {
+        for own_failure in [
+            "fallocate -l 30M work; sleep 0.5; false",
+            "fallocate -l 2M work; sleep 0.5; rm work; false",
+            "fallocate -l 18M work; sleep 2; rm work; false",
+        ] {
             assert_eq!(check(own_failure).succeeds().text(), "false");
         }
     });

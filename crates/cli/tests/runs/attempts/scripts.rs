@@ -125,3 +125,25 @@ fn a_long_secret_that_a_built_in_quotes_in_part_is_hidden() {
         assert!(!ended.assert_says("***").stderr.contains("q7Zr"), "{}", ended.stderr);
     }
 }
+
+#[test]
+fn a_script_may_handle_the_failure_of_what_it_sources_or_redirects() {
+    for script in [
+        "source <(exit 3) || true",
+        "read x < <(exit 3) || true",
+        "! read x < <(exit 3)",
+        "until : < <(exit 3); do :; done",
+        "if A=1 . <(exit 3); then :; fi",
+        "while read x; do :; done < <(exit 3) || true",
+    ] {
+        assert_eq!(run(&format!("{script}; echo end"), "", "succeeded").text(), "end\n", "{script}");
+    }
+    for script in [
+        "true || true; cat < <(exit 3)",
+        "if :; then cat < <(exit 3); fi",
+        "f() { cat < <(exit 3); } && :; f",
+        "for a in b; do cat < <(exit 3); done",
+    ] {
+        run(&format!("{script}; echo end"), "", "failed");
+    }
+}

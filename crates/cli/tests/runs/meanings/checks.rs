@@ -56,6 +56,9 @@ fn a_bool_is_no_gate_for_what_cannot_be_undone() {
         r#"text | bytes() | write("a", after: [tests.ok])"#,
         r#"text | bytes() | append("a", after: tests)"#,
         r#"exec(["deploy"], after: [tests.ok], once: true)"#,
+        r#"exec(["deploy"], after: [tests.ok], live: true)"#,
+        r#"let gates = [tests.ok]; text | bytes() | write("a", after: gates)"#,
+        r#"text | bytes() | write("a", after: [try { exec(["test"]).status == 0 }.value])"#,
         r#"let half = flag && (tests.ok || fail("no")); text | bytes() | write("a", after: [half])"#,
     ];
     let accepted = [
@@ -142,4 +145,31 @@ fn a_search_that_cannot_fail_may_be_bound_inside_a_try_or_another_search() {
     let bound = r#"let all = range(2) | each(n => bytes("x{n}"), stop_early: true); all"#;
     assert_eq!(printed(&format!("let it = try {{ {bound} }}; if it.ok {{ it.value | stdout() }}")), "x0x1");
     assert_eq!(printed(&format!("range(2) | each(m => {{ {bound} }}, stop_early: true) | stdout()")), "x0x1x0x1");
+}
+
+#[test]
+fn the_verdict_of_a_treatment_that_does_nothing_else_is_not_dropped() {
+    let of = |body: &str| {
+        refusal(&format!(
+            "treatment fits(data: Stream<Byte>) -> Block<Bool> {{ {body} }}\ntreatment main() {{ read(\"a\") | fits() }}"
+        ))
+    };
+    assert!(of(r#"data | sha256() == "0""#).contains("never used"));
+    assert_eq!(
+        [r#"data | sha256() == "0" || fail("no")"#, r#"exec(["cmp", "b"], stdin: data).status == 0"#].map(of),
+        [""; 2]
+    );
+}
+
+#[test]
+fn a_statement_in_a_lambda_is_computed_unless_its_branch_is_not_taken() {
+    let start = |lambda: &str| {
+        Folder::new().start_body(&format!("range(2) | map(n => {lambda}) | to_json() | stdout()"), "").exits()
+    };
+    for lambda in ["{ unwrap(at([1], n)); n }", "if n > 0 { unwrap(at([1], n)); n } else { n }"] {
+        assert_eq!(start(lambda).assert_says("`unwrap`").status, "failed");
+    }
+    for lambda in ["{ let spare = unwrap(at([1], n)); n }", "if n < 1 { unwrap(at([1], n)); n } else { n }"] {
+        assert_eq!(start(lambda).text(), "0\n1\n");
+    }
 }

@@ -167,3 +167,12 @@ fn an_empty_folder_stays_a_match_when_the_run_has_put_excluded_files_in_it() {
     let staging = made_by("mkdir -p in/dist; touch in/dist/.offshoot-0123456789abcdef-0123456789abcdef");
     assert_eq!(paths(&staging, r#"read_files("in/**")"#), "dist");
 }
+
+#[test]
+fn an_optional_glob_may_match_nothing_in_a_folder_with_braces_in_its_name() {
+    let folder = made_by("mkdir 'x{1,2}'");
+    assert_eq!(paths(&folder, r#"read_files("x\{1,2}/*.srt", optional: true)"#), "");
+    assert_eq!(paths(&folder, r#"exec(["mkdir", "x\{1,2}"], keep_optional: ["x\{1,2}/*.srt"]).files"#), "");
+    let missing = r#"read_files("y\{1,2}/*.srt", optional: true) | write_files("out")"#;
+    folder.start_body(missing, "").ends("failed").assert_says("no `{a,b}`");
+}

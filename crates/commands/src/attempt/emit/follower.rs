@@ -20,12 +20,12 @@ use tokio::sync::{mpsc, oneshot};
 /// For a writer's death to end its command.
 const LATE_CLOSE_WAIT: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(PartialEq)]
 pub enum StepEnd {
     Passed,
-    /// By exiting, with nothing left running.
-    Failed,
-    /// A signal has ended its process, or some that it left.
+    /// By exiting. What it left running, to be killed, was writing the files with these inodes.
+    Failed(Vec<u64>),
+    /// A signal has ended its process.
     Killed,
     Stopped,
 }
@@ -70,12 +70,11 @@ struct Turns {
 
 impl Turns {
     /// Takes the first `count` of the tracker's complete files.
-    fn take(&mut self, tracker: &mut Tracker, count: usize) {
-        tracker
-            .complete
-            .drain(..count)
-            .for_each(|(series, file, stamp)| self.ready[series].push_back((file.number, stamp)));
+    async fn take(&mut self, tracker: Tracker, count: usize, has_step_ended: bool) -> Step<Tracker> {
+        let (tracker, due) = with(tracker, move |tracker| tracker.accept(count, has_step_ended)).await?;
+        due.into_iter().for_each(|(series, number, stamp)| self.ready[series].push_back((number, stamp)));
         self.give(false);
+        Ok(tracker)
     }
 
     /// Only at the end is it known that a series has no more.
@@ -120,10 +119,11 @@ fn ask(process: Arc<Process>, tracker: &Tracker) -> Question {
 }
 
 /// Of the files that the guard hasn't vouched for, drops those that the step's end may have closed.
-fn drop_doubtful(tracker: &mut Tracker, end: StepEnd) {
-    let mut is_doubtful = vec![end == StepEnd::Stopped; tracker.series_count()];
+fn drop_doubtful(tracker: &mut Tracker, end: &StepEnd) {
+    let mut is_doubtful = vec![*end == StepEnd::Stopped; tracker.series_count()];
     tracker.complete.retain(|(series, file, _)| {
-        is_doubtful[*series] |= end == StepEnd::Killed && file.was_closed_late;
+        let was_left_open = matches!(end, StepEnd::Failed(inodes) if inodes.contains(&file.inode));
+        is_doubtful[*series] |= (*end == StepEnd::Killed || was_left_open) && file.was_closed_late;
         !is_doubtful[*series]
     });
 }
@@ -151,19 +151,18 @@ pub async fn follow(
             Some(Cue::Ended(end, _noted)) => {
                 (running, question) = (None, None);
                 have_all_passed &= end == StepEnd::Passed;
-                (tracker, ()) = with(tracker, Tracker::release_all_copies).await?;
-                drop_doubtful(&mut tracker, end);
+                drop_doubtful(&mut tracker, &end);
                 tracker.end_step(end == StepEnd::Passed);
                 let count = tracker.complete.len();
-                turns.take(&mut tracker, count);
+                tracker = turns.take(tracker, count, true).await?;
             }
             Some(Cue::Accepted) => {
                 let complete_all = move |tracker: &mut Tracker| {
                     have_all_passed.then(|| tracker.find_unwatched()).transpose()?;
                     tracker.complete_all().map(|()| tracker.complete.len())
                 };
-                let (mut tracker, count) = with(tracker, complete_all).await?;
-                turns.take(&mut tracker, count);
+                let (tracker, count) = with(tracker, complete_all).await?;
+                let tracker = turns.take(tracker, count, true).await?;
                 _ = attempt.skipped.set(tracker.skipped());
                 break;
             }
@@ -176,7 +175,7 @@ pub async fn follow(
             vouched = async { question.as_mut().expect("it is enabled").await }, if question.is_some() => {
                 question = None;
                 match vouched {
-                    Some(count) => turns.take(&mut tracker, count),
+                    Some(count) => tracker = turns.take(tracker, count, false).await?,
                     None => running = None,
                 }
             }

@@ -48,6 +48,8 @@ pub struct Complete {
     pub number: u64,
     /// Its writer closed it after a later file had appeared. The writer's death looks just the same.
     pub was_closed_late: bool,
+    /// The tracker fills it in.
+    pub inode: u64,
 }
 
 #[derive(Default)]
@@ -157,7 +159,7 @@ impl Series {
             let (name, Unfinished { number, was_closed_late, is_cut, .. }) = self.unfinished.pop_first()?;
             self.last = Some(name.clone());
             if !is_cut {
-                return Some(Complete { name, number, was_closed_late });
+                return Some(Complete { name, number, was_closed_late, inode: 0 });
             }
             self.skipped.extend((!self.unfinished.is_empty()).then_some(name.path));
         }

@@ -66,9 +66,11 @@ pub struct Tracker {
     pub new_folders: Vec<PathBuf>,
     /// The files that have been set aside since the first of those.
     found_since: HashSet<PathBuf>,
-    /// For each series, the complete files that are older than their new folder. `tar x` and `cp -a` set a folder's mode
-    /// last, so these wait for a file that isn't a copy, or for their step's end.
+    /// For each series, files that are to be given, but that are copies in a new folder. `tar x` and `cp -a` set a
+    /// folder's mode last, so these wait for a file that isn't one, or for their step's end.
     copies: Vec<Vec<(Complete, Stamp)>>,
+    /// A `live` command may never end.
+    holds_copies: bool,
     /// The watched folders that were there at the command's start.
     first_folders: HashSet<PathBuf>,
     series: Vec<Series>,
@@ -104,6 +106,7 @@ impl Tracker {
             found_since: HashSet::new(),
             copies: patterns.iter().map(|_| Vec::new()).collect(),
             first_folders: HashSet::new(),
+            holds_copies: gives_folders && !spec.live,
             watch,
             complete,
             series,
@@ -198,36 +201,48 @@ impl Tracker {
                 if self.modes[series].last_key_value().is_none_or(|(_, &last)| last != mode) {
                     self.modes[series].insert(file.name.clone(), mode);
                 }
-                let is_copy = path
-                    .parent()
-                    .filter(|it| self.gives_folders && !self.first_folders.contains(*it))
-                    .is_some_and(|folder| {
-                        let made = self.work.join(folder).symlink_metadata().and_then(|it| it.created());
-                        made.is_ok_and(|made| metadata.modified().is_ok_and(|written| written < made))
-                    });
-                // Its folders may be gone when it is released.
-                is_copy.then(|| self.copy_folders(file.number, &path)).transpose()?;
-                self.copies[series].push((file, stamp_of(&metadata)));
-                (!is_copy).then(|| self.release_copies(series)).transpose()?;
+                // They may be gone when it is given.
+                self.copy_folders(file.number, &path)?;
+                let file = Complete { inode: file_identity(&metadata).inode, ..file };
+                self.complete.push_back((series, file, stamp_of(&metadata)));
             }
         }
         Ok(())
     }
 
-    fn release_copies(&mut self, series: usize) -> io::Result<()> {
+    /// Takes the first `count` of the complete files. Gives the series, number and stamp of each that can go now.
+    pub fn accept(&mut self, count: usize, has_step_ended: bool) -> io::Result<Vec<(usize, u64, Stamp)>> {
+        let mut due = Vec::new();
+        for (series, file, stamp) in Vec::from_iter(self.complete.drain(..count)) {
+            let is_held = self.holds_copies && self.is_copy(&file);
+            self.copies[series].push((file, stamp));
+            (!is_held).then(|| self.release(series, &mut due)).transpose()?;
+        }
+        (0..self.series.len()).filter(|_| has_step_ended).try_for_each(|series| self.release(series, &mut due))?;
+        Ok(due)
+    }
+
+    /// Whether it is in a new folder, and its time has been set to before either was made.
+    fn is_copy(&self, file: &Complete) -> bool {
+        let path = path_from_bytes(&file.name.path);
+        let times = |folder: &Path| {
+            let own = self.link(file.number, &path).symlink_metadata()?;
+            io::Result::Ok((own.modified()?, own.created()?.min(self.work.join(folder).symlink_metadata()?.created()?)))
+        };
+        let folder = path.parent().filter(|folder| !self.first_folders.contains(*folder));
+        folder.is_some_and(|folder| times(folder).is_ok_and(|(written, made)| written < made))
+    }
+
+    fn release(&mut self, series: usize, due: &mut Vec<(usize, u64, Stamp)>) -> io::Result<()> {
         for (file, stamp) in std::mem::take(&mut self.copies[series]) {
             for (folder, mode) in self.copy_folders(file.number, &path_from_bytes(&file.name.path))? {
                 if *self.folder_modes.entry(folder.clone()).or_insert(mode) != mode {
                     return Err(wrong(&folder, OTHER_MODE));
                 }
             }
-            self.complete.push_back((series, file, stamp));
+            due.push((series, file.number, stamp));
         }
         Ok(())
-    }
-
-    pub fn release_all_copies(&mut self) -> io::Result<()> {
-        (0..self.series.len()).try_for_each(|series| self.release_copies(series))
     }
 
     /// Fails if a file that the guard has seen in the new folders can no longer be set aside.
@@ -277,7 +292,7 @@ impl Tracker {
 
     /// The command has been accepted.
     pub fn complete_all(&mut self) -> io::Result<()> {
-        self.advance(true).and_then(|()| self.release_all_copies())
+        self.advance(true)
     }
 
     fn enter(&mut self, top: PathBuf) -> io::Result<()> {

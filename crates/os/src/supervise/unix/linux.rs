@@ -102,9 +102,13 @@ pub fn survivor(pid: Pid, engines_pipes: &[u64]) -> Option<Survivor> {
     };
     for entry in fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten() {
         let link = entry.path();
-        let Some(pipe) = pipe_behind(&link).filter(|pipe| !engines_pipes.contains(pipe)) else { continue };
-        // The link's own mode says how the pipe was opened.
+        let Some((kind, inode)) = file_behind(&link) else { continue };
+        // The link's own mode says how the file was opened.
         let mode = entry.metadata().map_or(0, |metadata| metadata.mode());
+        survivor.written_files.extend((kind == FileType::RegularFile && mode & 0o200 != 0).then_some(inode));
+        let Some(pipe) = Some(inode).filter(|pipe| kind == FileType::Fifo && !engines_pipes.contains(pipe)) else {
+            continue;
+        };
         survivor.writes.extend((mode & 0o200 != 0).then_some(pipe));
         let has_name = || fs::read_link(&link).is_ok_and(|target| target.is_absolute());
         if mode & 0o400 != 0 && (entry.file_name() == "0" || has_name()) {
@@ -117,9 +121,9 @@ pub fn survivor(pid: Pid, engines_pipes: &[u64]) -> Option<Survivor> {
 }
 
 /// It doesn't ask a file's server, which may never answer.
-fn pipe_behind(link: &Path) -> Option<u64> {
+fn file_behind(link: &Path) -> Option<(FileType, u64)> {
     let status = rustix::fs::statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE | StatxFlags::INO).ok()?;
-    (FileType::from_raw_mode(status.stx_mode.into()) == FileType::Fifo).then_some(status.stx_ino)
+    Some((FileType::from_raw_mode(status.stx_mode.into()), status.stx_ino))
 }
 
 pub fn grow_pipe(end: &OwnedFd, bytes: usize) -> bool {
