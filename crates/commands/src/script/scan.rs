@@ -260,7 +260,8 @@ impl<'t> Scanner<'t> {
             }
             // These report on the shell itself, and would see another from inside a subshell.
             let reads = |variable| !is_compound && has(&self.text[text.clone()], variable) > 0;
-            let looks_at_shell = matches!(first, "jobs" | "trap") || reads("PIPESTATUS") || reads("BASH_COMMAND");
+            let looks_at_shell = matches!(first, "jobs" | "trap")
+                || ["PIPESTATUS", "BASH_COMMAND", "$(jobs", "`jobs"].into_iter().any(reads);
             let stage = Stage { text, is_time: first == "time", joins_stderr, is_job: false };
             stages.extend((!looks_at_shell).then_some(stage));
             self.gaps()?;

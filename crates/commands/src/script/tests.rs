@@ -124,6 +124,7 @@ fn all_else_is_as_in_plain_bash() {
         "(exit 3) || echo $? | cat; true | true; echo ${PIPESTATUS[*]} | cat",
         "mkdir d && echo $_ | cat; (sleep 0.1; echo late) | cat",
         "sleep 5 & jobs -p | wc -l; kill $!",
+        "sleep 60 & echo $(jobs -rp) `jobs -p` | wc -w; kill $!",
         "((echo a) | cat); echo $( (echo b) | cat) $(case a in a) echo c | cat;; esac)",
         "f() { echo a | cat; }; export -f f; bash -ec f",
         "sh -c 'kill -INT $$; echo deaf' | cat || echo $?",

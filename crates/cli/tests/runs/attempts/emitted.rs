@@ -225,3 +225,19 @@ fn a_daemon_or_a_status_of_255_casts_no_doubt_on_files_that_were_closed_late() {
         assert_eq!(given(&format!("sh('''{script}''', emit: [\"*.ts\"])")), "1.ts=whole false");
     }
 }
+
+#[test]
+fn a_file_may_appear_in_a_folder_that_has_just_been_renamed() {
+    let body = r#"sh('''
+        mkdir a z; echo 2 > z/2.ts; until [ $(stat -c %h z/2.ts) = 2 ]; do sleep 0.01; done
+        hold start; mv a b; echo 1 > b/1.ts; tally done
+    ''', emit: ["*/*.ts"]).files | each(it => it.data) | stdout()"#;
+    let folder = Folder::new();
+    let mut run = folder.start_body(body, "--lease 10m");
+    run.until_held("start", 1);
+    folder.signal(run.pid(), Signal::STOP);
+    folder.release("start");
+    run.until_held("done", 1);
+    folder.signal(run.pid(), Signal::CONT);
+    assert_eq!(run.succeeds().text(), "1\n2\n");
+}

@@ -338,6 +338,8 @@ impl Tracker {
             return Ok(());
         }
         self.watch.forget(folder);
+        // What has happened in it since was reported under this name.
+        self.backlog.retain(|(path, _)| path == folder || !path.starts_with(folder));
         self.listed.retain(|path| !path.starts_with(folder));
         let is_inside = |name: &Name| path_from_bytes(&name.path).starts_with(folder);
         let moved = self.series.iter().flat_map(Series::unfinished).find(|name| is_inside(name));
