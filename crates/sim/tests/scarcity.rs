@@ -113,3 +113,29 @@ fn a_once_command_stops_waiting_for_input_that_has_no_room() {
 fn a_large_value_that_is_no_longer_wanted_holds_no_other_back() {
     assert_passes(311_188_235);
 }
+
+#[test]
+fn a_command_that_is_held_for_an_orphan_does_not_start_when_its_subgraph_is_taken_back() {
+    story(
+        r#"
+        let one = pool(size: 1)
+        let outer = { let inner = exec(["inner"]) on engine(); inner.stdout } on one
+        outer | write("data")
+        "#,
+    )
+    .tell(|run| {
+        run.keep_running("inner");
+        run.until(|run| run.running("inner") == 1);
+        let orphan = run.host("outer/inner/exec");
+        run.freeze(orphan);
+        let parent = run.host("outer");
+        run.kill(parent);
+        run.until(|run| run.hosts("outer/inner/exec").len() == 2);
+        run.wait_ms(100);
+        run.hand_off("outer");
+        run.until(|run| run.hosts("outer").len() == 3);
+        run.wait_ms(100);
+        assert_eq!(run.starts("inner"), 1);
+        run.let_exit("inner");
+    });
+}

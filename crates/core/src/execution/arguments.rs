@@ -2,17 +2,20 @@
 //!
 //! The engine keeps the last large value that it was given for each parameter. Its owner remembers which that was by a
 //! number, so that it keeps only its own latest value alive, however many engines there are.
+//!
+//! A large list that goes to many engines is packed once, since each order would otherwise hold an encoding of its own.
 
-use super::values::own_bytes;
+use super::values::{decoded_bytes, own_bytes};
 use super::{Execution, NodeId};
 use crate::EngineId;
 use crate::checkpoints::{Ending, Pos};
 use crate::placement::HandOffId;
 use crate::plan::PlanId;
 use crate::streams::ReaderId;
-use crate::wire::{Argument, Source, Start};
-use offshoot_graph::{Piece, Value, View};
+use crate::wire::{Argument, Sent, Source, Start};
+use offshoot_graph::{Piece, Value, View, item};
 use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
 const LARGE_BYTES_MIN: usize = 1 << 10;
 
@@ -21,8 +24,21 @@ pub(super) struct Arguments {
     /// The last large value that it has sent for each plan and parameter, with its number.
     sent: BTreeMap<(PlanId, usize), (u64, Value)>,
     numbers: u64,
+    /// The last large list or record for each plan and parameter.
+    lists: BTreeMap<(PlanId, usize), List>,
     /// By owner, plan and parameter.
     kept: BTreeMap<(EngineId, PlanId, usize), Value>,
+}
+
+#[derive(Debug)]
+struct List {
+    parts: Weak<[Value]>,
+    /// From the second time that it is sent.
+    packed: Option<Value>,
+}
+
+fn unpack(Sent { value, is_packed }: Sent) -> Value {
+    if is_packed { item::take(&mut value.as_bytes().clone()) } else { value }
 }
 
 /// Goes only as far as it must.
@@ -53,14 +69,30 @@ impl Arguments {
         self.sent[&parameter].0
     }
 
+    fn pack_if_repeated(&mut self, parameter: (PlanId, usize), value: Value) -> Sent {
+        if let Value::List(parts) | Value::Record(parts) = &value
+            && is_large(&value)
+        {
+            let parts = Arc::downgrade(parts);
+            if let Some(list) = self.lists.get_mut(&parameter).filter(|list| list.parts.ptr_eq(&parts)) {
+                let packed = list.packed.get_or_insert_with(|| Value::String(item::to_bytes(&value)));
+                return Sent { value: packed.clone(), is_packed: true };
+            }
+            self.lists.retain(|_, list| list.parts.strong_count() > 0);
+            self.lists.insert(parameter, List { parts, packed: None });
+        }
+        Sent { value, is_packed: false }
+    }
+
     pub fn has_all(&self, owner: EngineId, plan: PlanId, args: &[Argument]) -> bool {
         (0..).zip(args).all(|(at, arg)| !matches!(arg, Argument::Kept) || self.kept.contains_key(&(owner, plan, at)))
     }
 
     fn take(&mut self, owner: EngineId, plan: PlanId, args: Vec<Argument>) -> Vec<Value> {
         let take = |(at, arg)| match arg {
-            Argument::Given(value) => value,
-            Argument::ToKeep(value) => {
+            Argument::Given(sent) => unpack(sent),
+            Argument::ToKeep(sent) => {
+                let value = unpack(sent);
                 self.kept.insert((owner, plan, at), value.clone());
                 value
             }
@@ -88,12 +120,12 @@ impl Execution {
         }
         let argument = |(at, value)| {
             if !is_pooled || !is_large(&value) {
-                return Argument::Given(value);
+                return Argument::Given(self.arguments.pack_if_repeated((plan, at), value));
             }
             let number = self.arguments.number_of((plan, at), &value);
             match self.placement.delegate_keeps(hand_off, (plan, at), number) {
                 true => Argument::Kept,
-                false => Argument::ToKeep(value),
+                false => Argument::ToKeep(self.arguments.pack_if_repeated((plan, at), value)),
             }
         };
         (args.into_iter().enumerate().map(argument).collect(), blocks)
@@ -104,7 +136,10 @@ impl Execution {
     pub(super) fn receive_arguments(&mut self, owner: EngineId, start: &mut Start) -> (Vec<Value>, u64) {
         let own_count = start.args.len() - start.blocks.len();
         let new_bytes = start.args[..own_count].iter().map(|arg| match arg {
-            Argument::ToKeep(value) => own_bytes(std::slice::from_ref(value)),
+            Argument::ToKeep(Sent { value, is_packed: true }) => decoded_bytes(value.as_bytes()),
+            Argument::ToKeep(sent) => own_bytes(std::slice::from_ref(&sent.value)),
+            // Its texts lie in this.
+            Argument::Given(Sent { value, is_packed: true }) => value.as_bytes().len() as u64,
             Argument::Given(_) | Argument::Kept => 0,
         });
         let new_bytes = new_bytes.sum();

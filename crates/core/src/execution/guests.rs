@@ -163,8 +163,9 @@ impl Execution {
         let guest = self.guest(id);
         let (guest, path, senders) = (guest.id, guest.place.path.clone(), guest.senders.clone());
         self.guests.remove(guest);
-        self.placement.remove_guest(guest);
         self.drop_frame(id, Producer::Node(NodeId::default()));
+        // Only now, or the hand-offs that were held in it would be told to proceed.
+        self.placement.remove_guest(guest);
         senders.into_iter().for_each(|sender| self.remove_reader(sender));
         streams.into_iter().for_each(|stream| self.remove_stream(stream));
         if !self.outbox.is_root() && !self.checkpoints.is_empty() {

@@ -342,7 +342,9 @@ impl Execution {
             let running = matches!(node.state, State::Scope(_)) && !node.done && !self.feeding.holds(id);
             // Elsewhere it would start out of turn.
             let running = running && self.has_turn(id) && !self.is_understudy(self.top_of(id));
-            placeable && running && !step.label.is_empty() && format!("/{}", self.node_name(id)).ends_with(&suffix)
+            // A block on a named pool goes by the name of its `let`, which stays.
+            let is_named = !step.label.is_empty() || pool_name(step).is_some();
+            placeable && running && is_named && format!("/{}", self.node_name(id)).ends_with(&suffix)
         });
         let movable: Vec<NodeId> = movable.map(|(id, _)| id).collect();
         for &id in &movable {

@@ -65,7 +65,7 @@ impl Values {
     }
 }
 
-fn decoded_bytes(encoded: &[u8]) -> u64 {
+pub(super) fn decoded_bytes(encoded: &[u8]) -> u64 {
     let (values, lists) = item::census(encoded);
     (encoded.len() + values * View::ITEM_BYTES + lists * LIST_BYTES) as u64
 }

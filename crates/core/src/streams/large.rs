@@ -19,12 +19,18 @@ pub(super) struct LargeValue {
 
 #[derive(Debug, Default)]
 pub(super) struct LargeValues {
-    pub announced: VecDeque<LargeValue>,
+    announced: VecDeque<LargeValue>,
     /// Each with when it is no longer expected.
     admitted: VecDeque<(LargeValue, Time)>,
 }
 
 impl LargeValues {
+    /// It replaces one that began at the same place, whose piece has grown since.
+    pub fn announce(&mut self, value: LargeValue) {
+        self.admitted.retain(|(old, _)| old.channel != value.channel || old.end <= value.end - value.bytes);
+        self.announced.push_back(value);
+    }
+
     pub fn poll_timeout(&self) -> Option<Time> {
         self.admitted.front().filter(|_| !self.announced.is_empty()).map(|&(_, until)| until)
     }

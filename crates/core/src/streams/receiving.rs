@@ -187,7 +187,7 @@ impl Streams {
             }
             Downstream::RollBack(offset) => self.take_rollback(id, offset),
             Downstream::Ask { insists } => self.events.push_back(Event::Asked(id, insists)),
-            Downstream::Large { end, bytes } => self.large.announced.push_back(LargeValue { channel, end, bytes }),
+            Downstream::Large { end, bytes } => self.large.announce(LargeValue { channel, end, bytes }),
             Downstream::Batch(batch) => {
                 let waited = self.now.saturating_sub(batch.echo);
                 let channel = self.inbound_channel(id).expect("it has a channel");

@@ -99,7 +99,7 @@ impl Message {
         let args =
             if let Body::ToDelegate { order: ToDelegate::Start(start), .. } = &self.0 { &start.args[..] } else { &[] };
         args.iter().filter_map(|arg| match arg {
-            Argument::Given(value) | Argument::ToKeep(value) => Some(value),
+            Argument::Given(sent) | Argument::ToKeep(sent) => Some(&sent.value),
             Argument::Kept => None,
         })
     }

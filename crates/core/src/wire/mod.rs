@@ -269,11 +269,18 @@ impl Start {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Argument {
-    Given(Value),
+    Given(Sent),
     /// Later items of this owner and plan may have it too.
-    ToKeep(Value),
+    ToKeep(Sent),
     /// The last that the delegate was told to keep in this place.
     Kept,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Sent {
+    pub value: Value,
+    /// Whether `value` is a text that holds the true one as an item. Orders can share the memory of a text.
+    pub is_packed: bool,
 }
 
 /// One slot of a pool's engine.

@@ -134,6 +134,23 @@ fn an_argument_of_many_engines_is_in_memory_once() {
 
 #[test]
 #[ignore = "needs root and nftables"]
+fn a_list_that_is_an_argument_of_many_engines_is_encoded_once() {
+    isolated(|namespace, folder| {
+        let (options, _daemons) = far_cluster(namespace, folder, "");
+        namespace.tool("tc -n router qdisc change dev side1 root tbf rate 400mbit burst 128k limit 1m");
+        folder.write("in", format!("{}\n", "a".repeat(999)).repeat(3000));
+        let program = r#"
+            treatment work(table: List<String>) -> Stream<Byte> {
+                range(40) | each(n => { bytes("{len(table[n])}") | exec(["cat"]) } on engine(), width: 40)
+            }
+            treatment main() { work(read("in") | lines() | collect()) | write("out") }"#;
+        folder.run(program, &format!("{options} --memory 64MiB --lease 60s")).assert_kept_to(64);
+        assert_eq!(folder.text("out"), "999".repeat(40));
+    });
+}
+
+#[test]
+#[ignore = "needs root and nftables"]
 fn an_engine_that_reaches_its_parent_but_not_the_root_is_given_up() {
     isolated(|namespace, folder| {
         let (options, _daemons) = far_cluster(namespace, folder, "--tags far");
