@@ -6,8 +6,8 @@ Status: open
 - **How it showed:** Once a `live` command has saved one file, `resume --again` runs it again and then fails with
   "writes twice", for good.
 - **Cause:** Its output follows what was saved, and the new attempt uses the same names.
-- **Tried:** The files of `keep` are now saved all together unless the command also has `emit`, and the failure no longer
-  advises `resume` but a new run. With `emit` the run still can't be finished. Passing over names that were saved would drop
+- **Tried:** The failure now advises a new run and not `resume`, but the run still can't be finished. Saving the files of
+  `keep` all together was built and undone, since they would then have to fit in the spool. Passing over names that were saved would drop
   new data in silence, such as a camera's next segment 0, and replacing them would change acknowledged files. Refusing
   before the start would refuse a command whose names are new. It would have to be told where to go on, which is a new feature.
 - **Test:** For the advice, `a_live_command_that_emits_a_saved_name_again_is_not_told_to_resume`

@@ -280,7 +280,9 @@ impl Engine {
     }
 
     fn coordinate(&mut self) -> bool {
-        if self.coordinator.as_ref().is_some_and(|it| it.may_finish_winding_up()) && self.execution.has_wound_up() {
+        let is_over =
+            |it: &Coordinator| it.may_finish_winding_up() && (it.is_interrupted() || self.execution.has_wound_up());
+        if self.coordinator.as_deref().is_some_and(is_over) {
             self.coordinator().finish_winding_up();
             return true;
         }
@@ -431,7 +433,7 @@ impl Engine {
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.end_run(outcome);
         } else if self.life == Life::Running {
-            let is_saving = outcome.status == Status::Failed && self.execution.may_have_output_to_save();
+            let is_saving = self.execution.may_have_output_to_save();
             self.tell_root(ToRoot::Fail(outcome));
             if is_saving {
                 self.execution.begin_saving();

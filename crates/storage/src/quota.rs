@@ -101,6 +101,8 @@ impl Quota {
             let has_source = state.has_stdin || !state.followers.is_empty();
             let extra = match writing {
                 Writing::Output if has_source => state.bytes_max / 4,
+                // What is stored whole then stops counting, and the sinks may be waiting for it with their share full.
+                Writing::Stored if state.has_stdin && state.followers.is_empty() => state.bytes_max / 2,
                 Writing::Stored if state.has_stdin => state.bytes_max / 8,
                 _ => 0,
             };
@@ -184,5 +186,20 @@ impl Quota {
         let before = if bytes == 0 { state.excused.remove(&sink) } else { state.excused.insert(sink, bytes) };
         state.excused_bytes = state.excused_bytes - before.unwrap_or(0) + bytes;
         self.freed.notify_all();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stored_output_finds_room_when_the_input_and_the_sinks_have_filled_theirs() {
+        let quota = Quota::new(1300);
+        quota.set_limit(1000);
+        quota.set_patience(Duration::ZERO);
+        quota.note_stdin();
+        let has_room = |writing| quota.wait_for_room(writing, String::new, || Ok(())).is_ok();
+        assert_eq!([Writing::Stdin, Writing::Output, Writing::Stored].map(has_room), [false, false, true]);
     }
 }

@@ -191,6 +191,16 @@ impl Store {
         crate::encoding::decode::<SinkState>(ack).is_ok_and(|state| state.kind == Kind::Stdout && state.complete)
     }
 
+    /// Whether the state is that of a stream that the run stores for itself.
+    pub fn is_stored_stream(ack: &[u8]) -> bool {
+        crate::encoding::decode::<SinkState>(ack).is_ok_and(|state| state.kind == Kind::Stored)
+    }
+
+    /// Whether the next root may have to take a commit of this state back, which it can only do for the last.
+    pub fn may_be_revoked(ack: &[u8]) -> bool {
+        crate::encoding::decode::<SinkState>(ack).is_ok_and(|state| state.kind == Kind::Uploads)
+    }
+
     /// Calls `then`, on any thread, once all that `stdout` has acknowledged is printed, or can't be.
     pub fn when_printed(&self, then: impl FnOnce(Result<(), Fault>) + Send + 'static) {
         match self.root() {

@@ -29,6 +29,7 @@ pub(super) struct Saving {
     engines: BTreeSet<EngineId>,
     pub lingers_until: Option<Time>,
     was_cancelled: bool,
+    is_interrupted: bool,
 }
 
 pub(super) enum Stage {
@@ -91,8 +92,8 @@ impl Coordinator {
                 self.failure = Some((outcome, self.now + WINDING_UP_MAX));
                 self.direct(Directive::WindUp);
             }
-            _ if matches!(outcome.status, Status::Failed | Status::NoEngine) => self.save_and_end(outcome),
-            _ => self.end_now(outcome),
+            _ if outcome.status == Status::Succeeded => self.end_now(outcome),
+            _ => self.save_and_end(outcome),
         }
     }
 
@@ -104,7 +105,7 @@ impl Coordinator {
             return self.end_now(outcome);
         }
         self.failure = Some((outcome, self.now + self.settings.grace + WINDING_UP_MAX));
-        self.saving = Some(Saving { engines, lingers_until: None, was_cancelled: false });
+        self.saving = Some(Saving { engines, lingers_until: None, was_cancelled: false, is_interrupted: false });
         let at_work = self.members.values().filter(|member| member.parent.is_some()).map(|member| member.peer);
         Vec::from_iter(at_work).into_iter().for_each(|to| self.tell(to, FromRoot::SaveLastOutput));
         self.direct(Directive::SaveLastOutput);
@@ -125,6 +126,11 @@ impl Coordinator {
             saving.lingers_until.is_none() && !saving.engines.iter().any(|it| self.members.contains_key(it))
         };
         self.is_winding_up() && self.saving.as_ref().is_none_or(is_over)
+    }
+
+    /// Whether a commit may have failed, so that the root's would never all be answered.
+    pub fn is_interrupted(&self) -> bool {
+        self.saving.as_ref().is_some_and(|saving| saving.is_interrupted)
     }
 
     pub fn is_winding_up(&self) -> bool {
@@ -150,7 +156,12 @@ impl Coordinator {
     /// Ends `main` for a cause outside it. That also spoils a success of which `finally` hasn't been told.
     pub fn interrupt(&mut self, outcome: Outcome) {
         match &mut self.stage {
-            Stage::Main { .. } => self.end_now(outcome),
+            Stage::Main { .. } => {
+                if self.saving.is_none() {
+                    self.save_and_end(outcome);
+                }
+                self.saving.iter_mut().for_each(|saving| saving.is_interrupted = true);
+            }
             Stage::Stopping { main, concluding, .. } if main.status == Status::Succeeded => {
                 (*main, *concluding) = (outcome, None);
             }

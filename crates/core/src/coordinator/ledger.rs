@@ -83,6 +83,8 @@ impl Coordinator {
         if is_new {
             self.journal(JournalOrder::Append { record: encode([Entry::Layout(layout), Entry::Orphans(None)]) });
         }
+        // A commit is saved even where the note of its success no longer can be.
+        self.once.unfinished.retain(|path, _| !checkpoints.committed(path).is_some_and(|it| it.done));
         Ok(checkpoints)
     }
 

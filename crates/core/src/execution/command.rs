@@ -689,10 +689,7 @@ impl Execution {
                 let offset = self.streams.head(out).offset;
                 self.command(id).memento.iter_mut().for_each(|it| it.add_output(output as usize, offset, &pieces));
                 let out = self.nodes[id].outs[output as usize];
-                if self.is_live(id) && output == CommandOutput::Files && !emits {
-                    // Kept files are saved all together, since another attempt gives them again under the same names.
-                    self.streams.produce(out, pieces);
-                } else if self.is_live(id) {
+                if self.is_live(id) {
                     self.produce_live(id, out, pieces, output == CommandOutput::Files);
                 } else {
                     self.produce_stamped(id, out, pieces);

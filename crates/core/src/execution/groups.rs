@@ -100,6 +100,10 @@ impl Execution {
         Some((self.nodes[id].frame, self.nodes[id].step().group? as usize))
     }
 
+    pub(super) fn is_group_committing(&self, id: NodeId) -> bool {
+        self.group_of(id).is_some_and(|(frame, group)| self.frames[frame].groups[group].committing.is_some())
+    }
+
     pub(super) fn note_aligned(&mut self, id: NodeId) {
         if let Some((frame, group)) = self.group_of(id) {
             self.frames[frame].groups[group].dirty = true;

@@ -53,7 +53,7 @@ impl Execution {
             State::Command(_) => {
                 let committed = self.checkpoints.committed(&self.node_path(id)).map_or(0, |it| it.progress());
                 let is_ahead = last.is_some_and(|last| last.progress() > committed);
-                self.carries_last_output(id) || is_ahead || self.is_committing(node.frame)
+                self.carries_last_output(id) || is_ahead || self.is_group_committing(id)
             }
             _ => false,
         }

@@ -21,7 +21,9 @@ struct Group {
     has_claim: bool,
 }
 
-/// Runs until the queue closes. Nothing is written after a failure, since later records may rest on the lost one.
+/// Runs until the queue closes. Nothing is written after a failure, since later records may rest on the lost one. But
+/// a commit rests only on those that were answered. So after one has failed, others still save what a `once` or `live`
+/// command has given.
 /// `conclude` is given each [`JournalOrder::Conclude`], with the journal's health if the run has succeeded.
 pub fn write(
     store: &Store,
@@ -30,8 +32,9 @@ pub fn write(
     conclude: impl Fn(u64, Option<Result<(), Fault>>),
 ) {
     let (mut health, mut next): (Result<(), Fault>, _) = (Ok(()), None);
+    let (mut has_claimed, mut saves_on) = (false, false);
     while let Some(order) = next.take().or_else(|| queue.recv().ok()) {
-        let mut group = Group::default();
+        let (mut group, mut salvaged) = (Group::default(), None);
         health = match order {
             JournalOrder::Append { record } => health.and_then(|()| store.append(&record, false)),
             JournalOrder::Trim { record, sources } => {
@@ -53,8 +56,18 @@ pub fn write(
             commit @ JournalOrder::Commit { .. } => {
                 next = group.gather([commit].into_iter().chain(queue.try_iter()));
                 let acks: Vec<_> = group.acks.iter().map(|ack| &ack[..]).collect();
-                let health = health.and_then(|()| if group.has_claim { store.outdate_copies() } else { Ok(()) });
-                health.and_then(|()| store.commit(&group.record, &acks))
+                let is_revocable = acks.iter().any(|ack| Store::may_be_revoked(ack));
+                if health.is_ok() {
+                    let ready = if group.has_claim { store.outdate_copies() } else { Ok(()) };
+                    let result = ready.and_then(|()| store.commit(&group.record, &acks));
+                    has_claimed |= group.has_claim;
+                    saves_on = result.is_err() && has_claimed && !is_revocable;
+                    result
+                } else {
+                    let is_safe = saves_on && !group.has_claim && !is_revocable;
+                    salvaged = is_safe.then(|| store.commit(&group.record, &acks));
+                    health
+                }
             }
         };
         for id in group.printing.into_iter().filter(|_| health.is_ok()) {
@@ -63,7 +76,8 @@ pub fn write(
             store.when_printed(move |result| answer(vec![Input::Journalled { id, result }]));
         }
         if !group.ids.is_empty() {
-            answer(group.ids.into_iter().map(|id| Input::Journalled { id, result: health.clone() }).collect());
+            let result = salvaged.unwrap_or_else(|| health.clone());
+            answer(group.ids.into_iter().map(|id| Input::Journalled { id, result: result.clone() }).collect());
         } else if let Err(fault) = &health {
             answer(vec![Input::Fault(fault.clone())]);
         }
@@ -71,9 +85,18 @@ pub fn write(
 }
 
 impl Group {
-    /// Takes commits until it is full, and gives back any other order that it meets.
+    /// Takes commits until it is full, and gives back any other order that it meets. Those of stored streams stay apart,
+    /// so that they don't fail with an output.
     fn gather(&mut self, orders: impl Iterator<Item = JournalOrder>) -> Option<JournalOrder> {
+        let is_stored = |acks: &[Bytes]| acks.iter().all(|ack| Store::is_stored_stream(ack));
+        let mut holds_stored = None;
         for order in orders {
+            if let JournalOrder::Commit { acks, .. } = &order
+                && !acks.is_empty()
+                && *holds_stored.get_or_insert(is_stored(acks)) != is_stored(acks)
+            {
+                return Some(order);
+            }
             let JournalOrder::Commit { id, record, acks } = order else { return Some(order) };
             self.ids.push(id);
             self.printing.extend(acks.iter().any(|ack| Store::ends_stdout(ack)).then_some(id));

@@ -33,15 +33,3 @@ fn a_live_command_that_emits_a_saved_name_again_is_not_told_to_resume() {
     failed.assert_says("twice");
     assert!(failed.stderr.contains("offshoot run") && !failed.stderr.contains("offshoot resume"));
 }
-
-#[test]
-fn a_live_commands_kept_files_are_saved_all_together() {
-    let folder = Folder::new();
-    let body = r#"
-        let camera = sh("for n in $(seq 40); do head -c 1000000 /dev/zero > seg$n; done", live: true, keep: ["seg*"])
-        camera.files | write_files("out")"#;
-    let mut run = folder.start_body(body, "");
-    run.until("a file has appeared", |_| folder.has("out/seg1"));
-    assert!(!run.events().of("command_finished").is_empty());
-    run.succeeds();
-}

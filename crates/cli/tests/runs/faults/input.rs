@@ -113,7 +113,7 @@ fn input_that_was_dropped_is_not_asked_for_on_behalf_of_a_reader_that_waits() {
     run.feed(&input[..30 * MIB]);
     run.until("it was acknowledged", |events| events.acknowledged("out") == 30 * MIB);
     folder.release("gate");
-    crate::support::keep_up_for(6.0);
+    crate::support::keep_up_for(14.0);
     offer(&mut run, &input[30 * MIB..]);
     run.succeeds();
     assert_same(&folder.read("out"), &input);

@@ -65,3 +65,25 @@ fn a_once_command_that_has_exited_is_saved_though_the_run_fails_meanwhile() {
     folder.resume(&state, "").succeeds();
     assert_eq!((folder.text("out"), folder.tally("deploy")), ("deployed\n".into(), 1));
 }
+
+#[test]
+fn so_does_an_output_that_cannot_be_saved_or_a_value_over_its_limit() {
+    let endings = [
+        ("failed", r#"sh('''hold $(tally other); echo; mkdir "$LC_TEST_FOLDER/late"''') | write("late")"#),
+        ("over_limit", r#"sh("hold $(tally other); head -c 30000000 /dev/zero") | text() | bytes() | write("large")"#),
+    ];
+    for ((status, other), place) in endings.into_iter().flat_map(|it| [(it, ""), (it, "on engine()")]) {
+        let folder = Folder::new();
+        let body = format!("let seen = {{ {other}; {CAMERA} }} {place}\nseen.stdout | append(\"out\")");
+        let mut run = folder.start_body(&body, "");
+        run.until_held("camera-on", 1);
+        folder.release("1");
+        let state = run.ends(status).state;
+        folder.write("over", "");
+        _ = std::fs::remove_dir(folder.path("late"));
+        let is_whole = || std::fs::read(folder.path("out")).is_ok_and(|out| out == b"first\nlast\n");
+        if !is_whole() {
+            folder.resume(&state, "--again seen").until("the last line has appeared", |_| is_whole());
+        }
+    }
+}
