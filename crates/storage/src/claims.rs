@@ -16,11 +16,12 @@ use offshoot_filetree::Glob;
 use offshoot_os::path_bytes;
 use offshoot_treatment::Fault;
 use std::collections::HashMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// What standard output is claimed as. No canonical path is relative.
 pub const STDOUT: &str = "stdout";
+pub const STDOUT_PATH: &str = "/dev/stdout";
 
 /// Owners that aren't sinks.
 const READ: u64 = 0;
@@ -41,6 +42,8 @@ pub struct Claims {
     areas: Arc<Areas>,
     /// The last clash with an owner.
     late_clash: Option<Fault>,
+    /// The file behind standard output, as it was named before any sink could replace it.
+    stdout_file: Option<PathBuf>,
 }
 
 /// One start of a sink that has nothing acknowledged.
@@ -59,7 +62,8 @@ struct Contest {
 impl Claims {
     pub fn new(state_folder: &Path, areas: Arc<Areas>) -> Self {
         let (contests, globs) = Default::default();
-        Self { owners: Table::new(state_folder), contests, globs, areas, late_clash: None }
+        let stdout_file = offshoot_os::file_behind(std::io::stdout()).and(Path::new(STDOUT_PATH).canonicalize().ok());
+        Self { owners: Table::new(state_folder), contests, globs, areas, late_clash: None, stdout_file }
     }
 
     pub fn read(&mut self, path: &Path) -> Result<()> {
@@ -143,12 +147,27 @@ impl Claims {
     fn take(&mut self, path: &Path, owner: u64) -> Result<()> {
         let key = key(path);
         self.check_owner(path, key, owner)?;
+        self.check_apart_from_stdout(path)?;
         if self.contests.remove(&key).is_some_and(|contest| contest.alive.iter().any(|bid| bid.sink != owner)) {
             self.owners.insert(key, WRITTEN_TWICE);
             return self.written_twice(path);
         }
         self.owners.insert(key, owner);
         Ok(())
+    }
+
+    /// What is printed to a file is lost with it if a sink replaces it.
+    fn check_apart_from_stdout(&mut self, path: &Path) -> Result<()> {
+        let (Some(file), stdout) = (&self.stdout_file, Path::new(STDOUT)) else { return Ok(()) };
+        let other = match path {
+            _ if path == stdout => file,
+            _ if path == file => stdout,
+            _ => return Ok(()),
+        };
+        if matches!(self.owners.get(key(other))?, None | Some(READ)) {
+            return Ok(());
+        }
+        fail(format!("the run writes `{}`, which is also where `stdout` goes. Redirect that elsewhere", file.display()))
     }
 
     /// In doubt, it is.

@@ -2,6 +2,7 @@
 //!
 //! The journal names the file. The file also has a label of its own, for a state folder that is older than it.
 
+use crate::claims::STDOUT_PATH;
 use crate::encoding::key_of;
 use crate::error::{Context, Result};
 use crate::prefix::block_length;
@@ -18,7 +19,6 @@ use std::path::Path;
 /// Sets its label apart from that of an output file.
 const LABEL_KIND: u8 = 2;
 const PAGE_BYTES: u64 = 4096;
-const STDOUT_PATH: &str = "/dev/stdout";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct PrintedFile {

@@ -5,6 +5,7 @@ mod links;
 mod naming;
 mod places;
 mod printing;
+mod redirecting;
 mod reopening;
 mod restoring;
 mod sinks;

@@ -1,0 +1,29 @@
+//! A standard output that leads to one of the run's own outputs.
+
+use super::{shell, write_main};
+use crate::support::*;
+
+#[test]
+fn stdout_is_not_lost_to_an_output_that_replaces_its_file() {
+    let printing = r#""printed" | bytes() | stdout()"#;
+    for body in [
+        format!(r#"{printing}; "written" | bytes() | write("out")"#),
+        format!(r#"let first = {printing}; sh("echo written", after: [first]) | write("out")"#),
+        format!(r#"let first = {printing}; sh("echo written", after: [first]) | file("out") | write_files(".")"#),
+        r#"let first = "written" | bytes() | write("out"); sh("printf printed", after: [first]) | stdout()"#.into(),
+    ] {
+        let folder = Folder::new();
+        write_main(&folder, "main.flow", &body);
+        assert_eq!(shell(&folder, "offshoot run main.flow --state state > out 2> said || echo $?"), "1", "{body}");
+        assert!(folder.text("said").contains("out`, which is also where `stdout` goes"), "{}", folder.text("said"));
+        shell(&folder, "rm out; offshoot run main.flow > other");
+        assert_eq!((&*folder.text("other"), folder.text("out").trim()), ("printed", "written"));
+    }
+}
+
+#[test]
+fn a_run_that_prints_nothing_may_write_the_file_behind_its_stdout() {
+    let folder = Folder::new();
+    write_main(&folder, "main.flow", r#""written" | bytes() | write("out")"#);
+    assert_eq!(shell(&folder, "offshoot run main.flow > out; cat out"), "written");
+}
