@@ -285,3 +285,71 @@ fn an_option_that_a_resume_has_changed_holds_on_any_machine_and_is_in_no_glob() 
         assert_eq!(objects(&one, "options/**"), "");
     });
 }
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_standby_that_began_as_a_copy_of_a_service_stands_in_for_it() {
+    const STATE: &str = "--state=s3://test/cloned";
+    seaweed::with_bucket(|| {
+        let (mut first, mut copy) = (Service::new(&[STATE]), Service::stopped());
+        eventually("a list", || (!objects(&copy, "cloned/services/*").is_empty()).then_some(()));
+        first.kill();
+        first.shell(&format!("cp -a .offshoot '{}'", copy.folder.path().display()));
+        first.start(&[STATE]);
+        let id = submit_listed(&first, "cloned", "a");
+        lose(&mut first, &id);
+        copy.start(&[STATE, PATIENT]);
+        first.release("a");
+        copy.expect(&first_run_of(&copy), "succeeded");
+    });
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_restored_service_keeps_the_runs_that_it_knows_and_takes_over_the_later_ones() {
+    const STATE: &str = "--state=s3://test/restored-list";
+    seaweed::with_bucket(|| {
+        let (mut service, standby) = (Service::new(&[STATE]), [STATE, PATIENT]);
+        let known = submit_listed(&service, "restored-list", "known");
+        service.kill();
+        service.shell("mkdir backup; cp .offshoot/service/queue.db* backup");
+        service.start(&[STATE]);
+        let later = submit_listed(&service, "restored-list", "later");
+        lose(&mut service, &later);
+        let identities = service.read(".offshoot/service/identity");
+        let roll = format!("restored-list/services/{}.*", identities.lines().next().unwrap());
+        service.shell("rm .offshoot/service/queue.db*; cp backup/* .offshoot/service");
+        service.start(&standby);
+        eventually("the earlier list to be dealt with", || {
+            (runs_of(&service).len() == 2 && objects(&service, &roll).is_empty()).then_some(())
+        });
+        assert_eq!(objects(&service, &format!("restored-list/{known}/heirs/*")), "");
+        service.release("known");
+        service.release("later");
+        runs_of(&service).iter().for_each(|run| _ = service.expect(run["id"].as_str().unwrap(), "succeeded"));
+        assert_eq!(service.starts("known"), 1);
+    });
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_start_removes_an_earlier_list_whose_runs_it_knows() {
+    const STATE: &str = "--state=s3://test/restarted";
+    seaweed::with_bucket(|| {
+        let mut service = Service::new(&[STATE]);
+        let id = submit_listed(&service, "restarted", "a");
+        service.kill();
+        // Under a name of its own, so that no request of the killed service can bring it back.
+        let turn = serde_json::json!({ "state": format!("s3://test/restarted/{id}"), "name": format!("{id}-1") });
+        let roll = "restarted/services/an-earlier-identity.1";
+        service.write("roll", &serde_json::json!({ "version": 1, "runs": [turn] }).to_string());
+        service.write("put.flow", r#"treatment main(to: String) { read("roll") | write(to) }"#);
+        service.command(&["run", "put.flow", &format!("to=s3://test/{roll}")], 0);
+        assert_contains(objects(&service, &format!("{roll}*")), &id);
+        service.write(".offshoot/service/identity", "an-earlier-identity\n");
+        service.start(&[STATE]);
+        eventually("the list to go", || objects(&service, &format!("{roll}*")).is_empty().then_some(()));
+        service.release("a");
+        service.expect(&id, "succeeded");
+    });
+}

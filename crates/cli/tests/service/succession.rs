@@ -55,16 +55,17 @@ fn one_standby_resumes_the_run_of_a_silent_service_which_then_leaves_it_alone() 
 fn a_run_that_was_cancelled_or_failed_is_left_alone_though_it_is_still_listed() {
     const STATE: [&str; 2] = ["--state", "s3://test/last-moments"];
     seaweed::with_bucket(|| {
-        let first = Service::new(&STATE);
+        let mut first = Service::new(&STATE);
         let [living, cancelled, failed] = ["living", "cancelled", "failed"].map(|name| submit_movable(&first, name));
-        let roll = format!("{}/services/{}.*", STATE[1], first.read(".offshoot/service/identity").trim());
+        let rolls = format!("{}/services/{}", STATE[1], first.read(".offshoot/service/identity").trim());
+        let (roll, place) = (format!("{rolls}.*"), Service::stopped());
         let copy = |from: &str, to: &str| {
-            first.write("copy.flow", "treatment main(from: String, to: String) { read_files(from) | take(1) | each(file => file.data) | write(to) }");
+            place.write("copy.flow", "treatment main(from: String, to: String) { read_files(from) | take(1) | each(file => file.data) | write(to) }");
             let (from, to) = (format!("from={from}"), format!("to={to}"));
-            first.offshoot(&["run", "copy.flow", &from, &to]).output().unwrap().status.success()
+            place.offshoot(&["run", "copy.flow", &from, &to]).output().unwrap().status.success()
         };
         eventually("all three to be listed", || {
-            (copy(&roll, "roll") && [&living, &cancelled, &failed].iter().all(|id| first.read("roll").contains(*id)))
+            (copy(&roll, "roll") && [&living, &cancelled, &failed].iter().all(|id| place.read("roll").contains(*id)))
                 .then_some(())
         });
         first.order(&cancelled, "cancel", 200);
@@ -72,15 +73,14 @@ fn a_run_that_was_cancelled_or_failed_is_left_alone_though_it_is_still_listed() 
         first.release("failed");
         first.expect(&failed, "failed");
         // The roll of a service that died before it could write the next.
-        assert!(copy("roll", &format!("{}/services/gone.10", STATE[1])));
+        first.kill();
+        assert!(copy("roll", &format!("{rolls}.1000000")));
         // An earlier one, whose request arrived last.
-        first.write("stale", r#"{"version":1,"runs":[]}"#);
-        assert!(copy("stale", &format!("{}/services/gone.9", STATE[1])));
+        place.write("stale", r#"{"version":1,"runs":[]}"#);
+        assert!(copy("stale", &format!("{rolls}.999999")));
 
         let standby = Service::new(&[STATE, ["--take-over-after", "10s"]].concat());
-        eventually("the roll to be dealt with", || {
-            (!copy(&format!("{}/services/gone*", STATE[1]), "left")).then_some(())
-        });
+        eventually("the roll to be dealt with", || (!copy(&roll, "left")).then_some(()));
         let states = Vec::from_iter(runs_of(&standby).iter().map(|run| run["state"].clone()));
         assert_eq!(states, [format!("{}/{living}", STATE[1])]);
         first.await_starts("living", 2);

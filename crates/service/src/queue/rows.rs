@@ -191,10 +191,14 @@ pub fn insert(db: &Connection, new: NewRun, queued_max: u32) -> Result<(Row, boo
     Ok((row, true))
 }
 
+/// The run with this state that is still to end.
+pub fn using(db: &Connection, state_url: &str) -> Result<Option<Row>> {
+    Ok(all(db, "SELECT * FROM runs WHERE status IN ('queued', 'running') AND state_url = ?", [state_url])?.pop())
+}
+
 /// Two roots of one run would fence each other.
 fn check_unused(db: &Connection, state_url: &str) -> Result {
-    let sql = "SELECT * FROM runs WHERE status IN ('queued', 'running') AND state_url = ?";
-    match all(db, sql, [state_url])?.pop() {
+    match using(db, state_url)? {
         Some(other) => Err(Error::Conflict(format!("run {} is using `{state_url}`", other.run.id))),
         None => Ok(()),
     }

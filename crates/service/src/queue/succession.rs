@@ -4,15 +4,21 @@
 //! enough, by its own clock, names itself each run's *heir* with a write that only one can make, and resumes the run.
 //! Each writing has a higher number in its name, since a request that was given up may still arrive after a later one.
 //! A wrong guess costs only time, since the run's state fences the earlier root.
+//!
+//! Each start has an identity of its own, since its data folder may be a copy of another service's, or older than its
+//! last roll. It removes that roll only if it knows every run there. Otherwise the roll falls silent like any other.
 
 use super::rows::{self, Key, Owner, Row};
 use super::{Queue, Request, holds_run};
+use crate::folder::save_private;
 use crate::model::{RunStatus, TakeOver};
-use crate::tokens::{ensure_token_file, read_tokens};
+use crate::tokens::{new_token, read_tokens};
 use crate::{Error, Result, blocking};
+use futures::TryFutureExt;
 use offshoot_core::Outcome;
 use offshoot_run::turn::{BY_HAND, NO_HEIR, TAKEN_OVER, Turn};
 use offshoot_s3::notes;
+use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -27,13 +33,19 @@ const REWRITE_PAUSE: Duration = Duration::from_millis(200);
 /// The request itself goes on being retried after this.
 const BAR_WAIT_MAX: Duration = Duration::from_secs(3);
 const ROLL_VERSION: u32 = 1;
-/// In the data folder.
+/// In the data folder. It has the identities of the starts whose rolls may still be there, newest first.
 const IDENTITY_FILE: &str = "identity";
 
 #[derive(Serialize, Deserialize)]
 struct Roll {
     version: u32,
     runs: Vec<Listed>,
+}
+
+impl Roll {
+    fn parse(content: &[u8]) -> Option<Self> {
+        serde_json::from_slice::<Self>(content).ok().filter(|roll| roll.version == ROLL_VERSION)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,14 +97,14 @@ type Writings = BTreeMap<u64, String>;
 
 pub fn start(queue: &Arc<Queue>) -> Result {
     let Some(prefix) = &queue.options.state else { return Ok(()) };
-    let file = queue.options.data.join(IDENTITY_FILE);
-    let identity = ensure_token_file(&file).and_then(|()| read_tokens(&file))?.remove(0);
+    let (identity, earlier) = (new_token()?, read_tokens(&queue.options.data.join(IDENTITY_FILE)).unwrap_or_default());
     let succession =
         Succession { queue: queue.clone(), identity, rolls: format!("{prefix}/services"), number: Arc::default() };
+    succession.note_identities(&earlier);
     if let Some(patience) = queue.options.take_over_after {
         tokio::spawn(succession.clone().keep_watching(patience));
     }
-    tokio::spawn(succession.keep_publishing());
+    tokio::spawn(succession.keep_publishing(earlier));
     Ok(())
 }
 
@@ -136,9 +148,15 @@ pub async fn reclaim(ended: &Row) -> Result {
 }
 
 impl Succession {
-    async fn keep_publishing(self) {
+    /// A full disk mustn't stop the start. It only leaves a roll behind.
+    fn note_identities(&self, earlier: &[String]) {
+        let lines = String::from_iter([&self.identity].into_iter().chain(earlier).map(|it| format!("{it}\n")));
+        _ = save_private(&self.queue.options.data.join(IDENTITY_FILE), &lines).inspect_err(|error| log!("{error}"));
+    }
+
+    async fn keep_publishing(self, mut earlier: Vec<String>) {
         loop {
-            if let Err(error) = self.publish().await {
+            if let Err(error) = self.publish().and_then(|()| self.retire(&mut earlier)).await {
                 log!("{error}");
                 sleep(ROLL_PERIOD).await;
             }
@@ -162,6 +180,30 @@ impl Succession {
         let content = serde_json::to_vec(&roll).expect("a roll is plain data");
         in_store("list this service's runs for others", move || notes::write(&url, content)).await?;
         remove(earlier).await
+    }
+
+    /// Removes the rolls of this folder's earlier starts, unless they list a run that its database lacks.
+    async fn retire(&self, earlier: &mut Vec<String>) -> Result {
+        if earlier.is_empty() {
+            return Ok(());
+        }
+        for (_, writings) in self.writings().await?.into_iter().filter(|(service, _)| earlier.contains(service)) {
+            let Some(url) = writings.values().next_back() else { continue };
+            let runs = Roll::parse(&read_roll(url.clone()).await?).map(|roll| roll.runs).unwrap_or_default();
+            let knows_all = move |db: &Connection| {
+                runs.iter().try_fold(true, |all, run| Ok(all && rows::is_state_kept(db, &run.turn.state)?))
+            };
+            if self.queue.database.run(knows_all).await? {
+                remove(writings).await?;
+            }
+        }
+        earlier.clear();
+        let this = self.clone();
+        blocking(move || {
+            this.note_identities(&[]);
+            Ok(())
+        })
+        .await
     }
 
     /// Those of every service, by its identity.
@@ -190,11 +232,9 @@ impl Succession {
         let asked_at = Instant::now();
         for (service, writings) in self.writings().await?.into_iter().filter(|(service, _)| *service != self.identity) {
             let Some(url) = writings.values().next_back().cloned() else { continue };
-            let newest = url.clone();
-            let content = in_store("read a service's runs", move || notes::read(&newest)).await?.unwrap_or_default();
+            let content = read_roll(url.clone()).await?;
             let since = before.remove(&url).filter(|(old, _)| *old == content).map(|(_, since)| since);
-            let roll = serde_json::from_slice::<Roll>(&content).ok().filter(|roll| roll.version == ROLL_VERSION);
-            match (since.is_some_and(|since| asked_at >= since + patience), roll) {
+            match (since.is_some_and(|since| asked_at >= since + patience), Roll::parse(&content)) {
                 (true, Some(roll)) => silent.push((roll, writings)),
                 (true, None) => {
                     log!("`{url}` is damaged, or was written by another version of Offshoot");
@@ -234,7 +274,7 @@ impl Succession {
             return Ok(true);
         }
         loop {
-            if has_ended(turn.clone()).await? {
+            if self.is_in_care(&turn, living).await? || has_ended(turn.clone()).await? {
                 return Ok(true);
             }
             let heir = propose_heir(turn.clone(), self.identity.clone().into_bytes()).await?.unwrap_or_default();
@@ -257,6 +297,17 @@ impl Succession {
         }
         Ok(true)
     }
+
+    /// Whether a service that isn't silent has this turn too, as a later start of the silent one may.
+    async fn is_in_care(&self, turn: &Turn, living: &Living) -> Result<bool> {
+        let state = turn.state.clone();
+        let own = self.queue.database.run(move |db| rows::using(db, &state)).await?.and_then(|row| turn_of(&row));
+        Ok(own.as_ref() == Some(turn) || living.values().flatten().any(|run| run.turn == *turn))
+    }
+}
+
+async fn read_roll(url: String) -> Result<Vec<u8>> {
+    Ok(in_store("read a service's runs", move || notes::read(&url)).await?.unwrap_or_default())
 }
 
 async fn has_ended(turn: Turn) -> Result<bool> {
