@@ -8,6 +8,7 @@ mod faults;
 mod interruptions;
 mod machine;
 mod object_storage;
+mod old_backups;
 mod page;
 #[path = "../places/mod.rs"]
 mod places;

@@ -177,7 +177,10 @@ impl Queue {
 
     pub async fn cancel(self: &Arc<Self>, id: &str) -> Result<Run> {
         let (queue, row) = (self.clone(), self.row(id).await?);
-        let may_have_begun = self.may_be_in_store(&row) || self.folder(id).path.exists();
+        let may_have_begun = match row.turns {
+            0 => self.may_be_in_store(&row) || self.folder(id).path.exists(),
+            _ => self.folder(id).has_had_root(),
+        };
         let cancel = move |db: &Connection, id: &str| match rows::cancel(db, id, may_have_begun)? {
             (row, Cancel::Ended) => queue.note_ending(db, &row).map(|()| (row, Cancel::Ended)),
             unended => Ok(unended),

@@ -237,8 +237,9 @@ pub fn cancel(db: &Connection, id: &str, may_have_begun: bool) -> Result<(Row, C
     let row = get(db, id)?;
     Ok(match row.run.status {
         // Its earlier root may still run, and is owed a `finally`.
-        RunStatus::Queued if row.turns == 0 && (may_have_begun || submission(db, id)?.is_none()) => {
-            let sql = "UPDATE runs SET status = 'running', cancelling = 1, started_at = ?, turns = 1 WHERE id = ? RETURNING *";
+        RunStatus::Queued if may_have_begun || row.turns == 0 && submission(db, id)?.is_none() => {
+            let sql = "UPDATE runs SET status = 'running', cancelling = 1, started_at = ?, turns = turns + 1
+                WHERE id = ? RETURNING *";
             (one(db, sql, params![now(), id])?, Cancel::Dequeued)
         }
         RunStatus::Queued => {

@@ -71,6 +71,7 @@ pub async fn supervise(queue: Arc<Queue>, row: Row, mut adoption: Option<Adoptio
             Some(adoption) => this.adopt(Some(adoption)).await,
             // The database is older than the run's folder, as after it was restored.
             None if this.is_first && this.folder.path.exists() => this.adopt(None).await,
+            None if this.folder.has_had_root() && this.find_root().await.is_some() => this.adopt(None).await,
             None => match this.inherited_ending().await {
                 Some(Outcome { status, message, .. }) => return this.finish(status, shortened(message), None).await,
                 None => this.start().await,
@@ -196,13 +197,17 @@ impl Supervisor {
         Stop { how: how.unwrap_or_else(|error| error.to_string()), ending, cause, is_untried }
     }
 
-    async fn adopt(&mut self, adoption: Option<Adoption>) -> Result<String> {
-        self.is_first = false;
+    async fn find_root(&self) -> Option<Root> {
         let find = || {
             let (folder, watcher) = (self.folder.clone(), self.queue.watcher.clone());
             blocking(move || Root::find(&folder, &watcher))
         };
-        if let Some(root) = persist(find).await {
+        persist(find).await
+    }
+
+    async fn adopt(&mut self, adoption: Option<Adoption>) -> Result<String> {
+        self.is_first = false;
+        if let Some(root) = self.find_root().await {
             drop(adoption);
             let folder = self.folder.clone();
             let rescue = tokio::spawn(replace_if_stranded(folder, self.queue.watcher.clone()));
