@@ -34,10 +34,29 @@ pub fn unheeded_tries(builder: &Builder, registry: &Registry) -> Vec<GraphId> {
     found
 }
 
-/// A block that comes from the same step as a stream, such as a command's `status`, is missing if that was cut short.
+/// The command that gives an output of a graph, by its place and those of the scopes around it.
+fn command_behind(builder: &Builder, mut id: GraphId, mut port: usize) -> Option<Vec<(GraphId, usize)>> {
+    let mut way = Vec::new();
+    loop {
+        let graph = &builder.graphs[id as usize].0;
+        let wire = graph.outputs.get(port)?;
+        let place = graph.nodes.iter().position(|node| node.outputs.contains(wire))?;
+        let is_recursion = way.contains(&(id, place));
+        way.push((id, place));
+        match &graph.nodes[place] {
+            Node { op: Op::Command(_), .. } => return Some(way),
+            Node { op: Op::Scope { body, .. }, outputs, .. } if !is_recursion => {
+                (id, port) = (*body, outputs.iter().position(|it| it == wire)?);
+            }
+            _ => return None,
+        }
+    }
+}
+
+/// A command's `status` is missing if its streams were cut short, so reading that is as good as reading `ok`.
 fn has_unheeded_stream(builder: &Builder, body: GraphId, fate_of: impl Fn(usize) -> Fate) -> bool {
     let graph = &builder.graphs[body as usize].0;
-    let maker = |port: usize| graph.nodes.iter().position(|node| node.outputs.contains(&graph.outputs[port]));
+    let maker = |port: usize| command_behind(builder, body, port);
     let (streams, blocks): (Vec<_>, Vec<_>) = (0..graph.outputs.len())
         .partition(|&port| matches!(graph.wires[graph.outputs[port] as usize], Shape::Stream(_)));
     let read = Vec::from_iter(blocks.into_iter().filter(|&port| fate_of(port) & READ != 0).filter_map(maker));
@@ -66,6 +85,7 @@ fn spread(builder: &Builder, registry: &Registry, id: usize, fates: &mut [Vec<Fa
         let own = match &node.op {
             _ if only_passes_on(node) => later,
             op if saves(op) => HEEDED | SAVED,
+            Op::Each { body, .. } if builder.reaches(*body, saves) => HEEDED | SAVED,
             _ => HEEDED | later & !READ,
         };
         let bodies = walk::bodies(&node.op);

@@ -133,13 +133,20 @@ fn likely_separator(line: &[u8]) -> u8 {
 }
 
 /// A spare cell that only some rows have is a separator inside a cell, which has shifted those after it.
-fn check_width(cells: usize, columns: usize, has_spare: &mut Option<bool>, is_unended: bool) -> Result<(), String> {
+/// The last row may lack it along with its line end, once two have had it.
+fn check_width(
+    cells: usize,
+    columns: usize,
+    row: u64,
+    has_spare: &mut Option<bool>,
+    is_unended: bool,
+) -> Result<(), String> {
     let had_spare = *has_spare.get_or_insert(cells > columns);
     if cells < columns && is_unended {
         Err(format!("it has {cells} of {columns} cells, and no line end. Is the file cut short?"))
     } else if cells > columns + usize::from(had_spare) {
         Err(format!("it has {cells} cells, but there are {columns} columns. Is a quote missing?"))
-    } else if had_spare && cells <= columns && !(is_unended && cells == columns) {
+    } else if had_spare && cells <= columns && !(is_unended && cells == columns && row > 3) {
         Err(format!("it has {cells} cells, but the rows before it have {}. Is a quote missing there?", columns + 1))
     } else {
         Ok(())
@@ -174,7 +181,7 @@ impl Parser {
                 quotes::check_row(&self.raw, separator.unwrap_or_default())?;
             }
             if let Some((_, count)) = header.as_ref().filter(|_| is_strict) {
-                check_width(cells.len(), *count, &mut self.has_spare_cell, self.has_ended)?;
+                check_width(cells.len(), *count, *rows, &mut self.has_spare_cell, self.has_ended)?;
             }
             self.columns.take_row(&cells, header, numbers, is_strict, batch)
         };

@@ -42,6 +42,7 @@ fn a_spare_cell_is_taken_only_if_every_row_has_it() {
         &[
             ("a,b\n1,2\nskin, left,\n", "row 3: it has 3 cells"),
             ("a,b\nskin, left,\n1,2\n", "row 3: it has 2 cells"),
+            ("a,b\nskin, left,\n1,2", "row 3: it has 2 cells"),
             ("a,b\n1,2,\n3,,\n", r#"{"a":"1","b":"2"} {"a":"3","b":null}"#),
         ],
     );
