@@ -7,7 +7,8 @@ use crate::store::Store;
 use bytes::Bytes;
 use offshoot_core::CommandOrder;
 use offshoot_graph::{
-    CacheErrand, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader, FileTime, Piece, TIME_STEP_NS,
+    CacheErrand, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader, FileNotes, FileTime, Piece,
+    TIME_STEP_NS,
 };
 use std::io;
 use std::time::SystemTime;
@@ -139,7 +140,8 @@ impl Errand {
             }
         }
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as FileTime;
-        let redating = Redating { times: outputs.times, now, origin: fastrand::u64(1..) };
+        let redating =
+            Redating { times: outputs.times, now, origin: FileNotes::origin_of_attempt(fastrand::u64(1..), true) };
         let mut next = outputs.pieces.next().transpose();
         while let Ok(Some((number, _))) = next {
             let Some(&output) = OUTPUTS.get(usize::from(number)).filter(|&&it| self.spec.read[it as usize]) else {

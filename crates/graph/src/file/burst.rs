@@ -17,8 +17,8 @@ pub struct Burst {
 
 impl Burst {
     pub fn add(&mut self, FileHeader { notes, layout, .. }: &FileHeader) {
-        // An archive's times are no matter of chance, and hard links can't be dated apart.
-        let time = notes.time.filter(|_| !notes.is_unpacked() && layout.same_as.is_none());
+        // An archive and the cache give the same ties every time, and hard links can't be dated apart.
+        let time = notes.time.filter(|_| !notes.is_unpacked() && !notes.is_cached() && layout.same_as.is_none());
         let gap = time.map(|time| time.saturating_sub(self.last.unwrap_or(time)));
         self.is_broken |= !gap.is_some_and(|gap| (0..GAP_MAX_NS).contains(&gap));
         self.has_risen |= gap > Some(0);

@@ -104,7 +104,18 @@ impl FileNotes {
     pub const ANY_ARCHIVE: u64 = 1;
     /// The first bits of the origin that one call of `untar` has to itself.
     const ARCHIVE_MARK: u64 = 0x746172;
+    /// The same for a cached command, or a hit.
+    const CACHED_MARK: u64 = 0x686974;
     const CALL_BITS: u32 = 40;
+
+    /// The origin for one attempt at a command, or for a hit.
+    pub fn origin_of_attempt(random: u64, is_cached: bool) -> u64 {
+        if is_cached { Self::CACHED_MARK << Self::CALL_BITS | random >> (u64::BITS - Self::CALL_BITS) } else { random }
+    }
+
+    pub fn is_cached(&self) -> bool {
+        self.origin >> Self::CALL_BITS == Self::CACHED_MARK
+    }
 
     /// The origin for the `untar` at this place in the running graph.
     pub fn origin_of_archive(place: &[u64]) -> u64 {

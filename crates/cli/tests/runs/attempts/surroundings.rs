@@ -85,3 +85,13 @@ fn the_cache_tells_equal_times_from_a_later_path_that_is_newer() {
     assert_eq!([run(undated, 100), run(undated, 200)], ["current\n"; 2]);
     assert!(folder.tally("ran") <= 3);
 }
+
+#[test]
+fn the_ties_of_a_cached_commands_files_are_the_same_on_a_hit() {
+    let folder = Folder::new();
+    let body = r#"let made = sh("touch -d @100 a b; touch -d @200 c", keep: ["*"], cache: true)
+        sh('''tally ran > /dev/null; [ b -nt a ] && echo newer || echo tied''', files: made.files, cache: true) | stdout()"#;
+    folder.write("p.flow", format!("treatment main() {{ {body} }}"));
+    let texts = [(); 2].map(|()| folder.start_file("p.flow", "").succeeds().text().to_owned());
+    assert_eq!((texts, folder.tally("ran")), (["tied\n"; 2].map(String::from), 1));
+}
