@@ -9,6 +9,7 @@ Status: fixed
   wrapper goes by `-e`. The pipe of such a `source` had become a redirection.
 - **Fix.** A substitution that a redirection names isn't wrapped if the text shows that it is tested: before `||` or `&&`,
   after `!`, or in a condition. One in a function that is called in a condition still fails the step.
+  [sh-and-hides-substitution](sh-and-hides-substitution.md) narrowed that.
 - **Test.** `attempts::scripts::a_script_may_handle_the_failure_of_what_it_sources_or_redirects`, in
   `crates/cli/tests/runs`.
 - **Cost.** None.

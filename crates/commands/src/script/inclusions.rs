@@ -90,7 +90,7 @@ fn replacement(words: &[&[u8]]) -> Option<Vec<u8>> {
                 Some(_) => {
                     let variable = format!("_sh_file_{:x}", offshoot_filetree::path_hash(path_bytes(&file)));
                     naming = [variable.as_bytes(), b"=(", &quoted(path_bytes(&file)), b"); "].concat();
-                    if_changed(&text, Part::Sourced(&variable))?
+                    if_changed(&text, Part::Sourced(&variable)).filter(|new| has(new, OWN_NAME) == 0)?
                 }
             };
             // In an array it is neither traced by `set -x` nor exported by `set -a`.

@@ -74,8 +74,8 @@ struct Scanner<'t> {
     awaited: Vec<HereDocument>,
     /// Where the last `=(` outside quotes was, or 0.
     last_array: usize,
-    /// Where each substitution starts that is, or will become, the target of a redirection.
-    redirected: Vec<usize>,
+    /// Where each `<(...)` starts that is, or will become, the target of a redirection, and whether it is sourced.
+    redirected: Vec<(usize, bool)>,
     outline: Outline,
 }
 
@@ -234,9 +234,14 @@ impl<'t> Scanner<'t> {
     }
 
     /// Bash turns `-e` off for the words of a command whose status is tested, but not for its redirections. A wrapper
-    /// there would take a failure for the script's.
+    /// there fails the script, which is right unless that says `|| true`: the test would never see the failure. What is
+    /// sourced was written as a word.
     fn spare_redirections(&mut self, from: usize) {
-        let spared = self.redirected.split_off(self.redirected.partition_point(|&start| start < from));
+        let next = self.rest().strip_prefix(b"||").and_then(|rest| rest.trim_ascii_start().split(ends_word).next());
+        let is_ignored = matches!(next, Some(b"true" | b":"));
+        let inside = self.redirected.partition_point(|&(start, _)| start < from);
+        let spared = self.redirected.extract_if(inside.., |&mut (_, is_sourced)| is_sourced || is_ignored);
+        let spared = Vec::from_iter(spared.map(|(start, _)| start));
         if !spared.is_empty() {
             self.outline.substitutions.retain(|inside| !spared.contains(&inside.start));
         }
@@ -297,7 +302,7 @@ impl<'t> Scanner<'t> {
         let is_piped = matches!(&name[..], "source" | ".") && pipes.clone().any(is_sole_argument);
         // The words will be put in an array, where these would mean something else.
         let fits = is_piped || (pipes.count() == 0 && self.last_array < prefix.end.max(1));
-        self.redirected.extend(is_piped.then_some(arguments + 2));
+        self.redirected.extend(is_piped.then_some((arguments + 2, true)));
         match words_end.filter(|_| is_movable && fits) {
             Some(end) => self.outline.inclusions.push(Inclusion {
                 prefix,
@@ -427,7 +432,7 @@ impl<'t> Scanner<'t> {
         let start = self.at;
         self.word()?;
         let word = &self.text[start..self.at];
-        self.redirected.extend(matches!(word, [b'<' | b'>', b'(', ..]).then_some(start + 2));
+        self.redirected.extend(word.starts_with(b"<(").then_some((start + 2, false)));
         if word.is_empty() {
             return Err(Stop::Unknown);
         } else if let Some("<<" | "<<-") = operator {

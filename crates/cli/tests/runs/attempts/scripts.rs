@@ -76,10 +76,13 @@ fn sourced_text_is_not_traced_or_exported() {
 
 #[test]
 fn a_file_that_asks_for_its_name_gets_it_and_is_strict() {
-    let names = "f() { echo $BASH_SOURCE; }; echo ${BASH_SOURCE[0]%b} \"${BASH_SOURCE##*/}\" '$BASH_SOURCE'";
+    let names = "f() { echo $BASH_SOURCE; }; echo ${BASH_SOURCE[0]%b} \"${BASH_SOURCE##*/}\"";
     let script = "echo ': $BASH_SOURCE <(:)' > other; . ./lib; . ./other; f";
     let printed = run(script, &format!("{names}; cat <(:)"), "succeeded");
-    assert_eq!(printed.text(), "./li lib $BASH_SOURCE\n./lib\n");
+    assert_eq!(printed.text(), "./li lib\n./lib\n");
+    for other_form in ["eval 'echo ${BASH_SOURCE[0]}'", "echo ${BASH_SOURCE[-1]}"] {
+        assert_eq!(run(". ./lib", &format!("{other_form}; cat <(:)"), "succeeded").text(), "./lib\n");
+    }
     assert_eq!(run(script, &format!("{names}; {UNPACK}"), "failed").outcome["exit_code"], 3);
 }
 
@@ -131,8 +134,6 @@ fn a_script_may_handle_the_failure_of_what_it_sources_or_redirects() {
     for script in [
         "source <(exit 3) || true",
         "read x < <(exit 3) || true",
-        "! read x < <(exit 3)",
-        "until : < <(exit 3); do :; done",
         "if A=1 . <(exit 3); then :; fi",
         "while read x; do :; done < <(exit 3) || true",
     ] {
@@ -140,6 +141,9 @@ fn a_script_may_handle_the_failure_of_what_it_sources_or_redirects() {
     }
     for script in [
         "true || true; cat < <(exit 3)",
+        "cat < <(exit 3) && :",
+        "cat < <(exit 3) || exit 1",
+        "echo > >(cat; exit 3) && :",
         "if :; then cat < <(exit 3); fi",
         "f() { cat < <(exit 3); } && :; f",
         "for a in b; do cat < <(exit 3); done",
