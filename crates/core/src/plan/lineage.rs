@@ -3,7 +3,7 @@
 //! The program's commands are numbered. A wire's *lineage* is the nearest commands upstream of it.
 
 use super::{bodies, reads};
-use offshoot_graph::{Cause, CommandOption, Graph, GraphId, Node, Op};
+use offshoot_graph::{Cause, CommandOption, Graph, GraphId, Node, OnFailure, Op};
 use std::collections::BTreeSet;
 
 pub(super) type Lineage = BTreeSet<Cause>;
@@ -128,7 +128,10 @@ impl Family {
                 let summaries = || bodies(&node.op).map(|body| &self.0[body as usize]);
                 let mut lineage: Lineage = summaries().flat_map(|it| it.outputs.get(port)).flatten().copied().collect();
                 match &node.op {
-                    Op::Command(command) if command.is_reused => lineage.extend([Cause::of(command.number)]),
+                    Op::Command(command) if command.is_reused => {
+                        let varies = command.on_failure > OnFailure::KeepGoing;
+                        lineage.extend([Cause { varies, ..Cause::of(command.number) }])
+                    }
                     Op::Command(_) => lineage.extend([Cause::NEVER_REUSED]),
                     // Its outputs end only when all that its items hold has.
                     Op::Each { .. } => lineage.extend(summaries().flat_map(|it| &it.commands)),

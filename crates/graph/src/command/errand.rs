@@ -46,7 +46,7 @@ impl CacheErrand {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Cause {
     pub number: u32,
-    /// Whether it is in a branch or an `each` that the other isn't in, so that runs may differ in how often they have it.
+    /// Whether runs may differ in how often they have it: it is in a `try`, or in a branch or `each` that the other isn't in.
     pub varies: bool,
     /// Whether an item waits for it in other items of the same `each`.
     pub is_in_other_items: bool,

@@ -354,3 +354,15 @@ fn a_result_that_followed_a_step_is_not_reused_when_that_step_is_deleted() {
         reuse(&folder, &format!("let test = {}", test("")), &first).ends("failed");
     }
 }
+
+#[test]
+fn a_result_that_followed_a_step_is_not_reused_when_a_caught_failure_skips_that_step() {
+    let folder = Folder::new();
+    let body = r#"let migration = try { (read("patch") | sh('''cat >"HERE/db" ''')).status }
+        bytes("1") | sh('''cmp - "HERE/db" ''', after: [migration.failures])"#;
+    folder.write("patch", "1");
+    let first = start(&folder, body, "").succeeds();
+    folder.write("db", "0");
+    fs::remove_file(folder.path("patch")).unwrap();
+    reuse(&folder, body, &first).ends("failed");
+}
