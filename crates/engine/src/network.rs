@@ -64,6 +64,7 @@ impl Membership {
             relay: root.map(link_peer),
             memory_bytes: self.memory_bytes,
             version: crate::version::version()?,
+            ..Options::default()
         };
         let network = Network::bind(runtime.clone(), &self.keys, id, options, Arc::new(driver.clone()))?;
         let me = core_peer(network.local());

@@ -17,6 +17,8 @@ pub struct Options {
     /// The engine that carries connections to peers that can't be dialled. A connection to it is kept open, so that
     /// it can pass on other engines' calls.
     pub relay: Option<Peer>,
+    /// As a relay: the most connections that it carries without making any take turns, if it has the descriptors.
+    pub tunnels_max: u64,
     /// The engine's memory limit, which sizes buffers and limits the threads for busy connections.
     pub memory_bytes: u64,
     /// The product's version. Peers of any other are refused.
@@ -30,6 +32,7 @@ impl Default for Options {
             advertise: None,
             silence: Duration::from_millis(2500),
             relay: None,
+            tunnels_max: u64::MAX,
             memory_bytes: 256 << 20,
             version: env!("CARGO_PKG_VERSION").to_owned(),
         }

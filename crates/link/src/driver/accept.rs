@@ -93,8 +93,8 @@ pub(super) async fn welcome(hub: Arc<Hub>, stream: TcpStream, relayed: bool) -> 
             hub.greet(&mut secured, from.id, Purpose::Pipe(ours)).await?;
             contact.adopt(&hub, Greeted { secured, ours, theirs, dialled_here: false, relayed });
         }
-        Purpose::Call { target } => {
-            hub.spawn(relay::put_through(hub.clone(), from.id, secured, target));
+        Purpose::Call { target, is_urgent } => {
+            hub.spawn(relay::put_through(hub.clone(), from.id, secured, target, is_urgent));
         }
         Purpose::Meet { ticket } => hub.switchboard.arrive(ticket, secured),
         _ => {}

@@ -91,7 +91,10 @@ async fn connect_from_here(task: &PipeTask, patience: Duration, must_relay: bool
     }
     let (Some(relay), Err(Failure::Absent | Failure::Other)) = (relay, &direct) else { return direct };
     let relayed = within(patience, async {
-        let stream = call_relay(&task.hub, relay, Purpose::Call { target: peer.id }).await;
+        // A lease isn't renewed while the control pipe beside it is stuck.
+        let has_lease = task.contact.lock().session.pipes().len() > URGENT;
+        let call = Purpose::Call { target: peer.id, is_urgent: has_lease && [CONTROL, URGENT].contains(&task.pipe) };
+        let stream = call_relay(&task.hub, relay, call).await;
         open_pipe(task, stream.map_err(|_| Failure::Other)?, peer.id, true).await
     });
     relayed.await.or(direct)

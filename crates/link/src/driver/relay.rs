@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::io::{self, Read};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -29,21 +30,27 @@ const COPY_BYTES_MAX: usize = 128 << 10;
 /// The relay can't see whether a quiet tunnel's ends are alive, so after this long the kernel checks.
 const TUNNEL_QUIET_MAX: Duration = Duration::from_secs(60);
 
+/// A turn lasts a silence timeout, in this many parts. It ends early with a part in which nothing was carried.
+const PARTS_A_TURN: u32 = 4;
+
 pub struct Switchboard {
     /// Callers that wait for their targets, by ticket.
     callers: Mutex<HashMap<u64, oneshot::Sender<Secured>>>,
     /// Each takes two descriptors, and they may have half of all. A caller tries again until one has been closed.
     tunnels: Semaphore,
+    /// Tunnels for leases never wait or make way. This many of them count among `tunnels`, so that data keeps the rest.
+    counted_urgent: Semaphore,
     /// Has the oldest tunnel make way, once it has had its turn. Its ends dial again if they have more to say.
     wanted: Notify,
 }
 
 impl Switchboard {
-    pub fn new() -> io::Result<Switchboard> {
-        let tunnels_max = (offshoot_os::raise_open_file_limit()? / 4).min(Semaphore::MAX_PERMITS as u64);
+    pub fn new(tunnels_max: u64) -> io::Result<Switchboard> {
+        let tunnels_max = tunnels_max.min(offshoot_os::raise_open_file_limit()? / 4).min(Semaphore::MAX_PERMITS as u64);
         Ok(Switchboard {
             callers: Mutex::default(),
             tunnels: Semaphore::new(tunnels_max as usize),
+            counted_urgent: Semaphore::new(tunnels_max as usize / 8 * 7),
             wanted: Notify::new(),
         })
     }
@@ -56,24 +63,44 @@ impl Switchboard {
 }
 
 /// The relay's part. Failing closes the caller's socket, and the caller tries again.
-pub async fn put_through(hub: Arc<Hub>, caller_id: u64, mut caller: Secured, target_id: u64) {
-    let Ok(_place) = hub.switchboard.tunnels.try_acquire() else { return hub.switchboard.wanted.notify_one() };
-    let Some(mut target) = summon(&hub, target_id).await else { return };
-    let carried = async {
-        for (id, end) in [(caller_id, &mut caller), (target_id, &mut target)] {
-            SockRef::from(&end.stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(TUNNEL_QUIET_MAX))?;
-            hub.greet(end, id, Purpose::Joined).await?;
-        }
-        tokio::try_join!(copy(&caller.stream, &target.stream), copy(&target.stream, &caller.stream))
-    };
+pub async fn put_through(hub: Arc<Hub>, caller_id: u64, caller: Secured, target_id: u64, is_urgent: bool) {
+    let Switchboard { tunnels, counted_urgent, wanted, .. } = &hub.switchboard;
+    let place = tunnels.try_acquire();
+    if place.is_err() {
+        wanted.notify_one();
+    }
+    if place.is_err() && !is_urgent {
+        return;
+    }
+    let Some(target) = summon(&hub, target_id).await else { return };
+    let has_carried = AtomicBool::new(false);
     let displaced = async {
-        tokio::time::sleep(hub.options.silence).await;
-        hub.switchboard.wanted.notified().await;
+        if is_urgent {
+            drop(place);
+            let _places = (counted_urgent.acquire().await, tunnels.acquire().await);
+            std::future::pending::<()>().await;
+        }
+        for _ in 0..PARTS_A_TURN {
+            tokio::time::sleep(hub.options.silence / PARTS_A_TURN).await;
+            if !has_carried.swap(false, Relaxed) {
+                break;
+            }
+        }
+        wanted.notified().await;
     };
     tokio::select! {
-        _ = carried => {}
+        _ = carry(&hub, [(caller_id, caller), (target_id, target)], &has_carried) => {}
         () = displaced => {}
     }
+}
+
+async fn carry(hub: &Hub, mut ends: [(u64, Secured); 2], has_carried: &AtomicBool) -> io::Result<()> {
+    for (id, end) in &mut ends {
+        SockRef::from(&end.stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(TUNNEL_QUIET_MAX))?;
+        hub.greet(end, *id, Purpose::Joined).await?;
+    }
+    let [one, other] = ends.each_ref().map(|(_, end)| &end.stream);
+    tokio::try_join!(copy(one, other, has_carried), copy(other, one, has_carried)).map(drop)
 }
 
 async fn summon(hub: &Arc<Hub>, target: u64) -> Option<Secured> {
@@ -99,11 +126,12 @@ pub async fn meet(hub: Arc<Hub>, ticket: u64) {
 }
 
 /// Copies until either socket ends, which is reported as an error.
-async fn copy(from: &TcpStream, to: &TcpStream) -> io::Result<()> {
+async fn copy(from: &TcpStream, to: &TcpStream, has_carried: &AtomicBool) -> io::Result<()> {
     loop {
         from.readable().await?;
         to.writable().await?;
         with_read_buffer(COPY_BYTES_MAX, |buffer| copy_available(from, to, buffer))?;
+        has_carried.store(true, Relaxed);
         tokio::task::yield_now().await;
     }
 }

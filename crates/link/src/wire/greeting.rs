@@ -26,6 +26,8 @@ pub enum Purpose {
     /// To a relay: join this socket to one from the engine `target`.
     Call {
         target: u64,
+        /// Whether a lease depends on it.
+        is_urgent: bool,
     },
     /// To a relay: this is the socket that it asked for.
     Meet {

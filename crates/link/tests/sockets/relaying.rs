@@ -82,3 +82,15 @@ async fn an_idle_engine_that_only_dials_out_mends_its_own_half_open_connection()
     proxy.set_policy(|_| None);
     child.hears(&["before", "after"]).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_full_relay_still_carries_what_a_lease_depends_on() {
+    let keys = RunKeys::generate();
+    let root = Engine::start(&keys, 0, Options { tunnels_max: 0, ..impatient() });
+    let [parent, child] = [1, 2].map(|id| Engine::start(&keys, id, dial_only(root.peer)));
+    child.network.open_urgent_lane(parent.peer);
+    child.say(parent.peer, "report");
+    parent.hears(&["report"]).await;
+    parent.network.send(child.peer, Lane::Urgent, vec!["grant".into()]);
+    child.hears(&["grant"]).await;
+}
