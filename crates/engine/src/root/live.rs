@@ -121,7 +121,7 @@ impl Live {
             program,
             arguments,
             secrets: launch.secrets,
-            mask: Box::new(move |text| offshoot_commands::masked(text, &forms).into()),
+            mask: Box::new(move |text| super::logs::masked_message(text, &forms).into()),
             records: Box::new(records.into_iter().flatten()),
             forecast,
             seed,
@@ -220,7 +220,8 @@ impl Live {
             interruption.judge(&outcome);
         }
         let cause = interruption.found().filter(|_| loss.is_none()).map(|(cause, _)| cause);
-        outcome.message = super::logs::masked_message(&outcome.message, &secrets);
+        let forms = Arc::new(offshoot_commands::SecretForms::new(&secrets));
+        outcome.message = super::logs::masked_message(outcome.message.into(), &forms);
         if outcome.status == Status::Succeeded
             && let Err(error) = offshoot_run::success::note(&root.place, &run_id, &outcome)
         {

@@ -101,6 +101,19 @@ fn a_try_that_joins_saved_files_with_a_new_attempts_is_resumed() {
 }
 
 #[test]
+fn a_caught_failure_hides_a_long_secret_that_it_quotes_in_part() {
+    let folder = Folder::new();
+    folder.write("token", "0123456789abcdef".repeat(4));
+    let program = r#"treatment main(token: Secret) {
+        let printed = sh('''printf "$T"''', env: { T: token }) | text()
+        let checked = try { to_int(printed) }
+        checked.failures[0].message | bytes() | stdout()
+    }"#;
+    let message = folder.start(program, "token=file:token").succeeds().text().to_owned();
+    assert!(message.contains("***") && !message.contains("0123"), "{message}");
+}
+
+#[test]
 fn a_built_ins_failure_hides_the_secret_that_it_quotes() {
     let folder = Folder::new();
     folder.write("token", "s3cr3t-value-123");

@@ -50,11 +50,12 @@ impl Masks {
     }
 }
 
-/// Hides secrets in how a run ended, since a failure may quote data. A quotation that was cut short may end in the start
+/// Hides secrets in a failure's message, which may quote data. A quotation that was cut short may end in the start
 /// of one.
-pub fn masked_message(message: &str, secrets: &[Bytes]) -> String {
+pub fn masked_message(message: bytes::Bytes, forms: &Arc<SecretForms>) -> String {
     const CUT: &str = "\"...";
-    let forms = Arc::new(SecretForms::new(secrets));
-    let parts = message.split(CUT).map(|part| masked(part.to_owned().into(), &forms));
+    // A whole secret may hold that mark.
+    let message = String::from_utf8_lossy(&masked(message, forms)).into_owned();
+    let parts = message.split(CUT).map(|part| masked(part.to_owned().into(), forms));
     String::from_utf8_lossy(&Vec::from_iter(parts).join(CUT.as_bytes())).into()
 }
