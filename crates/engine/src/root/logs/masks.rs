@@ -52,7 +52,7 @@ impl Masks {
 
 /// Hides secrets in a failure's message, which may quote data. A quotation that was cut short may end in the start
 /// of one.
-pub fn masked_message(message: bytes::Bytes, forms: &Arc<SecretForms>) -> String {
+pub fn masked_message(message: Bytes, forms: &Arc<SecretForms>) -> String {
     const CUT: &str = "\"...";
     // A whole secret may hold that mark.
     let message = String::from_utf8_lossy(&masked(message, forms)).into_owned();
