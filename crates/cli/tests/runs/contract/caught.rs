@@ -189,3 +189,14 @@ fn a_search_that_is_lost_after_its_item_gave_its_result_hears_out_a_search_insid
     run.succeeds();
     assert_eq!(folder.text("out"), "0\n1\n");
 }
+
+#[test]
+fn a_failed_item_does_not_wait_for_a_command_that_reads_all_of_an_endless_stream() {
+    let folder = Folder::new();
+    let body =
+        r#"stdin() | exec(["cat"], retries: 1) | lines() | each(line => exec(["false"]).stdout) | append("out")"#;
+    let mut run = folder.start_body(body, "");
+    run.feed(b"x\n");
+    let _open = run.take_input();
+    run.ends("failed").assert_says("status 1");
+}
