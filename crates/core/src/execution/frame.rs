@@ -11,7 +11,7 @@ use crate::checkpoints::{Checkpoint, Path, Pos};
 use crate::execution::Execution;
 use crate::execution::Producer;
 use crate::placement::GuestId;
-use crate::plan::{Plan, PlanId};
+use crate::plan::{Contents, Plan, PlanId};
 use crate::streams::{ReaderId, StreamId};
 use crate::wire::{Place, Premises};
 use offshoot_graph::{Value, WireId, eval};
@@ -208,6 +208,8 @@ impl Execution {
         let frame = &self.frames[id];
         let delivered = match &frame.parent {
             Parent::Guest(_) if self.is_understudy(id) => false,
+            // Nobody follows the commands of a hand-off that has finished, and it may yet run again.
+            Parent::Guest(guest) if frame.unfinished == 0 && self.has_stopped_work(guest, &frame.plan) => false,
             Parent::Guest(guest) => {
                 frame.unfinished == 0 && guest.senders.iter().all(|&sender| self.streams.is_delivered(sender))
             }
@@ -220,6 +222,11 @@ impl Execution {
             self.frames[id].done = true;
             self.pass_aligned(id, checkpoint);
         }
+    }
+
+    fn has_stopped_work(&self, guest: &Guest, plan: &Plan) -> bool {
+        plan.own_steps().any(|step| step.contents.has(Contents::EXCLUSIVE))
+            && self.placement.has_remains_in(&guest.place.path)
     }
 
     /// Gives a checkpoint of the whole frame to whatever it stands in.

@@ -75,7 +75,11 @@ impl Execution {
             Event::Gone(engine) => self.streams.on_gone(engine),
             Event::Dismissed { is_place_wanted } => self.streams.close(is_place_wanted),
             Event::Recalled => self.streams.recall(),
-            Event::RemnantGone => self.wake_unstarted_commands(),
+            Event::RemnantGone => {
+                self.wake_unstarted_commands();
+                let finished = self.guests.values().copied().filter(|&frame| self.frames[frame].unfinished == 0);
+                Vec::from_iter(finished).into_iter().for_each(|frame| self.review(frame));
+            }
             Event::Unplaced(it)
             | Event::Placed(it)
             | Event::MayMove(it)

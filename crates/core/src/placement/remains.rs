@@ -39,8 +39,12 @@ impl Remains {
     fn overlapping(&self, path: &[u64]) -> impl Iterator<Item = Remnant> {
         let path = without_keys(path);
         let around = Vec::from_iter((0..path.len()).filter_map(|length| self.by_path.get(&path[..length])));
+        around.into_iter().chain(self.inside(path)).flatten().copied()
+    }
+
+    fn inside(&self, path: Path) -> impl Iterator<Item = &BTreeSet<Remnant>> {
         let inside = self.by_path.range(path.clone()..).take_while(move |(other, _)| other.starts_with(&path));
-        around.into_iter().chain(inside.map(|(_, remnants)| remnants)).flatten().copied()
+        inside.map(|(_, remnants)| remnants)
     }
 
     fn on(&self, engine: EngineId) -> impl Iterator<Item = Remnant> {
@@ -52,6 +56,12 @@ impl Remains {
 impl Placement {
     pub fn is_held(&self, path: &[u64]) -> bool {
         !self.remains.paths.is_empty() && self.remains.overlapping(path).next().is_some()
+    }
+
+    /// Whether something that this engine has stopped inside the path may still run.
+    pub fn has_remains_in(&self, path: &[u64]) -> bool {
+        let is_own = |it: &Remnant| matches!(it, Remnant::Command(_) | Remnant::Attempt { .. });
+        !self.remains.paths.is_empty() && self.remains.inside(without_keys(path)).flatten().any(is_own)
     }
 
     pub(super) fn has_remains_on(&self, engine: EngineId) -> bool {

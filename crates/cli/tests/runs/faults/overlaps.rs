@@ -113,3 +113,24 @@ fn a_killed_roots_engines_are_waited_out() {
     let (state, _) = run.crash();
     finish_with_second_attempt(&folder, folder.resume(&state, "--lease 3s"));
 }
+
+#[test]
+fn a_command_that_its_reader_stopped_is_gone_first_although_its_hand_off_has_given_all() {
+    let folder = Folder::new();
+    let body = r#"{
+        let first = (sh('''
+            exec 9> "$LC_TEST_FOLDER/lock"
+            flock -n 9 || tally overlaps > /dev/null
+            trap '' TERM; head -c 3000000 /dev/zero; hold work
+        ''', check: false) | take(3000000)) on engine()
+        first | sh("cat > /dev/null; hold reader")
+    } on engine()"#;
+    let mut run = folder.start_body(body, "--grace 4s");
+    run.until_held("reader", 1);
+    let engine = run.engine_at(1);
+    run.lose(&engine);
+    run.until_held("reader", 2);
+    ["work", "reader"].into_iter().for_each(|name| folder.release(name));
+    run.succeeds();
+    assert_eq!(folder.tally("overlaps"), 0);
+}
