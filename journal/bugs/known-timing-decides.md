@@ -6,7 +6,8 @@ Status: open
 - **How it showed:** With the same bytes, a pause decides whether the run succeeds: (a) a built-in fails just past what
   `head` needs; (b) a step fails on output that a caught command takes back.
 - **Cause:** (a) A command doesn't say how much it needed. (b) The failure wasn't held.
-- **Tried:** (b) is fixed with [retry-garbage-ends-run](retry-garbage-ends-run.md). For (a), a rule that ignores timing must
+- **Tried:** (b) is fixed with [retry-garbage-ends-run](retry-garbage-ends-run.md), except behind `stdin()` or a `live`
+  command, where waiting [hid failures for ever](endless-input-hides-item-failure.md). For (a), a rule that ignores timing must
   count such a failure always or never.
   - Always: this was built for every input that is known to end, which was then read on after the command's exit. It gave one
     status with and without a pause. It was undone, since `range(1_000_000_000_000) | to_json() | exec(["head", "-n", "2"])`

@@ -207,11 +207,7 @@ impl Execution {
     /// For the item whose value ends at `read`.
     pub(super) fn is_item_revocable(&self, id: NodeId, read: Pos) -> bool {
         let (State::Each(each), reader) = (&self.nodes[id].state, self.items_reader(id)) else { return false };
-        let node = &self.nodes[id];
-        // One command that reads all of an endless input may never end its attempt.
-        let may_last = self.holds_source_back(id) && !node.plan.wires[node.step().node.inputs[0] as usize].itemised;
         self.is_revocable(id, 0)
-            && !may_last
             && read.offset > each.firm
             && !self.streams.pos(reader).ended()
             && !self.streams.is_settled_at(reader, read)

@@ -149,8 +149,8 @@ impl<'a> Inventory<'a> {
         }
     }
 
-    /// The ways in which this output may never end, as risks.
-    pub fn unending(&self, node: &Node, port: usize, wires: &[Wire]) -> Contents {
+    /// The ways in which this output may never end, as risks. An `each` that `varies` marks where its items end.
+    pub fn unending(&self, node: &Node, port: usize, wires: &[Wire], varies: bool) -> Contents {
         Endless::ALL.into_iter().zip(&self.unending).fold(Contents::default(), |all, (way, known)| {
             let inputs = node.inputs.iter().map(|&wire| Unending::from(wires[wire as usize].risks.has(way.risk())));
             // The planner has wrapped such a source by now.
@@ -158,7 +158,11 @@ impl<'a> Inventory<'a> {
                 && self.of(&node.op).has(Contents::ENDLESS)
                 && node.inputs.is_empty()
                 && matches!(node.op, Op::Scope { place: Place::Root, .. });
-            let unending = risks::unending(way, node, port, &Vec::from_iter(inputs), known);
+            let mut inputs = Vec::from_iter(inputs);
+            if way == Endless::Source && varies && matches!(node.op, Op::Each { .. }) {
+                inputs[0] = 0;
+            }
+            let unending = risks::unending(way, node, port, &inputs, known);
             all.with(way.risk(), is_source || unending & ITSELF != 0)
         })
     }

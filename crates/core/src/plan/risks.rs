@@ -35,7 +35,7 @@ pub(super) fn of_outputs(node: &Node, own: Contents, wires: &[Wire]) -> Contents
 pub(super) enum Endless {
     /// It comes from an unchecked command, with nothing between that is known to end.
     Command,
-    /// It comes from `stdin()` or a `live` command, with no command between, nor an `each`, whose items end.
+    /// It comes from `stdin()` or a `live` command.
     Source,
 }
 
@@ -84,10 +84,10 @@ pub(super) fn unending(
     let of_body = |body: u32| graphs.get(body as usize).map_or(!ITSELF, |outputs| outputs[port]);
     let inside = bodies(&node.op).fold(0, |all, body| all | of_body(body));
     match &node.op {
-        Op::Command(command) if way == Endless::Source => Unending::from(command.has(CommandOption::Live)),
+        Op::Command(command) if way == Endless::Source => {
+            Unending::from(command.has(CommandOption::Live)) | of_inputs(Unending::MAX)
+        }
         Op::Builtin { name, .. } if way == Endless::Source && name == "stdin" => ITSELF,
-        // Its first input is that of its items.
-        Op::Each { .. } if way == Endless::Source => inputs[1..].iter().fold(inside & ITSELF, |all, one| all | one),
         Op::Command(command) => Unending::from(command.may_be_unchecked()),
         Op::Builtin { .. } if way == Endless::Command && node.outputs.len() > 1 => 0,
         Op::Scope { .. } | Op::If { .. } => (inside & ITSELF) | of_inputs(inside),

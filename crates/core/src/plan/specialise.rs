@@ -381,7 +381,7 @@ impl Planner<'_> {
         let itemised = contents.has(Contents::EACH) || node.inputs.iter().any(|&wire| wires[wire as usize].itemised);
         let mut uses = Vec::new();
         for (port, &id) in node.outputs.iter().enumerate() {
-            let risks = risks.with(self.inventory.unending(&node, port, wires), true);
+            let risks = risks.with(self.inventory.unending(&node, port, wires, varies), true);
             let (wire, demand) = (&mut wires[id as usize], demands[id as usize]);
             wire.nondeterministic = wire.read && (varies || demand.nondeterministic_outside);
             (wire.itemised, wire.risks) = (wire.nondeterministic && itemised, risks);

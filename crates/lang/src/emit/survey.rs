@@ -185,8 +185,11 @@ impl<'a> Survey<'a> {
     fn tears(&self, id: GraphId, wire: WireId, steps_left: &mut u32) -> bool {
         let Some((node, port)) = self.follow(id, wire, steps_left) else { return true };
         match &node.op {
-            // These take back all that they gave.
-            op if matches!(op, Op::Command(_)) || Hidden::of(op) == Some(Hidden::Until) => false,
+            // These take back all that they gave. But the planner may put a plain copy in the place of an `_until`.
+            Op::Command(_) => false,
+            op if Hidden::of(op) == Some(Hidden::Until) => {
+                self.is_thorough && self.tears(id, node.inputs[0], steps_left)
+            }
             Op::Builtin { .. } => node
                 .inputs
                 .iter()

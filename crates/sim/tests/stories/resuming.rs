@@ -62,3 +62,25 @@ fn a_new_attempt_does_not_take_back_what_a_slow_step_has_yet_to_replay_before_it
         assert!(run.starts("report") <= 2);
     });
 }
+
+#[test]
+fn a_held_hand_off_that_is_moved_lets_none_inside_it_start() {
+    story(
+        r#"
+        let one = pool(size: 1)
+        let made = { (exec(["work", "prelude=40"]) on engine()).stdout | xor(1) } on one
+        made | write("out")
+        "#,
+    )
+    .tell(|run| {
+        run.keep_running("work");
+        run.until(|run| run.starts("work") == 1);
+        run.wait_ms(100);
+        run.kill(run.root());
+        run.wait_ms(3000);
+        run.wait_ms(100);
+        let outer = *run.hosts("made").last().unwrap();
+        run.strike(offshoot_sim::Hazard::Drain, outer);
+        run.wait_ms(500);
+    });
+}

@@ -147,6 +147,8 @@ fn a_failure_on_an_endless_stream_does_not_wait_for_a_retry_that_has_no_part_in_
         format!(r#"{{ sh("true", retries: 1); {tail}.stdout }} on engine()"#),
         format!(r#"concat(sh("echo 0", retries: 1), {tail})"#),
         r#"concat(sh("echo 0", retries: 1), stdin())"#.into(),
+        r#"concat(sh("echo 0", retries: 1), stdin() | lines() | each(line => trim(line)) | unlines())"#.into(),
+        r#"stdin() | exec(["cat"], retries: 1)"#.into(),
     ];
     for log in logs {
         let folder = Folder::new();
@@ -199,4 +201,30 @@ fn a_failed_item_does_not_wait_for_a_command_that_reads_all_of_an_endless_stream
     run.feed(b"x\n");
     let _open = run.take_input();
     run.ends("failed").assert_says("status 1");
+}
+
+#[test]
+fn a_retried_item_of_an_endless_stream_is_still_heard_out() {
+    let body = r#"
+        stdin() | lines() | each(line => sh('''
+            [ $(tally fetch) = 1 ] || { echo 42; exit; }
+            yes '<html>' | head -c 30000000 || true; exit 22
+        ''', retries: 1).stdout) | parse_json<Int>() | to_json() | stdout()"#;
+    let folder = Folder::new();
+    let mut run = folder.start_body(body, "");
+    run.feed(b"one\n");
+    assert_eq!(run.succeeds().text(), "42\n");
+}
+
+#[test]
+fn a_file_that_is_cut_short_behind_stdin_is_left_out_by_a_sink_that_waits() {
+    let folder = Folder::new();
+    let body = r#"
+        let ready = exec(["true"])
+        let saved = try { stdin() | gunzip() | file("cut") | write_files("out", after: [ready]) } on engine()
+        "{saved.ok}" | bytes() | stdout()"#;
+    let mut run = folder.start_body(body, "--attempts 1");
+    run.feed(b"not gzip");
+    assert_eq!(run.succeeds().text(), "false");
+    assert!(!folder.has("out/cut"));
 }
