@@ -83,8 +83,13 @@ impl Coordinator {
         if is_new {
             self.journal(JournalOrder::Append { record: encode([Entry::Layout(layout), Entry::Orphans(None)]) });
         }
-        // A commit is saved even where the note of its success no longer can be.
-        self.once.unfinished.retain(|path, _| !checkpoints.committed(path).is_some_and(|it| it.done));
+        // One whose end is known wasn't cut off, and can be committed with no other claim.
+        let has_ended = |path: &Path, _: &mut String| checkpoints.checkpoints(path).last().is_some_and(|it| it.done);
+        let ended = self.once.unfinished.extract_if(.., has_ended).map(|(path, _)| Entry::Unfinished(path, None));
+        let record = encode(ended);
+        if !record.is_empty() {
+            self.journal(JournalOrder::Append { record });
+        }
         Ok(checkpoints)
     }
 
