@@ -24,6 +24,6 @@ simulator now fails any seed in which two attempts run at once.
 **Cost.** A replacement's commands wait for a round trip at least, for `--grace` if the old attempt is slow to stop, and
 for a lease if it can't be heard. The engines' protocol has new messages. Speed not measured.
 
-The fix weakened `a_zombie_that_wakes_after_its_parent_died_changes_nothing`: its zombie now wakes before the second attempt has
-written, since that attempt waits for the zombie's lease. `duplicate: true` didn't bring the old order back, as the zombie had been
-ended by the time that the second attempt began.
+The second attempt now waits for the zombie's lease, by when the orchestrator has ended the zombie. So
+`a_zombie_that_wakes_after_its_parent_died_changes_nothing` freezes the orchestrator meanwhile, and its zombie still wakes only after
+the second attempt has written.

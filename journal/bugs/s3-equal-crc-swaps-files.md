@@ -12,7 +12,7 @@ bytes, with exit 0.
 **Fix.** It knows the body by its BLAKE3. A run that an older release began must name the objects that it named before,
 so it keeps the old key, reads the object behind it, and takes the new key if that has other bytes.
 
-**Test.** `files_of_one_length_and_crc_keep_their_own_bytes`, in `crates/cli/tests/runs/transfers/objects.rs`. The
-branch for older runs has no test.
+**Test.** `files_of_one_length_and_crc_keep_their_own_bytes`, in `crates/cli/tests/runs/transfers/objects.rs`. It also
+runs the branch for older runs.
 
 **Cost.** Staged bytes are hashed once more. Speed not measured.

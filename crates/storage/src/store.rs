@@ -151,7 +151,13 @@ impl Store {
     /// A state at or below what is acknowledged changes nothing.
     pub fn commit(&self, record: &[u8], acks: &[&[u8]]) -> Result<(), Fault> {
         let root = self.root()?;
-        root.folder.quota.while_freeing(|| commit::commit(root, if root.keeps_records { record } else { &[] }, acks))
+        let record = if root.keeps_records { record } else { &[] };
+        let committed = root.folder.quota.while_freeing(|| commit::commit(root, record, acks));
+        if committed.is_err() && root.folder.is_mirrored() && !offshoot_s3::limits::has_met_outage() {
+            // A later root may have published what this one staged. Only a write to the record can rule that out.
+            root.journal.append(&Entry::Incarnation(root.incarnation)).and_then(|()| root.journal.sync())?;
+        }
+        committed
     }
 
     /// How long writers wait at a full quota, while nothing is freed.

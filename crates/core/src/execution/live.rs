@@ -48,6 +48,7 @@ impl Execution {
 
     /// `files` is checkpointed only between files, so that another attempt never appends to half of one.
     pub(super) fn produce_live(&mut self, id: NodeId, out: StreamId, mut pieces: Vec<Piece>, is_files: bool) {
+        self.streams.mark_only_copy(out);
         let whole = pieces.iter().rposition(|piece| !is_files || *piece == Piece::FileEnd).map_or(0, |at| at + 1);
         let rest = pieces.split_off(whole);
         if !pieces.is_empty() {

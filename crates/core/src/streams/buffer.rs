@@ -382,6 +382,10 @@ impl Buffer {
         self.next_page(bytes_max).filter_map(Cell::piece).map(|piece| piece.size() as u64).sum()
     }
 
+    pub fn next_page_end(&self, bytes_max: u64) -> u64 {
+        self.next_page(bytes_max).last().map_or(0, |cell| cell.end.offset)
+    }
+
     /// Turns the oldest cells into a page that is being written, and gives their pieces.
     pub fn begin_page(&mut self, id: u64, bytes_max: u64) -> Vec<Piece> {
         let mut cells: VecDeque<Cell> = self.cells.drain(..self.next_page(bytes_max).count()).collect();

@@ -189,15 +189,20 @@ impl Streams {
         }
     }
 
+    pub fn mark_only_copy(&mut self, id: StreamId) {
+        self.streams[id].is_only_copy = true;
+    }
+
     fn write_page(&mut self, pressed: bool) -> bool {
         let limits = &self.limits;
-        let candidates = self.streams.iter().filter(|(_, stream)| {
+        let candidates = self.streams.iter().filter(|&(id, stream)| {
             let waits_long =
                 || self.retained_from(stream).is_some() || stream.eager || stream.stall.draining || stream.head.ended();
             let is_pinned = stream.is_block() && stream.is_small(0);
             !is_pinned
                 && stream.buffer.loose_bytes > if stream.stall.draining { 0 } else { limits.whole_bytes_max }
                 && (pressed || waits_long() || stream.usage.unread > stream.window)
+                && !(stream.is_only_copy && stream.buffer.next_page_end(limits.page_bytes) > self.pin(id))
         });
         let Some((id, _)) = candidates.max_by_key(|(_, stream)| stream.buffer.loose_bytes) else { return false };
         // With many readers, each can only use a window's worth of a page before another needs the memory. But the

@@ -70,6 +70,8 @@ pub(super) struct Stream {
     pub has_costly_readers: bool,
     pub remaking: Remaking,
     pub retained: bool,
+    /// Whether nothing could make it again. What is unread then stays in memory, since the spool is only a cache.
+    pub is_only_copy: bool,
     pub deposit: Deposit,
     pub direct: bool,
     /// Whether a step on this engine reads its bytes.
@@ -229,6 +231,7 @@ impl Stream {
             eager: false,
             hoarded: false,
             taken_in: false,
+            is_only_copy: false,
             floor: Pos::START,
             missed_at: None,
             is_wanted_whole: false,

@@ -4,6 +4,8 @@ use crate::support::data::numbered_lines;
 use crate::support::namespace::isolated;
 use crate::support::processes::Signal;
 use crate::support::*;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 
 const LEASE_SECONDS: f64 = 2.0;
 /// For the kernel to schedule the guard on a loaded machine.
@@ -111,16 +113,25 @@ fn a_zombie_that_wakes_after_its_parent_died_changes_nothing() {
     let body = r#"{ { {
         sh('''n=$(tally step); yes "$n" | head -c 30000000; hold go''') | write("out")
     } on engine() } on engine() } on engine()"#;
-    let mut run = folder.start_body(body, "");
+    let mut orchestrator = folder.command(&crate::places::binary());
+    orchestrator.args("orchestrator --backend local --listen 127.0.0.1:0 --scratch scratch --warm 0".split(' '));
+    let mut orchestrator = orchestrator.stdout(Stdio::piped()).spawn().unwrap();
+    let url = BufReader::new(orchestrator.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let mut run = folder.start_body(body, &format!("--orchestrator {url}"));
     run.until("the first attempt gave output", |events| events.received("out") > 0);
     let (parent, zombie) = (run.engine_at(2), run.engine_at(3));
     folder.signal(zombie.pid, Signal::STOP);
     run.lose(&parent);
     run.engine(&zombie.subgraph, 2);
-    let woke = folder.try_signal(zombie.pid, Signal::CONT);
+    // It would end the zombie, whose lease the second attempt waits out.
+    folder.signal(orchestrator.id(), Signal::STOP);
     run.until_held("step", 2);
+    let woke = folder.try_signal(zombie.pid, Signal::CONT);
+    folder.signal(orchestrator.id(), Signal::CONT);
     folder.release("go");
-    run.succeeds();
+    assert_eq!(run.exits().status, "succeeded");
+    wait_until("only the orchestrator is left", || folder.processes() == [orchestrator.id()]);
+    orchestrator.kill().and_then(|()| orchestrator.wait()).unwrap();
     assert!(woke, "the zombie was ended before it could wake");
     assert_same(&folder.read("out"), "2\n".repeat(15_000_000).as_bytes());
 }

@@ -10,6 +10,7 @@ mod reopening;
 mod restoring;
 mod sinks;
 mod sources;
+mod spooled;
 
 use crate::support::Folder;
 

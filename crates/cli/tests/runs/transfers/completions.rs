@@ -80,3 +80,24 @@ fn a_completion_that_outlives_its_root_is_waited_for() {
     assert_exits(&mut offshoot(&folder, &store, "resume state"), 0);
     assert_eq!((parts(&bucket).len(), folder.tally("made")), (3, 1));
 }
+
+#[test]
+fn a_root_that_cannot_ask_whether_it_was_replaced_does_not_blame_its_missing_files() {
+    let (folder, bucket) = (Folder::new(), Shared::default());
+    let cut = folder.path("end.released");
+    let store = start_store(&bucket, move |bucket, request, body| match cut.exists() {
+        true => Some(("403 Cut Off".into(), Vec::new())),
+        false => answer(bucket, request, body),
+    });
+    folder.write("p.flow", r#"treatment main() { bytes("x") | write("out", after: [sh("hold end")]) }"#);
+    let mut command = offshoot(&folder, &store, "run p.flow --lease 1h --state s3://test/state");
+    let root = command.stderr(std::process::Stdio::piped()).spawn().unwrap();
+    let is_staged = |name: &String| name.contains("/.out.") && folder.read(&format!(".offshoot/{name}")) == b"x";
+    wait_until("it is staged", || folder.files(".offshoot").iter().any(is_staged));
+    // As its successor would.
+    let staged = folder.files(".offshoot").into_iter().find(is_staged).unwrap();
+    std::fs::remove_file(folder.path(".offshoot").join(staged)).unwrap();
+    folder.release("end");
+    let said = String::from_utf8(root.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("s3://test/state/record") && !said.contains("staged"), "{said}");
+}
