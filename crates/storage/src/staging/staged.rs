@@ -52,7 +52,9 @@ impl LockedFile {
         let opened = if create { opened.map(Some) } else { found(opened) };
         let Some(file) = opened.cant("write", path)? else { return Ok(Ok(None)) };
         // Some network file systems have no locks, and must still be written to.
-        let is_contended = matches!(offshoot_os::try_lock_advisory(&file), Err(TryLockError::WouldBlock));
+        let is_contended = matches!(offshoot_os::try_lock_advisory(&file), Err(TryLockError::WouldBlock))
+            // No root takes a shared lock first, so one that is granted has only a reader beside it.
+            && file.try_lock_shared().is_err();
         let file = Self(file);
         Ok(if is_contended || !file.is_at(path)? { Err(Contended) } else { Ok(Some(file)) })
     }

@@ -106,3 +106,27 @@ fn an_append_does_not_put_another_file_in_the_place_of_an_empty_one() {
     let script = "exec 3>> log; offshoot run main.flow; echo -n ' tuesday' >&3; cat log";
     assert_eq!(shell(&folder, script), "monday tuesday");
 }
+
+#[test]
+fn a_readers_lock_on_a_file_does_not_fail_its_append() {
+    let folder = Folder::new();
+    let mut run = folder.start_body(r#"sh("hold read; echo line") | append("log")"#, "");
+    run.until("the file is there", |_| folder.has("log"));
+    let reader = std::fs::File::open(folder.path("log")).unwrap();
+    reader.lock_shared().unwrap();
+    folder.release("read");
+    run.succeeds();
+    assert_eq!(folder.text("log"), "line\n");
+}
+
+#[test]
+#[ignore = "needs strace"]
+fn a_resume_outwaits_the_locks_that_a_dead_roots_child_still_has() {
+    let folder = Folder::new();
+    write_main(&folder, "main.flow", &format!("sh('''{GATE}''')"));
+    // Each is held when it is first tried.
+    let held = "-P state/lock -P state/events.jsonl -e trace=flock -e inject=flock:error=EAGAIN:when=1..3+2";
+    let resume = format!("strace -qq -o calls {held} \"$OFFSHOOT\" resume state");
+    let script = format!("offshoot run main.flow --state state && exit 1; touch go; {resume}; grep -c INJECTED calls");
+    assert_eq!(shell(&folder, &script), "2");
+}
