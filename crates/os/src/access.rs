@@ -122,6 +122,10 @@ mod system {
             .then_some("it belongs to another user, in a sticky folder")
     }
 
+    pub fn have_one_group(one: &Metadata, other: &Metadata) -> bool {
+        one.gid() == other.gid()
+    }
+
     pub fn have_one_owner(one: &Metadata, other: &Metadata) -> bool {
         one.uid() == other.uid()
     }
@@ -156,6 +160,10 @@ mod system {
 
     pub fn why_irreplaceable(_path: &Path, _metadata: &Metadata) -> Option<&'static str> {
         None
+    }
+
+    pub fn have_one_group(_one: &Metadata, _other: &Metadata) -> bool {
+        true
     }
 
     pub fn have_one_owner(_one: &Metadata, _other: &Metadata) -> bool {

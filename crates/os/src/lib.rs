@@ -25,7 +25,8 @@ pub mod supervise;
 mod trees;
 
 pub use access::{
-    create_most_open_file, group_without_acl, have_one_owner, is_user_name, pass_access_on, why_irreplaceable,
+    create_most_open_file, group_without_acl, have_one_group, have_one_owner, is_user_name, pass_access_on,
+    why_irreplaceable,
 };
 pub use clock::now;
 pub use files::{

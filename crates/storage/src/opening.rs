@@ -12,6 +12,7 @@ use crate::store::{Observer, Recovered, Store};
 use crate::{commit, footprint, unsaved};
 use offshoot_graph::Location;
 use offshoot_os::{path_bytes, path_from_bytes};
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
@@ -90,7 +91,7 @@ impl Recalled {
         let (mut closed, folder) = (ClosedFolders::new(&folder.path), Arc::new(folder));
         let (mut untidy, mut areas, mut last_acks) = (Vec::new(), Vec::new(), Vec::new());
         let (uploaded, relinked) = (OnceLock::new(), Relinked::new(&folder.path));
-        let mut stored_bytes = 0;
+        let (mut stored_bytes, mut placed) = (0, BTreeMap::new());
         let (journal, header, summary) = Journal::open(&folder, |entry| match entry {
             Entry::Begin(_) => untidy.clear(),
             Entry::Record(_) | Entry::Revoked => last_acks.clear(),
@@ -98,9 +99,11 @@ impl Recalled {
             Entry::Commit { acks, .. } => (last_acks, untidy) = (acks.clone(), Vec::new()),
             Entry::Settled(state) => {
                 sinks.settle(state);
+                placed.remove(&state.id);
                 stored_bytes += if state.kind == Kind::Stored { state.log.len } else { 0 };
                 untidy.extend((state.kind == Kind::Tree).then(|| state.clone()));
             }
+            Entry::Placed { sink, dir } => _ = placed.insert(*sink, path_from_bytes(dir)),
             Entry::Uploaded(folder) => _ = uploaded.set(path_from_bytes(folder)),
             Entry::Relinked { file, changed_ns } => relinked.recall(*file, *changed_ns),
             Entry::Area(area) => areas.push(path_from_bytes(area)),
@@ -110,6 +113,7 @@ impl Recalled {
         folder.quota.set_allowance(stored_bytes);
         let mut root = Root::new(folder, journal, &header, summary.incarnation + 1, areas, observer);
         (root.uploaded, root.relinked, root.seal) = (uploaded, relinked.into(), summary.seal.into());
+        root.placed = placed;
         (*root.identities.lock(), *root.sinks.lock(), *root.closed_folders.lock()) = (identities, sinks, closed);
         Ok(Self { root, summary, run: header.run, untidy, last_acks })
     }

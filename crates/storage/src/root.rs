@@ -50,6 +50,8 @@ pub struct Root {
     pub identities: Mutex<Identities>,
     pub relinked: Arc<Relinked>,
     pub sinks: Mutex<Sinks>,
+    /// By sink, where links led the unfinished trees of earlier roots.
+    pub placed: BTreeMap<u64, PathBuf>,
     pub closed_folders: Mutex<ClosedFolders>,
     /// New folders, which the next commit makes durable.
     pub unsynced: Mutex<Syncs>,
@@ -91,6 +93,7 @@ impl Root {
             identities: Mutex::new(Identities::new(&folder.path)),
             relinked: Relinked::new(&folder.path).into(),
             sinks: Mutex::new(Sinks::new(&folder.path)),
+            placed: BTreeMap::new(),
             closed_folders: Mutex::new(ClosedFolders::new(&folder.path)),
             folder,
             unsynced: Mutex::default(),

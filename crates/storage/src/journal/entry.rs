@@ -74,6 +74,11 @@ pub enum Entry<'a> {
     Completing,
     /// What tells this state from a copy of it.
     Sealed(Seal),
+    /// The folder in which a `write_files` has begun to show files, if a link led it there. Kept in the ledger.
+    Placed {
+        sink: u64,
+        dir: &'a [u8],
+    },
 }
 
 impl Entry<'_> {
@@ -91,6 +96,7 @@ impl Entry<'_> {
                 | Self::Glob(_)
                 | Self::GlobBase { .. }
                 | Self::Uploaded(_)
+                | Self::Placed { .. }
                 | Self::Relinked { .. }
         )
     }
@@ -157,7 +163,7 @@ impl Summary {
             Entry::Revoked => self.sinks.values_mut().for_each(|sink| sink.acknowledged = sink.published.clone()),
             Entry::Record(_) | Entry::Source { .. } | Entry::Listed { .. } | Entry::Folders(_) => {}
             Entry::Glob(_) | Entry::GlobBase { .. } | Entry::Uploaded(_) | Entry::Relinked { .. } => {}
-            Entry::Area(_) | Entry::Read(_) | Entry::Written(_) | Entry::Remote(_) => {}
+            Entry::Area(_) | Entry::Read(_) | Entry::Written(_) | Entry::Remote(_) | Entry::Placed { .. } => {}
         }
     }
 

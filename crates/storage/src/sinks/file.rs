@@ -89,8 +89,12 @@ impl Publisher for WholeFile {
     fn follow_links(&mut self, root: &Root, published: &SinkState) -> Result<()> {
         let path = root.locate_output(&published.path)?;
         if path != self.path {
-            check_movable(root, published, &self.staged.path, &root.staging_beside(&path, self.id))?;
-            self.path = path;
+            match check_movable(root, published, &self.staged.path, &root.staging_beside(&path, self.id)) {
+                Ok(()) => self.path = path,
+                // What is acknowledged can't be staged anew, so it goes where it was acknowledged for.
+                Err(_) if !published.is_first() => {}
+                refused => return refused,
+            }
         }
         Ok(())
     }

@@ -104,7 +104,7 @@ impl Placing<'_> {
             _ if metadata.is_symlink() => {}
             Occupant::Foreign(old) if old.is_file() => self.inherit(old, &ready).cant("set the rights to", path)?,
             _ if is_direct && (group.is_none() || group != offshoot_os::group_without_acl(&ready)) => {
-                self.give_rights_of_new(folder, mode.of_new(allowed) | OWNER_USE).cant("set the rights to", path)?
+                self.give_rights_of_new(folder, mode.of_new(allowed) | OWNER_USE, syncs)?
             }
             _ if file_mode(&metadata) == mode.of_new(allowed) | OWNER_USE => {}
             _ => set_mode(&ready, mode.of_new(allowed) | OWNER_USE).cant("set the mode of", path)?,
@@ -198,11 +198,25 @@ impl Placing<'_> {
     }
 
     /// Gives it the group and the ACL that it would have had if it had been made in `folder` just now.
-    fn give_rights_of_new(&self, folder: &Path, mode: u32) -> std::io::Result<()> {
+    fn give_rights_of_new(&self, folder: &Path, mode: u32, syncs: &mut Syncs) -> Result<()> {
         let probe = folder.join(hidden_name(self.root.run_id, PROBE));
-        offshoot_os::create_most_open_file(&probe)?;
-        let given = probe.metadata().and_then(|new| offshoot_os::pass_access_on(&probe, &new, self.staged, mode));
-        fs::remove_file(&probe).and(given)
+        let pass_on = || {
+            offshoot_os::create_most_open_file(&probe)?;
+            let has_group = probe.metadata().and_then(|new| {
+                offshoot_os::pass_access_on(&probe, &new, self.staged, mode)?;
+                Ok(offshoot_os::have_one_group(&new, &self.staged.metadata()?))
+            });
+            fs::remove_file(&probe).and(has_group)
+        };
+        if pass_on().cant("set the rights to", self.path)? {
+            return Ok(());
+        }
+        // Only a file that is made there gets a group which this user isn't in.
+        let (copy, file) = self.carry_over(folder)?;
+        let synced = set_mode(&copy, mode).and_then(|()| file.map_or(Ok(()), |file| file.sync_all()));
+        synced.and_then(|()| fs::rename(&copy, self.staged)).cant("write", self.path)?;
+        syncs.name(self.staged);
+        Ok(())
     }
 
     fn rename(&self, ready: &Path) -> std::io::Result<()> {

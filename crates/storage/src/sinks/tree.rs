@@ -7,6 +7,7 @@ use super::placing::has_content;
 use super::spellings::Spellings;
 use super::{Publisher, SinkState, Stager, check_movable, not_staged};
 use crate::error::{Context, Result, diverged, fail, found};
+use crate::journal::Entry;
 use crate::prefix::Prefix;
 use crate::root::Root;
 use crate::staging::{NamingMark, Occupant, Staged, occupant};
@@ -58,7 +59,9 @@ fn locate_dir(root: &Root, state: &SinkState) -> Result<PathBuf> {
 
 impl Tree {
     pub fn new(root: &Root, state: &SinkState) -> Result<Self> {
-        let dir = locate_dir(root, state)?;
+        // The rest belongs with what has appeared, unless that has been moved.
+        let is_there = |dir: &&PathBuf| !state.is_first() && dir.canonicalize().is_ok_and(|now| now == **dir);
+        let dir = root.placed.get(&state.id).filter(is_there).cloned().map_or_else(|| locate_dir(root, state), Ok)?;
         let make = |staging: &Path| fs::create_dir(staging).cant("write in", &dir);
         let staging = root.staging_for(state, root.staging_in(&dir, state.id), make)?;
         let manifest = Staged::new(staging.join(MANIFEST), state.id);
@@ -266,13 +269,17 @@ impl Publisher for Tree {
     }
 
     fn follow_links(&mut self, root: &Root, published: &SinkState) -> Result<()> {
-        if published.is_first()
-            && let dir = locate_dir(root, published)?
-            && dir != self.layout.dir
-        {
-            check_movable(root, published, &self.layout.staging, &root.staging_in(&dir, published.id))?;
-            self.layout.dir = dir;
+        if !published.is_first() {
+            return Ok(());
         }
+        let (sink, dir) = (published.id, locate_dir(root, published)?);
+        if dir != self.layout.dir {
+            check_movable(root, published, &self.layout.staging, &root.staging_in(&dir, sink))?;
+        }
+        if dir != root.locate(&published.path) || root.placed.contains_key(&sink) {
+            root.journal.append(&Entry::Placed { sink, dir: offshoot_os::path_bytes(&dir) })?;
+        }
+        self.layout.dir = dir;
         Ok(())
     }
 

@@ -130,3 +130,46 @@ fn a_resume_outwaits_the_locks_that_a_dead_roots_child_still_has() {
     let script = format!("offshoot run main.flow --state state && exit 1; touch go; {resume}; grep -c INJECTED calls");
     assert_eq!(shell(&folder, &script), "2");
 }
+
+#[test]
+fn a_resumed_tree_goes_on_where_its_first_files_are() {
+    let folder = Folder::new();
+    shell(&folder, "mkdir blue green; ln -s blue next");
+    let body =
+        r#"range(2) | each(n => sh("[ $N = 0 ] || hold last", env: { N: n }) | file("{n}")) | write_files("next")"#;
+    let mut run = folder.start_body(body, "--lease 1s");
+    run.until("the first has appeared", |_| folder.has("blue/0"));
+    let (state, _) = run.crash();
+    shell(&folder, "ln -sfn green next");
+    folder.release("last");
+    folder.resume(&state, "").succeeds();
+    assert_eq!((folder.files("blue").len(), folder.files("green").len()), (2, 0));
+}
+
+#[test]
+fn a_write_that_is_partly_acknowledged_outlasts_a_new_name_behind_its_link() {
+    let folder = Folder::new();
+    shell(&folder, "ln -s monday latest");
+    let body = r#"sh("head -c 30000000 /dev/zero; hold end", repeatable: true) | write("latest")"#;
+    let mut run = folder.start_body(body, "");
+    run.until("some is acknowledged", |events| events.acknowledged("latest") > 0);
+    shell(&folder, "ln -sfn tuesday latest");
+    folder.release("end");
+    run.succeeds();
+    assert_eq!(folder.read("monday").len(), 30_000_000);
+}
+
+#[test]
+#[ignore = "needs root and setfacl"]
+fn a_new_file_gets_its_folders_group_although_its_user_is_not_in_that() {
+    let (folder, home) = (Folder::new(), tempfile::tempdir().unwrap());
+    write_main(&folder, "main.flow", r#"sh("mkdir pub; echo a > pub/run", keep: ["**"]).files | write_files("out")"#);
+    let script = format!(
+        "cp main.flow \"$OFFSHOOT\" '{0}'; cd '{0}'; mkdir -p out/pub; chown -R 47001:47100 .
+        chgrp 47200 out/pub; chmod 2775 out/pub; setfacl -d -m u:47002:rX,g::rX out/pub
+        setpriv --reuid 47001 --regid 47100 --clear-groups ./offshoot run main.flow
+        stat -c '%a %g' out/pub/run; cat out/pub/run; getfacl -n out/pub/run | grep 47002",
+        home.path().display()
+    );
+    assert!(shell(&folder, &script).starts_with("644 47200\na\nuser:47002:r"));
+}
