@@ -117,3 +117,35 @@ fn a_sink_finds_a_lost_upload_itself_however_soon_it_ends() {
         );
     });
 }
+
+#[test]
+fn an_object_of_a_revoked_commit_must_be_given_again_before_a_success() {
+    // The second completion is refused, and the store then drops that upload.
+    let mut completions = 0;
+    let answer = move |request: &str, _| match request.split(' ').next()? {
+        "POST" if request.contains("?uploads") => upload_begins(),
+        "POST" => {
+            completions += 1;
+            if completions == 2 { error(403, "AccessDenied") } else { reply(200, COMPLETED) }
+        }
+        "GET" if completions == 2 && !request.contains("/again") => error(404, "NoSuchUpload"),
+        "GET" => parts(&[(1, "1")]),
+        "HEAD" => reply(404, ""),
+        _ => reply(200, ""),
+    };
+    with_script(answer, || {
+        let base = tempdir().unwrap();
+        let engine = Engine::create(base.path());
+        let stage = |(place, path)| engine.stage("write", place, path, &data(b"a")).unwrap();
+        let acks = [(1, "s3://test/a"), (2, "s3://test/b")].map(stage);
+        assert_fails(engine.store.commit(b"lost", &[&acks[0], &acks[1]]), "AccessDenied");
+        drop(engine);
+
+        let (engine, _) = Engine::resume(base.path());
+        engine.save("write", 3, "s3://test/again", &data(b"a")).unwrap();
+        assert_fails(engine.store.check_outputs(), "of two attempts");
+        engine.save("write", 1, "s3://test/a", &data(b"a")).unwrap();
+        engine.save("write", 2, "s3://test/b", &data(b"a")).unwrap();
+        assert_eq!(engine.store.check_outputs(), Ok(()));
+    });
+}

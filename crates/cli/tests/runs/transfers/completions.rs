@@ -25,9 +25,9 @@ fn parts(bucket: &Shared) -> Vec<String> {
 }
 
 /// A run whose root has died with `part-1` and `part-2` completed, and `part-3` not.
-fn interrupted(ending: &str, state: &str) -> (Folder, Shared) {
+fn interrupted(state: &str) -> (Folder, Shared) {
     let (folder, bucket) = (Folder::new(), Shared::default());
-    let script = format!("n=$(tally made); for part in 1 2 3; do echo $n > part-$part{ending}; done");
+    let script = "n=$(tally made); for part in 1 2 3; do echo $n > part-$part; done";
     let body = format!(r#"sh("{script}", keep: ["part-*"]).files | write_files("s3://test/out")"#);
     folder.write("p.flow", format!("treatment main() {{ {body} }}"));
     let refusals = Arc::new(AtomicUsize::new(0));
@@ -51,7 +51,7 @@ fn interrupted(ending: &str, state: &str) -> (Folder, Shared) {
 #[test]
 fn objects_that_were_taken_away_are_not_made_again() {
     for state in ["state", "s3://test/state"] {
-        let (folder, bucket) = interrupted("", state);
+        let (folder, bucket) = interrupted(state);
         bucket.lock().unwrap().objects.retain(|key, _| !key.starts_with("out/part-"));
         assert_exits(&mut offshoot(&folder, &start_store(&bucket, answer), &format!("resume {state}")), 0);
         assert_eq!((parts(&bucket), folder.tally("made")), (vec!["out/part-3".into()], 1));
@@ -59,15 +59,8 @@ fn objects_that_were_taken_away_are_not_made_again() {
 }
 
 #[test]
-fn objects_of_a_revoked_commit_that_the_replay_does_not_give_end_the_run() {
-    let (folder, bucket) = interrupted("-$n", "state");
-    bucket.lock().unwrap().uploads.clear();
-    assert_exits(&mut offshoot(&folder, &start_store(&bucket, answer), "resume state"), 4);
-}
-
-#[test]
 fn a_completion_that_outlives_its_root_is_waited_for() {
-    let (folder, bucket) = interrupted("", "state");
+    let (folder, bucket) = interrupted("state");
     let (at_work, looks) = (Mutex::new(std::mem::take(&mut bucket.lock().unwrap().uploads)), AtomicUsize::new(0));
     let store = start_store(&bucket, move |bucket, request, body| {
         if request.starts_with("HEAD /test/out/part-3") && looks.fetch_add(1, SeqCst) == 2 {

@@ -110,6 +110,10 @@ pub fn start_store(
 ) -> String {
     let bucket = bucket.clone();
     serve_bodies(move |_, request, body, socket| {
+        // A client that was killed may have sent only a part of its request.
+        if !request.contains("\nhost: ") {
+            return Ok(());
+        }
         let Some((status, body)) = answer(&mut bucket.lock().unwrap(), request, body) else { return Ok(()) };
         reply(socket, &format!("{status}\r\netag: \"1\"\r\nlast-modified: Thu, 01 Jan 2026 00:00:00 GMT"), &body)
     })
