@@ -15,8 +15,8 @@ use std::sync::Arc;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
-/// The statuses that a signal gives.
-const SIGNALLED: std::ops::RangeInclusive<i64> = 129..=192;
+/// The statuses that a signal gives: 128 + N from a shell, and 256 - N from Python. 255 is a common plain failure.
+const SIGNALLED: std::ops::RangeInclusive<i64> = 129..=254;
 
 /// They may still carry what a step has left in its pipes.
 type PipeTasks = JoinSet<Step<()>>;

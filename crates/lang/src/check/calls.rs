@@ -185,7 +185,9 @@ impl Checker<'_> {
                 lambdas.extend(file_places(&streams).filter(|_| self.takes(call, callee) == Takes::FilesToKeep));
                 let op = Op::Builtin { name: name.into(), lambdas };
                 let like = self.new_parameter(&result, &mut std::iter::empty());
-                Some(self.emit_at(node(name, op, args, inputs), like, place))
+                let holds = matches!(name, "collect" | "first") && inputs.iter().all(|it| self.assertions.contains(it));
+                let result = self.emit_at(node(name, op, args, inputs), like, place);
+                self.note_assertion(Some(result), holds)
             }
             Callee::Treatment(treatment) => {
                 let body =

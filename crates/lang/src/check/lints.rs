@@ -67,6 +67,7 @@ impl Checker<'_> {
     /// As for `passed || fail("why")`.
     pub fn is_never_false(&self, operand: &Operand) -> bool {
         matches!(operand, Operand::Value(ty, expr) if *ty == Ty::Never || self.is_true(expr))
+            || matches!(operand, Operand::Stream(_, symbol) if self.assertions.contains(symbol))
     }
 
     pub fn is_true(&self, expr: &Expr) -> bool {

@@ -82,7 +82,7 @@ struct Checker<'a> {
     searches: Vec<(GraphId, Span)>,
     /// The place of each `try`, by its body.
     tries: std::collections::HashMap<GraphId, Span>,
-    /// The blocks that are `true` if they arrive.
+    /// The blocks and streams that hold no `false`.
     assertions: std::collections::HashSet<crate::emit::Symbol>,
     /// The body and the place of each call of a treatment whose `Bool` is dropped.
     dropped_verdicts: Vec<(GraphId, Span)>,

@@ -19,6 +19,7 @@ fn files_that_a_kill_closes_are_not_given() {
     assert_eq!(given(&format!("sh('''{writers}; wait''', emit: [\"*.ts\"], timeout: 3s)")), "false");
     assert_eq!(given(&format!("sh('''{writers}; exit 1''', emit: [\"*.ts\"])")), "false");
     assert_eq!(given("sh('''exec 3> 1.ts 4> 2.ts; echo half >&3; kill -SEGV $$''', emit: [\"*.ts\"])"), "false");
+    assert_eq!(given("sh('''exec 3> 1.ts 4> 2.ts; echo half >&3; exit 247''', emit: [\"*.ts\"])"), "false");
 }
 
 #[test]

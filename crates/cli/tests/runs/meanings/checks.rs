@@ -57,6 +57,7 @@ fn a_bool_is_no_gate_for_what_cannot_be_undone() {
         r#"text | bytes() | append("a", after: tests)"#,
         r#"exec(["deploy"], after: [tests.ok], once: true)"#,
         r#"exec(["deploy"], after: [tests.ok], live: true)"#,
+        r#"text | bytes() | write("a", after: [range(2) | each(n => n < 2) | collect()])"#,
         r#"let gates = [tests.ok]; text | bytes() | write("a", after: gates)"#,
         r#"text | bytes() | write("a", after: [try { exec(["test"]).status == 0 }.value])"#,
         r#"let half = flag && (tests.ok || fail("no")); text | bytes() | write("a", after: [half])"#,
@@ -64,6 +65,7 @@ fn a_bool_is_no_gate_for_what_cannot_be_undone() {
     let accepted = [
         r#"exec(["clean"], after: [tests.ok])"#,
         r#"exec(["tell"], once: true, after: [tests.failures])"#,
+        r#"let all = range(2) | each(n => n < 2 || fail("no")); text | bytes() | write("a", after: [all | collect()])"#,
         r#"let passed = tests.ok || fail("no"); text | bytes() | write("a", after: [passed])"#,
         r#"exec(["deploy"], once: true, after: [(flag || fail("no")) && if tests.ok { true } else { fail("no") }])"#,
     ];
