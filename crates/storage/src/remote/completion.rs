@@ -56,9 +56,6 @@ impl Completion {
         let (is_whole, patience_end) = (AtomicBool::new(true), Instant::now() + LAST_COMPLETION_WAIT);
         let check = async |staged: &Staged| {
             let Some(upload) = staged.upload(&self.target)? else { return Ok(()) };
-            if was_completed(root, staged)? {
-                return Ok(());
-            }
             // In this order, since the last root's completion may still be at work.
             let (is_lost, object) = (upload.is_lost(staged.parts.len()).await, &upload.object);
             match object.head().await? {
@@ -70,7 +67,7 @@ impl Completion {
                 {
                     return replaced("another run", Path::new(&object.to_string()));
                 }
-                _ if !is_lost => {}
+                _ if !is_lost || was_completed(root, staged)? => {}
                 _ if upload.appears_by(patience_end, |head| has_stamp(head, staged)).await? => {
                     note_completed(root, staged)?
                 }

@@ -99,8 +99,13 @@ impl<'a> Audit<'a> {
 
     /// Fails, now or later, if another run has replaced an object. Any other program may, or take it away.
     pub fn check_outputs(&mut self, fact: &Fact) -> Result<()> {
-        let Fact::Written(objects) = fact else { return Ok(()) };
-        objects.iter().try_for_each(|(name, _)| self.add(Check::Output(name.display().to_string())))
+        match fact {
+            Fact::Written(objects) => {
+                objects.iter().try_for_each(|(name, _)| self.add(Check::Output(name.display().to_string())))
+            }
+            Fact::Stranded(name) => self.add(Check::Output(name.clone())),
+            _ => Ok(()),
+        }
     }
 
     /// Takes over what an earlier root claimed. Fails, now or later, unless it is as that left it.

@@ -149,3 +149,37 @@ fn an_object_of_a_revoked_commit_must_be_given_again_before_a_success() {
         assert_eq!(engine.store.check_outputs(), Ok(()));
     });
 }
+
+#[test]
+fn a_resume_is_refused_once_another_run_has_replaced_an_object_of_a_revoked_commit() {
+    // The second completion is refused, and the store then drops that upload. A look at `rival` stands for the other run.
+    let (mut completions, mut has_rival) = (0, false);
+    let answer = move |request: &str, _| match request.split(' ').next()? {
+        _ if request.contains("/rival") => {
+            has_rival = true;
+            reply(404, "")
+        }
+        "POST" if request.contains("?uploads") => upload_begins(),
+        "POST" => {
+            completions += 1;
+            if completions == 2 { error(403, "AccessDenied") } else { reply(200, COMPLETED) }
+        }
+        "GET" if completions == 2 => error(404, "NoSuchUpload"),
+        "GET" => parts(&[(1, "1")]),
+        "HEAD" if has_rival => stamped("x-amz-meta-offshoot-upload: run.0000000000000007.1"),
+        "HEAD" => reply(404, ""),
+        _ => reply(200, ""),
+    };
+    with_script(answer, || {
+        let base = tempdir().unwrap();
+        let engine = Engine::create(base.path());
+        let stage = |(place, path)| engine.stage("write", place, path, &data(b"a")).unwrap();
+        let acks = [(1, "s3://test/a"), (2, "s3://test/b")].map(stage);
+        assert_fails(engine.store.commit(b"lost", &[&acks[0], &acks[1]]), "AccessDenied");
+        drop(engine);
+        let (engine, _) = Engine::resume(base.path());
+        assert!(engine.read("read", &["s3://test/rival"]).is_err());
+        drop(engine);
+        assert_fails(Engine::resume_at(&base.path().join("state")).map(drop), "another run has replaced");
+    });
+}
