@@ -42,10 +42,17 @@ impl Execution {
 
     /// `id` is the command, or a hand-off that it is in.
     pub(super) fn pass_failures(&mut self, id: NodeId, path: Path, count: i64) {
-        match &mut self.nodes[id].state {
-            State::Scope(scope) if count > 0 => _ = scope.failures.insert(path.clone(), count),
-            State::Scope(scope) => _ = scope.failures.remove(&path),
-            _ => {}
+        // Any scope around it may be the one that is moved.
+        let around = self.ancestry(self.nodes[id].frame).filter_map(|frame| match self.frames[frame].parent {
+            Parent::Scope { node, .. } => Some(node),
+            _ => None,
+        });
+        for node in Vec::from_iter(around.chain([id])) {
+            match &mut self.nodes[node].state {
+                State::Scope(scope) if count > 0 => _ = scope.failures.insert(path.clone(), count),
+                State::Scope(scope) => _ = scope.failures.remove(&path),
+                _ => {}
+            }
         }
         let top = self.top_of(id);
         if matches!(self.frames[top].parent, Parent::Guest(_)) {

@@ -277,9 +277,10 @@ impl Planner<'_> {
         draft
     }
 
-    /// A stored run of an earlier edition has no such steps.
+    /// A stored run of an earlier edition has no such steps. Nor has a graph that was started on a value which could
+    /// differ: nothing is stored in it before that value is, which may be never.
     fn needs_stored_values(&self, draft: &Draft, context: &Context) -> Vec<bool> {
-        match self.edition >= offshoot_graph::Edition::Fourth {
+        match self.edition >= offshoot_graph::Edition::Fourth && !context.blanket {
             true => endless::needs_stored_values(&draft.graph, &self.inventory, &context.input_risks),
             false => vec![false; draft.graph.nodes.len()],
         }

@@ -228,3 +228,14 @@ fn a_file_that_is_cut_short_behind_stdin_is_left_out_by_a_sink_that_waits() {
     assert_eq!(run.succeeds().text(), "false");
     assert!(!folder.has("out/cut"));
 }
+
+#[test]
+fn a_step_that_is_moved_off_the_root_keeps_its_count_of_retries() {
+    let folder = Folder::new();
+    let body = r#"let job = sh('''[ $(tally attempt) != 3 ] || hold third; exit 1''', retries: 2); job | stdout()"#;
+    let mut run = folder.start_body(body, "");
+    run.until_held("third", 1);
+    folder.ask(&format!("hand-off {} job", run.state));
+    run.ends("failed");
+    assert_eq!(folder.tally("attempt"), 4);
+}

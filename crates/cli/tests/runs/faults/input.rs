@@ -118,3 +118,18 @@ fn input_that_was_dropped_is_not_asked_for_on_behalf_of_a_reader_that_waits() {
     run.succeeds();
     assert_same(&folder.read("out"), &input);
 }
+
+#[test]
+fn a_branch_that_an_early_value_of_the_input_chose_may_wait_for_a_command() {
+    let folder = Folder::new();
+    let body = r#"
+        let data = stdin()
+        if (data | sh("wc -l") | lines() | first()) != "0" {
+            let login = sh("true")
+            data | write("out", after: [login])
+        } else { 0 }"#;
+    let mut run = folder.start_body(body, "--timeout 60s");
+    offer(&mut run, b"one\n");
+    run.succeeds();
+    assert_eq!(folder.text("out"), "one\n");
+}
