@@ -8,4 +8,4 @@ Status: fixed
 - **Fix.** The files of a cached command, and of any hit, have an origin that says so, and keep their ties. Keeping the long gaps
   was rejected: it would date a hit's first files before the sources beside them.
 - **Test.** `the_ties_of_a_cached_commands_files_are_the_same_on_a_hit`, in `crates/cli/tests/runs/attempts/surroundings.rs`.
-- **Cost.** A cached reader of a command that `--reuse` has taken may miss once. Speed not measured.
+- **Cost.** It caused [reuse-keeps-ties-run-broke](reuse-keeps-ties-run-broke.md). Speed not measured.

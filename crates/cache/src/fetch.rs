@@ -7,8 +7,8 @@ use crate::store::Store;
 use bytes::Bytes;
 use offshoot_core::CommandOrder;
 use offshoot_graph::{
-    CacheErrand, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader, FileNotes, FileTime, Piece,
-    TIME_STEP_NS,
+    Burst, CacheErrand, CacheTask, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader, FileNotes,
+    FileTime, Piece, TIME_STEP_NS,
 };
 use std::io;
 use std::time::SystemTime;
@@ -140,8 +140,10 @@ impl Errand {
             }
         }
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as FileTime;
-        let redating =
-            Redating { times: outputs.times, now, origin: FileNotes::origin_of_attempt(fastrand::u64(1..), true) };
+        // In its own run a reused command may have given a burst. New dates mustn't make one of what wasn't.
+        let keeps_ties = self.about.task == CacheTask::Fetch || !Burst::may_span(&outputs.times);
+        let origin = FileNotes::origin_of_attempt(fastrand::u64(1..), keeps_ties);
+        let redating = Redating { times: outputs.times, now, origin };
         let mut next = outputs.pieces.next().transpose();
         while let Ok(Some((number, _))) = next {
             let Some(&output) = OUTPUTS.get(usize::from(number)).filter(|&&it| self.spec.read[it as usize]) else {

@@ -25,6 +25,11 @@ impl Burst {
         self.last = time;
     }
 
+    /// Whether these times, which are in order, are close enough.
+    pub fn may_span(times: &[FileTime]) -> bool {
+        times.windows(2).all(|pair| pair[1].saturating_sub(pair[0]) < GAP_MAX_NS)
+    }
+
     /// No later file can make it one.
     pub fn is_broken(&self) -> bool {
         self.is_broken

@@ -104,7 +104,7 @@ impl FileNotes {
     pub const ANY_ARCHIVE: u64 = 1;
     /// The first bits of the origin that one call of `untar` has to itself.
     const ARCHIVE_MARK: u64 = 0x746172;
-    /// The same for a cached command, or a hit.
+    /// The same for a cached command or a hit, whose files keep their ties.
     const CACHED_MARK: u64 = 0x686974;
     const CALL_BITS: u32 = 40;
 

@@ -95,3 +95,17 @@ fn the_ties_of_a_cached_commands_files_are_the_same_on_a_hit() {
     let texts = [(); 2].map(|()| folder.start_file("p.flow", "").succeeds().text().to_owned());
     assert_eq!((texts, folder.tally("ran")), (["tied\n"; 2].map(String::from), 1));
 }
+
+#[test]
+fn a_reused_commands_ties_are_as_they_were_in_its_own_run() {
+    for (last, expected) in [("100.004", "newer\n"), ("200", "tied\n")] {
+        let folder = Folder::new();
+        let body = format!(
+            r#"let made = bytes("x") | sh("cat; touch -d @100 a b; touch -d @{last} c", keep: ["*"])
+            sh("[ b -nt a ] && echo newer || echo tied", files: made.files, cache: true) | stdout()"#
+        );
+        let first = folder.start_body(&body, "").succeeds();
+        let second = folder.start_body(&body, &format!("--reuse {}", first.state)).succeeds();
+        assert_eq!([first.text(), second.text()], [expected; 2]);
+    }
+}
