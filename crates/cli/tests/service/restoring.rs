@@ -160,3 +160,25 @@ fn an_upload_is_not_served_for_an_output_that_another_machine_wrote() {
         assert_contains(service.command(&words, 1).1, "written on another machine");
     });
 }
+
+#[test]
+fn a_root_of_the_first_release_is_replaced_at_once_unless_it_has_a_once_command() {
+    for (program, deaths) in [(CLEANING.into(), 1), (CLEANING.replacen("gate }", "gate }, once: true", 1), 0)] {
+        let mut service = Service::new(&[]);
+        service.write("p.flow", &program);
+        service.write("a.hold", "");
+        let id = service.command(&["submit", "p.flow", &service.gate("a"), "out=out"], 0).0.trim().to_owned();
+        service.await_starts("a", 1);
+        service.root_pid(&id);
+        service.kill();
+        std::fs::remove_file(service.run_path(&id, "state/control.root")).unwrap();
+        let database = rusqlite::Connection::open(service.path(".offshoot/service/queue.db")).unwrap();
+        database.execute("UPDATE runs SET edition = 'Second'", []).unwrap();
+        drop(database);
+        service.start(&[]);
+        service.await_starts("a", 1 + deaths);
+        service.release("a");
+        assert_eq!(service.expect(&id, "succeeded")["deaths"], deaths);
+        assert_eq!(service.read("a.cleaned"), "succeeded\n");
+    }
+}

@@ -7,7 +7,8 @@ use crate::changes::Listener;
 use crate::folder::RunFolder;
 use crate::{Error, Result, blocking, now};
 use offshoot_core::{Outcome, Request, Status};
-use offshoot_graph::Edition;
+use offshoot_graph::{CommandOption, Edition, Op};
+use offshoot_run::residence::has_begun;
 use offshoot_run::turn::TAKEN_OVER;
 use offshoot_run::{Cause, Ending};
 use std::sync::Arc;
@@ -209,6 +210,10 @@ impl Supervisor {
         self.is_first = false;
         if let Some(root) = self.find_root().await {
             drop(adoption);
+            if self.would_fail_unwarned().await {
+                log!("stopping the root of run {}, whose release gets no engines here", self.row.run.id);
+                _ = root.pid().map(offshoot_os::kill_process);
+            }
             let folder = self.folder.clone();
             let rescue = tokio::spawn(replace_if_stranded(folder, self.queue.watcher.clone()));
             let how = self.watch(root, false).await;
@@ -220,6 +225,21 @@ impl Supervisor {
             blocking(move || folder.mend_stdout(state.as_ref())).await?;
         }
         Ok(WAS_GONE.into())
+    }
+
+    /// A root of the first release doesn't wait for an engine that it is refused, so it can't be replaced then. It is
+    /// spared only if replacing it now could lose a `once` command.
+    async fn would_fail_unwarned(&self) -> bool {
+        if self.row.edition != Edition::Second || has_begun(&self.folder.local_state) {
+            return false;
+        }
+        let queue = self.queue.clone();
+        let Some(submission) = persist(|| queue.submission(&self.row.run.id)).await else { return false };
+        let program = blocking(move || compile(&submission, Edition::Second, &queue.registry)).await;
+        program.is_ok_and(|program| {
+            let mut nodes = program.graphs.iter().flat_map(|graph| &graph.nodes);
+            !nodes.any(|node| matches!(&node.op, Op::Command(command) if command.has(CommandOption::Once)))
+        })
     }
 
     async fn start(&mut self) -> Result<String> {
