@@ -12,10 +12,14 @@ use offshoot_run::turn::Turn;
 use offshoot_run::{Briefing, Cause, Ending, Options, Record};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
 
 /// How much of a failed step's log is shown again.
 const TAIL_LINES_MAX: usize = 20;
 const TAIL_BYTES_MAX: usize = 8 << 10;
+/// How long a root that is to end still waits for the other end of a pipe.
+const PIPE_PATIENCE: Duration = Duration::from_secs(3);
 
 /// How a service starts a root.
 #[derive(clap::Args)]
@@ -73,7 +77,20 @@ impl Prepared {
     }
 
     /// Finds whatever would keep the root from starting. The run's local folder must exist.
-    pub fn get_ready(self, state: &Path, resumed: bool) -> Result<Ready> {
+    pub fn get_ready(self, state: &Path, resumed: bool, is_cancelled: impl Fn() -> bool) -> Result<Ready> {
+        let (state, timeout, began) = (state.to_owned(), self.options.timeout, Instant::now());
+        let end = || match timeout {
+            _ if is_cancelled() => Some((Status::Cancelled, "was cancelled")),
+            Some(timeout) if began.elapsed() >= timeout => Some((Status::OverLimit, "reached its --timeout")),
+            _ => None,
+        };
+        unless_ended(move || self.open_all(&state, resumed), end).unwrap_or_else(|(status, how)| {
+            let message = format!("the run {how} while it waited to open its secrets, its token or its --events");
+            Err(Error { status, ..Error::invalid(message) })
+        })
+    }
+
+    fn open_all(self, state: &Path, resumed: bool) -> Result<Ready> {
         let Self { record, program, arguments, options, briefing, .. } = &self;
         let sent = briefing.as_ref().map(|briefing| briefing.secrets.clone()).unwrap_or_default();
         if let Some(place) = record.sent_secrets.iter().find(|place| briefing.is_some() && !sent.contains_key(*place)) {
@@ -96,6 +113,22 @@ impl Prepared {
         };
         let (orchestrator, events) = (orchestrator(options)?, copy.map(open).transpose()?);
         Ok(Ready { prepared: self, secrets, orchestrator, events })
+    }
+}
+
+/// For work that may wait for ever, as on a named pipe. It is left to a thread, which the process's exit ends.
+fn unless_ended<T: Send + 'static, E>(
+    work: impl FnOnce() -> T + Send + 'static,
+    end: impl Fn() -> Option<E>,
+) -> std::result::Result<T, E> {
+    let (sender, done) = mpsc::channel();
+    std::thread::spawn(move || _ = sender.send(work()));
+    loop {
+        match done.recv_timeout(PIPE_PATIENCE) {
+            Ok(value) => return Ok(value),
+            Err(RecvTimeoutError::Timeout) => end().map_or(Ok(()), Err)?,
+            Err(RecvTimeoutError::Disconnected) => panic!("a thread of the root has panicked"),
+        }
     }
 }
 
@@ -181,7 +214,10 @@ fn orchestrator(options: &Options) -> Result<Orchestrator> {
 
 /// Ends the events of a run that never began, unless a live run is writing them.
 pub fn reject(events: Option<&Path>, append: bool, error: Error) -> Error {
-    _ = events.map(|path| EventFile::open_copy(path, append)?.finish(error.outcome()));
+    if let Some(path) = events.map(Path::to_owned) {
+        let (outcome, is_pipe) = (error.outcome(), path.metadata().is_ok_and(|file| !file.is_file()));
+        _ = unless_ended(move || EventFile::open_copy(&path, append)?.finish(outcome), || is_pipe.then_some(()));
+    }
     error
 }
 

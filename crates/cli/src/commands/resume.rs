@@ -120,7 +120,7 @@ pub fn resume(
         ended,
     };
     let (turn, only_ends, timeout) = (prepared.turn().cloned(), prepared.ended.is_some(), prepared.options.timeout);
-    let ready = prepared.get_ready(state, true)?;
+    let ready = prepared.get_ready(state, true, || successor.is_cancelled())?;
     let refused = |Outcome { status, message, .. }| Error { status, ..Error::invalid(message) };
     let root = match successor.take_over(turn.as_ref(), only_ends, timeout) {
         Err(outcome) if outcome.status == Status::Succeeded => {

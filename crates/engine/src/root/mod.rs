@@ -141,6 +141,10 @@ impl Successor {
         Ok((Self { presence, process, reception, state: state.into(), run_id: record.id.clone() }, record))
     }
 
+    pub fn is_cancelled(&self) -> bool {
+        self.reception.is_cancelled()
+    }
+
     /// Replaces a live root if the state is in object storage, so whatever can be refused should have been by now.
     /// A service's root does so only while the run is in its `turn`. One that `only_ends` it runs just `finally`.
     /// The error is a success if the store knows of one.
@@ -217,6 +221,10 @@ impl Root {
     pub fn appear(&mut self) -> Result<(), String> {
         self.presence = Some(Presence::new(&self.place, &self.process, &self.reception)?);
         Ok(())
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.reception.is_cancelled()
     }
 
     fn presence(&self) -> &Presence {

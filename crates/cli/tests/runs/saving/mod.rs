@@ -8,6 +8,7 @@ mod printing;
 mod redirecting;
 mod reopening;
 mod restoring;
+mod silent_pipes;
 mod sinks;
 mod sources;
 mod spooled;
