@@ -9,4 +9,4 @@ Status: fixed
 - **Fix:** Such a root is asked for its status each second, and killed once it waits for an engine. A new root carries on or
   winds up. One that needs no engine is left to finish.
 - **Test:** `a_root_of_an_earlier_release_is_replaced_when_it_needs_an_engine` (crates/cli/tests/service/restoring.rs).
-- **Cost:** It counts as one of the run's resumes, and a `once` command that was running then fails the run.
+- **Cost:** It counts as one of the run's resumes. See `upgrade-kills-pooled-run`.

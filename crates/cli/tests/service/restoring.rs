@@ -182,3 +182,35 @@ fn a_root_of_the_first_release_is_replaced_at_once_unless_it_has_a_once_command(
         assert_eq!(service.read("a.cleaned"), "succeeded\n");
     }
 }
+
+#[test]
+fn a_root_of_an_earlier_release_is_spared_while_it_may_still_get_on() {
+    let held = r#"sh("echo >> \"$G.starts\"; while [ -e \"$G.hold\" ]; do sleep 0.05; done", env: { G: gate }"#;
+    let late = r#"let go = sh("until [ -e \"$G.go\" ]; do sleep 0.05; done; printf x", env: { G: gate })
+        sh("true") on engine(tags: [go | text()])"#;
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let other = format!("--orchestrator=tls://{}", silent.local_addr().unwrap());
+    for (body, options) in [
+        (format!("range(3) | each(n => {held}) on pool(size: 1), width: 3) | stdout()"), vec![]),
+        (format!("{held}, once: true); {late}"), vec!["--delay=100..100"]),
+        (format!("{held}); {late}"), vec![&*other, "--orchestrator-token-file=other.token"]),
+    ] {
+        let mut service = Service::stopped();
+        service.write("other.token", "0123456789abcdef0123");
+        service.shell("chmod 600 other.token; touch a.hold");
+        service.start(&options);
+        service.write("p.flow", &format!("treatment main(gate: String) {{ {body} }}"));
+        let id = service.command(&["submit", "p.flow", &service.gate("a")], 0).0.trim().to_owned();
+        service.await_starts("a", 1);
+        let root = service.root_pid(&id);
+        service.kill();
+        std::fs::remove_file(service.run_path(&id, "state/control.root")).unwrap();
+        service.start(&options);
+        service.write("a.go", "");
+        // It is looked at each second, and nothing says when.
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        let later = service.root_pid(&id);
+        service.order(&id, "cancel", 200);
+        assert_eq!((later, &service.expect(&id, "cancelled")["deaths"]), (root, &0.into()), "{body}");
+    }
+}

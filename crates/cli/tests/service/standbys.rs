@@ -353,3 +353,27 @@ fn a_start_removes_an_earlier_list_whose_runs_it_knows() {
         service.expect(&id, "succeeded");
     });
 }
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_resume_that_a_restored_service_has_forgotten_is_taken_over() {
+    const STATE: &str = "--state=s3://test/forgotten-resume";
+    seaweed::with_bucket(|| {
+        let mut service = Service::new(&[STATE]);
+        let id = service.submit_cleaning("a", &[]);
+        service.order(&id, "cancel", 200);
+        service.expect(&id, "cancelled");
+        service.kill();
+        service.shell("mkdir backup; cp .offshoot/service/queue.db* backup");
+        service.start(&[STATE]);
+        service.order(&id, "resume", 200);
+        service.await_starts("a", 2);
+        let is_listed = || objects(&service, "forgotten-resume/services/*").contains(&format!("{id}-2"));
+        eventually("the resume to be listed", || is_listed().then_some(()));
+        lose(&mut service, &id);
+        service.shell("rm .offshoot/service/queue.db* a.hold; cp backup/* .offshoot/service");
+        service.start(&[STATE, PATIENT]);
+        let runs = eventually("a take-over", || Some(runs_of(&service)).filter(|runs| runs.len() == 2));
+        service.expect(runs[0]["id"].as_str().unwrap(), "succeeded");
+    });
+}

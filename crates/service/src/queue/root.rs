@@ -21,6 +21,9 @@ use std::time::Duration;
 const RECHECK_MIN: Duration = Duration::from_millis(10);
 const RECHECK_MAX: Duration = Duration::from_secs(if cfg!(target_os = "linux") { 60 } else { 1 });
 const STRANDED_CHECK_PERIOD: Duration = Duration::from_secs(1);
+/// How 0.1.0 explains a wait for an engine that it hasn't asked the orchestrator for.
+const OWN_WAITS: [&str; 2] = ["its pool has no free slot", "it will get one when its inputs are about to come"];
+const VERSION_REFUSAL: &str = "but the orchestrator is Offshoot";
 
 /// What a new root is for.
 pub enum Errand {
@@ -139,14 +142,19 @@ impl Root {
 }
 
 /// Kills a root of an earlier release once it waits for an engine, which this release won't give it. The next root
-/// carries on, and runs its `finally`.
-pub async fn replace_if_stranded(folder: RunFolder, watcher: FileWatcher) {
+/// carries on, and runs its `finally`. One that `has_effects` is left for as long as any of its steps works.
+pub async fn replace_if_stranded(folder: RunFolder, watcher: FileWatcher, has_effects: bool, has_own_engines: bool) {
+    // Another orchestrator may still be of the root's release.
+    let is_in_vain =
+        move |why: &str| if has_own_engines { !OWN_WAITS.contains(&why) } else { why.contains(VERSION_REFUSAL) };
     // Earlier releases left no such note.
     while !has_begun(&folder.local_state) {
         let (folder, watcher) = (folder.clone(), watcher.clone());
         let look = move || {
             if let Ok(Some(Reply::Status(engines))) = offshoot_engine::ask_root(&folder.local_state, Request::Status)
-                && engines.iter().flat_map(|engine| &engine.parts).any(|part| matches!(part.wait, Wait::Engine(_)))
+                && let waits = Vec::from_iter(engines.iter().flat_map(|engine| &engine.parts).map(|part| &part.wait))
+                && waits.iter().any(|wait| matches!(wait, Wait::Engine(why) if is_in_vain(why)))
+                && !(has_effects && waits.contains(&&Wait::Nothing))
                 && !has_begun(&folder.local_state)
                 && let Some(pid) = Root::find(&folder, &watcher)?.and_then(|root| root.pid())
             {

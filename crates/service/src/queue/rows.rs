@@ -191,6 +191,10 @@ pub fn insert(db: &Connection, new: NewRun, queued_max: u32) -> Result<(Row, boo
     Ok((row, true))
 }
 
+pub fn with_state(db: &Connection, state_url: &str) -> Result<Vec<Row>> {
+    all(db, "SELECT * FROM runs WHERE state_url = ?", [state_url])
+}
+
 /// The run with this state that is still to end.
 pub fn using(db: &Connection, state_url: &str) -> Result<Option<Row>> {
     Ok(all(db, "SELECT * FROM runs WHERE status IN ('queued', 'running') AND state_url = ?", [state_url])?.pop())

@@ -6,7 +6,7 @@
 //! A wrong guess costs only time, since the run's state fences the earlier root.
 //!
 //! Each start has an identity of its own, since its data folder may be a copy of another service's, or older than its
-//! last roll. It removes that roll only if it knows every run there. Otherwise the roll falls silent like any other.
+//! last roll. It removes that roll only if it knows every turn there. Otherwise the roll falls silent like any other.
 
 use super::rows::{self, Key, Owner, Row};
 use super::{Queue, Request, holds_run};
@@ -58,7 +58,18 @@ struct Listed {
 
 /// `None` if the run's state is on this machine. For a run that waits, it is the turn to come.
 pub fn turn_of(row: &Row) -> Option<Turn> {
-    let number = row.turns + u32::from(row.run.status == RunStatus::Queued);
+    numbered_turn(row, turn_number(row))
+}
+
+fn turn_number(row: &Row) -> u32 {
+    row.turns + u32::from(row.run.status == RunStatus::Queued)
+}
+
+fn has_reached(row: &Row, turn: &Turn) -> bool {
+    (1..=turn_number(row)).rev().any(|number| numbered_turn(row, number).as_ref() == Some(turn))
+}
+
+fn numbered_turn(row: &Row, number: u32) -> Option<Turn> {
     let name =
         inherited_name(row).filter(|_| number == 1).map_or_else(|| format!("{}-{number}", row.run.id), String::from);
     offshoot_graph::Location::is_object(row.run.state.as_bytes()).then(|| Turn { state: row.run.state.clone(), name })
@@ -182,7 +193,7 @@ impl Succession {
         remove(earlier).await
     }
 
-    /// Removes the rolls of this folder's earlier starts, unless they list a run that its database lacks.
+    /// Removes the rolls of this folder's earlier starts, unless they list a turn that its database lacks.
     async fn retire(&self, earlier: &mut Vec<String>) -> Result {
         if earlier.is_empty() {
             return Ok(());
@@ -191,7 +202,9 @@ impl Succession {
             let Some(url) = writings.values().next_back() else { continue };
             let runs = Roll::parse(&read_roll(url.clone()).await?).map(|roll| roll.runs).unwrap_or_default();
             let knows_all = move |db: &Connection| {
-                runs.iter().try_fold(true, |all, run| Ok(all && rows::is_state_kept(db, &run.turn.state)?))
+                runs.iter().try_fold(true, |all, run| {
+                    Ok(all && rows::with_state(db, &run.turn.state)?.iter().any(|row| has_reached(row, &run.turn)))
+                })
             };
             if self.queue.database.run(knows_all).await? {
                 remove(writings).await?;

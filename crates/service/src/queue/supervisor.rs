@@ -210,12 +210,18 @@ impl Supervisor {
         self.is_first = false;
         if let Some(root) = self.find_root().await {
             drop(adoption);
-            if self.would_fail_unwarned().await {
+            if has_begun(&self.folder.local_state) {
+                return Ok(self.watch(root, false).await);
+            }
+            let (has_effects, has_own_engines) = (self.has_effects().await, self.queue.options.orchestrator.is_none());
+            // A root of the first release doesn't wait for an engine that it is refused, so it can't be replaced then.
+            if self.row.edition == Edition::Second && has_own_engines && !has_effects {
                 log!("stopping the root of run {}, whose release gets no engines here", self.row.run.id);
                 _ = root.pid().map(offshoot_os::kill_process);
             }
             let folder = self.folder.clone();
-            let rescue = tokio::spawn(replace_if_stranded(folder, self.queue.watcher.clone()));
+            let rescue =
+                tokio::spawn(replace_if_stranded(folder, self.queue.watcher.clone(), has_effects, has_own_engines));
             let how = self.watch(root, false).await;
             rescue.abort();
             return Ok(how);
@@ -227,19 +233,15 @@ impl Supervisor {
         Ok(WAS_GONE.into())
     }
 
-    /// A root of the first release doesn't wait for an engine that it is refused, so it can't be replaced then. It is
-    /// spared only if replacing it now could lose a `once` command.
-    async fn would_fail_unwarned(&self) -> bool {
-        if self.row.edition != Edition::Second || has_begun(&self.folder.local_state) {
-            return false;
-        }
-        let queue = self.queue.clone();
-        let Some(submission) = persist(|| queue.submission(&self.row.run.id)).await else { return false };
-        let program = blocking(move || compile(&submission, Edition::Second, &queue.registry)).await;
-        program.is_ok_and(|program| {
-            let mut nodes = program.graphs.iter().flat_map(|graph| &graph.nodes);
-            !nodes.any(|node| matches!(&node.op, Op::Command(command) if command.has(CommandOption::Once)))
-        })
+    /// Whether killing its root could lose a `once` or `live` command. In doubt, it could.
+    async fn has_effects(&self) -> bool {
+        let (queue, edition) = (self.queue.clone(), self.row.edition);
+        let Some(submission) = persist(|| queue.submission(&self.row.run.id)).await else { return true };
+        let Ok(program) = blocking(move || compile(&submission, edition, &queue.registry)).await else { return true };
+        let mut nodes = program.graphs.iter().flat_map(|graph| &graph.nodes);
+        nodes.any(
+            |node| matches!(&node.op, Op::Command(it) if it.has(CommandOption::Once) || it.has(CommandOption::Live)),
+        )
     }
 
     async fn start(&mut self) -> Result<String> {
