@@ -4,13 +4,14 @@ Status: open
 
 Found by a model, with the simulator. The recorded seed, 201013782, now passes.
 
-**Tried.** Fresh seeds, in rounds of 10,000 at sizes 40, 15 and 6, on three builds as the fixes went in:
+**Tried.** Fresh seeds, in rounds of 10,000 at sizes 40, 15 and 6, on four builds as the fixes went in:
 
 | Build | Seeds | Of size 15 or 40 | Failed |
 |---|---|---|---|
 | Before the fixes | 190,000 | 130,000 | 22 |
 | The first six | 150,000 | 100,000 | 21 |
 | The next five | 150,000 | 100,000 | 2 |
+| With the mended overlap | 60,000 | 40,000 | 3 |
 
 The second build had a new hang, from the admission of large values, which the third mends. The causes that were found have
 files of their own, such as [taken-in-output-gets-half-spool](taken-in-output-gets-half-spool.md) and
@@ -20,6 +21,10 @@ seed does, so a seed that passes later isn't proof that its cause is gone. A mil
 **What is left.** Where every new engine loses pages, nested steps are redone about four times as often at each level, and
 pass the simulator's limit of steps (5007171; 311267037 at size 6). Linked items with a spool of 625 bytes revive one another
 for ever, and should end as `over_limit` (311226070 at size 15). One calm run redid 195 bytes (311241041).
+
+The last build's three weren't traced. With lost pages, 311534965 at size 6 hangs: a `once` command that has started gets no
+more input. Also with lost pages, 311490020 at size 15 ends as `over_limit`. With a failing disk, 311511120 passes the limit
+of steps.
 
 Of 3,000 random programs on real processes with scarce engines, 2,974 gave the right output. The other 26 all had a spool of
 4 or 32 MiB. Of those, 23 ended as `over_limit`, and weren't checked one by one for whether that was needed. Three passed the
