@@ -22,8 +22,9 @@ seed does, so a seed that passes later isn't proof that its cause is gone. A mil
 pass the simulator's limit of steps (5007171; 311267037 at size 6). Linked items with a spool of 625 bytes revive one another
 for ever, and should end as `over_limit` (311226070 at size 15). One calm run redid 195 bytes (311241041).
 
-The last build's three weren't traced. With lost pages, 311534965 at size 6 hangs: a `once` command that has started gets no
-more input. Also with lost pages, 311490020 at size 15 ends as `over_limit`. With a failing disk, 311511120 passes the limit
+Of the last build's three, one was a hang that the fix of [running-once-takes-last-place](running-once-takes-last-place.md)
+brought: a command that had been put off, and was then lost, waited for its input again. It is mended, with the test
+`a_once_command_that_is_lost_does_not_wait_for_its_input`. The others weren't traced. With lost pages, 311490020 at size 15 ends as `over_limit`. With a failing disk, 311511120 passes the limit
 of steps.
 
 Of 3,000 random programs on real processes with scarce engines, 2,974 gave the right output. The other 26 all had a spool of

@@ -110,6 +110,11 @@ fn a_once_command_stops_waiting_for_input_that_has_no_room() {
 }
 
 #[test]
+fn a_once_command_that_is_lost_does_not_wait_for_its_input() {
+    assert_passes_at_size(311_534_965, 6);
+}
+
+#[test]
 fn a_large_value_that_is_no_longer_wanted_holds_no_other_back() {
     assert_passes(311_188_235);
 }

@@ -264,6 +264,8 @@ impl Execution {
         let is_due = self.command(id).put_off_until.is_some_and(|due| due <= now);
         let is_stuck = |&input: &StreamId| is_due && self.streams.held_by(input) == Some(crate::Wait::Reader);
         let may_wait = !inputs.is_empty() && !inputs.iter().any(is_stuck);
+        // One that was lost claims only to be refused.
+        let may_wait = may_wait && matches!(self.command(id).stage, Stage::AwaitingInput);
         if let Some(due) = self.command(id).put_off_until.as_mut().filter(|_| may_wait) {
             if is_due {
                 *due = now + WHOLE_INPUT_INTERVAL;
