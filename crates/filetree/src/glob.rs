@@ -356,12 +356,12 @@ impl<'a> Pattern<'a> {
 
 /// What may be left of an exclusion that is written from above the fixed `folders`, as `site/**/*.key` is for
 /// `site/public`. It must name one of them, or `*/*` would take everything. Nor does it take one of them whole. One that
-/// starts with `**` must name the last, since it means something below them too, wherever they lie.
+/// has `**` before any name must name the last, since it means something below them too, wherever they lie.
 fn rests_below<'a>(parts: &'a [&'a [u8]], folders: &[Vec<u8>]) -> Vec<&'a [&'a [u8]]> {
     // How many parts have been used, and whether one of those has named a folder.
     let mut reached = BTreeSet::from([(0, false)]);
     for name in folders {
-        if parts.first() == Some(&&b"**"[..]) {
+        if parts.iter().take_while(|part| wildcard::literal(part).is_none()).any(|part| *part == b"**") {
             reached = reached.into_iter().map(|(at, _)| (at, false)).collect();
         }
         let past_stars =

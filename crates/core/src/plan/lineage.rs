@@ -26,6 +26,8 @@ pub(super) struct Heritage {
 pub(super) struct Lineages {
     heritage: Heritage,
     wires: Vec<Lineage>,
+    /// A graph that is traced may still have no wires.
+    is_traced: bool,
 }
 
 /// It is empty unless the run has `--reuse`.
@@ -149,7 +151,7 @@ impl Family {
                 wires[wire as usize] = lineage;
             }
         }
-        Lineages { heritage: heritage.clone(), wires }
+        Lineages { heritage: heritage.clone(), wires, is_traced: true }
     }
 }
 
@@ -176,7 +178,7 @@ impl Lineages {
 
     /// For the bodies of a node.
     pub fn inside(&self, family: &Family, node: &Node, follows_sink: bool) -> Heritage {
-        if self.wires.is_empty() {
+        if !self.is_traced {
             return self.heritage.clone();
         }
         let (mut arguments, mut causes) = (self.of_values(node), self.causes(node, follows_sink));

@@ -366,3 +366,17 @@ fn a_result_that_followed_a_step_is_not_reused_when_a_caught_failure_skips_that_
     fs::remove_file(folder.path("patch")).unwrap();
     reuse(&folder, body, &first).ends("failed");
 }
+
+#[test]
+fn a_branch_on_a_status_that_is_an_argument_waits_for_its_command() {
+    let folder = Folder::new();
+    let program = r#"
+        treatment verify(status: Int) { if status == 0 { (bytes("2") | exec(["cmp", "-", "HERE/db"])).status } else { 0 } }
+        treatment main(version: String) {
+            let migration = bytes(version) | exec(["tee", "HERE/db"])
+            verify(migration.status)
+        }"#
+    .replace("HERE", &folder.root().display().to_string());
+    let first = folder.start(&program, "version=2").succeeds();
+    folder.start(&program, &format!("version=3 --reuse {}", first.state)).ends("failed");
+}

@@ -176,3 +176,14 @@ fn an_optional_glob_may_match_nothing_in_a_folder_with_braces_in_its_name() {
     let missing = r#"read_files("y\{1,2}/*.srt", optional: true) | write_files("out")"#;
     folder.start_body(missing, "").ends("failed").assert_says("no `{a,b}`");
 }
+
+#[test]
+fn an_exclusion_that_names_no_folder_before_its_stars_does_not_match_above_the_source() {
+    let folder = Folder::new();
+    ["index.js", "src/build/made.js"].into_iter().for_each(|name| folder.write(&format!("build/a/app/{name}"), ""));
+    let body = format!(
+        r#"read_files("{}/**", exclude: ["*/**/build/**/*.js"]) | map(f => f.path) | unlines() | stdout()"#,
+        folder.path("build/a/app").display()
+    );
+    assert_eq!(folder.start_body(&body, "").succeeds().text(), "index.js\n");
+}
