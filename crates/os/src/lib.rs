@@ -42,7 +42,7 @@ pub use names::{
     HOME_VARIABLES, Locale, TEMPORARY_VARIABLES, is_of_locale, os_str_bytes, os_string_from_bytes, own_locale,
     path_bytes, path_from_bytes,
 };
-pub use predecessor::{lock_advisory_after_predecessor, lock_after_predecessor};
+pub use predecessor::lock_after_predecessor;
 pub use process::{kill_process, raise_open_file_limit, sign, signer, terminate_process};
 pub use readers::{is_link_loop, may_all_read, mode_without_acl};
 pub use room::{disk_bytes, has_lacked_room, is_disk_full, is_scratch_full, lacks_room, note_scratch, watch_room};

@@ -16,11 +16,6 @@ pub fn lock_after_predecessor(file: &File) -> Result<(), TryLockError> {
     outwait(|| file.try_lock(), |error| matches!(error, TryLockError::WouldBlock))
 }
 
-/// The same for [`crate::try_lock_advisory`].
-pub fn lock_advisory_after_predecessor(file: &File) -> Result<(), TryLockError> {
-    outwait(|| crate::try_lock_advisory(file), |error| matches!(error, TryLockError::WouldBlock))
-}
-
 /// Repeats `bind` for a moment, if its address is in use.
 pub(crate) fn bind_after_predecessor(bind: impl FnMut() -> io::Result<()>) -> io::Result<()> {
     outwait(bind, |error| error.kind() == io::ErrorKind::AddrInUse)

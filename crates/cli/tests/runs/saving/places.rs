@@ -120,18 +120,6 @@ fn a_readers_lock_on_a_file_does_not_fail_its_append() {
 }
 
 #[test]
-#[ignore = "needs strace"]
-fn a_resume_outwaits_the_locks_that_a_dead_roots_child_still_has() {
-    let folder = Folder::new();
-    write_main(&folder, "main.flow", &format!("sh('''{GATE}''')"));
-    // Each is held when it is first tried.
-    let held = "-P state/lock -P state/events.jsonl -e trace=flock -e inject=flock:error=EAGAIN:when=1..3+2";
-    let resume = format!("strace -qq -o calls {held} \"$OFFSHOOT\" resume state");
-    let script = format!("offshoot run main.flow --state state && exit 1; touch go; {resume}; grep -c INJECTED calls");
-    assert_eq!(shell(&folder, &script), "2");
-}
-
-#[test]
 fn a_resumed_tree_goes_on_where_its_first_files_are() {
     let folder = Folder::new();
     shell(&folder, "mkdir blue green; ln -s blue next");

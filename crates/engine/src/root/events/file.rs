@@ -38,7 +38,7 @@ impl EventFile {
         let is_special = path.metadata().is_ok_and(|file| !file.is_file());
         let file = File::options().read(!is_special).append(true).create(true).open(path)?;
         if file.metadata()?.is_file() {
-            offshoot_os::lock_advisory_after_predecessor(&file).map_err(|error| match error {
+            offshoot_os::try_lock_advisory(&file).map_err(|error| match error {
                 TryLockError::WouldBlock => io::Error::new(io::ErrorKind::ResourceBusy, "another run is writing to it"),
                 TryLockError::Error(error) => error,
             })?;
