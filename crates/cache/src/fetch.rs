@@ -7,8 +7,8 @@ use crate::store::Store;
 use bytes::Bytes;
 use offshoot_core::CommandOrder;
 use offshoot_graph::{
-    Burst, CacheErrand, CacheTask, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader, FileNotes,
-    FileTime, Piece, TIME_STEP_NS,
+    CacheErrand, CacheTask, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader, FileNotes, FileTime,
+    Piece, TIME_STEP_NS,
 };
 use std::io;
 use std::time::SystemTime;
@@ -53,11 +53,15 @@ impl Redating {
     fn apply(&self, piece: Piece) -> Piece {
         let Piece::FileStart(header) = &piece else { return piece };
         let mut header = FileHeader::decode(header);
+        header.notes.origin = self.origin;
+        if !header.notes.is_cached() {
+            // New dates mustn't make a burst of files that weren't one in their own run.
+            header.notes.first_time = header.notes.first_time.or(header.notes.time);
+        }
         for time in header.notes.folder_times.iter_mut().chain([&mut header.notes.time]).flatten() {
             let later = self.times.len() - self.times.partition_point(|other| other <= time);
             *time = self.now - later as i64 * TIME_STEP_NS;
         }
-        header.notes.origin = self.origin;
         header.to_piece()
     }
 }
@@ -140,9 +144,7 @@ impl Errand {
             }
         }
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as FileTime;
-        // In its own run a reused command may have given a burst. New dates mustn't make one of what wasn't.
-        let keeps_ties = self.about.task == CacheTask::Fetch || !Burst::may_span(&outputs.times);
-        let origin = FileNotes::origin_of_attempt(fastrand::u64(1..), keeps_ties);
+        let origin = FileNotes::origin_of_attempt(fastrand::u64(1..), self.about.task == CacheTask::Fetch);
         let redating = Redating { times: outputs.times, now, origin };
         let mut next = outputs.pieces.next().transpose();
         while let Ok(Some((number, _))) = next {

@@ -18,16 +18,14 @@ pub struct Burst {
 impl Burst {
     pub fn add(&mut self, FileHeader { notes, layout, .. }: &FileHeader) {
         // An archive and the cache give the same ties every time, and hard links can't be dated apart.
-        let time = notes.time.filter(|_| !notes.is_unpacked() && !notes.is_cached() && layout.same_as.is_none());
+        let time = notes
+            .first_time
+            .or(notes.time)
+            .filter(|_| !notes.is_unpacked() && !notes.is_cached() && layout.same_as.is_none());
         let gap = time.map(|time| time.saturating_sub(self.last.unwrap_or(time)));
         self.is_broken |= !gap.is_some_and(|gap| (0..GAP_MAX_NS).contains(&gap));
         self.has_risen |= gap > Some(0);
         self.last = time;
-    }
-
-    /// Whether these times, which are in order, are close enough.
-    pub fn may_span(times: &[FileTime]) -> bool {
-        times.windows(2).all(|pair| pair[1].saturating_sub(pair[0]) < GAP_MAX_NS)
     }
 
     /// No later file can make it one.

@@ -5,10 +5,11 @@
 //! | Basics | A record of `executable`, `kind`, `mode` and `path`, encoded as an item |
 //! | Layout, unless it is empty | [`LAYOUT`], its length in 4 bytes, and a [`FileLayout`] in postcard |
 //! | Notes, unless they are empty | [`NOTES`], and [`FileNotes`] in postcard |
+//! | [`FileNotes::first_time`], if it has one | 8 bytes |
 //!
 //! A header of [`super::FileForm::First`] is the basics alone. The notes come last, so a digest covers a prefix.
 
-use super::{FileHeader, FileKind, FileLayout, FileNotes, MODE_BITS};
+use super::{FileHeader, FileKind, FileLayout, FileNotes, FileTime, MODE_BITS};
 use crate::{Piece, Value, View, item};
 use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;
@@ -38,6 +39,7 @@ impl FileHeader {
         if self.notes != FileNotes::default() {
             encoded.push(NOTES);
             encoded = postcard::to_extend(&self.notes, encoded).expect("plain data can be encoded");
+            encoded.extend(self.notes.first_time.into_iter().flat_map(FileTime::to_le_bytes));
         }
         Piece::FileStart(encoded.into())
     }
@@ -83,18 +85,18 @@ fn try_decode(encoded: &Bytes) -> Option<FileHeader> {
             .into_iter()
             .find(|known| known.name().as_bytes() == kind)?,
         mode: u32::try_from(mode).ok().filter(|mode| mode & !MODE_BITS == 0)?,
-        layout: whole(layout)?,
-        notes: whole(notes.get(1..).unwrap_or_default())?,
+        layout: take(layout).and_then(|(layout, rest)| rest.is_empty().then_some(layout))?,
+        notes: match take(notes.get(1..).unwrap_or_default())? {
+            (notes, []) => notes,
+            (notes, time) => FileNotes { first_time: Some(FileTime::from_le_bytes(time.try_into().ok()?)), ..notes },
+        },
     };
     let is_readable = header.layout.parcel.as_ref().is_none_or(|parcel| parcel.value().is_some());
     (is_readable && header.layout.has_sound_holes()).then_some(header)
 }
 
-fn whole<T: DeserializeOwned + Default>(part: &[u8]) -> Option<T> {
-    if part.is_empty() {
-        return Some(T::default());
-    }
-    postcard::take_from_bytes(part).ok().and_then(|(value, rest)| rest.is_empty().then_some(value))
+fn take<T: DeserializeOwned + Default>(part: &[u8]) -> Option<(T, &[u8])> {
+    if part.is_empty() { Some((T::default(), part)) } else { postcard::take_from_bytes(part).ok() }
 }
 
 #[cfg(test)]
@@ -118,6 +120,7 @@ mod tests {
             has_other_names: true,
             origin: 9,
             items: vec![EachItem { each: 1, number: 2 }],
+            first_time: Some(-7),
         };
         FileHeader { layout, notes, ..FileHeader::new(vec![b'a'; 250], FileKind::Symlink, 0o4755) }
     }

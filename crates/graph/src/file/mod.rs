@@ -83,6 +83,9 @@ pub struct FileNotes {
     pub origin: u64,
     /// The items that gave it, innermost first.
     pub items: Vec<EachItem>,
+    /// The time that it had in its own run, if `--reuse` has dated it anew.
+    #[serde(skip)]
+    pub first_time: Option<FileTime>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

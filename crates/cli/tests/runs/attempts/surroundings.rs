@@ -97,6 +97,23 @@ fn the_ties_of_a_cached_commands_files_are_the_same_on_a_hit() {
 }
 
 #[test]
+fn the_ties_among_some_of_a_reused_commands_files_are_as_they_were_in_its_own_run() {
+    // The first has a long gap only among the rest, and the second only once the rest is left out.
+    for (times, expected) in [("100.004 200", "newer\n"), ("101.2 100.6", "tied\n")] {
+        let folder = Folder::new();
+        let body = format!(
+            r#"let made = bytes("x") | sh("cat; set {times}; touch -d @100 a b; touch -d @$1 c; touch -d @$2 d", keep: ["*"])
+            let some = made.files | filter(f => f.path != "d")
+            sh("[ b -nt a ] && echo newer || echo tied", files: some, cache: true) | stdout()"#
+        );
+        let first = folder.start_body(&body, "").succeeds();
+        let second = folder.start_body(&body, &format!("--reuse {}", first.state)).succeeds();
+        let third = folder.start_body(&body, &format!("--reuse {}", second.state)).succeeds();
+        assert_eq!([first.text(), second.text(), third.text()], [expected; 3]);
+    }
+}
+
+#[test]
 fn a_reused_commands_ties_are_as_they_were_in_its_own_run() {
     for (last, expected) in [("100.004", "newer\n"), ("200", "tied\n")] {
         let folder = Folder::new();
