@@ -160,6 +160,7 @@ impl Ready {
             }
         }
         offshoot_lang::fit_to_arguments(&mut program, &arguments);
+        options.events.iter().for_each(|path| root.store().note_events_copy(path));
         let progress = (!options.quiet).then(|| Progress::start(&root, state));
         let launch = Launch {
             ended,

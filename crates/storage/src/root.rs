@@ -42,6 +42,8 @@ pub struct Root {
     pub lost_base: OnceLock<LostBase>,
     /// Its canonical path, if it holds what was uploaded for the run.
     pub uploaded: OnceLock<PathBuf>,
+    /// The canonical path of the file that the user has the events copied to.
+    pub events_copy: OnceLock<PathBuf>,
     pub observer: Observer,
     pub claims: Mutex<Claims>,
     pub areas: Arc<Areas>,
@@ -86,6 +88,7 @@ impl Root {
             base,
             lost_base: OnceLock::new(),
             uploaded: OnceLock::new(),
+            events_copy: OnceLock::new(),
             observer,
             claims: Mutex::new(Claims::new(&folder.path, areas.clone())),
             areas,
@@ -207,6 +210,12 @@ impl Root {
     pub fn check_outside_record(&self, path: &Path) -> Result<()> {
         if self.folder.owns(path) {
             return fail(format!("can't write `{}`: the run keeps its own record there", path.display()));
+        }
+        if self.events_copy.get().is_some_and(|copy| copy == path) {
+            return fail(format!(
+                "can't write `{}`: --events names it too. Give the events another file",
+                path.display()
+            ));
         }
         Ok(())
     }

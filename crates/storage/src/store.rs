@@ -94,6 +94,13 @@ impl Store {
         root.journal.append(&Entry::Uploaded(path_bytes(root.uploaded.get_or_init(|| folder))))
     }
 
+    /// No output may replace this file, which must exist.
+    pub fn note_events_copy(&self, path: &Path) {
+        if let (Some(root), Ok(path)) = (&self.root, path.canonicalize()) {
+            _ = root.events_copy.set(path);
+        }
+    }
+
     /// 1 for the root that started the run, and one more for each that resumed it.
     pub fn incarnation(&self) -> u32 {
         self.root.as_ref().map_or(0, |root| root.incarnation)

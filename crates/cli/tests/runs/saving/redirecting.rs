@@ -1,4 +1,4 @@
-//! A standard output that leads to one of the run's own outputs.
+//! A standard output, or a copy of the events, that leads to one of the run's own outputs.
 
 use super::{shell, write_main};
 use crate::support::*;
@@ -26,4 +26,17 @@ fn a_run_that_prints_nothing_may_write_the_file_behind_its_stdout() {
     let folder = Folder::new();
     write_main(&folder, "main.flow", r#""written" | bytes() | write("out")"#);
     assert_eq!(shell(&folder, "offshoot run main.flow > out; cat out"), "written");
+}
+
+#[test]
+fn the_events_are_not_lost_to_an_output_of_their_name() {
+    for sink in [r#"write("out")"#, r#"append("out")"#, r#"file("out") | write_files(".")"#, r#"write("link")"#] {
+        let folder = Folder::new();
+        write_main(&folder, "main.flow", &format!(r#""written" | bytes() | {sink}"#));
+        let run = "ln -s out link; offshoot run main.flow --state state --events out 2> said || echo $?";
+        assert_eq!(shell(&folder, run), "1", "{sink}");
+        assert!(folder.text("said").contains("out`: --events names it too"), "{}", folder.text("said"));
+        assert_eq!(shell(&folder, "tail -n 1 out | grep -c run_finished"), "1", "{sink}");
+        assert_eq!(shell(&folder, "rm out; offshoot resume state --events other; cat out"), "written", "{sink}");
+    }
 }
