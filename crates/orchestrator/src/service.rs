@@ -122,7 +122,7 @@ impl Service {
         let mut service =
             Self { address: listener.local_addr()?, public_key, usage: usage.subscribe(), tasks: JoinSet::new() };
         let (sender, reports) = tokio::sync::mpsc::unbounded_channel();
-        let mut gate = Gate { tls, token, hosts: None, desk: Some(desk.clone()) };
+        let mut gate = Gate { tls, token, hosts: None, desk: Some(desk.clone()), opened: std::time::Instant::now() };
         let backend: Box<dyn Backend + Send> = match options.backend {
             BackendKind::Hosts => {
                 Box::new(gate.hosts.insert((Hosts::new(sender, options.autoscaled), host_token)).0.clone())

@@ -162,8 +162,13 @@ fn an_upload_is_not_served_for_an_output_that_another_machine_wrote() {
 }
 
 #[test]
-fn a_root_of_the_first_release_is_replaced_at_once_unless_it_has_a_once_command() {
-    for (program, deaths) in [(CLEANING.into(), 1), (CLEANING.replacen("gate }", "gate }, once: true", 1), 0)] {
+fn a_root_of_the_first_release_is_replaced_only_when_it_needs_an_engine() {
+    let handed_off = (CLEANING.replacen("status })", "status }) on engine()", 1))
+        .replacen("sh(", "let first = sh(\"true\") on engine()\nsh(", 1)
+        .replacen("gate }", "gate }, after: [first]", 1);
+    for (program, deaths) in
+        [(CLEANING.into(), 0), (handed_off.replacen("gate }", "gate }, once: true", 1), 1), (handed_off, 1)]
+    {
         let mut service = Service::new(&[]);
         service.write("p.flow", &program);
         service.write("a.hold", "");
@@ -175,10 +180,11 @@ fn a_root_of_the_first_release_is_replaced_at_once_unless_it_has_a_once_command(
         let database = rusqlite::Connection::open(service.path(".offshoot/service/queue.db")).unwrap();
         database.execute("UPDATE runs SET edition = 'Second'", []).unwrap();
         drop(database);
+        std::fs::remove_file(service.path(".offshoot/service/orchestrator.token")).unwrap();
         service.start(&[]);
-        service.await_starts("a", 1 + deaths);
         service.release("a");
         assert_eq!(service.expect(&id, "succeeded")["deaths"], deaths);
+        assert_eq!(service.starts("a"), 1);
         assert_eq!(service.read("a.cleaned"), "succeeded\n");
     }
 }

@@ -5,13 +5,14 @@ use super::lobby::Stranger;
 use crate::backend::Key;
 use crate::backend::hosts::Hosts;
 use crate::desk::{self, Desk, Wait};
-use crate::protocol::{Credentials, Hello, Reply, VERSION};
+use crate::protocol::{Credentials, Hello, Reply, Request, VERSION};
 use crate::scheduler::ENGINES_PER_RUN_MAX;
 use crate::ticket::BOOTSTRAP_BYTES_MAX;
 use crate::transport::{self, Reader, SILENCE_MAX, STEP_TIME_MAX, Writer, parse, within};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Instant;
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 
@@ -27,10 +28,13 @@ pub(crate) struct Gate {
     /// Where hosts join, and the token that they give.
     pub hosts: Option<(Hosts, String)>,
     pub desk: Option<Desk>,
+    pub opened: Instant,
 }
 
 enum Visitor<'a> {
     Run(Hello),
+    /// A run of another version that began before this orchestrator did, and why it gets no engines.
+    Stranded(String),
     Blank(Key),
     Host(&'a Hosts, crate::backend::hosts::Join),
 }
@@ -47,6 +51,7 @@ impl Gate {
         let line = within(STEP_TIME_MAX, stranger.greeting(&mut reader)).await?;
         match self.identify(&line, private) {
             Ok(Visitor::Run(hello)) => serve_run(reader, writer, hello, reached_at, inputs).await,
+            Ok(Visitor::Stranded(reason)) => put_off(reader, writer, reason).await,
             Ok(Visitor::Blank(machine)) => {
                 let (sender, posting) = oneshot::channel();
                 _ = inputs.send(Input::Waiting(machine, sender)).await;
@@ -91,7 +96,11 @@ impl Gate {
             return deny("the token is not the orchestrator's");
         }
         if version != VERSION {
-            return deny(&format!("the {who} is Offshoot {version}, but the orchestrator is Offshoot {VERSION}"));
+            let reason = format!("the {who} is Offshoot {version}, but the orchestrator is Offshoot {VERSION}");
+            // One that claims engines has been welcomed before, and so doesn't take a denial as final.
+            let is_stranded =
+                |run: Hello| run.engines.is_empty() && u128::from(run.age_ms) > self.opened.elapsed().as_millis();
+            return if parse(line).is_ok_and(is_stranded) { Ok(Visitor::Stranded(reason)) } else { deny(&reason) };
         }
         if let Some((machine, _)) = blank {
             return Ok(Visitor::Blank(machine));
@@ -104,6 +113,20 @@ impl Gate {
             return deny(&format!("the bootstrap is over {BOOTSTRAP_BYTES_MAX} bytes"));
         }
         Ok(Visitor::Run(hello))
+    }
+}
+
+/// Refuses each engine, but not for good. So the run waits, and its service has time to replace its root.
+async fn put_off(mut reader: Reader, mut writer: Writer, reason: String) -> io::Result<()> {
+    writer.send(&[Reply::Welcome { wants_news: false }]).await?;
+    loop {
+        let reply = match within(SILENCE_MAX, reader.receive()).await? {
+            Request::Start { engine, .. } => Reply::Refused { engine, reason: reason.clone(), permanent: false },
+            Request::Close => return writer.send(&[Reply::Closed]).await,
+            Request::Ping => Reply::Pong,
+            _ => continue,
+        };
+        writer.send(&[reply]).await?;
     }
 }
 

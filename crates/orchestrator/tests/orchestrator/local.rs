@@ -1,6 +1,7 @@
 use crate::support::{Run, Stage, assert_refused};
 use offshoot_fleet::{Notice, Order};
 use offshoot_graph::Needs;
+use offshoot_orchestrator::protocol::Request;
 use offshoot_orchestrator::{Client, Local, LocalOptions};
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -110,6 +111,24 @@ async fn another_version_is_denied_by_name() {
     let mut answer = String::new();
     socket.read_to_string(&mut answer).await.unwrap();
     assert!(answer.contains("denied") && answer.contains("9.9.9"), "{answer}");
+}
+
+#[tokio::test]
+async fn another_version_is_only_put_off_if_its_run_is_older_than_the_orchestrator() {
+    let (local, _run) = start(&Stage::new(), LocalOptions::default());
+    let start = Request::Start { engine: 1, needs: Needs::default(), priority: offshoot_fleet::Priority::Essential };
+    for (age_ms, expected) in [(0, r#"{"type":"denied""#), (u32::MAX, r#""permanent":false"#)] {
+        let mut socket = tokio::net::TcpStream::connect(&local.url()["tcp://".len()..]).await.unwrap();
+        let hello = serde_json::json!({
+            "type": "hello", "version": "0.1.0", "token": local.token(), "session": "0123456789abcdef", "run": "old",
+            "age_ms": age_ms, "grace_ms": 0, "bootstrap": "", "engines": [],
+        });
+        let lines = format!("{hello}\n{}\n{}\n", serde_json::json!(start), serde_json::json!(Request::Close));
+        socket.write_all(lines.as_bytes()).await.unwrap();
+        let mut answer = String::new();
+        socket.read_to_string(&mut answer).await.unwrap();
+        assert!(answer.contains(expected) && answer.contains("0.1.0") && !answer.contains("accepted"), "{answer}");
+    }
 }
 
 #[tokio::test]

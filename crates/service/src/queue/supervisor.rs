@@ -214,11 +214,6 @@ impl Supervisor {
                 return Ok(self.watch(root, false).await);
             }
             let (has_effects, has_own_engines) = (self.has_effects().await, self.queue.options.orchestrator.is_none());
-            // A root of the first release doesn't wait for an engine that it is refused, so it can't be replaced then.
-            if self.row.edition == Edition::Second && has_own_engines && !has_effects {
-                log!("stopping the root of run {}, whose release gets no engines here", self.row.run.id);
-                _ = root.pid().map(offshoot_os::kill_process);
-            }
             let folder = self.folder.clone();
             let rescue =
                 tokio::spawn(replace_if_stranded(folder, self.queue.watcher.clone(), has_effects, has_own_engines));
