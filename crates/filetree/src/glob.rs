@@ -154,7 +154,10 @@ impl Glob {
         let (mut steps, mut starts, confined) = (Vec::new(), Vec::new(), edition == Edition::Second || !is_source);
         for &Pattern { text, excluding, ref parts } in &patterns {
             let stays_inside = |parts: &&[&[u8]]| !parts.iter().any(|part| matches!(*part, b"" | b".."));
-            let Some(below) = Some(parts.strip_prefix(base).unwrap_or(parts)).filter(stays_inside) else {
+            let from_above = (excluding && edition >= Edition::Fourth).then(|| rests_below(parts, &names));
+            let from_above = Vec::from_iter(from_above.into_iter().flatten().filter(stays_inside));
+            let below = Some(parts.strip_prefix(base).unwrap_or(parts)).filter(stays_inside);
+            let Some(below) = below.or(from_above.first().copied()) else {
                 let folder = if is_source { "its fixed leading folders" } else { "its folder" };
                 return Err(format!("the glob {} leaves {folder}", shown(text)));
             };
@@ -163,10 +166,7 @@ impl Glob {
             }
             let has_two_readings = excluding && parts != below && edition > Edition::Second;
             let as_written = Some(&parts[..]).filter(|parts| has_two_readings && stays_inside(parts));
-            let from_above = (excluding && edition >= Edition::Fourth).then(|| rests_below(parts, &names));
-            for parts in
-                [below].into_iter().chain(as_written).chain(from_above.into_iter().flatten().filter(stays_inside))
-            {
+            for parts in [below].into_iter().chain(as_written).chain(from_above) {
                 starts.push(steps.len());
                 steps.extend(parts.iter().map(|&part| match part {
                     b"**" => Step::AnyDepth { excluding },
@@ -360,15 +360,16 @@ impl<'a> Pattern<'a> {
 fn rests_below<'a>(parts: &'a [&'a [u8]], folders: &[Vec<u8>]) -> Vec<&'a [&'a [u8]]> {
     // How many parts have been used, and whether one of those has named a folder.
     let mut reached = BTreeSet::from([(0, false)]);
+    let is_name = |part: &[u8]| wildcard::literal(part).is_some() || folders.iter().any(|name| name == part);
     for name in folders {
-        if parts.iter().take_while(|part| wildcard::literal(part).is_none()).any(|part| *part == b"**") {
+        if parts.iter().take_while(|part| !is_name(part)).any(|part| *part == b"**") {
             reached = reached.into_iter().map(|(at, _)| (at, false)).collect();
         }
         let past_stars =
             reached.iter().filter(|&&(at, _)| parts.get(at) == Some(&&b"**"[..])).map(|&(at, named)| (at + 1, named));
         let step = |(at, named): (usize, bool)| match *parts.get(at)? {
             b"**" => Some((at, named)),
-            part => wildcard::matches(part, name)
+            part => (part == name || wildcard::matches(part, name))
                 .then(|| (at + 1, named || part == name || wildcard::literal(part).is_some())),
         };
         reached = reached.iter().copied().chain(past_stars).filter_map(step).collect();

@@ -187,3 +187,21 @@ fn an_exclusion_that_names_no_folder_before_its_stars_does_not_match_above_the_s
     );
     assert_eq!(folder.start_body(&body, "").succeeds().text(), "index.js\n");
 }
+
+#[test]
+fn an_exclusion_from_above_the_source_applies_however_that_is_spelt() {
+    let folder = made_by(
+        "for s in site 'Show [2020]'; do mkdir -p \"$s/public/d\"; touch \"$s\"/public/{a,x.key,d/y.key}; done",
+    );
+    let (whole, above) = (folder.root().display(), folder.root().file_name().unwrap().display());
+    for source in
+        ["Show [2020]".into(), format!("{whole}/site"), format!("{whole}/Show [2020]"), format!("../{above}/site")]
+    {
+        assert_eq!(
+            paths(&folder, &format!(r#"read_files("{source}/public/**", exclude: ["{source}/**/*.key"])"#)),
+            "a"
+        );
+    }
+    let elsewhere = r#"read_files("site/public/**", exclude: ["/elsewhere/**/*.key"]) | write_files("out")"#;
+    folder.start_body(elsewhere, "").ends("failed").assert_says("leaves its fixed leading folders");
+}
