@@ -103,7 +103,7 @@ impl Errand {
             return Ok(Err("the earlier run didn't finish this command, or kept no note of that"));
         }
         let Some(followed) = shared.taken.lock().followed_by(&self.about.causes) else {
-            return Ok(Err("it waits for a sink or a command that wasn't reused"));
+            return Ok(Err("it waits for a sink or a command that wasn't reused, or is in `finally`"));
         };
         let inputs = self.digests()?;
         let name = format!("{identity:?}{inputs:?}");

@@ -18,7 +18,7 @@ pub const FOLDER: &str = "finished-1";
 /// A root notes no more results than this, and a later run reads no more in all, since it holds them in memory.
 pub const NOTE_BYTES_MAX: usize = 16 << 20;
 /// A new number retires all notes.
-const SEAL_CONTEXT: &str = "offshoot reuse notes 3";
+const SEAL_CONTEXT: &str = "offshoot reuse notes 4";
 
 /// A root's incarnation, and how many commands had started under it.
 pub type Moment = (u64, u64);

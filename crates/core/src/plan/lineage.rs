@@ -21,6 +21,13 @@ pub(super) struct Heritage {
     causes: Lineage,
 }
 
+impl Heritage {
+    /// It undoes what this run has done, so no earlier run's result can stand for it.
+    pub fn of_finally() -> Self {
+        Self { causes: [Cause::NEVER_REUSED].into(), ..Self::default() }
+    }
+}
+
 /// The same for each wire of one graph.
 #[derive(Default)]
 pub(super) struct Lineages {

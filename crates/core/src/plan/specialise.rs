@@ -93,7 +93,8 @@ pub(crate) fn plan(mut program: Program, registry: &Registry, single: bool) -> V
     };
     planner.id(program.main, Context { args: program.parameters.len() as u32, ..Context::default() });
     if let Some(finally) = program.finally {
-        planner.id(finally, Context { args: program.parameters.len() as u32 + 1, ..Context::default() });
+        let (args, heritage) = (program.parameters.len() as u32 + 1, Heritage::of_finally());
+        planner.id(finally, Context { args, heritage, ..Context::default() });
     }
     let mut plans = Vec::new();
     while let Some((graph, context)) = planner.wanted.get(plans.len()).cloned() {

@@ -39,10 +39,8 @@ pub struct Command {
     /// Nor is this: see [`crate::Program::reuse`].
     pub is_reused: bool,
     /// Its place among the program's commands, once that is planned.
-    #[serde(skip)]
     pub number: u32,
     /// Likewise, whether it has `after`, or is in a branch or an item that another command may start.
-    #[serde(skip)]
     pub may_wait: bool,
 }
 

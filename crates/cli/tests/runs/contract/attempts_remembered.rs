@@ -380,3 +380,37 @@ fn a_branch_on_a_status_that_is_an_argument_waits_for_its_command() {
     let first = folder.start(&program, "version=2").succeeds();
     folder.start(&program, &format!("version=3 --reuse {}", first.state)).ends("failed");
 }
+
+#[test]
+fn what_a_result_followed_is_known_wherever_either_step_ran() {
+    let migrate = r#"(bytes("1") | sh('''cat >"HERE/db" ''') PLACE).status"#;
+    let test = |after| format!(r#"let test = (bytes("1") | sh('''cmp - "HERE/db" '''{after}) PLACE).status"#);
+    let (waiting, lint) = (test(", after: [migrated]"), r#"let lint = bytes("x") | sh("cat")"#);
+    let chosen =
+        format!(r#"{lint}; let migrated = if (read("size") | count()) == 1 {{ {migrate} }} else {{ 0 }}; {waiting}"#);
+    let listed = format!(
+        r#"{lint}; let migrated = range(2 - (read("size") | count())) | each(_ => {migrate}) | count(); {waiting}"#
+    );
+    let plain = format!("let migrated = {migrate}; {waiting}");
+    for (earlier, later) in [(&chosen, &chosen), (&listed, &listed), (&plain, &test(""))] {
+        let [earlier, later] = [earlier, later].map(|body| body.replace("PLACE", "on engine()"));
+        let folder = Folder::new();
+        folder.write("size", ".");
+        let first = start(&folder, &earlier, "").succeeds();
+        folder.write("size", "..");
+        folder.write("db", "0");
+        reuse(&folder, &later, &first).ends("failed").assert_says("test/sh");
+    }
+}
+
+#[test]
+fn a_command_of_finally_is_never_reused() {
+    let folder = Folder::new();
+    let program = r#"
+        treatment note(name: String) { bytes(name) | sh('''tally "$(cat)" ''') }
+        treatment main() { note("main") }
+        treatment finally() { note("shared"); bytes("own") | sh('''tally "$(cat)" ''') on engine() }"#;
+    let first = folder.start(program, "").succeeds();
+    folder.start(program, &format!("--reuse {}", first.state)).succeeds();
+    assert_eq!(["main", "shared", "own"].map(|name| folder.tally(name)), [1, 2, 2]);
+}
