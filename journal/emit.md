@@ -15,4 +15,7 @@ What is still down to timing always fails loudly:
   the next one appears, is taken as complete. A later write then fails the step.
 - The kernel merges two opens in a row into one report.
 
+It merges closes too, and a link is made without an open. Either stopped a series for good, so a file that seems to stay open is now
+looked at with a lease: see [emit-two-readers-stall-series](bugs/emit-two-readers-stall-series.md).
+
 Not seen: writes through a memory map, and a file that is made and removed in a new folder before that is watched.

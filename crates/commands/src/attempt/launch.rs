@@ -48,6 +48,7 @@ const INHERITED: &[&str] = &[
 
 pub struct Launched {
     pub process: Arc<Process>,
+    pub pid: u32,
     /// `stdin` if it is given, and then the named pipes.
     pub inputs: Vec<Input>,
     pub outputs: Vec<Output>,
@@ -143,7 +144,7 @@ async fn try_launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
         Err(error) => return Err(trouble("its pipes could not be made", error)),
     };
     let process = Arc::new(attempt.guard.launch(describe(attempt, step, argv, folder), ends));
-    Ok(process.started().await?.map(|pid| Launched { process, inputs, outputs, timer: timer.for_process(pid) }))
+    Ok(process.started().await?.map(|pid| Launched { process, pid, inputs, outputs, timer: timer.for_process(pid) }))
 }
 
 struct Pipes {

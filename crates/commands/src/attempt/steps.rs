@@ -15,8 +15,11 @@ use std::sync::Arc;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
-/// The statuses that a signal gives: 128 + N from a shell, and 256 - N from Python. 255 is a common plain failure.
-const SIGNALLED: std::ops::RangeInclusive<i64> = 129..=254;
+/// Whether a signal gives this status: 124 from `timeout`, 125 from `xargs`, 128 + N from a shell, and 256 - N from
+/// Python. 255 is a common plain failure.
+fn tells_of_signal(status: i64) -> bool {
+    matches!(status, 124 | 125 | 129..=254)
+}
 
 /// They may still carry what a step has left in its pipes.
 type PipeTasks = JoinSet<Step<()>>;
@@ -77,11 +80,11 @@ impl Attempt {
             if self.interrupted.initialized() {
                 return Err(CommandOutcome::Lost);
             }
-            let Launched { process, inputs, outputs, timer } = match launch(self, folder, step, argv).await {
+            let Launched { process, pid, inputs, outputs, timer } = match launch(self, folder, step, argv).await {
                 Err(super::KILLED) if self.abandoned.initialized() => break,
                 launched => launched?,
             };
-            cues.began(&process);
+            cues.began(&process, pid);
             for (input, feeds) in inputs.into_iter().zip(&mut feeds) {
                 tasks.spawn(input.run(self.clone(), process.clone(), feeds));
             }
@@ -118,7 +121,7 @@ impl Attempt {
         let end = match *result {
             _ if self.abandoned.initialized() => StepEnd::Stopped,
             Ok(status) if status == 0 || self.spec.check.is_some() => StepEnd::Passed,
-            Ok(status) | Err(CommandOutcome::Rejected(status)) if !SIGNALLED.contains(&status) => {
+            Ok(status) | Err(CommandOutcome::Rejected(status)) if !tells_of_signal(status) => {
                 StepEnd::Failed(left_open)
             }
             Ok(_) | Err(CommandOutcome::Rejected(_) | CommandOutcome::Failed(_)) => StepEnd::Killed,

@@ -23,7 +23,7 @@ pub enum Change {
     FolderMovedAway,
 }
 
-pub use system::{FolderWatch, has_writer};
+pub use system::{FolderWatch, has_writer, is_unused};
 
 #[cfg(target_os = "linux")]
 mod system {
@@ -40,21 +40,32 @@ mod system {
 
     /// Whether anybody has a file open for writing. False if its disk can't say.
     pub fn has_writer(path: &Path) -> bool {
+        try_lease(path, libc::F_RDLCK).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+    }
+
+    /// Whether nobody has a file open at all. False if its disk can't say.
+    pub fn is_unused(path: &Path) -> bool {
+        try_lease(path, libc::F_WRLCK).is_ok()
+    }
+
+    /// A read lease is refused while there is a writer, and a write lease while there is a reader too.
+    fn try_lease(path: &Path, kind: libc::c_int) -> io::Result<()> {
         const F_SETSIG: libc::c_int = 10;
+        if !path.symlink_metadata()?.is_file() {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
         let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        let open = || rustix::fs::open(path, flags, Mode::empty()).ok();
-        let Some(file) = path.symlink_metadata().is_ok_and(|it| it.is_file()).then(open).flatten() else {
-            return false;
-        };
+        let file = rustix::fs::open(path, flags, Mode::empty())?;
         // SAFETY: these calls take only numbers, and the descriptor is open.
         unsafe {
-            // A read lease is refused while there is a writer. One that comes meanwhile sends a signal that is ignored.
+            // One who opens it meanwhile sends a signal that is ignored.
             libc::fcntl(file.as_raw_fd(), F_SETSIG, libc::SIGURG);
-            let is_refused = libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, libc::F_RDLCK) != 0
-                && io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock;
+            if libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, kind) != 0 {
+                return Err(io::Error::last_os_error());
+            }
             libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, libc::F_UNLCK);
-            is_refused
         }
+        Ok(())
     }
 
     pub struct FolderWatch {
@@ -147,6 +158,10 @@ mod system {
     use super::*;
 
     pub fn has_writer(_path: &Path) -> bool {
+        false
+    }
+
+    pub fn is_unused(_path: &Path) -> bool {
         false
     }
 

@@ -10,6 +10,7 @@ mod privacy;
 mod unix;
 #[cfg(windows)]
 mod windows;
+mod writers;
 
 #[cfg(unix)]
 use unix as system;
@@ -17,13 +18,14 @@ use unix as system;
 use windows as system;
 
 pub use arrivals::{Arrival, ArrivalWatch};
-pub use changes::{Change, FolderWatch, has_writer};
+pub use changes::{Change, FolderWatch, has_writer, is_unused};
 pub use init::leave_an_init_behind;
 pub use privacy::{Exposure, conceal_memory, conceal_variables};
 pub use system::line::{EngineLine, GuardLine};
 pub use system::pipe::{NamedPipe, PipeEnd, PipeReader, PipeWriter};
 pub use system::trees::{ProcessTrees, kill_tagged, tree_cpu_time};
 pub use system::{create_new_private_dir, is_mount_point, is_shortage};
+pub use writers::{Writer, writers_of};
 
 /// The most pipe ends that one message can carry. Unix systems refuse at about 250.
 pub const MESSAGE_ENDS_MAX: usize = 128;

@@ -242,3 +242,73 @@ fn a_file_may_appear_in_a_folder_that_has_just_been_renamed() {
     folder.signal(run.pid(), Signal::CONT);
     assert_eq!(run.succeeds().text(), "1\n2\n");
 }
+
+/// Waits until the engine follows the process that runs this.
+const FOLLOWED: &str = r#"until grep -qs "^Pid:.$$\$" /proc/$ENGINE/fdinfo/* || ((SECONDS > 30)); do sleep 0.01; done"#;
+
+/// Only Linux 6.15 and later tell how another's child has ended.
+fn can_follow_writers() -> bool {
+    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    Vec::from_iter(release.split(['.', '-']).take(2).map(|part| part.trim().parse::<u32>().unwrap())) >= vec![6, 15]
+}
+
+#[test]
+fn a_file_whose_writer_was_killed_is_not_given_whatever_the_status() {
+    for (end, rest, expected) in [
+        ("kill -9 $$", "exit 2", "2.ts=two false"),
+        ("kill -SEGV $$", "sleep 0.5; echo four > 4.ts; exit 1", "2.ts=two 3.ts=three false"),
+        ("kill -9 $$", "true", "1.ts=one 2.ts=two 3.ts=three true"),
+        ("exit 1", "exit 2", "1.ts=one 2.ts=two false"),
+    ] {
+        let followed = if can_follow_writers() { FOLLOWED } else { return };
+        let call = format!(
+            r#"sh('''
+                export ENGINE=$(cut -d' ' -f4 /proc/$PPID/stat)
+                bash -c 'exec 3> 1.ts; echo one >&3; echo two > 2.ts; echo three > 3.ts; {followed}; {end}' || :
+                {rest}
+            ''', emit: ["*.ts"])"#
+        );
+        assert_eq!(given(&call), expected, "{end}; {rest}");
+    }
+}
+
+#[test]
+fn the_statuses_by_which_xargs_and_timeout_report_a_kill_count_as_one() {
+    for status in [124, 125] {
+        let call = format!("sh('''exec 3> 1.ts 4> 2.ts; echo half >&3; exit {status}''', emit: [\"*.ts\"])");
+        assert_eq!(given(&call), "false");
+    }
+}
+
+#[test]
+fn a_link_does_not_hold_up_its_series() {
+    for (link, content) in [("ln part 1.ts", "one "), ("ln part 1.ts; rm part", "one "), (": > e; ln e 1.ts; rm e", "")]
+    {
+        let script = format!("echo one > part; {link}; echo two > 2.ts; echo three > 3.ts");
+        assert_eq!(
+            given(&format!("sh('''{script}; exit 1''', emit: [\"*.ts\"])")),
+            format!("1.ts={content}2.ts=two false")
+        );
+    }
+    let body = r#"sh('''
+        ln -s elsewhere 1.ts; : > e; ln e 2.ts; exec 3> part; ln part 3.ts; echo > 4.ts
+        hold 2.ts; echo late >&3; exec 3>&-; hold 3.ts
+    ''', emit: ["*.ts"]).files | skip(1) | each(it => it.data | exec(["sh", "-c", "release {it.path}; cat"])) | stdout()"#;
+    assert_eq!(printed(body), "late\n\n");
+}
+
+#[test]
+fn closes_that_the_system_reports_as_one_do_not_hold_up_a_series() {
+    let body = r#"sh('''
+        echo one > 1.ts; exec 3< 1.ts; : > other; exec 4< 1.ts; hold start
+        exec 3<&- 4<&-; echo two > 2.ts; tally closed; hold seen
+    ''', emit: ["*.ts"]).files | each(it => it.data | sh('''release seen; cat''')) | stdout()"#;
+    let folder = Folder::new();
+    let mut run = folder.start_body(body, "--lease 10m");
+    run.until_held("start", 1);
+    folder.signal(run.pid(), Signal::STOP);
+    folder.release("start");
+    run.until_held("closed", 1);
+    folder.signal(run.pid(), Signal::CONT);
+    assert_eq!(run.succeeds().text(), "one\ntwo\n");
+}

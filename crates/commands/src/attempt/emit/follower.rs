@@ -1,7 +1,8 @@
 //! Decides which of the files that look complete are given, and in what order.
 //!
 //! A kill closes files too. So a file is given only once the guard has said, afterwards, that the command is undisturbed,
-//! or once its step has ended in a way that leaves no doubt.
+//! or once its step has ended in a way that leaves no doubt. One whose writer was seen to be killed is given only if its
+//! step passes.
 
 use super::tracker::Tracker;
 use crate::attempt::keep::Stamp;
@@ -16,9 +17,14 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
 
 /// For a writer's death to end its command.
 const LATE_CLOSE_WAIT: Duration = Duration::from_millis(100);
+/// Writers are looked for after a change, but no more often than this, and for at most a tenth of the time.
+const LOOK_EVERY_MIN: Duration = Duration::from_millis(10);
+/// A file may be closed with no change to show for it.
+const HELD_UP_LOOK_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(PartialEq)]
 pub enum StepEnd {
@@ -31,7 +37,8 @@ pub enum StepEnd {
 }
 
 pub enum Cue {
-    Began(Arc<Process>),
+    /// With its process id.
+    Began(Arc<Process>, u32),
     Ended(StepEnd, oneshot::Sender<()>),
     Accepted,
 }
@@ -45,8 +52,8 @@ impl Cues {
         (Self(sender), receiver)
     }
 
-    pub fn began(&self, process: &Arc<Process>) {
-        _ = self.0.send(Cue::Began(process.clone()));
+    pub fn began(&self, process: &Arc<Process>, pid: u32) {
+        _ = self.0.send(Cue::Began(process.clone(), pid));
     }
 
     /// Returns once nothing that a later step does can be taken for this one's.
@@ -118,6 +125,13 @@ fn ask(process: Arc<Process>, tracker: &Tracker) -> Question {
     })
 }
 
+/// Gives when the next look may be.
+fn look_for_writers(tracker: &mut Tracker, top: u32) -> Instant {
+    let start = Instant::now();
+    tracker.follow_writers(top);
+    start + LOOK_EVERY_MIN.max(start.elapsed() * 10)
+}
+
 /// Of the files that the guard hasn't vouched for, drops those that the step's end may have closed.
 fn drop_doubtful(tracker: &mut Tracker, end: &StepEnd) {
     let mut is_doubtful = vec![*end == StepEnd::Stopped; tracker.series_count()];
@@ -138,18 +152,27 @@ pub async fn follow(
 ) -> Step<()> {
     let mut turns = Turns { ready: vec![VecDeque::new(); tracker.series_count()], turn: 0, given };
     let (mut running, mut question, mut cue, mut have_all_passed) = (None, None::<Question>, None, true);
+    let (mut top, mut next_look) = (None, Instant::now());
     loop {
         let has_more;
-        (tracker, has_more) = with(tracker, Tracker::catch_up).await?;
+        let has_step_ended = matches!(cue, Some(Cue::Ended(..)));
+        (tracker, has_more) = with(tracker, move |tracker| tracker.catch_up(has_step_ended)).await?;
+        let is_look_put_off = top.is_some() && Instant::now() < next_look;
+        if let Some(top) = top.filter(|_| !is_look_put_off) {
+            (tracker, next_look) = with(tracker, move |tracker| Ok(look_for_writers(tracker, top))).await?;
+        }
         if let Some(lookout) = lookout.as_ref().filter(|_| !tracker.new_folders.is_empty()) {
             let sighted = lookout.relieve(&tracker.new_folders).await?;
             (tracker, ()) = with(tracker, |tracker| tracker.account_for(sighted)).await?;
         }
-        match cue.take_if(|cue| !has_more || matches!(cue, Cue::Began(_))) {
+        match cue.take_if(|cue| !has_more || matches!(cue, Cue::Began(..))) {
             None => {}
-            Some(Cue::Began(process)) => running = Some(process),
+            Some(Cue::Began(process, pid)) => {
+                (running, top) = (Some(process), Some(pid));
+                continue;
+            }
             Some(Cue::Ended(end, _noted)) => {
-                (running, question) = (None, None);
+                (running, top, question) = (None, None, None);
                 have_all_passed &= end == StepEnd::Passed;
                 drop_doubtful(&mut tracker, &end);
                 tracker.end_step(end == StepEnd::Passed);
@@ -174,9 +197,11 @@ pub async fn follow(
             biased;
             vouched = async { question.as_mut().expect("it is enabled").await }, if question.is_some() => {
                 question = None;
-                match vouched {
-                    Some(count) => tracker = turns.take(tracker, count, false).await?,
-                    None => running = None,
+                // A `live` command may never end.
+                let count = vouched.map(|count| if attempt.spec.live { count } else { tracker.count_uncut(count) });
+                running = running.filter(|_| count.is_some() && count == vouched);
+                if let Some(count) = count {
+                    tracker = turns.take(tracker, count, false).await?;
                 }
             }
             next = cues.recv(), if cue.is_none() => match next {
@@ -184,6 +209,8 @@ pub async fn follow(
                 next => cue = next,
             },
             () = async {}, if has_more => {}
+            () = sleep_until(next_look), if is_look_put_off => {}
+            () = sleep_until(next_look + HELD_UP_LOOK_EVERY), if top.is_some() && tracker.is_held_up() => {}
             changed = tracker.watch.changed() => changed.map_err(unfollowed)?,
         }
     }

@@ -1,6 +1,7 @@
 //! Sends the files that `emit` matches while the command runs.
 
 mod follower;
+mod kills;
 mod series;
 mod tracker;
 

@@ -1,4 +1,5 @@
-//! Decides which of one glob's files are complete. It goes only by the order of changes, so timing doesn't matter.
+//! Decides which of one glob's files are complete. It goes by the order of changes, so timing doesn't matter.
+//! Only a file that seems to stay open is looked at: a link is never opened, and the system merges closes that come in a row.
 
 use offshoot_os::supervise::Change;
 use std::collections::BTreeMap;
@@ -32,6 +33,8 @@ struct Unfinished {
     has_unseen_writer: bool,
     /// It has been created, and not yet opened.
     is_new: bool,
+    /// Nobody had it open when it was looked at, and no change has come since.
+    was_found_unused: bool,
     /// The step that is running has made it or written to it.
     is_fresh: bool,
     /// The last step to do so failed, so it is never given.
@@ -40,6 +43,12 @@ struct Unfinished {
     /// An earlier run may have left it.
     is_old: bool,
     number: u64,
+}
+
+impl Unfinished {
+    fn may_be_open(&self) -> bool {
+        self.opens > 0 || self.has_unseen_writer || self.is_new
+    }
 }
 
 pub struct Complete {
@@ -76,6 +85,12 @@ impl Series {
         self.unfinished.iter().filter(|(_, file)| !file.is_cut && !file.is_old).map(|(name, _)| name)
     }
 
+    /// The files that are open although they have a later one, each with its number.
+    pub fn overtaken(&self) -> impl Iterator<Item = (&Name, u64)> {
+        let earlier = self.unfinished.iter().rev().skip(1);
+        earlier.filter(|(_, file)| file.may_be_open()).map(|(name, file)| (name, file.number))
+    }
+
     /// For files whose folder has gone.
     pub fn forget(&mut self, has_gone: impl Fn(&Name) -> bool) {
         self.unfinished.retain(|name, _| !has_gone(name));
@@ -101,7 +116,7 @@ impl Series {
             (Change::Opened | Change::Written | Change::Closed | Change::ClosedByWriter, false) => {
                 let has_later = self.unfinished.last_key_value().is_some_and(|(last, _)| *last > name);
                 let Some(file) = self.unfinished.get_mut(&name) else { return Ok(()) };
-                file.is_new = false;
+                (file.is_new, file.was_found_unused) = (false, false);
                 file.opens = match change {
                     Change::Opened => file.opens + 1,
                     // It was opened before its folder was watched.
@@ -136,6 +151,30 @@ impl Series {
         }
     }
 
+    /// Whether the next file would be complete if it were closed.
+    pub fn is_held_up(&self) -> bool {
+        !self.is_held
+            && self.unfinished.len() > 1
+            && self.unfinished.values().next().is_some_and(Unfinished::may_be_open)
+    }
+
+    /// Call it once all changes so far have been noted. `is_unused` is asked about the file that holds the series up, with
+    /// its number and whether it has never been opened, and may not know. A yes counts at the next call, unless a
+    /// change has come between. Gives whether there should be such a call at once.
+    pub fn look_at_next(&mut self, is_unused: impl FnOnce(&Name, u64, bool) -> Option<bool>) -> bool {
+        let is_held_up = self.is_held_up();
+        let Some((name, file)) = self.unfinished.iter_mut().next().filter(|_| is_held_up) else { return false };
+        if file.was_found_unused {
+            (file.opens, file.has_unseen_writer, file.is_new) = (0, false, false);
+            return true;
+        }
+        let is_unused = is_unused(name, file.number, file.is_new);
+        // Its writer has it under another name.
+        file.was_closed_late |= file.is_new && is_unused == Some(false);
+        file.was_found_unused = is_unused == Some(true);
+        file.was_found_unused
+    }
+
     pub fn end_step(&mut self, has_passed: bool) {
         for file in self.unfinished.values_mut() {
             file.is_cut |= std::mem::take(&mut file.is_fresh) && !has_passed;
@@ -147,13 +186,7 @@ impl Series {
     pub fn next_complete(&mut self, has_succeeded: bool) -> Option<Complete> {
         loop {
             let (_, file) = self.unfinished.first_key_value()?;
-            if !has_succeeded
-                && (self.is_held
-                    || self.unfinished.len() == 1
-                    || file.opens > 0
-                    || file.has_unseen_writer
-                    || file.is_new)
-            {
+            if !has_succeeded && (self.is_held || self.unfinished.len() == 1 || file.may_be_open()) {
                 return None;
             }
             let (name, Unfinished { number, was_closed_late, is_cut, .. }) = self.unfinished.pop_first()?;

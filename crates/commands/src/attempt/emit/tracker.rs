@@ -1,23 +1,28 @@
 //! Follows a working folder, and sets aside each file that `emit` matches as soon as it appears. That is a hard link, so
 //! the command may remove a complete file although its reader is slow.
 
+use super::kills::Kills;
 use super::series::{Complete, Name, Series};
 use crate::attempt::keep::{Stamp, stamp_of};
 use bytes::Bytes;
 use offshoot_filetree::Glob;
 use offshoot_graph::CommandSpec;
 use offshoot_graph::Edition;
-use offshoot_os::supervise::{Change, FolderWatch, has_writer};
+use offshoot_os::supervise::{Change, FolderWatch, has_writer, is_unused};
 use offshoot_os::{file_identity, file_mode, path_bytes, path_from_bytes};
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 /// Setting a file aside is slower than making one, and the system's queue is short. So changes wait here.
 const BACKLOG_MAX: usize = 100_000;
 const CHANGES_PER_REFILL: usize = 32;
 const REFILLS_PER_CALL: usize = 32;
+
+/// A file that isn't a link is opened within this time of its creation.
+const OPENING_TIME_MAX: Duration = Duration::from_secs(1);
 
 const OTHER_MODE: &str = "got another mode after it, or a file in it, was complete";
 const TOO_SOON: &str = "was removed or renamed too soon";
@@ -62,6 +67,7 @@ pub struct Tracker {
     /// In the order that they became so, each with the number of its series. A change under another name shows only
     /// in the stamp.
     pub complete: VecDeque<(usize, Complete, Stamp)>,
+    pub kills: Kills,
     /// Those that have appeared since the last [`Self::account_for`].
     pub new_folders: Vec<PathBuf>,
     /// The files that have been set aside since the first of those.
@@ -102,6 +108,7 @@ impl Tracker {
         let (watch, (complete, folder_modes, numbered, backlog, listed, maybe_open)) =
             (FolderWatch::new()?, Default::default());
         let mut tracker = Self {
+            kills: Kills::default(),
             new_folders: Vec::new(),
             found_since: HashSet::new(),
             copies: patterns.iter().map(|_| Vec::new()).collect(),
@@ -125,7 +132,7 @@ impl Tracker {
         if !spec.cache_folders.is_empty() {
             tracker.series.iter_mut().for_each(Series::hold_if_begun);
         }
-        while tracker.catch_up()? {}
+        while tracker.catch_up(false)? {}
         Ok(tracker)
     }
 
@@ -138,14 +145,17 @@ impl Tracker {
     }
 
     /// Takes some of the changes, and gives whether there may be more.
-    pub fn catch_up(&mut self) -> io::Result<bool> {
+    pub fn catch_up(&mut self, has_step_ended: bool) -> io::Result<bool> {
         for _ in 0..REFILLS_PER_CALL {
             if self.backlog.len() < BACKLOG_MAX {
                 match self.watch.take()? {
                     Some(changes) => changes.into_iter().for_each(|(path, change)| self.add_to_backlog(path, change)),
                     None if self.backlog.is_empty() => {
                         self.listed.clear();
-                        return self.advance(false).map(|()| false);
+                        self.advance(false)?;
+                        if !self.look_at_next_files(has_step_ended) {
+                            return Ok(false);
+                        }
                     }
                     None => {}
                 }
@@ -159,6 +169,26 @@ impl Tracker {
             }
         }
         Ok(true)
+    }
+
+    pub fn is_held_up(&self) -> bool {
+        self.series.iter().any(Series::is_held_up)
+    }
+
+    /// As [`Series::look_at_next`].
+    fn look_at_next_files(&mut self, has_step_ended: bool) -> bool {
+        let look = |name: &Name, number: u64, is_new: bool| {
+            // By its other name, so that this look isn't reported.
+            let link = self.aside.join(number.to_string()).join(path_from_bytes(&name.path));
+            if !is_new {
+                return is_unused(&link).then_some(true);
+            }
+            let metadata = link.symlink_metadata().ok()?;
+            let is_young = metadata.modified().is_ok_and(|time| time.elapsed().is_ok_and(|it| it < OPENING_TIME_MAX));
+            let may_yet_be_opened = !has_step_ended && metadata.is_file() && metadata.len() == 0 && is_young;
+            (!may_yet_be_opened).then(|| !has_writer(&link))
+        };
+        self.series.iter_mut().map(|series| series.look_at_next(look)).filter(|&is_due| is_due).count() > 0
     }
 
     fn add_to_backlog(&mut self, path: PathBuf, change: Change) {
@@ -208,6 +238,20 @@ impl Tracker {
             }
         }
         Ok(())
+    }
+
+    /// Follows the writers of the files that their deaths would make look complete. `top` is the step's process.
+    pub fn follow_writers(&mut self, top: u32) {
+        let links = self.series.iter().flat_map(Series::overtaken);
+        let links = links.map(|(name, number)| self.link(number, &path_from_bytes(&name.path)));
+        let inodes = Vec::from_iter(links.filter_map(|link| Some(file_identity(&link.symlink_metadata().ok()?).inode)));
+        self.kills.follow(&inodes, top);
+    }
+
+    /// How many of the first `count` complete files come before one whose writer was killed.
+    pub fn count_uncut(&mut self, count: usize) -> usize {
+        let cut = self.kills.cut_files();
+        self.complete.iter().take(count).take_while(|(_, file, _)| !cut.contains(&file.inode)).count()
     }
 
     /// Takes the first `count` of the complete files. Gives the series, number and stamp of each that can go now.
@@ -276,6 +320,9 @@ impl Tracker {
 
     /// Call it when it has caught up.
     pub fn end_step(&mut self, has_passed: bool) {
+        let mut kills = std::mem::take(&mut self.kills);
+        let cut = kills.cut_files();
+        self.complete.retain(|(_, file, _)| has_passed || !cut.contains(&file.inode));
         self.series.iter_mut().for_each(|series| series.end_step(has_passed));
     }
 

@@ -94,7 +94,7 @@ impl Attempt {
     }
 
     async fn start_worker(&self, folder: &Folder, argv: &[Bytes], kind: Kind) -> Step<Worker> {
-        let launch::Launched { process, mut inputs, mut outputs, timer } =
+        let launch::Launched { process, mut inputs, mut outputs, timer, .. } =
             launch::launch(self, folder, 0, argv).await?;
         let (stdin, stdout, stderr) = (inputs.remove(0).pipe, outputs.remove(0).pipe, outputs.remove(0).pipe);
         let noted_beside =

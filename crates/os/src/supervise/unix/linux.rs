@@ -6,7 +6,7 @@ use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use std::ops::RangeInclusive;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -98,26 +98,42 @@ pub fn survivor(pid: Pid, engines_pipes: &[u64]) -> Option<Survivor> {
         name: String::from_utf8_lossy(fs::read(format!("/proc/{pid}/comm")).ok()?.trim_ascii()).into(),
         is_running: fields.starts_with(['R', 'D']),
         cpu_time: cpu_time(pid)?,
+        written_files: written_files(pid).collect(),
         ..Survivor::default()
     };
-    for entry in fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten() {
-        let link = entry.path();
-        let Some((kind, inode)) = file_behind(&link) else { continue };
-        // The link's own mode says how the file was opened.
-        let mode = entry.metadata().map_or(0, |metadata| metadata.mode());
-        survivor.written_files.extend((kind == FileType::RegularFile && mode & 0o200 != 0).then_some(inode));
+    for OpenFile { link, kind, inode, mode } in open_files(pid) {
         let Some(pipe) = Some(inode).filter(|pipe| kind == FileType::Fifo && !engines_pipes.contains(pipe)) else {
             continue;
         };
         survivor.writes.extend((mode & 0o200 != 0).then_some(pipe));
         let has_name = || fs::read_link(&link).is_ok_and(|target| target.is_absolute());
-        if mode & 0o400 != 0 && (entry.file_name() == "0" || has_name()) {
+        if mode & 0o400 != 0 && (link.ends_with("0") || has_name()) {
             survivor.reads.push(pipe);
             let opened = rustix::fs::open(&link, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty());
             survivor.has_unread_input |= opened.and_then(rustix::io::ioctl_fionread).is_ok_and(|bytes| bytes > 0);
         }
     }
     Some(survivor)
+}
+
+/// The inodes of the plain files that it has open for writing.
+pub fn written_files(pid: Pid) -> impl Iterator<Item = u64> {
+    open_files(pid).filter(|it| it.kind == FileType::RegularFile && it.mode & 0o200 != 0).map(|it| it.inode)
+}
+
+struct OpenFile {
+    link: PathBuf,
+    kind: FileType,
+    inode: u64,
+    /// The link's own, which says how the file was opened.
+    mode: u32,
+}
+
+fn open_files(pid: Pid) -> impl Iterator<Item = OpenFile> {
+    fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten().filter_map(|entry| {
+        let (kind, inode) = file_behind(&entry.path())?;
+        Some(OpenFile { link: entry.path(), kind, inode, mode: entry.metadata().map_or(0, |it| it.mode()) })
+    })
 }
 
 /// It doesn't ask a file's server, which may never answer.
@@ -136,7 +152,7 @@ pub fn move_pages(from: &OwnedFd, to: &OwnedFd, bytes_max: usize) -> io::Result<
 }
 
 /// The fields of `stat` from the state on. The name before them may hold any bytes.
-fn statistics(pid: Pid) -> Option<String> {
+pub fn statistics(pid: Pid) -> Option<String> {
     Some(String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/stat")).ok()?).rsplit_once(") ")?.1.to_owned())
 }
 

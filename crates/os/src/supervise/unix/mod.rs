@@ -4,7 +4,7 @@ pub mod trees;
 
 #[cfg_attr(target_os = "linux", path = "linux.rs")]
 #[cfg_attr(target_os = "macos", path = "macos.rs")]
-mod kernel;
+pub(super) mod kernel;
 
 pub use kernel::is_mount_point;
 
