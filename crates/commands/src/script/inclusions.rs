@@ -3,11 +3,11 @@
 //! The command's words are put in an array. A function hands them to this same program, which prints shell code that
 //! replaces them with words for the wrapped text. They go on its input, since they may hold secrets.
 
+use super::own_name::Naming;
 use super::scan::{Inclusion, OWN_NAME, outline};
-use super::{Part, Rules, WATCH, has, wrapped};
+use super::{Edit, Part, Rules, WATCH, has, wrapped};
 use offshoot_os::{path_bytes, path_from_bytes};
 use std::io::{self, Read, Write};
-use std::ops::Range;
 use std::path::PathBuf;
 
 /// A plain assignment would take the status of a `$(...)` among the words.
@@ -21,10 +21,9 @@ const PIPED: &[u8] = b"/dev/fd/61";
 const SIGNALS_JOBS: &str = "_sh_signals_jobs";
 const LENIENT: &str = "_sh_lenient";
 
-/// As [`wrapped`] takes them.
-pub fn edits(script: &[u8], Inclusion { prefix, end, is_piped, .. }: &Inclusion) -> [(Range<usize>, u8, Vec<u8>); 2] {
+pub fn edits(prefix_text: &[u8], Inclusion { prefix, end, is_piped, .. }: &Inclusion) -> [Edit; 2] {
     let (word, redirection) = if *is_piped { (PIPED, &b"61< "[..]) } else { Default::default() };
-    let after = [word, HOOK, &script[prefix.clone()], RUN, redirection].concat();
+    let after = [word, HOOK, prefix_text, RUN, redirection].concat();
     [(prefix.clone(), 5, START.into()), (*end..*end, 0, after)]
 }
 
@@ -80,23 +79,26 @@ fn replacement(words: &[&[u8]]) -> Option<Vec<u8>> {
         }
         [_, b"--", name, arguments @ ..] | [_, name, arguments @ ..] => {
             let ((file, text), is_piped) = (sourced(name)?, *name == PIPED);
-            let mut naming = Vec::new();
+            let (mut setting, mut path) = (Vec::new(), String::from("/dev/fd/62"));
             let new = match if_changed(&text, Part::Included) {
                 new if is_piped => new.unwrap_or(text),
                 None => return Some(Vec::new()),
                 Some(new) if has(&text, OWN_NAME) == 0 => new,
-                // Only a file that is read under its name has that everywhere. The watch makes up for all but substitutions.
-                Some(_) if is_lenient || outline(&text).map_or(true, |it| it.substitutions.is_empty()) => return None,
                 Some(_) => {
-                    let variable = format!("_sh_file_{:x}", offshoot_filetree::path_hash(path_bytes(&file)));
-                    naming = [variable.as_bytes(), b"=(", &quoted(path_bytes(&file)), b"); "].concat();
-                    if_changed(&text, Part::Sourced(&variable)).filter(|new| has(new, OWN_NAME) == 0)?
+                    // Only a file that is read under its name has that everywhere. The watch makes up for all but substitutions.
+                    let outline = outline(&text).ok().filter(|it| !is_lenient && !it.substitutions.is_empty())?;
+                    let naming = Naming::new(path_bytes(&file));
+                    setting = naming.setting(&quoted(path_bytes(&file)));
+                    if outline.own_names.iter().any(|name| name.subscript_end.is_some()) {
+                        path = naming.alias();
+                    }
+                    if_changed(&text, Part::Sourced(&naming))?
                 }
             };
             // In an array it is neither traced by `set -x` nor exported by `set -a`.
             let text = [b"_sh_text=(", &all_quoted(&[&[&new[..]], arguments].concat())[..], b"); "].concat();
-            let command = br#"_sh_words=(eval '. /dev/fd/62 "${_sh_text[@]:1}" 62<<<"${_sh_text[0]}"')"#;
-            return Some([&naming, &text[..], command].concat());
+            let command = format!(r#"_sh_words=(eval '. {path} "${{_sh_text[@]:1}}" 62<<<"${{_sh_text[0]}}"')"#);
+            return Some([&setting, &text[..], command.as_bytes()].concat());
         }
         _ => return None,
     };

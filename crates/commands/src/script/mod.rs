@@ -5,6 +5,7 @@
 //! turns SIGPIPE into success. No line moves. See `journal/pipelines.md`.
 
 mod inclusions;
+mod own_name;
 mod scan;
 mod substitutions;
 
@@ -13,8 +14,10 @@ pub use substitutions::{Author, READER_NAME, may_leave_note, take_note};
 
 use bytes::Bytes;
 use offshoot_graph::Edition;
+use own_name::Naming;
 use scan::{Outline, Stop};
 use std::ops::Range;
+use substitutions::Role;
 
 /// Makes `$(a; b)` stop if `a` fails. Bash has had it since 4.4.
 const STRICT_SUBSTITUTIONS: &str = "shopt -s inherit_errexit 2>&- || :; ";
@@ -61,14 +64,17 @@ pub fn argv(edition: Edition, author: Author, script: &[u8]) -> Result<Vec<Bytes
     Ok(["bash", "-e", "-o", "pipefail", "-c"].map(Bytes::from).into_iter().chain([text.into()]).collect())
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 enum Part<'a> {
     /// It starts with what its wrappers need, and those of any text that it includes.
     Whole(Author),
     Included,
-    /// With the variable that holds the file's name, since it won't be read under that.
-    Sourced(&'a str),
+    /// A file that may ask for its name.
+    Sourced(&'a Naming),
 }
+
+/// A part of the script, a number that orders what meets at one place, and what replaces that part.
+type Edit = (Range<usize>, u8, Vec<u8>);
 
 /// Whether it may signal a job's early stages, as `kill %1`, `kill $(jobs -p)` and `pkill -P $$` do. `$!` is the last.
 fn signals_jobs(script: &[u8]) -> bool {
@@ -94,15 +100,16 @@ fn wrapped(script: &[u8], part: Part<'_>, rules: Rules) -> Result<Vec<u8>, Strin
             ));
         }
     };
-    let Outline { early_stages, mut inclusions, substitutions, own_names, mut is_partial } = outline;
+    let Outline { early_stages, mut inclusions, mut substitutions, tested_sources, own_names, mut is_partial } =
+        outline;
     if rules.is_lenient {
         is_partial |= inclusions.iter().any(|it| it.is_piped);
         inclusions.retain(|it| it.is_plain && !it.is_piped);
+        substitutions.retain(|inside| !tested_sources.contains(&inside.start));
     }
     // A signal to a job would hit its wrappers, and not its programs.
     let rules = Rules { signals_jobs: !rules.is_lenient && (rules.signals_jobs || signals_jobs(script)), ..rules };
-    // Each is a part of the script, a number that orders what meets at one place, and what replaces that part.
-    let mut edits: Vec<(Range<usize>, u8, Vec<u8>)> = vec![(script.len()..script.len(), 7, Vec::new())];
+    let mut edits: Vec<Edit> = Vec::new();
     let mut replace = |place, order, parts: &[&str]| edits.push((place, order, parts.concat().into()));
     for stage in early_stages.iter().filter(|stage| !(stage.is_job && rules.signals_jobs)) {
         let Range { start, end } = stage.text;
@@ -115,15 +122,23 @@ fn wrapped(script: &[u8], part: Part<'_>, rules: Rules) -> Result<Vec<u8>, Strin
     for &Range { start, end } in &substitutions {
         let is_lone_input = scan::is_lone_input(&script[start..end]);
         replace(start..start, 2, &[STAGE_START, if is_lone_input { "command cat " } else { "" }]);
-        replace(end..end, 3, &substitutions::end(script[start - 2] == b'>', rules));
+        let role = match script[start - 2] {
+            b'>' => Role::Reader,
+            _ if tested_sources.contains(&start) => Role::TestedSource,
+            _ => Role::Writer,
+        };
+        replace(end..end, 3, &substitutions::end(role, rules));
     }
-    if let Part::Sourced(variable) = part {
-        let stays = |name: &Range<usize>| !inclusions.iter().any(|it| it.prefix.contains(&name.start));
-        own_names.into_iter().filter(stays).for_each(|name| replace(name, 6, &[variable]));
+    let mut renamings = match part {
+        Part::Sourced(naming) => Vec::from_iter(own_names.iter().flat_map(|name| naming.edits(name))),
+        _ => Vec::new(),
+    };
+    for inclusion in &inclusions {
+        let moved = renamings.extract_if(.., |(place, ..)| inclusion.prefix.contains(&place.start));
+        edits.extend(inclusions::edits(&edited(script, inclusion.prefix.clone(), moved.collect()), inclusion));
     }
-    edits.extend(inclusions.iter().flat_map(|inclusion| inclusions::edits(script, inclusion)));
-    edits.sort_by_key(|(place, order, _)| (place.start, *order));
-    let (mut text, mut copied) = (Vec::new(), 0);
+    edits.extend(renamings);
+    let mut text = Vec::new();
     if let Part::Whole(author) = part {
         let may_substitute = !substitutions.is_empty() || !inclusions.is_empty();
         text.extend(if may_substitute { author.prelude() } else { String::new() }.bytes());
@@ -131,11 +146,19 @@ fn wrapped(script: &[u8], part: Part<'_>, rules: Rules) -> Result<Vec<u8>, Strin
         text.extend(if inclusions.is_empty() { Vec::new() } else { inclusions::hook(rules) });
     }
     text.extend(if is_partial { WATCH } else { "" }.bytes());
+    text.extend(edited(script, 0..script.len(), edits));
+    Ok(text)
+}
+
+fn edited(script: &[u8], part: Range<usize>, mut edits: Vec<Edit>) -> Vec<u8> {
+    edits.sort_by_key(|(place, order, _)| (place.start, *order));
+    let (mut text, mut copied) = (Vec::new(), part.start);
     for (place, _, new) in edits {
         text.extend([&script[copied..place.start], &new].concat());
         copied = place.end;
     }
-    Ok(text)
+    text.extend(&script[copied..part.end]);
+    text
 }
 
 #[cfg(all(test, unix))]

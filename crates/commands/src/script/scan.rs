@@ -15,8 +15,9 @@ pub struct Outline {
     pub inclusions: Vec<Inclusion>,
     /// The inside of each `<(...)` and `>(...)`.
     pub substitutions: Vec<Range<usize>>,
-    /// Each [`OWN_NAME`] that is expanded to the name of the file that it stands in.
-    pub own_names: Vec<Range<usize>>,
+    /// Where those start that a command sources whose status is tested.
+    pub tested_sources: Vec<usize>,
+    pub own_names: Vec<OwnName>,
     /// Whether it may run pipelines that none of those leads to.
     pub is_partial: bool,
 }
@@ -36,6 +37,17 @@ pub struct Stage {
     pub joins_stderr: bool,
     /// Its pipeline is followed by `&`.
     pub is_job: bool,
+}
+
+/// An expansion that may give the name of the file that it stands in.
+#[derive(PartialEq)]
+pub struct OwnName {
+    /// Of [`OWN_NAME`].
+    pub start: usize,
+    /// Where its `]` is, unless it is of element 0.
+    pub subscript_end: Option<usize>,
+    /// No operator follows that.
+    pub is_whole: bool,
 }
 
 /// An `eval`, `source` or `trap`.
@@ -176,6 +188,7 @@ impl<'t> Scanner<'t> {
             self.outline.early_stages.retain(|stage| stage.text.start < start);
             self.outline.inclusions.retain(|inclusion| inclusion.prefix.start < start);
             self.outline.substitutions.retain(|inside| inside.start < start);
+            self.outline.own_names.retain(|name| name.start < start);
             self.outline.is_partial = true;
         }
         (self.text, self.awaited, self.at) = (whole, awaited, end);
@@ -234,16 +247,17 @@ impl<'t> Scanner<'t> {
     }
 
     /// Bash turns `-e` off for the words of a command whose status is tested, but not for its redirections. A wrapper
-    /// there fails the script, which is right unless that says `|| true`: the test would never see the failure. What is
-    /// sourced was written as a word.
+    /// there fails the script, which is right unless that says `|| true`: the test would never see the failure. Only
+    /// a `source` can be made to see it.
     fn spare_redirections(&mut self, from: usize) {
         let next = self.rest().strip_prefix(b"||").and_then(|rest| rest.trim_ascii_start().split(ends_word).next());
         let is_ignored = matches!(next, Some(b"true" | b":"));
         let inside = self.redirected.partition_point(|&(start, _)| start < from);
         let spared = self.redirected.extract_if(inside.., |&mut (_, is_sourced)| is_sourced || is_ignored);
-        let spared = Vec::from_iter(spared.map(|(start, _)| start));
+        let (sourced, spared): (Vec<_>, Vec<_>) = spared.partition(|&(_, is_sourced)| is_sourced);
+        self.outline.tested_sources.extend(sourced.into_iter().map(|(start, _)| start));
         if !spared.is_empty() {
-            self.outline.substitutions.retain(|inside| !spared.contains(&inside.start));
+            self.outline.substitutions.retain(|inside| !spared.contains(&(inside.start, false)));
         }
     }
 
@@ -294,6 +308,12 @@ impl<'t> Scanner<'t> {
         };
         if !may_hold_code {
             return Ok(());
+        } else if name == "eval" {
+            // It will expand these however they are quoted.
+            let named = (prefix.end..prefix.end + words.len()).filter_map(|at| own_name(self.text, at));
+            let known = &self.outline.own_names;
+            let quoted = Vec::from_iter(named.filter(|it| it.subscript_end.is_none() && !known.contains(it)));
+            self.outline.own_names.extend(quoted);
         }
         let is_sole_argument =
             |inside: &Range<usize>| inside.start == arguments + 2 && words_end == Some(inside.end + 1);
@@ -528,7 +548,7 @@ impl<'t> Scanner<'t> {
 
     /// One byte, escape, quotation or expansion.
     fn unit(&mut self, quoted: bool) -> Scanned {
-        self.note_own_name();
+        self.outline.own_names.extend(own_name(self.text, self.at));
         let (length, scan): (usize, fn(&mut Self) -> Scanned) = match self.rest() {
             [] => return Err(Stop::Unknown),
             [b'\\', _, ..] | [b'$', b'$', ..] => (2, |_| Ok(())),
@@ -543,17 +563,6 @@ impl<'t> Scanner<'t> {
         };
         self.at += length;
         self.nested(scan)
-    }
-
-    fn note_own_name(&mut self) {
-        let [b'$', rest @ ..] = self.rest() else { return };
-        let brace = usize::from(rest.starts_with(b"{"));
-        let Some(after) = rest[brace..].strip_prefix(OWN_NAME.as_bytes()) else { return };
-        let is_other_element = brace == 1 && after.starts_with(b"[") && !after.starts_with(b"[0]");
-        if !is_other_element && !after.first().copied().is_some_and(is_in_name) {
-            let start = self.at + 1 + brace;
-            self.outline.own_names.push(start..start + OWN_NAME.len());
-        }
     }
 
     fn substitution(&mut self) -> Scanned {
@@ -592,4 +601,22 @@ impl<'t> Scanner<'t> {
 fn is_assigned_index(text: &[u8]) -> bool {
     let end = text.iter().position(|byte| b"[]\n".contains(byte)).unwrap_or(text.len());
     text[end..].starts_with(b"]=") || text[end..].starts_with(b"]+=")
+}
+
+fn own_name(text: &[u8], at: usize) -> Option<OwnName> {
+    let rest = text.get(at..)?.strip_prefix(b"$")?;
+    let opening = ["{#", "{", ""].into_iter().find(|opening| rest.starts_with(opening.as_bytes()))?;
+    let (start, after) = (at + 1 + opening.len(), rest[opening.len()..].strip_prefix(OWN_NAME.as_bytes())?);
+    if opening.is_empty() || !after.starts_with(b"[") || after.starts_with(b"[0]") {
+        let name = OwnName { start, subscript_end: None, is_whole: false };
+        return (!after.first().copied().is_some_and(is_in_name)).then_some(name);
+    }
+    let mut open = 0;
+    let length = after.iter().take_while(|&&byte| byte != b'\n').position(|&byte| {
+        open += i32::from(byte == b'[') - i32::from(byte == b']');
+        open == 0
+    })?;
+    let is_whole = opening == "{" && after[length..].starts_with(b"]}");
+    let name = OwnName { start, subscript_end: Some(start + OWN_NAME.len() + length), is_whole };
+    (is_whole || !matches!(after[..length], [b'[', b'@' | b'*'])).then_some(name)
 }

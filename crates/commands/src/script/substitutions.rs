@@ -22,10 +22,22 @@ const PRELUDE: &str = concat!(
 /// What the wrapper of a `>(...)` calls its process, by which the guard knows that it is no daemon.
 pub const READER_NAME: &str = "sh-reader";
 
+/// Ends the text of a failed [`Role::TestedSource`], which may stop in the middle of a line or a list.
+const RETURN: &str =
+    "builtin printf '\\n\\n:\\nbuiltin return %d\\n' $_sh_status; builtin exit $_sh_status; } 2>&-; } ";
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Role {
+    Reader,
+    Writer,
+    /// Its failure is that of the `source` that reads it, for the script to handle.
+    TestedSource,
+}
+
 /// Follows the body of a stage's wrapper. A lost reader and the script's own `kill $!` are no failures. Nor is the
 /// guard's SIGKILL for a `<(...)` that is left after the shell's exit. The `false` finds out whether `-e` holds here, which
 /// it doesn't in a condition. An exported function has no note to write.
-pub(super) fn end(is_reader: bool, rules: Rules) -> Vec<&'static str> {
+pub(super) fn end(role: Role, rules: Rules) -> Vec<&'static str> {
     let start = ") <&0 & { _sh_killed=; builtin trap '_sh_killed=1; builtin kill $!' TERM; ";
     let forgiven = if rules.is_lenient { "[[ $_sh_status = 14[13] ]]" } else { rules.lost_reader() };
     let wait = [
@@ -36,11 +48,10 @@ pub(super) fn end(is_reader: bool, rules: Rules) -> Vec<&'static str> {
     let tell = "case ${_sh_note:+noted}$(builtin trap - ERR; builtin false; builtin echo lax) in noted) \
         builtin echo $_sh_status >> \"$_sh_note\"; builtin kill -URG $$;; esac; builtin exit $_sh_status; } 2>&-; } ";
     let naming = ["builtin printf ", READER_NAME, " 2>/dev/null >| /proc/self/comm || :; "];
-    match is_reader && !rules.is_lenient {
-        true => [&[start][..], &naming, &wait, &[tell]].concat(),
-        false => {
-            [&[start][..], &wait, &["((_sh_status != 137)) || builtin kill -0 $$ || builtin exit; ", tell]].concat()
-        }
+    match role {
+        Role::Reader if !rules.is_lenient => [&[start][..], &naming, &wait, &[tell]].concat(),
+        Role::TestedSource => [&[start][..], &wait, &[RETURN]].concat(),
+        _ => [&[start][..], &wait, &["((_sh_status != 137)) || builtin kill -0 $$ || builtin exit; ", tell]].concat(),
     }
 }
 

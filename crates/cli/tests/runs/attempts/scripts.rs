@@ -76,10 +76,10 @@ fn sourced_text_is_not_traced_or_exported() {
 
 #[test]
 fn a_file_that_asks_for_its_name_gets_it_and_is_strict() {
-    let names = "f() { echo $BASH_SOURCE; }; echo ${BASH_SOURCE[0]%b} \"${BASH_SOURCE##*/}\"";
+    let names = "f() { echo $BASH_SOURCE; }; echo ${BASH_SOURCE[0]%b} \"${BASH_SOURCE##*/}\" '$BASH_SOURCE'";
     let script = "echo ': $BASH_SOURCE <(:)' > other; . ./lib; . ./other; f";
     let printed = run(script, &format!("{names}; cat <(:)"), "succeeded");
-    assert_eq!(printed.text(), "./li lib\n./lib\n");
+    assert_eq!(printed.text(), "./li lib $BASH_SOURCE\n./lib\n");
     for other_form in ["eval 'echo ${BASH_SOURCE[0]}'", "echo ${BASH_SOURCE[-1]}"] {
         assert_eq!(run(". ./lib", &format!("{other_form}; cat <(:)"), "succeeded").text(), "./lib\n");
     }
@@ -149,5 +149,48 @@ fn a_script_may_handle_the_failure_of_what_it_sources_or_redirects() {
         "for a in b; do cat < <(exit 3); done",
     ] {
         run(&format!("{script}; echo end"), "", "failed");
+    }
+}
+
+#[test]
+fn a_file_is_strict_and_sees_what_bash_shows_however_it_mentions_its_name() {
+    let script = "set -u; g() { . ./lib; }; g; g; echo end";
+    for library in [
+        "# No BASH_SOURCE here.",
+        "echo \"no BASH_SOURCE\" '${BASH_SOURCE[1]}' \\$BASH_SOURCE",
+        "f() { echo ${BASH_SOURCE[1]} \"${BASH_SOURCE[2]}\" ${#BASH_SOURCE[@]} ${#BASH_SOURCE[1]} ${#BASH_SOURCE}; }; f",
+        "f() { false || echo \"${BASH_SOURCE[1]##*/} ${BASH_SOURCE[1]%/*} ${BASH_SOURCE[9]-none} $?\"; }; f; f",
+        "f() { i=0; a=(1); echo ${BASH_SOURCE[i++]} ${BASH_SOURCE[$i + ${a[0]}]:-x} ${BASH_SOURCE[${#BASH_SOURCE[@]}-2]}; }; f",
+        "printf '<%s>' \"${BASH_SOURCE[@]}\" \"${BASH_SOURCE[*]}\" ${!BASH_SOURCE[@]}; cat <<END\n${BASH_SOURCE[-2]}\nEND",
+        "eval 'echo ${BASH_SOURCE[0]} | cat' \"; echo $BASH_SOURCE \\$BASH_SOURCE\"",
+        "f() { echo \"ran${BASH_SOURCE[5]:-}\"; }; export -f f; bash -euc f",
+        "[[ ${BASH_SOURCE[-2]} = ./lib ]] && A=${BASH_SOURCE[1]} eval 'echo $A'",
+    ] {
+        let folder = Folder::new();
+        let start = |rest: &str| {
+            folder.write("in/lib", format!("{library}\n{rest}\n"));
+            folder.start_body(&format!("sh('''{script}''', files: read_files(\"in/*\")) | stdout()"), "")
+        };
+        assert_eq!(start(UNPACK).ends("failed").outcome["exit_code"], 3, "{library}");
+        let ours = start("cat <(:)").succeeds();
+        let plain = folder.command("bash").args(["-ec", script]).current_dir(folder.path("in")).output().unwrap();
+        assert_eq!(ours.text(), str::from_utf8(&plain.stdout).unwrap(), "{library}");
+    }
+}
+
+#[test]
+fn a_tested_source_fails_if_what_makes_its_text_does() {
+    for text in ["echo A=1", "printf A=1", r"printf 'A=1 \\'", "printf 'true ||'", "echo 'A=\"1'", "echo 'f() {'"] {
+        let script = format!("source <({text}; exit 3) || exit 7; echo end");
+        assert_eq!(run(&script, "", "failed").outcome["exit_code"], 7, "{script}");
+    }
+    for (script, printed) in [
+        (". <(echo A=1; exit 3) || echo $? $A", "3 1\n"),
+        ("if ! . <(echo A=1; false; echo B=2); then echo no $B; fi", "no\n"),
+        ("PATH=$PATH . <(exit 3) && echo yes; echo end", "end\n"),
+        ("f() { . <(echo A=1; exit 3) || true; echo $A; }; f; export -f f; bash -ec f", "1\n1\n"),
+        (". <(echo A=1) && . <(yes B=2 | head -1) || exit 1; echo $A $B", "1 2\n"),
+    ] {
+        assert_eq!(run(script, "", "succeeded").text(), printed, "{script}");
     }
 }
