@@ -10,8 +10,8 @@ false result, which `resume` never mends.
 **Cause.** Only Offshoot's own writes were taken for the disk's trouble.
 
 **Fix.** After any result but status 0, 256 KiB are written in the attempt's folder, and a full or read-only disk ends the
-run by name. Since programs often remove their files when they fail, the disk is also looked at four times a second. A
-command that fills and empties it between two looks isn't noticed: the system keeps no record of a refused write.
+run by name. Since programs often remove their files when they fail, the disk is also looked at four times a second. What
+remained is [full-scratch-tidy-command-caught](full-scratch-tidy-command-caught.md).
 
 **Test.** `attempts::forced_ends::a_failure_on_a_full_scratch_disk_is_never_caught`, in `crates/cli/tests/runs`.
 

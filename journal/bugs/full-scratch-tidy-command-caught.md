@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** The disk was full only between two looks.
 
 **Fix.** A failure is also the disk's if the command logged `No space left on device` and the disk was seen with under 1 GiB
-free. A command that tidies up and says nothing, or says it in another language, is still missed.
+free. What remained is [full-scratch-unnoticed](full-scratch-unnoticed.md).
 
 **Test.** `attempts::forced_ends::a_full_scratch_disk_is_blamed_though_the_command_has_tidied_up`, in
 `crates/cli/tests/runs`.

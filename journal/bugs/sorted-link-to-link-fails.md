@@ -1,9 +1,10 @@
 # sorted-link-to-link-fails
 
-Status: open
+Status: fixed
 
 - **Found by** a model, testing the fixes of 0.2.0.
-- **How it shows.** After `sort_by`, an archive with a hard link to another hard link fails the run, though `tar x` and
-  a plain `untar` unpack it.
-- **Tried.** No fix yet.
-- **Test.** `checks/open-bugs/tests/sorted-link-to-link-fails`, which is expected to fail.
+- **How it showed.** After `sort_by`, an archive with a hard link to another hard link failed the run.
+- **Cause.** Only files were noted as having bodies, and not the links that had been given one.
+- **Fix.** Those are noted too.
+- **Test.** `meanings::archives::a_hard_link_to_a_hard_link_gets_its_body_from_a_sort`, in `crates/cli/tests/runs`.
+- **Cost.** Links count towards the 32,768 names that are noted. Speed not measured.

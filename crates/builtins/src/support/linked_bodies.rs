@@ -35,6 +35,10 @@ impl LinkedBodies {
         let first = file.layout.same_as.as_ref().filter(|_| file.lacks_content())?;
         let first = *self.places.get(&key(input, file.notes.origin, first))?;
         self.named_by_links.insert(first);
+        // A later link may name this one.
+        if self.places.len() < FILES_MAX {
+            self.places.insert(own, place);
+        }
         Some(first)
     }
 

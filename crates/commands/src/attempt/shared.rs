@@ -34,7 +34,8 @@ pub struct Tree {
 enum Entry {
     /// With its mode and time.
     Folder(u32, i64),
-    Link(Vec<u8>),
+    /// With its target and time.
+    Link(Vec<u8>, i64),
     File(Outline),
 }
 
@@ -110,7 +111,7 @@ impl Tree {
                     unlisted.push(path.clone());
                     Entry::Folder(file_mode(&metadata), file_identity(&metadata).modified_ns)
                 } else if metadata.is_symlink() {
-                    Entry::Link(path_bytes(&fs::read_link(&on_disk)?).into())
+                    Entry::Link(path_bytes(&fs::read_link(&on_disk)?).into(), file_identity(&metadata).modified_ns)
                 } else {
                     set_file_mode(&on_disk, file_mode(&metadata) & !0o222)?;
                     has_new_file |= metadata.modified()? + CLOCK_TICK > SystemTime::now();
@@ -137,7 +138,9 @@ impl Tree {
     fn link_into(&self, work: &Path) -> io::Result<()> {
         self.for_each(|path, entry| match entry {
             Entry::Folder(..) => fs::create_dir(work.join(path)),
-            Entry::Link(target) => offshoot_os::symlink(&path_from_bytes(&target), &work.join(path)),
+            // Not every file system has times for links.
+            Entry::Link(target, time) => offshoot_os::symlink(&path_from_bytes(&target), &work.join(path))
+                .map(|()| _ = set_modified(&work.join(path), time)),
             Entry::File(_) => hard_link(&self.root.join(path), &work.join(path)),
         })?;
         self.for_each(|path, entry| {

@@ -152,3 +152,12 @@ fn inputs_are_new_under_another_time_zone_or_service() {
         assert_eq!(String::from_utf8(command.output().unwrap().stdout).unwrap(), format!("{zone} {word}\n"));
     }
 }
+
+#[test]
+fn a_shared_link_keeps_its_time() {
+    let folder = with_program(
+        r#"let tree = sh('''touch a; ln -s a link; touch -h -d @1500000000 link''', keep: ["*"]).files
+        exec(["stat", "-c", "%Y", "link"], shared: tree) | stdout()"#,
+    );
+    assert_eq!(run(&folder), "1500000000\n");
+}

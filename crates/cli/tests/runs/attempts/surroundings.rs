@@ -126,3 +126,19 @@ fn a_reused_commands_ties_are_as_they_were_in_its_own_run() {
         assert_eq!([first.text(), second.text()], [expected; 2]);
     }
 }
+
+#[test]
+fn the_manuals_packages_may_depend_on_one_another() {
+    let manual = include_str!("../../../../../docs/language.md");
+    let program = manual.split("```flow\n").find(|it| it.starts_with("type Package")).unwrap().split("```").next();
+    let folder = Folder::new();
+    folder.write("repo/packages.jsonl", r#"{"name":"app","dependencies":["lib"]} {"name":"lib","dependencies":[]}"#);
+    for name in ["app", "lib"] {
+        folder.write(
+            &format!("repo/{name}/Makefile"),
+            format!("all:\n\tmkdir -p dist/{name}; ls dist > dist/{name}/seen\n"),
+        );
+    }
+    folder.run(program.unwrap(), "source=repo out=out");
+    assert_eq!([folder.text("out/dist/app/seen"), folder.text("out/dist/lib/seen")], ["app\nlib\n", "lib\n"]);
+}

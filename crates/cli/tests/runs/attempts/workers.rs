@@ -67,3 +67,14 @@ fn items_wait_while_many_folders_are_still_to_be_removed() {
     assert_eq!(counts.len(), 300);
     assert!(counts.iter().all(|&count| count < 80), "{counts:?}");
 }
+
+#[test]
+fn text_with_no_line_end_before_an_answer_is_logged() {
+    let folder = Folder::new();
+    let ask = worker(&folder, "echo 1");
+    folder.write("bin/worker.sh", WORKER.replace("do id=", "do printf 'at {work}'; id="));
+    let ended =
+        folder.start_body(&format!("range(3) | each(n => items([n]) | {ask}), width: 1) | stdout()"), "").succeeds();
+    assert_eq!(ended.text(), "1\n1\n1\n");
+    assert_eq!(folder.ask(&format!("logs {}", ended.state)).matches("at {work}").count(), 3);
+}

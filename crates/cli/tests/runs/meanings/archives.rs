@@ -81,3 +81,17 @@ fn a_hard_link_gets_only_its_own_version_of_a_path() {
         assert_eq!(start(whole, "show()").succeeds().text(), "old\nnew\n", "{whole}");
     }
 }
+
+#[test]
+fn a_hard_link_to_a_hard_link_gets_its_body_from_a_sort() {
+    let folder = made_by(
+        "echo body > c; ln c b; tar cf in.tar c b; ln c a; tar cf more.tar b a; tar --delete -f more.tar b; tar Af in.tar more.tar",
+    );
+    assert!(shell(&folder, "tar tvf in.tar").contains("a link to b"));
+    let body = r#"let sorted = read("in.tar") | untar() | sort_by(f => f.path)
+        sorted | write_files("out")
+        sorted | tar() | write("out.tar")
+        sorted | each(f => concat("{f.size} " | bytes(), f.data)) | stdout()"#;
+    assert_eq!(folder.start_body(body, "").succeeds().text(), "5 body\n".repeat(3));
+    assert_eq!(shell(&folder, "mkdir x; tar xf out.tar -C x; cat {out,x}/[abc]"), "body\n".repeat(6));
+}

@@ -131,7 +131,8 @@ impl<'a> Hearing<'a> {
 
     async fn take_line(&mut self) -> Step<()> {
         let resources = &self.attempt.resources;
-        let (line, _turn) = std::mem::take(&mut self.line).into_whole(resources).await?;
+        let (mut line, _turn) = std::mem::take(&mut self.line).into_whole(resources).await?;
+        self.note(CommandOutput::Stdout, line.split_to(self.request.stray_length(&line))).await?;
         match if self.answer.is_some() { Ok(Line::Log) } else { self.request.judge(&line) } {
             Ok(Line::Log) => self.note(CommandOutput::Stdout, line).await?,
             Ok(Line::Result(result)) => {

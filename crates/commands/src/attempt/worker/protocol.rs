@@ -3,6 +3,7 @@
 
 use bytes::Bytes;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
@@ -44,9 +45,27 @@ impl Request {
         Ok(Self { id, line })
     }
 
+    fn is_named_in(&self, text: &[u8]) -> bool {
+        String::from_utf8_lossy(text).contains(&self.id.to_string())
+    }
+
+    /// How much of a line is text that was printed with no line end before the answer, such as a progress bar.
+    pub fn stray_length(&self, line: &[u8]) -> usize {
+        let mut from = 0;
+        while let Some(start) = line[from..].iter().position(|&byte| byte == b'{').map(|at| from + at) {
+            match serde_json::from_slice::<IgnoredAny>(&line[start..]) {
+                Ok(_) => return if self.is_named_in(&line[..start]) { 0 } else { start },
+                // The answer may start at the byte that didn't fit.
+                Err(error) if error.line() == 1 => from = start + error.column().saturating_sub(1).max(1),
+                Err(_) => break,
+            }
+        }
+        0
+    }
+
     /// A line that has the id and is no answer is refused, since waiting for another might never end.
     pub fn judge(&self, line: &[u8]) -> Result<Line, String> {
-        if !String::from_utf8_lossy(line).contains(&self.id.to_string()) {
+        if !self.is_named_in(line) {
             return Ok(Line::Log);
         }
         let refuse = |why: &dyn std::fmt::Display| {
@@ -85,5 +104,18 @@ mod tests {
             assert!(judge(shared).unwrap_err().contains("a line of its own"));
         }
         assert!(Request::new(b"1\n2\n").is_err() && Request::new(b"").is_err());
+    }
+
+    #[test]
+    fn stray_text_is_parted_only_from_a_whole_answer_that_alone_has_the_id() {
+        let request = Request::new(b"1").unwrap();
+        let stray = |line: &str| request.stray_length(line.replace("ID", &request.id.to_string()).as_bytes());
+        let answer = r#"{"result": {"a": {}}, "id": ID}"#;
+        for text in ["", ".", "50%\r", "{", "{{é}", "{'a': 1}", r#"{"a": 1} "#, &"{".repeat(1 << 20)] {
+            assert_eq!(stray(&format!("{text}{answer}\n")), text.len());
+        }
+        for line in [format!("ID: {answer}\n"), format!(".{answer}.\n"), format!(r#"{{"in": {answer}"#), "{".into()] {
+            assert_eq!(stray(&line), 0, "{line}");
+        }
     }
 }
