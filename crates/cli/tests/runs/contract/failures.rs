@@ -164,6 +164,10 @@ fn finally_runs_however_the_run_ends() {
 
 #[test]
 fn finally_runs_when_the_terminal_closes_or_a_signal_comes_twice() {
+    // Under `nohup`, runs would inherit an ignored SIGHUP. They inherit no handler.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
+    let _handler =
+        runtime.block_on(async { tokio::signal::unix::signal(tokio::signal::unix::SignalKind::hangup()) }).unwrap();
     for signals in [&[Signal::HUP][..], &[Signal::TERM, Signal::TERM], &[Signal::INT, Signal::HUP]] {
         let folder = Folder::new();
         let mut run = folder.start(CLEANING, "work=hold tidy=hold");
