@@ -45,7 +45,9 @@ pub use names::{
 pub use predecessor::lock_after_predecessor;
 pub use process::{kill_process, raise_open_file_limit, sign, signer, terminate_process};
 pub use readers::{is_link_loop, may_all_read, mode_without_acl};
-pub use room::{disk_bytes, has_lacked_room, is_disk_full, is_scratch_full, lacks_room, note_scratch, watch_room};
+pub use room::{
+    disk_bytes, has_lacked_room, inodes, is_disk_full, is_scratch_full, lacks_room, note_scratch, watch_room,
+};
 pub use session::lead_own_session;
 pub use signals::{Stop, StopSignals, unblock_signals};
 pub use socket::{PathReport, leave_bbr, limit_unsent_bytes, listen, path_report, send_unpaced};

@@ -7,6 +7,7 @@ use std::sync::{Mutex, OnceLock};
 
 /// Several times what a small run's folder takes.
 const PROBE_BYTES: usize = 512 << 10;
+const PROBE_INODES: usize = 48;
 const PROBE_FILE: &str = "room";
 
 static WATCHED: OnceLock<PathBuf> = OnceLock::new();
@@ -45,17 +46,36 @@ pub fn has_lacked_room() -> bool {
     HAS_LACKED_ROOM.load(Relaxed)
 }
 
-/// It writes a file, since the disk's free space would say nothing of quotas or inodes.
+/// It makes files, since the disk's free space would say nothing of quotas or inodes.
 pub fn lacks_room(folder: &Path) -> bool {
     static PROBING: Mutex<()> = Mutex::new(());
     let (_alone, probe) = (PROBING.lock(), folder.join(PROBE_FILE));
     let written = std::fs::File::create(&probe).and_then(|mut file| file.write_all(&vec![0; PROBE_BYTES]));
+    let written =
+        written.and_then(|()| (1..PROBE_INODES).map(|_| tempfile::tempfile_in(folder)).collect::<io::Result<Vec<_>>>());
     _ = std::fs::remove_file(probe);
     written.is_err_and(|error| says_full(&error))
 }
 
 fn says_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+pub struct Inodes {
+    pub free: u64,
+    pub all: u64,
+}
+
+/// Of the disk that holds `path`, if it has a fixed number.
+#[cfg(unix)]
+pub fn inodes(path: &Path) -> Option<Inodes> {
+    let disk = rustix::fs::statvfs(path).ok().filter(|disk| disk.f_files > 0 && disk.f_ffree <= disk.f_files)?;
+    Some(Inodes { free: disk.f_ffree, all: disk.f_files })
+}
+
+#[cfg(windows)]
+pub fn inodes(_: &Path) -> Option<Inodes> {
+    None
 }
 
 /// The size of the disk that holds `path`.

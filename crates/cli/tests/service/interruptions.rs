@@ -182,6 +182,26 @@ mod full_disk {
         });
     }
 
+    #[test]
+    #[ignore = "needs root"]
+    fn a_run_waits_for_inodes() {
+        for left in [10, 14, 18] {
+            on_small_disk(|service, data| {
+                service.shell("mount -o remount,nr_inodes=300 .offshoot/service");
+                service.start(&[]);
+                fs::create_dir(data.join("other")).unwrap();
+                let other = |number: usize| data.join(format!("other/{number}"));
+                assert!((0..300).any(|number| fs::write(other(number), "").is_err()));
+                (0..left).for_each(|number| fs::remove_file(other(number)).unwrap());
+                service.write("p.flow", r#"treatment main() { sh("seq 1000") | stdout() }"#);
+                let id = service.command(&["submit", "p.flow"], 0).0;
+                await_waiting(service, id.trim());
+                fs::remove_dir_all(data.join("other")).unwrap();
+                service.expect(id.trim(), "succeeded");
+            });
+        }
+    }
+
     const SORT: &str = r#"treatment main(gate: String, lines: Int) {
         sh('''seq 1000000; echo >> "$GATE.starts"; while [ -e "$GATE.hold" ]; do sleep 0.05; done; seq $LINES''', env: { GATE: gate, LINES: "{lines}" })
             | lines() | sort_by(line => line) | unlines() | write("out")

@@ -52,8 +52,9 @@ impl Room {
     /// Whether most of the disk is free.
     pub async fn is_ample(&self) -> bool {
         let data = self.data.clone();
-        let size = blocking(move || Ok(offshoot_os::disk_bytes(&data).ok())).await.ok().flatten();
-        self.free_bytes().await > size.unwrap_or(u64::MAX) / 2
+        let look = move || Ok((offshoot_os::disk_bytes(&data).ok(), offshoot_os::inodes(&data)));
+        let (size, inodes) = blocking(look).await.unwrap_or_default();
+        self.free_bytes().await > size.unwrap_or(u64::MAX) / 2 && inodes.is_none_or(|it| it.free > it.all / 2)
     }
 
     async fn free_bytes(&self) -> u64 {
