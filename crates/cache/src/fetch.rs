@@ -99,7 +99,7 @@ impl Errand {
                 .unwrap_or_default()
         });
         // A command that can't be reused needn't wait for the ends of its inputs.
-        if !earlier.has_run(&identity) {
+        if !earlier.may_have(&self.about) {
             return Ok(Err("the earlier run didn't finish this command, or kept no note of that"));
         }
         let Some(followed) = shared.taken.lock().followed_by(&self.about.causes) else {

@@ -148,8 +148,15 @@ impl Earlier {
         earlier
     }
 
-    pub fn has_run(&self, identity: &[u8; 32]) -> bool {
-        self.commands.contains_key(identity)
+    /// Whether any inputs would give the errand's step a result.
+    pub fn may_have(&self, about: &CacheErrand) -> bool {
+        let has_failed = self.has_failed(about);
+        let mut results = self.commands.get(&about.identity).into_iter().flat_map(HashMap::values).flatten();
+        results.any(|(_, attempt, _)| attempt.name == about.name || !has_failed && is_other_item(attempt, about))
+    }
+
+    fn has_failed(&self, about: &CacheErrand) -> bool {
+        self.runs.iter().any(|run| run.failed.contains(&(about.identity, about.name.clone())))
     }
 
     /// Takes a result for the errand's step, or says why there is none. It has no origin if it was another step's.
@@ -163,7 +170,6 @@ impl Earlier {
     ) -> Result<(Option<Origin>, Outputs), &'static str> {
         let results = self.commands.get(&about.identity).and_then(|it| it.get(inputs));
         let results = results.ok_or("the earlier run didn't finish it with these inputs")?;
-        let has_failed = self.runs.iter().any(|run| run.failed.contains(&(about.identity, about.name.clone())));
         let (wiring, is_first_root) = {
             let taken = taken.lock();
             (taken.wiring, taken.is_first_root)
@@ -174,10 +180,10 @@ impl Earlier {
                 && followed.is_none_or(|it| it.run == run && it.stands_since <= attempt.started)
                 && self.runs[run].is_matched(about, attempt, |it| taken.lock().takers.contains_key(&(run, it.step)))
         };
-        let may_borrow = about.causes.is_empty() && is_first_root && !has_failed;
+        let may_borrow = about.causes.is_empty() && is_first_root && !self.has_failed(about);
         let own = results.iter().filter(|(run, attempt, _)| is_own(*run, attempt));
         let others =
-            results.iter().filter(|(_, attempt, _)| may_borrow && !attempt.waits && attempt.name != about.name);
+            results.iter().filter(|(_, attempt, _)| may_borrow && !attempt.waits && is_other_item(attempt, about));
         let mut why = "the earlier run's result is another step's, or followed other steps";
         for (run, attempt, finished) in own.chain(others) {
             if timeout.is_some_and(|timeout| finished.worked > timeout) {
@@ -222,6 +228,14 @@ impl Earlier {
         };
         self.runs.iter().flat_map(|run| StoredStream::all_in(&run.state)).map(measure).collect()
     }
+}
+
+/// Whether the attempt was the errand's step in another item. Any other step's input may have no end.
+fn is_other_item(attempt: &Attempt, about: &CacheErrand) -> bool {
+    fn around_items(name: &str) -> Option<(&str, &str)> {
+        Some((name.split_once('[')?.0, name.rsplit_once(']')?.1))
+    }
+    attempt.name != about.name && around_items(&attempt.name).is_some_and(|it| Some(it) == around_items(&about.name))
 }
 
 /// The pieces, and then an error unless they add up to `content`.

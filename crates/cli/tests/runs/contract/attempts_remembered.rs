@@ -414,3 +414,18 @@ fn a_command_of_finally_is_never_reused() {
     folder.start(program, &format!("--reuse {}", first.state)).succeeds();
     assert_eq!(["main", "shared", "own"].map(|name| folder.tally(name)), [1, 2, 2]);
 }
+
+#[test]
+fn a_step_that_no_result_could_stand_for_does_not_wait_for_the_end_of_its_input() {
+    let first_line = r#"let version = bytes("1\n") | exec(["head", "-1"])"#;
+    let both = format!(
+        r#"{first_line}
+        let log = sh("echo ready; while sleep 0.05; do echo tick; done", check: false)
+        concat(version, log | exec(["head", "-1"])) | stdout()"#
+    );
+    for earlier in [both.clone(), format!("{first_line}; version | stdout()")] {
+        let folder = Folder::new();
+        let first = start(&folder, &earlier, "").succeeds();
+        assert_eq!(reuse(&folder, &both, &first).succeeds().text(), "1\nready\n");
+    }
+}

@@ -71,7 +71,8 @@ fn what_may_rest_on_the_outside_or_differs_runs_again() {
     let same = |body: &'static str| (body, body);
     let cases = [
         (1, same("x | CALL)")),
-        (1, ("x | CALL) on engine()", "let moved = { x | CALL, retries: 2) } on engine()")),
+        (1, ("x | CALL) on engine()", "x | CALL, retries: 2) on engine()")),
+        (2, ("x | CALL) on engine()", "let moved = { x | CALL, retries: 2) } on engine()")),
         (1, same("sh('''echo same''') | CALL)")),
         (1, same("x | CALL, after: [x | sh('''cat''')])")),
         (1, same("let build = x | sh('''cat''') on engine()\nx | CALL, after: [build]) on engine()")),
