@@ -35,6 +35,8 @@ pub(crate) const ELSEWHERE_HEADER: &str = "offshoot-outputs-elsewhere";
 pub(crate) const LENGTH_HEADER: &str = "offshoot-file-bytes";
 /// The offset in the run's output at which a file starts.
 pub(crate) const START_HEADER: &str = "offshoot-first-offset";
+/// How much a run that has succeeded has printed, on all machines.
+pub(crate) const PRINTED_HEADER: &str = "offshoot-printed-bytes";
 
 /// A file that a run's roots write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -200,6 +202,20 @@ impl Client {
         let request = || self.request(Method::HEAD, &["runs", id, RunFile::Stdout.name()]);
         let response = self.send(request, FIRST_OUTAGE_MAX).await?;
         Ok(response.headers().get(START_HEADER).and_then(|it| it.to_str().ok()?.parse().ok()))
+    }
+
+    /// Fails if the service lacks some of what a run that has succeeded has printed.
+    pub async fn check_stdout(&self, id: &str) -> Result {
+        let response =
+            self.send(|| self.request(Method::HEAD, &["runs", id, RunFile::Stdout.name()]), OUTAGE_MAX).await?;
+        let number = |header| response.headers().get(header).and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
+        match (number(LENGTH_HEADER), number(PRINTED_HEADER)) {
+            (Some(here), Some(printed)) if here < printed => Err(Error::Conflict(format!(
+                "the service has only {here} of the {printed} bytes of `stdout`: the rest was printed on another machine, \
+                 or after its folder's backup"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// Copies the file from `offset` until the run ends. A reader that stops early is no error.

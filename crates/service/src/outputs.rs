@@ -27,8 +27,8 @@ pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packin
         return Err(unreadable("its folder is gone"));
     }
 
-    let written = offshoot_storage::written_paths(state).map_err(unreadable)?;
-    let written = HashSet::<PathBuf>::from_iter(written.iter().map(|path| moved(path)));
+    let recorded = offshoot_storage::written_paths(state).map_err(unreadable)?;
+    let written = HashSet::<PathBuf>::from_iter(recorded.iter().map(|path| moved(path)));
     let edition = record.sources.edition();
     // Whether each output is finished, by its real path.
     let mut outputs = HashMap::<PathBuf, bool>::new();
@@ -46,11 +46,12 @@ pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packin
     }
     let is_finished = |path: &Path| path.ancestors().find_map(|above| outputs.get(above)) == Some(&true);
     let finished = written.iter().filter(|path| is_finished(path));
-    let is_stale = offshoot_storage::predating(state).map_err(unreadable)?;
-    if let Some(path) = finished.clone().find(|path| is_stale(path)) {
-        let name = path.strip_prefix(work).unwrap_or(path).display();
+    let is_lacking = offshoot_storage::lacking(state).map_err(unreadable)?;
+    let mut places = recorded.iter().map(|path| (path, moved(path)));
+    if let Some((_, here)) = places.find(|(path, here)| here.starts_with(work) && is_lacking(path, here)) {
+        let name = here.strip_prefix(work).unwrap_or(&here).display();
         return Err(Error::Conflict(format!(
-            "`{name}` was written on another machine, and the one here is the upload"
+            "`{name}` isn't here as the run wrote it: it was written on another machine, or after this folder's backup"
         )));
     }
     let wanted = HashSet::<&Path>::from_iter(finished.flat_map(|path| path.ancestors()));

@@ -82,6 +82,11 @@ impl Written {
             version: key_of(&(identity.size, identity.modified_ns)) as u16,
         }
     }
+
+    /// Whether a file has the size and the time that this one had.
+    pub fn is_version(&self, metadata: &Metadata) -> bool {
+        Self::new(self.owner, metadata).version == self.version
+    }
 }
 
 pub struct Footprint {

@@ -37,5 +37,7 @@ pub use leftovers::{discard_staging, is_unborn};
 pub use remote::{LOCAL_STATE_VARIABLE, NOTES_FOLDER, Tenure, local_folder};
 pub use sinks::stored::StoredStream;
 pub use sinks::{OWN_STDOUT_VARIABLE, mend_own_stdout, own_stdout_start, restart_own_stdout};
-pub use status::{OutputStatus, last_root, outputs, predating, recorded_run, stdout_offset, written_paths};
+pub use status::{
+    OutputStatus, lacking, last_root, outputs, printed_bytes, recorded_run, stdout_offset, written_paths,
+};
 pub use store::{Observer, OutputEvent, Recovered, Store};

@@ -6,8 +6,9 @@ use crate::remote::Mirror;
 use crate::sinks::{Kind, SinkState, labelled_parts, printed_part};
 use crate::staging::Label;
 use offshoot_graph::Location;
-use offshoot_os::{file_identity, path_bytes, path_from_bytes};
-use std::collections::BTreeSet;
+use offshoot_os::{path_bytes, path_from_bytes};
+use std::collections::{BTreeSet, HashMap};
+use std::fs::Metadata;
 use std::path::{Path, PathBuf};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,6 +21,8 @@ pub struct OutputStatus {
     /// How much of `staging` a resumed run needs. It is more only after a root has died in mid-acknowledgement.
     pub needed_bytes: u64,
     pub complete: bool,
+    /// A file may have that name too.
+    pub is_stdout: bool,
     /// Where an unfinished output's bytes are.
     pub staging: Option<PathBuf>,
 }
@@ -62,16 +65,30 @@ pub fn written_paths(dir: &Path) -> Result<Vec<PathBuf>, Error> {
     Ok(written.into_iter().collect())
 }
 
-/// Whether the file at a path that the run has written is from before the run, as when a root on another machine wrote it.
-pub fn predating(dir: &Path) -> Result<impl Fn(&Path) -> bool + use<>, Error> {
+/// Whether what a run has written at a path is lacking `here`. With its state in object storage, a root on another machine
+/// may have written it, or this folder may have come from a backup.
+pub fn lacking(dir: &Path) -> Result<impl Fn(&Path, &Path) -> bool + use<>, Error> {
     let copy = Location::is_object(path_bytes(dir)).then(|| Mirror::peek(dir, false)).transpose()?.flatten();
-    let header = copy.map(|copy| journal::read(copy.path(), |_| {})).transpose()?.map(|(header, _)| header);
-    Ok(move |path: &Path| {
-        let (Some(run), Ok(file)) = (&header, path.symlink_metadata()) else { return false };
-        file.is_file()
-            && file_identity(&file).changed_ns < run.created_ns
-            && matches!(Label::read(run.run_id, path), Ok(None))
+    let mut files = HashMap::new();
+    let note = |entry: &Entry| {
+        if let Entry::Written(paths) = entry {
+            files.extend(paths.iter());
+        }
+    };
+    let run_id = copy.map(|copy| journal::read(copy.path(), note)).transpose()?.map(|(header, _)| header.run_id);
+    Ok(move |path: &Path, here: &Path| {
+        let Some((run_id, written)) = run_id.zip(files.get(path)) else { return false };
+        // A backup may keep a file's label or its exact time, and a file system may have no labels.
+        let is_whole = |file: Metadata| {
+            !file.is_file() || written.is_version(&file) || matches!(Label::read(run_id, here), Ok(Some(_)))
+        };
+        !here.symlink_metadata().is_ok_and(is_whole)
     })
+}
+
+/// How many bytes the run's `stdout()` has had acknowledged.
+pub fn printed_bytes(dir: &Path) -> Result<u64, Error> {
+    Ok(outputs(dir)?.iter().find(|output| output.is_stdout).map_or(0, |output| output.acknowledged_bytes))
 }
 
 /// Every output that has started, sorted by path. It takes no lock and changes nothing, so the run may be live.
@@ -135,6 +152,7 @@ fn describe(state: &SinkState, journalled: &SinkState, staging: Option<PathBuf>)
         acknowledged_bytes: state.received.len,
         needed_bytes: journalled.received.len,
         complete: state.complete,
+        is_stdout: state.kind == Kind::Stdout,
         staging,
     })
 }

@@ -86,7 +86,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     let client = Client::new(args.service.clone(), token(&args)?, args.ca_file.as_deref())?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     runtime.map_err(Error::failed_to("start"))?.block_on(async {
-        let mut printed = [0; 2];
+        let (mut printed, is_submitted) = ([0; 2], submission.is_some());
         let Run { id, .. } = match (submission, args.resume, args.cancel) {
             (Some(mut submission), ..) => {
                 if !args.upload.is_empty() {
@@ -112,7 +112,8 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
             (.., id) => client.cancel(&id.unwrap_or_default()).await,
         }?;
         if args.wait || args.download.is_some() {
-            wait(&client, &id, printed, args.download.as_deref()).await
+            wait(&client, &id, printed, args.download.as_deref()).await?;
+            if is_submitted { client.check_stdout(&id).await.map_err(Error::failed) } else { Ok(()) }
         } else {
             crate::print(id + "\n")
         }

@@ -220,3 +220,41 @@ fn a_root_of_an_earlier_release_is_spared_while_it_may_still_get_on() {
         assert_eq!((later, &service.expect(&id, "cancelled")["deaths"]), (root, &0.into()), "{body}");
     }
 }
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_restored_folder_that_lacks_what_its_run_went_on_to_give_says_so() {
+    seaweed::with_bucket(|| {
+        let cases = [
+            (r#"built | write("dist/app")"#, "--download=got", "`dist/app`"),
+            (
+                r#"concat(bytes("x") | file("early"), built | file("late")) | write_files("dist")"#,
+                "--download=got",
+                "`dist/",
+            ),
+            ("built | stdout()", "--wait", "`stdout`"),
+        ];
+        for (number, (sink, way, lacking)) in cases.into_iter().enumerate() {
+            let state = format!("--state=s3://test/restored-{number}");
+            let mut service = Service::new(&[&state]);
+            let built = r#"sh('''echo >> "$G.starts"; while [ -e "$G.hold" ]; do sleep 0.05; done; echo new''', env: { G: gate })"#;
+            service.write("p.flow", &format!("treatment main(gate: String) {{ let built = {built}; {sink} }}"));
+            service.shell("mkdir dist; echo old > dist/app; touch a.hold");
+            let gate = service.gate("a");
+            let words = ["submit", "p.flow", &gate, "--upload=dist", "--key=k", "--lease=2s", way];
+            service.command(&words[..6], 0);
+            service.await_starts("a", 1);
+            service.kill();
+            service.shell("cp -a .offshoot/service backup");
+            service.start(&[&state]);
+            service.release("a");
+            service.command(&words, 0);
+            service.kill();
+            service.shell("rm -r .offshoot/service; cp -a backup .offshoot/service");
+            service.start(&[&state]);
+            let said = service.command(&words, 1).1;
+            assert_contains(&said, lacking);
+            assert_contains(&said, "backup");
+        }
+    });
+}

@@ -2,15 +2,18 @@
 
 use super::{App, Shared};
 use crate::changes::{FileListener, Listener, file_change};
-use crate::client::{LENGTH_HEADER, START_HEADER};
+use crate::client::{LENGTH_HEADER, PRINTED_HEADER, START_HEADER};
 use crate::folder::RunFolder;
 use crate::model::RunStatus;
 use crate::{Error, Result, RunFile, blocking};
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
+use axum::http::Method;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::future::OptionFuture;
+use offshoot_core::Status;
+use offshoot_graph::Location;
 use serde::Deserialize;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
@@ -96,9 +99,24 @@ pub async fn events(State(app): Shared, Path(id): Path<String>, Query(reading): 
 /// Get what the program sent to `stdout()`
 #[utoipa::path(get, path = "/v1/runs/{id}/stdout", params(("id" = String, Path), Reading),
     responses((status = 200, description = "The bytes", content_type = "application/octet-stream")))]
-pub async fn stdout(State(app): Shared, Path(id): Path<String>, Query(reading): Query<Reading>) -> Result<Response> {
+pub async fn stdout(
+    State(app): Shared,
+    method: Method,
+    Path(id): Path<String>,
+    Query(reading): Query<Reading>,
+) -> Result<Response> {
     OptionFuture::from(app.runs.queue().ok().map(|queue| queue.until_adopted())).await;
-    send(app, id, RunFile::Stdout, reading).await
+    let (run, _) = app.runs.find(&id).await?;
+    let mut response = send(app, id, RunFile::Stdout, reading).await?;
+    // Only such a record can be newer than the run's folder.
+    if method == Method::HEAD
+        && run.status == RunStatus::Ended(Status::Succeeded)
+        && Location::is_object(run.state.as_bytes())
+        && let Some(bytes) = blocking(move || Ok(offshoot_storage::printed_bytes(run.state.as_ref()).ok())).await?
+    {
+        response.headers_mut().insert(PRINTED_HEADER, bytes.into());
+    }
+    Ok(response)
 }
 
 /// Get what `offshoot run` would have shown: the commands' lines, and how the run ended
