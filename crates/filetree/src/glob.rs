@@ -369,7 +369,7 @@ fn rests_below<'a>(parts: &'a [&'a [u8]], folders: &[Vec<u8>]) -> Vec<&'a [&'a [
             reached.iter().filter(|&&(at, _)| parts.get(at) == Some(&&b"**"[..])).map(|&(at, named)| (at + 1, named));
         let step = |(at, named): (usize, bool)| match *parts.get(at)? {
             b"**" => Some((at, named)),
-            part => (part == name || wildcard::matches(part, name))
+            part => (part == name || !matches!(&name[..], b"" | b"..") && wildcard::matches(part, name))
                 .then(|| (at + 1, named || part == name || wildcard::literal(part).is_some())),
         };
         reached = reached.iter().copied().chain(past_stars).filter_map(step).collect();

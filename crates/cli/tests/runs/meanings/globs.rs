@@ -205,3 +205,14 @@ fn an_exclusion_from_above_the_source_applies_however_that_is_spelt() {
     let elsewhere = r#"read_files("site/public/**", exclude: ["/elsewhere/**/*.key"]) | write_files("out")"#;
     folder.start_body(elsewhere, "").ends("failed").assert_says("leaves its fixed leading folders");
 }
+
+#[test]
+fn a_wildcard_in_an_exclusion_stands_for_neither_the_root_nor_a_step_up() {
+    let folder = made_by("mkdir app; touch app/package.json");
+    let first_of_all = folder.root().iter().nth(1).unwrap().display();
+    let own = folder.root().file_name().unwrap().display();
+    for (source, named) in [(folder.root().display().to_string(), first_of_all), (format!("../{own}"), own)] {
+        let read = format!(r#"read_files("{source}/app/**", exclude: ["*/{named}/**/*.json"], optional: true)"#);
+        assert_eq!(paths(&folder, &read), "package.json", "{read}");
+    }
+}
