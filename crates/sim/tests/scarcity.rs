@@ -24,6 +24,12 @@ fn a_linked_item_that_is_revived_does_not_wait_for_items_that_wait_for_its_memor
 }
 
 #[test]
+fn linked_items_whose_results_overflow_the_spool_do_not_revive_one_another_for_ever() {
+    assert_passes(700_017_052);
+    assert_passes(311_226_070);
+}
+
+#[test]
 fn an_engine_on_which_a_command_failed_stays_for_what_it_printed() {
     assert_passes(201_018_570);
 }

@@ -156,6 +156,27 @@ impl Execution {
         }
     }
 
+    /// The spare copy that the node is, or is the inside of.
+    pub(super) fn spare_copy_of(&self, id: NodeId) -> Option<NodeId> {
+        let around = match self.frames[self.nodes[id].frame].parent {
+            Parent::Scope { node, .. } => Some(node),
+            _ => None,
+        };
+        [id].into_iter().chain(around).find(|&it| {
+            let node = &self.nodes[it];
+            matches!(node.step().duty, Duty::Copy(wire) if copying(&node.plan, wire).need == Need::None)
+        })
+    }
+
+    /// A spare copy lacks data. Its producer may be committed, and mustn't run again only to be spared that later.
+    pub(super) fn give_up_copy(&mut self, id: NodeId) {
+        let id = self.spare_copy_of(id).expect("no other reader is dispensable");
+        let (frame, Duty::Copy(wire)) = (self.nodes[id].frame, self.nodes[id].step().duty) else { return };
+        self.note_aligned(id);
+        self.remove_copy(frame, wire);
+        self.wake_each_of(frame);
+    }
+
     /// Has the frame looked at for spare copies, once what has just finished in it has waited long enough.
     pub(super) fn consider_copies_later(&mut self, frame: FrameId) {
         if self.is_winding_up() {

@@ -151,6 +151,9 @@ impl Execution {
             .map(|wire| self.add_reader(self.frames[frame].streams[wire as usize], Consumer::Node(id)));
         let readers = readers.collect();
         self.nodes[id].readers = readers;
+        if self.spare_copy_of(id).is_some() {
+            self.nodes[id].readers.iter().for_each(|&reader| self.streams.set_dispensable(reader));
+        }
         self.restore(id);
         self.wake(id);
         id

@@ -125,6 +125,11 @@ impl Execution {
             Due(stream) => self.agenda.push(Task::Stream(stream)),
             Unannounced(stream) => self.agenda.defer(Errand::Announce(stream)),
             Fetched => self.wake_lingering(),
+            Stranded(reader) => {
+                if let Some(&Consumer::Node(node)) = self.consumers.get(reader) {
+                    self.give_up_copy(node);
+                }
+            }
             Refused(peer, why) => self.events.push_back(Event::Refused(peer, why)),
             Readable(reader) | Checked(reader) | RolledBack(reader) | Delivering(reader) => {
                 if let Some(&Consumer::Node(node)) = self.consumers.get(reader) {

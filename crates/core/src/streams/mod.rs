@@ -67,6 +67,8 @@ pub(crate) enum Event {
     RolledBack(ReaderId),
     /// A reader needs the local producer's data again from this offset.
     Missing(StreamId, u64),
+    /// A dispensable reader wants data that is gone.
+    Stranded(ReaderId),
     /// A reader needs data from a producer that had finished on another engine.
     SourceNeeded(StreamId),
     /// The consumers of the stream's senders may have to be told where it is.

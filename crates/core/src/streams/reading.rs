@@ -49,6 +49,7 @@ impl Streams {
             is_tentative: false,
             is_new: false,
             is_spare: false,
+            is_dispensable: false,
             mode: Mode::Unsought,
             pos: Pos::START,
             pin: 0,
@@ -123,6 +124,11 @@ impl Streams {
         self.readers[id].pin = 0;
     }
 
+    /// The stream keeps its data for the reader again, if a full spool had put an end to that.
+    pub fn hold_for(&mut self, id: ReaderId) {
+        self.readers[id].abandoned = false;
+    }
+
     /// The reader's step has gone back.
     pub fn clear_rollback(&mut self, id: ReaderId) {
         self.readers[id].rolled_back = None;
@@ -137,6 +143,10 @@ impl Streams {
     pub fn will_be_needed_whole(&self, id: StreamId) -> bool {
         let is_new = |reader: &Reader| reader.is_new && reader.mode == Mode::Unsought && !reader.abandoned;
         self.streams[id].remaking >= super::Remaking::Costly && self.counted_readers(id).any(is_new)
+    }
+
+    pub fn set_dispensable(&mut self, id: ReaderId) {
+        self.readers[id].is_dispensable = true;
     }
 
     pub fn set_tentative(&mut self, id: ReaderId, is_tentative: bool) {

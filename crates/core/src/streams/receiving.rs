@@ -71,7 +71,7 @@ impl Streams {
             return;
         }
         let is_trimmed = stream.is_endless && !stream.nondeterministic;
-        let is_guess = is_for_absent_reader
+        let mut is_guess = is_for_absent_reader
             && stream.missed_at.is_none()
             && !self.will_be_needed_whole(id)
             && !(is_trimmed && stream.buffer.base().is_some());
@@ -85,7 +85,12 @@ impl Streams {
             stream.missed_at.filter(|_| (stream.nondeterministic || is_trimmed) && stream.head == Pos::START)
         } else {
             let claims = self.counted_readers(id).filter(|reader| reader.mode == Mode::Active || needs_check(reader));
-            claims.map(|reader| reader.pos).min_by_key(|pos| pos.rank())
+            let hindmost = claims.min_by_key(|reader| (reader.pos.rank(), reader.is_guessing()));
+            // Only the producer's engine knows what is acknowledged, so a guess is passed on as one.
+            is_guess = hindmost.is_some_and(Reader::is_guessing)
+                && stream.buffer.base().is_none()
+                && !self.will_be_needed_whole(id);
+            hindmost.map(|reader| reader.pos)
         };
         let start = start.map(|pos| if !pos.ended() && self.will_be_needed_whole(id) { Pos::START } else { pos });
         if let Some(start) =
@@ -184,6 +189,7 @@ impl Streams {
             Downstream::StartAt(pos) => {
                 self.close_channel(id);
                 self.restart_at(id, pos);
+                self.pass_on_start(id, pos);
             }
             Downstream::RollBack(offset) => self.take_rollback(id, offset),
             Downstream::Ask { insists } => self.events.push_back(Event::Asked(id, insists)),

@@ -162,6 +162,9 @@ impl Streams {
             self.streams[id].missed_since.take_if(|since| self.now < *since + RESTART_PATIENCE);
             return;
         };
+        if self.readers[reader].is_dispensable {
+            return self.events.push_back(Event::Stranded(reader));
+        }
         if self.may_go_unneeded(id) {
             return self.note_blocked(id);
         }

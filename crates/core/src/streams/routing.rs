@@ -195,6 +195,9 @@ impl Streams {
             return self.adopt_ending(id, ending.clone());
         }
         self.set_source(id, Source::Unknown);
+        // Otherwise each level of a nest multiplies what its readers have made again.
+        let stream = &mut self.streams[id];
+        stream.retained |= std::mem::replace(&mut stream.was_revived, true);
         self.events.push_back(Event::SourceNeeded(id));
     }
 }

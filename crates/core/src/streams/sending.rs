@@ -1,6 +1,6 @@
 //! The producer's end of a channel: a reader that sends what it reads to another engine.
 
-use super::{Check, Mode, Next, Part, ReaderId, Reading, StreamId, Streams};
+use super::{Check, Mode, Next, Part, Reader, ReaderId, Reading, StreamId, Streams};
 use crate::Peer;
 use crate::checkpoints::Pos;
 use crate::wire::{Accepts, Batch, Body, Credit, Downstream, Need, Source, Upstream};
@@ -38,6 +38,16 @@ pub(super) struct Channel {
     announced: u64,
     /// The rank up to which the consumer has been told that its data is settled.
     settled: u64,
+    /// Whether it starts where no reader has asked to.
+    is_guess: bool,
+}
+
+impl Reader {
+    /// Whether it is a sender that is still where its consumer guessed.
+    pub(super) fn is_guessing(&self) -> bool {
+        let channel = self.sender.as_ref().and_then(|sender| sender.channel.as_ref());
+        channel.is_some_and(|channel| channel.is_guess && channel.batches == 0)
+    }
 }
 
 impl Streams {
@@ -65,11 +75,18 @@ impl Streams {
         let Some(&id) = self.senders.get(&sender) else { return };
         let floor = self.floor_for_guesses(self.readers[id].stream);
         let sender = self.readers[id].sender.as_mut().expect("it is a sender");
+        let is_bypassed = match sender.announced {
+            Source::At { engine, .. } => engine != self.outbox.me,
+            Source::Ended { .. } => true,
+            Source::Unknown => false,
+        };
         let credit = match message {
+            // It has crossed the word to go elsewhere. Serving it would take the stream from there again.
+            Upstream::Seek { .. } if is_bypassed => return,
             Upstream::Seek { channel, pos, is_guess: true, .. } if pos.offset < floor.offset => {
                 return self.outbox.send(from, Body::Downstream { channel, news: Downstream::StartAt(floor) });
             }
-            Upstream::Seek { token, channel, pos, credit, .. } if token >= sender.token => {
+            Upstream::Seek { token, channel, pos, credit, is_guess, .. } if token >= sender.token => {
                 sender.token = token;
                 sender.channel = Some(Channel {
                     consumer: from,
@@ -80,6 +97,7 @@ impl Streams {
                     unconfirmed: VecDeque::new(),
                     announced: 0,
                     settled: 0,
+                    is_guess,
                 });
                 self.seek(id, pos);
                 credit
@@ -112,6 +130,21 @@ impl Streams {
             return stream.floor;
         }
         stream.buffer.first().unwrap_or(stream.head).bare()
+    }
+
+    /// The producer of an inbound stream has answered a guess. Those who guessed the same of this engine are told too.
+    pub(super) fn pass_on_start(&mut self, id: StreamId, start: Pos) {
+        for id in self.readers_of(id) {
+            let reader = &mut self.readers[id];
+            if reader.is_guessing()
+                && reader.pos.offset < start.offset
+                && let Some(channel) = reader.sender.as_mut().and_then(|sender| sender.channel.take())
+            {
+                let news = Downstream::StartAt(start);
+                self.outbox.send(channel.consumer, Body::Downstream { channel: channel.id, news });
+                self.set_mode(id, Mode::Unsought);
+            }
+        }
     }
 
     fn channel(&mut self, id: ReaderId) -> Option<&mut Channel> {

@@ -110,6 +110,8 @@ pub(super) struct Stream {
     pub is_skippable: bool,
     /// How often a reader has had nondeterministic data made again.
     pub remakes: u32,
+    /// Whether a producer that had finished on another engine has been started again for it.
+    pub was_revived: bool,
     /// Whether its producer knows that it must go back, and waits for the moment.
     pub is_rewind_due: bool,
     /// Since when a reader has wanted more of it, although it was stopped short.
@@ -176,6 +178,8 @@ pub(super) struct Reader {
     pub is_new: bool,
     /// See [`super::spares`].
     pub is_spare: bool,
+    /// Nothing is made again for it.
+    pub is_dispensable: bool,
     pub check: Check,
     pub waiting: Waiting,
     /// The step must go back to a checkpoint at or before this offset.
@@ -243,6 +247,7 @@ impl Stream {
             redone: 0,
             is_skippable: false,
             remakes: 0,
+            was_revived: false,
             is_rewind_due: false,
             missed_since: None,
             loaded: Vec::new(),

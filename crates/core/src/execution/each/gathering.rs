@@ -69,6 +69,7 @@ impl Execution {
             let Gathering { whole, reader } = *self.gathering(id, number);
             let Some(watcher) = self.named_watcher(id, number, whole) else { return Some(End::Full) };
             let reader = reader.unwrap_or_else(|| {
+                self.keep_result_again(id, number, whole);
                 let reader = self.add_reader(self.streams.stream_of(watcher), Consumer::Node(id));
                 self.streams.seek(reader, Pos::START);
                 *self.gathering(id, number).reader.insert(reader)

@@ -170,6 +170,14 @@ impl Execution {
         }
     }
 
+    /// An item is about to read the result at this place among those that it names. If a full spool has dropped that,
+    /// making it again starts the item's gathering again too, so it must then be kept until the item is back.
+    pub(super) fn keep_result_again(&mut self, id: NodeId, number: u64, place: usize) {
+        let named = self.link(id, number).after[place];
+        let keeper = self.link(id, named).keeper;
+        self.streams.hold_for(keeper);
+    }
+
     /// Removes the readers that only links have.
     pub(super) fn drop_links(&mut self, links: Links) {
         links.all.iter().for_each(|link| _ = self.result_keepers.remove(&link.keeper));

@@ -1,0 +1,16 @@
+# spare-copy-reruns-command
+
+Status: fixed
+
+Found by a model, with the simulator (seed 701800558).
+
+**How it showed.** A run hung with every step finished. More often, a finished command just ran again.
+
+**Cause.** A copy that is made only to save work is a reader like any other. When a page of its data was lost, it had the
+command run again, although that was committed and one of its readers was frozen. No cut could agree after that.
+
+**Fix.** Nothing is made again for such a copy. It is given up.
+
+**Test.** `a_copy_that_only_saves_work_is_given_up_when_its_data_is_lost`, in `crates/sim/tests/stories/remaking.rs`.
+
+**Cost.** That command isn't settled early, so a later fault may run it again.
