@@ -13,3 +13,10 @@ A model that hadn't written the changes read each, and judged it.
 | `8de6d62`, `survives` for `live` output that outgrows the spool | It follows the manual, and applies only to programs with that trait. The self-test keeps the other case failing. |
 | `2ba42e8`, the meaning check allows commands that start on output which is taken back | It excuses a bug: [starts-on-output-taken-back](bugs/starts-on-output-taken-back.md). |
 | The straggler stories and the tests of compression | No assertion was dropped. Those of compression follow its new levels. |
+
+## Since `7c2986b`
+
+`8650b4f` had the simulator compile without any lint, since one new lint refuses many of its programs: they save what a `try`
+gives and never read its `ok`. Every other lint refuses a program there again, as all did in `7c2986b`, and the programs
+for real commands must pass that one too. Adding `if t.ok {}` to the rest would have changed what every seed and story runs,
+and left untested a graph that stored runs still have.

@@ -9,6 +9,7 @@ use clap::ValueEnum;
 use offshoot_core::{Limits, Settings};
 use offshoot_fleet::Policy;
 use offshoot_graph::{Program, Value};
+use offshoot_lang::{Diagnostics, Edition};
 use offshoot_treatment::Registry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::LazyLock;
@@ -208,15 +209,21 @@ impl Scenario {
     }
 }
 
+/// As for a new run, with every lint.
+pub fn compile_new(text: &str) -> Result<Program, Diagnostics> {
+    offshoot_lang::compile("seed.flow", &|_| Ok(text.into()), &storage::registry(None))
+}
+
+/// One lint is let pass. Stored runs may save what a `try` gives and never read its `ok`, and that makes another graph.
 pub fn compile(text: &str) -> Result<Program, Failure> {
-    // Without the lints, since stored runs may have what they refuse.
-    offshoot_lang::compile_recorded(
-        offshoot_lang::Edition::LATEST,
-        "seed.flow",
-        &|_| Ok(text.into()),
-        &storage::registry(None),
-    )
-    .map_err(|errors| Failure::new(Check::Program, "the program doesn't compile", errors.render(false)))
+    const UNHEEDED_TRY: &str = "error: what this `try` gives is saved even if it fails half-way";
+    let compiled = compile_new(text).or_else(|errors| {
+        if errors.render(false).matches(UNHEEDED_TRY).count() < errors.len() {
+            return Err(errors);
+        }
+        offshoot_lang::compile_recorded(Edition::LATEST, "seed.flow", &|_| Ok(text.into()), &storage::registry(None))
+    });
+    compiled.map_err(|errors| Failure::new(Check::Program, "the program doesn't compile", errors.render(false)))
 }
 
 pub fn draw_program(seed: u64, options: &Options) -> (Limits, Generated) {

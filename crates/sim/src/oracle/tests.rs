@@ -1,6 +1,6 @@
 use super::*;
 use crate::generate::{Recipe, generate};
-use crate::scenario::{Options, compile};
+use crate::scenario::{Options, compile, compile_new};
 use crate::script::{Process, Script};
 
 #[test]
@@ -13,9 +13,17 @@ fn generated_programs_compile_and_write_something() {
         silent +=
             u32::from(judgement.unwrap_or_else(|error| panic!("seed {seed}: {error}")).reference.outputs.is_empty());
         let real = generate(seed, &Recipe { real_commands: true, ..Recipe::default() });
-        compile(&real.text).unwrap_or_else(|failure| panic!("{}", failure.detail));
+        compile_new(&real.text).unwrap_or_else(|errors| panic!("seed {seed}: {errors}"));
     }
     assert!(silent < 25, "{silent} programs write nothing");
+}
+
+#[test]
+fn a_program_that_a_lint_refuses_is_not_simulated() {
+    let unheeded = r#"let t = try { exec(["a"]) }; t.stdout | write(out)"#;
+    let program = |body: &str| format!("treatment main(dir: String, out: String) {{ {body} }}");
+    assert!(compile(&program(unheeded)).is_ok());
+    assert!(compile(&program(&format!("dir == out; {unheeded}"))).is_err());
 }
 
 /// Saves an unrepeatable command's output twice, and then tests it.
