@@ -212,7 +212,7 @@ impl Execution {
                         self.builtin(id).reserved = is_loading.then_some(reserved);
                         return Ok(false);
                     }
-                    Next::Barrier => return Ok(self.checkpoint_at_barrier(id)),
+                    Next::Barrier => return Ok(self.checkpoint_at_barrier(id, reader)),
                     Next::End if self.is_cut_short(id, reader) => {
                         self.pass_news(id, reader, from);
                         self.give_failure(id, self.streams.pos(reader).end);
@@ -621,15 +621,27 @@ impl Execution {
         Ok(())
     }
 
+    fn is_revocable_output(&self, id: NodeId) -> bool {
+        let node = &self.nodes[id];
+        node.plan.wires[node.step().node.outputs[0] as usize].risks.has(Contents::REVOCABLE)
+    }
+
     /// Checkpoints where an item of an `each` ended, and passes the barrier on.
-    fn checkpoint_at_barrier(&mut self, id: NodeId) -> bool {
+    fn checkpoint_at_barrier(&mut self, id: NodeId, reader: ReaderId) -> bool {
         self.builtin(id).missed_barrier = false;
+        let is_firm = self.streams.is_firm(reader);
+        if !is_firm {
+            self.hurry_if_awaited(id, reader);
+        }
         if self.is_until(id) {
             self.checkpoint_builtin(id, false);
-        } else if self.checkpoint_builtin(id, true) {
-            self.streams.checkpoint_barrier(self.nodes[id].outs[0]);
-        } else {
-            self.builtin(id).missed_barrier = true;
+            return true;
+        }
+        let has_checkpoint = self.checkpoint_builtin(id, true);
+        self.builtin(id).missed_barrier = !has_checkpoint;
+        // A failure downstream may wait for the barrier, and an endless stream has no end to take its place.
+        if has_checkpoint || (self.holds_source_back(id) && self.is_revocable_output(id)) {
+            self.streams.checkpoint_barrier(self.nodes[id].outs[0], is_firm);
         }
         true
     }

@@ -80,7 +80,7 @@ pub(crate) struct Each {
     head_failure: Option<Failure>,
     /// For its outputs. It is new whenever an item has to run again, or to be joined again.
     pub(super) stamp: Stamp,
-    /// The last barrier in the stream of items. No retry upstream takes back what is before it.
+    /// The last firm barrier that it has passed in the stream of items. No retry upstream takes back what is before it.
     firm: u64,
     /// An item whose failure ends the run, unless it is taken back.
     failed_item: Option<(u64, Box<Outcome>)>,

@@ -59,7 +59,7 @@ impl Execution {
             let mut checkpoint = Checkpoint { aligned: true, outs, ..self.checkpoint_here(id, Bytes::new()) };
             checkpoint.ins[node.step().node.blocks.len()..].fill(Pos::START);
             self.add_checkpoint(id, checkpoint);
-            self.streams.checkpoint_barrier(out);
+            self.streams.checkpoint_barrier(out, true);
         }
         if !rest.is_empty() {
             self.streams.produce(out, rest);

@@ -2,10 +2,10 @@
 //! before it is retried. So its failure counts only once the attempt that gave the data has ended. A step
 //! in an item that was cut from such data leaves its failure to the `each`, which does the waiting.
 
-use super::{Execution, FrameId, NodeId, Parent};
+use super::{Execution, FrameId, NodeId, Parent, State};
 use crate::Outcome;
 use crate::plan::Contents;
-use crate::streams::{Next, Reading};
+use crate::streams::{Next, ReaderId, Reading};
 use crate::wire::ToOwner;
 
 impl Execution {
@@ -35,7 +35,19 @@ impl Execution {
         }
     }
 
-    /// Passes over an input up to the end of its present attempt, or item. Says whether it has got there.
+    /// If a failure downstream waits to hear whether an input is taken back, that input runs ahead of the node. Otherwise
+    /// the failure would wait for the node's work on all of it.
+    pub(super) fn hurry_if_awaited(&mut self, id: NodeId, reader: ReaderId) {
+        let (node, input) = (&self.nodes[id], self.streams.stream_of(reader));
+        if node.outs.iter().any(|&out| self.streams.is_firm_awaited(out)) {
+            self.streams.await_firm(input);
+            if matches!(node.state, State::Each(_)) {
+                self.streams.set_eager(input, true);
+            }
+        }
+    }
+
+    /// Passes over an input up to the end of its present attempt, or to a firm barrier. Says whether it has got there.
     pub(super) fn hear_out(&mut self, id: NodeId, input: usize) -> bool {
         let reader = self.nodes[id].inputs()[input];
         self.streams.unpin(reader);
@@ -43,6 +55,9 @@ impl Execution {
             match self.streams.look(reader, u64::MAX, Reading::References) {
                 Next::Wait => return false,
                 Next::Pieces(parts) => self.streams.advance(reader, parts[parts.len() - 1].1),
+                Next::Barrier if !self.streams.is_firm(reader) => {
+                    self.streams.await_firm(self.streams.stream_of(reader))
+                }
                 Next::Barrier | Next::End => self.streams.stop(reader),
             }
         }

@@ -10,6 +10,7 @@
 
 mod appetite;
 mod buffer;
+mod firmness;
 mod large;
 mod parcels;
 mod reading;
@@ -275,6 +276,7 @@ impl Streams {
     /// Adds a barrier that an earlier attempt put there.
     pub fn restore_barrier(&mut self, id: StreamId, pos: Pos) {
         self.streams[id].add_barrier(pos);
+        self.streams[id].firm = self.streams[id].firm.max(pos.offset);
     }
 
     /// Its readers must be gone.
@@ -384,14 +386,6 @@ impl Streams {
         (stream.head, stream.presumed) = (stream.head.ending(end, stamp), false);
         stream.produced = stream.produced.max(stream.head.rank());
         self.touch(id);
-    }
-
-    pub fn checkpoint_barrier(&mut self, id: StreamId) {
-        let stream = &mut self.streams[id];
-        if stream.nondeterministic {
-            stream.add_barrier(stream.head);
-            self.touch(id);
-        }
     }
 
     /// All of the stream, if it is complete and small.

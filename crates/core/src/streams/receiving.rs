@@ -137,6 +137,7 @@ impl Streams {
             admitted: 0,
             stopped: self.wants_only_the_end(id),
             stuck: stream.stall.stuck,
+            awaits_firm: stream.is_firm_awaited,
             need: Need::Unsure,
             accepts: self.accepts(id),
             sent: self.now,
@@ -155,6 +156,7 @@ impl Streams {
         let more = credit.limit - last.limit;
         let worth_sending = more > credit.window / 2 || (more > 0 && last.limit <= credit.received.offset);
         let changed = (credit.stopped, credit.stuck, credit.accepts) != (last.stopped, last.stuck, last.accepts);
+        let changed = changed || credit.awaits_firm != last.awaits_firm;
         if std::mem::take(&mut channel.owes_confirmation) || changed || (worth_sending && !credit.stopped) {
             channel.granted = credit;
             let (to, message) =
@@ -263,7 +265,7 @@ impl Streams {
             }
         }
         if batch.barrier {
-            self.checkpoint_barrier(id);
+            self.checkpoint_barrier(id, batch.is_firm);
         }
         let stream = &mut self.streams[id];
         let last = batch.end.filter(|end| end.offset > stream.head.offset).unwrap_or(stream.head);

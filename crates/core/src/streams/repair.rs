@@ -220,6 +220,7 @@ impl Streams {
         stream.buffer.truncate(keep.bare(), &mut self.spool.dropped);
         stream.marks = stream.marks.up_to(head);
         while stream.barriers.pop_back_if(|barrier| barrier.offset > keep.offset).is_some() {}
+        stream.firm = stream.firm.min(keep.offset);
         (stream.head, stream.presumed, stream.settled) = (head, false, stream.settled.min(keep.offset * 2));
         for &reader in &stream.readers {
             let reader = &mut self.readers[reader];

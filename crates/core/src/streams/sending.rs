@@ -118,6 +118,7 @@ impl Streams {
             reader.mode = Mode::Stopped;
         }
         let stream = reader.stream;
+        self.streams[stream].is_firm_awaited |= credit.awaits_firm;
         self.streams[stream].window = self.streams[stream].window.max(credit.window.saturating_add(first_window));
         self.touch(stream);
     }
@@ -220,7 +221,7 @@ impl Streams {
                         }
                     }
                 }
-                Next::Barrier => batch.barrier = true,
+                Next::Barrier => (batch.barrier, batch.is_firm) = (true, self.is_firm(id)),
                 Next::End => batch.end = Some(self.readers[id].pos),
                 Next::Wait => break,
             }

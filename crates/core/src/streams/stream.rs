@@ -52,6 +52,9 @@ pub(super) struct Stream {
     pub marks: Marks,
     /// Where items of an `each` ended, in order: readers checkpoint there, so that their checkpoints line up.
     pub barriers: VecDeque<Pos>,
+    /// The offset of the last barrier that is firm. See [`super::firmness`].
+    pub firm: u64,
+    pub is_firm_awaited: bool,
     pub nondeterministic: bool,
     /// Whether it comes from an `each` with `stop_early`. The items that its readers had come to must run to their ends in
     /// any later attempt too, and only the places where those stopped tell which they are.
@@ -215,6 +218,8 @@ impl Stream {
             buffer: Buffer::default(),
             marks: Marks::default(),
             barriers: VecDeque::new(),
+            firm: 0,
+            is_firm_awaited: false,
             nondeterministic: false,
             is_from_search: false,
             is_endless: false,

@@ -98,6 +98,8 @@ pub(crate) struct Credit {
     pub stopped: bool,
     /// The consumer is waiting for some other input.
     pub stuck: bool,
+    /// A failure downstream waits for a firm barrier.
+    pub awaits_firm: bool,
     /// Answers a [`Downstream::Ask`], for what would follow `received`.
     pub need: Need,
     pub accepts: Accepts,
@@ -160,6 +162,8 @@ pub(crate) struct Batch {
     pub marks: Option<crate::checkpoints::Marks>,
     /// An item of `each` ends after the pieces.
     pub barrier: bool,
+    /// No retry can take back what is before that barrier.
+    pub is_firm: bool,
     pub end: Option<Pos>,
     /// The rank up to which the connection is settled, counting this batch.
     pub settled: u64,

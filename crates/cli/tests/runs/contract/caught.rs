@@ -239,3 +239,50 @@ fn a_step_that_is_moved_off_the_root_keeps_its_count_of_retries() {
     run.ends("failed");
     assert_eq!(folder.tally("attempt"), 4);
 }
+
+/// The failed attempt can exit only once the `each` has passed on far more than a pipe and a stream's window hold.
+#[test]
+fn a_step_behind_an_each_that_fails_on_an_attempt_which_is_retried_does_not_fail_the_run() {
+    let passed = r#"chunks(1000000) | each(piece => piece.data | exec(["cat"]))"#;
+    let check = r#"lines() | each(n => sh('''[ "$N" = 42 ]; echo $N''', env: { N: n }).stdout)"#;
+    outlasts_an_error_page(&format!("{passed} | {check}"));
+    outlasts_an_error_page(&format!("{passed} on engine() | parse_json<Int>() on engine() | to_json()"));
+    outlasts_an_error_page(&format!("{passed} | {passed} | sh('''read n; [ $n = 42 ]; echo $n''')"));
+    outlasts_an_error_page("lines() | each(line => trim(line)) | map(line => to_int(line)) | to_json()");
+}
+
+#[test]
+fn a_true_failure_behind_an_each_does_not_wait_for_all_of_its_items() {
+    for place in ["", "on engine()"] {
+        let folder = Folder::new();
+        let body = format!(
+            r#"sh("yes x | head -c 100000000; release printed", retries: 1) | chunks(100000)
+            | each(piece => piece.data | sh("[ $(tally item) -lt 100 ] || hold printed; cat")) {place}
+            | lines() | map(line => to_int(line)) {place} | to_json() | stdout()"#
+        );
+        folder.start_body(&body, "").ends("failed").assert_says("into an Int");
+        assert!(folder.tally("item") < 500, "{} of 1,000 items ran", folder.tally("item"));
+    }
+}
+
+/// The command ends only after the next `each` has joined all that it printed, and no more input comes.
+#[test]
+fn a_failure_on_an_endless_stream_counts_once_the_retried_item_has_succeeded() {
+    let betweens = [
+        r#"lines() | each(line => exec(["echo", line]).stdout)"#,
+        r#"lines() | each(line => exec(["echo", line]).stdout) on engine()"#,
+        "gunzip()",
+    ];
+    for between in betweens {
+        let folder = Folder::new();
+        let pack = if between == "gunzip()" { "gzip" } else { "cat" };
+        let body = format!(
+            r#"stdin() | lines() | each(line => sh("echo x | {pack}; hold fetch", retries: 1).stdout) | {between}
+            | lines() | each(line => sh("release fetch; exit 3").stdout) | append("out")"#
+        );
+        let mut run = folder.start_body(&body, "");
+        run.feed(b"one\n");
+        let _open = run.take_input();
+        run.ends("failed").assert_says("status 3");
+    }
+}

@@ -4,7 +4,7 @@ use super::lingering::Joined;
 use super::{Item, Join};
 use crate::checkpoints::{Checkpoint, End, Pos, Stamp};
 use crate::execution::Execution;
-use crate::execution::{NodeId, State};
+use crate::execution::{NodeId, Parent, State};
 use crate::plan::Contents;
 use crate::streams::{Next, Part, ReaderId, Reading};
 use offshoot_graph::{Failure, Shape};
@@ -17,6 +17,11 @@ const WAITING_SINK_BYTES: u64 = 1536;
 impl Execution {
     fn head_join(&mut self, id: NodeId, port: usize) -> &mut Join {
         &mut self.each(id).items[0].joins[port]
+    }
+
+    fn head_item(&self, id: NodeId) -> &Item {
+        let State::Each(each) = &self.nodes[id].state else { unreachable!("it is a running each") };
+        &each.items[0]
     }
 
     /// Says whether the node is still running afterwards.
@@ -114,7 +119,11 @@ impl Execution {
                     let barriers = &mut self.head_join(id, port).barriers;
                     barriers.drain(..barriers.len().saturating_sub(INNER_BARRIERS_MAX));
                     barriers.push((from, joined));
-                    self.streams.checkpoint_barrier(out);
+                    if self.streams.is_firm_awaited(out) {
+                        self.streams.await_firm(self.streams.stream_of(reader));
+                    }
+                    let is_firm = self.streams.is_firm(reader) && self.is_item_firm(id, self.head_item(id));
+                    self.streams.checkpoint_barrier(out, is_firm);
                 }
                 Next::Pieces(pieces) => {
                     self.streams.advance(reader, pieces[pieces.len() - 1].1);
@@ -155,9 +164,35 @@ impl Execution {
         self.streams.roll_back(self.nodes[id].outs[port], joined);
     }
 
+    /// Whether no retry upstream can take the item back. The stream of items may show that well ahead of its reader.
+    fn is_item_firm(&self, id: NodeId, item: &Item) -> bool {
+        let Some(&Parent::Item { read, .. }) = item.frame.map(|frame| &self.frames[frame].parent) else { return true };
+        let items = self.streams.stream_of(self.items_reader(id));
+        !self.is_item_revocable(id, read)
+            || self.streams.head(items).ended()
+            || read.offset <= self.streams.firm_offset(items)
+    }
+
+    fn put_barriers(&mut self, id: NodeId, is_firm: bool) {
+        if !is_firm {
+            self.hurry_if_awaited(id, self.items_reader(id));
+        }
+        if !self.each(id).stopping {
+            self.nodes[id].outs.iter().for_each(|&out| self.streams.checkpoint_barrier(out, is_firm));
+        }
+    }
+
+    /// All the items so far have turned out to be firm. If some have yet to be joined, their barriers will say that.
+    pub(super) fn confirm_joined_items(&mut self, id: NodeId) {
+        if self.each(id).items.is_empty() && !self.is_linked(id) && self.is_revocable(id, 0) {
+            self.put_barriers(id, true);
+        }
+    }
+
     /// Moves on from a joined item.
     fn retire(&mut self, id: NodeId, item: Item) {
         self.review_lead(id, &item);
+        let is_firm = self.is_item_firm(id, &item);
         let checkpoint = item.done.clone().expect("it is done");
         self.witness_outer(id, &checkpoint);
         let head_outs: Vec<Pos> = self.nodes[id].outs.iter().map(|&out| self.streams.head(out)).collect();
@@ -169,10 +204,7 @@ impl Execution {
         let waiting_bytes = checkpoint.inner.len() as u64 * WAITING_SINK_BYTES;
         each.sinks.extend(checkpoint.inner);
         self.nodes[id].charge.add(waiting_bytes);
-        let each = self.each(id);
-        if !each.stopping {
-            (0..self.nodes[id].outs.len()).for_each(|port| self.streams.checkpoint_barrier(self.nodes[id].outs[port]));
-        }
+        self.put_barriers(id, is_firm);
         let (start, node) = (self.head_start(id), &self.nodes[id]);
         let moved = start.offset + node.outs.iter().map(|&out| self.streams.head(out).offset).sum::<u64>();
         let checkpointed = node.checkpoints.last().map_or(0, |checkpoint| checkpoint.progress() / 2);

@@ -77,7 +77,10 @@ impl Execution {
         let (piece, Pos { mark, .. }) = match peek(&mut self.streams, reader, has_place.into()) {
             Next::Wait => return false,
             Next::Barrier => {
-                self.each(id).firm = start.offset;
+                if self.streams.is_firm(reader) {
+                    self.each(id).firm = start.offset;
+                    self.confirm_joined_items(id);
+                }
                 return true;
             }
             Next::End => {
