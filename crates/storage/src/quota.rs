@@ -41,6 +41,10 @@ struct State {
     followers: HashMap<u64, (u64, Instant)>,
     /// Whether `stdin` is being saved.
     has_stdin: bool,
+    /// Whether the run is ending. Readers have stopped then, and output that isn't stored is lost.
+    is_ending: bool,
+    /// What is left of the bytes by which such an ending had passed the limit. Only the sinks can work that off.
+    inherited_excess: u64,
     /// In place of [`STALL_MAX`].
     patience: Option<Duration>,
     /// Commits and prints under way.
@@ -62,7 +66,8 @@ impl Quota {
     }
 
     pub fn set_limit(&self, bytes: u64) {
-        self.state.lock().bytes_max = bytes;
+        let mut state = self.state.lock();
+        (state.bytes_max, state.inherited_excess) = (bytes, state.counted_bytes().saturating_sub(bytes));
     }
 
     /// `bytes`, or less if that would be much of the limit.
@@ -83,6 +88,11 @@ impl Quota {
         self.freed.notify_all();
     }
 
+    pub fn note_ending(&self) {
+        self.state.lock().is_ending = true;
+        self.freed.notify_all();
+    }
+
     pub fn note_stdin(&self) {
         self.state.lock().has_stdin = true;
     }
@@ -98,9 +108,10 @@ impl Quota {
         let mut stalled = Duration::ZERO;
         loop {
             let mut state = self.state.lock();
-            let has_source = state.has_stdin || !state.followers.is_empty();
             let extra = match writing {
-                Writing::Output if has_source => state.bytes_max / 4,
+                Writing::Stored if state.is_ending => return Ok(()),
+                Writing::Output if !state.followers.is_empty() => state.bytes_max / 4 + state.inherited_excess,
+                Writing::Output if state.has_stdin => state.bytes_max / 4,
                 // What is stored whole then stops counting, and the sinks may be waiting for it with their share full.
                 Writing::Stored if state.has_stdin && state.followers.is_empty() => state.bytes_max / 2,
                 Writing::Stored if state.has_stdin => state.bytes_max / 8,
@@ -146,7 +157,10 @@ impl Quota {
                     && len.saturating_sub(offset) > state.bytes_max / 8
                     && moved.elapsed() < FOLLOWER_PATIENCE
             };
-            if state.counted_bytes() <= state.bytes_max / 2 || !state.followers.get(&sink).is_some_and(is_behind) {
+            if state.is_ending
+                || state.counted_bytes() <= state.bytes_max / 2
+                || !state.followers.get(&sink).is_some_and(is_behind)
+            {
                 return Ok(());
             }
             self.freed.wait_for(&mut state, POLL_INTERVAL);
@@ -170,6 +184,7 @@ impl Quota {
     pub fn release(&self, bytes: u64) {
         let mut state = self.state.lock();
         state.stored_bytes = state.stored_bytes.saturating_sub(bytes);
+        state.inherited_excess = state.inherited_excess.min(state.counted_bytes().saturating_sub(state.bytes_max));
         self.freed.notify_all();
     }
 

@@ -177,6 +177,11 @@ impl Store {
         self.root().iter().for_each(|root| root.folder.quota.set_allowance(bytes));
     }
 
+    /// From now on, the output of commands is stored whatever the quota.
+    pub fn save_last_output(&self) {
+        self.root().iter().for_each(|root| root.folder.quota.note_ending());
+    }
+
     /// Makes a record durable, and then drops what each source has before a saved state. `stdin` has no key.
     pub fn trim<'a>(
         &self,

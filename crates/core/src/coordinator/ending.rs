@@ -108,6 +108,7 @@ impl Coordinator {
         self.saving = Some(Saving { engines, lingers_until: None, was_cancelled: false, is_interrupted: false });
         let at_work = self.members.values().filter(|member| member.parent.is_some()).map(|member| member.peer);
         Vec::from_iter(at_work).into_iter().for_each(|to| self.tell(to, FromRoot::SaveLastOutput));
+        self.journal(JournalOrder::SaveLastOutput);
         self.direct(Directive::SaveLastOutput);
         self.direct(Directive::WindUp);
     }
@@ -318,7 +319,11 @@ impl Coordinator {
         if let Some(saving) = &mut self.saving {
             saving.lingers_until.take_if(|&mut until| until <= self.now);
         }
-        if self.failure.as_ref().is_some_and(|(_, until)| *until <= self.now) {
+        if let Some((outcome, _)) = self.failure.as_mut().filter(|(_, until)| *until <= self.now) {
+            if self.saving.as_ref().is_some_and(|saving| saving.engines.iter().any(|it| self.members.contains_key(it)))
+            {
+                outcome.message += "\nThe last output of a `once` or `live` command couldn't be saved in time";
+            }
             self.finish_winding_up();
         }
         if self.deadline.take_if(|&mut deadline| deadline <= self.now).is_some() {

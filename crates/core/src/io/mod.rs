@@ -195,6 +195,8 @@ pub enum JournalOrder {
     Patience(Time),
     /// Earlier roots have settled this much output, which doesn't count against the state folder's quota.
     Allowance(u64),
+    /// The run is ending, and what its `once` and `live` commands still give is stored whatever the quota.
+    SaveLastOutput,
     /// Replaces every earlier record.
     Compact { records: Vec<Record> },
     /// `finally` is about to start. Answer only if the run is still this root's. If it has `succeeded`, first do all

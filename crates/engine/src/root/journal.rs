@@ -49,6 +49,10 @@ pub fn write(
                 store.set_allowance(bytes);
                 continue;
             }
+            JournalOrder::SaveLastOutput => {
+                store.save_last_output();
+                continue;
+            }
             JournalOrder::Conclude { id, succeeded } => {
                 conclude(id, succeeded.then(|| health.clone()));
                 continue;

@@ -67,7 +67,7 @@ impl World<'_> {
         while let Some(order) = journal.orders.pop_front_if(|order| goes_on(&commit, order)) {
             match order {
                 JournalOrder::Append { record } => journal.records.push(record),
-                JournalOrder::Patience(_) | JournalOrder::Allowance(_) => {}
+                JournalOrder::Patience(_) | JournalOrder::Allowance(_) | JournalOrder::SaveLastOutput => {}
                 JournalOrder::Trim { record, .. } => {
                     journal.records.push(record);
                     journal.synced = journal.records.len();

@@ -87,3 +87,26 @@ fn so_does_an_output_that_cannot_be_saved_or_a_value_over_its_limit() {
         }
     }
 }
+
+#[test]
+fn a_cancel_saves_what_a_live_command_printed_ahead_of_a_slow_reader_with_a_small_spool() {
+    for place in ["", "on engine()"] {
+        let folder = Folder::new();
+        let body = format!(
+            r#"let feed = sh('''
+                [ ! -e "$LC_TEST_FOLDER/over" ] || exit 0
+                trap 'head -c 40000000 /dev/zero; exit' TERM
+                head -c 2000000 /dev/zero; hold feed & wait
+            ''', live: true) {place}
+            feed | chunks(1000000) | each(piece => piece.data | sh("hold reader; cat")) | append("out")"#
+        );
+        let mut run = folder.start_body(&body, "--spool 16MiB --grace 30s");
+        ["feed", "reader"].into_iter().for_each(|name| run.until_held(name, 1));
+        folder.signal(run.pid(), Signal::TERM);
+        let state = run.ends("cancelled").state;
+        folder.write("over", "");
+        folder.release("reader");
+        folder.resume(&state, "--again feed").succeeds();
+        assert_eq!(folder.read("out").len(), 42_000_000);
+    }
+}
