@@ -127,3 +127,22 @@ fn no_fault_makes_a_settled_item_contradict_its_readers() {
             .weathers(&[Kill, Vanish, Partition, Drain, HandOff, RootCrash, PowerLoss], 60);
     }
 }
+
+#[test]
+fn an_each_does_not_stay_for_a_command_that_waits_for_its_sinks_result() {
+    story(
+        r#"
+        let t = try {
+            range(2) | each(n => { exec(["check{n}", "works_ms=300"]); "a" | bytes() } on engine(), width: 2)
+                | sha256() | bytes() | write("sum")
+        }
+        "{t.ok}" | bytes() | exec(["report"]) | write("report")
+        "#,
+    )
+    .tell(|run| {
+        run.until(|run| run.starts("check1") == 1);
+        let began = run.now();
+        run.until(|run| run.acknowledged("sum") > 0);
+        assert!(run.now() - began < std::time::Duration::from_secs(5));
+    });
+}

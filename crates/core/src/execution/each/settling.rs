@@ -7,7 +7,7 @@ use super::head_of;
 use crate::checkpoints::{Checkpoint, Path};
 use crate::execution::scope::Site;
 use crate::execution::{Execution, FrameId, NodeId, Parent, State};
-use crate::plan::Contents;
+use crate::plan::{Contents, Duty, Step, bodies, reads};
 use crate::wire::ToDelegate;
 
 impl Execution {
@@ -19,9 +19,10 @@ impl Execution {
             && frame.is_some_and(|frame| self.is_committing(frame) || self.is_worth_settling(frame))
     }
 
-    /// Whether the node's group can't end yet anyway, because another command of it still runs.
+    /// Whether the node's group can't end yet anyway, because another command of it still runs. That command may be
+    /// waiting for a sink's result, though, and so for this node.
     pub(super) fn is_outlasted(&self, id: NodeId) -> bool {
-        let mut own = id;
+        let (mut own, mut is_outlasted) = (id, false);
         loop {
             let frame = &self.frames[self.nodes[own].frame];
             let outlasts = |&other: &NodeId| {
@@ -34,12 +35,29 @@ impl Execution {
                 let is_fellow = other != own && node.step().group == self.nodes[own].step().group;
                 is_fellow && is_running && node.step().contents.has(Contents::COMMAND)
             };
+            is_outlasted |= frame.nodes.iter().any(outlasts);
             match frame.parent {
-                _ if frame.nodes.iter().any(outlasts) => return true,
+                _ if self.holds_up_gate(own) => return false,
                 Parent::Scope { node, .. } => own = node,
-                _ => return false,
+                _ => return is_outlasted,
             }
         }
+    }
+
+    /// Whether a sink's result in the node's frame waits for its end, with no command between them.
+    fn holds_up_gate(&self, id: NodeId) -> bool {
+        let (own, plan) = (self.nodes[id].index, &self.nodes[id].plan);
+        let is_passed = |wire: u32| {
+            let producer = plan.wires[wire as usize].copying.map(|it| it.producer as usize);
+            producer.is_some_and(|it| it == own || !plan.steps[it].contents.has(Contents::COMMAND))
+        };
+        let has_gate = |step: &&Step| {
+            step.duty == Duty::Gate
+                || (!step.contents.has(Contents::COMMAND) && bodies(&step.node.op).any(|it| self.plans[&it].has_gates))
+        };
+        plan.has_gates
+            && own < plan.standing
+            && plan.cone(plan.steps.iter().filter(has_gate).flat_map(|step| reads(&step.node)), is_passed)[own]
     }
 
     /// The root has accepted this checkpoint of the node.
