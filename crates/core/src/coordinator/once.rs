@@ -2,7 +2,7 @@
 
 use super::Coordinator;
 use crate::checkpoints::Path;
-use crate::plan::Contents;
+use crate::plan::{Contents, PlanId, bodies};
 use crate::wire::FromRoot;
 use crate::wire::journal::{Entry, encode};
 use crate::{EngineId, JournalOrder, Outcome, Peer, Status};
@@ -45,7 +45,7 @@ fn is_within(name: &str, outer: &str) -> bool {
 
 fn advice<'a>(name: &str, others: impl Iterator<Item = &'a String>) -> String {
     let others = String::from_iter(BTreeSet::from_iter(others).into_iter().map(|other| format!(" --again '{other}'")));
-    let whom = if others.is_empty() { "" } else { " for it and for the others that were cut off" };
+    let whom = if others.is_empty() { "" } else { " for it and for the others named here" };
     format!("If another time is safe{whom}, give `resume` the option `--again '{name}'{others}`")
 }
 
@@ -76,7 +76,12 @@ impl Coordinator {
             // Earlier releases journalled no names.
             let is_nameless = !once.unfinished.values().any(|known| known == name);
             let others = others.chain(self.settings.again.iter().filter(|_| is_nameless));
-            let message = format!("this command {why}, and it may run only once. {}", advice(name, others));
+            // A copy doesn't know which have started, so any of them may be next.
+            let all = if self.settings.is_state_a_copy { self.names_around_once(0) } else { Vec::new() };
+            let shown = all.iter().find(|outer| is_within(name, outer)).map_or(name, String::as_str);
+            let others = others.filter(|other| !all.iter().any(|outer| is_within(other, outer)));
+            let others = others.chain(all.iter().filter(|outer| *outer != shown));
+            let message = format!("this command {why}, and it may run only once. {}", advice(shown, others));
             return self.end_run(Outcome::of(name, Status::Failed, &message));
         }
         self.once.started.insert(path.clone());
@@ -90,6 +95,16 @@ impl Coordinator {
             from,
             FromRoot::Claimed { id },
         );
+    }
+
+    /// The outermost names in a plan that have `once` commands in them.
+    fn names_around_once(&self, plan: PlanId) -> Vec<String> {
+        let steps = self.plans[&plan].own_steps().filter(|step| step.contents.has(Contents::ONCE));
+        let names = steps.flat_map(|step| match &step.node {
+            node if node.label.is_empty() => bodies(&node.op).flat_map(|body| self.names_around_once(body)).collect(),
+            node => vec![node.label.clone()],
+        });
+        names.collect()
     }
 
     /// The step at this path is part of an acknowledged cut.
