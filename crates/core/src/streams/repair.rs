@@ -48,7 +48,10 @@ impl Streams {
                 Verdict::Stale(offset) => self.roll_back_reader(id, offset),
                 Verdict::Differs if self.streams[stream].nondeterministic => {
                     let mut barriers = self.streams[stream].barriers.iter().map(|barrier| barrier.offset);
+                    // It isn't sent the barrier at which it sought, and what is before that may be acknowledged.
+                    let sought = self.streams[stream].buffer.base().filter(|_| self.is_inbound(stream));
                     let offset = barriers.rfind(|&offset| pos.is_past(offset));
+                    let offset = offset.or(sought.filter(|&offset| offset < pos.offset));
                     self.roll_back_reader(id, offset.unwrap_or(0));
                 }
                 Verdict::Differs => return self.events.push_back(Event::Diverged(stream)),
