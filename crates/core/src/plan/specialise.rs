@@ -4,6 +4,7 @@ use super::contents::Inventory;
 use super::lineage::{Family, Heritage, Lineages};
 use super::rewrite::Draft;
 use super::setbacks::{self, Setback};
+use super::sway::{self, Sway};
 use super::{Contents, Duty, Plan, PlanId, Step, Wire, caching, endless, groups, reads, risks, settling};
 use offshoot_graph::{Graph, GraphId, Node, Op, Place, Program, Shape, Type};
 use offshoot_treatment::{Hidden, Registry, Role};
@@ -40,6 +41,7 @@ struct Use {
     /// Whether its reader may be lost and ask for it again.
     at_risk: bool,
     heeded: bool,
+    sway: Sway,
 }
 
 /// What is known of a wire before its producer is planned.
@@ -56,6 +58,7 @@ struct Demand {
     is_dealt_out: bool,
     /// Whether a command or a sink depends on it.
     heeded: bool,
+    sway: Sway,
 }
 
 struct Planner<'a> {
@@ -143,6 +146,7 @@ impl Planner<'_> {
                 costly: false,
                 is_dealt_out: demand.is_dealt_out,
                 retained: false,
+                starts_commands: demand.sway == Sway::AnyPart,
                 is_reread: demand.setback.is_reread(),
                 opened: false,
                 sifted: false,
@@ -219,6 +223,7 @@ impl Planner<'_> {
                 feeds_once: false,
                 at_risk: false,
                 heeded: false,
+                sway: Sway::None,
             }));
         } else {
             (context.nondeterministic_inputs, context.itemised_inputs) = (vec![true], vec![false]);
@@ -311,6 +316,11 @@ impl Planner<'_> {
         }
         let follows = caching::follow_sinks(&draft.graph, |op| self.inventory.of(op).has(Contents::SINK));
         demands.iter_mut().zip(follows).for_each(|(demand, follows)| demand.follows_sink = follows);
+        // A stored run of an earlier edition may hold a command that never ends in front of such a connection.
+        if self.edition >= offshoot_graph::Edition::Fourth {
+            let sways = sway::find(&draft.graph, &self.inventory, context.outputs.iter().flatten().map(|it| it.sway));
+            demands.iter_mut().zip(sways).for_each(|(demand, sway)| demand.sway = sway);
+        }
         let needs_stored_values = self.needs_stored_values(draft, context);
         for (node, needs_stored_values) in draft.graph.nodes.iter().zip(needs_stored_values).rev() {
             let contents = self.inventory.of(&node.op);
@@ -399,6 +409,7 @@ impl Planner<'_> {
                 feeds_once: stored,
                 at_risk,
                 heeded: demand.heeded,
+                sway: if contents.has(Contents::TAKES_BACK) { demand.sway } else { Sway::None },
             }));
         }
         let nondeterministic = if composite { nondeterministic_in } else { varies }

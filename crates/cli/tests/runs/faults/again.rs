@@ -33,3 +33,58 @@ fn a_live_command_that_emits_a_saved_name_again_is_not_told_to_resume() {
     failed.assert_says("twice");
     assert!(failed.stderr.contains("offshoot run") && !failed.stderr.contains("offshoot resume"));
 }
+
+#[test]
+fn a_copied_state_is_told_of_all_its_once_commands_at_one_time() {
+    let folder = Folder::new();
+    let body = r#"
+        let gate = sh('''test -e "$LC_TEST_FOLDER/mended"''')
+        let deploy = range(4) | each(i => sh("tally deploy", once: true, after: [gate]).status, width: 2) | count()
+        if deploy > 0 { let announce = exec(["tally", "announce"], once: true) }"#;
+    let state = folder.start_body(body, "").ends("failed").state;
+    assert!(folder.command("cp").args(["-a", &state, "copy"]).status().unwrap().success());
+    folder.write("mended", "");
+    folder.resume("copy", "").ends("failed").assert_says("`--again 'deploy' --again 'announce'`");
+    folder.resume("copy", "--again deploy --again announce").succeeds();
+    assert_eq!((folder.tally("deploy"), folder.tally("announce")), (4, 1));
+}
+
+/// The sink has staged two items beyond what is acknowledged, and the other reader has those replayed with new stamps.
+#[test]
+fn a_replay_for_one_reader_on_resume_does_not_restart_the_run_for_another() {
+    let folder = Folder::new();
+    let input = crate::support::data::numbered_lines(1000..1100);
+    folder.write("in", &input);
+    let body = r#"
+        let sent = {
+            read("in") | chunks(50) | each(p => p.data | sh("[ $(tally item) != 8 ] || hold item-8; cat", once: true))
+        } on engine()
+        sent | append("sent")
+        sent | chunks(150) | each(p => p.data | sh("[ $(tally pack) != 2 ] || hold pack-2; cat")) | write("packed")
+        sh("hold other")"#;
+    let mut run = folder.start_body(body, "");
+    ["item-8", "pack-2", "other"].into_iter().for_each(|name| run.until_held(name, 1));
+    run.until("the sink has got ahead", |events| events.received("sent") == 350 && events.acknowledged("sent") == 150);
+    folder.signal(run.pid(), crate::support::processes::Signal::TERM);
+    let state = run.ends("cancelled").state;
+    let mut resumed = folder.resume(&state, "--again sent");
+    resumed.until("both are saved", |events| events.is_complete("sent") && events.is_complete("packed"));
+    folder.release("other");
+    let ended = resumed.succeeds();
+    assert_eq!([folder.text("sent"), folder.text("packed")], [&*input; 2]);
+    assert!(ended.events.of("command_finished").iter().all(|it| it["outcome"] != "stopped"));
+}
+
+#[test]
+fn a_live_command_does_not_count_as_started_before_its_input_has_begun() {
+    let folder = Folder::new();
+    let body = r#"
+        sh('''hold build; [ -e "$LC_TEST_FOLDER/mended" ]; echo built''', repeatable: true) | sh("cat", live: true) | write("out")"#;
+    let mut run = folder.start_body(body, "");
+    run.until_held("build", 1);
+    folder.release("build");
+    let state = run.ends("failed").state;
+    folder.write("mended", "");
+    folder.resume(&state, "").succeeds();
+    assert_eq!(folder.text("out"), "built\n");
+}
