@@ -11,7 +11,7 @@ use crate::plan::Contents;
 use crate::streams::{Next, Part, ReaderId, Waiting};
 use crate::wire::ToRoot;
 use crate::{Action, Digests, Job, JobDone, Outcome, Status, Time, Wait};
-use offshoot_graph::{Failure, Op, Piece, Shape, Type, Value, item};
+use offshoot_graph::{Failure, Location, Op, Piece, Shape, Type, Value, item};
 use offshoot_treatment::{Cost, Failing, Fault, Hidden, Input, Memory, Output, Reads, Role, Skim, Treatment, Want};
 use std::sync::Arc;
 use std::time::Duration;
@@ -104,6 +104,10 @@ impl Execution {
             self.raise_to_acknowledged(id);
         }
         self.note_if_stored_source(id);
+        let is_web = || matches!(Location::parse(args[0].as_bytes()), Ok(Location::Web(_)));
+        if name == "read_secret_url" || (name == "read" && is_web()) {
+            self.streams.note_download(self.nodes[id].outs[0]);
+        }
         let (generation, node) = (self.outbox.new_id(), &self.nodes[id]);
         // Only what touches the world outside needs to know who it is.
         let known = cost == Cost::Blocking;
@@ -201,6 +205,9 @@ impl Execution {
             }
             Want::Input(port) => {
                 let reader = self.nodes[id].inputs()[port];
+                if self.streams.is_download(self.streams.stream_of(reader)) {
+                    self.streams.note_download(out);
+                }
                 if self.skim(id, reader, room) {
                     return Ok(true);
                 }

@@ -2,6 +2,7 @@
 
 use super::{Consumer, Execution, NodeId, Producer, State};
 use crate::streams::{Diagnosis, ReaderId, StreamId, Waiting};
+use offshoot_treatment::Hidden;
 
 /// A chain of blocked steps longer than this is taken to be stuck, which at worst spools more.
 const CHAIN_LENGTH_MAX: u32 = 64;
@@ -13,8 +14,18 @@ impl Execution {
             let diagnosis = self.streams.slow_reader(stream).map(diagnose).unwrap_or_default();
             let diagnosis =
                 self.review_withheld(stream).map_or(diagnosis, |starving| Diagnosis { stuck: false, starving });
+            if diagnosis.stuck && self.streams.is_download(stream) && self.is_heard_out_by_try(stream) {
+                self.streams.excuse(stream);
+            }
             self.streams.review_stall(stream, diagnosis);
         }
+    }
+
+    fn is_heard_out_by_try(&self, id: StreamId) -> bool {
+        self.streams.readers_of(id).into_iter().any(|reader| match self.consumers.get(reader) {
+            Some(&Consumer::Node(node)) => Hidden::of(&self.nodes[node].step().node.op) == Some(Hidden::Failures),
+            _ => false,
+        })
     }
 
     fn starves_another(&self, id: StreamId) -> bool {

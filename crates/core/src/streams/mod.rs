@@ -10,6 +10,7 @@
 
 mod appetite;
 mod buffer;
+mod downloads;
 mod firmness;
 mod large;
 mod parcels;
@@ -115,6 +116,8 @@ pub(crate) struct Streams {
     channels: BTreeMap<u64, StreamId>,
     /// Streams that were full when last asked, and when to look at them again.
     blocked: Vec<StreamId>,
+    /// See [`downloads`].
+    excused: Vec<StreamId>,
     stall_review: Option<Time>,
     large: large::LargeValues,
     backlog: Backlog,
@@ -151,6 +154,7 @@ impl Streams {
             senders: BTreeMap::new(),
             channels: BTreeMap::new(),
             blocked: Vec::new(),
+            excused: Vec::new(),
             stall_review: None,
             large: Default::default(),
             backlog: Backlog::default(),

@@ -243,6 +243,7 @@ impl Streams {
         }
         validate_files(shape, &mut in_file, &batch.pieces[checked..], end)?;
         self.inbound_channel(id).expect("it has a channel").in_file = in_file;
+        self.streams[id].is_download |= batch.is_download;
         if batch.fresh {
             self.freshen(id);
         }

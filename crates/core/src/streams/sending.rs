@@ -230,6 +230,7 @@ impl Streams {
         // Reading the end moved the pin, but the consumer has yet to confirm.
         self.readers[id].pin = credit.received.offset.min(pos.offset);
         batch.fresh = pos != from && self.take_news(id, from);
+        batch.is_download = self.is_download(stream);
         batch.limited = pos.offset >= credit.limit;
         let unconfirmed_max = (window.min(self.window(stream)) / 4).min(self.limits.chunk_bytes_max - 1);
         let channel = self.channel(id)?;

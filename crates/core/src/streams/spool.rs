@@ -72,7 +72,7 @@ impl Spool {
 impl Streams {
     pub fn spool_quota(&self) -> u64 {
         let lowered = self.spool.disk_full.filter(|&(_, since)| self.now < since + FULL_DISK_PATIENCE);
-        lowered.map_or(self.limits.spool_bytes, |(quota, _)| quota)
+        lowered.map_or(self.limits.spool_bytes.saturating_add(self.excused_bytes()), |(quota, _)| quota)
     }
 
     pub(super) fn spooled_bytes(&self) -> u64 {

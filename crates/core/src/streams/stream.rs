@@ -62,6 +62,7 @@ pub(super) struct Stream {
     pub is_from_search: bool,
     /// Whether it is made from a source whose old data is dropped.
     pub is_endless: bool,
+    pub is_download: bool,
     /// The rank up to which its data is settled.
     pub settled: u64,
     /// The highest offset that has ever been. It may be made again, but never anew.
@@ -225,6 +226,7 @@ impl Stream {
             nondeterministic: false,
             is_from_search: false,
             is_endless: false,
+            is_download: false,
             settled: 0,
             ever_settled: 0,
             fixed: None,

@@ -164,6 +164,8 @@ pub(crate) struct Batch {
     pub barrier: bool,
     /// No retry can take back what is before that barrier.
     pub is_firm: bool,
+    /// The data comes from a URL.
+    pub is_download: bool,
     pub end: Option<Pos>,
     /// The rank up to which the connection is settled, counting this batch.
     pub settled: u64,

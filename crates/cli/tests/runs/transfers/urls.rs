@@ -94,3 +94,15 @@ fn a_try_does_not_use_up_a_url_that_is_good_for_one_request() {
     let body = format!(r#"let got = try {{ read("{server}") }}; if got.ok {{}}; got.value | stdout()"#);
     assert_eq!(Folder::new().start_body(&body, "").succeeds().text(), "data");
 }
+
+#[test]
+fn a_download_that_waits_for_its_trys_ok_is_fetched_once_though_it_outgrows_the_spool() {
+    let tries = ["try { read(URL) }", "try { read(URL) | xor(0) } on engine()", "try { read(URL) on engine() }"];
+    for attempt in tries {
+        let server = serve(|count, _, socket| reply(socket, "200 OK", &vec![count as u8; 120 * MIB]));
+        let attempt = attempt.replace("URL", &format!("{server:?}"));
+        let body = format!("let got = {attempt}; if got.ok {{ got.value | sha256() | bytes() | stdout() }}");
+        let ended = Folder::new().start_body(&body, "--spool 16MiB --memory 64MiB").succeeds();
+        assert_eq!(sha256(&vec![0; 120 * MIB]).trim(), ended.text());
+    }
+}
