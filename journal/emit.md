@@ -13,7 +13,7 @@ What is still down to timing always fails loudly:
 - A file that is removed within moments of its creation may be gone before it is linked.
 - A new folder is watched a moment after it is made. A file in it that is already open, and isn't written to again before
   the next one appears, is taken as complete. A later write then fails the step.
-- The kernel merges two opens in a row into one report.
+- The kernel merges two opens in a row into one report. A lease tells whether a writer is left, but only of the present.
 
 It merges closes too, and a link is made without an open. Either stopped a series for good, so a file that seems to stay open is now
 looked at with a lease: see [emit-two-readers-stall-series](bugs/emit-two-readers-stall-series.md).

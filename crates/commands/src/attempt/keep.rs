@@ -4,6 +4,7 @@ use super::{Attempt, KILLED, Reads, Step, failure};
 use bytes::Bytes;
 use offshoot_filetree::{Body, Entry, Found, Glob, TreeReader, braced_folder, locate, refuse_braces};
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Edition, FileHeader, FileKind, Piece};
+use offshoot_os::{FileIdentity, file_identity};
 use std::collections::HashSet;
 use std::fs::{File, Metadata};
 use std::io;
@@ -12,11 +13,26 @@ use std::path::{Path, PathBuf};
 /// What a file costs in memory besides its header and body, so that a batch of empty files is bounded too.
 const FILE_OVERHEAD_BYTES: usize = 3 * size_of::<Piece>();
 
-/// A file's length and time.
-pub type Stamp = (u64, i64);
+/// How a file was when it became complete.
+#[derive(Clone)]
+pub struct Stamp {
+    /// Where the command had it.
+    place: PathBuf,
+    identity: FileIdentity,
+}
 
-pub fn stamp_of(metadata: &Metadata) -> Stamp {
-    (metadata.len(), offshoot_os::file_identity(metadata).modified_ns)
+impl Stamp {
+    pub fn new(place: PathBuf, metadata: &Metadata) -> Self {
+        Self { place, identity: file_identity(metadata) }
+    }
+
+    /// No write dates a file back. But a copy may do both, which is reported only under the file's own name.
+    fn fits(&self, metadata: &Metadata) -> bool {
+        let (then, now) = (&self.identity, file_identity(metadata));
+        let is_in_place = || self.place.symlink_metadata().is_ok_and(|it| file_identity(&it).inode == then.inode);
+        now.size == then.size
+            && (now.modified_ns == then.modified_ns || now.modified_ns < then.changed_ns && is_in_place())
+    }
 }
 
 pub struct Keep {
@@ -202,8 +218,8 @@ impl Kept {
             if current.sent < current.length {
                 break;
             }
-            if let Some((file, stamp)) = current.file.as_ref().zip(self.stamp)
-                && stamp_of(&file.metadata()?) != stamp
+            if let Some((file, stamp)) = current.file.as_ref().zip(self.stamp.as_ref())
+                && !stamp.fits(&file.metadata()?)
             {
                 return Err(current.about(io::Error::other("it was changed after it was complete")));
             }

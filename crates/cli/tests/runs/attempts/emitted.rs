@@ -312,3 +312,41 @@ fn closes_that_the_system_reports_as_one_do_not_hold_up_a_series() {
     folder.signal(run.pid(), Signal::CONT);
     assert_eq!(run.succeeds().text(), "one\ntwo\n");
 }
+
+#[test]
+fn a_complete_file_may_be_dated_back_but_not_filled_again_under_another_name() {
+    for (change, status) in [("touch -h -d @0 *.c", "succeeded"), ("mv 1.c spare; cp -p old spare", "failed")] {
+        // The series that stays empty holds `1.c` back until the end.
+        let body = format!(
+            r#"sh('''
+                echo x > old; touch -d @0 old; echo 1 > 1.c; echo 2 > 2.c; : > 1.a; : > 2.a; hold seen; {change}
+            ''', emit: ["*.a", "*.none", "*.c"]).files | each(it => it.data | sh('''release seen; cat''')) | stdout()"#
+        );
+        let ended = Folder::new().start_body(&body, "").ends(status);
+        assert!(status == "failed" || ended.text() == "1\n2\n");
+    }
+}
+
+#[test]
+fn a_file_whose_opens_were_not_all_reported_is_not_complete_while_it_is_written() {
+    let finish = "echo rest >&3; exec 3>&-";
+    for opening in ["exec 3>> 1.ts 4>> 1.ts 4>&-; : > 2.ts", "exec 3> part; mv part 1.ts; : > 2.ts"] {
+        let seen = "until [ $(stat -c %h 2.ts) = 2 ]; do sleep 0.01; done; sleep 0.3";
+        let again = "exec 5>> 3.ts 6>> 3.ts; : > 4.ts; exec 6>&-; echo a >> 3.ts; echo b >&5; exec 5>&-";
+        for (paused, after) in [(again, format!("{seen}; {finish}")), (finish, again.into())] {
+            let body = format!(
+                r#"sh('''hold start; {opening}; echo half >&3; {paused}; tally done; hold go; {after}''', emit: ["*.ts"]).files
+                    | each(it => it.data) | stdout()"#
+            );
+            let folder = Folder::new();
+            let mut run = folder.start_body(&body, "--lease 10m");
+            run.until_held("start", 1);
+            folder.signal(run.pid(), Signal::STOP);
+            folder.release("start");
+            run.until_held("done", 1);
+            folder.signal(run.pid(), Signal::CONT);
+            folder.release("go");
+            assert_eq!(run.succeeds().text(), "half\nrest\na\nb\n", "{opening}; {paused}");
+        }
+    }
+}

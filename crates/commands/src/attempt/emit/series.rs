@@ -1,5 +1,6 @@
 //! Decides which of one glob's files are complete. It goes by the order of changes, so timing doesn't matter.
-//! Only a file that seems to stay open is looked at: a link is never opened, and the system merges closes that come in a row.
+//! But a link is never opened, a file may be moved here while it is open, and the system merges opens or closes that come
+//! in a row. So the disk is asked too.
 
 use offshoot_os::supervise::Change;
 use std::collections::BTreeMap;
@@ -31,6 +32,8 @@ struct Unfinished {
     opens: u32,
     /// A writer had it open when its folder was listed, which `opens` may not count.
     has_unseen_writer: bool,
+    /// The same when it was last about to be complete.
+    had_writer: bool,
     /// It has been created, and not yet opened.
     is_new: bool,
     /// Nobody had it open when it was looked at, and no change has come since.
@@ -88,7 +91,7 @@ impl Series {
     /// The files that are open although they have a later one, each with its number.
     pub fn overtaken(&self) -> impl Iterator<Item = (&Name, u64)> {
         let earlier = self.unfinished.iter().rev().skip(1);
-        earlier.filter(|(_, file)| file.may_be_open()).map(|(name, file)| (name, file.number))
+        earlier.filter(|(_, file)| file.may_be_open() || file.had_writer).map(|(name, file)| (name, file.number))
     }
 
     /// For files whose folder has gone.
@@ -155,7 +158,7 @@ impl Series {
     pub fn is_held_up(&self) -> bool {
         !self.is_held
             && self.unfinished.len() > 1
-            && self.unfinished.values().next().is_some_and(Unfinished::may_be_open)
+            && self.unfinished.values().next().is_some_and(|file| file.may_be_open() || file.had_writer)
     }
 
     /// Call it once all changes so far have been noted. `is_unused` is asked about the file that holds the series up, with
@@ -163,7 +166,10 @@ impl Series {
     /// change has come between. Gives whether there should be such a call at once.
     pub fn look_at_next(&mut self, is_unused: impl FnOnce(&Name, u64, bool) -> Option<bool>) -> bool {
         let is_held_up = self.is_held_up();
-        let Some((name, file)) = self.unfinished.iter_mut().next().filter(|_| is_held_up) else { return false };
+        let Some((name, file)) = self.unfinished.iter_mut().next().filter(|(_, file)| is_held_up && file.may_be_open())
+        else {
+            return false;
+        };
         if file.was_found_unused {
             (file.opens, file.has_unseen_writer, file.is_new) = (0, false, false);
             return true;
@@ -182,12 +188,21 @@ impl Series {
         }
     }
 
-    /// The next file that is closed and has a later one. Once the command has succeeded, that is any.
-    pub fn next_complete(&mut self, has_succeeded: bool) -> Option<Complete> {
+    /// The next file that is closed and has a later one. Once the command has succeeded, that is any. `has_writer`
+    /// is asked about it, with its number.
+    pub fn next_complete(&mut self, has_succeeded: bool, has_writer: impl Fn(&Name, u64) -> bool) -> Option<Complete> {
         loop {
-            let (_, file) = self.unfinished.first_key_value()?;
-            if !has_succeeded && (self.is_held || self.unfinished.len() == 1 || file.may_be_open()) {
-                return None;
+            let is_last = self.unfinished.len() == 1;
+            let (name, file) = self.unfinished.iter_mut().next()?;
+            if !has_succeeded {
+                if self.is_held || is_last || file.may_be_open() {
+                    return None;
+                }
+                file.had_writer = has_writer(name, file.number);
+                if file.had_writer {
+                    file.was_closed_late = true;
+                    return None;
+                }
             }
             let (name, Unfinished { number, was_closed_late, is_cut, .. }) = self.unfinished.pop_first()?;
             self.last = Some(name.clone());

@@ -3,7 +3,7 @@
 
 use super::kills::Kills;
 use super::series::{Complete, Name, Series};
-use crate::attempt::keep::{Stamp, stamp_of};
+use crate::attempt::keep::Stamp;
 use bytes::Bytes;
 use offshoot_filetree::Glob;
 use offshoot_graph::CommandSpec;
@@ -95,10 +95,18 @@ pub struct Tracker {
     listed: HashSet<PathBuf>,
     /// Those of them that a writer may have opened unseen. Its next write is reported.
     maybe_open: HashSet<PathBuf>,
+    /// Files that have become complete since it last caught up, each with whether it was closed late. The close of a writer
+    /// that wasn't counted may still be reported, though it came before the file was stamped.
+    just_complete: HashMap<PathBuf, bool>,
 }
 
 fn wrong(path: &Path, what: &str) -> io::Error {
     io::Error::new(ErrorKind::InvalidInput, format!("`{}` {what}", path.display()))
+}
+
+/// A file's other name. A look at it by that isn't reported.
+fn link(aside: &Path, number: u64, path: &Path) -> PathBuf {
+    aside.join(number.to_string()).join(path)
 }
 
 impl Tracker {
@@ -109,6 +117,7 @@ impl Tracker {
             (FolderWatch::new()?, Default::default());
         let mut tracker = Self {
             kills: Kills::default(),
+            just_complete: HashMap::new(),
             new_folders: Vec::new(),
             found_since: HashSet::new(),
             copies: patterns.iter().map(|_| Vec::new()).collect(),
@@ -152,6 +161,7 @@ impl Tracker {
                     Some(changes) => changes.into_iter().for_each(|(path, change)| self.add_to_backlog(path, change)),
                     None if self.backlog.is_empty() => {
                         self.listed.clear();
+                        self.just_complete.clear();
                         self.advance(false)?;
                         if !self.look_at_next_files(has_step_ended) {
                             return Ok(false);
@@ -178,8 +188,7 @@ impl Tracker {
     /// As [`Series::look_at_next`].
     fn look_at_next_files(&mut self, has_step_ended: bool) -> bool {
         let look = |name: &Name, number: u64, is_new: bool| {
-            // By its other name, so that this look isn't reported.
-            let link = self.aside.join(number.to_string()).join(path_from_bytes(&name.path));
+            let link = link(&self.aside, number, &path_from_bytes(&name.path));
             if !is_new {
                 return is_unused(&link).then_some(true);
             }
@@ -209,6 +218,10 @@ impl Tracker {
             Change::FolderMovedAway => return self.leave(&path),
             Change::FolderRelabelled => return self.check_mode(&path, self.folder_modes.get(&path).copied()),
             Change::Created | Change::Arrived if self.listed.contains(&path) => return Ok(()),
+            // A close is reported just before the file stops counting as open.
+            Change::Removed if self.listed.is_empty() => self.advance(false)?,
+            // One that was closed late may have been open all the while.
+            Change::Opened if self.just_complete.get(&path) == Some(&false) => _ = self.just_complete.remove(&path),
             _ => {}
         }
         let name = Name::new(path_bytes(&path));
@@ -216,7 +229,7 @@ impl Tracker {
         let was_maybe_open = change != Change::Relabelled && self.maybe_open.remove(&path);
         match change {
             _ if !self.series[series].is_complete(&name) => self.note_in(series, name, change),
-            Change::ClosedByWriter if was_maybe_open => Ok(()),
+            Change::ClosedByWriter if was_maybe_open || self.just_complete.contains_key(&path) => Ok(()),
             Change::Relabelled => self.check_mode(&path, self.modes[series].range(..=name).next_back().map(|it| *it.1)),
             _ => self.note_in(series, name, change),
         }
@@ -224,8 +237,10 @@ impl Tracker {
 
     fn advance(&mut self, has_succeeded: bool) -> io::Result<()> {
         for series in 0..self.series.len() {
-            while let Some(file) = self.series[series].next_complete(has_succeeded) {
+            let is_written = |name: &Name, number| has_writer(&link(&self.aside, number, &path_from_bytes(&name.path)));
+            while let Some(file) = self.series[series].next_complete(has_succeeded, is_written) {
                 let path = path_from_bytes(&file.name.path);
+                self.just_complete.insert(path.clone(), file.was_closed_late);
                 let metadata = self.link(file.number, &path).symlink_metadata()?;
                 let mode = file_mode(&metadata);
                 if self.modes[series].last_key_value().is_none_or(|(_, &last)| last != mode) {
@@ -234,7 +249,7 @@ impl Tracker {
                 // They may be gone when it is given.
                 self.copy_folders(file.number, &path)?;
                 let file = Complete { inode: file_identity(&metadata).inode, ..file };
-                self.complete.push_back((series, file, stamp_of(&metadata)));
+                self.complete.push_back((series, file, Stamp::new(self.work.join(path), &metadata)));
             }
         }
         Ok(())
@@ -372,8 +387,7 @@ impl Tracker {
         for path in files.iter().filter(|_| has_started) {
             let (name, aside) = (Name::new(path_bytes(path)), &self.aside);
             let series = self.series_of(&name.path).expect("the others were dropped");
-            // By its other name, so that this look isn't reported.
-            self.series[series].look_for_writer(&name, |number| has_writer(&aside.join(number.to_string()).join(path)));
+            self.series[series].look_for_writer(&name, |number| has_writer(&link(aside, number, path)));
         }
         self.listed.extend(files);
         Ok(())
@@ -407,7 +421,7 @@ impl Tracker {
     }
 
     fn link(&self, number: u64, path: &Path) -> PathBuf {
-        self.aside.join(number.to_string()).join(path)
+        link(&self.aside, number, path)
     }
 
     fn note_in(&mut self, series: usize, name: Name, change: Change) -> io::Result<()> {

@@ -1,0 +1,13 @@
+# emit-merged-opens-fail
+
+Status: open
+
+- **Found by** a model, as what remains after the fix of [emit-gives-file-still-open](emit-gives-file-still-open.md).
+- **How it showed.** A job that holds its `emit` file open, and opens it again before and after a later one appears,
+  fails the step with "changed after it was complete" if the engine is held up for all of that time.
+- **Cause.** With its first two opens merged, the reports are those of a command that has closed the file and then
+  changed it, but for a last close that may be merged too.
+- **Tried.** Passing every change that came before the engine looked would let a command that does break its series pass
+  or fail by timing. Reports of writes don't part the first two opens.
+- **Test.** `checks/open-bugs/tests/emit-merged-opens-fail`, which is expected to fail.
+- **Cost.** None.
