@@ -1,6 +1,7 @@
 //! Finds what a call names: a treatment, a built-in or a plain function.
 
 use super::arguments::{Given, Piped, Source, given};
+use super::assertions::{Ground, grounds_of_expr};
 use super::declarations::Signature;
 use super::drafts::node;
 use super::inference::Checked;
@@ -185,16 +186,25 @@ impl Checker<'_> {
                 lambdas.extend(file_places(&streams).filter(|_| self.takes(call, callee) == Takes::FilesToKeep));
                 let op = Op::Builtin { name: name.into(), lambdas };
                 let like = self.new_parameter(&result, &mut std::iter::empty());
-                let holds = matches!(name, "collect" | "first") && inputs.iter().all(|it| self.assertions.contains(it));
+                let grounds = match name {
+                    "collect" | "first" => inputs.iter().copied().map(Ground::Symbol).collect(),
+                    _ => vec![Ground::Doubt],
+                };
                 let result = self.emit_at(node(name, op, args, inputs), like, place);
-                self.note_assertion(Some(result), holds)
+                Some(self.assertions.noting(result, grounds))
             }
             Callee::Treatment(treatment) => {
                 let body =
                     self.instantiate(Instance { treatment, types, lengths, caught: self.context.caught }, call.span)?;
                 place.iter().for_each(|(_, span)| self.keep_pools_here(&args, *span));
                 let place = place.map_or(Place::Here, |(place, _)| place);
-                Some(self.emit(node(name, Op::Scope { body, place }, args, inputs), &result))
+                let given = args.iter().map(grounds_of_expr).chain(inputs.iter().map(|&it| vec![Ground::Symbol(it)]));
+                given.enumerate().for_each(|(at, grounds)| self.assertions.note(Ground::Argument(body, at), grounds));
+                let result = self.emit(node(name, Op::Scope { body, place }, args, inputs), &result);
+                for (at, &output) in self.draft.nodes.last()?.outputs.iter().enumerate() {
+                    self.assertions.note(Ground::Symbol(output), [Ground::Result(body, at)]);
+                }
+                Some(result)
             }
         }
     }

@@ -186,7 +186,7 @@ impl Checker<'_> {
         let blocks = items.iter().map(|item| {
             let operand = self.expr(item)?;
             if is_gate {
-                self.lint_gate(&operand, item.span);
+                self.note_gate(&operand, item.span);
             }
             let operand = if self.edition >= crate::Edition::Fourth { self.compute_unread(operand) } else { operand };
             let (values, _) = operand.clone().split();

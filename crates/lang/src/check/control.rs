@@ -1,6 +1,7 @@
 //! Checks blocks, `let` and `if`.
 
 use super::arguments::Piped;
+use super::assertions::grounds_of;
 use super::drafts::node;
 use super::operand::Operand;
 use super::types::Ty;
@@ -45,7 +46,6 @@ impl Checker<'_> {
             (operand, Some(wanted)) => checker.coerce(operand, &wanted?, value.span),
             (operand, None) => Some(operand),
         });
-        let holds = operand.as_ref().is_some_and(|it| self.is_never_false(it));
         // A `let` starts with the graph around it, so its plain values are as well computed there.
         self.draft.values.append(&mut draft.values);
         let operand = match draft.is_pure() {
@@ -55,8 +55,7 @@ impl Checker<'_> {
             }
             false => self.let_scope(&name.text, draft, operand?),
         };
-        let defined = self.define(operand, &name.text);
-        self.note_assertion(Some(defined), holds)
+        Some(self.define(operand, &name.text))
     }
 
     /// Makes a subgraph of a `let`'s nodes. Only what they produce goes through its outputs.
@@ -77,6 +76,7 @@ impl Checker<'_> {
                 checker.outputs(&mut outputs, leaf)
             })
         });
+        self.assertions.pass_out(&draft.outputs, &outputs);
         let scope = self.scope(name, draft, Owner::Let, Place::Here);
         self.draft.nodes.push(offshoot_graph::Node { outputs, ..scope });
         operand
@@ -104,10 +104,10 @@ impl Checker<'_> {
         let condition = self.expr_of(condition, &Ty::Bool);
         let empty = || Some(Branch { draft: Draft::default(), result: Operand::Nothing, span });
         let (then, otherwise) = (self.branch(then, used), otherwise.map_or_else(empty, |expr| self.branch(expr, used)));
-        let holds = [&then, &otherwise].iter().all(|it| it.as_ref().is_some_and(|it| self.is_never_false(&it.result)));
+        let grounds = then.iter().chain(&otherwise).flat_map(|branch| grounds_of(&branch.result)).collect();
         let (condition, branches) = (condition?, self.agree(then?, otherwise?)?);
-        let result = self.choose(condition, branches);
-        self.note_assertion(result, holds)
+        let result = self.choose(condition, branches)?;
+        Some(self.assertions.noting(result, grounds))
     }
 
     /// Runs one of two branches, whose results have one type.

@@ -1,6 +1,7 @@
 //! Adds values, nodes and subgraphs to the graph being built.
 
 use super::Checker;
+use super::assertions::{Ground, grounds_of_value};
 use super::operand::Operand;
 use super::parcels::Parcel;
 use super::types::Ty;
@@ -109,12 +110,19 @@ impl Checker<'_> {
                 if self.builder.blocks_in(&expr).is_empty() && !(self.context.caught && expr.can_fail()) =>
             {
                 let variable = self.builder.symbol(None);
+                self.assertions.note(Ground::Symbol(variable), grounds_of_value(&ty, &expr));
                 self.draft.values.push((variable, expr));
                 Operand::Value(ty, Expr::Var(variable))
             }
-            Operand::Value(ty, expr) => self.emit(node(label, Op::Value, vec![expr], Vec::new()), &ty),
+            Operand::Value(ty, expr) => self.emit_value(label, &ty, expr),
             _ => leaf,
         })
+    }
+
+    fn emit_value(&mut self, label: &str, ty: &Ty, expr: Expr) -> Operand {
+        let grounds = grounds_of_value(ty, &expr);
+        let block = self.emit(node(label, Op::Value, vec![expr], Vec::new()), ty);
+        self.assertions.noting(block, grounds)
     }
 
     /// Has the values that could fail computed although nothing reads them, as those of a `let` are.
@@ -132,9 +140,7 @@ impl Checker<'_> {
         operand.map_leaves(&mut |leaf| {
             let on_wire = leaf.symbol().is_some_and(|symbol| self.builder.is_wire(symbol));
             let leaf = match leaf {
-                Operand::Value(ty, expr) if !on_wire => {
-                    self.emit(node("value", Op::Value, vec![expr], Vec::new()), &ty)
-                }
+                Operand::Value(ty, expr) if !on_wire => self.emit_value("value", &ty, expr),
                 _ => leaf,
             };
             self.draft.outputs.extend(leaf.symbol());

@@ -1,6 +1,7 @@
 //! Checks `each`, and `matrix`, which makes items for it.
 
 use super::arguments::{Given, Piped};
+use super::assertions::grounds_of;
 use super::drafts::node;
 use super::linking::{files_back, own_item};
 use super::operand::Operand;
@@ -43,13 +44,13 @@ impl Checker<'_> {
         names[1..].iter().for_each(|name| self.names.bind(&name.text, earlier.clone()));
         let outer = if stop_early == Some(true) { self.catching() } else { self.context };
         let context = Context { conditional: true, in_each: true, ..outer };
-        let mut holds = false;
+        let mut grounds = Vec::new();
         let (mut draft, result) = self.drafting(|checker| {
             let used = piped.used || is_linked;
             let result = checker.within(context, |checker| checker.stage(body, Piped::none(used)))?;
             let result = checker.joinable(if used { result } else { Operand::Nothing }, body.span)?;
             let (result, files_at) = if is_linked { checker.files_first(result, body.span)? } else { (result, 0) };
-            holds = checker.is_never_false(&result);
+            grounds = grounds_of(&result);
             Some((checker.export(result), files_at))
         });
         self.names.forget(mark);
@@ -74,7 +75,7 @@ impl Checker<'_> {
         let op = Op::Each { body, width, stop_early: None, item_label, is_linked };
         let each = node("each", op, outer.arg_exprs(), [&[items], &outer.inputs[..]].concat());
         let joined = files_back(self.join_results(each, result, piped.place), files_at);
-        self.note_assertion(Some(joined), holds)
+        Some(self.assertions.noting(joined, grounds))
     }
 
     /// Items that wait for one another need their labels anyway, and just keep their numbers if those use a block.

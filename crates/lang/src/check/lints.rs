@@ -1,12 +1,13 @@
 //! Refuses what has a meaning, but would let a failed check or lost data pass in silence. A stored run is spared.
 
 use super::Checker;
+use super::assertions::grounds_of;
 use super::operand::Operand;
 use super::types::Ty;
 use crate::diagnostics::{Diagnostic, Span};
 use crate::emit::{Owner, is_sink, runs_once, unheeded_tries};
 use crate::syntax::ast::{self, ExprKind, Operator};
-use offshoot_graph::{BinaryOp, Expr, Function, Node, Op, Value};
+use offshoot_graph::{BinaryOp, Expr, Function, Node, Op};
 use offshoot_treatment::Hidden;
 
 /// Whether it only asks something. `passed && deploy()` does more.
@@ -64,40 +65,27 @@ impl Checker<'_> {
         }
     }
 
-    /// As for `passed || fail("why")`.
-    pub fn is_never_false(&self, operand: &Operand) -> bool {
-        matches!(operand, Operand::Value(ty, expr) if *ty == Ty::Never || self.is_true(expr))
-            || matches!(operand, Operand::Stream(_, symbol) if self.assertions.contains(symbol))
-    }
-
-    pub fn is_true(&self, expr: &Expr) -> bool {
-        match expr {
-            Expr::Const(Value::Bool(true)) => true,
-            Expr::Var(symbol) => self.assertions.contains(symbol),
-            Expr::Binary(BinaryOp::And, left, right) => self.is_true(left) && self.is_true(right),
-            _ => false,
-        }
-    }
-
-    /// Notes that a result is never `false`, if that is so.
-    pub fn note_assertion(&mut self, result: Option<Operand>, is_never_false: bool) -> Option<Operand> {
-        self.assertions.extend(result.as_ref().and_then(Operand::symbol).filter(|_| is_never_false));
-        result
-    }
-
     /// For something in the `after` of a sink or a `once` command.
-    pub fn lint_gate(&mut self, gate: &Operand, span: Span) {
-        let mut has_bool = false;
+    pub fn note_gate(&mut self, gate: &Operand, span: Span) {
         gate.clone().map_leaves(&mut |leaf| {
-            has_bool |= matches!(&leaf, Operand::Value(ty, _) if holds_verdicts(ty)) && !self.is_never_false(&leaf);
+            if matches!(&leaf, Operand::Value(ty, _) if holds_verdicts(ty)) {
+                self.gates.entry(span).or_default().extend(grounds_of(&leaf));
+            }
             leaf
         });
-        self.lint(
-            has_bool,
-            span,
-            "`after` waits for a `Bool` or a `try` whatever it holds, so this would go ahead on `false` too",
-            "to act only on a pass, write `if tests.ok { ... }`; to act either way, wait for `tests.failures`",
-        );
+    }
+
+    /// Once every graph is closed.
+    pub fn lint_gates(&mut self) {
+        for (span, grounds) in std::mem::take(&mut self.gates) {
+            let may_be_false = !self.diagnostics.is_full() && !self.assertions.all_hold(grounds);
+            self.lint(
+                may_be_false,
+                span,
+                "`after` waits for a `Bool` or a `try` whatever it holds, so this would go ahead on `false` too",
+                "to act only on a pass, write `if tests.ok { ... }`; to act either way, wait for `tests.failures`",
+            );
+        }
     }
 
     /// For the type of `to_json`'s or `parse_json`'s items.

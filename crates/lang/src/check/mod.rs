@@ -4,6 +4,7 @@
 //! Calls need only signatures, so bodies are compiled one after another from a queue, never inside one another.
 
 mod arguments;
+mod assertions;
 mod calls;
 mod command_options;
 mod commands;
@@ -82,8 +83,9 @@ struct Checker<'a> {
     searches: Vec<(GraphId, Span)>,
     /// The place of each `try`, by its body.
     tries: std::collections::HashMap<GraphId, Span>,
-    /// The blocks and streams that hold no `false`.
-    assertions: std::collections::HashSet<crate::emit::Symbol>,
+    assertions: assertions::Assertions,
+    /// Each `Bool` that something which can't be undone waits for, with what must hold if it is never to be `false`.
+    gates: std::collections::BTreeMap<Span, Vec<assertions::Ground>>,
     /// The body and the place of each call of a treatment whose `Bool` is dropped.
     dropped_verdicts: Vec<(GraphId, Span)>,
     /// The values of statements in lambdas.
@@ -123,6 +125,7 @@ pub fn check(
         dropped_verdicts: Vec::new(),
         statements: Default::default(),
         assertions: Default::default(),
+        gates: Default::default(),
         pools: Default::default(),
         written_out: Vec::new(),
         work: 0,
@@ -134,6 +137,7 @@ pub fn check(
     let (main, parameters) = checker.main(path)?;
     let finally = checker.finally(&parameters)?;
     if checker.diagnostics.is_empty() {
+        checker.lint_gates();
         checker.lint_tries();
         checker.lint_dropped_verdicts();
     }

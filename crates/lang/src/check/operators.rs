@@ -1,5 +1,6 @@
 //! Which types each operator takes and gives.
 
+use super::assertions::{Ground, grounds_of_value};
 use super::control::Branch;
 use super::operand::{Operand, convert};
 use super::types::Ty;
@@ -35,9 +36,11 @@ impl Checker<'_> {
             true => is_lazy && lets.any(Expr::can_fail),
             false => is_lazy && (self.edition >= Edition::Third || self.fail_calls > fail_calls),
         };
-        let holds = |(ty, expr): &(Ty, Expr)| *ty == Ty::Never || self.is_true(expr);
-        let holds = holds(&b)
-            && (operator == Operator::Plain(BinaryOp::Or) || operator == Operator::Plain(BinaryOp::And) && holds(&a));
+        let grounds = match operator {
+            Operator::Plain(BinaryOp::Or) => grounds_of_value(&b.0, &b.1),
+            Operator::Plain(BinaryOp::And) => [grounds_of_value(&a.0, &a.1), grounds_of_value(&b.0, &b.1)].concat(),
+            _ => vec![Ground::Doubt],
+        };
         let is_branch = is_apart || (operator == Operator::OrElse && b.1.can_fail());
         if !is_apart {
             self.draft.append(std::mem::take(&mut draft));
@@ -58,7 +61,7 @@ impl Checker<'_> {
         let [condition, known, right] = as_choice(expr);
         let branch = |draft, expr| Branch { draft, result: Operand::Value(ty.clone(), expr), span };
         let result = self.choose(condition, [branch(Draft::default(), known), branch(draft, right)]);
-        self.note_assertion(result, holds)
+        Some(self.assertions.noting(result?, grounds))
     }
 }
 

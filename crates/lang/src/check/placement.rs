@@ -73,9 +73,12 @@ impl Checker<'_> {
             let result = checker.no_pool(result, expr.span)?;
             Some(checker.export(result))
         });
+        let inner = draft.outputs.clone();
         let (like, scope) = (like?, self.scope(BLOCK_LABEL, draft, Owner::Other, place));
         self.keep_pools_here(&scope.args, span);
-        Some(self.emit_like(scope, like))
+        let result = self.emit_like(scope, like);
+        self.assertions.pass_out(&inner, &self.draft.nodes.last()?.outputs);
+        Some(result)
     }
 
     /// Adds a node that isn't a scope. To be handed off it gets one, which takes its label and waits for its blocks.

@@ -1,5 +1,6 @@
 //! Compiles the bodies of treatments: one graph for each set of type arguments.
 
+use super::assertions::Ground;
 use super::declarations::Signature;
 use super::names::Names;
 use super::operand::Operand;
@@ -106,6 +107,13 @@ impl Checker<'_> {
             self.names.bind(&parameter.name.text, Some(operand));
         }
         let (draft, done) = self.drafting(|checker| checker.body(syntax, &signature.result.substitute(&types)));
+        let is_called_from_outside = ["main", "finally"].contains(&&*syntax.signature.name.text);
+        for (at, &parameter) in ports.args.iter().chain(&ports.inputs).enumerate().filter(|_| !is_called_from_outside) {
+            self.assertions.note(Ground::Symbol(parameter), [Ground::Argument(id, at)]);
+        }
+        for (at, &output) in draft.outputs.iter().enumerate() {
+            self.assertions.note(Ground::Result(id, at), [Ground::Symbol(output)]);
+        }
         done.map(|()| self.builder.close(id, draft, &ports))
     }
 

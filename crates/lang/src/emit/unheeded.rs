@@ -2,7 +2,7 @@
 
 use super::{Builder, Owner, is_sink, runs_once, walk};
 use offshoot_graph::{GraphId, Node, Op, Shape, WireId};
-use offshoot_treatment::{Hidden, Registry};
+use offshoot_treatment::{Fails, Hidden, Registry};
 
 /// What becomes of a wire.
 type Fate = u8;
@@ -10,7 +10,7 @@ type Fate = u8;
 const HEEDED: Fate = 1;
 /// It, or what is made of it, reaches a sink or a `once` command.
 const SAVED: Fate = 2;
-/// It is a block whose value is used, and not only waited for.
+/// Its value or its items are used, and not only waited for or counted.
 const READ: Fate = 4;
 
 /// Gives their bodies. A treatment's wire has the fates that it has in any of its calls.
@@ -25,7 +25,7 @@ pub fn unheeded_tries(builder: &Builder, registry: &Registry) -> Vec<GraphId> {
             if let (Op::Scope { body, .. }, Some((&failures, results))) = (&node.op, node.outputs.split_last())
                 && builder.owner(*body) == Owner::Try
                 && fates[failures as usize] & HEEDED == 0
-                && has_unheeded_stream(builder, *body, |port| fates[results[port] as usize])
+                && has_unheeded_stream(builder, registry, *body, |port| fates[results[port] as usize])
             {
                 found.push(*body);
             }
@@ -34,19 +34,32 @@ pub fn unheeded_tries(builder: &Builder, registry: &Registry) -> Vec<GraphId> {
     found
 }
 
-/// The command that gives an output of a graph, by its place and those of the scopes around it.
-fn command_behind(builder: &Builder, mut id: GraphId, mut port: usize) -> Option<Vec<(GraphId, usize)>> {
-    let mut way = Vec::new();
+/// The command that gives an output of a graph, by its place and those of the scopes around it. A value may be made of its
+/// status, and a stream may pass steps that can't cut it short.
+fn command_behind(
+    builder: &Builder,
+    registry: &Registry,
+    mut id: GraphId,
+    port: usize,
+) -> Option<Vec<(GraphId, usize)>> {
+    let (mut way, mut wire) = (Vec::new(), *builder.graphs[id as usize].0.outputs.get(port)?);
     loop {
         let graph = &builder.graphs[id as usize].0;
-        let wire = graph.outputs.get(port)?;
-        let place = graph.nodes.iter().position(|node| node.outputs.contains(wire))?;
-        let is_recursion = way.contains(&(id, place));
-        way.push((id, place));
-        match &graph.nodes[place] {
-            Node { op: Op::Command(_), .. } => return Some(way),
-            Node { op: Op::Scope { body, .. }, outputs, .. } if !is_recursion => {
-                (id, port) = (*body, outputs.iter().position(|it| it == wire)?);
+        let place = graph.nodes.iter().position(|node| node.outputs.contains(&wire))?;
+        let node = &graph.nodes[place];
+        match (&node.op, &node.blocks[..], &node.inputs[..]) {
+            (Op::Command(_), ..) => return Some([way, vec![(id, place)]].concat()),
+            (Op::Scope { body, .. }, ..) if !way.contains(&(id, place)) => {
+                way.push((id, place));
+                let port = node.outputs.iter().position(|&it| it == wire)?;
+                (id, wire) = (*body, *builder.graphs[*body as usize].0.outputs.get(port)?);
+            }
+            (Op::Value, &[block], _) => wire = block,
+            (Op::Builtin { name, .. }, [], &[input])
+                if matches!(graph.wires[wire as usize], Shape::Stream(_))
+                    && matches!(registry.get(name)?.fails, Fails::Never | Fails::OnArguments) =>
+            {
+                wire = input
             }
             _ => return None,
         }
@@ -54,9 +67,9 @@ fn command_behind(builder: &Builder, mut id: GraphId, mut port: usize) -> Option
 }
 
 /// A command's `status` is missing if its streams were cut short, so reading that is as good as reading `ok`.
-fn has_unheeded_stream(builder: &Builder, body: GraphId, fate_of: impl Fn(usize) -> Fate) -> bool {
+fn has_unheeded_stream(builder: &Builder, registry: &Registry, body: GraphId, fate_of: impl Fn(usize) -> Fate) -> bool {
     let graph = &builder.graphs[body as usize].0;
-    let maker = |port: usize| command_behind(builder, body, port);
+    let maker = |port: usize| command_behind(builder, registry, body, port);
     let (streams, blocks): (Vec<_>, Vec<_>) = (0..graph.outputs.len())
         .partition(|&port| matches!(graph.wires[graph.outputs[port] as usize], Shape::Stream(_)));
     let read = Vec::from_iter(blocks.into_iter().filter(|&port| fate_of(port) & READ != 0).filter_map(maker));
@@ -84,8 +97,11 @@ fn spread(builder: &Builder, registry: &Registry, id: usize, fates: &mut [Vec<Fa
         let later = node.outputs.iter().fold(0, |all, &wire| all | fates[id][wire as usize]);
         let own = match &node.op {
             _ if only_passes_on(node) => later,
-            op if saves(op) => HEEDED | SAVED,
-            Op::Each { body, .. } if builder.reaches(*body, saves) => HEEDED | SAVED,
+            op if saves(op) => HEEDED | READ | SAVED,
+            Op::Each { body, .. } if builder.reaches(*body, saves) => HEEDED | READ | SAVED,
+            Op::Each { .. } | Op::Command(_) => HEEDED | READ | later,
+            Op::Builtin { lambdas, .. } if !lambdas.is_empty() => HEEDED | READ | later,
+            Op::Builtin { name, .. } if &**name != "count" => HEEDED | later,
             _ => HEEDED | later & !READ,
         };
         let bodies = walk::bodies(&node.op);

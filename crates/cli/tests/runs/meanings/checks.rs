@@ -178,3 +178,43 @@ fn a_statement_in_a_lambda_is_computed_unless_its_branch_is_not_taken() {
         assert_eq!(start(lambda).text(), "0\n1\n");
     }
 }
+
+#[test]
+fn a_check_is_a_gate_wherever_it_is_moved() {
+    let treatments = r#"
+        treatment verify(n: Int) -> Block<Bool> { n > 0 || fail("no") }
+        treatment again(n: Int) -> Block<Bool> { if n > 9 { again(n - 1) } else { verify(n) } }
+        treatment ask(n: Int) -> Block<Bool> { if n > 9 { ask(n - 1) } else { n > 0 } }
+        treatment both(n: Int) -> (sure: Block<Bool>, maybe: Block<Bool>) { (sure: verify(n), maybe: ask(n)) }
+        treatment save<T>(gate: Block<Bool>, other: T) { bytes("a") | write("a", after: [gate]) }"#;
+    let of = |body: &str| refusal(&format!("{treatments}\ntreatment main(flag: Bool, n: Int) {{ {body} }}"));
+    let handed_off = r#"{ exec(["a"]).status == 0 || fail("no") } on engine()"#;
+    for gate in ["verify(n)", "verify(n) on engine()", "again(n)", "both(n).sure", handed_off] {
+        assert_eq!(of(&format!(r#"let g = {gate}; bytes("b") | write("b", after: [g]); save(g, 1)"#)), "", "{gate}");
+    }
+    for gate in
+        ["flag", "ask(n)", "both(n).maybe", "{ ask(n) } on engine()", "verify(n) && flag", "try { verify(n) }.ok"]
+    {
+        for usage in [r#"bytes("b") | write("b", after: [g])"#, "save(verify(n), 1); save(g, 2)"] {
+            assert!(of(&format!("let g = {gate}; {usage}")).contains("would go ahead on `false`"), "{gate}: {usage}");
+        }
+    }
+}
+
+#[test]
+fn a_status_that_is_read_tells_of_a_try_with_steps_or_in_an_each() {
+    let refused = [
+        r#"let t = try { steps((a: ["a"], b: ["b"])) }; t | write("a", after: [t.status])"#,
+        r#"all | write("a", after: [all.status | collect()])"#,
+        r#"all | write("a"); (all.status | count()) == 3 || fail("no")"#,
+        r#"let t = try { let c = exec(["a"]); (data: c | gunzip(), status: c.status) }; if is_some(t.status) { t.data | write("a") }"#,
+    ];
+    let accepted = [
+        r#"let t = try { steps((a: ["a"], b: ["b"])) on engine() }; t | write("a"); is_some(t.status) || fail("no")"#,
+        r#"all | write("a"); (all.status | filter(it => is_none(it)) | count()) == 0 || fail("no")"#,
+        r#"all | write("a"); all.status | to_json() | stdout()"#,
+        r#"all | write("a"); all.status | each(it => is_some(it) || fail("no"))"#,
+        r#"let t = try { let c = exec(["a"]); (log: c | file("l"), status: c.status) }; t.log | write_files("a"); unwrap(t.status)"#,
+    ];
+    assert_refuses(r#"let all = range(3) | each(n => try { exec(["test"]) })"#, &refused, "`ok`", &accepted);
+}
