@@ -19,6 +19,7 @@ pub struct ObjectUrl {
     pub key: String,
 }
 
+#[derive(PartialEq)]
 enum Scheme {
     S3,
     Web,
@@ -51,8 +52,14 @@ impl<'a> Location<'a> {
     }
 }
 
-/// Tools that tidy paths make `s3:/bucket` of `s3://bucket`.
+/// Tools that tidy paths make `s3:/bucket` of `s3://bucket`, and a pasted URL may come with a blank.
 fn check_path(text: &[u8]) -> Result<(), String> {
+    let start = text.utf8_chunks().next().map_or("", |chunk| chunk.valid());
+    if split_scheme(start.trim_start_matches(|it: char| it.is_whitespace() || it == '\u{feff}').as_bytes()) != Ok(None)
+    {
+        // The rest may hold a password.
+        return Err("a URL has a blank before it. Remove that, or start with `./` for a path of that name".into());
+    }
     let is_start = |start: &&str| text.get(..start.len()).is_some_and(|own| own.eq_ignore_ascii_case(start.as_bytes()));
     match ["s3:/", "https:/", "http:/"].into_iter().find(is_start) {
         Some(start) => {
@@ -115,6 +122,17 @@ mod tests {
         }
         assert!(Location::parse(b"s3://a@b/key").is_err() && Location::parse(b"s3:///key").is_err());
         assert!(Location::parse(b"s3:/bucket/key").unwrap_err().contains("`s3://`"));
+    }
+
+    #[test]
+    fn a_url_after_a_blank_is_no_path_and_is_not_quoted() {
+        for text in
+            [" https://me:hunter2@host/x", "\ts3://bucket/key", "\u{feff}http://host/?key=hunter2", "\u{a0} gs://b"]
+        {
+            let why = Location::parse(text.as_bytes()).unwrap_err();
+            assert!(why.contains("blank") && !why.contains("hunter2"), "{why}");
+        }
+        assert_eq!(Location::parse(b" notes"), Ok(Location::Path(b" notes")));
     }
 
     #[test]
