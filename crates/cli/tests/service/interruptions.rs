@@ -279,3 +279,27 @@ mod full_disk {
         });
     }
 }
+
+#[test]
+fn a_run_that_is_being_resumed_by_hand_does_not_expire() {
+    let mut service = Service::new(&[]);
+    service.write("p.flow", CLEANING);
+    service.write("a.fail", "");
+    let submit = || service.command(&["submit", "p.flow", &service.gate("a"), "out=out"], 0).0.trim().to_owned();
+    let [resumed, other] = [(); 2].map(|()| {
+        let id = submit();
+        service.expect(&id, "failed");
+        id
+    });
+    service.kill();
+    service.shell("rm a.fail; touch a.hold");
+    let state = service.run_path(&resumed, "state").display().to_string();
+    let mut root = service.offshoot(&["resume", &state, "-q", "--orchestrator=local"]).spawn().unwrap();
+    service.await_starts("a", 3);
+    service.start(&["--keep-for=1ms"]);
+    eventually("the other to expire", || (!service.run_path(&other, "").exists()).then_some(()));
+    let was_kept = service.run_path(&resumed, "state/journal").exists();
+    service.release("a");
+    assert!(root.wait().unwrap().success() && was_kept);
+    eventually("it to expire too", || (!service.run_path(&resumed, "").exists()).then_some(()));
+}

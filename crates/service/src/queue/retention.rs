@@ -23,9 +23,14 @@ pub async fn keep_expiring(queue: Arc<Queue>) {
 }
 
 /// A run is forgotten before its folder goes, so that it can't be resumed from half a folder.
-async fn expire_some(queue: &Queue) -> Result<usize> {
+async fn expire_some(queue: &Arc<Queue>) -> Result<usize> {
     let (ended_before, kept_max) = (now() - queue.options.keep_for.as_secs_f64(), queue.options.keep_runs);
-    let expire = |limit| queue.database.run(move |db| rows::expire(db, ended_before, kept_max, limit));
+    let expire = |limit| {
+        let owner = queue.clone();
+        // Someone may have resumed it by hand.
+        let is_live = move |id: &str| offshoot_engine::is_live(&owner.folder(id).local_state).unwrap_or(false);
+        queue.database.run(move |db| rows::expire(db, ended_before, kept_max, limit, is_live))
+    };
     // On a full disk, the database has room for only so much.
     let expired = match expire(BATCH_RUNS_MAX).await {
         Ok(expired) => expired,

@@ -274,11 +274,17 @@ pub fn resume(db: &Connection, id: &str, queued_max: u32) -> Result<Row> {
 
 /// Forgets up to `limit` runs that ended before a time or beyond the newest `kept_max`. Gives runs whose folders are
 /// to be removed.
-pub fn expire(db: &Connection, ended_before: f64, kept_max: u32, limit: u32) -> Result<Vec<(String, Option<Turn>)>> {
+pub fn expire(
+    db: &Connection,
+    ended_before: f64,
+    kept_max: u32,
+    limit: u32,
+    is_live: impl Fn(&str) -> bool,
+) -> Result<Vec<(String, Option<Turn>)>> {
     let sql = "SELECT * FROM runs WHERE finished_at <= max(?1, coalesce(
         (SELECT finished_at FROM runs WHERE finished_at IS NOT NULL ORDER BY finished_at DESC LIMIT 1 OFFSET ?2), 0))
         LIMIT ?3";
-    for row in all(db, sql, params![ended_before, kept_max, limit])? {
+    for row in all(db, sql, params![ended_before, kept_max, limit])?.into_iter().filter(|row| !is_live(&row.run.id)) {
         let turn = succession::turn_of(&row).filter(|_| row.run.status != RunStatus::Ended(Status::Succeeded));
         db.prepare_cached("INSERT INTO expired VALUES (?, ?)")?
             .execute(params![row.run.id, turn.map(|it| json!(it).to_string())])?;
