@@ -15,7 +15,10 @@ pub fn find(file: Option<&Path>, variable: &str) -> Result<Option<String>> {
             .map_err(|error| Error::invalid(format!("cannot read the token in `{}`: {error}", path.display())))?,
         None => std::env::var(variable).unwrap_or_default(),
     };
-    match (text.trim_start_matches('\u{feff}').trim(), file) {
+    let text = text.trim_start_matches('\u{feff}').trim();
+    let lines = Vec::from_iter(text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#')));
+    // A token that stands alone may start like a comment.
+    match (if let [token] = lines[..] { token } else { text }, file) {
         ("", Some(path)) => Err(Error::invalid(format!("`{}` should hold a token, but is empty", path.display()))),
         ("", None) => Ok(None),
         (token, _) => Ok(Some(token.to_owned())),

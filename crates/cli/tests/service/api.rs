@@ -210,6 +210,18 @@ fn has_folders(service: &Service, name: &str) -> bool {
 }
 
 #[test]
+fn a_comment_in_the_file_of_the_orchestrators_token_is_no_part_of_it() {
+    let mut service = Service::stopped();
+    service.write("plain", "the-orchestrators-token");
+    service.write("commented", "# The build fleet\r\nthe-orchestrators-token\r\n\r\n# Changed in May\r\n");
+    let words = ["orchestrator", "--backend=local", "--listen=127.0.0.1:0", "--token-file=plain"];
+    let (_orchestrator, url) = Process::announced(&mut service.offshoot(&words));
+    service.start(&["--orchestrator", &url, "--orchestrator-token-file", "commented"]);
+    service.write("p.flow", r#"treatment main() { sh("true") on engine() }"#);
+    service.command(&["submit", "p.flow", "--wait"], 0);
+}
+
+#[test]
 fn runs_use_an_orchestrator_of_their_own_and_no_command_line_holds_a_token() {
     const TOKEN: &str = "the-orchestrators-token";
     let mut service = Service::stopped();
