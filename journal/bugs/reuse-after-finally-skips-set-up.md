@@ -1,0 +1,11 @@
+# reuse-after-finally-skips-set-up
+
+Status: open
+
+- **Found by** a model, by reading. A model reproduced it.
+- **How it shows.** `--reuse` takes a set-up command that has an input, though the earlier run's `finally` has undone it. The test after it fails.
+- **Cause.** That of [resume-after-finally-skips-set-up](resume-after-finally-skips-set-up.md): nothing says what `finally` undoes.
+- **Tried.** Three designs, none built. Reusing nothing in a program with a `finally` takes `--reuse` from most that need it. Reusing only
+  commands whose output is read misses a set-up that prints its address. Running again every command that another is `after:` needs the
+  lineage of graphs that the planner doesn't trace, and still misses that set-up.
+- **Test.** `checks/open-bugs/tests/reuse-after-finally-skips-set-up`, which is expected to fail.
