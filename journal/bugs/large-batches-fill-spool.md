@@ -1,13 +1,13 @@
 # large-batches-fill-spool
 
-Status: open
+Status: fixed
 
 - **Found by** a model, testing other testers' leads.
-- **How it showed.** `seq 12000000` through `stdin() | lines() | batches(100000) | each(...) | append(...)` ends as
-  `over_limit` with `--spool 16MiB`. With `batches(20000)` it doesn't.
-- **Cause.** Read, not traced: `batches` saves a state only while its list and its unread input are each under 64 KiB. With
-  large batches that is seldom so when a checkpoint is due, so old input is never let go.
-- **Tried.** It was reproduced, and nothing was built. The step would have to end at a batch's last item, and be
-  checkpointed there with its input not yet taken.
-- **Test.** None.
-- **Cost.** None.
+- **How it showed.** `stdin() | lines() | batches(100000) | ...` ended as `over_limit` with `--spool 16MiB`.
+- **Cause.** `batches` has a state only while its list is under 64 KiB, and each step took up to 1 MiB, so it seldom
+  ended there. Old input was never let go.
+- **Fix.** While its list is longer, it asks for 32 KiB at a time, and the engine cuts a piece of items for it. So a
+  step ends just after each batch.
+- **Test.** `limits::publishing::stdin_outlasts_the_spool_through_large_batches_and_a_crash`, in
+  `crates/cli/tests/runs`.
+- **Cost.** More steps for large batches, and their input is digested once more. No format changes. Speed not measured.

@@ -37,6 +37,12 @@ pub trait Treatment: Send {
         false
     }
 
+    /// For one that has a state only just after certain items: about how many bytes the next step should
+    /// be given at most, so that a step ends near each such place.
+    fn input_bytes_wanted(&self) -> Option<usize> {
+        None
+    }
+
     /// For one that takes files, and saves or gives several together: whether some that have ended wait for that now. It
     /// is then given [`Input::Room`] between two files when little else has come, and must catch up.
     fn has_deferred_files(&self) -> Option<bool> {

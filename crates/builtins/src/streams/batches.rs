@@ -2,6 +2,7 @@
 
 use super::ListBuilder;
 use crate::Entry;
+use crate::support::state::HELD_BYTES_MAX;
 use crate::support::{Encoding, Keeps, Limit, Stage, at_least, drive, emit, item_type, keeping_files, room};
 use bytes::Bytes;
 use offshoot_graph::Arena;
@@ -58,6 +59,11 @@ impl Stage for Batches {
         }
         emit(last, out);
         Ok(())
+    }
+
+    /// It has a state only while its list is short.
+    fn input_bytes_wanted(&self) -> Option<usize> {
+        (self.list.encoded_bytes() > HELD_BYTES_MAX).then_some(HELD_BYTES_MAX / 2)
     }
 
     /// Any step may end a list.

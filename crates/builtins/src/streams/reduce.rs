@@ -170,6 +170,10 @@ impl ListBuilder {
         self.count
     }
 
+    pub fn encoded_bytes(&self) -> usize {
+        self.encoded.len()
+    }
+
     pub fn save(&self) -> Option<(Bytes, usize, usize)> {
         Some((self.encoded.small()?, self.count, self.footprint))
     }

@@ -43,6 +43,11 @@ pub trait Stage: Send + 'static {
         Ok(())
     }
 
+    /// As [`Treatment::input_bytes_wanted`].
+    fn input_bytes_wanted(&self) -> Option<usize> {
+        None
+    }
+
     /// Whether it needs no more input.
     fn is_satisfied(&self) -> bool {
         false
@@ -143,6 +148,10 @@ impl<S: Stage> Treatment for Driver<S> {
 
     fn saves_between_items(&self) -> bool {
         !S::MAY_HOLD_MUCH
+    }
+
+    fn input_bytes_wanted(&self) -> Option<usize> {
+        self.stage.input_bytes_wanted()
     }
 
     fn skim(&mut self, length: u64) -> Option<Skim> {

@@ -582,7 +582,9 @@ impl Execution {
 
     fn peek_input(&mut self, id: NodeId, reader: ReaderId, room: u64) -> Next {
         let bytes_max = self.batch_bytes(id, room);
-        if self.builtin(id).reads.needs_bytes() || self.streams.is_opened(self.streams.stream_of(reader)) {
+        if let Some(wanted) = self.builtin(id).treatment.as_ref().and_then(|it| it.input_bytes_wanted()) {
+            self.streams.peek_little(reader, bytes_max.min(wanted as u64))
+        } else if self.builtin(id).reads.needs_bytes() || self.streams.is_opened(self.streams.stream_of(reader)) {
             self.streams.peek(reader, bytes_max)
         } else {
             self.streams.peek_headers(reader, bytes_max)

@@ -5,7 +5,7 @@ use super::buffer::{Cell, Found, Part, locate};
 use super::{Check, Event, Mode, Reader, ReaderId, Stream, StreamId, Streams, Waiting};
 use crate::checkpoints::{End, Pos};
 use bytes::Bytes;
-use offshoot_graph::Piece;
+use offshoot_graph::{Piece, item};
 
 /// Keeps the work of one turn short when pieces are tiny.
 const BATCH_PIECES_MAX: usize = 256;
@@ -189,6 +189,26 @@ impl Streams {
     /// Looks at what comes next: about `bytes_max` of data at most, and none if that is 0.
     pub fn peek(&mut self, id: ReaderId, bytes_max: u64) -> Next {
         self.peek_as(id, bytes_max, Reading::Bytes)
+    }
+
+    /// Like [`Self::peek`], but a piece of items is cut too, after the item that reaches `bytes_max`.
+    pub fn peek_little(&mut self, id: ReaderId, bytes_max: u64) -> Next {
+        let mut next = self.peek(id, bytes_max);
+        let (from, stream) = (self.readers[id].pos, &self.streams[self.readers[id].stream]);
+        if let Next::Pieces(pieces) = &mut next
+            && let [(Piece::Data(items), end)] = &mut pieces[..]
+            && !stream.is_raw()
+        {
+            let mut rest = &items[..];
+            while !rest.is_empty() && ((items.len() - rest.len()) as u64) < bytes_max.max(1) {
+                item::take_encoded(&mut rest);
+            }
+            if !rest.is_empty() {
+                items.truncate(items.len() - rest.len());
+                *end = stream.marks.stamp(from.bare().after(&Piece::Data(items.clone())));
+            }
+        }
+        next
     }
 
     /// Like [`Self::peek`], for a reader that skims data. It asks for no bytes but those that come first.

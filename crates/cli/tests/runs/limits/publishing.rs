@@ -127,3 +127,18 @@ fn a_long_silence_of_the_later_steps_keeps_nothing() {
         assert_eq!(folder.text("out"), "alarm\n".repeat(3));
     }
 }
+
+#[test]
+fn stdin_outlasts_the_spool_through_large_batches_and_a_crash() {
+    let (folder, input) = (Folder::new(), data::numbered_lines(0..16_000_000));
+    let body = r#"stdin() | lines() | batches(100000) | each(batch => items(batch) | unlines() | exec(["cat"])) | append("out")"#;
+    let mut run = folder.start_body(body, "--spool 16MiB");
+    let feeder = feed(&mut run, &input.as_bytes()[..input.len() / 2], false);
+    until_acknowledged(&mut run, input.len() / 2 - 4 * MIB);
+    let (state, _) = run.crash();
+    drop(feeder.join());
+    let mut run = folder.resume(&state, "--spool 16MiB");
+    feed(&mut run, input.as_bytes(), true);
+    run.succeeds();
+    assert_same(&folder.read("out"), input.as_bytes());
+}
