@@ -93,8 +93,9 @@ pub(super) async fn welcome(hub: Arc<Hub>, stream: TcpStream, relayed: bool) -> 
             hub.greet(&mut secured, from.id, Purpose::Pipe(ours)).await?;
             contact.adopt(&hub, Greeted { secured, ours, theirs, dialled_here: false, relayed });
         }
-        Purpose::Call { target, is_urgent } => {
-            hub.spawn(relay::put_through(hub.clone(), from.id, secured, target, is_urgent));
+        Purpose::Call { target, haste } => {
+            let call = relay::put_through(hub.clone(), (from.id, secured), target, haste);
+            hub.spawn(async { _ = call.await });
         }
         Purpose::Meet { ticket } => hub.switchboard.arrive(ticket, secured),
         _ => {}

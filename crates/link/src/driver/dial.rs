@@ -8,16 +8,18 @@ use std::time::{Duration, Instant};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use super::contact::Greeted;
+use super::contact::{Greeted, State};
 use super::hub::Hub;
 use super::pipe_task::PipeTask;
 use crate::Peer;
 use crate::protocol::{CONTROL, DialOutcome, Signal, Terms, URGENT};
-use crate::wire::greeting::{self, Heard, Purpose};
+use crate::wire::greeting::{self, Haste, Heard, Purpose};
 use crate::wire::handshake::Secured;
 
 /// With a relay to fall back on, TCP gets this long to connect: enough to resend one lost SYN.
 const DIRECT_CONNECT_TIME_MAX: Duration = Duration::from_millis(1200);
+/// A relay's queue is never so long that it takes this many turns.
+const QUEUED_SILENCES_MAX: u32 = 16;
 
 pub enum Failure {
     /// Nobody, or somebody else, is at the address.
@@ -90,14 +92,69 @@ async fn connect_from_here(task: &PipeTask, patience: Duration, must_relay: bool
         direct = within(patience, connect_directly(task, peer, connect_time)).await;
     }
     let (Some(relay), Err(Failure::Absent | Failure::Other)) = (relay, &direct) else { return direct };
-    let relayed = within(patience, async {
-        // A lease isn't renewed while the control pipe beside it is stuck.
-        let has_lease = task.contact.lock().session.pipes().len() > URGENT;
-        let call = Purpose::Call { target: peer.id, is_urgent: has_lease && [CONTROL, URGENT].contains(&task.pipe) };
-        let stream = call_relay(&task.hub, relay, call).await;
-        open_pipe(task, stream.map_err(|_| Failure::Other)?, peer.id, true).await
-    });
-    relayed.await.or(direct)
+    connect_through(task, relay, patience).await.or(direct)
+}
+
+async fn connect_through(task: &PipeTask, relay: Peer, patience: Duration) -> Result<(), Failure> {
+    let peer = task.contact.lock().peer.id;
+    let rank = |state: &mut State| state.session.pipes()[task.pipe].terms().map(|terms| terms.rank);
+    let first_rank = rank(&mut task.contact.lock());
+    let mut secured = loop {
+        let (is_urgent, newest) = standing(&mut task.contact.lock(), task.pipe);
+        let haste = if is_urgent { Haste::Urgent } else { Haste::IfFree };
+        if let Some(secured) = within(patience, ask_for_place(&task.hub, relay, peer, haste)).await? {
+            break secured;
+        }
+        // A pipe passes the queue once a lease depends on it, or another pipe to its peer has its turn.
+        let may_pass = task.contact.wait_until(|state| {
+            let now = standing(state, task.pipe);
+            now.0 || now.1 > newest
+        });
+        task.contact.lock().session.pipes()[task.pipe].set_queued(Instant::now(), true);
+        let placed = tokio::select! {
+            placed = wait_for_place(&task.hub, relay, peer) => Some(placed),
+            () = may_pass => None,
+        };
+        let mut state = task.contact.lock();
+        state.session.pipes()[task.pipe].set_queued(Instant::now(), false);
+        match placed {
+            Some(placed) => break placed?,
+            None if rank(&mut state) > first_rank => return Ok(()),
+            None => {}
+        }
+    };
+    within(patience, async {
+        let Purpose::Joined = hear(&task.hub, &mut secured, relay.id).await? else { return Err(Failure::Other) };
+        open_pipe(task, secured.stream, peer, true).await
+    })
+    .await
+}
+
+/// Whether a lease depends on the pipe, and the rank of the newest connection to its peer. A lease isn't renewed while the
+/// control pipe beside it is stuck.
+fn standing(state: &mut State, pipe: usize) -> (bool, Option<u64>) {
+    let pipes = state.session.pipes();
+    let newest = pipes.iter().filter_map(|pipe| Some(pipe.terms()?.rank)).max();
+    (pipes.len() > URGENT && [CONTROL, URGENT].contains(&pipe), newest)
+}
+
+/// Gives nothing if the relay is full.
+async fn ask_for_place(hub: &Hub, relay: Peer, target: u64, haste: Haste) -> Result<Option<Secured>, Failure> {
+    match call_relay(hub, relay, Purpose::Call { target, haste }).await {
+        Ok((secured, Purpose::Placed)) => Ok(Some(secured)),
+        Ok((_, Purpose::Full)) => Ok(None),
+        _ => Err(Failure::Other),
+    }
+}
+
+async fn wait_for_place(hub: &Hub, relay: Peer, target: u64) -> Result<Secured, Failure> {
+    let (_front, silence) = (hub.switchboard.queue.lock().await, hub.options.silence);
+    loop {
+        match within(silence * QUEUED_SILENCES_MAX, ask_for_place(hub, relay, target, Haste::InTurn)).await? {
+            Some(secured) => return Ok(secured),
+            None => tokio::time::sleep(silence.mul_f64(fastrand::f64())).await,
+        }
+    }
 }
 
 /// For a pipe that is relayed. A peer that doesn't listen does this from its side.
@@ -141,17 +198,26 @@ async fn open_pipe(task: &PipeTask, stream: TcpStream, peer: u64, relayed: bool)
     Ok(())
 }
 
-/// Returns a socket that the relay has joined to another engine's.
-pub async fn call_relay(hub: &Hub, relay: Peer, purpose: Purpose) -> Result<TcpStream, Failure> {
-    let mut secured = hub.tls.connect(TcpStream::connect(relay.address).await?).await?;
-    match exchange(hub, &mut secured, relay.id, purpose).await? {
-        Purpose::Joined => Ok(secured.stream),
+/// Returns a socket that the relay has joined to a caller's.
+pub async fn meet_at_relay(hub: &Hub, relay: Peer, ticket: u64) -> Result<TcpStream, Failure> {
+    match call_relay(hub, relay, Purpose::Meet { ticket }).await? {
+        (secured, Purpose::Joined) => Ok(secured.stream),
         _ => Err(Failure::Other),
     }
 }
 
+async fn call_relay(hub: &Hub, relay: Peer, purpose: Purpose) -> Result<(Secured, Purpose), Failure> {
+    let mut secured = hub.tls.connect(TcpStream::connect(relay.address).await?).await?;
+    let answer = exchange(hub, &mut secured, relay.id, purpose).await?;
+    Ok((secured, answer))
+}
+
 async fn exchange(hub: &Hub, secured: &mut Secured, peer: u64, purpose: Purpose) -> Result<Purpose, Failure> {
     hub.greet(secured, peer, purpose).await?;
+    hear(hub, secured, peer).await
+}
+
+async fn hear(hub: &Hub, secured: &mut Secured, peer: u64) -> Result<Purpose, Failure> {
     match greeting::receive(secured, &hub.options.version).await? {
         Heard::Greeting(answer) if answer.from.id == peer => Ok(answer.purpose),
         Heard::OtherVersion { id, version } if id == peer => Err(Failure::OtherVersion(version)),

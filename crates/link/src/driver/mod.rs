@@ -8,6 +8,7 @@ mod dial;
 mod hot;
 mod hub;
 mod pipe_task;
+mod places;
 mod relay;
 
 pub use accept::accept_all;

@@ -6,7 +6,6 @@
 
 use std::collections::HashMap;
 use std::io::{self, Read};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -14,15 +13,16 @@ use std::time::Duration;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::ReadBuf;
 use tokio::net::TcpStream;
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
 use super::accept::{STRANGER_TIME_MAX, welcome};
 use super::connection::with_read_buffer;
-use super::dial::call_relay;
+use super::dial::meet_at_relay;
 use super::hub::Hub;
+use super::places::{Place, Places};
 use crate::protocol::{CONTROL, Signal};
-use crate::wire::greeting::Purpose;
+use crate::wire::greeting::{Haste, Purpose};
 use crate::wire::handshake::Secured;
 use crate::wire::socket;
 
@@ -30,18 +30,12 @@ const COPY_BYTES_MAX: usize = 128 << 10;
 /// The relay can't see whether a quiet tunnel's ends are alive, so after this long the kernel checks.
 const TUNNEL_QUIET_MAX: Duration = Duration::from_secs(60);
 
-/// A turn lasts a silence timeout, in this many parts. It ends early with a part in which nothing was carried.
-const PARTS_A_TURN: u32 = 4;
-
 pub struct Switchboard {
     /// Callers that wait for their targets, by ticket.
     callers: Mutex<HashMap<u64, oneshot::Sender<Secured>>>,
-    /// Each takes two descriptors, and they may have half of all. A caller tries again until one has been closed.
-    tunnels: Semaphore,
-    /// Tunnels for leases never wait or make way. This many of them count among `tunnels`, so that data keeps the rest.
-    counted_urgent: Semaphore,
-    /// Has the oldest tunnel make way, once it has had its turn. Its ends dial again if they have more to say.
-    wanted: Notify,
+    places: Places,
+    /// As a caller: held by the one pipe that waits at a full relay, so that an engine takes one descriptor there.
+    pub queue: tokio::sync::Mutex<()>,
 }
 
 impl Switchboard {
@@ -49,9 +43,8 @@ impl Switchboard {
         let tunnels_max = tunnels_max.min(offshoot_os::raise_open_file_limit()? / 4).min(Semaphore::MAX_PERMITS as u64);
         Ok(Switchboard {
             callers: Mutex::default(),
-            tunnels: Semaphore::new(tunnels_max as usize),
-            counted_urgent: Semaphore::new(tunnels_max as usize / 8 * 7),
-            wanted: Notify::new(),
+            places: Places::new(tunnels_max as usize),
+            queue: Default::default(),
         })
     }
 
@@ -63,44 +56,38 @@ impl Switchboard {
 }
 
 /// The relay's part. Failing closes the caller's socket, and the caller tries again.
-pub async fn put_through(hub: Arc<Hub>, caller_id: u64, caller: Secured, target_id: u64, is_urgent: bool) {
-    let Switchboard { tunnels, counted_urgent, wanted, .. } = &hub.switchboard;
-    let place = tunnels.try_acquire();
-    if place.is_err() {
-        wanted.notify_one();
-    }
-    if place.is_err() && !is_urgent {
-        return;
-    }
-    let Some(target) = summon(&hub, target_id).await else { return };
-    let has_carried = AtomicBool::new(false);
-    let displaced = async {
-        if is_urgent {
-            drop(place);
-            let _places = (counted_urgent.acquire().await, tunnels.acquire().await);
-            std::future::pending::<()>().await;
-        }
-        for _ in 0..PARTS_A_TURN {
-            tokio::time::sleep(hub.options.silence / PARTS_A_TURN).await;
-            if !has_carried.swap(false, Relaxed) {
-                break;
-            }
-        }
-        wanted.notified().await;
+pub async fn put_through(
+    hub: Arc<Hub>,
+    (caller_id, mut caller): (u64, Secured),
+    target_id: u64,
+    haste: Haste,
+) -> io::Result<()> {
+    let (places, ends) = (&hub.switchboard.places, [caller_id, target_id]);
+    let place = match haste {
+        Haste::Urgent => Some(places.take_urgent()),
+        Haste::IfFree => places.try_take(ends),
+        Haste::InTurn => tokio::select! {
+            place = places.wait_for(ends) => place,
+            // It has hung up.
+            _ = async { caller.stream.peek(&mut [0]).await } => return Ok(()),
+        },
     };
+    hub.greet(&mut caller, caller_id, if place.is_some() { Purpose::Placed } else { Purpose::Full }).await?;
+    let Some(place) = place else { return Ok(()) };
+    let Some(target) = summon(&hub, target_id).await else { return Ok(()) };
     tokio::select! {
-        _ = carry(&hub, [(caller_id, caller), (target_id, target)], &has_carried) => {}
-        () = displaced => {}
+        ended = carry(&hub, [(caller_id, caller), (target_id, target)], &place) => ended,
+        () = place.displaced(hub.options.silence) => Ok(()),
     }
 }
 
-async fn carry(hub: &Hub, mut ends: [(u64, Secured); 2], has_carried: &AtomicBool) -> io::Result<()> {
+async fn carry(hub: &Hub, mut ends: [(u64, Secured); 2], place: &Place<'_>) -> io::Result<()> {
     for (id, end) in &mut ends {
         SockRef::from(&end.stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(TUNNEL_QUIET_MAX))?;
         hub.greet(end, *id, Purpose::Joined).await?;
     }
     let [one, other] = ends.each_ref().map(|(_, end)| &end.stream);
-    tokio::try_join!(copy(one, other, has_carried), copy(other, one, has_carried)).map(drop)
+    tokio::try_join!(copy(one, other, place), copy(other, one, place)).map(drop)
 }
 
 async fn summon(hub: &Arc<Hub>, target: u64) -> Option<Secured> {
@@ -118,7 +105,7 @@ async fn summon(hub: &Arc<Hub>, target: u64) -> Option<Secured> {
 pub async fn meet(hub: Arc<Hub>, ticket: u64) {
     let Some(relay) = hub.relay() else { return };
     let _ = timeout(STRANGER_TIME_MAX, async {
-        if let Ok(stream) = call_relay(&hub, relay, Purpose::Meet { ticket }).await {
+        if let Ok(stream) = meet_at_relay(&hub, relay, ticket).await {
             let _ = welcome(hub.clone(), stream, true).await;
         }
     })
@@ -126,12 +113,12 @@ pub async fn meet(hub: Arc<Hub>, ticket: u64) {
 }
 
 /// Copies until either socket ends, which is reported as an error.
-async fn copy(from: &TcpStream, to: &TcpStream, has_carried: &AtomicBool) -> io::Result<()> {
+async fn copy(from: &TcpStream, to: &TcpStream, place: &Place<'_>) -> io::Result<()> {
     loop {
         from.readable().await?;
         to.writable().await?;
         with_read_buffer(COPY_BYTES_MAX, |buffer| copy_available(from, to, buffer))?;
-        has_carried.store(true, Relaxed);
+        place.note_carried();
         tokio::task::yield_now().await;
     }
 }

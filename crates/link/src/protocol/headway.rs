@@ -19,11 +19,13 @@ pub struct Headway {
     heard_at: Instant,
     stalls: u32,
     shuns_direct_until: Instant,
+    /// Since when it waits at a full relay. That time doesn't count.
+    queued_at: Option<Instant>,
 }
 
 impl Headway {
     pub fn new(now: Instant, silence: Duration) -> Headway {
-        Headway { silence, moved_at: now, heard_at: now, stalls: 0, shuns_direct_until: now }
+        Headway { silence, moved_at: now, heard_at: now, stalls: 0, shuns_direct_until: now, queued_at: None }
     }
 
     pub fn moved_at(&self) -> Instant {
@@ -36,6 +38,13 @@ impl Headway {
 
     pub fn note_heard(&mut self, now: Instant) {
         self.heard_at = now;
+    }
+
+    pub fn set_queued(&mut self, now: Instant, is_queued: bool) {
+        if let Some(since) = std::mem::replace(&mut self.queued_at, is_queued.then_some(now)) {
+            let waited = now.saturating_duration_since(since);
+            (self.moved_at, self.heard_at) = (now.min(self.moved_at + waited), now.min(self.heard_at + waited));
+        }
     }
 
     /// A connection is given up for its silence.
@@ -57,6 +66,7 @@ impl Headway {
 
     /// Only for a pipe that has messages.
     pub fn is_stuck(&self, now: Instant) -> bool {
+        let now = self.queued_at.unwrap_or(now);
         now >= self.moved_at + self.stuck_time() && (self.is_unheard(now) || self.stalls >= STALLS_MAX)
     }
 

@@ -183,6 +183,11 @@ impl Pipe {
             || (matches!(self.upkeep, Upkeep::KeepAlive(_)) && self.headway.is_unheard(now))
     }
 
+    /// Says whether it waits for its turn at a full relay, which isn't being stuck.
+    pub fn set_queued(&mut self, now: Instant, is_queued: bool) {
+        self.headway.set_queued(now, is_queued);
+    }
+
     pub fn shuns_direct(&self, now: Instant) -> bool {
         self.headway.shuns_direct(now)
     }
@@ -278,7 +283,9 @@ impl Pipe {
         self.outbox.rewind(released);
         self.redial.connection_ended(now, now.saturating_duration_since(attachment.since));
         self.superseded = false;
-        if ending == Ending::Broken && self.upkeep == Upkeep::CheckAfterBreak && self.farewell.is_none() {
+        // A full relay breaks its tunnels on purpose, and can't tell whether a peer is there.
+        let is_worth_checking = ending == Ending::Broken && !attachment.terms.relayed;
+        if is_worth_checking && self.upkeep == Upkeep::CheckAfterBreak && self.farewell.is_none() {
             self.dials_wanted = CHECKING_DIALS;
         }
     }

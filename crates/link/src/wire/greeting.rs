@@ -26,8 +26,7 @@ pub enum Purpose {
     /// To a relay: join this socket to one from the engine `target`.
     Call {
         target: u64,
-        /// Whether a lease depends on it.
-        is_urgent: bool,
+        haste: Haste,
     },
     /// To a relay: this is the socket that it asked for.
     Meet {
@@ -37,6 +36,19 @@ pub enum Purpose {
     Joined,
     /// The answer to a greeting that was meant for another engine or version.
     Declined,
+    /// From a relay: the call has a place, and its target is being asked.
+    Placed,
+    /// From a relay: it has none.
+    Full,
+}
+
+/// What a call does about a relay that is full.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Haste {
+    /// It passes, since a lease depends on it.
+    Urgent,
+    IfFree,
+    InTurn,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -94,3 +94,21 @@ async fn a_full_relay_still_carries_what_a_lease_depends_on() {
     parent.network.send(child.peer, Lane::Urgent, vec!["grant".into()]);
     child.hears(&["grant"]).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_shuffle_through_a_full_relay_takes_few_calls_for_each_pair() {
+    const SIDE: u64 = 8;
+    let keys = RunKeys::generate();
+    let root = Engine::start(&keys, 0, Options { tunnels_max: 16, ..Options::default() });
+    let proxy = Proxy::start(root.peer, |_| None).await;
+    let options = Options { listen: None, relay: Some(proxy.peer), ..Options::default() };
+    let engines = Vec::from_iter((1..=2 * SIDE).map(|id| Engine::start(&keys, id, options.clone())));
+    let (senders, readers) = engines.split_at(SIDE as usize);
+    for (sender, reader) in senders.iter().flat_map(|sender| readers.iter().map(move |reader| (sender, reader))) {
+        sender.network.send(reader.peer, Lane::Bulk, vec![vec![7; 100_000].into()]);
+    }
+    until(|| readers.iter().all(|reader| reader.log().messages.len() == senders.len())).await;
+
+    let calls_a_pair = proxy.connections() as u64 / (SIDE * SIDE);
+    assert!(calls_a_pair <= 20, "{calls_a_pair}");
+}
