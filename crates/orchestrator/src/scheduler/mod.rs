@@ -204,6 +204,16 @@ impl<B: Backend> Scheduler<B> {
         }
     }
 
+    /// A run that can't connect, as after an upgrade, still has work on its engines. They are kept for `reap_after` more.
+    pub fn note_alive(&mut self, now: Duration, session: Session) {
+        if let Some(since) = self.runs.get_mut(&session).and_then(|run| run.absent_since.as_mut())
+            && self.absent.remove(&(*since, session))
+        {
+            *since = now;
+            self.absent.insert((now, session));
+        }
+    }
+
     pub fn request(&mut self, now: Duration, session: Session, request: Request) {
         self.stock.advance(now);
         match request {

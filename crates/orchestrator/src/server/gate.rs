@@ -5,7 +5,7 @@ use super::lobby::Stranger;
 use crate::backend::Key;
 use crate::backend::hosts::Hosts;
 use crate::desk::{self, Desk, Wait};
-use crate::protocol::{Credentials, Hello, Reply, Request, VERSION};
+use crate::protocol::{Credentials, Hello, Reply, Request, Session, VERSION};
 use crate::scheduler::ENGINES_PER_RUN_MAX;
 use crate::ticket::BOOTSTRAP_BYTES_MAX;
 use crate::transport::{self, Reader, SILENCE_MAX, STEP_TIME_MAX, Writer, parse, within};
@@ -35,6 +35,8 @@ enum Visitor<'a> {
     Run(Hello),
     /// A run of another version that began before this orchestrator did, and why it gets no engines.
     Stranded(String),
+    /// Any other run of another version, and why it is denied.
+    Outdated(Session, String),
     Blank(Key),
     Host(&'a Hosts, crate::backend::hosts::Join),
 }
@@ -52,6 +54,10 @@ impl Gate {
         match self.identify(&line, private) {
             Ok(Visitor::Run(hello)) => serve_run(reader, writer, hello, reached_at, inputs).await,
             Ok(Visitor::Stranded(reason)) => put_off(reader, writer, reason).await,
+            Ok(Visitor::Outdated(session, reason)) => {
+                _ = inputs.send(Input::Alive(session)).await;
+                writer.send(&[Reply::Denied { reason }]).await
+            }
             Ok(Visitor::Blank(machine)) => {
                 let (sender, posting) = oneshot::channel();
                 _ = inputs.send(Input::Waiting(machine, sender)).await;
@@ -98,9 +104,9 @@ impl Gate {
         if version != VERSION {
             let reason = format!("the {who} is Offshoot {version}, but the orchestrator is Offshoot {VERSION}");
             // One that claims engines has been welcomed before, and so doesn't take a denial as final.
-            let is_stranded =
-                |run: Hello| run.engines.is_empty() && u128::from(run.age_ms) > self.opened.elapsed().as_millis();
-            return if parse(line).is_ok_and(is_stranded) { Ok(Visitor::Stranded(reason)) } else { deny(&reason) };
+            let Ok(Hello { session, engines, age_ms, .. }) = parse(line) else { return deny(&reason) };
+            let is_stranded = engines.is_empty() && u128::from(age_ms) > self.opened.elapsed().as_millis();
+            return Ok(if is_stranded { Visitor::Stranded(reason) } else { Visitor::Outdated(session, reason) });
         }
         if let Some((machine, _)) = blank {
             return Ok(Visitor::Blank(machine));

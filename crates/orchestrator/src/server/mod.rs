@@ -30,6 +30,8 @@ const QUIET_ACCEPT_FAILURES_MAX: u64 = 10;
 enum Input {
     /// With this machine's address, as the run reached it.
     Connected(Box<Hello>, SocketAddr, mpsc::Sender<Reply>),
+    /// A run has been denied only for its version.
+    Alive(Session),
     Inspect(oneshot::Sender<monitor::Snapshot>),
     /// A blank engine is at the desk.
     Waiting(Key, oneshot::Sender<Posting>),
@@ -129,6 +131,7 @@ impl<B: Backend> Server<B> {
                     self.at_desk.insert(machine, posting);
                 }
             }
+            Input::Alive(session) => self.scheduler.note_alive(now, session),
             Input::Left(key, error) => {
                 self.at_desk.remove(&key);
                 let reason = format!("it was lost before it had its ticket: {error}");

@@ -2,6 +2,7 @@ use crate::support::{HOST_TOKEN, Orchestrator, Run, Stage, TOKEN, assert_refused
 use offshoot_fleet::Notice;
 use offshoot_graph::Needs;
 use offshoot_orchestrator::Service;
+use offshoot_orchestrator::protocol::{Request, VERSION};
 
 async fn start(stage: &Stage, more: &str) -> Orchestrator {
     let arguments = words(&format!("--backend local {more} --scratch"), &[&stage.scratch()]);
@@ -88,4 +89,42 @@ async fn a_url_with_a_key_reaches_only_the_orchestrator_that_has_it() {
     assert_refused(answer(&at(&keyless), TOKEN).await, "without --key-file", true);
     let mode = std::os::unix::fs::MetadataExt::mode(&stage.0.path().join("key").metadata().unwrap());
     assert_eq!(mode & 0o077, 0);
+}
+
+#[tokio::test]
+async fn engines_are_not_reaped_while_their_run_is_denied_for_its_version() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let stage = Stage::new();
+    let orchestrator = start(&stage, "--reap-after 3s").await;
+    let greet = async |version: &str, engines: serde_json::Value, then: String| {
+        let mut socket = tokio::net::TcpStream::connect(&orchestrator.url["tcp://".len()..]).await.unwrap();
+        let hello = serde_json::json!({
+            "type": "hello", "version": version, "token": crate::support::TOKEN, "session": "0123456789abcdef",
+            "run": "old", "age_ms": 0, "grace_ms": 0, "bootstrap": "", "engines": engines,
+        });
+        socket.write_all(format!("{hello}\n{then}").as_bytes()).await.unwrap();
+        socket
+    };
+    let request = Request::Start { engine: 1, needs: Needs::default(), priority: offshoot_fleet::Priority::Essential };
+    let socket = greet(VERSION, serde_json::json!([]), format!("{}\n", serde_json::json!(request))).await;
+    let engine = stage.started(1).await;
+    drop(socket);
+    // This one is reaped after the other would have been.
+    let witness = async { orchestrator.abandon_engine(&stage, 2).await.cleared_away().await };
+    let keep_calling = async {
+        loop {
+            let (claims, mut answer) = (serde_json::json!([{ "engine": 1, "needs": Needs::default() }]), String::new());
+            greet("0.1.0", claims, String::new()).await.read_to_string(&mut answer).await.unwrap();
+            assert!(answer.contains("denied"), "{answer}");
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = keep_calling => {}
+        () = witness => {}
+    }
+
+    assert!(engine.is_alive());
+    engine.cleared_away().await;
 }
