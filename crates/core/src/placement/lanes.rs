@@ -43,6 +43,11 @@ impl Pool {
         working.map(|member| member.lanes.len()).sum()
     }
 
+    /// Engines that are leaving count against its size for as long as commands run there.
+    pub(super) fn has_room_for_lane(&self) -> bool {
+        self.lanes_in_use() < self.usage.size.saturating_mul(self.usage.slots)
+    }
+
     /// How many more items may have a turn at once.
     pub(super) fn spare_width(&self) -> usize {
         if self.usage.keeps_width { self.usage.width.saturating_sub(self.lanes_in_use()) } else { usize::MAX }

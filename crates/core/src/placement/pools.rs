@@ -348,7 +348,10 @@ impl Placement {
         self.grow_pool(id);
         self.place_understudies(id);
         while self.pools[id].has_free_slot() {
-            if let Some(&hand_off) = self.stranded(id).first() {
+            // One that only returns its results would run its command again beside those that still have their turns.
+            let (stranded, has_room) = (self.stranded(id), self.pools[id].has_room_for_lane());
+            let in_lane = stranded.iter().find(|&&it| self.hand_offs[it].lane.is_some());
+            if let Some(&hand_off) = in_lane.or(stranded.first().filter(|_| has_room)) {
                 self.requeue(hand_off);
             }
             let Some((hand_off, engine)) = self.next_placement(id) else { break };
@@ -364,7 +367,7 @@ impl Placement {
 
     /// The most urgent item that has a free slot. None passes one that waits for room for an engine of its kind.
     fn next_placement(&self, id: PoolId) -> Option<(HandOffId, EngineId)> {
-        let pool = Some(&self.pools[id]).filter(|pool| pool.spare_width() > 0)?;
+        let pool = Some(&self.pools[id]).filter(|pool| pool.spare_width() > 0 && pool.has_room_for_lane())?;
         let is_provided_for = |(_, hand_off): &&(Vec<u64>, HandOffId)| {
             let needs = &self.hand_offs[*hand_off].pool_needs;
             pool.members_for(needs).next().is_some() || pool.wants.iter().any(|request| request.needs == *needs)

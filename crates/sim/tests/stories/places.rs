@@ -29,3 +29,26 @@ fn items_with_one_label_have_attempts_of_their_own() {
             run.await_ending(offshoot_core::Status::Succeeded);
         });
 }
+
+#[test]
+fn a_drained_engine_counts_against_its_pools_size_while_a_command_runs_there() {
+    for option in ["", ", once: true"] {
+        let flag = if option.is_empty() { "works_ms=1" } else { "once=1" };
+        let item =
+            format!(r#"exec(["item{{n}}", "prelude=600", "differs_from=0", "{flag}"]{option}) on pool(size: 1)"#);
+        story(&format!(
+            r#"range(4) | each(n => {item}, width: 4) | exec(["reader", "head=1", "works_ms=9000"]) | write("data")"#
+        ))
+        .with(|it| it.settings.limits.lend_bytes_min = 1)
+        .tell(|run| {
+            run.keep_running("item2");
+            run.until(|run| run.running("item2") == 1 && run.successes("item1") == 1);
+            run.wait_ms(100);
+            run.strike(offshoot_sim::Hazard::Drain, run.place_of("item2").unwrap());
+            for _ in 0..500 {
+                run.wait_ms(1);
+                assert!(run.processes().iter().filter(|(_, name)| name.starts_with("item")).count() <= 1);
+            }
+        });
+    }
+}
