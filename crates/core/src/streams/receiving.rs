@@ -86,8 +86,9 @@ impl Streams {
         } else {
             let claims = self.counted_readers(id).filter(|reader| reader.mode == Mode::Active || needs_check(reader));
             let hindmost = claims.min_by_key(|reader| (reader.pos.rank(), reader.is_guessing()));
-            // Only the producer's engine knows what is acknowledged, so a guess is passed on as one.
-            is_guess = hindmost.is_some_and(Reader::is_guessing)
+            // Only the producer's engine knows what is acknowledged or dropped, so a guess is passed on as one. It is a
+            // guess too if the readers that have sought want no data.
+            is_guess = hindmost.map_or(is_trimmed && !stopped, Reader::is_guessing)
                 && stream.buffer.base().is_none()
                 && !self.will_be_needed_whole(id);
             hindmost.map(|reader| reader.pos)

@@ -133,3 +133,29 @@ fn a_branch_that_an_early_value_of_the_input_chose_may_wait_for_a_command() {
     run.succeeds();
     assert_eq!(folder.text("out"), "one\n");
 }
+
+#[test]
+fn input_that_was_dropped_is_not_asked_for_before_a_nested_reader_has_its_engine() {
+    let (folder, input) = (Folder::new(), noise(20 * MIB, 0));
+    let body = r#"
+        let input = stdin()
+        let work = {
+            let sizes = { input | chunks(524288) | each(part => {
+                (part.data | sh('''wc -c; [ "$N" != 39 ] || hold last''', env: { N: to_int(part.path) })).stdout
+            }) } on engine()
+            sizes | append("sizes")
+            input | append("copy")
+        } on engine()"#;
+    let mut run = folder.start_body(body, "--spool 16MiB");
+    offer(&mut run, &input);
+    run.until("the copy was acknowledged", |events| events.acknowledged("copy") == 20 * MIB);
+    run.until("the sizes were acknowledged", |events| events.acknowledged("sizes") >= 39 * "524288\n".len());
+    run.until_held("last", 1);
+    folder.signal(run.pid(), Signal::INT);
+    let state = run.ends("cancelled").state;
+    folder.release("last");
+    let mut resumed = folder.resume(&state, "");
+    offer(&mut resumed, &input);
+    resumed.succeeds();
+    assert_eq!(folder.text("sizes"), "524288\n".repeat(40));
+}
