@@ -85,7 +85,10 @@ fn look(
     find: impl FnOnce(&Root) -> Result<Finding>,
 ) -> Result<Box<dyn Treatment>> {
     let given = start.args[0].as_bytes();
-    let location = Location::parse(given).map_err(Fault::Failed)?;
+    let location = match Location::parse(given) {
+        Ok(location) => location,
+        Err(why) => return Ok(Box::new(Report(Some(Failure::new(start.name, &why, None))))),
+    };
     if !matches!(location, Location::Path(_)) {
         let message = crate::remote::look_out(store, location, is_glob, start)?;
         return Ok(Box::new(Report(message.map(|message| Failure::new(start.name, &message, None)))));

@@ -216,3 +216,22 @@ fn a_wildcard_in_an_exclusion_stands_for_neither_the_root_nor_a_step_up() {
         assert_eq!(paths(&folder, &read), "package.json", "{read}");
     }
 }
+
+#[test]
+fn a_try_catches_a_place_that_is_malformed() {
+    let folder = Folder::new();
+    folder.write("list", "list\n https://me:hunter2@host/x\nftp://me:hunter2@host/x\nhttp:/host\ns3://\n");
+    for source in ["read", "read_files"] {
+        let body = format!(
+            r#"read("list") | lines() | each(place => {{
+                let found = try {{ {source}(place) | count() }}
+                if found.ok {{ "read" }} else {{ found.failures[0].message }}
+            }}) | unlines() | stdout()"#
+        );
+        let said = folder.start_body(&body, "").succeeds().text().to_owned();
+        assert!(
+            said.starts_with("read\na URL has a blank") && said.lines().count() == 5 && !said.contains("hunter2"),
+            "{said}"
+        );
+    }
+}
