@@ -93,7 +93,11 @@ impl Streams {
                 && !self.will_be_needed_whole(id);
             hindmost.map(|reader| reader.pos)
         };
-        let start = start.map(|pos| if !pos.ended() && self.will_be_needed_whole(id) { Pos::START } else { pos });
+        // A reader of a settled stream may be committed as soon as it agrees, so it must agree with more than its own word.
+        let is_checked = |pos| self.counted_readers(id).any(|it| it.pos == pos && it.check == Check::Good);
+        let is_hearsay = |pos| stream.fixed.is_some_and(|end| pos != end && !is_checked(pos));
+        let needs_start = |pos: Pos| is_hearsay(pos) || (!pos.ended() && self.will_be_needed_whole(id));
+        let start = start.map(|pos| if needs_start(pos) { Pos::START } else { pos });
         if let Some(start) =
             start.filter(|&start| start != stream.head && stream.buffer.base().is_none() && !stream.is_block())
         {

@@ -4,6 +4,7 @@ mod acknowledging;
 mod capacity;
 mod changed_values;
 mod costs;
+mod discarded;
 mod endings;
 mod engines;
 mod feeding;
