@@ -129,8 +129,11 @@ fn a_zombie_that_wakes_after_its_parent_died_changes_nothing() {
     let woke = folder.try_signal(zombie.pid, Signal::CONT);
     folder.signal(orchestrator.id(), Signal::CONT);
     folder.release("go");
-    assert_eq!(run.exits().status, "succeeded");
+    let ended = run.exits();
+    assert_eq!(ended.status, "succeeded");
     wait_until("only the orchestrator is left", || folder.processes() == [orchestrator.id()]);
+    assert_eq!(folder.files(&format!("{}/scratch", ended.state)), [""; 0], "scratch data is left");
+    wait_until("the engines' scratch data is gone", || folder.files("scratch").is_empty());
     orchestrator.kill().and_then(|()| orchestrator.wait()).unwrap();
     assert!(woke, "the zombie was ended before it could wake");
     assert_same(&folder.read("out"), "2\n".repeat(15_000_000).as_bytes());
