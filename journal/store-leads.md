@@ -5,7 +5,6 @@ A model followed these on real processes, unless it says otherwise.
 | Lead | What was found |
 |---|---|
 | Two take-overs at once fence each other | Not shown. Of 12 pairs of `resume`s, against a store with an even 60 ms for each request, each had a root that succeeded. |
-| SeaweedFS hides `.uploads` and `*.versions` | True of SeaweedFS 4.18: such objects can be written and read, but its own listings leave them out, so a glob misses them with exit 0. A client can't learn of them. The manual says so. |
 | Names with `?` match differently in a store | Not shown, with 18 globs over names such as `a?` and `p/q?/y`. |
 | Whole stored streams don't count against `--spool` | By reading: it is the stated cost of [saved-items-fill-spool](bugs/saved-items-fill-spool.md). A full disk ends the run as `over_limit`. |
 | Sinks that run out of descriptors end as `over_limit` | By reading: true, and stated in [sources-run-out-of-descriptors](bugs/sources-run-out-of-descriptors.md). Not tried. |

@@ -1,9 +1,12 @@
 # after-link-false-clash
 
-Status: open
+Status: fixed
 
 - **Found by:** a model, testing the fixes of sinks.
-- **How it shows:** `read("v1/config") | write("next/config", after: [switched])` fails with "both reads and writes", although
+- **How it showed:** `read("v1/config") | write("next/config", after: [switched])` failed with "both reads and writes", although
   `switched` turns `next` from `v1` to `v2`.
-- **Cause:** A `write` bids for its path when it starts to stage, and follows links again only at its acknowledgement.
-- **Tried:** Nothing, for lack of time. A sink with `after` would have to put off its bid, and isn't told that it has one.
+- **Cause:** A sink bid for its path when it started to stage, and followed links again only at its acknowledgement.
+- **Fix:** The compiler tells `write` that it has `after:`, as it did `append`. Such a sink makes no bid if its path goes
+  through a link, and claims it at the acknowledgement like any other.
+- **Test:** The first two in crates/cli/tests/runs/saving/switching.rs.
+- **Cost:** A true clash of such a sink is found later. Speed not measured.

@@ -9,9 +9,8 @@ Status: fixed
   journal, or an object with its URL and date. A copy can't keep those. Each claim makes a new seal and removes the last, so
   a restore over the folder itself, or of the journal alone, shows too. A copy starts each `once` or `live` command only with
   `--again`. A list of claims outside the state was weighed: it would spare copies that are up to date, but it is lost with
-  the machine, which is when backups are used, and could never be removed. No fix is possible for a snapshot of the whole
-  file system or bucket, which takes every witness back with it.
+  the machine, which is when backups are used, and could never be removed. What remains is
+  [snapshot-repeats-once](snapshot-repeats-once.md).
 - **Test:** the first four in crates/cli/tests/runs/saving/restoring.rs.
 - **Cost:** A new kind of journal entry. Each group of claims takes five more syncs, or four more requests. A state that was
-  moved to another file system needs `--again` although nothing ran. A backup that an earlier release made has no seal, and is
-  trusted. Speed not measured.
+  moved to another file system needs `--again` although nothing ran. Speed not measured.

@@ -45,6 +45,11 @@ fn below(prefix: &Object, name: &str) -> io::Result<Object> {
     prefix.below(name).map_err(io::Error::other)
 }
 
+/// The same for an object that is about to be written.
+fn new_below(prefix: &Object, name: &str) -> io::Result<Object> {
+    remote(prefix.mark_as_cache()).and_then(|()| below(prefix, name))
+}
+
 /// A name may be `PART/FILE`. A folder has no folders in it, which would have to be made and removed.
 fn in_folder(folder: &Path, name: &str) -> PathBuf {
     folder.join(name.replace('/', "."))
@@ -102,7 +107,7 @@ impl Shelf {
     pub fn put(&self, name: &str, file: NamedTempFile) -> io::Result<()> {
         let object = match self {
             Self::Folder(folder) => return Ok(file.persist(in_folder(folder, name)).map(drop)?),
-            Self::Bucket(prefix) => below(prefix, name)?,
+            Self::Bucket(prefix) => new_below(prefix, name)?,
         };
         let len = file.as_file().metadata()?.len();
         let size = PART_BYTES.max(len.div_ceil(PARTS_MAX));
@@ -126,8 +131,8 @@ impl Shelf {
     /// A small file. Unless it `replaces`, one that is there stays.
     pub fn write(&self, name: &str, content: Vec<u8>, replaces: bool) -> io::Result<()> {
         match self {
-            Self::Bucket(prefix) if replaces => remote(below(prefix, name)?.write([content.into()])),
-            Self::Bucket(prefix) => remote(below(prefix, name)?.write_if_new([content.into()])).map(drop),
+            Self::Bucket(prefix) if replaces => remote(new_below(prefix, name)?.write([content.into()])),
+            Self::Bucket(prefix) => remote(new_below(prefix, name)?.write_if_new([content.into()])).map(drop),
             Self::Folder(folder) => {
                 let mut file = self.begin(folder)?;
                 file.write_all(&content)?;

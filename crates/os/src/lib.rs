@@ -35,14 +35,14 @@ pub use files::{
 };
 pub use heap::{Allocator, Heap, Thrift, tune_allocator};
 pub use host::{cover_again, cover_file, follow_program, keep_to_itself, usable_memory_bytes, user_signal};
-pub use locks::{try_lock_advisory, unlock_advisory};
+pub use locks::{try_lock_advisory, try_lock_apart, unlock_advisory, unlock_apart};
 pub use machine::{disk_temp_dir, host_name, is_own_file, own_process_group, total_memory_bytes};
 pub use memory::{ResidentSize, peak_rss_bytes, release_code_pages};
 pub use names::{
     HOME_VARIABLES, Locale, TEMPORARY_VARIABLES, is_of_locale, os_str_bytes, os_string_from_bytes, own_locale,
     path_bytes, path_from_bytes,
 };
-pub use predecessor::lock_after_predecessor;
+pub use predecessor::{has_vigil_ended, keep_vigil, lock_after_predecessor, outwait};
 pub use process::{kill_process, raise_open_file_limit, sign, signer, terminate_process};
 pub use readers::{is_link_loop, may_all_read, mode_without_acl};
 pub use room::{

@@ -4,11 +4,15 @@
 use std::fs::{File, TryLockError};
 use std::io;
 
-pub use system::{try_lock_advisory, unlock_advisory};
+pub use system::{try_lock_advisory, try_lock_apart, unlock_advisory, unlock_apart};
 
 #[cfg(unix)]
 mod system {
     use super::*;
+    use std::os::fd::AsRawFd;
+
+    /// A byte that no other program locks by itself.
+    const OWN_BYTE: libc::off_t = libc::off_t::MAX - 0x0ff5;
 
     pub fn try_lock_advisory(file: &File) -> Result<(), TryLockError> {
         file.try_lock()
@@ -16,6 +20,32 @@ mod system {
 
     pub fn unlock_advisory(file: &File) -> io::Result<()> {
         file.unlock()
+    }
+
+    /// For a file that other programs may lock too. It gives `WouldBlock` only for another lock of this kind.
+    pub fn try_lock_apart(file: &File) -> Result<(), TryLockError> {
+        loop {
+            let error = match on_own_byte(file, libc::F_OFD_SETLK, libc::F_WRLCK as _) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => error,
+                locked => return locked.map(drop).map_err(TryLockError::Error),
+            };
+            match on_own_byte(file, libc::F_OFD_GETLK, libc::F_WRLCK as _).map_err(TryLockError::Error)? {
+                holder if holder.l_type == libc::F_UNLCK as libc::c_short => {}
+                holder if holder.l_start == OWN_BYTE => return Err(TryLockError::WouldBlock),
+                _ => return Err(TryLockError::Error(error)),
+            }
+        }
+    }
+
+    pub fn unlock_apart(file: &File) -> io::Result<()> {
+        on_own_byte(file, libc::F_OFD_SETLK, libc::F_UNLCK as _).map(drop)
+    }
+
+    fn on_own_byte(file: &File, command: libc::c_int, l_type: libc::c_short) -> io::Result<libc::flock> {
+        let mut lock = libc::flock { l_type, l_whence: libc::SEEK_SET as _, l_start: OWN_BYTE, l_len: 1, l_pid: 0 };
+        // SAFETY: the descriptor is open, and these commands take a pointer to one such structure.
+        let outcome = unsafe { libc::fcntl(file.as_raw_fd(), command, &raw mut lock) };
+        if outcome == -1 { Err(io::Error::last_os_error()) } else { Ok(lock) }
     }
 }
 
@@ -26,6 +56,8 @@ mod system {
     use std::os::windows::io::AsRawHandle;
     use windows_sys::Win32::Foundation::ERROR_LOCK_VIOLATION;
     use windows_sys::Win32::Storage::FileSystem::{LockFile, UnlockFile};
+
+    pub use self::{try_lock_advisory as try_lock_apart, unlock_advisory as unlock_apart};
 
     const OFFSET_HIGH_HALF: u32 = 1 << 30;
 

@@ -16,6 +16,8 @@ pub struct Briefing {
     pub arguments: Vec<String>,
     /// That in which a new run was accepted.
     pub edition: Option<Edition>,
+    /// A new run was accepted before the service's data was copied, so it may have begun in the original.
+    pub may_have_begun: bool,
     pub secrets: secrets::Sent,
     /// The run is to end like this, and only its `finally` is to run.
     pub ended: Option<Outcome>,

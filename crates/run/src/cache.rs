@@ -92,6 +92,7 @@ impl PastFile {
 
     fn write(&self, bytes: Vec<u8>) -> io::Result<()> {
         if let Some(object) = self.object()? {
+            offshoot_s3::wait(object.parent().mark_as_cache()).map_err(io::Error::other)?;
             return offshoot_s3::wait(object.write([bytes.into()])).map_err(io::Error::other);
         }
         let folder = self.path.parent().expect("it is in the cache");

@@ -44,6 +44,8 @@ pub struct Claims {
     late_clash: Option<Fault>,
     /// The file behind standard output, as it was named before any sink could replace it.
     stdout_file: Option<PathBuf>,
+    is_stdout_file_read: bool,
+    is_printing: bool,
 }
 
 /// One start of a sink that has nothing acknowledged.
@@ -63,7 +65,8 @@ impl Claims {
     pub fn new(state_folder: &Path, areas: Arc<Areas>) -> Self {
         let (contests, globs) = Default::default();
         let stdout_file = offshoot_os::file_behind(std::io::stdout()).and(Path::new(STDOUT_PATH).canonicalize().ok());
-        Self { owners: Table::new(state_folder), contests, globs, areas, late_clash: None, stdout_file }
+        let (owners, is_stdout_file_read, is_printing) = (Table::new(state_folder), false, false);
+        Self { owners, contests, globs, areas, late_clash: None, stdout_file, is_stdout_file_read, is_printing }
     }
 
     pub fn read(&mut self, path: &Path) -> Result<()> {
@@ -73,6 +76,10 @@ impl Claims {
     }
 
     pub fn check_unwritten(&mut self, path: &Path) -> Result<()> {
+        if self.stdout_file.as_deref() == Some(path) {
+            self.is_stdout_file_read = true;
+            self.check_printed_is_unread()?;
+        }
         let key = key(path);
         let is_owned = !matches!(self.owners.get(key)?, None | Some(READ));
         if !is_owned && !self.contests.contains_key(&key) {
@@ -168,6 +175,22 @@ impl Claims {
             return Ok(());
         }
         fail(format!("the run writes `{}`, which is also where `stdout` goes. Redirect that elsewhere", file.display()))
+    }
+
+    /// Says that a `stdout` has started.
+    pub fn print(&mut self) -> Result<()> {
+        self.is_printing = true;
+        self.check_printed_is_unread()
+    }
+
+    /// Timing would decide how much of its own output the run reads.
+    fn check_printed_is_unread(&self) -> Result<()> {
+        self.stdout_file.as_ref().filter(|_| self.is_printing && self.is_stdout_file_read).map_or(Ok(()), |file| {
+            fail(format!(
+                "the run reads `{}`, which is also where `stdout` goes. Redirect that elsewhere, or exclude it from the glob",
+                file.display()
+            ))
+        })
     }
 
     /// In doubt, it is.

@@ -15,6 +15,7 @@ use offshoot_os::read_at;
 use std::fs::{self, File, TryLockError};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 /// What is said of a run to a second root.
@@ -49,6 +50,7 @@ pub struct Folder {
     /// With one, `path` is only a working copy.
     mirror: Option<Mirror>,
     pub quota: Quota,
+    has_met_double: AtomicBool,
 }
 
 /// A refused opening has no store to [close](Folder::close) it.
@@ -70,7 +72,7 @@ impl Folder {
             Err(TryLockError::Error(error)) => Err(error).cant("lock", &path)?,
         }
         let quota = Quota::new(size_of_tree(&path.join(DATA)).cant("read", &path)?);
-        Ok(Self { path, lock, mirror: None, quota })
+        Ok(Self { path, lock, mirror: None, quota, has_met_double: false.into() })
     }
 
     pub fn mirrored(mirror: Mirror) -> Result<Self> {
@@ -88,9 +90,15 @@ impl Folder {
         self.mirror.as_ref().is_some_and(Mirror::is_newly_taken)
     }
 
+    /// Another root of this run is writing its outputs, so this one must leave it all that they share.
+    pub fn note_double(&self) {
+        self.has_met_double.store(true, SeqCst);
+    }
+
     /// Only a mirrored folder can be taken over.
     pub fn tenure(&self, patience: Duration) -> Tenure {
-        self.mirror.as_ref().map_or(Tenure::Ours, |mirror| mirror.tenure(patience))
+        let local = if self.has_met_double.load(SeqCst) { Tenure::Doubled } else { Tenure::Ours };
+        self.mirror.as_ref().map_or(local, |mirror| mirror.tenure(patience))
     }
 
     /// An object of this name beside the record, if that is in object storage. Globs pass over it.

@@ -91,8 +91,8 @@ impl Written {
 
 pub struct Footprint {
     journal: Arc<Journal>,
-    /// Not yet in the journal.
-    written: Mutex<Paths<Written>>,
+    /// Not yet in the journal, with the earliest of their change times.
+    written: Mutex<(Paths<Written>, Option<i64>)>,
     folders: Mutex<Paths<u32>>,
     /// Every file that has been noted as written, by any root.
     published: Mutex<Table>,
@@ -132,8 +132,9 @@ impl Footprint {
         self.recall_written(path);
         let Some(metadata) = found(path.symlink_metadata()).cant("read", path)? else { return Ok(()) };
         let mut written = self.written.lock();
-        written.push(path, Written::new(owner, &metadata));
-        let is_full = written.items.len() >= ENTRY_PATHS_MAX;
+        written.0.push(path, Written::new(owner, &metadata));
+        written.1 = written.1.into_iter().chain([file_identity(&metadata).changed_ns]).min();
+        let is_full = written.0.items.len() >= ENTRY_PATHS_MAX;
         drop(written);
         if is_full { self.flush() } else { Ok(()) }
     }
@@ -152,8 +153,10 @@ impl Footprint {
         if !folders.is_empty() {
             self.journal.append(&Entry::Folders(folders))?;
         }
-        let written = std::mem::take(&mut *self.written.lock());
-        if written.is_empty() { Ok(()) } else { self.journal.append(&Entry::Written(written)) }
+        let mut unsaved = self.written.lock();
+        let (written, Some(since_ns)) = std::mem::take(&mut *unsaved) else { return Ok(()) };
+        self.journal.append(&Entry::WrittenSince(since_ns))?;
+        self.journal.append(&Entry::Written(written))
     }
 
     /// Says that a file is about to be replaced which another run has written since this one began.
@@ -174,9 +177,14 @@ pub fn check_if_suspicious(root: &Root) -> Result<()> {
 
 /// Fails if another run has replaced a file that this one wrote.
 pub fn check_outputs(root: &Root) -> Result<()> {
-    let mut remote = Audit::new(root);
+    let (mut remote, mut since_ns) = (Audit::new(root), i64::MIN);
     visit(root, |entry| match entry {
-        Entry::Written(paths) => paths.iter().try_for_each(|(path, written)| check_output(root, &path, written)),
+        // That time is by the disk's own clock. The run's start is for a disk on which a rename doesn't count as a change.
+        Entry::WrittenSince(changed_ns) => {
+            since_ns = root.created_ns.min(*changed_ns);
+            Ok(())
+        }
+        Entry::Written(paths) => paths.iter().try_for_each(|(path, it)| check_output(root, &path, it, since_ns)),
         Entry::Remote(fact) => remote.check_outputs(fact),
         _ => Ok(()),
     })?;
@@ -279,8 +287,9 @@ fn visit(root: &Root, mut work: impl FnMut(&Entry) -> Result<()>) -> Result<()> 
     outcome
 }
 
-/// Any other program may edit an output, or take it away.
-fn check_output(root: &Root, path: &Path, written: Written) -> Result<()> {
+/// Any other program may edit an output, or take it away. A file that hasn't changed since before `since_ns` wasn't put
+/// there by a rival: it came with its folder.
+fn check_output(root: &Root, path: &Path, written: Written, since_ns: i64) -> Result<()> {
     let Ok(now) = path.symlink_metadata() else { return Ok(()) };
     let seen = Written::new(written.owner, &now);
     let (is_other_file, is_other_version) = (seen.file != written.file, seen.version != written.version);
@@ -289,7 +298,7 @@ fn check_output(root: &Root, path: &Path, written: Written) -> Result<()> {
         false => Label::run_of(path).map(|run| run.is_some_and(|run| run != root.run_id)),
     };
     match by_another_run {
-        Ok(true) => replaced("another run", path),
+        Ok(true) if file_identity(&now).changed_ns >= since_ns => replaced("another run", path),
         Err(_) if !now.is_dir() && is_other_file && is_other_version => replaced("another run or program", path),
         _ => Ok(()),
     }

@@ -2,9 +2,10 @@
 
 use crate::error::{Error, found};
 use crate::folder::{Folder, JOURNAL, LEDGER, LOCK};
-use crate::journal::{self, Entry, frames};
+use crate::journal::{self, Entry, Header, frames};
 use crate::opening::Recalled;
 use crate::remote::{self, Fact, Mirror};
+use crate::seal::is_younger_than_its_run;
 use offshoot_filetree::remove_tree;
 use offshoot_graph::Location;
 use offshoot_os::{path_bytes, path_from_bytes, read_at};
@@ -23,18 +24,23 @@ pub fn is_unborn(dir: &Path) -> bool {
 }
 
 /// Removes all that a run has staged or kept outside its state folder, which may be in object storage. It can't be
-/// resumed afterwards.
+/// resumed afterwards. A copy of a local state removes nothing, since the original may still need it all.
 pub fn discard_staging(dir: &Path) -> Result<(), Error> {
     if Location::is_object(path_bytes(dir)) {
-        return Mirror::peek(dir, false)?.map_or(Ok(()), |copy| discard_staging(copy.path()));
+        return Mirror::peek(dir, false)?.map_or(Ok(()), |copy| discard_unless(copy.path(), |_| false));
     }
+    discard_unless(dir, |header| is_younger_than_its_run(dir, header.created_ns))
+}
+
+fn discard_unless(dir: &Path, is_a_copy: impl Fn(&Header) -> bool) -> Result<(), Error> {
     let (mut places, mut has_objects) = (Vec::new(), false);
     let read = journal::read_if_begun(dir, |entry| match entry {
         Entry::Area(area) => places.push(path_from_bytes(area)),
         Entry::Remote(Fact::Folder(_)) => has_objects = true,
         _ => {}
     })?;
-    let sinks = read.into_iter().flat_map(|(_, summary)| summary.sinks.into_values());
+    let Some((_, summary)) = read.filter(|(header, _)| !is_a_copy(header)) else { return Ok(()) };
+    let sinks = summary.sinks.into_values();
     for place in places.into_iter().chain(sinks.map(|sink| path_from_bytes(&sink.staging))) {
         if place.is_absolute() {
             _ = fs::remove_file(&place).or_else(|_| remove_tree(&place));

@@ -207,6 +207,21 @@ impl Root {
         self.check_outside_record(&path).map(|()| path)
     }
 
+    /// Whoever holds the file behind a name such as `/dev/stdout` would go on writing to one that was replaced.
+    pub fn check_is_no_descriptor(&self, given: &[u8]) -> Result<()> {
+        let follow = |link: &PathBuf| Some(folder_of(link).join(fs::read_link(link).ok()?));
+        let mut names = std::iter::successors(Some(self.locate(given)), follow).take(LINKS_MAX);
+        let holds_descriptors =
+            |it: PathBuf| it == Path::new("/dev/fd") || it.starts_with("/proc") && it.ends_with("fd");
+        if names.any(|name| folder_of(&name).canonicalize().is_ok_and(holds_descriptors)) {
+            let given = String::from_utf8_lossy(given);
+            return fail(format!(
+                "can't write `{given}`: it is a device or a pipe, or stands for an open file. Use `stdout()`"
+            ));
+        }
+        Ok(())
+    }
+
     pub fn check_outside_record(&self, path: &Path) -> Result<()> {
         if self.folder.owns(path) {
             return fail(format!("can't write `{}`: the run keeps its own record there", path.display()));

@@ -2,18 +2,22 @@
 //!
 //! The state holds an empty file, its *seal*, and the journal says when and where that was made. No copy can keep those.
 //! Each start of a `once` command makes a new seal and removes the last, so a restore over the state itself shows too.
+//! A state without one is judged by its lock, which was made just before its run began.
 
 use crate::encoding::key_of;
 use crate::error::{Context, Result, found};
-use crate::folder::{DATA, Folder, open_private};
+use crate::folder::{DATA, Folder, LOCK, open_private};
 use crate::journal::Entry;
 use crate::root::Root;
 use crate::store::Store;
 use offshoot_os::{create_private_dir, file_identity, sync_dir};
 use serde::{Deserialize, Serialize};
-use std::fs;
-use std::path::PathBuf;
+use std::fs::{self, Metadata};
+use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
+
+/// How far the clock of a network disk may be ahead of the root's.
+const DISK_CLOCK_LEAD_NS: i64 = 1_000_000_000;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Seal {
@@ -28,7 +32,11 @@ impl Store {
     pub fn is_a_copy(&self) -> Result<bool> {
         let root = self.root()?;
         let noted = *root.seal.lock();
-        let Some(seal) = noted else { return replace(root, None).map(|()| false) };
+        let Some(seal) = noted else {
+            let was_local = root.incarnation > 1 && !root.folder.is_mirrored();
+            let is_a_copy = was_local && is_younger_than_its_run(&root.folder.path, root.created_ns);
+            return if is_a_copy { Ok(true) } else { replace(root, None).map(|()| false) };
+        };
         if identity(&root.folder, seal.number)? != Some(seal.identity) {
             // So the journal keeps the old one, and every later root finds the same.
             *root.seal.lock() = None;
@@ -37,12 +45,30 @@ impl Store {
         seal.replaces.map_or(Ok(()), |number| remove(&root.folder, number)).map(|()| false)
     }
 
+    /// Makes a new run's state a copy from its start, since the run may have begun before in a state that is unknown.
+    pub fn note_copy(&self) -> Result<()> {
+        let (root, missing) = (self.root()?, Seal { number: 0, identity: 0, replaces: None });
+        *root.seal.lock() = Some(missing);
+        root.journal.append(&Entry::Sealed(missing))
+    }
+
     /// Call it before a `once` command starts.
     pub fn outdate_copies(&self) -> Result<()> {
         let root = self.root()?;
         let last = *root.seal.lock();
         last.map_or(Ok(()), |last| replace(root, Some(last.number)))
     }
+}
+
+/// Whether a local state folder was made after its run had begun, and so as a copy.
+pub fn is_younger_than_its_run(state: &Path, created_ns: i64) -> bool {
+    state.join(LOCK).metadata().is_ok_and(|lock| born_ns(&lock) > created_ns + DISK_CLOCK_LEAD_NS)
+}
+
+/// The change time also moves with a new owner or link, so it serves only where there is no better.
+fn born_ns(file: &Metadata) -> i64 {
+    let born = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok()).filter(|it| !it.is_zero());
+    born.map_or(file_identity(file).changed_ns, |born| born.as_nanos() as i64)
 }
 
 /// For a run that has succeeded.
@@ -85,12 +111,7 @@ fn identity(folder: &Folder, number: u64) -> Result<Option<u64>> {
         return Ok(offshoot_s3::wait(note.head())?.map(|head| key_of(&(note.to_string(), head.modified_s))));
     }
     let path = path(folder, number);
-    Ok(found(path.metadata()).cant("read", &path)?.map(|metadata| {
-        // The change time also moves with a new owner or link, so it serves only where there is no better.
-        let born = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok()).filter(|it| !it.is_zero());
-        let file = file_identity(&metadata);
-        key_of(&(file.inode, born.map_or(file.changed_ns, |born| born.as_nanos() as i64)))
-    }))
+    Ok(found(path.metadata()).cant("read", &path)?.map(|file| key_of(&(file_identity(&file).inode, born_ns(&file)))))
 }
 
 fn remove(folder: &Folder, number: u64) -> Result<()> {

@@ -9,7 +9,7 @@ use crate::journal::OpenSink;
 use crate::prefix::BLOCK_BYTES;
 use crate::root::Root;
 use crate::sinks::{Kind, MANIFEST};
-use crate::staging::{Label, LockedFile, Segments};
+use crate::staging::{Label, LockedFile, Purpose, Segments};
 use crate::syncs::{Syncs, folder_of};
 use offshoot_os::{forget_cached, path_from_bytes, read_at, watch_disk_of, write_at};
 use std::fs::File;
@@ -67,7 +67,7 @@ fn visit_staged(root: &Root, sink: &OpenSink, mut visit: impl FnMut(&Path, u64) 
             return Segments::new(root, state.id).parts_from(from)?.try_for_each(|(path, from)| visit(&path, from));
         }
     };
-    let Some(_lock) = LockedFile::open_if_free(&locked) else { return Ok(()) };
+    let Some(_lock) = LockedFile::open_if_free(&locked, Purpose::Staging) else { return Ok(()) };
     let is_body = |path: &PathBuf| path.file_name().and_then(|name| name.to_str()?.parse::<u64>().ok()).is_some();
     let bodies = bodies.into_iter().flatten().flatten().map(|entry| entry.path()).filter(is_body);
     bodies.chain([locked]).try_for_each(|path| {

@@ -33,7 +33,7 @@ pub struct Args {
 
 pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     let (state, events) = (&args.state.state, args.options.parse()?.events);
-    if let Some(outcome) = success(state, &args.served) {
+    if let Some(outcome) = success(state, args.served.is_served()) {
         say!("the run has already succeeded");
         let finish = |path: &Path| EventFile::open_copy(path, true)?.finish(outcome);
         return events.as_deref().map_or(Ok(()), finish).map_err(Error::failed_to("write the events"));
@@ -52,10 +52,10 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
 }
 
 /// How the run has succeeded, if that is known. Whatever keeps this from being read also refuses the `resume`.
-fn success(state: &Path, served: &Served) -> Option<Outcome> {
+fn success(state: &Path, is_served: bool) -> Option<Outcome> {
     let is_success = |outcome: &Outcome| outcome.status == Status::Succeeded;
     let own = Ending::last(state).map(|ending| ending.outcome).filter(is_success);
-    own.filter(|_| served.is_served() || offshoot_run::residence::is_last_root_here(state).unwrap_or(false))
+    own.filter(|_| is_served || offshoot_run::residence::is_last_root_here(state).unwrap_or(false))
 }
 
 /// The advice holds the run's parameters, so it is only for the terminal, and never for a service's readers.
@@ -91,6 +91,11 @@ pub fn resume(
     treatments: Treatments<'_>,
 ) -> Result<Outcome> {
     let (successor, record) = Successor::new(state, given.parse()?.timeout).map_err(Error::invalid)?;
+    // Another root may have ended just before this one had the lock.
+    let succeeded = success(state, briefing.is_some());
+    if let Some(cancelled) = ended.clone().filter(|_| briefing.is_none() && !offshoot_run::is_interrupted(state)) {
+        return Ok(cancelled);
+    }
     let program = record.sources.compile(&treatments.detached())?;
     let mut merged = record.latest_options(state)?;
     let changed = merged.override_with(given);
@@ -122,7 +127,7 @@ pub fn resume(
     let (turn, only_ends, timeout) = (prepared.turn().cloned(), prepared.ended.is_some(), prepared.options.timeout);
     let ready = prepared.get_ready(state, true, || successor.is_cancelled())?;
     let refused = |Outcome { status, message, .. }| Error { status, ..Error::invalid(message) };
-    let root = match successor.take_over(turn.as_ref(), only_ends, timeout) {
+    let root = match succeeded.map_or_else(|| successor.take_over(turn.as_ref(), only_ends, timeout), Err) {
         Err(outcome) if outcome.status == Status::Succeeded => {
             say!("the run has already succeeded");
             ready.end_events(outcome.clone())?;

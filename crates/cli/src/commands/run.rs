@@ -80,6 +80,9 @@ fn start(prepared: Prepared, state: &Path, is_temporary: bool, treatments: Treat
         let noted = root.store().note_uploaded_base();
         noted.map_err(|fault| Error::invalid(offshoot_storage::Error::from(fault).to_string()))?;
     }
+    if prepared.briefing.as_ref().is_some_and(|briefing| briefing.may_have_begun) {
+        root.store().note_copy().map_err(|fault| Error::invalid(offshoot_storage::Error::from(fault).to_string()))?;
+    }
     // It keeps the runs' records out of the project's commits.
     let ignore_file = (is_temporary && new_folders > 1).then(|| Path::new(folder::RUNS).join(".gitignore"));
     _ = ignore_file.as_ref().map(|path| fs::write(path, "*\n"));

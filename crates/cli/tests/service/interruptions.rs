@@ -247,6 +247,20 @@ mod full_disk {
 
     #[test]
     #[ignore = "needs root"]
+    fn a_run_whose_output_can_never_fit_ends_and_frees_the_disk() {
+        for output in [r#"write("out")"#, r#"chunks(1MB) | write_files("out")"#] {
+            on_small_disk(|service, data| {
+                service.start(&[]);
+                service.write("p.flow", &format!(r#"treatment main() {{ sh("head -c 100M /dev/zero") | {output} }}"#));
+                let id = service.command(&["submit", "p.flow", "--upload", "p.flow"], 0).0;
+                service.expect(id.trim(), "over_limit");
+                assert!(offshoot_os::free_disk_bytes(data).unwrap() > 32 << 20);
+            });
+        }
+    }
+
+    #[test]
+    #[ignore = "needs root"]
     fn retention_leaves_what_is_mounted_in_a_runs_folder() {
         on_small_disk(|service, _| {
             service.start(&["--keep-for", "1s"]);

@@ -33,6 +33,28 @@ fn a_run_that_has_read_its_upload_is_resumed_after_a_restore() {
 }
 
 #[test]
+fn a_run_that_is_queued_in_a_backup_does_not_repeat_its_once_command() {
+    let mut service = Service::new(&["--concurrency", "0"]);
+    service
+        .write("main.flow", r#"treatment main(to: String) { sh('''echo >> "$TO"''', env: { TO: to }, once: true) }"#);
+    let submit = ["submit", "main.flow", &format!("to={}", service.path("deployed").display())];
+    let id = service.command(&submit, 0).0.trim().to_owned();
+    for (script, status) in
+        [("cp -a .offshoot backup", "succeeded"), ("rm -r .offshoot; cp -a backup .offshoot", "failed")]
+    {
+        service.kill();
+        service.shell(script);
+        service.start(&[]);
+        service.expect(&id, status);
+        service.await_root_end(&id);
+    }
+    assert_contains(service.command(&["submit", "--resume", &id, "--wait"], 1).1, "is a copy or was restored");
+    assert_eq!(service.read("deployed"), "\n");
+    let new = service.command(&submit, 0).0;
+    service.expect(new.trim(), "succeeded");
+}
+
+#[test]
 #[ignore = "needs SeaweedFS's `weed` on PATH"]
 fn stdout_has_no_gap_when_a_run_comes_back_from_another_service() {
     seaweed::with_bucket(|| {

@@ -67,6 +67,7 @@ impl Control {
             offshoot_os::private_file_options().read(true).write(true).create(true).truncate(true).open(&fresh)?;
         file.write_all(&serde_json::to_vec(&endpoint)?)?;
         file.lock_shared()?;
+        offshoot_os::keep_vigil(&file);
         fs::rename(fresh, &path)?;
 
         let clients = Arc::new(Semaphore::new(CLIENTS_MAX as usize));
@@ -133,6 +134,11 @@ fn open_live(state: &Path) -> io::Result<Option<File>> {
 /// Whether a root is running the run in this state folder.
 pub fn is_live(state: &Path) -> io::Result<bool> {
     Ok(open_live(state)?.is_some())
+}
+
+/// Whether the last root was killed. A child that it was starting has copies of its locks for a moment longer.
+pub fn has_died(state: &Path) -> bool {
+    offshoot_os::has_vigil_ended(&folder::local(state).join(CONTROL))
 }
 
 /// Asks the run's root. `None` if there is none, or if the run ended before it answered.

@@ -64,7 +64,9 @@ struct Presence {
 
 impl Presence {
     fn new(state: &Path, process: &Process, reception: &Reception) -> Result<Self, String> {
-        let events = EventFile::open(&Root::events_path(state), true).map_err(|error| match error.kind() {
+        let is_left_over = |error: &std::io::Error| error.kind() == ErrorKind::ResourceBusy && control::has_died(state);
+        let events = offshoot_os::outwait(|| EventFile::open(&Root::events_path(state), true), is_left_over);
+        let events = events.map_err(|error| match error.kind() {
             ErrorKind::ResourceBusy => format!("the run in `{}` {STILL_GOING}", state.display()),
             _ => format!("cannot write in the state folder: {error}"),
         })?;

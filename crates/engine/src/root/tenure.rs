@@ -16,6 +16,7 @@ const LAST_PATIENCE: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Loss {
     Replaced,
+    Doubled,
     OutOfTouch,
 }
 
@@ -23,6 +24,7 @@ impl Loss {
     pub fn outcome(self) -> Outcome {
         let message = match self {
             Self::Replaced => format!("{REPLACED}, and carries it on"),
+            Self::Doubled => "another root, with a copy of the state folder, is writing this run's outputs".into(),
             Self::OutOfTouch => {
                 "the run's state couldn't be reached for a whole --lease, so this root stopped: another \
                 may have been given the run"
@@ -63,6 +65,7 @@ impl Watch {
         let loss = match self.store.tenure(self.lease * 3 / 4) {
             Tenure::Ours => return true,
             Tenure::Replaced => Loss::Replaced,
+            Tenure::Doubled => Loss::Doubled,
             Tenure::Unknown => Loss::OutOfTouch,
         };
         self.loss.get_or_init(|| loss);
@@ -76,7 +79,11 @@ impl Watch {
         match own {
             None => self.loss.get().copied(),
             Some(Status::Succeeded | Status::Cancelled) => None,
-            Some(_) => (self.store.tenure(LAST_PATIENCE) == Tenure::Replaced).then_some(Loss::Replaced),
+            Some(_) => match self.store.tenure(LAST_PATIENCE) {
+                Tenure::Replaced => Some(Loss::Replaced),
+                Tenure::Doubled => Some(Loss::Doubled),
+                Tenure::Ours | Tenure::Unknown => None,
+            },
         }
     }
 }

@@ -101,10 +101,9 @@ impl Checker<'_> {
             // Its end is what lets the output appear.
             let inputs = [vec![*data], blocks?].concat();
             *data = self.emit(node("", Hidden::Until.op(), Vec::new(), inputs), &Ty::stream(item.clone())).symbol()?;
-            // Without this further argument, it would start with an empty file.
-            checked
-                .operands
-                .extend((name == "append").then_some(Operand::Value(Ty::Bool, Expr::Const(Value::Bool(true)))));
+            // Without this further argument, it would claim its path at once, and `append` would start with an empty file.
+            let waits = Operand::Value(Ty::Int, Expr::Const(Value::Int(1)));
+            checked.operands.extend(matches!(name, "write" | "append").then_some(waits));
         }
         self.emit_call(call, callee, checked, piped.place)
     }

@@ -102,6 +102,7 @@ impl Root {
                     .arg(state)
                     .args(submission.given_options()?.words());
                 (briefing.arguments, briefing.edition) = (submission.arguments(), Some(row.edition));
+                briefing.may_have_begun = briefing.turn.is_none() && is_copied_since(queue, run.submitted_at);
                 add_service_options(&mut command, queue, row, &folder).arg(program)
             }
             _ => {
@@ -166,6 +167,13 @@ pub async fn replace_if_stranded(folder: RunFolder, watcher: FileWatcher, has_ef
         _ = crate::blocking(look).await;
         tokio::time::sleep(STRANDED_CHECK_PERIOD).await;
     }
+}
+
+/// Whether the data folder was made after this Unix time. No copy can keep the time at which its lock was born.
+fn is_copied_since(queue: &Queue, seconds: f64) -> bool {
+    let born = queue.options.data.join("lock").metadata().and_then(|lock| lock.created()).ok();
+    born.and_then(|born| born.duration_since(std::time::UNIX_EPOCH).ok())
+        .is_some_and(|born| born.as_secs_f64() > seconds)
 }
 
 /// An error says nothing about the root.

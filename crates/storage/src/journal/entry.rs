@@ -79,6 +79,8 @@ pub enum Entry<'a> {
         sink: u64,
         dir: &'a [u8],
     },
+    /// The earliest change time among the files of the next [`Entry::Written`]. Kept in the ledger.
+    WrittenSince(i64),
 }
 
 impl Entry<'_> {
@@ -91,6 +93,7 @@ impl Entry<'_> {
                 | Self::Area(_)
                 | Self::Read(_)
                 | Self::Written(_)
+                | Self::WrittenSince(_)
                 | Self::Remote(_)
                 | Self::Folders(_)
                 | Self::Glob(_)
@@ -162,6 +165,7 @@ impl Summary {
             Entry::Printed(offset) => self.printed = *offset,
             Entry::Revoked => self.sinks.values_mut().for_each(|sink| sink.acknowledged = sink.published.clone()),
             Entry::Record(_) | Entry::Source { .. } | Entry::Listed { .. } | Entry::Folders(_) => {}
+            Entry::WrittenSince(_) => {}
             Entry::Glob(_) | Entry::GlobBase { .. } | Entry::Uploaded(_) | Entry::Relinked { .. } => {}
             Entry::Area(_) | Entry::Read(_) | Entry::Written(_) | Entry::Remote(_) | Entry::Placed { .. } => {}
         }

@@ -54,24 +54,30 @@ impl Completion {
     /// Looks at a commit that an earlier root left unfinished. Its state is stale if the store has lost any of it.
     pub fn check_unfinished(&self, root: &Root, from: &SinkState, to: &SinkState) -> Result<()> {
         let (is_whole, patience_end) = (AtomicBool::new(true), Instant::now() + LAST_COMPLETION_WAIT);
+        // Earlier releases noted no sightings, and nor does a root that may not read. Then only the clocks can tell.
+        let has_looked = is_noted(root, looking(to, true))? && !is_noted(root, looking(to, false))?;
+        let is_of_a_rival = |head: &Head, staged: &Staged| {
+            let is_late = has_looked || head.modified_s > root.created_ns / 1_000_000_000;
+            let has_come_since = was_completed(root, staged)? || is_late && !is_noted(root, sighting(head))?;
+            Result::<_>::Ok(run_of(&head.metadata).is_some() && has_come_since)
+        };
         let check = async |staged: &Staged| {
             let Some(upload) = staged.upload(&self.target)? else { return Ok(()) };
             // In this order, since the last root's completion may still be at work.
             let (is_lost, object) = (upload.is_lost(staged.parts.len()).await, &upload.object);
             match object.head().await? {
                 Some(head) if is_published(root, object, &head, staged).await? => note_completed(root, staged)?,
-                Some(head)
-                    if run_of(&head.metadata).is_some()
-                        && head.modified_s > root.created_ns / 1_000_000_000
-                        && !root.identities.lock().is_known(sighting(&head))? =>
-                {
+                Some(head) if is_of_a_rival(&head, staged)? => {
                     return replaced("another run", Path::new(&object.to_string()));
                 }
                 _ if !is_lost || was_completed(root, staged)? => {}
                 _ if upload.appears_by(patience_end, |head| has_stamp(head, staged)).await? => {
                     note_completed(root, staged)?
                 }
-                _ => is_whole.store(false, Relaxed),
+                _ => {
+                    note(root, vanishing(staged))?;
+                    is_whole.store(false, Relaxed)
+                }
             }
             Ok(())
         };
@@ -79,18 +85,21 @@ impl Completion {
         if is_whole.into_inner() { Ok(()) } else { Err(Fault::StaleState) }
     }
 
-    /// Follows `check_unfinished`, for a commit that is to be revoked. What has appeared of it must be given again.
+    /// Follows `check_unfinished`, for a commit that is to be revoked. What has appeared of it must be given again. So
+    /// must an upload that has vanished, since a reader may have taken its object, unless the store is known to drop them.
     pub fn note_stranded(&self, root: &Root, from: &SinkState, to: &SinkState) -> Result<()> {
-        let note = |staged: &Staged| {
+        let strand = |staged: &Staged| {
             let Some(upload) = staged.upload(&self.target)? else { return Ok(()) };
-            if !was_completed(root, staged)? {
+            let name = upload.object.to_string();
+            if was_completed(root, staged)? {
+                note(root, showing(&name))?;
+            } else if !is_noted(root, vanishing(staged))? || is_noted(root, dropping())? {
                 return Ok(());
             }
-            let name = upload.object.to_string();
             root.identities.lock().first_seen(&root.journal, stranding(&name), key_of(&staged.content))?;
             Fact::Stranded(name).note_once(root)
         };
-        to.uploads.visit(Some(root), &self.target, from.files(), |batch, _| batch.iter().try_for_each(note))
+        to.uploads.visit(Some(root), &self.target, from.files(), |batch, _| batch.iter().try_for_each(strand))
     }
 
     fn explain(&self, fault: Fault) -> Result<()> {
@@ -98,20 +107,23 @@ impl Completion {
     }
 
     /// An upload that has expired must fail the commit before the journal has it.
-    async fn prepare_upload(&self, root: &Root, staged: &Staged, upload: Upload) -> Result<()> {
+    async fn prepare_upload(&self, root: &Root, sink: &SinkState, staged: &Staged, upload: Upload) -> Result<()> {
         let object = &upload.object;
         if is_stranded(root, object, staged)? {
             return Ok(());
         }
-        let (head, is_lost) = futures::future::join(look(root, object), upload.is_lost(staged.parts.len())).await;
-        match head? {
+        let (head, is_lost) = futures::future::join(object.head(), upload.is_lost(staged.parts.len())).await;
+        note(root, looking(sink, !head.as_ref().is_err_and(|error| error.kind == ErrorKind::Denied)))?;
+        match unless_forbidden(root, head)? {
             Some(head) if is_published(root, object, &head, staged).await? => Ok(()),
             _ if is_lost => lost(object),
             Some(head) => {
-                // A wrong guess from the times costs only a look, or leaves it to the end of the run.
-                if run_of(&head.metadata).is_some() && head.modified_s >= root.created_ns / 1_000_000_000 {
-                    root.footprint.suspect_rival();
-                    root.identities.lock().first_seen(&root.journal, sighting(&head), 0)?;
+                if run_of(&head.metadata).is_some() {
+                    note(root, sighting(&head))?;
+                    // A wrong guess from the times costs only a look, or leaves it to the end of the run.
+                    if head.modified_s >= root.created_ns / 1_000_000_000 {
+                        root.footprint.suspect_rival();
+                    }
                 }
                 let folder = if object.key() == self.target.key() { &object.parent() } else { &self.target };
                 keeping::keep(root, folder, object, &head).await
@@ -136,7 +148,7 @@ impl Publisher for Completion {
                 true => claims.read_and_written(path),
                 false => claims.write(path, owner(to, staged)),
             })?;
-            self.prepare_upload(root, staged, upload).await
+            self.prepare_upload(root, to, staged, upload).await
         };
         self.for_each(root, (from, to), prepare, |_| Ok(())).or_else(|fault| self.explain(fault))
     }
@@ -168,6 +180,19 @@ impl Publisher for Completion {
     fn discard(&mut self, _root: &Root) {}
 }
 
+fn note(root: &Root, fact: u64) -> Result<()> {
+    root.identities.lock().first_seen(&root.journal, fact, 0).map(drop)
+}
+
+fn is_noted(root: &Root, fact: u64) -> Result<bool> {
+    root.identities.lock().is_known(fact)
+}
+
+/// Names the fact that a commit of this sink could see what it was to replace, or couldn't.
+fn looking(sink: &SinkState, could: bool) -> u64 {
+    key_of(&("looked", sink.id, could))
+}
+
 /// Names the fact that a commit has seen another run's object, and means to replace it.
 fn sighting(head: &Head) -> u64 {
     key_of(&("seen", stamp_of(&head.metadata)))
@@ -179,11 +204,14 @@ fn owner(sink: &SinkState, staged: &Staged) -> u64 {
 
 /// An object that has appeared may be taken away at once, and only the journal can then tell it from a lost upload.
 async fn publish_once(root: &Root, staged: &Staged, upload: Upload) -> Result<()> {
+    let name = upload.object.to_string();
     if is_stranded(root, &upload.object, staged)? {
-        root.identities.lock().first_seen(&root.journal, replaying(&upload.object.to_string()), 0)?;
         upload.abort().await;
     } else if !was_completed(root, staged)? {
         publish_upload(root, staged, upload).await?;
+    }
+    if is_noted(root, stranding(&name))? {
+        note(root, replaying(&name))?;
     }
     note_completed(root, staged)?;
     let journal = root.journal.clone();
@@ -195,14 +223,29 @@ fn completing(staged: &Staged) -> u64 {
 }
 
 fn was_completed(root: &Root, staged: &Staged) -> Result<bool> {
-    root.identities.lock().is_known(completing(staged))
+    is_noted(root, completing(staged))
 }
 
 fn note_completed(root: &Root, staged: &Staged) -> Result<()> {
-    root.identities.lock().first_seen(&root.journal, completing(staged), 0).map(drop)
+    note(root, completing(staged))
 }
 
-/// Names the content with which an object has appeared in a commit that was revoked.
+/// Names the fact that a later root has found neither an upload nor its object.
+fn vanishing(staged: &Staged) -> u64 {
+    key_of(&("vanished", &staged.stamp))
+}
+
+/// Names the fact that a root has watched an upload go with no object in its place.
+fn dropping() -> u64 {
+    key_of(&"the store drops uploads")
+}
+
+/// Names the fact that an object has surely appeared in a commit that was revoked.
+fn showing(object: &str) -> u64 {
+    key_of(&("shown", object))
+}
+
+/// Names the content with which an object has appeared in such a commit, or may have.
 fn stranding(object: &str) -> u64 {
     key_of(&("stranded", object))
 }
@@ -212,22 +255,34 @@ fn replaying(object: &str) -> u64 {
     key_of(&("given again", object))
 }
 
-/// Whether a revoked commit has shown these very bytes. It fails if it has shown others.
+/// Whether a revoked commit has shown these very bytes. It fails if it may have shown others.
 fn is_stranded(root: &Root, object: &Object, staged: &Staged) -> Result<bool> {
-    match root.identities.lock().get(stranding(&object.to_string()))? {
-        Some(content) if content != key_of(&staged.content) => diverged(object),
-        content => Ok(content.is_some()),
+    let name = object.to_string();
+    let Some(content) = root.identities.lock().get(stranding(&name))? else { return Ok(false) };
+    match (content == key_of(&staged.content), is_noted(root, showing(&name))?) {
+        (true, is_shown) => Ok(is_shown),
+        (false, true) => diverged(object),
+        (false, false) => in_doubt(&name, "gave other bytes"),
     }
 }
 
 /// For a run that is about to succeed.
 pub fn check_given_again(root: &Root, stranded: &str) -> Result<()> {
-    if root.identities.lock().is_known(replaying(stranded))? {
+    if is_noted(root, replaying(stranded))? {
         return Ok(());
+    } else if !is_noted(root, showing(stranded))? {
+        return in_doubt(stranded, "didn't give it");
     }
     Err(Fault::Diverged(format!(
         "`{stranded}` had appeared when the store lost another upload. The step that then ran again didn't give it, so \
          the outputs are of two attempts"
+    )))
+}
+
+fn in_doubt<T>(object: &str, how: &str) -> Result<T> {
+    Err(Fault::Diverged(format!(
+        "`{object}` may have appeared as an earlier root ended, and been taken away: the store has neither it nor its \
+         upload. The step that then ran again {how}, so the outputs could be of two attempts"
     )))
 }
 
@@ -246,7 +301,7 @@ async fn publish_upload(root: &Root, staged: &Staged, upload: Upload) -> Result<
     }
     // Amazon dates an upload from its start, so an object that was put since then wins over it, with no error.
     let completed = upload.complete(&staged.parts).await;
-    match (completed, look(root, &object).await) {
+    match (completed, unless_forbidden(root, object.head().await)) {
         // The answer to an earlier try may have been lost.
         (_, Ok(Some(head))) if has_stamp(&head, staged) => Ok(()),
         (Ok(etag), Ok(Some(head))) if !head.has_etag(etag.as_deref()) => {
@@ -254,15 +309,18 @@ async fn publish_upload(root: &Root, staged: &Staged, upload: Upload) -> Result<
         }
         (Ok(_), looked) => looked.map(drop),
         (Err(error), _) if error.kind == ErrorKind::UploadLost => {
-            if upload.appears(|head| has_stamp(head, staged)).await == Ok(true) { Ok(()) } else { lost(&object) }
+            match upload.appears(|head| has_stamp(head, staged)).await {
+                Ok(true) => Ok(()),
+                _ => note(root, dropping()).and_then(|()| lost(&object)),
+            }
         }
         (Err(error), _) => Err(error.into()),
     }
 }
 
 /// A first root can do without the right to read.
-async fn look(root: &Root, object: &Object) -> Result<Option<Head>> {
-    match object.head().await {
+fn unless_forbidden(root: &Root, head: offshoot_s3::Result<Option<Head>>) -> Result<Option<Head>> {
+    match head {
         Err(error) if error.kind == ErrorKind::Denied && root.incarnation == 1 => Ok(None),
         head => Ok(head?),
     }

@@ -24,7 +24,7 @@ use futures::{StreamExt, TryFutureExt};
 use offshoot_filetree::Glob;
 use offshoot_graph::{Edition, FileForm, FileKind, ObjectUrl, Value};
 use offshoot_s3::limits::REQUESTS_MAX;
-use offshoot_s3::{Listed, Metadata, Object, Task};
+use offshoot_s3::{CacheFinder, Listed, Metadata, Object, Task};
 use offshoot_treatment::{Memory, Start, Treatment};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeTo;
@@ -66,13 +66,12 @@ fn list(store: &Arc<Store>, url: &ObjectUrl, start: Start, position: &Position) 
     let bucket = format!("s3://{}/", url.bucket);
     let excluded = start.args.get(1).into_iter().flat_map(Value::as_slice).map(|text| text.as_bytes());
     let excluded: Vec<_> = excluded
-        .map(|text| text.slice(if text.starts_with(bucket.as_bytes()) { bucket.len().. } else { 0.. }))
+        .map(|text| match text.strip_prefix(bucket.as_bytes()) {
+            Some(key) => text.slice(bucket.len() + key.iter().take_while(|byte| **byte == b'/').count()..),
+            None => text.clone(),
+        })
         .collect();
-    let holds_any = |folder: &[u8]| {
-        let folder = Object::parse(format!("{bucket}{}", String::from_utf8_lossy(folder)));
-        // A store that can't be listed fails again, and says so.
-        folder.is_ok_and(|folder| wait(async { Ok(folder.list_level("").next().await) }).is_ok_and(|it| it.is_some()))
-    };
+    let holds_any = |folder: &[u8]| is_folder(&[bucket.as_bytes(), folder].concat());
     // The last part may be a folder's own name too.
     let is_bracketed = text.rsplit('/').next().is_some_and(|last| last.contains('['));
     let text = &if is_bracketed && start.edition > Edition::Second && holds_any(text.as_bytes()) {
@@ -113,6 +112,7 @@ fn list(store: &Arc<Store>, url: &ObjectUrl, start: Start, position: &Position) 
         takes_folders: text.rsplit('/').next().is_some_and(|last| last == "**" || !last.contains(['*', '?', '['])),
         may_be_absent: is_optional(start.args) && FileForm::of_arguments(start.args) != FileForm::First,
         records: RecordFinder::default(),
+        caches: (start.edition >= Edition::Fourth).then(CacheFinder::default),
         window: BTreeMap::new(),
         last: position.after.as_ref().map(|after| String::from_utf8_lossy(after).into_owned()).unwrap_or_default(),
         after: position.after.clone().unwrap_or_default(),
@@ -121,6 +121,12 @@ fn list(store: &Arc<Store>, url: &ObjectUrl, start: Start, position: &Position) 
         upcoming: VecDeque::new(),
         current: None,
     })
+}
+
+/// A store that can't be listed fails again, and says so.
+fn is_folder(url: &[u8]) -> bool {
+    let first = |folder: Object| wait(async { Ok(folder.list_level("").next().await) });
+    Object::parse(url).is_ok_and(|folder| first(folder).is_ok_and(|it| it.is_some()))
 }
 
 /// An exclusion that starts with a glob's fixed folders, with those as names and not wildcards.
@@ -152,6 +158,8 @@ struct ObjectListing {
     takes_folders: bool,
     may_be_absent: bool,
     records: RecordFinder,
+    /// Older runs have listed those.
+    caches: Option<CacheFinder>,
     /// The ETag and size of each match that is waiting, by path.
     window: BTreeMap<String, (Option<String>, u64)>,
     /// The last path to leave the window, and the last that an earlier attempt gave.
@@ -190,6 +198,11 @@ impl ObjectListing {
             let is_wanted = path.as_bytes() > &self.after[..]
                 && (self.takes(path, false).await? || len == 0 && self.takes(path, true).await?);
             if !is_wanted || self.records.is_record(&object).await? {
+                continue;
+            }
+            if let Some(caches) = &mut self.caches
+                && caches.is_in_cache(&self.base, path).await?
+            {
                 continue;
             }
             if path <= self.last.as_str() {
@@ -361,6 +374,10 @@ impl Listing for ObjectListing {
                 return Ok(Some(Match { header, identity: download.identity(), len }));
             }
         }
+    }
+
+    fn has_folder(&self, path: &[u8]) -> bool {
+        is_folder(path)
     }
 
     fn record(&mut self) -> Result<()> {

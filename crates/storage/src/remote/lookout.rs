@@ -22,7 +22,7 @@ pub fn look_out(store: &Arc<Store>, location: Location, is_glob: bool, start: St
             (head.is_none(), format!("can't read `{url}`: there is no such object or bucket"))
         }
         Location::Web(url) if !is_glob => (
-            web::is_absent(url, &web::name_of(url))?,
+            web::is_absent(url, &web::name_of(url), &start)?,
             format!("can't read `{}`: the server has no such page", web::name_of(url)),
         ),
         Location::Web(_) | Location::Path(_) => return Ok(None),

@@ -65,6 +65,8 @@ struct Header {
 pub enum Tenure {
     Ours,
     Replaced,
+    /// A root with a copy of this local folder has been met at work.
+    Doubled,
     /// The store gave no answer.
     Unknown,
 }

@@ -11,6 +11,7 @@ mod keeping;
 mod leftovers;
 pub mod listing;
 mod lookout;
+mod looks;
 mod metadata;
 mod mirror;
 mod part;

@@ -15,7 +15,7 @@ use super::wait;
 use crate::encoding::{decode_state, encode, key_of};
 use crate::error::{Result, fail};
 use crate::locators::{Parser, extra_argument};
-use crate::sinks::{Kind, SinkState};
+use crate::sinks::{Kind, SinkState, out_of_order};
 use crate::store::Store;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -390,7 +390,11 @@ impl Treatment for Uploader {
         if !self.is_tree && self.open.is_none() && !self.state.complete {
             self.open(&self.target.clone(), None);
         }
+        // Closing an upload whose file hasn't ended would publish half of it.
+        let is_in_file = !self.state.boundaries.is_multiple_of(2);
         match input {
+            Input::Piece(Piece::FileStart(_)) | Input::End if is_in_file => return out_of_order(),
+            Input::Piece(Piece::FileEnd) if !is_in_file => return out_of_order(),
             Input::Piece(piece) => return self.take(piece).or_else(|fault| self.try_again(fault)),
             Input::End => self.end().or_else(|fault| self.try_again(fault))?,
             Input::Room if !self.state.complete => return self.settle().or_else(|fault| self.try_again(fault)),

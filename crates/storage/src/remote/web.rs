@@ -7,6 +7,7 @@
 //! Only a strong ETag from the URL itself vouches for the bytes. Without one, they are given in *stretches*: the first
 //! step to reach an offset tells the root the length and hash of what it has from there, and the others compare theirs.
 
+use super::looks::{self, Look, NARROW_WINDOW_BYTES, WideWindow};
 use super::registrar::{Question, ask};
 use super::wait;
 use crate::encoding::{decode_state, encode, key_of};
@@ -20,7 +21,6 @@ use bytes::{Buf, Bytes};
 use offshoot_s3::explain;
 use offshoot_s3::limits::{FIRST_SILENCE_MAX, LAST_SILENCE_MAX, PAUSES, is_passing};
 use offshoot_treatment::{Fault, Input, Memory, Output, Start, Treatment, Want};
-use parking_lot::Mutex;
 use reqwest::header::{
     ACCEPT_ENCODING, CONTENT_RANGE, ETAG, HeaderName, IF_MATCH, LAST_MODIFIED, RANGE, RETRY_AFTER, TRANSFER_ENCODING,
 };
@@ -34,10 +34,6 @@ use std::time::{Duration, SystemTime};
 /// In a row that bring no new byte. Fewer than for object storage, since each may download much again.
 const RETRIES_MAX: usize = 6;
 const REDIRECTS_MAX: usize = 10;
-/// Each is an open connection, whose read may never come.
-const LOOKS_MAX: usize = 64;
-/// What each of those may take, since no step counts it.
-const LOOK_BYTES_MAX: usize = 64 << 10;
 /// How long `resume` tries to learn whether a URL has changed.
 const CHECK_TIME_MAX: Duration = Duration::from_secs(30);
 /// A stretch takes what comes in this time, up to this length. Each costs the root a journal entry.
@@ -46,11 +42,11 @@ const STRETCH_BYTES_MAX: usize = 512 << 10;
 /// The root knows a stretch by one number, whose lowest bits are its length.
 const STRETCH_LEN_MASK: u64 = 2 * STRETCH_BYTES_MAX as u64 - 1;
 /// What an open answer may take in the HTTP library's buffers.
-const ANSWER_BYTES_MAX: usize = 1 << 20;
+pub(super) const ANSWER_BYTES_MAX: usize = 1 << 20;
 
-fn client(may_lie_unread: bool) -> Result<&'static Client> {
+fn client(is_narrow: bool) -> Result<&'static Client> {
     static CLIENTS: [OnceLock<reqwest::Result<Client>>; 2] = [OnceLock::new(), OnceLock::new()];
-    let client = CLIENTS[usize::from(may_lie_unread)].get_or_init(|| {
+    let client = CLIENTS[usize::from(is_narrow)].get_or_init(|| {
         let redirects = Policy::custom(|next| {
             let was_secure = next.previous().iter().any(|url| url.scheme() == "https");
             match next.url().scheme() {
@@ -63,7 +59,7 @@ fn client(may_lie_unread: bool) -> Result<&'static Client> {
         let builder = Client::builder().user_agent("offshoot").redirect(redirects).referer(false);
         let builder = builder.no_gzip().no_brotli().no_zstd().no_deflate();
         // On a shared HTTP/2 connection, downloads that wait their turn would leave no room for the one that is wanted.
-        let window = if may_lie_unread { LOOK_BYTES_MAX } else { ANSWER_BYTES_MAX };
+        let window = if is_narrow { NARROW_WINDOW_BYTES } else { ANSWER_BYTES_MAX };
         let builder = builder.pool_max_idle_per_host(0).http2_initial_stream_window_size(window as u32);
         builder.connect_timeout(FIRST_SILENCE_MAX).read_timeout(LAST_SILENCE_MAX).build()
     });
@@ -122,7 +118,7 @@ fn download(store: &Arc<Store>, url: Url, name: String, known_as: String, start:
     wait(ask(store.clone(), Question::Downloads { name: name.clone(), is_whole: name == known_as }))?;
     let state: State = decode_state(start.state)?.unwrap_or_default();
     let mut download = Download {
-        looked: take_look(&url),
+        looked: looks::take(&url),
         store: store.clone(),
         url,
         name,
@@ -148,7 +144,7 @@ fn download(store: &Arc<Store>, url: Url, name: String, known_as: String, start:
 
 /// Fails if the server now gives another version. Gives false if it can't be told. `url` has no password or query.
 pub(super) async fn check_unchanged(root: &Root, url: &str) -> Result<bool> {
-    let answer = offshoot_s3::limits::briefly(CHECK_TIME_MAX, look(url, url)).await.and_then(Result::ok);
+    let answer = offshoot_s3::limits::briefly(CHECK_TIME_MAX, look(url, url, true)).await.and_then(Result::ok);
     let Some(answer) = answer.filter(|answer| answer.status() == StatusCode::OK) else {
         return Ok(false);
     };
@@ -160,25 +156,14 @@ pub(super) async fn check_unchanged(root: &Root, url: &str) -> Result<bool> {
     if first.is_some_and(|first| first != value) { changed(url) } else { Ok(first.is_some()) }
 }
 
-/// The latest answers to [`is_absent`], for the reads that follow. A URL may be good for only one request.
-static LOOKS: Mutex<VecDeque<(Url, Response)>> = Mutex::new(VecDeque::new());
-
-fn take_look(url: &Url) -> Option<Response> {
-    let mut looks = LOOKS.lock();
-    let at = looks.iter().position(|(looked_at, _)| looked_at == url)?;
-    looks.remove(at).map(|(_, answer)| answer)
-}
-
 /// Whether the server says that there is nothing there. A refusal or an outage fails the run, before any `ok` is true.
-pub fn is_absent(url: &str, name: &str) -> Result<bool> {
-    let answer = wait(look(url, name))?;
+pub fn is_absent(url: &str, name: &str, start: &Start) -> Result<bool> {
+    let window = WideWindow::within(start.value_bytes_max);
+    let answer = wait(look(url, name, window.is_none()))?;
     match answer.status() {
         StatusCode::NOT_FOUND | StatusCode::GONE => Ok(true),
         StatusCode::OK => {
-            let mut looks = LOOKS.lock();
-            looks.extend(Url::parse(url).ok().zip(Some(answer)));
-            let excess = looks.len().saturating_sub(LOOKS_MAX);
-            looks.drain(..excess);
+            _ = Url::parse(url).map(|url| looks::keep(url, Look { answer, _window: window }, start.value_bytes_max));
             Ok(false)
         }
         status if status.is_success() => Ok(false),
@@ -187,9 +172,9 @@ pub fn is_absent(url: &str, name: &str) -> Result<bool> {
 }
 
 /// The head of an answer. Not every server takes `HEAD`, and a signed URL doesn't.
-async fn look(url: &str, name: &str) -> Result<Response> {
+async fn look(url: &str, name: &str, is_narrow: bool) -> Result<Response> {
     let once = || async {
-        let answer = client(true)?.get(url).header(ACCEPT_ENCODING, "identity").send().await?;
+        let answer = client(is_narrow)?.get(url).header(ACCEPT_ENCODING, "identity").send().await?;
         if is_passing(answer.status()) { Err(Trouble::of_busy(&answer)) } else { Ok(answer) }
     };
     with_retries(name, once).await
@@ -227,7 +212,7 @@ struct Download {
     /// If so, the next try asks the URL itself where to go.
     has_source_failed: bool,
     /// What a `try` was answered, which serves as its first answer.
-    looked: Option<Response>,
+    looked: Option<Look>,
     answer: Option<Response>,
     /// What has come from the server, and whether that is all.
     received: Prefix,
@@ -282,7 +267,7 @@ impl Download {
         if let Some((from, etag)) = &range {
             request = request.header(RANGE, format!("bytes={from}-")).header(IF_MATCH, etag);
         }
-        let mut answer = match self.looked.take() {
+        let mut answer = match self.looked.take().map(|look| look.answer) {
             Some(answer) => answer,
             None => request.send().await?,
         };

@@ -8,7 +8,7 @@ use crate::error::{Context, Result, diverged, fail, found};
 use crate::footprint::replaced;
 use crate::prefix::{Checkpoints, block_length};
 use crate::root::Root;
-use crate::staging::{GROWING, Label, LockedFile, Occupant, Segmented, occupant};
+use crate::staging::{GROWING, Label, LockedFile, Occupant, Purpose, Segmented, occupant};
 use crate::syncs::{Syncs, folder_of};
 use offshoot_graph::Piece;
 use offshoot_os::{file_identity, path_bytes, read_at, write_at};
@@ -77,10 +77,12 @@ impl GrowingFile {
     /// Makes an empty file its own where it stands, if it can. A rename would lose whatever is added to that meanwhile.
     fn adopt(&self, root: &Root, old: &Occupant) -> Result<bool> {
         let is_plain = matches!(old, Occupant::Foreign(old) if old.is_file() && offshoot_os::name_count(old) == 1);
-        if is_plain && LockedFile::is_held(&self.path) {
+        if is_plain && LockedFile::is_held(&self.path, Purpose::Output) {
             return fail(format!("another run is appending to `{}`", self.path.display()));
         }
-        let Some(file) = is_plain.then(|| LockedFile::open_if_free(&self.path)).flatten() else { return Ok(false) };
+        let Some(file) = is_plain.then(|| LockedFile::open_if_free(&self.path, Purpose::Output)).flatten() else {
+            return Ok(false);
+        };
         self.check_nothing_is_lost(&Occupant::Foreign(file.0.metadata().cant("read", &self.path)?))?;
         Ok(Label { owner: self.id, acknowledged: GROWING }.attach(root, &file.0))
     }
@@ -112,7 +114,7 @@ impl GrowingFile {
 
     /// The destination and its length. It starts with what has been published.
     fn open(&mut self, root: &Root, published: &SinkState) -> Result<(LockedFile, u64)> {
-        if let Some(file) = LockedFile::open(root, &self.path, false)? {
+        if let Some(file) = LockedFile::open(root, &self.path, Purpose::Output, false)? {
             if Label::is_of_another_run(root.run_id, &self.path) {
                 return replaced("another run", &self.path);
             }
@@ -174,7 +176,7 @@ impl Stager for GrowingFile {
     }
 
     fn stage(&mut self, root: &Root, state: &mut SinkState, piece: &Piece) -> Result<()> {
-        if state.is_first() {
+        if state.is_first() && self.path == root.locate(&state.path) {
             root.claims.lock().check_writable(&self.path, self.id)?;
         }
         self.segmented.write(state.received.len, bytes_of(piece)?)

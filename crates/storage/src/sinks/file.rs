@@ -40,7 +40,9 @@ impl WholeFile {
     /// Opens the staging file. If a newer state folder has renamed it into place, it is copied back.
     fn open(&mut self, root: &Root, create: bool) -> Result<bool> {
         let exists = self.staged.open(root, false)?;
-        match occupant(root, &self.path, self.id)? {
+        // Another sink's file is a clash only if the path still leads there at the acknowledgement.
+        let is_anothers = matches!(Label::read(root.run_id, &self.path), Ok(Some(label)) if label.owner != self.id);
+        match if is_anothers { Occupant::Nothing } else { occupant(root, &self.path, self.id)? } {
             Occupant::Ours(file) if !exists || self.staged.protected() < file.len() => {
                 self.staged.restore(root, &self.path)?;
             }
@@ -66,6 +68,10 @@ impl Stager for WholeFile {
 
     fn remember(&mut self, state: &SinkState, was_saved: bool) {
         self.staged.remember(state.received, was_saved);
+    }
+
+    fn shrink(&mut self, root: &Root, acknowledged: &SinkState) {
+        _ = self.staged.visit(root, |staged| staged.truncate(acknowledged.received.len));
     }
 
     fn pause(&mut self) {

@@ -55,6 +55,9 @@ pub trait Stager {
     /// before it is forgotten, unless it `was_saved`.
     fn remember(&mut self, state: &SinkState, was_saved: bool);
 
+    /// Frees the room of what it has staged beyond `acknowledged`, as far as it can.
+    fn shrink(&mut self, _root: &Root, _acknowledged: &SinkState) {}
+
     /// Closes its files.
     fn pause(&mut self);
 }
@@ -122,6 +125,10 @@ fn check_movable(root: &Root, state: &SinkState, staging: &Path, beside: &Path) 
         return Ok(());
     }
     crate::error::fail(format!("can't write `{}`: it leads elsewhere than when the sink began", state.name()))
+}
+
+pub fn out_of_order<T>() -> Result<T> {
+    crate::error::fail("the pieces of a file stream are out of order")
 }
 
 fn not_staged<T>(state: &SinkState, staging: &Path) -> Result<T> {

@@ -2,6 +2,7 @@
 //!
 //! After the journal's record it is too late to fail, so [`prepare`] proves that [`publish`] can work.
 
+use crate::encoding::key_of;
 use crate::error::{Context, Result, diverged, fail, found};
 use crate::footprint::replaced;
 use crate::prefix::{Checkpoints, Prefix};
@@ -113,6 +114,10 @@ impl Placing<'_> {
             check_replaceable(path, old)?;
             if is_of_a_rival(root, path, old) {
                 root.footprint.suspect_rival();
+            }
+            // Keeping it moves its change time, and the kept name may be removed.
+            if let Some(fact) = sighting(root, path, old) {
+                root.identities.lock().first_seen(&root.journal, fact, 0)?;
             }
             if offshoot_os::name_count(old) > 1 {
                 root.relinked.note(&root.journal, old)?;
@@ -290,12 +295,19 @@ pub fn check_replaceable(path: &Path, old: &Metadata) -> Result<()> {
 
 /// For a path of a commit that an earlier root left unfinished. It fails if another run has written there since.
 pub fn check_not_overtaken(root: &Root, path: &Path) -> Result<()> {
-    match found(path.symlink_metadata()).cant("write", path)? {
-        Some(now) if is_of_a_rival(root, path, &now) && !root.areas.is_kept(path, &now) => {
+    let was_seen = |now| sighting(root, path, now).map_or(Ok(false), |fact| root.identities.lock().is_known(fact));
+    match &found(path.symlink_metadata()).cant("write", path)? {
+        Some(now) if is_of_a_rival(root, path, now) && !root.areas.is_kept(path, now) && !was_seen(now)? => {
             replaced("another run", path)
         }
         _ => Ok(()),
     }
+}
+
+/// Names the fact that a commit has seen this file, if it is another run's, and means to replace it.
+fn sighting(root: &Root, path: &Path, file: &Metadata) -> Option<u64> {
+    let run = file.is_file().then(|| Label::run_of(path).ok()?).flatten().filter(|run| *run != root.run_id)?;
+    Some(key_of(&("seen", run, path_bytes(path), file.len())))
 }
 
 /// Whether this run has put the file there by a rename, whatever has been done to it since.

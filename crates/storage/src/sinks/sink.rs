@@ -5,7 +5,7 @@ use crate::claims::Bid;
 use crate::error::{Error, Result, diverged, fail, found};
 use crate::journal::{Entry, OpenSink};
 use crate::root::Root;
-use crate::staging::{Label, LockedFile};
+use crate::staging::{Label, LockedFile, Purpose};
 use crate::store::OutputEvent;
 use crate::syncs::Syncs;
 use crate::table::Table;
@@ -89,6 +89,10 @@ impl Sinks {
             // What `append` has made is already under its final name.
             let is_hidden = sink.acknowledged.is_first() && sink.acknowledged.kind != Kind::Append;
             sink.pause(u64::MAX);
+            // A service's other runs wait for that room.
+            if offshoot_os::has_lacked_room() {
+                sink.shrink(root);
+            }
             let is_unused = |staging: &Path| holds_nothing(staging) && !is_in_use(staging);
             if succeeded || is_hidden && sink.staging.as_deref().is_some_and(is_unused) {
                 sink.discard(root);
@@ -142,15 +146,24 @@ impl Sink {
         if generation < self.generation { fail("a newer attempt has taken this sink over") } else { Ok(()) }
     }
 
-    /// Hands the sink to a new instance, which must withdraw the bid when it ends.
-    pub fn take_over(&mut self, root: &Root, generation: u64, state: &SinkState) -> Result<Option<Bid>> {
+    /// Hands the sink to a new instance, which must withdraw the bid when it ends. One that `waits_for_others` makes
+    /// none for a path through a link, which those may yet turn.
+    pub fn take_over(
+        &mut self,
+        root: &Root,
+        generation: u64,
+        state: &SinkState,
+        waits_for_others: bool,
+    ) -> Result<Option<Bid>> {
         self.check_generation(generation)?;
         self.generation = generation;
         self.follow_path(root, state)?;
         if !self.acknowledged.is_first() {
             return Ok(None);
         }
-        self.destination(root)?.target().map(|path| root.claims.lock().bid(path, state.id, generation)).transpose()
+        let target = self.destination(root)?.target();
+        let target = target.filter(|path| !waits_for_others || *path == root.locate(&state.path));
+        target.map(|path| root.claims.lock().bid(path, state.id, generation)).transpose()
     }
 
     pub fn appear(&mut self, root: &Root) -> Result<()> {
@@ -246,6 +259,8 @@ impl Sink {
             destination.stage(root, state, piece)?;
             state.count(piece, form);
             destination.remember(state, was_saved);
+        } else if state.open_file.is_some() {
+            return super::out_of_order();
         } else {
             destination.pause();
             state.complete = true;
@@ -259,6 +274,11 @@ impl Sink {
         {
             destination.pause();
         }
+    }
+
+    fn shrink(&mut self, root: &Root) {
+        let stager = self.destination.as_mut().and_then(|made| made.stager()).filter(|_| !self.acknowledged.complete);
+        stager.into_iter().for_each(|stager| stager.shrink(root, &self.acknowledged));
     }
 
     /// Returns false if `state` has been published already.
@@ -345,7 +365,7 @@ fn holds_nothing(path: &Path) -> bool {
 /// Whether a root with a copy of the state folder has a staging file open, or the manifest of a staging folder.
 fn is_in_use(staging: &Path) -> bool {
     let locked = if staging.is_dir() { &staging.join(super::tree::MANIFEST) } else { staging };
-    LockedFile::is_held(locked)
+    LockedFile::is_held(locked, Purpose::Staging)
 }
 
 fn claim(root: &Root, destination: &dyn Publisher, sink: u64) -> Result<()> {

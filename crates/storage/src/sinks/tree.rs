@@ -5,7 +5,7 @@ use super::layout::{LastFolder, Layout, body_in, is_staged};
 use super::manifest::{self, Place, Record};
 use super::placing::has_content;
 use super::spellings::Spellings;
-use super::{Publisher, SinkState, Stager, check_movable, not_staged};
+use super::{Publisher, SinkState, Stager, check_movable, not_staged, out_of_order};
 use crate::error::{Context, Result, diverged, fail, found};
 use crate::journal::Entry;
 use crate::prefix::Prefix;
@@ -241,7 +241,7 @@ impl Stager for Tree {
                 self.close_file(index, header, *body, &mut state.log)?;
                 state.open_file = None;
             }
-            _ => return fail("the pieces of a file stream are out of order"),
+            _ => return out_of_order(),
         }
         Ok(())
     }
@@ -250,6 +250,24 @@ impl Stager for Tree {
         match (&state.open_file, self.bodies.get_mut(&place_of(state).files)) {
             (Some((_, prefix)), Some(body)) => body.remember(*prefix, was_saved),
             _ => self.manifest.remember(state.log, true),
+        }
+    }
+
+    fn shrink(&mut self, root: &Root, acknowledged: &SinkState) {
+        let (files, log_len) = (place_of(acknowledged).files, acknowledged.log.len);
+        let cut = |manifest: &mut Staged| manifest.truncate(log_len).map(|()| manifest.protected() <= log_len);
+        // A newer state folder may have acknowledged more.
+        if self.manifest.visit(root, cut) != Ok(Some(true)) {
+            return;
+        }
+        self.bodies.clear();
+        for index in files.. {
+            let len = acknowledged.open_file.as_ref().filter(|_| index == files).map_or(0, |(_, body)| body.len);
+            let mut body = Staged::new(self.layout.body(index), self.layout.owner(index));
+            _ = body.visit(root, |body| body.truncate(len));
+            if index >= self.verified.files {
+                return;
+            }
         }
     }
 

@@ -30,6 +30,12 @@ pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Tre
     let saved_tally =
         || decode_state::<(SinkState, Tally)>(start.state).map(|saved| saved.unzip().1.unwrap_or_default());
     let tally = (kind == Kind::Tree && start.edition >= Edition::Fourth).then(saved_tally).transpose()?;
+    match kind {
+        _ if start.edition < Edition::Fourth => {}
+        Kind::Stdout => root.claims.lock().print()?,
+        Kind::File | Kind::Append => root.check_is_no_descriptor(&state.path)?,
+        Kind::Tree | Kind::Stored | Kind::Uploads => {}
+    }
     if kind == Kind::Stdout {
         root.stdout.name_offset(root);
     }
@@ -49,10 +55,10 @@ pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Tre
         is_done: false,
     };
     if let Some(mut sink) = writer.sink.as_ref().map(|sink| sink.lock()) {
-        writer.bid = sink.take_over(root, writer.generation, &writer.state)?;
+        let replaces = start.args.get(1) == Some(&Value::Bool(true));
+        let waits_for_others = matches!(kind, Kind::File | Kind::Append) && start.args.last() == Some(&Value::Int(1));
+        writer.bid = sink.take_over(root, writer.generation, &writer.state, waits_for_others)?;
         writer.behind = sink.rewind(root, &writer.state)?;
-        let [replaces, waits_for_others] =
-            [1, 2].map(|place| kind == Kind::Append && start.args.get(place) == Some(&Value::Bool(true)));
         if kind == Kind::Append && !replaces && start.edition >= Edition::Fourth {
             sink.spare_old_file(root)?;
         }

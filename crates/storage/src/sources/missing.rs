@@ -55,7 +55,7 @@ pub fn files(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
 
 pub fn secret_url(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let (root, place) = (store.root()?, start.args[0].to_text());
-    let is_absent = web::is_absent(web::secret_url(store, &place)?.as_str(), &place)?;
+    let is_absent = web::is_absent(web::secret_url(store, &place)?.as_str(), &place, &start)?;
     let was_absent =
         root.identities.lock().first_seen(&root.journal, key_of(&(start.path, &place)), is_absent.into())?;
     let message = format!("can't read `{place}`: the server has no such page");

@@ -69,13 +69,14 @@ impl Areas {
     }
 
     /// Learns of the areas that were made after this state folder was copied: those that the first one lists, and
-    /// those that an earlier release may have made for an output in `folder`.
+    /// those that an earlier release may have made for an output in `folder`. The first may also have moved with it.
     pub fn look_for_others(&self, folder: &Path) -> Result<()> {
         let (mut known, name) = (self.known.lock(), hidden_name(self.run_id, 0));
         let first = known.first().filter(|first| self.is_trusted(first).unwrap_or(false));
         let list = first.and_then(|first| fs::read(first.join(OTHERS_FILE)).ok()).unwrap_or_default();
         let listed = list.split(|byte| *byte == 0).map(path_from_bytes).filter(|area| area.ends_with(&name));
-        for area in listed.chain(self.places_for(folder)) {
+        let moved = first_area(self.run_id, Some(&self.state), &self.base);
+        for area in listed.chain(self.places_for(folder)).chain([moved]) {
             if !known.contains(&area) && self.is_trusted(&area).cant("read", &area)? {
                 self.journal.append(&Entry::Area(path_bytes(&area)))?;
                 known.push(area);
@@ -212,7 +213,9 @@ impl Areas {
     pub fn keep(&self, path: &Path, old: &Metadata) -> Option<PathBuf> {
         // A commit that was never recorded may have kept an earlier file.
         let link = |to: &Path| fs::hard_link(path, to);
-        let link = |to: &Path| link(to).or_else(|_| fs::remove_file(to).and_then(|()| link(to)));
+        let is_there = |to: &Path| to.symlink_metadata().is_ok_and(|it| file_identity(&it) == file_identity(old));
+        let anew = |to: &Path| if is_there(to) { Ok(()) } else { fs::remove_file(to).and_then(|()| link(to)) };
+        let link = |to: &Path| link(to).or_else(|_| anew(to));
         if offshoot_os::label(path).is_err() {
             self.keep_as(&Self::shared_name(old), link);
         }

@@ -12,4 +12,4 @@ pub use label::{GROWING, Label, Occupant, is_of_a_rival, occupant};
 pub use links::Linkers;
 pub use naming::NamingMark;
 pub use segmented::{Segmented, Segments, read_segments, trimmed_below};
-pub use staged::{LockedFile, Staged};
+pub use staged::{LockedFile, Purpose, Staged};

@@ -6,6 +6,7 @@
 
 use super::Label;
 use crate::error::{Context, Result, diverged, fail, found};
+use crate::footprint::replaced;
 use crate::prefix::{Checkpoints, Prefix};
 use crate::root::Root;
 use offshoot_os::{FileIdentity, file_identity, read_at, start_writeback, write_at};
@@ -20,16 +21,26 @@ const LOCK_PAUSE: Duration = Duration::from_millis(50);
 
 struct Contended;
 
-pub struct LockedFile(pub File);
+/// What a file is, which decides how roots lock it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    Staging,
+    /// Other programs may lock it as well, and are no rivals.
+    Output,
+}
+
+pub struct LockedFile(pub File, Purpose);
 
 impl LockedFile {
     /// `None` if the file is missing, and isn't to be made.
-    pub fn open(root: &Root, path: &Path, create: bool) -> Result<Option<Self>> {
+    pub fn open(root: &Root, path: &Path, purpose: Purpose, create: bool) -> Result<Option<Self>> {
         loop {
-            match Self::try_open(path, create)? {
+            match Self::try_open(path, purpose, create)? {
                 Ok(file) => return Ok(file),
                 Err(Contended) if root.folder.may_be_shared() => std::thread::sleep(LOCK_PAUSE),
+                Err(Contended) if Label::is_of_another_run(root.run_id, path) => return replaced("another run", path),
                 Err(Contended) => {
+                    root.folder.note_double();
                     return fail(format!(
                         "another root, with a copy of the state folder, is writing `{}`",
                         path.display()
@@ -39,23 +50,24 @@ impl LockedFile {
         }
     }
 
-    pub fn open_if_free(path: &Path) -> Option<Self> {
-        Self::try_open(path, false).ok()?.ok()?
+    pub fn open_if_free(path: &Path, purpose: Purpose) -> Option<Self> {
+        Self::try_open(path, purpose, false).ok()?.ok()?
     }
 
-    pub fn is_held(path: &Path) -> bool {
-        matches!(Self::try_open(path, false), Ok(Err(Contended)))
+    pub fn is_held(path: &Path, purpose: Purpose) -> bool {
+        matches!(Self::try_open(path, purpose, false), Ok(Err(Contended)))
     }
 
-    fn try_open(path: &Path, create: bool) -> Result<Result<Option<Self>, Contended>> {
+    fn try_open(path: &Path, purpose: Purpose, create: bool) -> Result<Result<Option<Self>, Contended>> {
         let opened = File::options().read(true).write(true).create(create).truncate(false).open(path);
         let opened = if create { opened.map(Some) } else { found(opened) };
         let Some(file) = opened.cant("write", path)? else { return Ok(Ok(None)) };
         // Some network file systems have no locks, and must still be written to.
-        let is_contended = matches!(offshoot_os::try_lock_advisory(&file), Err(TryLockError::WouldBlock))
-            // No root takes a shared lock first, so one that is granted has only a reader beside it.
-            && file.try_lock_shared().is_err();
-        let file = Self(file);
+        let locked = match purpose {
+            Purpose::Staging => offshoot_os::try_lock_advisory(&file),
+            Purpose::Output => offshoot_os::try_lock_apart(&file),
+        };
+        let (file, is_contended) = (Self(file, purpose), matches!(locked, Err(TryLockError::WouldBlock)));
         Ok(if is_contended || !file.is_at(path)? { Err(Contended) } else { Ok(Some(file)) })
     }
 
@@ -73,7 +85,10 @@ impl LockedFile {
 impl Drop for LockedFile {
     /// Closing isn't enough, since a command that is being started has a copy of the file.
     fn drop(&mut self) {
-        let _ = offshoot_os::unlock_advisory(&self.0);
+        _ = match self.1 {
+            Purpose::Staging => offshoot_os::unlock_advisory(&self.0),
+            Purpose::Output => offshoot_os::unlock_apart(&self.0),
+        };
     }
 }
 
@@ -102,7 +117,7 @@ impl Staged {
             return Ok(true);
         }
         self.close();
-        self.file = LockedFile::open(root, &self.path, create)?;
+        self.file = LockedFile::open(root, &self.path, Purpose::Staging, create)?;
         let Some(file) = &self.file else { return Ok(false) };
         if self.left != Some(self.look()?) {
             (self.known, self.protected) = (Checkpoints::default(), 0);
@@ -118,7 +133,7 @@ impl Staged {
     pub fn create(&mut self, root: &Root) -> bool {
         let Ok(file) = File::create_new(&self.path) else { return false };
         self.close();
-        (self.file, self.known, self.protected) = (Some(LockedFile(file)), Checkpoints::default(), 0);
+        (self.file, self.known, self.protected) = (Some(LockedFile(file, Purpose::Staging)), Checkpoints::default(), 0);
         self.protect(root, 0).is_ok()
     }
 

@@ -1,5 +1,6 @@
 //! Sources, sinks and the journal on a local disk.
 
+mod copies;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod journal;

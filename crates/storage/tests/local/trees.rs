@@ -59,3 +59,10 @@ fn a_retry_may_give_the_same_names_in_another_order() {
         [b"2"; 2]
     );
 }
+
+#[test]
+fn a_tree_that_ends_in_the_middle_of_a_file_is_refused() {
+    let base = tempfile::tempdir().unwrap();
+    let torn = &file("a", b"half")[..2];
+    assert_fails(Engine::create(base.path()).save("write_files", 1, "out", torn), "out of order");
+}

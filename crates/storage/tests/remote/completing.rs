@@ -183,3 +183,21 @@ fn a_resume_is_refused_once_another_run_has_replaced_an_object_of_a_revoked_comm
         assert_fails(Engine::resume_at(&base.path().join("state")).map(drop), "another run has replaced");
     });
 }
+
+#[test]
+fn a_file_that_has_no_end_is_never_completed() {
+    let answer = |request: &str, _| match request.split(' ').next()? {
+        "POST" if request.contains("?uploads") => upload_begins(),
+        "POST" => reply(200, COMPLETED),
+        "GET" => parts(&[(1, "1")]),
+        "HEAD" => reply(404, ""),
+        _ => reply(200, ""),
+    };
+    with_script(answer, || {
+        let (base, whole) = (tempdir().unwrap(), file("a", b"half"));
+        let engine = Engine::create(base.path());
+        for torn in [whole[..2].to_vec(), [&whole[..2], &file("b", b"")].concat(), whole[2..].to_vec()] {
+            assert_fails(engine.save("write_files", 1, "s3://test/out", &torn), "out of order");
+        }
+    });
+}

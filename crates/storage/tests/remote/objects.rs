@@ -214,3 +214,19 @@ fn an_upload_that_sheds_its_parts_gives_the_same_object() {
         assert!(get("shed.bin").unwrap() == content);
     });
 }
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_glob_finds_what_is_in_a_folder_that_seaweedfs_hides_if_it_names_that() {
+    with_bucket(|| {
+        for folder in ["hiding/.uploads", "hiding/lib.versions"] {
+            let names = Vec::from_iter((0..1100).map(|n| format!("{n:04}")).chain(["sub/a".into()]));
+            names.iter().for_each(|name| put(&format!("{folder}/{name}"), b"x"));
+            put("hiding/z", b"x");
+            for (glob, count) in [("**", 1101), ("*", 1100), ("*/a", 1)] {
+                let pieces = Engine::detached().read("read_files", &[&format!("s3://test/{folder}/{glob}")]);
+                assert_eq!(bytes_of(&pieces.unwrap()).len(), count, "{folder}/{glob}");
+            }
+        }
+    });
+}

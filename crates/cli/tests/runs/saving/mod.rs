@@ -2,6 +2,7 @@
 
 mod disks;
 mod links;
+mod locks;
 mod naming;
 mod places;
 mod printing;
@@ -12,6 +13,7 @@ mod silent_pipes;
 mod sinks;
 mod sources;
 mod spooled;
+mod switching;
 
 use crate::support::Folder;
 

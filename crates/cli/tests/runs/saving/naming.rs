@@ -31,6 +31,19 @@ fn a_dead_run_leaves_a_newer_runs_files_alone() {
 
 #[test]
 #[ignore = "needs strace"]
+fn an_earlier_runs_files_are_no_rivals_once_their_kept_names_have_gone() {
+    let folder = Folder::new();
+    folder.write("main.flow", TREE);
+    folder.ask("run main.flow text=old");
+    die_at(&folder, "rename", 20);
+    assert_eq!([folder.text("out/02"), folder.text("out/39")], ["new\n", "old\n"]);
+    shell(&folder, "rm .offshoot-*/old-*");
+    folder.resume("state", "").succeeds();
+    assert_eq!(shell(&folder, "sort -u out/*"), "new");
+}
+
+#[test]
+#[ignore = "needs strace"]
 fn a_folder_that_has_come_in_the_way_stays() {
     let (folder, _) = half_named();
     shell(&folder, "rm out/40 .offshoot-*/old-*; mkdir out/40; echo precious > out/40/it");

@@ -40,3 +40,33 @@ fn the_events_are_not_lost_to_an_output_of_their_name() {
         assert_eq!(shell(&folder, "rm out; offshoot resume state --events other; cat out"), "written", "{sink}");
     }
 }
+
+#[test]
+fn a_run_does_not_read_the_file_that_it_prints_to() {
+    for body in [
+        r#"read_files("*") | tar() | stdout()"#,
+        r#"read("out") | stdout()"#,
+        r#"if (read("out") | count()) >= 0 { bytes("late") | stdout() }"#,
+    ] {
+        let folder = Folder::new();
+        write_main(&folder, "main.flow", body);
+        for line in ["run main.flow --state .state", "resume .state"] {
+            assert_eq!(shell(&folder, &format!("offshoot {line} >> out 2> .said || echo $?")), "1", "{body}");
+            assert!(folder.text(".said").contains("also where `stdout` goes"), "{}", folder.text(".said"));
+        }
+    }
+    let folder = Folder::new();
+    write_main(&folder, "main.flow", r#"read("out") | write("copy")"#);
+    assert_eq!(shell(&folder, "echo old > out; offshoot run main.flow >> out; cat copy"), "old");
+}
+
+#[test]
+fn a_sink_does_not_replace_the_file_behind_a_descriptor() {
+    for sink in [r#"write("/dev/stdout")"#, r#"write("/dev/fd/3")"#, r#"append("link", replace: true)"#] {
+        let folder = Folder::new();
+        write_main(&folder, "main.flow", &format!(r#"bytes("new") | {sink}"#));
+        let run = "echo old > log; ln -s /dev/stdout link; offshoot run main.flow >> log 3>> log 2> said || cat log";
+        assert_eq!(shell(&folder, run), "old", "{sink}");
+        assert!(folder.text("said").contains("Use `stdout()`"), "{}", folder.text("said"));
+    }
+}

@@ -24,10 +24,11 @@ fn parts(bucket: &Shared) -> Vec<String> {
     bucket.lock().unwrap().objects.keys().filter(|key| key.starts_with("out/part-")).cloned().collect()
 }
 
+const COUNTS: &str = "n=$(tally made); for part in 1 2 3; do echo $n > part-$part; done";
+
 /// A run whose root has died with `part-1` and `part-2` completed, and `part-3` not.
-fn interrupted(state: &str) -> (Folder, Shared) {
+fn interrupted(script: &str, state: &str) -> (Folder, Shared) {
     let (folder, bucket) = (Folder::new(), Shared::default());
-    let script = "n=$(tally made); for part in 1 2 3; do echo $n > part-$part; done";
     let body = format!(r#"sh("{script}", keep: ["part-*"]).files | write_files("s3://test/out")"#);
     folder.write("p.flow", format!("treatment main() {{ {body} }}"));
     let refusals = Arc::new(AtomicUsize::new(0));
@@ -51,16 +52,67 @@ fn interrupted(state: &str) -> (Folder, Shared) {
 #[test]
 fn objects_that_were_taken_away_are_not_made_again() {
     for state in ["state", "s3://test/state"] {
-        let (folder, bucket) = interrupted(state);
+        let (folder, bucket) = interrupted(COUNTS, state);
         bucket.lock().unwrap().objects.retain(|key, _| !key.starts_with("out/part-"));
         assert_exits(&mut offshoot(&folder, &start_store(&bucket, answer), &format!("resume {state}")), 0);
         assert_eq!((parts(&bucket), folder.tally("made")), (vec!["out/part-3".into()], 1));
     }
 }
 
+/// Resumes an [`interrupted`] run whose last upload has gone, so that its command runs again.
+fn replayed(script: &str) -> (std::process::Output, Shared) {
+    let attempt = |_| {
+        let (folder, bucket) = interrupted(script, "state");
+        bucket.lock().unwrap().uploads.clear();
+        let output = offshoot(&folder, &start_store(&bucket, answer), "resume state").output().unwrap();
+        // On a slow machine the command may have been settled. Its replay is then the same, and shows nothing.
+        let has_run_again = folder.tally("made") > 1;
+        assert!(has_run_again || output.status.success(), "{output:?}");
+        has_run_again.then_some((output, bucket))
+    };
+    (0..5).find_map(attempt).expect("the command was settled each time")
+}
+
+#[track_caller]
+fn assert_replay_diverges(script: &str, words: &str) -> Shared {
+    let (output, bucket) = replayed(script);
+    assert!(output.status.code() == Some(4) && String::from_utf8_lossy(&output.stderr).contains(words), "{output:?}");
+    bucket
+}
+
+#[test]
+fn objects_of_a_revoked_commit_that_the_replay_does_not_give_end_the_run() {
+    assert_replay_diverges("n=$(tally made); echo | tee part-1-$n part-2-$n part-3", "of two attempts");
+}
+
+#[test]
+fn an_object_that_may_have_been_taken_as_its_root_died_is_not_made_with_other_bytes() {
+    let bucket = assert_replay_diverges("tally made > part-3; echo | tee part-1 part-2", "may have appeared");
+    assert_eq!(parts(&bucket).len(), 2);
+}
+
+#[test]
+fn an_object_whose_upload_has_gone_is_made_again_with_the_same_bytes() {
+    let (output, bucket) = replayed("tally made | tr -d 0-9 | tee part-1 part-2 part-3");
+    assert!(output.status.success() && parts(&bucket).len() == 3, "{output:?}");
+}
+
+#[test]
+fn a_resume_leaves_a_later_runs_objects_alone_though_the_stores_clock_is_behind() {
+    let (folder, bucket) = interrupted(COUNTS, "state");
+    // It dates every object long ago.
+    let store = start_store(&bucket, |bucket, request, body| match request.contains("x-amz-copy-source") {
+        true => Some(("403 No Copies".into(), Vec::new())),
+        false => answer(bucket, request, body),
+    });
+    assert_exits(&mut offshoot(&folder, &store, "run p.flow"), 0);
+    assert_exits(&mut offshoot(&folder, &store, "resume state"), 1);
+    assert_eq!(parts(&bucket).iter().map(|key| bucket.lock().unwrap().objects[key][0]).collect::<Vec<_>>(), b"222");
+}
+
 #[test]
 fn a_completion_that_outlives_its_root_is_waited_for() {
-    let (folder, bucket) = interrupted("state");
+    let (folder, bucket) = interrupted(COUNTS, "state");
     let (at_work, looks) = (Mutex::new(std::mem::take(&mut bucket.lock().unwrap().uploads)), AtomicUsize::new(0));
     let store = start_store(&bucket, move |bucket, request, body| {
         if request.starts_with("HEAD /test/out/part-3") && looks.fetch_add(1, SeqCst) == 2 {

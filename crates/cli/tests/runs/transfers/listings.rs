@@ -34,3 +34,38 @@ fn a_large_folder_comes_after_the_names_that_continue_its_own() {
         assert!(listed("*/[0-9a]*").lines().filter(|it| it.starts_with("frames")).eq(paths.iter().filter(is_named)));
     });
 }
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn an_optional_glob_may_match_nothing_in_a_stored_folder_with_braces_in_its_name() {
+    with_bucket(|| {
+        crate::seaweed::put("show {1,2}/a.ts", b"a");
+        for (name, status) in [(r"show \{1,2\}", "succeeded"), (r"film \{1,2\}", "failed")] {
+            let body = format!(r#"read_files("s3://test/{name}/*.srt", optional: true) | write_files("out")"#);
+            Folder::new().start_body(&body, "").ends(status);
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_glob_passes_over_a_cache_in_the_store_but_not_a_folder_that_looks_like_one() {
+    with_bucket(|| {
+        crate::seaweed::put("cached/own/results-1/salt", b"a");
+        let body = r#"read_files("s3://test/cached/**") | map(f => f.path) | unlines() | exec(["cat"], cache: true) | stdout()"#;
+        for _ in 0..2 {
+            let ended = Folder::new().start_body(body, "--cache s3://test/cached/cache").succeeds();
+            assert_eq!(ended.text(), "own/results-1/salt\n");
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn an_exclusion_may_have_several_slashes_after_its_bucket() {
+    with_bucket(|| {
+        ["slashes/a", "slashes/private/key"].iter().for_each(|key| crate::seaweed::put(key, b"a"));
+        let files = r#"read_files("s3://test//slashes/**", exclude: ["s3://test//slashes/private"])"#;
+        assert_eq!(printed(&format!("{files} | map(f => f.path) | unlines() | stdout()")), "a\n");
+    });
+}

@@ -1,6 +1,7 @@
 //! Bytes on their way between engines, or from a server.
 
 mod completions;
+mod http2;
 mod listings;
 mod memory;
 mod objects;

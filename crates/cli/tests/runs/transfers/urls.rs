@@ -106,3 +106,15 @@ fn a_download_that_waits_for_its_trys_ok_is_fetched_once_though_it_outgrows_the_
         assert_eq!(sha256(&vec![0; 120 * MIB]).trim(), ended.text());
     }
 }
+
+#[test]
+fn nor_does_a_wide_each_of_tries_use_up_its_urls() {
+    let used = std::sync::Mutex::new(std::collections::HashSet::new());
+    let server = serve(move |_, request, socket| {
+        let is_new = used.lock().unwrap().insert(request.lines().next().unwrap_or_default().to_owned());
+        reply(socket, if is_new { "200 OK" } else { "410 Gone" }, b"data")
+    });
+    let item = format!(r#"let got = try {{ read("{server}/{{n}}") }}; if got.ok {{ got.value }} else {{ bytes("") }}"#);
+    let body = format!("range(1000) | each(n => {{ {item} }}, width: 200) | stdout()");
+    assert_eq!(Folder::new().start_body(&body, "").succeeds().text(), "data".repeat(1000));
+}

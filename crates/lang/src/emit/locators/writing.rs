@@ -43,7 +43,7 @@ pub fn stage_early(wiring: &mut Wiring, texts: &KnownTexts, edition: crate::Edit
             let args = vec![Value::String(folder.to_vec().into()), Value::Int(least), Value::Bool(is_away)];
             wiring.add_before(graph, &[reader], Hidden::Stage, args);
         }
-        wiring.node_mut(sink).args.push(Expr::Const(Value::Bool(true)));
+        wiring.node_mut(sink).args.insert(1, Expr::Const(Value::Bool(true)));
         is_changed = true;
     }
     wiring.settle();
