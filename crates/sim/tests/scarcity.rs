@@ -30,6 +30,21 @@ fn linked_items_whose_results_overflow_the_spool_do_not_revive_one_another_for_e
 }
 
 #[test]
+fn a_small_input_that_is_restored_after_a_lost_page_is_still_settled() {
+    assert_passes_at_size(704_313_118, 15);
+}
+
+#[test]
+fn input_that_is_kept_for_a_turn_is_not_dropped_while_it_fits() {
+    assert_passes_at_size(704_306_260, 15);
+}
+
+#[test]
+fn a_slot_that_a_drained_engine_blocks_recalls_no_item() {
+    assert_passes_at_size(720_306_993, 15);
+}
+
+#[test]
 fn an_engine_on_which_a_command_failed_stays_for_what_it_printed() {
     assert_passes(201_018_570);
 }

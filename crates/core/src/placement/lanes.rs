@@ -50,6 +50,9 @@ impl Pool {
 
     /// How many more items may have a turn at once.
     pub(super) fn spare_width(&self) -> usize {
+        if self.has_free_slot() && !self.has_room_for_lane() {
+            return 0;
+        }
         if self.usage.keeps_width { self.usage.width.saturating_sub(self.lanes_in_use()) } else { usize::MAX }
     }
 

@@ -129,7 +129,7 @@ impl Pool {
         self.members.iter().filter(|(_, member)| member.is_staying())
     }
 
-    fn has_free_slot(&self) -> bool {
+    pub(super) fn has_free_slot(&self) -> bool {
         self.staying().any(|(_, member)| self.free_slots_of(member) > 0)
     }
 
@@ -367,7 +367,7 @@ impl Placement {
 
     /// The most urgent item that has a free slot. None passes one that waits for room for an engine of its kind.
     fn next_placement(&self, id: PoolId) -> Option<(HandOffId, EngineId)> {
-        let pool = Some(&self.pools[id]).filter(|pool| pool.spare_width() > 0 && pool.has_room_for_lane())?;
+        let pool = Some(&self.pools[id]).filter(|pool| pool.spare_width() > 0)?;
         let is_provided_for = |(_, hand_off): &&(Vec<u64>, HandOffId)| {
             let needs = &self.hand_offs[*hand_off].pool_needs;
             pool.members_for(needs).next().is_some() || pool.wants.iter().any(|request| request.needs == *needs)

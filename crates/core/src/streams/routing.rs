@@ -188,11 +188,12 @@ impl Streams {
 
     /// If the stream's producer has finished and is gone, has it started again by whoever owns it.
     pub(super) fn revive_source(&mut self, id: StreamId) {
-        let Some(Inbound { source: Source::Ended { ending, .. }, .. }) = self.streams[id].inbound.as_deref() else {
+        let Some(Inbound { source: source @ Source::Ended { ending, .. }, .. }) = self.streams[id].inbound.as_deref()
+        else {
             return;
         };
         if ending.pieces.is_some() {
-            return self.adopt_ending(id, ending.clone());
+            return self.set_source(id, source.clone());
         }
         self.set_source(id, Source::Unknown);
         // Otherwise each level of a nest multiplies what its readers have made again.

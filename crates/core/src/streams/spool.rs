@@ -181,7 +181,7 @@ impl Streams {
                 || self.write_page(pressed)
                 || self.write_shelf_page(true)
                 || (self.is_at_quota() && self.shelf.evict(false))
-                || (self.is_at_quota() && self.evict(|_| true))
+                || (self.is_at_quota() && self.evict_for_quota())
                 || (self.is_at_quota() && self.shelf.evict(true));
             self.shelf.drop_pages(&mut self.outbox);
             self.follow_shelf();
@@ -242,6 +242,12 @@ impl Streams {
         let pages_max = self.spool.bytes / limits.page_bytes + limits.resident_bytes / MEMORY_BYTES_A_SMALL_PAGE;
         self.spool.pages.len() as u64 > pages_max
             && self.evict(|stream| stream.deposit == Deposit::None && !stream.buffer.pages.is_empty())
+    }
+
+    /// A run may end for want of what is kept for a reader's turn, so that stays until a page really doesn't fit.
+    fn evict_for_quota(&mut self) -> bool {
+        let is_full = self.spool.refused;
+        self.evict(|stream| is_full || stream.deposit != Deposit::Kept)
     }
 
     /// Drops the oldest data of the stream that retains the most behind its readers.
