@@ -6,11 +6,13 @@ Status: open
   [emit-gives-file-of-hidden-kill](emit-gives-file-of-hidden-kill.md).
 - **How it showed.** A failed command's half-written `emit` file is saved if its status doesn't tell of its writer's
   kill and the engine hasn't seen that writer: it lived only for a moment, the engine was held up, or Linux is older
-  than 6.15. A `live` command that goes on gives such a file too.
+  than 6.15. So it is if a wrapper that wasn't killed had the file open too, or if the command goes on
+  to a new file or is `live`.
 - **Cause.** `inotify` doesn't say who closed a file or why, and only a pidfd that was opened in time tells how
   another's child has ended.
-- **Tried.** Doubting a file because a later one was closed first would drop the whole reports of parallel tests.
-  Tracing the command forbids debuggers and `sudo`. The kernel's process events are only for the first namespace. A
-  command avoids it by writing under another name and renaming.
+- **Tried.** Doubting a file when any of its writers was killed was
+  [emit-killed-helper-drops-report](emit-killed-helper-drops-report.md). Doubting one because a later one was closed
+  first would drop the whole reports of parallel tests too. Tracing the command forbids debuggers and `sudo`. A command
+  avoids it by writing under another name and renaming.
 - **Test.** `checks/open-bugs/tests/emit-gives-file-of-unseen-kill`, which is expected to fail.
 - **Cost.** None.

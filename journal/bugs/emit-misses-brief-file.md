@@ -11,5 +11,8 @@ Status: open
   don't tell a removal from a later creation. `fanotify` watches a whole disk only for root. A seccomp filter that holds
   each removal forbids `sudo`, and lets `unlink` fail with EINTR. Having the kernel stop the command at each new name misses
   other process groups. A command avoids it by writing in its working folder, or in one that came with its `files`.
+  Failing when a folder's time is later than all its entries' shows only a removal that came last, and fails a sound
+  command that removes a temporary file there in its first moment.
 - **Test.** That of emit-blind-spots shows it if the guard is paused too.
+  The rest is `checks/open-bugs/tests/emit-misses-brief-file`, which is expected to fail.
 - **Cost.** None.

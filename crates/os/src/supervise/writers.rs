@@ -5,7 +5,6 @@ pub use system::{Writer, writers_of};
 #[cfg(target_os = "linux")]
 mod system {
     use crate::supervise::system::kernel;
-    use crate::supervise::system::trees::with_descendants;
     use rustix::process::{Pid, PidfdFlags, pidfd_open};
     use std::os::fd::{AsRawFd, OwnedFd};
 
@@ -21,25 +20,40 @@ mod system {
         pub inodes: Vec<u64>,
     }
 
-    /// Looks at a process and all below it.
+    /// Looks at a process and those below it. One that has a file open answers for all below it that have too.
     pub fn writers_of(inodes: &[u64], top: u32) -> impl Iterator<Item = Writer> {
-        with_descendants(Vec::from_iter(Pid::from_raw(top as i32))).into_iter().filter_map(|pid| {
-            let inodes = Vec::from_iter(kernel::written_files(pid).filter(|inode| inodes.contains(inode)));
-            let handle = (!inodes.is_empty()).then(|| pidfd_open(pid, PidfdFlags::empty()))?.ok()?;
-            Some(Writer { pid, handle, inodes })
+        let mut due = Vec::from_iter(Pid::from_raw(top as i32).map(|pid| (pid, inodes.to_vec())));
+        let look = move || {
+            let (pid, mut sought) = due.pop()?;
+            let written = Vec::from_iter(kernel::written_files(pid));
+            let inodes = Vec::from_iter(sought.extract_if(.., |inode| written.contains(inode)));
+            if !sought.is_empty() {
+                due.extend(kernel::children(pid).into_iter().map(|child| (child, sought.clone())));
+            }
+            Some((pid, inodes))
+        };
+        std::iter::from_fn(look).filter(|(_, inodes)| !inodes.is_empty()).filter_map(|(pid, inodes)| {
+            Some(Writer { pid, handle: pidfd_open(pid, PidfdFlags::empty()).ok()?, inodes })
         })
     }
 
     impl Writer {
-        /// Whether it has died of a signal other than SIGPIPE. Once its parent has waited for it, that takes Linux 6.15.
+        pub fn is_same(&self, other: &Self) -> bool {
+            self.pid == other.pid
+        }
+
+        /// Whether it has died of a signal other than SIGPIPE, or has exited as a shell does whose program has.
+        /// Once its parent has waited for it, that takes Linux 6.15.
         pub fn was_killed(&self) -> bool {
             // It is set before the files are closed. A process that its tracer has stopped may have any signal there.
             let before_wait = kernel::statistics(self.pid)
                 .filter(|fields| !fields.starts_with('t'))
                 .and_then(|fields| fields.split_whitespace().nth(EXIT_FIELD)?.parse().ok());
-            self.status_after_wait()
-                .or(before_wait)
-                .is_some_and(|status| libc::WIFSIGNALED(status) && !HARMLESS.contains(&libc::WTERMSIG(status)))
+            self.status_after_wait().or(before_wait).is_some_and(|status| {
+                let signal =
+                    if libc::WIFEXITED(status) { libc::WEXITSTATUS(status) - 128 } else { libc::WTERMSIG(status) };
+                (1..=libc::SIGRTMAX()).contains(&signal) && !HARMLESS.contains(&signal)
+            })
         }
 
         fn status_after_wait(&self) -> Option<i32> {
@@ -66,6 +80,10 @@ mod system {
     }
 
     impl Writer {
+        pub fn is_same(&self, _other: &Self) -> bool {
+            false
+        }
+
         pub fn was_killed(&self) -> bool {
             false
         }

@@ -256,7 +256,7 @@ fn can_follow_writers() -> bool {
 fn a_file_whose_writer_was_killed_is_not_given_whatever_the_status() {
     for (end, rest, expected) in [
         ("kill -9 $$", "exit 2", "2.ts=two false"),
-        ("kill -SEGV $$", "sleep 0.5; echo four > 4.ts; exit 1", "2.ts=two 3.ts=three false"),
+        ("kill -SEGV $$", "sleep 0.5; exit 1", "2.ts=two false"),
         ("kill -9 $$", "true", "1.ts=one 2.ts=two 3.ts=three true"),
         ("exit 1", "exit 2", "1.ts=one 2.ts=two false"),
     ] {
@@ -349,4 +349,27 @@ fn a_file_whose_opens_were_not_all_reported_is_not_complete_while_it_is_written(
             assert_eq!(run.succeeds().text(), "half\nrest\na\nb\n", "{opening}; {paused}");
         }
     }
+}
+
+#[test]
+fn a_killed_helper_casts_no_doubt_on_a_file_that_its_job_has_finished() {
+    let followed = if can_follow_writers() { FOLLOWED } else { ":" };
+    let call = format!(
+        r#"sh('''
+            export ENGINE=$(cut -d' ' -f4 /proc/$PPID/stat)
+            {{ sleep 600 & echo two > 2.ts; {followed}; sleep 0.3; kill $!; wait $! || :; echo one; }} > 1.ts; exit 1
+        ''', emit: ["*.ts"])"#
+    );
+    assert_eq!(given(&call), "1.ts=one false");
+}
+
+#[test]
+fn a_recorder_may_stop_each_writer_by_a_kill_once_the_next_has_started() {
+    let body = r#"sh('''
+        for ((n = 1; ; n++)); do
+            { echo $n; exec sleep 600; } > $n.ts & until [ -s $n.ts ]; do sleep 0.01; done
+            sleep 0.3; [ -z "$old" ] || { kill $old; wait $old || :; sleep 0.1; }; old=$!
+        done
+    ''', emit: ["*.ts"], check: false).files | take(3) | each(it => it.data) | stdout()"#;
+    assert_eq!(Folder::new().start_body(body, "--timeout 60s").succeeds().text(), "1\n2\n3\n");
 }

@@ -2,7 +2,7 @@
 //!
 //! A kill closes files too. So a file is given only once the guard has said, afterwards, that the command is undisturbed,
 //! or once its step has ended in a way that leaves no doubt. One whose writer was seen to be killed is given only if its
-//! step passes.
+//! step passes or its series goes on.
 
 use super::tracker::Tracker;
 use crate::attempt::keep::Stamp;
@@ -197,11 +197,14 @@ pub async fn follow(
             biased;
             vouched = async { question.as_mut().expect("it is enabled").await }, if question.is_some() => {
                 question = None;
-                // A `live` command may never end.
-                let count = vouched.map(|count| if attempt.spec.live { count } else { tracker.count_uncut(count) });
-                running = running.filter(|_| count.is_some() && count == vouched);
-                if let Some(count) = count {
-                    tracker = turns.take(tracker, count, false).await?;
+                match vouched {
+                    // What a `live` command has made is saved as it comes.
+                    Some(count) if attempt.spec.live => tracker = turns.take(tracker, count, false).await?,
+                    Some(count) => {
+                        let count = tracker.count_uncut(count);
+                        tracker = turns.take(tracker, count, false).await?;
+                    }
+                    None => running = None,
                 }
             }
             next = cues.recv(), if cue.is_none() => match next {

@@ -60,6 +60,8 @@ pub struct Complete {
     pub number: u64,
     /// Its writer closed it after a later file had appeared. The writer's death looks just the same.
     pub was_closed_late: bool,
+    /// That of its series' newest file when it became complete.
+    newest_number: u64,
     /// The tracker fills it in.
     pub inode: u64,
 }
@@ -69,6 +71,7 @@ pub struct Series {
     unfinished: BTreeMap<Name, Unfinished>,
     /// The greatest complete name. Every file up to it is complete.
     last: Option<Name>,
+    newest_number: u64,
     /// No file is complete before the end.
     is_held: bool,
     /// The paths of the cut files that have a later one.
@@ -78,6 +81,11 @@ pub struct Series {
 impl Series {
     pub fn is_complete(&self, name: &Name) -> bool {
         self.last.as_ref().is_some_and(|last| name <= last)
+    }
+
+    /// Whether a file has appeared since this one became complete.
+    pub fn has_gone_on_from(&self, file: &Complete) -> bool {
+        self.newest_number > file.newest_number
     }
 
     pub fn knows(&self, name: &Name) -> bool {
@@ -110,6 +118,7 @@ impl Series {
             | (Change::NewFolder | Change::FolderRelabelled | Change::FolderMovedAway | Change::Relabelled, _) => {}
             (Change::Created | Change::Arrived, false) => {
                 let is_new = change == Change::Created;
+                self.newest_number = number;
                 self.unfinished.insert(name, Unfinished { is_new, is_fresh: true, number, ..Unfinished::default() });
             }
             (Change::Removed, false) if self.is_only_held(&name) => {}
@@ -207,7 +216,7 @@ impl Series {
             let (name, Unfinished { number, was_closed_late, is_cut, .. }) = self.unfinished.pop_first()?;
             self.last = Some(name.clone());
             if !is_cut {
-                return Some(Complete { name, number, was_closed_late, inode: 0 });
+                return Some(Complete { name, number, was_closed_late, newest_number: self.newest_number, inode: 0 });
             }
             self.skipped.extend((!self.unfinished.is_empty()).then_some(name.path));
         }

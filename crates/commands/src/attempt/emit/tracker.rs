@@ -67,7 +67,7 @@ pub struct Tracker {
     /// In the order that they became so, each with the number of its series. A change under another name shows only
     /// in the stamp.
     pub complete: VecDeque<(usize, Complete, Stamp)>,
-    pub kills: Kills,
+    kills: Kills,
     /// Those that have appeared since the last [`Self::account_for`].
     pub new_folders: Vec<PathBuf>,
     /// The files that have been set aside since the first of those.
@@ -238,7 +238,7 @@ impl Tracker {
     fn advance(&mut self, has_succeeded: bool) -> io::Result<()> {
         for series in 0..self.series.len() {
             let is_written = |name: &Name, number| has_writer(&link(&self.aside, number, &path_from_bytes(&name.path)));
-            while let Some(file) = self.series[series].next_complete(has_succeeded, is_written) {
+            while let Some(mut file) = self.series[series].next_complete(has_succeeded, is_written) {
                 let path = path_from_bytes(&file.name.path);
                 self.just_complete.insert(path.clone(), file.was_closed_late);
                 let metadata = self.link(file.number, &path).symlink_metadata()?;
@@ -248,7 +248,7 @@ impl Tracker {
                 }
                 // They may be gone when it is given.
                 self.copy_folders(file.number, &path)?;
-                let file = Complete { inode: file_identity(&metadata).inode, ..file };
+                file.inode = file_identity(&metadata).inode;
                 self.complete.push_back((series, file, Stamp::new(self.work.join(path), &metadata)));
             }
         }
@@ -263,9 +263,18 @@ impl Tracker {
         self.kills.follow(&inodes, top);
     }
 
-    /// How many of the first `count` complete files come before one whose writer was killed.
-    pub fn count_uncut(&mut self, count: usize) -> usize {
-        let cut = self.kills.cut_files();
+    /// The inodes of the complete files that a kill has closed. The command answers for one that it has gone on from.
+    fn cut_files(&self) -> HashSet<u64> {
+        let doubtful = self
+            .complete
+            .iter()
+            .filter(|(series, file, _)| file.was_closed_late && !self.series[*series].has_gone_on_from(file));
+        self.kills.cut_among(doubtful.map(|(_, file, _)| file.inode))
+    }
+
+    /// How many of the first `count` complete files come before one of those.
+    pub fn count_uncut(&self, count: usize) -> usize {
+        let cut = self.cut_files();
         self.complete.iter().take(count).take_while(|(_, file, _)| !cut.contains(&file.inode)).count()
     }
 
@@ -335,8 +344,8 @@ impl Tracker {
 
     /// Call it when it has caught up.
     pub fn end_step(&mut self, has_passed: bool) {
-        let mut kills = std::mem::take(&mut self.kills);
-        let cut = kills.cut_files();
+        let cut = self.cut_files();
+        self.kills = Kills::default();
         self.complete.retain(|(_, file, _)| has_passed || !cut.contains(&file.inode));
         self.series.iter_mut().for_each(|series| series.end_step(has_passed));
     }
