@@ -8,5 +8,7 @@ Status: open
 - **Tried.** Nothing was built. Taking the path only once the `files` are all aside needs the room twice, so inputs that fit
   today wouldn't. Taking it once they have begun misses `concat(sources, build.files)`. Neither helps `stdin` or `pipes`,
   which a command may not wait for.
+  Having the holder give its path up needs a running command to be killed for another run's sake, which a `once` or
+  `live` one can't be.
 - **Test.** `checks/open-bugs/tests/same-path-large-input-deadlock`, which is expected to fail.
 - **Cost.** None.

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** Only files were noted as having bodies, and not the links that had been given one.
 - **Fix.** Those are noted too.
 - **Test.** `meanings::archives::a_hard_link_to_a_hard_link_gets_its_body_from_a_sort`, in `crates/cli/tests/runs`.
-- **Cost.** Links count towards the 32,768 names that are noted. Speed not measured.
+- **Cost.** Up to 32,768 links are noted. Speed not measured.

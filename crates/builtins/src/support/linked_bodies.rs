@@ -3,7 +3,8 @@
 use offshoot_graph::{FileHeader, FileKind};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A link to a later file than these stays without a body. It is fixed, since the output must not depend on memory.
+/// A link to a later file than these stays without a body, as does one to a later link. It is fixed, since the output must
+/// not depend on memory.
 const FILES_MAX: usize = 32 << 10;
 const ENTRY_BYTES: usize = 48;
 
@@ -12,6 +13,8 @@ const ENTRY_BYTES: usize = 48;
 pub struct LinkedBodies {
     /// By a hash of the input's number, the archive and the path.
     places: BTreeMap<[u8; 16], u64>,
+    /// Likewise for the links that have got a body, which a later link may name.
+    link_places: BTreeMap<[u8; 16], u64>,
     named_by_links: BTreeSet<u64>,
 }
 
@@ -29,15 +32,16 @@ impl LinkedBodies {
         }
         let own = key(input, file.notes.origin, &file.path);
         self.places.remove(&own);
+        self.link_places.remove(&own);
         if file.kind == FileKind::File && !file.lacks_content() && self.places.len() < FILES_MAX {
             self.places.insert(own, place);
         }
         let first = file.layout.same_as.as_ref().filter(|_| file.lacks_content())?;
-        let first = *self.places.get(&key(input, file.notes.origin, first))?;
+        let first = key(input, file.notes.origin, first);
+        let first = *self.places.get(&first).or(self.link_places.get(&first))?;
         self.named_by_links.insert(first);
-        // A later link may name this one.
-        if self.places.len() < FILES_MAX {
-            self.places.insert(own, place);
+        if self.link_places.len() < FILES_MAX {
+            self.link_places.insert(own, place);
         }
         Some(first)
     }
@@ -47,6 +51,6 @@ impl LinkedBodies {
     }
 
     pub fn bytes(&self) -> usize {
-        (self.places.len() + self.named_by_links.len()) * ENTRY_BYTES
+        (self.places.len() + self.link_places.len() + self.named_by_links.len()) * ENTRY_BYTES
     }
 }

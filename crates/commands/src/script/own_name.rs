@@ -19,7 +19,7 @@ impl Naming {
 
     /// The code that must run before the file.
     pub fn setting(&self, quoted_path: &[u8]) -> Vec<u8> {
-        [self.variable.as_bytes(), b"=(", quoted_path, b") _sh_names+=(); "].concat()
+        [self.variable.as_bytes(), b"=(", quoted_path, b"); "].concat()
     }
 
     /// A spelling of the descriptor's path that tells this file's elements from those of other files.
@@ -30,7 +30,7 @@ impl Naming {
         )
     }
 
-    pub fn edits(&self, OwnName { start, subscript_end, is_whole }: &OwnName) -> Vec<Edit> {
+    pub fn edits(&self, OwnName { at, start, subscript_end, is_whole }: &OwnName) -> Vec<Edit> {
         let (name, variable) = (*start..start + OWN_NAME.len(), &self.variable);
         let Some(end) = *subscript_end else { return vec![(name, 6, variable.clone().into())] };
         let renaming = format!("/#{}/\"${{{variable}-}}\"", self.alias().replace('/', "\\/"));
@@ -39,8 +39,10 @@ impl Naming {
         }
         // An expansion has only one operator. So the subscript puts the renamed element in a fresh place of another
         // array, and comes to that place. For an element that isn't set it comes to 0, which is never filled.
-        let filling = format!("${{_sh_names[_sh_last=${{_sh_last-0}}+1]=${{{OWN_NAME}[_sh_at]{renaming}}}}}");
+        let filling = format!("${{_sh_names[_sh_last=${{_sh_last-1}}+1]=${{{OWN_NAME}[_sh_at]{renaming}}}}}");
         let rest = format!("))${{{OWN_NAME}[_sh_at]+*${{BASH_SUBSHELL#/\"{filling}\"}}+_sh_last}}");
-        vec![(name.start..name.end + 1, 6, "_sh_names[0*$((_sh_at=".into()), (end..end, 0, rest.into())]
+        // That array must exist by then, even in another shell that a function was exported to.
+        let making = (*at..*at, 6, "${_sh_names[1]=}".into());
+        vec![making, (name.start..name.end + 1, 6, "_sh_names[0*$((_sh_at=".into()), (end..end, 0, rest.into())]
     }
 }

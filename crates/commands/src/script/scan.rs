@@ -42,7 +42,8 @@ pub struct Stage {
 /// An expansion that may give the name of the file that it stands in.
 #[derive(PartialEq)]
 pub struct OwnName {
-    /// Of [`OWN_NAME`].
+    /// Where its `$` is, and where [`OWN_NAME`] starts.
+    pub at: usize,
     pub start: usize,
     /// Where its `]` is, unless it is of element 0.
     pub subscript_end: Option<usize>,
@@ -86,7 +87,7 @@ struct Scanner<'t> {
     awaited: Vec<HereDocument>,
     /// Where the last `=(` outside quotes was, or 0.
     last_array: usize,
-    /// Where each `<(...)` starts that is, or will become, the target of a redirection, and whether it is sourced.
+    /// Where each `<(...)` starts that is sourced or is the target of a redirection, and whether it is the former.
     redirected: Vec<(usize, bool)>,
     outline: Outline,
 }
@@ -322,7 +323,11 @@ impl<'t> Scanner<'t> {
         let is_piped = matches!(&name[..], "source" | ".") && pipes.clone().any(is_sole_argument);
         // The words will be put in an array, where these would mean something else.
         let fits = is_piped || (pipes.count() == 0 && self.last_array < prefix.end.max(1));
-        self.redirected.extend(is_piped.then_some((arguments + 2, true)));
+        let first = &self.text[arguments..];
+        let file = first.strip_prefix(b"--").map_or(first, <[u8]>::trim_ascii_start);
+        if matches!(&name[..], "source" | ".") && file.starts_with(b"<(") {
+            self.redirected.push((self.text.len() - file.len() + 2, true));
+        }
         match words_end.filter(|_| is_movable && fits) {
             Some(end) => self.outline.inclusions.push(Inclusion {
                 prefix,
@@ -608,7 +613,7 @@ fn own_name(text: &[u8], at: usize) -> Option<OwnName> {
     let opening = ["{#", "{", ""].into_iter().find(|opening| rest.starts_with(opening.as_bytes()))?;
     let (start, after) = (at + 1 + opening.len(), rest[opening.len()..].strip_prefix(OWN_NAME.as_bytes())?);
     if opening.is_empty() || !after.starts_with(b"[") || after.starts_with(b"[0]") {
-        let name = OwnName { start, subscript_end: None, is_whole: false };
+        let name = OwnName { at, start, subscript_end: None, is_whole: false };
         return (!after.first().copied().is_some_and(is_in_name)).then_some(name);
     }
     let mut open = 0;
@@ -617,6 +622,6 @@ fn own_name(text: &[u8], at: usize) -> Option<OwnName> {
         open == 0
     })?;
     let is_whole = opening == "{" && after[length..].starts_with(b"]}");
-    let name = OwnName { start, subscript_end: Some(start + OWN_NAME.len() + length), is_whole };
+    let name = OwnName { at, start, subscript_end: Some(start + OWN_NAME.len() + length), is_whole };
     (is_whole || !matches!(after[..length], [b'[', b'@' | b'*'])).then_some(name)
 }

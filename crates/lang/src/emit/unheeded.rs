@@ -1,8 +1,8 @@
 //! Finds each `try` whose streams are saved, while nothing asks whether they were cut short.
 
 use super::{Builder, Owner, is_sink, runs_once, walk};
-use offshoot_graph::{GraphId, Node, Op, Shape, WireId};
-use offshoot_treatment::{Fails, Hidden, Registry};
+use offshoot_graph::{Edition, Expr, Graph, GraphId, Node, Op, Shape, WireId};
+use offshoot_treatment::{Fails, Hidden, Registry, Start};
 
 /// What becomes of a wire.
 type Fate = u8;
@@ -55,14 +55,37 @@ fn command_behind(
                 (id, wire) = (*body, *builder.graphs[*body as usize].0.outputs.get(port)?);
             }
             (Op::Value, &[block], _) => wire = block,
-            (Op::Builtin { name, .. }, [], &[input])
-                if matches!(graph.wires[wire as usize], Shape::Stream(_))
-                    && matches!(registry.get(name)?.fails, Fails::Never | Fails::OnArguments) =>
-            {
-                wire = input
-            }
+            (Op::Builtin { .. }, [], &[input]) if is_sure_stream(graph, node, registry) => wire = input,
             _ => return None,
         }
+    }
+}
+
+/// Whether a built-in gives a stream, and can't fail. One that checks its arguments is started, if they are constants.
+fn is_sure_stream(graph: &Graph, node: &Node, registry: &Registry) -> bool {
+    let shape = |&wire: &WireId| graph.wires[wire as usize].clone();
+    let (Op::Builtin { name, lambdas }, Some(output @ Shape::Stream(_))) = (&node.op, node.outputs.first().map(shape))
+    else {
+        return false;
+    };
+    let constants = node.args.iter().map(|arg| if let Expr::Const(value) = arg { Some(value.clone()) } else { None });
+    match (registry.fails(&node.op), registry.get(name), Option::<Vec<_>>::from_iter(constants)) {
+        (Fails::Never, ..) => !node.args.iter().any(Expr::can_fail),
+        (Fails::OnArguments, Some(builtin), Some(args)) => (builtin.start)(Start {
+            name,
+            path: &[],
+            args: &args,
+            lambdas,
+            edition: Edition::LATEST,
+            inputs: &Vec::from_iter(node.inputs.iter().map(shape)),
+            output: &output,
+            state: None,
+            generation: 0,
+            value_bytes_max: usize::MAX,
+            scratch: "".as_ref(),
+        })
+        .is_ok(),
+        _ => false,
     }
 }
 

@@ -164,6 +164,7 @@ fn a_file_is_strict_and_sees_what_bash_shows_however_it_mentions_its_name() {
         "printf '<%s>' \"${BASH_SOURCE[@]}\" \"${BASH_SOURCE[*]}\" ${!BASH_SOURCE[@]}; cat <<END\n${BASH_SOURCE[-2]}\nEND",
         "eval 'echo ${BASH_SOURCE[0]} | cat' \"; echo $BASH_SOURCE \\$BASH_SOURCE\"",
         "f() { echo \"ran${BASH_SOURCE[5]:-}\"; }; export -f f; bash -euc f",
+        "f() { echo ${BASH_SOURCE[1]##*/} ${#BASH_SOURCE[1]}; }; export -f f; echo f > child; bash -eu ./child",
         "[[ ${BASH_SOURCE[-2]} = ./lib ]] && A=${BASH_SOURCE[1]} eval 'echo $A'",
     ] {
         let folder = Folder::new();
@@ -187,6 +188,7 @@ fn a_tested_source_fails_if_what_makes_its_text_does() {
     for (script, printed) in [
         (". <(echo A=1; exit 3) || echo $? $A", "3 1\n"),
         ("if ! . <(echo A=1; false; echo B=2); then echo no $B; fi", "no\n"),
+        (". <(echo 'A=$1'; exit 3) a || echo $? $A; . -- <(exit 4) || echo $?", "3 a\n4\n"),
         ("PATH=$PATH . <(exit 3) && echo yes; echo end", "end\n"),
         ("f() { . <(echo A=1; exit 3) || true; echo $A; }; f; export -f f; bash -ec f", "1\n1\n"),
         (". <(echo A=1) && . <(yes B=2 | head -1) || exit 1; echo $A $B", "1 2\n"),

@@ -78,3 +78,11 @@ fn text_with_no_line_end_before_an_answer_is_logged() {
     assert_eq!(ended.text(), "1\n1\n1\n");
     assert_eq!(folder.ask(&format!("logs {}", ended.state)).matches("at {work}").count(), 3);
 }
+
+#[test]
+fn an_answer_after_a_label_is_refused_since_it_may_be_a_draft() {
+    let folder = Folder::new();
+    let ask = worker(&folder, "echo 1");
+    folder.write("bin/worker.sh", WORKER.replace("do id=", "do printf 'starting on '; id="));
+    folder.start_body(&format!("items([0]) | {ask}) | stdout()"), "").ends("failed").assert_says("a line of its own");
+}

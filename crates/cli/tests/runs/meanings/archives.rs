@@ -95,3 +95,14 @@ fn a_hard_link_to_a_hard_link_gets_its_body_from_a_sort() {
     assert_eq!(folder.start_body(body, "").succeeds().text(), "5 body\n".repeat(3));
     assert_eq!(shell(&folder, "mkdir x; tar xf out.tar -C x; cat {out,x}/[abc]"), "body\n".repeat(6));
 }
+
+#[test]
+fn hard_links_take_nothing_from_the_number_of_files_that_a_sort_notes() {
+    let folder = made_by(
+        "mkdir z; seq 17000 | (cd z; xargs touch); cp -al z a; seq 17000 | sed 's,.*,z/&\\na/&,' | tar cf in.tar -T -",
+    );
+    let body =
+        r#"read("in.tar") | untar() | sort_by(f => f.path) | filter(f => f.path == "a/17000") | write_files("out")"#;
+    folder.start_body(body, "").succeeds();
+    assert!(folder.has("out/a/17000"));
+}

@@ -218,3 +218,17 @@ fn a_status_that_is_read_tells_of_a_try_with_steps_or_in_an_each() {
     ];
     assert_refuses(r#"let all = range(3) | each(n => try { exec(["test"]) })"#, &refused, "`ok`", &accepted);
 }
+
+#[test]
+fn a_status_tells_of_a_stream_only_through_steps_that_cannot_fail() {
+    let through = |step| {
+        let tried = format!(r#"let t = try {{ let c = exec(["a"]); (data: c | {step}, status: c.status) }}"#);
+        refusal(&format!(r#"treatment main(n: Int) {{ {tried}; if is_some(t.status) {{ t.data | write("a") }} }}"#))
+    };
+    for step in ["gzip(level: n)", "gzip(level: 19)", "take(-1)", r#"lines() | map(it => "{1 / n}") | unlines()"#] {
+        assert!(through(step).contains("`ok`"), "{step}: {}", through(step));
+    }
+    for step in ["gzip()", "zstd(level: 9) | take(5)", r#"lines() | filter(it => it != "") | unlines()"#] {
+        assert_eq!(through(step), "", "{step}");
+    }
+}

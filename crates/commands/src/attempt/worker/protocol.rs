@@ -7,6 +7,8 @@ use serde::de::IgnoredAny;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+const LABEL_ENDS: &[u8] = b" \t:=>,;|-";
+
 pub struct Request {
     id: u64,
     pub line: Vec<u8>,
@@ -49,12 +51,15 @@ impl Request {
         String::from_utf8_lossy(text).contains(&self.id.to_string())
     }
 
-    /// How much of a line is text that was printed with no line end before the answer, such as a progress bar.
+    /// How much of a line is text that was printed with no line end before the answer, such as a progress bar. What
+    /// ends as a label does is none, since the rest may be a draft that is being logged.
     pub fn stray_length(&self, line: &[u8]) -> usize {
         let mut from = 0;
         while let Some(start) = line[from..].iter().position(|&byte| byte == b'{').map(|at| from + at) {
             match serde_json::from_slice::<IgnoredAny>(&line[start..]) {
-                Ok(_) => return if self.is_named_in(&line[..start]) { 0 } else { start },
+                Ok(_) if self.is_named_in(&line[..start]) => break,
+                Ok(_) if line[..start].last().is_some_and(|byte| LABEL_ENDS.contains(byte)) => break,
+                Ok(_) => return start,
                 // The answer may start at the byte that didn't fit.
                 Err(error) if error.line() == 1 => from = start + error.column().saturating_sub(1).max(1),
                 Err(_) => break,
@@ -111,10 +116,16 @@ mod tests {
         let request = Request::new(b"1").unwrap();
         let stray = |line: &str| request.stray_length(line.replace("ID", &request.id.to_string()).as_bytes());
         let answer = r#"{"result": {"a": {}}, "id": ID}"#;
-        for text in ["", ".", "50%\r", "{", "{{é}", "{'a': 1}", r#"{"a": 1} "#, &"{".repeat(1 << 20)] {
+        for text in ["", ".", "50%\r", "{", "{{é}", "{'a': 1}", r#"{"a": 1}"#, &"{".repeat(1 << 20)] {
             assert_eq!(stray(&format!("{text}{answer}\n")), text.len());
         }
-        for line in [format!("ID: {answer}\n"), format!(".{answer}.\n"), format!(r#"{{"in": {answer}"#), "{".into()] {
+        for line in [
+            format!("ID.{answer}\n"),
+            format!("draft={answer}\n"),
+            format!(".{answer}.\n"),
+            format!(r#"{{"in": {answer}"#),
+            "{".into(),
+        ] {
             assert_eq!(stray(&line), 0, "{line}");
         }
     }
