@@ -804,10 +804,10 @@ impl Execution {
         };
         self.nodes[id].failures += 1;
         if self.nodes[id].failures <= self.command(id).retries {
+            self.report_failures(id, self.nodes[id].failures);
             if self.failures_at_owner(id).is_some() {
                 return self.hand_back(id);
             }
-            self.report_failures(id, self.nodes[id].failures);
             // Readers that stayed ahead of it might be rolled back later, when its new output is already gone.
             return self.go_back(id, Going::ToRollBack, |_| false);
         }

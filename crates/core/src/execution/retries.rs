@@ -20,7 +20,9 @@ impl Execution {
     pub(super) fn recall_failures(&mut self, id: NodeId) {
         let path = self.node_path(id);
         let earlier = self.inherited_failures(self.nodes[id].frame).and_then(|all| all.remove(&path));
-        self.nodes[id].failures = self.failures_at_owner(id).or(earlier).unwrap_or(self.nodes[id].failures);
+        // A pool counts only the failures since its own engine started.
+        let in_pool = self.failures_at_owner(id).unwrap_or(0);
+        self.nodes[id].failures = earlier.unwrap_or(self.nodes[id].failures).max(in_pool);
     }
 
     /// For a scope that is about to be shipped.
@@ -35,7 +37,7 @@ impl Execution {
 
     /// A count of 0 says that the command has had its last attempt.
     pub(super) fn report_failures(&mut self, id: NodeId, count: i64) {
-        if self.nodes[id].failures > 0 && self.failures_at_owner(id).is_none() {
+        if self.nodes[id].failures > 0 {
             self.pass_failures(id, self.node_path(id), count);
         }
     }
