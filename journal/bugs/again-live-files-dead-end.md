@@ -10,5 +10,7 @@ Status: open
   `keep` all together was built and undone, since they would then have to fit in the spool. Passing over names that were saved would drop
   new data in silence, such as a camera's next segment 0, and replacing them would change acknowledged files. Refusing
   before the start would refuse a command whose names are new. It would have to be told where to go on, which is a new feature.
+  Passing over only files with the same content would lose nothing, but it was left too: a camera's next segment 0 differs, so it
+  would mend little besides the case.
 - **Test:** For the advice, `a_live_command_that_emits_a_saved_name_again_is_not_told_to_resume`
   (crates/cli/tests/runs/faults/again.rs).

@@ -16,5 +16,11 @@ Status: open
   - Never, unless the command was waiting for more: a pipe doesn't tell that. A command that has read all and still works looks
     the same as one that waits, and in `cat | head -1` one process does wait. A false end, or a byte of bait, would let the
     command act on input that it was never given.
+  - The same, asking the kernel. On Linux `/proc` shows a plain `read` of the pipe. But a probe showed `until read -t 0; do sleep .2; done`,
+    which needs more, as a mere wait for a sleep, so its failure would be hidden for ever. A `select` on the pipe and one on
+    nothing wait in the same place, so timing would still decide for event loops. It would also turn loud failures into successes.
+  - No fix of (b) behind `stdin()` is possible with today's meanings. During the pause the run has seen just what it sees in
+    [endless-input-hides-failure](endless-input-hides-failure.md), so it must fail. It must then fail with no pause too, on what the
+    command would have printed for the good part of its input, and knowing when it has printed that is (a) again.
 - **Test:** For (b), `nor_does_one_that_fails_on_what_a_caught_command_takes_back`
   (crates/cli/tests/runs/contract/caught.rs).

@@ -2,8 +2,13 @@
 
 Status: open
 
-- **Found by:** a model, by reading, while it made stored runs of `e4f34fd` resume ([compiler](../compiler.md)).
-- **How it would show:** `resume` refuses a run in which that release shared a `try` between two callers, and pruned its
-  outputs twice. No such run has been made.
-- **Cause:** That release ran a wrong graph there, in which a caller got its neighbour's stream.
-- **Tried:** Nothing. To resume it, the wrong graph would have to be compiled again, and would go on giving wrong outputs.
+- **Found by:** a model, by reading, while it made stored runs of `e4f34fd` resume ([compiler](../compiler.md)). Another made it show.
+- **How it shows:** `resume` refuses a run of `e4f34fd` with "the journal belongs to a different program". It takes an `each` with
+  `keep_going` whose bundle is only partly read, in a treatment that is called both inside and outside another such `each`. Of 70
+  programs with a shared `try` or `each`, 6 were refused, and none of those for its `try`, whose outputs that release never pruned.
+- **Cause:** That release pruned the body's outputs once for each caller, and so planned other steps in it. It panicked as soon as
+  it had an item to join, so only a run in which that `each` had no item was sound. Where the steps are the same, today's binary
+  finishes even the runs that panicked.
+- **Tried:** Passing over the check of the layout was weighed. The steps inside that body have other numbers, so a checkpoint or
+  the claim of a `once` command could be taken for another step's. Telling that the difference is confined to a body with no
+  records would take that release's wrong graph, compiled and planned again.

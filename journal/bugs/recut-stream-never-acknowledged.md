@@ -9,5 +9,8 @@ Status: open
 - **Tried:** Nothing was built. Storing the first one's outputs would make the stream deterministic, but stored streams
   are never removed, so an endless run would only fill the disk instead. A real fix has the cutter keep its unfinished
   item in a checkpoint, which may be far over their limit of 64 KiB.
+  A second model weighed storing that output as a `live` command's is, which is dropped as it is read. But nothing can be
+  followed before its item has ended, so an item that gives more than the spool, or a later reader with no checkpoint, would
+  end runs as `over_limit` that work today. [finished-reader-stops-acknowledging](finished-reader-stops-acknowledging.md) is akin.
   The first case began to pass when that limit rose from 16 KiB: a piece then ended near enough to the end of a batch
   once in 21 MB, by chance. With `skip(500)` between equal pieces none does, and 0 bytes are acknowledged as before.

@@ -2,9 +2,14 @@
 
 Status: open
 
-- **Found by:** a model, as a tester. A model worked on the fix.
-- **How it showed:** A test fails, `finally` deletes its cluster, and the advised `resume` skips the settled step that
+- **Found by:** a model, as a tester. Two models worked on the fix.
+- **How it showed:** A test fails, `finally` deletes its cluster, and `resume` skips the finished step that
   creates it, so it can never succeed.
-- **Cause:** Nothing ties what `finally` undoes to what `main` has settled.
-- **Tried:** Nothing was built. Running all settled commands again would break the promise that they never do, and
-  contradict output that rests on them. Only the program could say which are undone, which is a new feature.
+- **Cause:** Nothing ties what `finally` undoes to what `main` has finished.
+- **Tried:** The advice no longer goes in circles: it gives a new run for the case that `finally` has undone something, and
+  `resume` for the other. The run itself still can't be finished. Forgetting, when `finally` starts, each command that is only
+  waited for was weighed. But a `finally` that only sends a report has the very same graph, and there a second `cloud create`
+  fails because the cluster exists, so a `resume` that works today would fail for good. Only the program could say
+  which steps are undone, which is a new feature.
+- **Test:** For the advice, `a_run_whose_set_up_finally_may_have_undone_is_told_how_to_start_again`
+  (crates/cli/tests/runs/faults/again.rs).

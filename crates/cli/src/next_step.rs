@@ -1,26 +1,30 @@
-//! The one command that fits a run which hasn't succeeded.
+//! The command that fits a run which hasn't succeeded.
 
 use crate::shell_word;
 use offshoot_core::{Outcome, Status};
 use offshoot_run::Record;
 use std::path::Path;
 
-pub fn after(Outcome { status, message, recurs, .. }: &Outcome, state: &Path) -> String {
-    let resume = format!("To carry on: offshoot resume {}", shell_word(state));
+pub fn after(Outcome { status, message, recurs, may_be_undone, .. }: &Outcome, state: &Path) -> String {
+    let fresh_run = may_be_undone.then(|| new_run(state, false)).flatten();
+    let lead = fresh_run.map_or("To carry on".into(), |command| {
+        format!("If `finally` has undone a step that the rest needs, start again: {command}\nIf not, carry on")
+    });
+    let resume = format!("{lead}: offshoot resume {}", shell_word(state));
     let again = message.split_once("`--again '").and_then(|(_, rest)| rest.split_once("'`")).filter(|_| !recurs);
     match again {
         Some((names, _)) => names
             .split("' --again '")
             .fold(resume, |line, name| format!("{line} --again {}", shell_word(name.as_ref()))),
-        None if *recurs || *status == Status::Diverged || crate::error::needs_new_run(message) => {
-            new_run(state).map(|command| format!("To run what is left or has changed: {command}")).unwrap_or_default()
-        }
+        None if *recurs || *status == Status::Diverged || crate::error::needs_new_run(message) => new_run(state, true)
+            .map(|command| format!("To run what is left or has changed: {command}"))
+            .unwrap_or_default(),
         None => resume,
     }
 }
 
 /// With the same program, parameters and options.
-fn new_run(state: &Path) -> Option<String> {
+fn new_run(state: &Path, reuses: bool) -> Option<String> {
     let record = Record::read(state).ok()??;
     let (here, options) = (std::env::current_dir().ok()?, record.latest_options(state).ok()?);
     let is_here = here == record.working_directory;
@@ -41,7 +45,8 @@ fn new_run(state: &Path) -> Option<String> {
     let pairs = record.arguments.iter().map(argument).chain(options.map(|option| pair(&option)));
     let words: Vec<_> = [word(&record.sources.main)].into_iter().chain(pairs).collect();
     let change = if is_here { String::new() } else { format!("cd {} && ", shell_word(&record.working_directory)) };
-    Some(format!("{change}offshoot run {} --reuse {}", words.join(" "), shell_word(&earlier)))
+    let reuse = if reuses { format!(" --reuse {}", shell_word(&earlier)) } else { String::new() };
+    Some(format!("{change}offshoot run {}{reuse}", words.join(" ")))
 }
 
 /// A URL's password or query may be a secret.

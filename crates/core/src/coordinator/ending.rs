@@ -5,7 +5,7 @@
 
 use super::{Coordinator, Directive};
 use crate::checkpoints::{Path, Territory};
-use crate::plan::PlanId;
+use crate::plan::{Contents, PlanId, Step};
 use crate::wire::FromRoot;
 use crate::{Action, EngineId, JournalOrder, Outcome, Status, Time};
 use offshoot_graph::Value;
@@ -205,10 +205,19 @@ impl Coordinator {
             self.interrupt(fault.into());
         }
         if is_conclusion && let Stage::Stopping { main, concluding: Some(_), .. } = &self.stage {
-            self.stage = Stage::Finally(main.clone());
+            let may_be_undone = main.status != Status::Succeeded && self.may_finally_undo();
+            self.stage = Stage::Finally(Outcome { may_be_undone, ..main.clone() });
             self.deadline = self.now.checked_add(self.settings.finally_timeout);
             self.start_main();
         }
+    }
+
+    /// Nothing tells what the commands of `finally` do.
+    fn may_finally_undo(&self) -> bool {
+        let has_commands = |step: &&Step| step.contents.has(Contents::COMMAND);
+        let mut steps = self.plans.values().flat_map(|plan| plan.own_steps()).filter(has_commands);
+        self.plans[&FINALLY_PLAN].own_steps().any(|step| has_commands(&step))
+            && steps.any(|step| !step.node.blocks.is_empty())
     }
 
     fn shut_down(&mut self, outcome: Outcome) {

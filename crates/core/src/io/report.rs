@@ -128,12 +128,24 @@ pub struct Outcome {
     /// Whether the program itself failed on its data, as it would again after a `resume`.
     #[serde(default)]
     pub recurs: bool,
+    /// Whether `finally` may have undone a step that a command waits for. `resume` wouldn't repeat that step.
+    #[serde(default)]
+    pub may_be_undone: bool,
 }
 
 impl Outcome {
     pub fn new(status: Status, message: impl Into<String>) -> Self {
-        let (subgraph, exit_code, engine_seconds, bytes_redone, recurs) = Default::default();
-        Self { status, message: message.into(), subgraph, exit_code, engine_seconds, bytes_redone, recurs }
+        let (subgraph, exit_code, engine_seconds, bytes_redone, recurs, may_be_undone) = Default::default();
+        Self {
+            status,
+            message: message.into(),
+            subgraph,
+            exit_code,
+            engine_seconds,
+            bytes_redone,
+            recurs,
+            may_be_undone,
+        }
     }
 
     /// A failure of one subgraph, whose name starts the message.

@@ -88,3 +88,20 @@ fn a_live_command_does_not_count_as_started_before_its_input_has_begun() {
     folder.resume(&state, "").succeeds();
     assert_eq!(folder.text("out"), "built\n");
 }
+
+#[test]
+fn a_run_whose_set_up_finally_may_have_undone_is_told_how_to_start_again() {
+    let folder = Folder::new();
+    let program = r#"
+        treatment main() {
+            let created = sh('''sleep .2; mkdir "$LC_TEST_FOLDER/cluster"''')
+            sh('''cd "$LC_TEST_FOLDER/cluster"; test -e ../mended''', after: [created])
+        }
+        treatment finally() { sh('''rmdir "$LC_TEST_FOLDER/cluster"''') }"#;
+    let failed = folder.start(program, "").ends("failed");
+    assert!(failed.stderr.contains("If not, carry on: offshoot resume"), "{}", failed.stderr);
+    let advice = failed.stderr.split_once("start again: offshoot ").unwrap().1.lines().next().unwrap();
+    folder.write("mended", "");
+    let line = format!("'{}' {advice}", env!("CARGO_BIN_EXE_offshoot"));
+    assert!(folder.command("bash").args(["-c", &line]).output().unwrap().status.success(), "{line}");
+}
