@@ -165,6 +165,16 @@ impl Catcher {
         self.graph.nodes.append(&mut after);
     }
 
+    /// The step that gathers failures reads one input at a time, and would keep all of a stream that waits its turn.
+    fn ending_of(&mut self, wire: WireId) -> WireId {
+        if !matches!(&self.graph.wires[wire as usize], Shape::Stream(item) if *item != Failure::ty()) {
+            return wire;
+        }
+        let (ending, args) = (self.wire(Shape::Stream(Failure::ty())), vec![Expr::Const(Value::Int(0))]);
+        self.graph.nodes.push(Node { args, ..step(Hidden::Failures.op(), vec![wire], vec![ending]) });
+        ending
+    }
+
     pub fn finish(mut self, reports: bool, survey: &Survey) -> Graph {
         if survey.owner(self.original) == Owner::Try && survey.catches_all {
             // A `try` that takes in a failure from outside is skipped, so `ok` can't be true.
@@ -178,6 +188,10 @@ impl Catcher {
             }
         }
         if reports {
+            let is_alone = self.failures.len() + self.awaited.len() == 1;
+            if survey.is_thorough && !is_alone {
+                self.awaited = std::mem::take(&mut self.awaited).into_iter().map(|wire| self.ending_of(wire)).collect();
+            }
             let output = self.wire(Shape::Stream(Failure::ty()));
             let args = vec![Expr::Const(Value::Int(self.failures.len() as i64))];
             let inputs = [self.failures, self.awaited].concat();

@@ -16,7 +16,7 @@ pub struct Survey<'a> {
     /// Whether failures of expressions, arguments and sorting steps are caught. That takes more steps and wires.
     pub catches_all: bool,
     /// Whether those of `tar` and `read_secret_url` are too, and `ok` waits for what is made of a source.
-    is_thorough: bool,
+    pub is_thorough: bool,
     /// By graph and wire: the node that makes it, and which of its outputs it is.
     producers: Vec<Vec<Option<(&'a Node, usize)>>>,
     /// By graph: the wires that a node reads or that it gives.

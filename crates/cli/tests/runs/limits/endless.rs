@@ -64,3 +64,15 @@ fn a_value_from_a_command_holds_nothing_back() {
         assert_eq!(folder.read("all").len(), LINES * LINE_BYTES);
     }
 }
+
+#[test]
+fn a_try_that_hands_on_the_result_of_an_each_keeps_nothing() {
+    for item in [r#"(piece.data | exec(["cat"])).stdout"#, "piece.data | xor(0)"] {
+        let body = format!(
+            r#"let t = try {{ input | chunks_at(1MB) | each(piece => {item}, width: 2) }}
+            t.value | append("all")
+            if !t.ok {{ fail("a piece failed") }}"#
+        );
+        assert_eq!(outlasts_the_spool(&body).read("all").len(), LINES * LINE_BYTES);
+    }
+}
