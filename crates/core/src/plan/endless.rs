@@ -7,13 +7,21 @@ use super::{Contents, reads};
 use offshoot_graph::{Graph, Op};
 use offshoot_treatment::Hidden;
 
-/// For each node, whether the values that it waits for are to be stored. `inputs` are the risks of the graph's.
-pub(super) fn needs_stored_values(graph: &Graph, inventory: &Inventory<'_>, inputs: &[Contents]) -> Vec<bool> {
+/// For each node, whether the values that it waits for are to be stored. `inputs` are the risks of the graph's,
+/// and `varying` says which of them could differ between attempts.
+pub(super) fn needs_stored_values(
+    graph: &Graph,
+    inventory: &Inventory<'_>,
+    inputs: &[Contents],
+    varying: &[bool],
+) -> Vec<bool> {
     let mut is_endless = Vec::from_iter(inputs.iter().map(|risks| risks.has(Contents::ENDLESS)));
     // A command that may not end by itself could never be stored.
     let mut is_unstorable = Vec::from_iter(inputs.iter().map(|risks| risks.has(Contents::UNCHECKED)));
     is_endless.resize(graph.wires.len(), false);
     is_unstorable.resize(graph.wires.len(), false);
+    // Nor could one that reads what the graph around it may acknowledge only at this one's end.
+    is_unstorable.iter_mut().zip(varying).for_each(|(is_unstorable, varies)| *is_unstorable |= varies);
     let needs = graph.nodes.iter().map(|node| {
         let contents = inventory.of(&node.op);
         let (streams, values) = match Hidden::of(&node.op) {

@@ -287,7 +287,12 @@ impl Planner<'_> {
     /// differ: nothing is stored in it before that value is, which may be never.
     fn needs_stored_values(&self, draft: &Draft, context: &Context) -> Vec<bool> {
         match self.edition >= offshoot_graph::Edition::Fourth && !context.blanket {
-            true => endless::needs_stored_values(&draft.graph, &self.inventory, &context.input_risks),
+            true => endless::needs_stored_values(
+                &draft.graph,
+                &self.inventory,
+                &context.input_risks,
+                &context.nondeterministic_inputs,
+            ),
             false => vec![false; draft.graph.nodes.len()],
         }
     }

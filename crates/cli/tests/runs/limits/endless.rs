@@ -76,3 +76,15 @@ fn a_try_that_hands_on_the_result_of_an_each_keeps_nothing() {
         assert_eq!(outlasts_the_spool(&body).read("all").len(), LINES * LINE_BYTES);
     }
 }
+
+#[test]
+fn a_value_that_comes_from_outside_a_let_by_way_of_a_command_does_not_hold_up_stdin() {
+    let folder = Folder::new();
+    let body = r#"
+        let numbers = sh("head -c 60000000 /dev/zero").stdout
+        let chosen = { if (numbers | exec(["wc", "-c"]) | text()) != "" { stdin() | count() } else { 0 } }
+        "{chosen}" | bytes() | stdout()"#;
+    let mut run = folder.start_body(body, "--timeout 60s");
+    run.feed(b"abc");
+    assert_eq!(run.succeeds().text(), "3");
+}
