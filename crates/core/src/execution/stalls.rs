@@ -21,10 +21,14 @@ impl Execution {
         }
     }
 
+    /// Whether a `try` waits for the end of the stream, or for the failures of the step that makes it.
     fn is_heard_out_by_try(&self, id: StreamId) -> bool {
-        self.streams.readers_of(id).into_iter().any(|reader| match self.consumers.get(reader) {
-            Some(&Consumer::Node(node)) => Hidden::of(&self.nodes[node].step().node.op) == Some(Hidden::Failures),
-            _ => false,
+        let outs = if let Producer::Node(node) = self.producers[id] { &self.nodes[node].outs[..] } else { &[] };
+        outs.iter().chain([&id]).flat_map(|&out| self.streams.readers_of(out)).any(|reader| {
+            match self.consumers.get(reader) {
+                Some(&Consumer::Node(node)) => Hidden::of(&self.nodes[node].step().node.op) == Some(Hidden::Failures),
+                _ => false,
+            }
         })
     }
 

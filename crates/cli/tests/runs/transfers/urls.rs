@@ -97,7 +97,13 @@ fn a_try_does_not_use_up_a_url_that_is_good_for_one_request() {
 
 #[test]
 fn a_download_that_waits_for_its_trys_ok_is_fetched_once_though_it_outgrows_the_spool() {
-    let tries = ["try { read(URL) }", "try { read(URL) | xor(0) } on engine()", "try { read(URL) on engine() }"];
+    let tries = [
+        "try { read(URL) }",
+        "try { read(URL) | xor(0) } on engine()",
+        "try { read(URL) on engine() }",
+        "try { items([URL]) | each(url => read(url)) }",
+        "try { items([URL]) | each(url => read(url) on engine()) }",
+    ];
     for attempt in tries {
         let server = serve(|count, _, socket| reply(socket, "200 OK", &vec![count as u8; 120 * MIB]));
         let attempt = attempt.replace("URL", &format!("{server:?}"));

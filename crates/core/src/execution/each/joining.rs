@@ -130,6 +130,9 @@ impl Execution {
                     if let (false, Part::Here(piece)) = (is_result, &pieces[0].0) {
                         self.note_needed_failure(id, piece);
                     }
+                    if self.streams.is_download(self.streams.stream_of(reader)) {
+                        self.streams.note_download(out);
+                    }
                     self.streams.mark(out, self.stamp_of_head(id));
                     self.streams.forward(out, from, pieces.into_iter().filter(|_| !dropping));
                 }
