@@ -90,7 +90,13 @@ impl Execution {
     /// The arguments of a copy or a replay, or `None` if a replay must wait for its commit.
     pub(super) fn copy_arguments(&self, frame: FrameId, wire: WireId) -> Option<Vec<Value>> {
         let detail = match self.frames[frame].copies[&wire].stage {
-            Stage::Copying => Value::Int((copying(&self.frames[frame].plan, wire).need == Need::None).into()),
+            Stage::Copying => {
+                // It takes room beside the spool, unless it could grow for ever.
+                let plan = &self.frames[frame].plan;
+                let may_not_end =
+                    plan.wires[wire as usize].risks.has(Contents::MAY_NOT_END.with(Contents::ENDLESS, true));
+                Value::Int((copying(plan, wire).need == Need::None || !may_not_end).into())
+            }
             Stage::Committing { .. } => return None,
             Stage::Settled { end, .. } => {
                 let frame = &self.frames[frame];

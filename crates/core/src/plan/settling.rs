@@ -7,7 +7,7 @@ use offshoot_graph::{Expr, Graph, Node, Op, Place, Shape, Type, WireId};
 use offshoot_treatment::Hidden;
 
 /// The graph that copies a connection to the run's state, or replays it. Its arguments are the copy's key, and for a
-/// copy whether it is spare, or for a replay how the connection ended.
+/// copy whether it is beside the quota, or for a replay how the connection ended.
 pub(super) fn copier(shape: &Shape, duty: Duty) -> Graph {
     let keyed = |node| vec![Node { args: vec![Expr::Var(0)], ..node }];
     let (wires, inputs, outputs, nodes) = match duty {

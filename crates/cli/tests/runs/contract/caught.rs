@@ -331,3 +331,15 @@ fn output_that_could_be_taken_back_flows_when_its_input_has_ended_or_may_never()
         run.succeeds();
     }
 }
+
+#[test]
+fn a_build_that_is_saved_and_tested_before_an_ok_may_be_larger_than_the_spool() {
+    let body = r#"
+        let t = try {
+            let build = sh("head -c 60000000 /dev/zero").stdout
+            build | write("artifact")
+            build | sh("cksum")
+        }
+        if t.ok { sh("echo deployed") | stdout() }"#;
+    assert_eq!(Folder::new().start_body(body, "--spool 16MiB").succeeds().text(), "deployed\n");
+}
