@@ -43,8 +43,8 @@ struct State {
     has_stdin: bool,
     /// Whether the run is ending. Readers have stopped then, and output that isn't stored is lost.
     is_ending: bool,
-    /// What is left of the bytes by which such an ending had passed the limit. Only the sinks can work that off.
-    inherited_excess: u64,
+    /// What is left of the bytes by which stored output has passed the limit. Only the sinks can work that off.
+    excess: u64,
     /// In place of [`STALL_MAX`].
     patience: Option<Duration>,
     /// Commits and prints under way.
@@ -67,7 +67,7 @@ impl Quota {
 
     pub fn set_limit(&self, bytes: u64) {
         let mut state = self.state.lock();
-        (state.bytes_max, state.inherited_excess) = (bytes, state.counted_bytes().saturating_sub(bytes));
+        (state.bytes_max, state.excess) = (bytes, state.counted_bytes().saturating_sub(bytes));
     }
 
     /// `bytes`, or less if that would be much of the limit.
@@ -86,6 +86,12 @@ impl Quota {
         let mut state = self.state.lock();
         state.allowance = state.allowance.max(bytes);
         self.freed.notify_all();
+    }
+
+    /// This much of a command's output has been stored.
+    pub fn note_stored(&self, bytes: u64) {
+        let mut state = self.state.lock();
+        state.excess = (state.excess + bytes).min(state.counted_bytes().saturating_sub(state.bytes_max));
     }
 
     pub fn note_ending(&self) {
@@ -110,7 +116,7 @@ impl Quota {
             let mut state = self.state.lock();
             let extra = match writing {
                 Writing::Stored if state.is_ending => return Ok(()),
-                Writing::Output if !state.followers.is_empty() => state.bytes_max / 4 + state.inherited_excess,
+                Writing::Output if !state.followers.is_empty() => state.bytes_max / 4 + state.excess,
                 Writing::Output if state.has_stdin => state.bytes_max / 4,
                 // What is stored whole then stops counting, and the sinks may be waiting for it with their share full.
                 Writing::Stored if state.has_stdin && state.followers.is_empty() => state.bytes_max / 2,
@@ -184,7 +190,7 @@ impl Quota {
     pub fn release(&self, bytes: u64) {
         let mut state = self.state.lock();
         state.stored_bytes = state.stored_bytes.saturating_sub(bytes);
-        state.inherited_excess = state.inherited_excess.min(state.counted_bytes().saturating_sub(state.bytes_max));
+        state.excess = state.excess.min(state.counted_bytes().saturating_sub(state.bytes_max));
         self.freed.notify_all();
     }
 
@@ -207,6 +213,20 @@ impl Quota {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_burst_of_live_output_leaves_the_sinks_their_share() {
+        let quota = Quota::new(900);
+        quota.set_limit(1000);
+        quota.set_patience(Duration::ZERO);
+        quota.note_followed(1, 0);
+        quota.add(500);
+        quota.note_stored(500);
+        let has_room = || quota.wait_for_room(Writing::Output, String::new, || Ok(())).is_ok();
+        assert!(has_room());
+        quota.add(300);
+        assert!(!has_room());
+    }
 
     #[test]
     fn stored_output_finds_room_when_the_input_and_the_sinks_have_filled_theirs() {

@@ -147,6 +147,8 @@ impl Writer {
             root.folder.quota.excuse(self.state.id, self.state.log.len);
         } else if self.state.kind == Kind::Stored && piece.is_none() {
             root.folder.quota.note_whole(self.state.id, self.state.log.len);
+        } else if self.state.kind == Kind::Stored {
+            root.folder.quota.note_stored(piece.as_ref().map_or(0, |piece| piece.size() as u64));
         }
         if matches!(piece, Some(Piece::Data(_))) {
             root.report_progress(&self.state);

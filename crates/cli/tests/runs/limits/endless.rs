@@ -88,3 +88,13 @@ fn a_value_that_comes_from_outside_a_let_by_way_of_a_command_does_not_hold_up_st
     run.feed(b"abc");
     assert_eq!(run.succeeds().text(), "3");
 }
+
+#[test]
+fn a_live_command_that_outruns_its_readers_waits_for_them() {
+    let folder = Folder::new();
+    let body = r#"
+        sh("head -c 30000000 /dev/zero", live: true) | chunks(1000000)
+            | each(piece => piece.data | sh("sleep .3; cat")) | append("out")"#;
+    folder.start_body(body, "--spool 16MiB --lease 5s").succeeds();
+    assert_eq!(folder.read("out").len(), 30_000_000);
+}
