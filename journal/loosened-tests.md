@@ -11,7 +11,7 @@ A model that hadn't written the changes read each, and judged it.
 | `a0af0e7`, the history check allows a duplicate's race | Narrow: only with `duplicate`, and two attempts that overlap. Its self-test has two cases that must still fail. |
 | `bee4763`, an unnamed pool may use more engines in all | It follows the manual, which promises a number at once. That is now checked. |
 | `8de6d62`, `survives` for `live` output that outgrows the spool | It follows the manual, and applies only to programs with that trait. The self-test keeps the other case failing. |
-| `2ba42e8`, the meaning check allows commands that start on output which is taken back | It excused a bug, [starts-on-output-taken-back](bugs/starts-on-output-taken-back.md), and went with its fix. |
+| `2ba42e8`, the meaning check allows commands that start on output which is taken back | It excuses a bug: [starts-on-output-taken-back](bugs/starts-on-output-taken-back.md). |
 | The straggler stories and the tests of compression | No assertion was dropped. Those of compression follow its new levels. |
 
 ## Since `7c2986b`

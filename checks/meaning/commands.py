@@ -50,7 +50,7 @@ def run_command(scope: Scope, script: str, stdin: Value, env: dict[str, Value], 
         if script != ADD:
             scope.note_command(trace, certain=False)
         if broken.catcher.outer:
-            return result([broken], broken)
+            return result([*output, broken] if scope.run.provisional else [broken], broken)
         # The run is lost. Until it ends, readers may get what was printed, and `head` may even finish.
         if script != HEAD or len(output) < env["N"]:
             return result([*output, broken], broken)

@@ -16,7 +16,14 @@ MAIN = "main.flow"
 
 
 def interpret(sources: dict[str, str], arguments: dict[str, Value]) -> Expected:
-    run = Run(parse(sources))
+    files = parse(sources)
+    expected, provisional = (carry_out(Run(files, provisional=it), arguments) for it in (False, True))
+    # Commands may start on output that is then taken back. Nothing else may come of it.
+    expected.optional_commands |= (provisional.commands | provisional.optional_commands) - expected.commands
+    return expected
+
+
+def carry_out(run: Run, arguments: dict[str, Value]) -> Expected:
     scope = Scope(run, MAIN, arguments, Catcher())
     treatments, expected = run.files[MAIN].treatments, run.expected
     to_its_end(evaluate(treatments["main"].body, scope))

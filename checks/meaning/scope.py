@@ -16,6 +16,8 @@ class Run:
     # An `each` that stops early may start items that nobody needs. They are run last, and nothing in them counts.
     stoppable: list[Iterator[Value]] = field(default_factory=list)
     unneeded: bool = False
+    # Whether a caught command whose input fails still gives what it had printed, as its readers may see at first.
+    provisional: bool = False
 
 
 @dataclass(frozen=True)

@@ -1,12 +1,10 @@
 # idle-live-takes-last-place
 
-Status: fixed
+Status: open
 
-- **Found by:** a model, checking a record of runs against the promises. A model worked on the fix.
-- **How it showed:** On `--capacity 1` a `live` command started before any input had come, and kept the only place from the
-  step that makes it. After a failure of that step, `resume` needed `--again`.
-- **Cause:** Only a `once` command waited for its first input.
-- **Fix:** A `live` one does too, if all its piped inputs are known to end. It may have to listen while an endless one is silent.
-- **Test:** `a_live_command_does_not_count_as_started_before_its_input_has_begun`
-  (crates/cli/tests/runs/faults/again.rs).
-- **Cost:** Such a command starts later, and never if its first input waits for it. Stored runs are as before.
+- **Found by:** a model, checking a record of runs against the promises. A model worked on it.
+- **How it shows:** On `--capacity 1` a `live` command starts before any input has come, and keeps the only place from the
+  step that makes it, so the run ends as `no_engine`. After a failure of that step, `resume` needs `--again`.
+- **Cause:** Only a `once` command waits for its first input.
+- **Tried:** A `live` one waited too, if all its piped inputs were known to end. It was undone, since a server that is stopped
+  through a pipe from its own tests [never started](live-server-waits-for-its-client.md). The two programs have the same graph.

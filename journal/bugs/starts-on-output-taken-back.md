@@ -1,15 +1,14 @@
 # starts-on-output-taken-back
 
-Status: fixed
+Status: open
 
-- **Found by:** a model, with the meaning check. A model worked on the fix.
-- **How it showed:** A caught command streamed its output, and took it back when its input then failed. An `each` or `if` had
-  started commands on it, or not, as timing had it.
+- **Found by:** a model, with the meaning check. Two models worked on it.
+- **How it shows:** A caught command streams its output, and takes it back if its input then fails. An `each` or `if` may have
+  started commands on it. Their results are dropped, and a `once` command is never among them.
 - **Cause:** Whether the output stands is known only at the end of the command's input.
-- **Fix:** The planner finds the outputs of which any part may start a command (`plan/sway.rs`). The command withholds those,
-  in the spool, until its inputs can no longer fail. Other outputs stream as before. The meaning check no longer excuses
-  such commands. For an input that may never end, or more output than half of the spool, see
-  [starts-on-unbounded-output](starts-on-unbounded-output.md).
-- **Test:** `no_command_starts_on_output_that_is_taken_back` (crates/cli/tests/runs/contract/caught.rs), and the meaning check.
-- **Cost:** Those commands start later. If the input comes from a checked command that never ends, they don't start before half
-  of the spool is full. Speed not measured.
+- **Tried:** The planner found the outputs of which any part may start a command, and the command withheld those in the spool until
+  its inputs had ended. With its excuse removed, the meaning check then differed on 0 of 4,000 programs, against 2 before. It was
+  undone, since a sound program [hung](withheld-output-unread-input-hangs.md). Letting the input run ahead would mend that one, but
+  not one whose input comes from a command that waits for the step which is held back, and nothing shows such a wait. Nor could it
+  cover `stdin()`, which may never end, or more output than the spool holds. The output of a command with `retries` is read on
+  the same terms.

@@ -186,12 +186,7 @@ impl Execution {
         let places: Vec<Bytes> = secret_values(command, &mut spec).map(|place| place.clone()).collect();
         let piped = (0..).zip(spec.inputs()).filter(|(_, option)| option.row().kind != OptionKind::FileStream);
         let waits = self.nodes[id].step().contents.has(Contents::CLAIMED_ON_INPUT);
-        let mut piped = Vec::from_iter(piped.filter(|_| waits).map(|(input, _)| input));
-        // A `live` command may have to listen although an endless input is silent. Stored runs have it start at once.
-        let is_old = self.nodes[id].plan.edition < offshoot_graph::Edition::Fourth;
-        if spec.live && (is_old || piped.iter().any(|&input| !self.is_input_finite(id, input))) {
-            piped.clear();
-        }
+        let piped = piped.filter(|_| waits).map(|(input, _)| input).collect();
         let run = CommandRun {
             path,
             piped,
@@ -284,17 +279,12 @@ impl Execution {
         self.outbox.tell_root(claim);
     }
 
-    pub(super) fn is_input_finite(&self, id: NodeId, input: usize) -> bool {
-        let node = &self.nodes[id];
-        let risks = node.plan.wires[node.step().node.inputs[input] as usize].risks;
-        !risks.has(Contents::MAY_NOT_END.with(Contents::ENDLESS, true))
-    }
-
     /// The piped inputs that haven't ended, but will, and that the spool has room for.
     fn inputs_to_come(&self, id: NodeId) -> Vec<StreamId> {
         let node = &self.nodes[id];
         let State::Command(run) = &node.state else { unreachable!("it is a command") };
-        let ends = |&&input: &&usize| self.is_input_finite(id, input);
+        let risks = |input: usize| node.plan.wires[node.step().node.inputs[input] as usize].risks;
+        let ends = |&&input: &&usize| !risks(input).has(Contents::UNCHECKED) && !risks(input).has(Contents::ENDLESS);
         let streams = run.piped.iter().filter(ends).map(|&input| self.streams.stream_of(node.inputs()[input]));
         streams.filter(|&it| !self.streams.head(it).ended() && !self.streams.is_out_of_room(it)).collect()
     }
@@ -314,9 +304,6 @@ impl Execution {
         }
         self.seek_inputs(id);
         self.skip_shared(id);
-        if self.command(id).on_failure == OnFailure::Catch && !self.is_live(id) && self.may_take_back(id) {
-            self.withhold_outputs(id);
-        }
         // When an item is lost the command starts again. Earlier items may be only on engines that are lost too.
         let node = &self.nodes[id];
         for (&wire, &reader) in node.step().node.inputs.iter().zip(node.inputs()) {
@@ -512,10 +499,6 @@ impl Execution {
             }
         }
         (0..self.nodes[id].inputs().len()).for_each(|input| self.feed(id, input));
-        let is_full = |&out: &StreamId| self.streams.is_withheld(out) && self.streams.is_out_of_room(out);
-        if !self.may_take_back(id) || self.nodes[id].outs.iter().any(is_full) {
-            self.release_outputs(id);
-        }
         if matches!(&self.nodes[id].state, State::Command(run) if matches!(run.stage, Stage::Started)) {
             self.count_work(id, self.wait_of(id) == Some(crate::Wait::Nothing));
         }

@@ -176,7 +176,6 @@ impl Execution {
         self.leave_share(id, false);
         if matches!(self.nodes[id].state, State::Command(_)) {
             self.report_milestone(id, Milestone::Ended);
-            self.release_outputs(id);
         }
         match std::mem::replace(&mut self.nodes[id].state, State::Waiting) {
             State::Command(run) => self.halt_command(&run),

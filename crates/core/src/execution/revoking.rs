@@ -1,9 +1,6 @@
 //! A step may fail on data that is then taken back with no fault at all, such as the error page that a download prints
 //! before it is retried. So its failure counts only once the attempt that gave the data has ended. A step
 //! in an item that was cut from such data leaves its failure to the `each`, which does the waiting.
-//!
-//! A command that has started can't wait like that. So a caught command withholds what would start one, until its own
-//! inputs can no longer fail.
 
 use super::{Execution, FrameId, NodeId, Parent, State};
 use crate::Outcome;
@@ -17,28 +14,6 @@ impl Execution {
         let node = &self.nodes[id];
         let wire = &node.plan.wires[node.step().node.inputs[input] as usize];
         wire.nondeterministic && wire.risks.has(Contents::REVOCABLE) && !wire.risks.has(Contents::MAY_NOT_END)
-    }
-
-    /// Whether a caught command has an input that is known to end, and may yet do so in a failure that is caught.
-    pub(super) fn may_take_back(&self, id: NodeId) -> bool {
-        let node = &self.nodes[id];
-        node.step().node.inputs.iter().zip(node.inputs()).enumerate().any(|(input, (&wire, &reader))| {
-            let (risks, head) =
-                (node.plan.wires[wire as usize].risks, self.streams.head(self.streams.stream_of(reader)));
-            let may_fail = risks.has(Contents::BREAKS_OFF) || (risks.has(Contents::STILLBORN) && head.offset == 0);
-            may_fail && self.is_input_finite(id, input) && (!head.end.is_final() || head.end.is_failure())
-        })
-    }
-
-    pub(super) fn withhold_outputs(&mut self, id: NodeId) {
-        let node = &self.nodes[id];
-        for (&wire, &out) in node.step().node.outputs.iter().zip(&node.outs) {
-            self.streams.set_withheld(out, node.plan.wires[wire as usize].starts_commands);
-        }
-    }
-
-    pub(super) fn release_outputs(&mut self, id: NodeId) {
-        self.nodes[id].outs.iter().for_each(|&out| self.streams.set_withheld(out, false));
     }
 
     /// The innermost item around a frame that may still be taken back, or the guest that is in one.

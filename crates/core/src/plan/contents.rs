@@ -1,7 +1,7 @@
 //! What a step or a graph holds, at any depth.
 
 use super::risks::{self, Endless, ITSELF, Unending};
-use super::{Wire, bodies, setbacks, sway};
+use super::{Wire, bodies, setbacks};
 use offshoot_graph::CommandOption::{Duplicate, Live, Once, Repeatable, Retries, Shared};
 use offshoot_graph::{Graph, Node, OnFailure, Op, Place};
 use offshoot_treatment::{Fails, Hidden, Registry, Role};
@@ -87,8 +87,6 @@ pub(super) struct Inventory<'a> {
     graphs: Vec<Contents>,
     /// For each output of each of the program's own graphs.
     unending: [Vec<Vec<Unending>>; Endless::ALL.len()],
-    /// For each of the same.
-    sways: Vec<sway::Summary>,
 }
 
 impl<'a> Inventory<'a> {
@@ -96,8 +94,8 @@ impl<'a> Inventory<'a> {
         let mut ops = graphs.iter().flat_map(|graph| &graph.nodes).map(|node| &node.op);
         let is_interactive = ops.any(|op| matches!(op, Op::Builtin { name, .. } if name == "stdin"));
         let unending = Endless::ALL.map(|_| graphs.iter().map(|graph| vec![0; graph.outputs.len()]).collect());
-        let (contents, sways) = (vec![Contents::default(); graphs.len()], vec![Default::default(); graphs.len()]);
-        let mut inventory = Self { registry, single, is_interactive, graphs: contents, unending, sways };
+        let mut inventory =
+            Self { registry, single, is_interactive, graphs: vec![Contents::default(); graphs.len()], unending };
         let mut callers = vec![Vec::new(); graphs.len()];
         for (caller, graph) in graphs.iter().enumerate() {
             graph.nodes.iter().flat_map(|node| bodies(&node.op)).for_each(|body| callers[body as usize].push(caller));
@@ -112,8 +110,6 @@ impl<'a> Inventory<'a> {
                 let unending = risks::unending_outputs(way, &graphs[id], known);
                 has_changed |= std::mem::replace(&mut known[id], unending) != known[id];
             }
-            let summary = sway::summarise(&graphs[id], &inventory);
-            has_changed |= std::mem::replace(&mut inventory.sways[id], summary) != inventory.sways[id];
             if has_changed {
                 stale.extend(&callers[id]);
             }
@@ -130,11 +126,6 @@ impl<'a> Inventory<'a> {
     pub fn add_graph(&mut self, graph: &Graph) {
         let ops = graph.nodes.iter().map(|node| self.of(&node.op).with(self.risks(node), true));
         self.graphs.push(ops.fold(Contents::default(), |all, one| all.with(one, true)));
-    }
-
-    /// `None` for a graph that the planner has added.
-    pub fn sways(&self, graph: u32) -> Option<&sway::Summary> {
-        self.sways.get(graph as usize)
     }
 
     pub fn role(&self, op: &Op) -> Role {
@@ -182,8 +173,7 @@ impl<'a> Inventory<'a> {
         let shares = matches!(op, Op::Command(command) if command.has(Shared) && command.errand.is_none());
         let contents = match op {
             Op::Command(command) if command.has(Live) => {
-                let live = Contents::COMMAND.with(Contents::ONCE, true).with(Contents::LIVE, true);
-                live.with(Contents::CLAIMED_ON_INPUT, !self.is_interactive)
+                Contents::COMMAND.with(Contents::ONCE, true).with(Contents::LIVE, true)
             }
             Op::Command(command) => Contents::COMMAND
                 .with(Contents::UNREPEATABLE, !command.has(Repeatable) || command.has(Once))

@@ -15,7 +15,6 @@ mod risks;
 mod setbacks;
 mod settling;
 mod specialise;
-mod sway;
 
 pub(crate) use contents::Contents;
 pub(crate) use rewrite::is_remote_path;
@@ -73,8 +72,6 @@ pub(crate) struct Wire {
     pub is_dealt_out: bool,
     /// Whether to keep what has been read, because it is costly and its reader may be lost.
     pub retained: bool,
-    /// Whether any part of it may start a command. It is known only for a caught command's outputs.
-    pub starts_commands: bool,
     /// Whether a retry may have it read again.
     pub is_reread: bool,
     /// Whether it may go round this engine when both of its ends are elsewhere.

@@ -4,7 +4,6 @@ use super::contents::Inventory;
 use super::lineage::{Family, Heritage, Lineages};
 use super::rewrite::Draft;
 use super::setbacks::{self, Setback};
-use super::sway::{self, Sway};
 use super::{Contents, Duty, Plan, PlanId, Step, Wire, caching, endless, groups, reads, risks, settling};
 use offshoot_graph::{Graph, GraphId, Node, Op, Place, Program, Shape, Type};
 use offshoot_treatment::{Hidden, Registry, Role};
@@ -41,7 +40,6 @@ struct Use {
     /// Whether its reader may be lost and ask for it again.
     at_risk: bool,
     heeded: bool,
-    sway: Sway,
 }
 
 /// What is known of a wire before its producer is planned.
@@ -58,7 +56,6 @@ struct Demand {
     is_dealt_out: bool,
     /// Whether a command or a sink depends on it.
     heeded: bool,
-    sway: Sway,
 }
 
 struct Planner<'a> {
@@ -146,7 +143,6 @@ impl Planner<'_> {
                 costly: false,
                 is_dealt_out: demand.is_dealt_out,
                 retained: false,
-                starts_commands: demand.sway == Sway::AnyPart,
                 is_reread: demand.setback.is_reread(),
                 opened: false,
                 sifted: false,
@@ -223,7 +219,6 @@ impl Planner<'_> {
                 feeds_once: false,
                 at_risk: false,
                 heeded: false,
-                sway: Sway::None,
             }));
         } else {
             (context.nondeterministic_inputs, context.itemised_inputs) = (vec![true], vec![false]);
@@ -321,11 +316,6 @@ impl Planner<'_> {
         }
         let follows = caching::follow_sinks(&draft.graph, |op| self.inventory.of(op).has(Contents::SINK));
         demands.iter_mut().zip(follows).for_each(|(demand, follows)| demand.follows_sink = follows);
-        // A stored run of an earlier edition may hold a command that never ends in front of such a connection.
-        if self.edition >= offshoot_graph::Edition::Fourth {
-            let sways = sway::find(&draft.graph, &self.inventory, context.outputs.iter().flatten().map(|it| it.sway));
-            demands.iter_mut().zip(sways).for_each(|(demand, sway)| demand.sway = sway);
-        }
         let needs_stored_values = self.needs_stored_values(draft, context);
         for (node, needs_stored_values) in draft.graph.nodes.iter().zip(needs_stored_values).rev() {
             let contents = self.inventory.of(&node.op);
@@ -414,7 +404,6 @@ impl Planner<'_> {
                 feeds_once: stored,
                 at_risk,
                 heeded: demand.heeded,
-                sway: if contents.has(Contents::TAKES_BACK) { demand.sway } else { Sway::None },
             }));
         }
         let nondeterministic = if composite { nondeterministic_in } else { varies }

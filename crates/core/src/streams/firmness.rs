@@ -40,18 +40,6 @@ impl Streams {
         }
     }
 
-    /// While it is withheld its readers get nothing, and its producer runs ahead into the spool.
-    pub fn set_withheld(&mut self, id: StreamId, is_withheld: bool) {
-        if std::mem::replace(&mut self.streams[id].is_withheld, is_withheld) != is_withheld {
-            self.set_eager(id, is_withheld);
-            self.touch(id);
-        }
-    }
-
-    pub fn is_withheld(&self, id: StreamId) -> bool {
-        self.streams[id].is_withheld
-    }
-
     pub fn is_firm_awaited(&self, id: StreamId) -> bool {
         self.streams[id].is_firm_awaited
     }

@@ -275,7 +275,7 @@ impl Streams {
             return Next::End;
         }
         let trusted = (reader.check == Check::Good && !stream.presumed) || (pos.ended() && !stream.nondeterministic);
-        if reader.mode != Mode::Active || !trusted || stream.is_withheld {
+        if reader.mode != Mode::Active || !trusted {
             return self.wait(id, bytes_max > 0);
         }
         if pos.ended() {

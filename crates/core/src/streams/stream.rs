@@ -55,7 +55,6 @@ pub(super) struct Stream {
     /// The offset of the last barrier that is firm. See [`super::firmness`].
     pub firm: u64,
     pub is_firm_awaited: bool,
-    pub is_withheld: bool,
     pub nondeterministic: bool,
     /// Whether it comes from an `each` with `stop_early`. The items that its readers had come to must run to their ends in
     /// any later attempt too, and only the places where those stopped tell which they are.
@@ -222,7 +221,6 @@ impl Stream {
             barriers: VecDeque::new(),
             firm: 0,
             is_firm_awaited: false,
-            is_withheld: false,
             nondeterministic: false,
             is_from_search: false,
             is_endless: false,

@@ -288,50 +288,6 @@ fn a_failure_on_an_endless_stream_counts_once_the_retried_item_has_succeeded() {
     }
 }
 
-/// The input fails only once the command has printed far more than its readers could have left unread.
-#[test]
-fn no_command_starts_on_output_that_is_taken_back() {
-    let started = r#"sh("tally started").stdout"#;
-    let readers = [
-        format!("t.stdout | chunks(10000000) | each(piece => {started}) | stdout()"),
-        format!("{{ t.stdout | chunks(10000000) | each(piece => {started}) }} on engine() | stdout()"),
-        format!("t.stdout | take(1) | each(byte => {started}) | stdout()"),
-        format!("if (t.stdout | take(1) | count()) > 0 {{ {started} | stdout() }}"),
-        format!(r#"if (t.stdout | exec(["head", "-c", "1"]) | count()) > 0 {{ {started} | stdout() }}"#),
-    ];
-    for (reader, place) in readers.iter().zip(["on engine()", ""].into_iter().cycle()) {
-        for (status, starts) in [(1, false), (0, true)] {
-            let folder = Folder::new();
-            let body = format!(
-                r#"let t = try {{ sh("hold printed; exit {status}") | sh("head -c 40000000 /dev/zero; release printed; cat") {place} }}
-                if t.ok {{}}
-                {reader}"#
-            );
-            folder.start_body(&body, "").succeeds();
-            assert_eq!(folder.tally("started") > 0, starts, "{body}");
-        }
-    }
-}
-
-#[test]
-fn output_that_could_be_taken_back_flows_when_its_input_has_ended_or_may_never() {
-    for (input, options) in
-        [(r#"sh("echo a")"#, ""), ("stdin() | gunzip()", ""), (r#"sh("hold read")"#, "--spool 16MiB --memory 64MiB")]
-    {
-        let folder = Folder::new();
-        let size = if options.is_empty() { 10 } else { 100_000_000 };
-        let body = format!(
-            r#"let t = try {{ {input} | sh("head -c {size} /dev/zero; hold read") }}
-            if t.ok {{}}
-            t.stdout | take(1) | each(byte => sh("release read").status) | count()"#
-        );
-        let mut run = folder.start_body(&body, options);
-        run.until("the item ran", |_| folder.has("read.released"));
-        drop(run.take_input());
-        run.succeeds();
-    }
-}
-
 #[test]
 fn a_build_that_is_saved_and_tested_before_an_ok_may_be_larger_than_the_spool() {
     let body = r#"
@@ -342,4 +298,24 @@ fn a_build_that_is_saved_and_tested_before_an_ok_may_be_larger_than_the_spool() 
         }
         if t.ok { sh("echo deployed") | stdout() }"#;
     assert_eq!(Folder::new().start_body(body, "--spool 16MiB").succeeds().text(), "deployed\n");
+}
+
+#[test]
+fn a_caught_command_may_start_a_client_before_it_reads_its_input() {
+    let body = r#"
+        let t = try {
+            let server = sh("head -c 100000000 /dev/zero") | sh("echo ready; hold client; wc -c")
+            sh("release client", after: [server | lines() | first()])
+            server.stdout
+        }
+        if t.ok { t.value | stdout() }"#;
+    assert_eq!(Folder::new().start_body(body, "--timeout 40s").succeeds().text(), "ready\n100000000\n");
+}
+
+#[test]
+fn a_live_server_starts_before_the_tests_that_tell_it_to_stop_have_ended() {
+    let body = r#"
+        let tests = sh("echo testing; hold up; echo passed")
+        sh("release up; cat stop", pipes: (stop: tests), live: true) | stdout()"#;
+    assert_eq!(Folder::new().start_body(body, "--timeout 40s").succeeds().text(), "testing\npassed\n");
 }

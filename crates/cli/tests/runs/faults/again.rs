@@ -76,20 +76,6 @@ fn a_replay_for_one_reader_on_resume_does_not_restart_the_run_for_another() {
 }
 
 #[test]
-fn a_live_command_does_not_count_as_started_before_its_input_has_begun() {
-    let folder = Folder::new();
-    let body = r#"
-        sh('''hold build; [ -e "$LC_TEST_FOLDER/mended" ]; echo built''', repeatable: true) | sh("cat", live: true) | write("out")"#;
-    let mut run = folder.start_body(body, "");
-    run.until_held("build", 1);
-    folder.release("build");
-    let state = run.ends("failed").state;
-    folder.write("mended", "");
-    folder.resume(&state, "").succeeds();
-    assert_eq!(folder.text("out"), "built\n");
-}
-
-#[test]
 fn a_run_whose_set_up_finally_may_have_undone_is_told_how_to_start_again() {
     let folder = Folder::new();
     let program = r#"
