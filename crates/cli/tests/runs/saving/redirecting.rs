@@ -44,7 +44,7 @@ fn the_events_are_not_lost_to_an_output_of_their_name() {
 #[test]
 fn a_run_does_not_read_the_file_that_it_prints_to() {
     for body in [
-        r#"read_files("*") | tar() | stdout()"#,
+        r#"read_files("o*") | tar() | stdout()"#,
         r#"read("out") | stdout()"#,
         r#"if (read("out") | count()) >= 0 { bytes("late") | stdout() }"#,
     ] {

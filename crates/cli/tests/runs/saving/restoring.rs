@@ -21,7 +21,7 @@ fn interrupted(folder: &Folder, state: &str) {
 fn assert_deploys_only_if_asked(folder: &Folder, state: &str) {
     // The doubt outlasts a resume.
     for _ in 0..2 {
-        folder.resume(state, "").ends("failed").assert_says("is a copy").assert_says("--again 'deploy/");
+        folder.resume(state, "").ends("failed").assert_says("is a copy").assert_says("--again 'deploy'");
     }
     assert_eq!(folder.tally("deploy"), 1);
     folder.resume(state, "--again deploy").succeeds();
