@@ -5,7 +5,9 @@ Status: fixed
 Found by a model, with the simulator (seed 701800558).
 
 **How it showed.** A run hung with every step finished. More often, a finished command just ran again. If an `each` on
-another engine had made files of its output, those were acknowledged and then made anew (seed 700035914).
+another engine had made files of its output, those were acknowledged and then made anew (seed 700035914). On real
+processes, `7c2986b` ended as `diverged` when that engine's spool files were emptied 0.7 s after the command's end, and the
+fixed code succeeded with one attempt. Killing the engine instead did no harm to either.
 
 **Cause.** A copy that is made only to save work is a reader like any other. When a page of its data was lost, it had the
 command run again, although that was committed and one of its readers was frozen. No cut could agree after that.

@@ -111,7 +111,9 @@ impl Streams {
             return Source::Ended { ending, settled };
         }
         // A block is likely to fit in a message once it exists, and a scope that hasn't started may be bypassed.
-        if unplaced || (stream.is_block() && !stream.head.ended() && !sender.asks) { Source::Unknown } else { here }
+        // But once it is being made anew, a consumer that has an earlier value must find that out, and that takes a seek.
+        let is_awaited = stream.is_block() && !stream.head.ended() && !sender.asks && stream.fresh_from.is_none();
+        if unplaced || is_awaited { Source::Unknown } else { here }
     }
 
     /// The sender's offer with a fresh token, if it has changed. An `unplaced` producer may yet start on another

@@ -30,6 +30,7 @@ mod settling_items;
 mod sharing;
 mod silences;
 mod staging;
+mod stale_verdicts;
 mod stragglers;
 mod sweeps;
 
