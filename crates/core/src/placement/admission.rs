@@ -101,7 +101,7 @@ impl Placement {
     }
 
     /// Later items of a step that is there already wouldn't help, and would pile up behind a reader that is merely slow.
-    fn relieve(&mut self, id: PoolId, is_due: impl Fn(&Subgraph) -> bool) {
+    pub(super) fn relieve(&mut self, id: PoolId, is_due: impl Fn(&Subgraph) -> bool) {
         let pool = &self.pools[id];
         let could_help = |it: HandOffId| {
             let own = &self.hand_offs[it].subgraph;

@@ -556,6 +556,11 @@ impl Placement {
             if running.iter().any(|(order, _)| *order <= urgent) {
                 continue;
             }
+            // If none may start again, they are taken to have freed a slot, since they do nothing with it.
+            let stays = |(_, it): &(_, HandOffId)| !self.hand_offs[*it].is_queued && !self.may_restart(*it);
+            if !pool.usage.is_unordered && self.is_pool_full(id) && !running.is_empty() && running.iter().all(stays) {
+                self.relieve(id, |_| true);
+            }
             for (_, latest) in running.into_iter().rev() {
                 if self.hand_offs[latest].is_queued {
                     self.recall(latest);

@@ -10,6 +10,7 @@ mod engines;
 mod feeding;
 mod following;
 mod guessing;
+mod jammed_pools;
 mod linking;
 mod links;
 mod moving;
