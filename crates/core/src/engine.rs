@@ -491,7 +491,9 @@ fn serves_log(action: &Action) -> bool {
         Action::Send { message, .. } => message.0.concerns_log(),
         Action::Command { order, .. } => matches!(order, CommandOrder::LogSaved),
         Action::Remember(..) => true,
-        Action::Event(event) => matches!(event, crate::Event::CommandFinished { .. }),
+        Action::Event(event) => {
+            matches!(event, crate::Event::CommandStarted { .. } | crate::Event::CommandFinished { .. })
+        }
         Action::Advise(_) | Action::Log { .. } | Action::Reply { .. } | Action::Forget(_) | Action::Exit { .. } => true,
         _ => false,
     }

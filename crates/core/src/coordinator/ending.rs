@@ -269,9 +269,9 @@ impl Coordinator {
     }
 
     /// Has `finally` wait for the commands of an engine that is let go. None outlasts its lease, which ends here.
-    /// One with a command under way is heard out anyway: its parent's word may have overtaken that of the command's end.
-    pub(super) fn expect_departure(&mut self, engine: EngineId) {
-        if self.awaits_finally() || self.has_commands_on(engine) {
+    /// One that another engine lets go is heard out anyway: that word may have overtaken all of its own about a command.
+    pub(super) fn expect_departure(&mut self, engine: EngineId, parent: EngineId) {
+        if self.awaits_finally() || self.has_commands_on(engine) || parent != self.outbox.me.id {
             self.departing.insert(engine, self.now + self.settings.lease);
         }
     }

@@ -346,8 +346,8 @@ impl Coordinator {
         wants.into_iter().for_each(|want| self.on_unwant(engine, want));
         self.direct(Directive::StopKeeping(engine));
         self.unfreeze(|owner, _| owner == engine);
-        if lost.is_none() && member.parent.is_some() {
-            self.expect_departure(engine);
+        if let (None, Some(parent)) = (&lost, member.parent) {
+            self.expect_departure(engine, parent);
         }
         if !self.departing.contains_key(&engine) {
             self.finish_commands_on(engine, if lost.is_some() { CommandEnding::Lost } else { CommandEnding::Stopped });

@@ -61,8 +61,12 @@ impl Body {
     pub fn concerns_log(&self) -> bool {
         matches!(
             self,
-            Self::ToRoot(ToRoot::Log { .. } | ToRoot::CommandFinished { .. } | ToRoot::CommandsStopped)
-                | Self::FromRoot(FromRoot::Logged { .. })
+            Self::ToRoot(
+                ToRoot::CommandStarted { .. }
+                    | ToRoot::Log { .. }
+                    | ToRoot::CommandFinished { .. }
+                    | ToRoot::CommandsStopped
+            ) | Self::FromRoot(FromRoot::Logged { .. })
         )
     }
 }

@@ -161,3 +161,21 @@ fn a_joined_stream_ends_at_its_first_failed_item() {
         assert_eq!(run.acknowledged("data"), 40);
     });
 }
+
+#[test]
+fn a_command_is_heard_of_although_its_engines_release_overtakes_all_word_of_it() {
+    story(r#"let outer = { let inner = exec(["work"]) on engine(); 0 } on engine(); exec(["rest"])"#).tell(|run| {
+        run.keep_running("rest");
+        let (inner, root) = (2, run.root());
+        run.until(|run| run.starts("work") == 1);
+        run.hold_messages(inner, root);
+        // In some tellings it logs, and then it waits for the root.
+let late = run.now() + std::time::Duration::from_millis(50);
+run.until(|run| run.now() > late || run.events().contains(&Event::EngineFinished { engine: inner }));
+        run.release_messages(inner, root);
+        run.finish();
+
+        let is_its_end = |event: &&Event| matches!(event, Event::CommandFinished { engine, exit_code: Some(0), .. } if *engine == inner);
+        assert_eq!(run.events().iter().filter(is_its_end).count(), 1);
+    });
+}
