@@ -19,6 +19,11 @@ fn assert_passes_at_size(seed: u64, size: u64) {
 }
 
 #[test]
+fn an_item_whose_sink_waits_for_the_status_of_its_source_does_not_hold_that_back_for_ever() {
+    assert_passes(710_083_610);
+}
+
+#[test]
 fn a_linked_item_that_is_revived_does_not_wait_for_items_that_wait_for_its_memory() {
     assert_passes(201_021_633);
 }

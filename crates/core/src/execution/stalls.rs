@@ -66,12 +66,16 @@ impl Execution {
     fn waits_for_other_input(&self, id: NodeId, reader: ReaderId) -> bool {
         let node = &self.nodes[id];
         let hungry = |&other: &ReaderId| other != reader && self.streams.waiting(other) == Waiting::Data;
+        let is_unsettled = |&other: &ReaderId| match other == reader {
+            true => !self.streams.is_settled(reader),
+            false => !self.streams.is_wholly_settled(self.streams.stream_of(other)),
+        };
         match node.state {
             State::Waiting => true,
             _ if self.waiters.is_held_back(id) => true,
             State::Scope(ref scope) => scope.hand_off.is_some_and(|id| self.placement.is_in_full_pool(id)),
-            // Its items may wait for their sinks' results, and so for the end of this very input.
-            State::Each(ref each) if self.plans[&each.body].has_gates && !self.streams.is_settled(reader) => true,
+            // Its items may wait for their sinks' results, and so for the end of this very input, or of its command.
+            State::Each(ref each) if self.plans[&each.body].has_gates && node.readers.iter().any(is_unsettled) => true,
             State::Each(_) => {
                 node.inputs()[1..].iter().any(|&outer| self.streams.is_awaited(self.streams.stream_of(outer)))
             }

@@ -22,3 +22,18 @@ fn a_linked_item_that_is_revived_gets_a_slot_although_the_holder_may_not_run_aga
     )
     .weathers(&[Hazard::SmallSpool], 24);
 }
+
+#[test]
+#[should_panic = "a command started twice without a fault"]
+fn open_bug_a_command_that_gives_way_starts_twice_without_a_fault() {
+    story(
+        r#"
+        range(2) | each(n => {
+            let gate = exec(["gate{n}", "works_ms={1000 - n * 1000}"])
+            let input = exec(["make{n}", "works_ms={n * 30000}"])
+            input.stdout | exec(["use{n}"], after: [gate.status]) on pool(size: 1, slots: 1)
+        }, width: 2) | write("data")
+        "#,
+    )
+    .tell(|run| run.finish());
+}

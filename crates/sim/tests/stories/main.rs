@@ -13,6 +13,7 @@ mod guessing;
 mod jammed_pools;
 mod linking;
 mod links;
+mod lost_pages;
 mod moving;
 mod named_pools;
 mod only_once;

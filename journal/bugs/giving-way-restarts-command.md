@@ -1,0 +1,18 @@
+# giving-way-restarts-command
+
+Status: open
+
+Found by a model, with the simulator (seeds 710052914, and 811054280 with the cache and `--reuse`).
+
+**How it shows.** With no fault, a command on a pool is stopped and started again. The run's output is right. `once` and
+`live` commands are spared.
+
+**Cause.** Its item holds the pool's last slot, and waits over a lease for its input or its reader, while an earlier item wants
+the slot. The pool can't tell that from a deadlock, so the later item gives way.
+
+**Tried.** No code. Letting the earlier item share the slot instead, as [once-holder-jams-pool](once-holder-jams-pool.md) does,
+would run more commands than `slots` behind every slow producer. A fix must know that the wait doesn't depend on the earlier
+item, or start no command before its input flows.
+
+**Test.** `open_bug_a_command_that_gives_way_starts_twice_without_a_fault`, in `crates/sim/tests/stories/jammed_pools.rs`, is
+expected to panic. It wasn't tried on real processes.
