@@ -7,7 +7,8 @@ Status: fixed
 - **How it showed.** An endless recorder that killed each segment's writer after starting the next gave no `emit` file,
   so `take(3)` hung.
 - **Cause.** After one such kill nothing was given until the step ended.
-- **Fix.** The file is given once its series has a new one.
+- **Fix.** With `check: false`, the file is given once its series has a new one. A checked command is never stopped with its
+  readers, so it can't be endless.
 - **Test.** `attempts::emitted::a_recorder_may_stop_each_writer_by_a_kill_once_the_next_has_started`, in
   `crates/cli/tests/runs`.
 - **Cost.** None.

@@ -38,14 +38,18 @@ impl Pool {
     }
 
     pub(super) fn lanes_in_use(&self) -> usize {
-        // An understudy on a reserve has the place of its silent first attempt.
-        let working = self.members.values().filter(|member| member.reserve_for.is_none());
-        working.map(|member| member.lanes.len()).sum()
+        self.lanes_by_engine().sum()
     }
 
-    /// Engines that are leaving count against its size for as long as commands run there.
+    fn lanes_by_engine(&self) -> impl Iterator<Item = usize> {
+        // An understudy on a reserve has the place of its silent first attempt.
+        self.members.values().filter(|member| member.reserve_for.is_none()).map(|member| member.lanes.len())
+    }
+
+    /// Engines that are leaving count against its size for as long as commands run there. A shared slot counts once.
     pub(super) fn has_room_for_lane(&self) -> bool {
-        self.lanes_in_use() < self.usage.size.saturating_mul(self.usage.slots)
+        let slots_in_use: usize = self.lanes_by_engine().map(|lanes| lanes.min(self.usage.slots)).sum();
+        slots_in_use < self.usage.size.saturating_mul(self.usage.slots)
     }
 
     /// How many more items may have a turn at once.

@@ -256,7 +256,7 @@ fn can_follow_writers() -> bool {
 fn a_file_whose_writer_was_killed_is_not_given_whatever_the_status() {
     for (end, rest, expected) in [
         ("kill -9 $$", "exit 2", "2.ts=two false"),
-        ("kill -SEGV $$", "sleep 0.5; exit 1", "2.ts=two false"),
+        ("kill -SEGV $$", "sleep 0.5; echo four > 4.ts; exit 1", "2.ts=two 3.ts=three false"),
         ("kill -9 $$", "true", "1.ts=one 2.ts=two 3.ts=three true"),
         ("exit 1", "exit 2", "1.ts=one 2.ts=two false"),
     ] {

@@ -88,3 +88,31 @@ fn so_does_a_live_one() {
             | sh('''read line; touch "$LC_TEST_FOLDER/seen"; echo $line; cat > /dev/null''') on one | stdout()"#;
     assert_eq!(folder.start_body(body, "").succeeds().text(), "y\n");
 }
+
+#[test]
+fn a_slot_that_is_shared_leaves_the_pools_other_engine_free() {
+    let body = r#"let p = pool(size: 2)
+        let warm = sh("sleep 1") on p
+        let feed = sh('''cd "$LC_TEST_FOLDER"; touch up; until [ -e job ]; do sleep 0.1; done
+            until [ -e done ]; do echo a; sleep 0.1; done''', live: true, after: [warm]) on p
+        let reader = feed | sh('''touch "$LC_TEST_FOLDER/shared"; cat''', live: true) on p
+        reader | append("log")
+        let up = sh('''until [ -e "$LC_TEST_FOLDER/up" ]; do sleep 0.1; done''')
+        let job = sh('''cd "$LC_TEST_FOLDER"; touch job; until [ -e shared ]; do sleep 0.1; done''', after: [up]) on p
+        sh('''touch "$LC_TEST_FOLDER/done"''', after: [job]) on p"#;
+    let attempt = || {
+        let folder = Folder::new();
+        let mut run = folder.start_body(body, "--lease 10s");
+        let [feed, reader] = ["feed/sh", "reader/sh"].map(|name| {
+            run.wait_for("it had started", |events| {
+                events.of("command_started").iter().find(|it| it["name"] == name).map(|it| it["engine"].clone())
+            })
+        });
+        // Chance decides whose slot the reader shares. Beside the job, it leaves no engine free.
+        if feed != reader {
+            folder.write("done", "");
+        }
+        run.succeeds();
+    };
+    std::thread::scope(|scope| (0..10).for_each(|_| _ = scope.spawn(attempt)));
+}

@@ -2,7 +2,7 @@
 //!
 //! A kill closes files too. So a file is given only once the guard has said, afterwards, that the command is undisturbed,
 //! or once its step has ended in a way that leaves no doubt. One whose writer was seen to be killed is given only if its
-//! step passes or its series goes on.
+//! step passes, or if it is unchecked and its series goes on.
 
 use super::tracker::Tracker;
 use crate::attempt::keep::Stamp;

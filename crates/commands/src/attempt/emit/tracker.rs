@@ -68,6 +68,8 @@ pub struct Tracker {
     /// in the stamp.
     pub complete: VecDeque<(usize, Complete, Stamp)>,
     kills: Kills,
+    /// Whether the command accepts any status, and so may go on for ever.
+    is_unchecked: bool,
     /// Those that have appeared since the last [`Self::account_for`].
     pub new_folders: Vec<PathBuf>,
     /// The files that have been set aside since the first of those.
@@ -117,6 +119,7 @@ impl Tracker {
             (FolderWatch::new()?, Default::default());
         let mut tracker = Self {
             kills: Kills::default(),
+            is_unchecked: spec.check.is_none(),
             just_complete: HashMap::new(),
             new_folders: Vec::new(),
             found_since: HashSet::new(),
@@ -263,12 +266,11 @@ impl Tracker {
         self.kills.follow(&inodes, top);
     }
 
-    /// The inodes of the complete files that a kill has closed. The command answers for one that it has gone on from.
+    /// The inodes of the complete files that a kill has closed. An unchecked command answers for one that it has gone on from.
     fn cut_files(&self) -> HashSet<u64> {
-        let doubtful = self
-            .complete
-            .iter()
-            .filter(|(series, file, _)| file.was_closed_late && !self.series[*series].has_gone_on_from(file));
+        let doubtful = self.complete.iter().filter(|(series, file, _)| {
+            file.was_closed_late && !(self.is_unchecked && self.series[*series].has_gone_on_from(file))
+        });
         self.kills.cut_among(doubtful.map(|(_, file, _)| file.inode))
     }
 
