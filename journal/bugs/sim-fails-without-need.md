@@ -31,3 +31,9 @@ Of 3,000 random programs on real processes with scarce engines, 2,974 gave the r
 4 or 32 MiB. Of those, 23 ended as `over_limit`, and weren't checked one by one for whether that was needed. Three passed the
 limit of 45 s: given longer, two succeeded in about 60 s and one ended as `over_limit`. An earlier 1,500 had shown
 [given-back-engine-takes-results](given-back-engine-takes-results.md).
+
+**Later rounds.** At size 40, 6 of 100,000 seeds failed before the next fixes, 3 of 100,000 half-way through them, and 4 of 150,000
+after them. Of the last, 720048255 ends as `diverged`, 720072183 as `over_limit` and 720131958 goes round in circles. They haven't been
+traced. The first matters most, since [stale-sink-taken-for-settled](stale-sink-taken-for-settled.md) showed in the same way.
+
+**Test.** `open_bug_a_run_fails_without_need`, in `crates/sim/tests/waste.rs`, is expected to panic. Its seeds may drift.

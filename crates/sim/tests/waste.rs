@@ -1,4 +1,4 @@
-//! Runs that do work twice with no fault, for reasons that haven't been found.
+//! Runs that do work twice with no fault, or fail without need, for reasons that haven't been found.
 
 use offshoot_sim::{Options, simulate};
 
@@ -11,5 +11,13 @@ fn open_bug_work_is_done_twice_without_a_fault() {
     let plain = Options::default();
     for (seed, options) in [(770_010_305, &plain), (770_014_440, &plain), (811_218_162, &reusing)] {
         assert_eq!(simulate(seed, options, None).failure, None);
+    }
+}
+
+#[test]
+#[should_panic = "Status"]
+fn open_bug_a_run_fails_without_need() {
+    for seed in [720_048_255, 720_072_183] {
+        assert_eq!(simulate(seed, &Options::default(), None).failure, None);
     }
 }
