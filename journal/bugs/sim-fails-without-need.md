@@ -35,5 +35,7 @@ limit of 45 s: given longer, two succeeded in about 60 s and one ended as `over_
 **Later rounds.** At size 40, 6 of 100,000 seeds failed before the next fixes, 3 of 100,000 half-way through them, and 4 of 150,000
 after them. Of the last, 720048255 ends as `diverged`, 720072183 as `over_limit` and 720131958 goes round in circles. They haven't been
 traced. The first matters most, since [stale-sink-taken-for-settled](stale-sink-taken-for-settled.md) showed in the same way.
+On `85e6afdd`, 4 of 288,000 failed, also untraced: 743301559 (circles) and 744310146 (a hang) at size 15, and 741809733 (a hang) and
+742803540 (over a minute, perhaps a spin) at size 40.
 
 **Test.** `open_bug_a_run_fails_without_need`, in `crates/sim/tests/waste.rs`, is expected to panic. Its seeds may drift.
