@@ -62,7 +62,9 @@ impl Live {
         let (runtime, incarnation) = (&root.process.runtime().clone(), root.store.incarnation());
         let id = EngineId::from(incarnation - 1) * ENGINES_PER_INCARNATION_MAX;
         let folder = scratch.folder.join(format!("root-{incarnation}"));
-        offshoot_filetree::mark_own(&folder).map_err(cannot(&format!("make `{}`", scratch.folder.display())))?;
+        // The outer mark covers each engine's folder before that has its own.
+        let marked = offshoot_filetree::mark_own(&scratch.folder).and_then(|()| offshoot_filetree::mark_own(&folder));
+        marked.map_err(cannot(&format!("make `{}`", scratch.folder.display())))?;
         root.store.set_secrets(launch.secrets.clone());
         root.store.set_spool_quota(settings.limits.spool_bytes);
         if has_once_command(&program) {

@@ -113,6 +113,15 @@ fn a_glob_that_matches_nothing_fails_unless_it_may() {
 }
 
 #[test]
+fn a_wildcard_packs_no_engines_folder_that_is_yet_to_be_marked() {
+    let folder = Folder::new();
+    folder.write("project/main.c", "");
+    let listing = r#"let made = sh('''cd "$LC_TEST_FOLDER"/project/scratch/offshoot-*; mkdir young''').status
+        if made == 0 { read_files("project/**") | map(f => f.path) | unlines() | stdout() }"#;
+    assert_eq!(folder.start_body(listing, "--scratch project/scratch").succeeds().text(), "main.c\n");
+}
+
+#[test]
 fn a_wildcard_packs_nothing_of_another_runs() {
     let folder = Folder::new();
     folder.write("project/main.c", "");
