@@ -191,7 +191,12 @@ mod full_disk {
                 service.start(&[]);
                 fs::create_dir(data.join("other")).unwrap();
                 let other = |number: usize| data.join(format!("other/{number}"));
-                assert!((0..300).any(|number| fs::write(other(number), "").is_err()));
+                // The service's first look for room borrows inodes, which it may give back after these have run out.
+                eventually("files to have every inode", || {
+                    assert!((0..300).any(|number| fs::write(other(number), "").is_err()));
+                    let named = service.shell("find .offshoot/service -ignore_readdir_race ! -name room");
+                    (named.lines().count() == 300).then_some(())
+                });
                 (0..left).for_each(|number| fs::remove_file(other(number)).unwrap());
                 service.write("p.flow", r#"treatment main() { sh("seq 1000") | stdout() }"#);
                 let id = service.command(&["submit", "p.flow"], 0).0;
