@@ -1,5 +1,6 @@
 //! A service in a folder of its own, and a program that can be held part-way.
 
+use crate::object_storage::seaweed::ports;
 use reqwest::Method;
 use reqwest::blocking::{Client, RequestBuilder};
 use serde_json::{Value, json};
@@ -11,7 +12,6 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
 pub const PATIENCE: Duration = Duration::from_secs(120);
-const PORT_TRIES_MAX: usize = 10;
 
 /// Its first step notes each attempt in `NAME.starts` and waits while `NAME.hold` exists. Its second needs a new
 /// engine after that.
@@ -110,17 +110,12 @@ impl Service {
     }
 
     pub fn start(&mut self, options: &[&str]) {
-        // A restart keeps the port, which is below those that the system gives to outgoing connections.
-        let ports = match self.url.rsplit_once(':') {
-            Some((_, port)) => vec![port.parse().unwrap()],
-            None => (0..PORT_TRIES_MAX).map(|_| fastrand::u16(10_000..20_000)).collect(),
-        };
-        let started = ports.into_iter().find_map(|port| {
-            let log = File::options().append(true).create(true).open(self.path("service.log")).unwrap();
-            let mut command = self.offshoot(&["serve", "--listen", &format!("127.0.0.1:{port}")]);
-            Some(Process::announced(command.args(options).stderr(log))).filter(|(_, url)| !url.is_empty())
-        });
-        let (process, url) = started.unwrap_or_else(|| panic!("{}", self.read("service.log")));
+        // A restart keeps the port.
+        let port = self.url.rsplit_once(':').map_or_else(ports::reserve, |(_, port)| port.parse().unwrap());
+        let log = File::options().append(true).create(true).open(self.path("service.log")).unwrap();
+        let mut command = self.offshoot(&["serve", "--listen", &format!("127.0.0.1:{port}")]);
+        let (process, url) = Process::announced(command.args(options).stderr(log));
+        assert!(!url.is_empty(), "{}", self.read("service.log"));
         (self.process, self.url) = (Some(process), url);
     }
 

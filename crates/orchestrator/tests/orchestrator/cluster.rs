@@ -1,5 +1,8 @@
 //! A real Kubernetes API server on loopback, with the shipped manifests applied, and a stand-in for a kubelet.
 
+#[path = "../../../storage/tests/remote/ports.rs"]
+mod ports;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -13,8 +16,6 @@ pub const PODS: &str = "api/v1/namespaces/offshoot/pods";
 pub const SECRETS: &str = "api/v1/namespaces/offshoot/secrets";
 const ADMIN_TOKEN: &str = "the-administrator";
 const START_TIME_MAX: Duration = Duration::from_secs(120);
-/// Below those of outgoing connections, one of which could take a port before its server has bound it.
-const PORTS: std::ops::Range<u16> = 10_000..20_000;
 
 pub struct Cluster {
     pub admin: Admin,
@@ -71,9 +72,7 @@ impl Cluster {
             std::fs::write(folder.path().join(kind), pem).unwrap();
         }
         std::fs::write(folder.path().join("tokens"), format!("{ADMIN_TOKEN},admin,admin,system:masters\n")).unwrap();
-        let mut free = std::iter::repeat_with(|| std::net::TcpListener::bind(("127.0.0.1", fastrand::u16(PORTS))));
-        let sockets = [(); 3].map(|()| free.find_map(Result::ok).unwrap());
-        let [port, store, peer] = sockets.map(|socket| socket.local_addr().unwrap().port());
+        let [port, store, peer] = [(); 3].map(|()| ports::reserve());
         let [store, peer] = [store, peer].map(|port| format!("http://127.0.0.1:{port}"));
         let serve = |line: &str| {
             let mut words = line.split_whitespace();

@@ -1,8 +1,10 @@
 //! One SeaweedFS server on loopback, shared by the tests that are running.
 
+#[path = "ports.rs"]
+pub mod ports;
+
 use object_store::ObjectStoreExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
-use std::net::TcpListener;
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
@@ -12,8 +14,6 @@ const KEY: &str = "test-key";
 const SECRET: &str = "test-secret";
 const START_TIME_MAX: Duration = Duration::from_secs(120);
 const STARTS_MAX: usize = 3;
-/// Below those of outgoing connections, one of which could take a port before the server has bound it.
-const PORTS: std::ops::Range<u16> = 10_000..20_000;
 
 struct Server {
     process: Child,
@@ -26,7 +26,7 @@ impl Server {
         (0..STARTS_MAX).find_map(|_| Self::try_start()).expect("`weed` keeps exiting")
     }
 
-    /// It exits if another test's server has chosen one of its ports too.
+    /// It exits if another program takes one of its ports first.
     fn try_start() -> Option<Self> {
         let folder = tempfile::tempdir().unwrap();
         let credentials = format!(r#"[{{"accessKey": "{KEY}", "secretKey": "{SECRET}"}}]"#);
@@ -41,9 +41,7 @@ impl Server {
         command.args(["-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"]);
         let flags =
             ["s3", "master", "volume", "filer"].map(|part| [format!("-{part}.port"), format!("-{part}.port.grpc")]);
-        let free = std::iter::repeat_with(|| TcpListener::bind(("127.0.0.1", fastrand::u16(PORTS)))).flatten();
-        let listeners: Vec<_> = free.take(flags.as_flattened().len()).collect();
-        let ports: Vec<_> = listeners.into_iter().map(|listener| listener.local_addr().unwrap().port()).collect();
+        let ports = Vec::from_iter(flags.as_flattened().iter().map(|_| ports::reserve()));
         command.args(flags.as_flattened().iter().zip(&ports).map(|(flag, port)| format!("{flag}={port}")));
         let process = command.stdout(Stdio::null()).spawn().expect("`weed` is on PATH");
         let mut server = Self { process, endpoint: format!("http://127.0.0.1:{}", ports[0]), _folder: folder };

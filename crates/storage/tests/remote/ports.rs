@@ -1,0 +1,18 @@
+//! Ports for servers that bind them late, or again after a restart.
+
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+
+/// Below those of outgoing connections, one of which could take a port before its server has bound it.
+const PORTS: std::ops::Range<u16> = 10_000..20_000;
+
+/// A free TCP port that no other test gets while this process lives. The UDP port of that number is the lock.
+pub fn reserve() -> u16 {
+    let try_one = || {
+        let port = fastrand::u16(PORTS);
+        let lock = UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
+        TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
+        std::mem::forget(lock);
+        Some(port)
+    };
+    PORTS.into_iter().find_map(|_| try_one()).expect("no port is free")
+}
