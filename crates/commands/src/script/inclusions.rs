@@ -3,9 +3,9 @@
 //! The command's words are put in an array. A function hands them to this same program, which prints shell code that
 //! replaces them with words for the wrapped text. They go on its input, since they may hold secrets.
 
-use super::own_name::Naming;
-use super::scan::{Inclusion, OWN_NAME, outline};
-use super::{Edit, Part, Rules, WATCH, has, wrapped};
+use super::own_name;
+use super::scan::Inclusion;
+use super::{Edit, Part, Rules, WATCH, wrapped};
 use offshoot_os::{path_bytes, path_from_bytes};
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
@@ -43,6 +43,7 @@ pub(super) fn hook(rules: Rules) -> Vec<u8> {
     [
         start.as_bytes(),
         settings.as_bytes(),
+        own_name::SETTING.as_bytes(),
         &program,
         end,
         &quoted(WATCH.as_bytes()),
@@ -66,39 +67,29 @@ fn replacement(words: &[&[u8]]) -> Option<Vec<u8>> {
     let refusal = |why: String| [b"echo ", &quoted(why.as_bytes())[..], b" >&2; exit 2"].concat();
     let [signals_jobs, is_lenient] = [SIGNALS_JOBS, LENIENT].map(|name| std::env::var_os(name).is_some());
     let rules = Rules { signals_jobs, is_lenient };
-    let if_changed = |text: &[u8], part: Part<'_>| {
-        Some(wrapped(text, part, rules).unwrap_or_else(refusal)).filter(|new| new != text)
-    };
+    let if_changed =
+        |text: &[u8]| Some(wrapped(text, Part::Included, rules).unwrap_or_else(refusal)).filter(|new| new != text);
     let all_quoted = |words: &[&[u8]]| Vec::from_iter(words.iter().map(|word| quoted(word))).join(&b' ');
     let new_words = match words {
         [b"eval", b"--", parts @ ..] | [b"eval", parts @ ..] => {
-            if_changed(&parts.join(&b' '), Part::Included).map(|new| all_quoted(&[b"eval", &new]))
+            if_changed(&parts.join(&b' ')).map(|new| all_quoted(&[b"eval", &new]))
         }
         [b"trap", b"--", text, signals @ ..] | [b"trap", text, signals @ ..] => {
-            if_changed(text, Part::Included).map(|new| all_quoted(&[&[b"trap", &new[..]], signals].concat()))
+            if_changed(text).map(|new| all_quoted(&[&[b"trap", &new[..]], signals].concat()))
         }
         [_, b"--", name, arguments @ ..] | [_, name, arguments @ ..] => {
             let ((file, text), is_piped) = (sourced(name)?, *name == PIPED);
-            let (mut setting, mut path) = (Vec::new(), String::from("/dev/fd/62"));
-            let new = match if_changed(&text, Part::Included) {
-                new if is_piped => new.unwrap_or(text),
+            let (read, evaluated) = match if_changed(&text) {
+                new if is_piped => (new.unwrap_or(text), Vec::new()),
                 None => return Some(Vec::new()),
-                Some(new) if has(&text, OWN_NAME) == 0 => new,
-                Some(_) => {
-                    // Only a file that is read under its name has that everywhere. The watch makes up for all but substitutions.
-                    let outline = outline(&text).ok().filter(|it| !is_lenient && !it.substitutions.is_empty())?;
-                    let naming = Naming::new(path_bytes(&file));
-                    setting = naming.setting(&quoted(path_bytes(&file)));
-                    if outline.own_names.iter().any(|name| name.subscript_end.is_some()) {
-                        path = naming.alias();
-                    }
-                    if_changed(&text, Part::Sourced(&naming))?
-                }
+                Some(new) if own_name::can_be_given() => own_name::loader(&quoted(path_bytes(&file)), &new),
+                Some(_) if own_name::is_used_in(&text) => return None,
+                Some(new) => (new, Vec::new()),
             };
             // In an array it is neither traced by `set -x` nor exported by `set -a`.
-            let text = [b"_sh_text=(", &all_quoted(&[&[&new[..]], arguments].concat())[..], b"); "].concat();
-            let command = format!(r#"_sh_words=(eval '. {path} "${{_sh_text[@]:1}}" 62<<<"${{_sh_text[0]}}"')"#);
-            return Some([&setting, &text[..], command.as_bytes()].concat());
+            let text = all_quoted(&[&[&read[..], &evaluated], arguments].concat());
+            let command = br#"_sh_words=(eval '. /dev/fd/62 "${_sh_text[@]:2}" 62<<<"${_sh_text[0]}"')"#;
+            return Some([b"_sh_text=(", &text[..], b"); ", command].concat());
         }
         _ => return None,
     };

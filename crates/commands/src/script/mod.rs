@@ -10,11 +10,11 @@ mod scan;
 mod substitutions;
 
 pub use inclusions::script_main;
+pub use own_name::opening_variable;
 pub use substitutions::{Author, READER_NAME, may_leave_note, take_note};
 
 use bytes::Bytes;
 use offshoot_graph::Edition;
-use own_name::Naming;
 use scan::{Outline, Stop};
 use std::ops::Range;
 use substitutions::Role;
@@ -65,12 +65,10 @@ pub fn argv(edition: Edition, author: Author, script: &[u8]) -> Result<Vec<Bytes
 }
 
 #[derive(Clone, Copy)]
-enum Part<'a> {
+enum Part {
     /// It starts with what its wrappers need, and those of any text that it includes.
     Whole(Author),
     Included,
-    /// A file that may ask for its name.
-    Sourced(&'a Naming),
 }
 
 /// A part of the script, a number that orders what meets at one place, and what replaces that part.
@@ -89,7 +87,7 @@ fn has(text: &[u8], word: &str) -> usize {
     text.windows(word.len()).filter(|it| *it == word.as_bytes()).count()
 }
 
-fn wrapped(script: &[u8], part: Part<'_>, rules: Rules) -> Result<Vec<u8>, String> {
+fn wrapped(script: &[u8], part: Part, rules: Rules) -> Result<Vec<u8>, String> {
     let outline = match scan::outline(script) {
         Ok(outline) => outline,
         Err(Stop::Unknown) => Outline { is_partial: true, ..Outline::default() },
@@ -100,8 +98,7 @@ fn wrapped(script: &[u8], part: Part<'_>, rules: Rules) -> Result<Vec<u8>, Strin
             ));
         }
     };
-    let Outline { early_stages, mut inclusions, mut substitutions, tested_sources, own_names, mut is_partial } =
-        outline;
+    let Outline { early_stages, mut inclusions, mut substitutions, tested_sources, mut is_partial } = outline;
     if rules.is_lenient {
         is_partial |= inclusions.iter().any(|it| it.is_piped);
         inclusions.retain(|it| it.is_plain && !it.is_piped);
@@ -129,35 +126,30 @@ fn wrapped(script: &[u8], part: Part<'_>, rules: Rules) -> Result<Vec<u8>, Strin
         };
         replace(end..end, 3, &substitutions::end(role, rules));
     }
-    let mut renamings = match part {
-        Part::Sourced(naming) => Vec::from_iter(own_names.iter().flat_map(|name| naming.edits(name))),
-        _ => Vec::new(),
-    };
-    for inclusion in &inclusions {
-        let moved = renamings.extract_if(.., |(place, ..)| inclusion.prefix.contains(&place.start));
-        edits.extend(inclusions::edits(&edited(script, inclusion.prefix.clone(), moved.collect()), inclusion));
-    }
-    edits.extend(renamings);
+    edits.extend(inclusions.iter().flat_map(|it| inclusions::edits(&script[it.prefix.clone()], it)));
     let mut text = Vec::new();
     if let Part::Whole(author) = part {
         let may_substitute = !substitutions.is_empty() || !inclusions.is_empty();
         text.extend(if may_substitute { author.prelude() } else { String::new() }.bytes());
         text.extend(STRICT_SUBSTITUTIONS.bytes());
-        text.extend(if inclusions.is_empty() { Vec::new() } else { inclusions::hook(rules) });
+        if !inclusions.is_empty() {
+            text.extend(if rules.is_lenient { "" } else { own_name::PRELUDE }.bytes());
+            text.extend(inclusions::hook(rules));
+        }
     }
     text.extend(if is_partial { WATCH } else { "" }.bytes());
-    text.extend(edited(script, 0..script.len(), edits));
+    text.extend(edited(script, edits));
     Ok(text)
 }
 
-fn edited(script: &[u8], part: Range<usize>, mut edits: Vec<Edit>) -> Vec<u8> {
+fn edited(script: &[u8], mut edits: Vec<Edit>) -> Vec<u8> {
     edits.sort_by_key(|(place, order, _)| (place.start, *order));
-    let (mut text, mut copied) = (Vec::new(), part.start);
+    let (mut text, mut copied) = (Vec::new(), 0);
     for (place, _, new) in edits {
         text.extend([&script[copied..place.start], &new].concat());
         copied = place.end;
     }
-    text.extend(&script[copied..part.end]);
+    text.extend(&script[copied..]);
     text
 }
 

@@ -1,48 +1,38 @@
-//! Lets a sourced file find its name in `BASH_SOURCE`, though its wrapped text is read from a descriptor.
+//! Lets a sourced file keep its name in `BASH_SOURCE`, though its wrapped text is read from a descriptor.
 //!
-//! That array can't be assigned to. So each expansion of it is rewritten, to give the name in place of the descriptor's.
+//! Bash protects that array only if it has made it itself. If it has inherited a variable of that name, the script can put
+//! a plain array in its place, which bash keeps up just the same.
 
-use super::Edit;
-use super::scan::{OWN_NAME, OwnName};
+use super::has;
+use bytes::Bytes;
 
-pub struct Naming {
-    /// It holds the file's name.
-    variable: String,
-    hash: u64,
+const NAME: &str = "BASH_SOURCE";
+
+/// It finds out whether that has worked.
+pub(super) const PRELUDE: &str =
+    "_sh_can_name=; if builtin unset -v BASH_SOURCE 2>&-; then BASH_SOURCE=(); _sh_can_name=1; fi; ";
+/// Tells the program that wraps included text.
+pub(super) const SETTING: &str = "_sh_can_name=${_sh_can_name-} ";
+
+/// What the shell that these arguments run should inherit. The file of a `BASH_ENV` would see that before the prelude.
+pub fn opening_variable(argv: &[Bytes], given: &[(String, Bytes)]) -> Option<&'static str> {
+    let has_prelude = argv.last().is_some_and(|text| super::may_leave_note(argv) && has(text, PRELUDE) > 0);
+    (has_prelude && !given.iter().any(|(name, _)| name == "BASH_ENV")).then_some(NAME)
 }
 
-impl Naming {
-    pub fn new(path: &[u8]) -> Self {
-        let hash = offshoot_filetree::path_hash(path);
-        Self { variable: format!("_sh_file_{hash:x}"), hash }
-    }
+pub(super) fn can_be_given() -> bool {
+    std::env::var_os("_sh_can_name").is_some_and(|value| !value.is_empty())
+}
 
-    /// The code that must run before the file.
-    pub fn setting(&self, quoted_path: &[u8]) -> Vec<u8> {
-        [self.variable.as_bytes(), b"=(", quoted_path, b"); "].concat()
-    }
+pub(super) fn is_used_in(text: &[u8]) -> bool {
+    has(text, NAME) > 0
+}
 
-    /// A spelling of the descriptor's path that tells this file's elements from those of other files.
-    pub fn alias(&self) -> String {
-        format!(
-            "/dev/fd/{}62",
-            String::from_iter((0..24).map(|bit| if self.hash >> bit & 1 == 1 { "./" } else { "/" }))
-        )
-    }
-
-    pub fn edits(&self, OwnName { at, start, subscript_end, is_whole }: &OwnName) -> Vec<Edit> {
-        let (name, variable) = (*start..start + OWN_NAME.len(), &self.variable);
-        let Some(end) = *subscript_end else { return vec![(name, 6, variable.clone().into())] };
-        let renaming = format!("/#{}/\"${{{variable}-}}\"", self.alias().replace('/', "\\/"));
-        if *is_whole {
-            return vec![(end + 1..end + 1, 0, renaming.into())];
-        }
-        // An expansion has only one operator. So the subscript puts the renamed element in a fresh place of another
-        // array, and comes to that place. For an element that isn't set it comes to 0, which is never filled.
-        let filling = format!("${{_sh_names[_sh_last=${{_sh_last-1}}+1]=${{{OWN_NAME}[_sh_at]{renaming}}}}}");
-        let rest = format!("))${{{OWN_NAME}[_sh_at]+*${{BASH_SUBSHELL#/\"{filling}\"}}+_sh_last}}");
-        // That array must exist by then, even in another shell that a function was exported to.
-        let making = (*at..*at, 6, "${_sh_names[1]=}".into());
-        vec![making, (name.start..name.end + 1, 6, "_sh_names[0*$((_sh_at=".into()), (end..end, 0, rest.into())]
-    }
+/// The text to source, and what that evaluates from `_sh_text[1]`. A function takes its file's name when it is parsed, so
+/// the name can't be set on the file's own first line. The file starts with the `set -x` and `$?` that it would have had.
+pub(super) fn loader(quoted_path: &[u8], text: &[u8]) -> (Vec<u8>, Vec<u8>) {
+    let rest = br#"; builtin set +x; } 2>&-; eval "${_sh_text[1]}""#;
+    let start = b"{ [[ ${_sh_entry[1]} != *x* ]] || builtin set -x; \
+        ((!_sh_entry)) || (builtin exit $_sh_entry) && ((1)); } 2>&-; ";
+    ([br#"{ _sh_entry=("$?" "$-"); BASH_SOURCE[0]="#, quoted_path, rest].concat(), [start, text].concat())
 }

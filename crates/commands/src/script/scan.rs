@@ -6,8 +6,6 @@ use std::ops::Range;
 /// The scanner recurses. No script that a person wrote comes near this.
 const DEPTH_MAX: usize = 100;
 
-pub const OWN_NAME: &str = "BASH_SOURCE";
-
 #[derive(Default)]
 pub struct Outline {
     /// Each stage of a pipeline but its last. They may nest.
@@ -17,7 +15,6 @@ pub struct Outline {
     pub substitutions: Vec<Range<usize>>,
     /// Where those start that a command sources whose status is tested.
     pub tested_sources: Vec<usize>,
-    pub own_names: Vec<OwnName>,
     /// Whether it may run pipelines that none of those leads to.
     pub is_partial: bool,
 }
@@ -37,18 +34,6 @@ pub struct Stage {
     pub joins_stderr: bool,
     /// Its pipeline is followed by `&`.
     pub is_job: bool,
-}
-
-/// An expansion that may give the name of the file that it stands in.
-#[derive(PartialEq)]
-pub struct OwnName {
-    /// Where its `$` is, and where [`OWN_NAME`] starts.
-    pub at: usize,
-    pub start: usize,
-    /// Where its `]` is, unless it is of element 0.
-    pub subscript_end: Option<usize>,
-    /// No operator follows that.
-    pub is_whole: bool,
 }
 
 /// An `eval`, `source` or `trap`.
@@ -189,7 +174,6 @@ impl<'t> Scanner<'t> {
             self.outline.early_stages.retain(|stage| stage.text.start < start);
             self.outline.inclusions.retain(|inclusion| inclusion.prefix.start < start);
             self.outline.substitutions.retain(|inside| inside.start < start);
-            self.outline.own_names.retain(|name| name.start < start);
             self.outline.is_partial = true;
         }
         (self.text, self.awaited, self.at) = (whole, awaited, end);
@@ -309,12 +293,6 @@ impl<'t> Scanner<'t> {
         };
         if !may_hold_code {
             return Ok(());
-        } else if name == "eval" {
-            // It will expand these however they are quoted.
-            let named = (prefix.end..prefix.end + words.len()).filter_map(|at| own_name(self.text, at));
-            let known = &self.outline.own_names;
-            let quoted = Vec::from_iter(named.filter(|it| it.subscript_end.is_none() && !known.contains(it)));
-            self.outline.own_names.extend(quoted);
         }
         let is_sole_argument =
             |inside: &Range<usize>| inside.start == arguments + 2 && words_end == Some(inside.end + 1);
@@ -553,7 +531,6 @@ impl<'t> Scanner<'t> {
 
     /// One byte, escape, quotation or expansion.
     fn unit(&mut self, quoted: bool) -> Scanned {
-        self.outline.own_names.extend(own_name(self.text, self.at));
         let (length, scan): (usize, fn(&mut Self) -> Scanned) = match self.rest() {
             [] => return Err(Stop::Unknown),
             [b'\\', _, ..] | [b'$', b'$', ..] => (2, |_| Ok(())),
@@ -606,22 +583,4 @@ impl<'t> Scanner<'t> {
 fn is_assigned_index(text: &[u8]) -> bool {
     let end = text.iter().position(|byte| b"[]\n".contains(byte)).unwrap_or(text.len());
     text[end..].starts_with(b"]=") || text[end..].starts_with(b"]+=")
-}
-
-fn own_name(text: &[u8], at: usize) -> Option<OwnName> {
-    let rest = text.get(at..)?.strip_prefix(b"$")?;
-    let opening = ["{#", "{", ""].into_iter().find(|opening| rest.starts_with(opening.as_bytes()))?;
-    let (start, after) = (at + 1 + opening.len(), rest[opening.len()..].strip_prefix(OWN_NAME.as_bytes())?);
-    if opening.is_empty() || !after.starts_with(b"[") || after.starts_with(b"[0]") {
-        let name = OwnName { at, start, subscript_end: None, is_whole: false };
-        return (!after.first().copied().is_some_and(is_in_name)).then_some(name);
-    }
-    let mut open = 0;
-    let length = after.iter().take_while(|&&byte| byte != b'\n').position(|&byte| {
-        open += i32::from(byte == b'[') - i32::from(byte == b']');
-        open == 0
-    })?;
-    let is_whole = opening == "{" && after[length..].starts_with(b"]}");
-    let name = OwnName { at, start, subscript_end: Some(start + OWN_NAME.len() + length), is_whole };
-    (is_whole || !matches!(after[..length], [b'[', b'@' | b'*'])).then_some(name)
 }

@@ -45,7 +45,8 @@ pub(super) fn end(role: Role, rules: Rules) -> Vec<&'static str> {
         forgiven,
         "; }; then builtin exit $_sh_status; fi; ",
     ];
-    let tell = "case ${_sh_note:+noted}$(builtin trap - ERR; builtin false; builtin echo lax) in noted) \
+    // Bash 4.4 ends a substitution at the first `)` that has no partner.
+    let tell = "case ${_sh_note:+noted}$(builtin trap - ERR; builtin false; builtin echo lax) in (noted) \
         builtin echo $_sh_status >> \"$_sh_note\"; builtin kill -URG $$;; esac; builtin exit $_sh_status; } 2>&-; } ";
     let naming = ["builtin printf ", READER_NAME, " 2>/dev/null >| /proc/self/comm || :; "];
     match role {

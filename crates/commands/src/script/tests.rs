@@ -179,3 +179,11 @@ fn any_text_is_scanned_to_its_end() {
         assert!(argv(opener.repeat(50_000).as_bytes()).is_ok());
     }
 }
+
+/// Bash 4.4 finds the end of a substitution by counting them.
+#[test]
+fn the_parentheses_of_wrappers_are_balanced() {
+    let text = argv(b"cat <(:) >(:)").unwrap().pop().unwrap();
+    let substitutions = &text[text.windows(4).position(|it| it == b"cat ").unwrap()..];
+    assert_eq!(super::has(substitutions, "("), super::has(substitutions, ")"));
+}

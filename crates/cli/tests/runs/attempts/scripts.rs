@@ -196,3 +196,41 @@ fn a_tested_source_fails_if_what_makes_its_text_does() {
         assert_eq!(run(script, "", "succeeded").text(), printed, "{script}");
     }
 }
+
+#[test]
+fn a_wrapped_file_has_its_name_everywhere() {
+    let script = "exec 2>&1; echo 'who() { echo ${BASH_SOURCE[@]} ${FUNCNAME[@]} ${BASH_LINENO[@]}; caller 0; }' > util
+. ./util; f() { :; }; false || . ./lib word || echo status $?; f; echo ${#BASH_SOURCE[@]}; env | grep -c ^BASH_SOURCE || :";
+    for library in [
+        "echo $? $1; : | cat; who",
+        "f() { who | cat; }",
+        "#!/bin/bash\nf() {\ncat <(who)\n}\nwho; return 3",
+        ": | cat; trap 'echo $BASH_SOURCE' USR1; kill -USR1 $$; name=BASH_SOURCE; echo ${!name} ${BASH_SOURCE[@]##*/}",
+        ": | cat\nno-such-program",
+        ": | cat; echo 'who | cat' > inner; . \"${BASH_SOURCE%/*}/inner\"; who",
+    ] {
+        let folder = Folder::new();
+        folder.write("in/lib", format!("{library}\n"));
+        let ours = folder.start_body(&format!("sh('''{script}''', files: read_files(\"in/*\")) | stdout()"), "");
+        let ours = ours.succeeds();
+        let plain = folder.command("bash").args(["-ec", script]).current_dir(folder.path("in")).output().unwrap();
+        assert_eq!(ours.text(), str::from_utf8(&plain.stdout).unwrap(), "{library}");
+    }
+    let traced = run("exec 2>&1; PS4='+${BASH_SOURCE-}:$LINENO '; set -x; . ./lib", "\n: here; : | cat", "succeeded");
+    assert!(traced.text().contains("+./lib:2 : here\n"), "{}", traced.text());
+}
+
+#[test]
+fn what_a_file_sources_from_its_own_folder_is_strict() {
+    let outer = r#"echo '. "$(dirname "${BASH_SOURCE[0]}")/lib"' > outer; . ./outer"#;
+    assert_eq!(run(outer, UNPACK, "failed").outcome["exit_code"], 3);
+    assert_eq!(run(outer, SEARCH, "succeeded").text(), "found\n");
+}
+
+#[test]
+fn files_have_their_names_beside_a_start_up_file() {
+    let folder = Folder::new();
+    folder.write("in/lib", "echo $BASH_SOURCE | cat");
+    let body = r#"sh('''. ./lib''', files: read_files("in/*"), env: { BASH_ENV: "./lib" }) | stdout()"#;
+    assert_eq!(folder.start_body(body, "").succeeds().text(), "./lib\n./lib\n");
+}
