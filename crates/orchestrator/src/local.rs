@@ -27,7 +27,8 @@ impl Local {
         let (sender, reports) = tokio::sync::mpsc::unbounded_channel();
         let processes = Processes::new(options.engine_command.clone(), options.scratch.clone(), None, sender)?;
         let server = Server::new(Scheduler::new(&options, LocalBackend(processes)), true);
-        let gate = Gate { token: token.clone(), tls: None, hosts: None, desk: None, opened: std::time::Instant::now() };
+        let gate =
+            Gate { token: token.clone(), tls: None, hosts: None, desk: None, opened: Some(std::time::Instant::now()) };
         let server = runtime.spawn(server.run(listener, reports, gate));
         Ok(Self { url, token, server })
     }

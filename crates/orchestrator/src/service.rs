@@ -61,6 +61,9 @@ pub struct ServiceOptions {
     /// What all but /health then need as a bearer token. Only a loopback address can do without one
     #[arg(skip)]
     pub monitor_token: Option<String>,
+    /// It serves only the roots of one run service, so any of another version was started before an upgrade
+    #[arg(skip)]
+    pub is_embedded: bool,
     /// With `hosts`: hosts are started on demand, so a need that none so far could meet waits for the run's deadline
     #[arg(long)]
     pub autoscaled: bool,
@@ -122,7 +125,8 @@ impl Service {
         let mut service =
             Self { address: listener.local_addr()?, public_key, usage: usage.subscribe(), tasks: JoinSet::new() };
         let (sender, reports) = tokio::sync::mpsc::unbounded_channel();
-        let mut gate = Gate { tls, token, hosts: None, desk: Some(desk.clone()), opened: std::time::Instant::now() };
+        let opened = (!options.is_embedded).then(std::time::Instant::now);
+        let mut gate = Gate { tls, token, hosts: None, desk: Some(desk.clone()), opened };
         let backend: Box<dyn Backend + Send> = match options.backend {
             BackendKind::Hosts => {
                 Box::new(gate.hosts.insert((Hosts::new(sender, options.autoscaled), host_token)).0.clone())

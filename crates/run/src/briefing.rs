@@ -18,6 +18,8 @@ pub struct Briefing {
     pub edition: Option<Edition>,
     /// A new run was accepted before the service's data was copied, so it may have begun in the original.
     pub may_have_begun: bool,
+    /// Unless it may have, this is to go once its state is made, so that a restore of the queue shows.
+    pub queue_seal: Option<PathBuf>,
     pub secrets: secrets::Sent,
     /// The run is to end like this, and only its `finally` is to run.
     pub ended: Option<Outcome>,

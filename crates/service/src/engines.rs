@@ -35,6 +35,7 @@ impl Engines {
             listen: (Ipv4Addr::LOCALHOST, choose_port(&options.data.join("orchestrator.port"))?).into(),
             common: options.local.clone(),
             stock: options.stock.clone(),
+            is_embedded: true,
             ..ServiceOptions::from_arg_matches(&defaults).expect("every option has a default")
         };
         let embedded = Service::start(settings, token.clone(), token).await;

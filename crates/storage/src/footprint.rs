@@ -40,7 +40,7 @@ pub type Read = Option<u32>;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Written {
-    owner: u64,
+    pub owner: u64,
     /// Hashes of the file's inode, and of its size and time, for file systems that have no labels.
     file: u16,
     version: u16,

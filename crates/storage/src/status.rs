@@ -1,14 +1,15 @@
 //! What a run has saved, read from its state folder.
 
-use crate::error::Error;
+use crate::error::{Context, Error};
 use crate::journal::{self, Entry, OpenSink};
+use crate::prefix::{Checkpoints, Prefix};
 use crate::remote::Mirror;
 use crate::sinks::{Kind, SinkState, labelled_parts, printed_part};
 use crate::staging::Label;
 use offshoot_graph::Location;
-use offshoot_os::{path_bytes, path_from_bytes};
+use offshoot_os::{path_bytes, path_from_bytes, read_at};
 use std::collections::{BTreeSet, HashMap};
-use std::fs::Metadata;
+use std::fs::{File, Metadata};
 use std::path::{Path, PathBuf};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,21 +70,38 @@ pub fn written_paths(dir: &Path) -> Result<Vec<PathBuf>, Error> {
 /// may have written it, or this folder may have come from a backup.
 pub fn lacking(dir: &Path) -> Result<impl Fn(&Path, &Path) -> bool + use<>, Error> {
     let copy = Location::is_object(path_bytes(dir)).then(|| Mirror::peek(dir, false)).transpose()?.flatten();
-    let mut files = HashMap::new();
-    let note = |entry: &Entry| {
-        if let Entry::Written(paths) = entry {
-            files.extend(paths.iter());
-        }
+    let (mut files, mut appended) = (HashMap::new(), HashMap::new());
+    // An `append` notes its file while that is empty. What it holds counts only once it is finished.
+    let content = |state: &SinkState| {
+        let content = if state.complete { state.received } else { Prefix::default() };
+        (state.kind == Kind::Append).then_some((state.id, content))
     };
-    let run_id = copy.map(|copy| journal::read(copy.path(), note)).transpose()?.map(|(header, _)| header.run_id);
+    let note = |entry: &Entry| match entry {
+        Entry::Written(paths) => files.extend(paths.iter()),
+        Entry::Settled(state) => appended.extend(content(state)),
+        _ => {}
+    };
+    let run_id = copy.map(|copy| journal::read(copy.path(), note)).transpose()?.map(|(header, summary)| {
+        appended.extend(summary.sinks.values().filter_map(|sink| content(&sink.published)));
+        header.run_id
+    });
     Ok(move |path: &Path, here: &Path| {
         let Some((run_id, written)) = run_id.zip(files.get(path)) else { return false };
         // A backup may keep a file's label or its exact time, and a file system may have no labels.
-        let is_whole = |file: Metadata| {
-            !file.is_file() || written.is_version(&file) || matches!(Label::read(run_id, here), Ok(Some(_)))
+        let has_label = || matches!(Label::read(run_id, here), Ok(Some(_)));
+        let is_whole = |file: Metadata| match appended.get(&written.owner) {
+            _ if !file.is_file() => true,
+            Some(content) => file.len() >= content.len && (has_label() || starts_with(here, *content)),
+            None => written.is_version(&file) || has_label(),
         };
         !here.symlink_metadata().is_ok_and(is_whole)
     })
+}
+
+fn starts_with(path: &Path, wanted: Prefix) -> bool {
+    let Ok(file) = File::open(path) else { return false };
+    let read = |offset, length| read_at(&file, offset, length).cant("read", path);
+    Checkpoints::default().holds(wanted, read).unwrap_or(false)
 }
 
 /// How many bytes the run's `stdout()` has had acknowledged.

@@ -1,15 +1,16 @@
 #!/bin/bash
-# A backup that is copied over the folder itself repeats a `once` command if the run had no seal in it: it was still queued at a service, or an earlier release had left it.
+# A backup that is copied over the folder itself repeats a `once` command if an earlier release had left the run, and so no seal.
 . "$(dirname "$0")/../lib.sh"
-echo 0123456789abcdef0123 > token; chmod 600 token; export OFFSHOOT_SERVICE_TOKEN=$(cat token)
-serve() { bg "$OFFSHOOT" serve --data data --token-file "$W/token" "$@" >> log 2>&1; until_ "curl -s http://127.0.0.1:7410/"; }
-ended() { until_ "curl -s -H 'Authorization: Bearer $OFFSHOOT_SERVICE_TOKEN' http://127.0.0.1:7410/v1/runs/$id | jq -e .finished_at"; kill $LAST; wait $LAST; }
+OLD=${OFFSHOOT_7C2986B:-$here/../../target/released-7c2986b/target/debug/offshoot}; [ -x "$OLD" ] || exit 99
 cat > p.flow <<'F'
-treatment main(d: String) { sh('''echo >> "$D/deployed"''', env: { D: d }, once: true) }
+treatment main(d: String) {
+    sh('''echo >> "$D/deployed"''', env: { D: d }, once: true, after: [sh('''test -e "$D/go"''', env: { D: d })])
+}
 F
 attempt() { # the command that restores
-    cd "$(mktemp -d -p "$W")"; serve --concurrency 0; id=$("$OFFSHOOT" submit ../p.flow d="$PWD") || exit 99; kill $LAST; wait $LAST
-    cp -a data backup; serve; ended; eval "$1"; serve; ended; times=$(wc -l < deployed)
+    cd "$(mktemp -d -p "$W")"; "$OLD" run -q ../p.flow d="$PWD" --state state --lease 1s 2> said && exit 99
+    cp -a state backup; touch go; timeout 60 "$OFFSHOOT" resume -q state || exit 99
+    sleep 2; eval "$1"; timeout 60 "$OFFSHOOT" resume -q state 2> said; times=$(wc -l < deployed)
 }
-attempt 'rm -r data; cp -a backup data'; [ $times = 1 ] || exit 99
-attempt 'rm -rf data/runs/* data/queue.db?*; cp -a backup/. data'; echo "expected 1 deployment; got $times"; [ $times = 1 ]
+attempt 'rm -r state; cp -a backup state'; [ $times = 1 ] || exit 99
+attempt 'cp -a backup/. state'; echo "expected 1 deployment; got $times"; [ $times = 1 ]

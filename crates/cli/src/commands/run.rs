@@ -82,6 +82,8 @@ fn start(prepared: Prepared, state: &Path, is_temporary: bool, treatments: Treat
     }
     if prepared.briefing.as_ref().is_some_and(|briefing| briefing.may_have_begun) {
         root.store().note_copy().map_err(|fault| Error::invalid(offshoot_storage::Error::from(fault).to_string()))?;
+    } else if let Some(seal) = prepared.briefing.as_ref().and_then(|briefing| briefing.queue_seal.as_ref()) {
+        _ = fs::remove_file(seal).and_then(|()| seal.parent().map_or(Ok(()), offshoot_os::sync_dir));
     }
     // It keeps the runs' records out of the project's commits.
     let ignore_file = (is_temporary && new_folders > 1).then(|| Path::new(folder::RUNS).join(".gitignore"));

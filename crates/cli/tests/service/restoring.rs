@@ -1,7 +1,8 @@
 //! Runs that carry on after their service's data was restored, or after a turn at another service.
 
 use crate::object_storage::seaweed;
-use crate::support::{CLEANING, Service, assert_contains};
+use crate::support::{CLEANING, Service, assert_contains, eventually};
+use std::io::{BufRead, BufReader, Write};
 
 fn id_in(said: &str) -> &str {
     said.split_once("following run ").unwrap().1.split_whitespace().next().unwrap()
@@ -34,14 +35,21 @@ fn a_run_that_has_read_its_upload_is_resumed_after_a_restore() {
 
 #[test]
 fn a_run_that_is_queued_in_a_backup_does_not_repeat_its_once_command() {
+    once_command_is_not_repeated_after("rm -r .offshoot; cp -a backup .offshoot");
+}
+
+#[test]
+fn a_backup_that_is_copied_over_the_data_folder_does_not_repeat_a_queued_once_command() {
+    once_command_is_not_repeated_after("(cd .offshoot/service; rm -rf runs/* queue.db?*); cp -a backup/. .offshoot");
+}
+
+fn once_command_is_not_repeated_after(restore: &str) {
     let mut service = Service::new(&["--concurrency", "0"]);
     service
         .write("main.flow", r#"treatment main(to: String) { sh('''echo >> "$TO"''', env: { TO: to }, once: true) }"#);
     let submit = ["submit", "main.flow", &format!("to={}", service.path("deployed").display())];
     let id = service.command(&submit, 0).0.trim().to_owned();
-    for (script, status) in
-        [("cp -a .offshoot backup", "succeeded"), ("rm -r .offshoot; cp -a backup .offshoot", "failed")]
-    {
+    for (script, status) in [("cp -a .offshoot backup", "succeeded"), (restore, "failed")] {
         service.kill();
         service.shell(script);
         service.start(&[]);
@@ -68,7 +76,7 @@ fn stdout_has_no_gap_when_a_run_comes_back_from_another_service() {
             for line in lines {
                 first.write(line, "");
                 let printed = || service.text(&format!("/v1/runs/{id}/stdout"));
-                crate::support::eventually("the line", || printed().ends_with(&format!("{line}\n")).then_some(()));
+                eventually("the line", || printed().ends_with(&format!("{line}\n")).then_some(()));
             }
             service.order(&id, "cancel", 200);
             service.expect(&id, "cancelled");
@@ -255,6 +263,7 @@ fn a_restored_folder_that_lacks_what_its_run_went_on_to_give_says_so() {
                 "`dist/",
             ),
             ("built | stdout()", "--wait", "`stdout`"),
+            (r#"concat(bytes("x"), built) | append("log")"#, "--download=got", "`log`"),
         ];
         for (number, (sink, way, lacking)) in cases.into_iter().enumerate() {
             let state = format!("--state=s3://test/restored-{number}");
@@ -266,6 +275,11 @@ fn a_restored_folder_that_lacks_what_its_run_went_on_to_give_says_so() {
             let words = ["submit", "p.flow", &gate, "--upload=dist", "--key=k", "--lease=2s", way];
             service.command(&words[..6], 0);
             service.await_starts("a", 1);
+            if sink.contains("append") {
+                eventually("the file", || {
+                    (!service.shell("ls .offshoot/service/runs/*/work/log || true").is_empty()).then_some(())
+                });
+            }
             service.kill();
             service.shell("cp -a .offshoot/service backup");
             service.start(&[&state]);
@@ -279,4 +293,38 @@ fn a_restored_folder_that_lacks_what_its_run_went_on_to_give_says_so() {
             assert_contains(&said, "backup");
         }
     });
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn an_appended_file_without_a_label_is_downloaded_if_its_content_is_right() {
+    seaweed::with_bucket(|| {
+        let service = Service::new(&["--state=s3://test/unlabelled"]);
+        service.write("p.flow", r#"treatment main() { sh("echo new") | append("log") }"#);
+        let words = ["submit", "p.flow", "--key=k", "--download=got"];
+        let log = service.run_path(id_in(&service.command(&words, 0).1), "work/log");
+        let replace_with = |content: &str| {
+            std::fs::remove_file(&log).unwrap();
+            std::fs::write(&log, content).unwrap();
+        };
+        service.shell("rm -r got");
+        replace_with("old\n");
+        assert_contains(service.command(&words, 1).1, "`log` isn't here as the run wrote it");
+        replace_with("new\n");
+        service.command(&words, 0);
+        assert_eq!(service.read("got/log"), "new\n");
+    });
+}
+
+#[test]
+fn a_root_of_an_earlier_release_that_starts_after_the_upgrade_is_only_put_off() {
+    let service = Service::new(&[]);
+    let [port, token] = ["port", "token"].map(|name| service.read(&format!(".offshoot/service/orchestrator.{name}")));
+    let mut socket = std::net::TcpStream::connect(format!("127.0.0.1:{}", port.trim())).unwrap();
+    let hello = serde_json::json!({
+        "type": "hello", "version": "0.1.0", "token": token.trim(), "session": "0123456789abcdef", "run": "old",
+        "age_ms": 0, "grace_ms": 0, "bootstrap": "", "engines": [],
+    });
+    socket.write_all(format!("{hello}\n").as_bytes()).unwrap();
+    assert_contains(BufReader::new(socket).lines().next().unwrap().unwrap(), r#""type":"welcome""#);
 }

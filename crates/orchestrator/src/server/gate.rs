@@ -28,7 +28,8 @@ pub(crate) struct Gate {
     /// Where hosts join, and the token that they give.
     pub hosts: Option<(Hosts, String)>,
     pub desk: Option<Desk>,
-    pub opened: Instant,
+    /// `None` if every run of another version has begun before then.
+    pub opened: Option<Instant>,
 }
 
 enum Visitor<'a> {
@@ -105,7 +106,8 @@ impl Gate {
             let reason = format!("the {who} is Offshoot {version}, but the orchestrator is Offshoot {VERSION}");
             // One that claims engines has been welcomed before, and so doesn't take a denial as final.
             let Ok(Hello { session, engines, age_ms, .. }) = parse(line) else { return deny(&reason) };
-            let is_stranded = engines.is_empty() && u128::from(age_ms) > self.opened.elapsed().as_millis();
+            let is_older = self.opened.is_none_or(|opened| u128::from(age_ms) > opened.elapsed().as_millis());
+            let is_stranded = engines.is_empty() && is_older;
             return Ok(if is_stranded { Visitor::Stranded(reason) } else { Visitor::Outdated(session, reason) });
         }
         if let Some((machine, _)) = blank {

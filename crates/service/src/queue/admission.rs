@@ -3,7 +3,7 @@
 use super::Queue;
 use crate::model::Submission;
 use crate::{Error, Result, ServeOptions};
-use offshoot_graph::{Edition, Program};
+use offshoot_graph::{CommandOption, Edition, Op, Program};
 use offshoot_treatment::Registry;
 use std::io;
 use std::path::{Component, Path};
@@ -14,13 +14,20 @@ const FILE_NAME_BYTES_MAX: usize = 255;
 /// Parameters end up in commands' arguments and variables, for each of which Linux allows 128 KiB.
 const WORDS_BYTES_MAX: usize = 100 << 10;
 
-pub fn check(submission: &Submission, queue: &Queue) -> Result {
+pub fn check(submission: &Submission, queue: &Queue) -> Result<Program> {
     check_names(submission).map_err(Error::Invalid)?;
     check_words(submission, &queue.options)?;
     queue.uploads.check(&submission.upload, queue.options.upload_max)?;
     let program = compile(submission, Edition::LATEST, &queue.registry)?;
     let arguments = offshoot_lang::bind_arguments(&program, &submission.arguments()).map_err(Error::Invalid)?;
-    Ok(offshoot_run::secrets::check(&program, &arguments, &submission.secrets)?)
+    offshoot_run::secrets::check(&program, &arguments, &submission.secrets)?;
+    Ok(program)
+}
+
+/// Whether it has a `once` or `live` command.
+pub fn has_effects(program: &Program) -> bool {
+    let mut ops = program.graphs.iter().flat_map(|graph| &graph.nodes).map(|node| &node.op);
+    ops.any(|op| matches!(op, Op::Command(it) if it.has(CommandOption::Once) || it.has(CommandOption::Live)))
 }
 
 fn check_names(Submission { program, files, directory, name, upload, .. }: &Submission) -> Result<(), String> {

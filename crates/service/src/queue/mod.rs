@@ -6,6 +6,7 @@ mod retention;
 mod room;
 mod root;
 mod rows;
+mod seal;
 mod shares;
 mod succession;
 mod supervisor;
@@ -138,15 +139,24 @@ impl Queue {
             return Ok((self.located(row).run, false));
         }
         let queue = self.clone();
-        blocking(move || match request {
-            Request::Submit(submission) => admission::check(&submission, &queue),
+        let has_effects = blocking(move || match request {
+            Request::Submit(submission) => Ok(admission::has_effects(&admission::check(&submission, &queue)?)),
             Request::TakeOver(TakeOver { state }) => {
-                holds_run(&state)?.then_some(()).ok_or(Error::Invalid(format!("`{state}` holds no run")))
+                holds_run(&state)?.then_some(false).ok_or(Error::Invalid(format!("`{state}` holds no run")))
             }
         })
         .await?;
         let (id, queued_max) = (new.id.clone(), self.options.queue);
-        let (row, is_new) = self.change(&id, move |db, _| rows::insert(db, new, queued_max)).await?;
+        // The store knows whether a run with its state there has begun.
+        let seal = (has_effects && new.state_url.is_none()).then(|| seal::path(&self.options.data, &id));
+        let insert = move |db: &Connection, _: &str| {
+            let (row, is_new) = rows::insert(db, new, queued_max)?;
+            if let Some(seal) = seal.filter(|_| is_new) {
+                seal::make(&seal).map_err(Error::cannot_write("seal the run"))?;
+            }
+            Ok((row, is_new))
+        };
+        let (row, is_new) = self.change(&id, insert).await?;
         self.metrics.accepted.inc_by(is_new.into());
         Ok((self.located(row).run, is_new))
     }

@@ -1,6 +1,6 @@
 //! Removes runs that ended long ago.
 
-use super::{Queue, rows};
+use super::{Queue, rows, seal};
 use crate::{Error, Result, blocking, now};
 use offshoot_run::turn::Turn;
 use std::sync::Arc;
@@ -37,8 +37,9 @@ async fn expire_some(queue: &Arc<Queue>) -> Result<usize> {
         Err(_) => expire(1).await?,
     };
     for (id, _) in &expired {
-        let folder = queue.folder(id);
+        let (folder, seal) = (queue.folder(id), seal::path(&queue.options.data, id));
         let remove = move || {
+            _ = std::fs::remove_file(seal);
             let discarded = offshoot_storage::discard_staging(&folder.local_state).map_err(std::io::Error::other);
             Ok(offshoot_filetree::remove_tree(&folder.path).and(discarded))
         };

@@ -1,7 +1,7 @@
 //! A run's root process: starting it, finding it again, and waiting for its end.
 
 use super::rows::Row;
-use super::{Queue, succession};
+use super::{Queue, seal, succession};
 use crate::changes::{FileListener, FileWatcher, file_change};
 use crate::folder::RunFolder;
 use crate::model::Submission;
@@ -102,7 +102,11 @@ impl Root {
                     .arg(state)
                     .args(submission.given_options()?.words());
                 (briefing.arguments, briefing.edition) = (submission.arguments(), Some(row.edition));
-                briefing.may_have_begun = briefing.turn.is_none() && is_copied_since(queue, run.submitted_at);
+                let seal = seal::path(&queue.options.data, &run.id);
+                briefing.may_have_begun = briefing.turn.is_none()
+                    && (is_copied_since(queue, run.submitted_at)
+                        || run.submitted_at < queue.opened_at && seal::is_a_copy(&seal));
+                briefing.queue_seal = seal.exists().then_some(seal);
                 add_service_options(&mut command, queue, row, &folder).arg(program)
             }
             _ => {

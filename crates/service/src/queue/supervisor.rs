@@ -2,12 +2,12 @@
 
 use super::root::{Errand, Root, replace_if_stranded};
 use super::rows::{self, Row};
-use super::{Queue, RETRY_PAUSE, compile, persist, succession};
+use super::{Queue, RETRY_PAUSE, admission, compile, persist, succession};
 use crate::changes::Listener;
 use crate::folder::RunFolder;
 use crate::{Error, Result, blocking, now};
 use offshoot_core::{Outcome, Request, Status};
-use offshoot_graph::{CommandOption, Edition, Op};
+use offshoot_graph::Edition;
 use offshoot_run::residence::has_begun;
 use offshoot_run::turn::TAKEN_OVER;
 use offshoot_run::{Cause, Ending};
@@ -233,10 +233,7 @@ impl Supervisor {
         let (queue, edition) = (self.queue.clone(), self.row.edition);
         let Some(submission) = persist(|| queue.submission(&self.row.run.id)).await else { return true };
         let Ok(program) = blocking(move || compile(&submission, edition, &queue.registry)).await else { return true };
-        let mut nodes = program.graphs.iter().flat_map(|graph| &graph.nodes);
-        nodes.any(
-            |node| matches!(&node.op, Op::Command(it) if it.has(CommandOption::Once) || it.has(CommandOption::Live)),
-        )
+        admission::has_effects(&program)
     }
 
     async fn start(&mut self) -> Result<String> {
