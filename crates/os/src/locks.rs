@@ -14,6 +14,11 @@ mod system {
     /// A byte that no other program locks by itself.
     const OWN_BYTE: libc::off_t = libc::off_t::MAX - 0x0ff5;
 
+    /// They lie apart, since the system merges locks that touch.
+    fn byte_of(key: u32) -> libc::off_t {
+        OWN_BYTE - 2 * libc::off_t::from(key)
+    }
+
     pub fn try_lock_advisory(file: &File) -> Result<(), TryLockError> {
         file.try_lock()
     }
@@ -22,27 +27,27 @@ mod system {
         file.unlock()
     }
 
-    /// For a file that other programs may lock too. It gives `WouldBlock` only for another lock of this kind.
-    pub fn try_lock_apart(file: &File) -> Result<(), TryLockError> {
+    /// For a file that other programs may lock too. It gives `WouldBlock` only for another lock of this kind and key.
+    pub fn try_lock_apart(file: &File, key: u32) -> Result<(), TryLockError> {
         loop {
-            let error = match on_own_byte(file, libc::F_OFD_SETLK, libc::F_WRLCK as _) {
+            let error = match on_own_byte(file, key, libc::F_OFD_SETLK, libc::F_WRLCK as _) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => error,
                 locked => return locked.map(drop).map_err(TryLockError::Error),
             };
-            match on_own_byte(file, libc::F_OFD_GETLK, libc::F_WRLCK as _).map_err(TryLockError::Error)? {
+            match on_own_byte(file, key, libc::F_OFD_GETLK, libc::F_WRLCK as _).map_err(TryLockError::Error)? {
                 holder if holder.l_type == libc::F_UNLCK as libc::c_short => {}
-                holder if holder.l_start == OWN_BYTE => return Err(TryLockError::WouldBlock),
+                holder if holder.l_start == byte_of(key) => return Err(TryLockError::WouldBlock),
                 _ => return Err(TryLockError::Error(error)),
             }
         }
     }
 
-    pub fn unlock_apart(file: &File) -> io::Result<()> {
-        on_own_byte(file, libc::F_OFD_SETLK, libc::F_UNLCK as _).map(drop)
+    pub fn unlock_apart(file: &File, key: u32) -> io::Result<()> {
+        on_own_byte(file, key, libc::F_OFD_SETLK, libc::F_UNLCK as _).map(drop)
     }
 
-    fn on_own_byte(file: &File, command: libc::c_int, l_type: libc::c_short) -> io::Result<libc::flock> {
-        let mut lock = libc::flock { l_type, l_whence: libc::SEEK_SET as _, l_start: OWN_BYTE, l_len: 1, l_pid: 0 };
+    fn on_own_byte(file: &File, key: u32, command: libc::c_int, l_type: libc::c_short) -> io::Result<libc::flock> {
+        let mut lock = libc::flock { l_type, l_whence: libc::SEEK_SET as _, l_start: byte_of(key), l_len: 1, l_pid: 0 };
         // SAFETY: the descriptor is open, and these commands take a pointer to one such structure.
         let outcome = unsafe { libc::fcntl(file.as_raw_fd(), command, &raw mut lock) };
         if outcome == -1 { Err(io::Error::last_os_error()) } else { Ok(lock) }
@@ -57,13 +62,19 @@ mod system {
     use windows_sys::Win32::Foundation::ERROR_LOCK_VIOLATION;
     use windows_sys::Win32::Storage::FileSystem::{LockFile, UnlockFile};
 
-    pub use self::{try_lock_advisory as try_lock_apart, unlock_advisory as unlock_apart};
-
     const OFFSET_HIGH_HALF: u32 = 1 << 30;
 
     pub fn try_lock_advisory(file: &File) -> Result<(), TryLockError> {
+        try_lock_apart(file, 0)
+    }
+
+    pub fn unlock_advisory(file: &File) -> io::Result<()> {
+        unlock_apart(file, 0)
+    }
+
+    pub fn try_lock_apart(file: &File, key: u32) -> Result<(), TryLockError> {
         // SAFETY: the handle is open, and the call touches no memory.
-        if unsafe { LockFile(file.as_raw_handle(), 0, OFFSET_HIGH_HALF, 1, 0) } != 0 {
+        if unsafe { LockFile(file.as_raw_handle(), key, OFFSET_HIGH_HALF, 1, 0) } != 0 {
             return Ok(());
         }
         let error = io::Error::last_os_error();
@@ -71,9 +82,9 @@ mod system {
         Err(if is_held { TryLockError::WouldBlock } else { TryLockError::Error(error) })
     }
 
-    pub fn unlock_advisory(file: &File) -> io::Result<()> {
+    pub fn unlock_apart(file: &File, key: u32) -> io::Result<()> {
         // SAFETY: likewise.
-        let done = unsafe { UnlockFile(file.as_raw_handle(), 0, OFFSET_HIGH_HALF, 1, 0) };
+        let done = unsafe { UnlockFile(file.as_raw_handle(), key, OFFSET_HIGH_HALF, 1, 0) };
         if done == 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
     }
 }

@@ -77,10 +77,11 @@ impl GrowingFile {
     /// Makes an empty file its own where it stands, if it can. A rename would lose whatever is added to that meanwhile.
     fn adopt(&self, root: &Root, old: &Occupant) -> Result<bool> {
         let is_plain = matches!(old, Occupant::Foreign(old) if old.is_file() && offshoot_os::name_count(old) == 1);
-        if is_plain && LockedFile::is_held(&self.path, Purpose::Output) {
+        if is_plain && LockedFile::is_held(&self.path, Purpose::output_of(root)) {
             return fail(format!("another run is appending to `{}`", self.path.display()));
         }
-        let Some(file) = is_plain.then(|| LockedFile::open_if_free(&self.path, Purpose::Output)).flatten() else {
+        let Some(file) = is_plain.then(|| LockedFile::open_if_free(&self.path, Purpose::output_of(root))).flatten()
+        else {
             return Ok(false);
         };
         self.check_nothing_is_lost(&Occupant::Foreign(file.0.metadata().cant("read", &self.path)?))?;
@@ -114,7 +115,7 @@ impl GrowingFile {
 
     /// The destination and its length. It starts with what has been published.
     fn open(&mut self, root: &Root, published: &SinkState) -> Result<(LockedFile, u64)> {
-        if let Some(file) = LockedFile::open(root, &self.path, Purpose::Output, false)? {
+        if let Some(file) = LockedFile::open(root, &self.path, Purpose::output_of(root), false)? {
             if Label::is_of_another_run(root.run_id, &self.path) {
                 return replaced("another run", &self.path);
             }

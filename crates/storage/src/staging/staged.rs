@@ -9,7 +9,7 @@ use crate::error::{Context, Result, diverged, fail, found};
 use crate::footprint::replaced;
 use crate::prefix::{Checkpoints, Prefix};
 use crate::root::Root;
-use offshoot_os::{FileIdentity, file_identity, read_at, start_writeback, write_at};
+use offshoot_os::{FileIdentity, file_identity, read_at, start_writeback, try_lock_advisory, try_lock_apart, write_at};
 use std::fs::{self, File, TryLockError};
 use std::io::Seek;
 use std::path::{Path, PathBuf};
@@ -18,15 +18,30 @@ use std::time::{Duration, SystemTime};
 /// Each time that a file has grown by this much, the disk is asked to catch up.
 const WRITEBACK_BYTES: u64 = 8 << 20;
 const LOCK_PAUSE: Duration = Duration::from_millis(50);
+/// Of the lock that every run takes on an output.
+const COMMON_KEY: u32 = 0;
 
-struct Contended;
+/// Who is in the way.
+enum Contended {
+    SameRun,
+    AnotherRun,
+}
 
 /// What a file is, which decides how roots lock it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
     Staging,
-    /// Other programs may lock it as well, and are no rivals.
-    Output,
+    /// Other programs may lock it as well, and are no rivals. A root takes its run's lock before the common one, so the
+    /// one that it finds held tells a copy of its state from another run.
+    Output {
+        run_key: u32,
+    },
+}
+
+impl Purpose {
+    pub fn output_of(root: &Root) -> Self {
+        Self::Output { run_key: (root.run_id as u32).max(COMMON_KEY + 1) }
+    }
 }
 
 pub struct LockedFile(pub File, Purpose);
@@ -37,9 +52,10 @@ impl LockedFile {
         loop {
             match Self::try_open(path, purpose, create)? {
                 Ok(file) => return Ok(file),
-                Err(Contended) if root.folder.may_be_shared() => std::thread::sleep(LOCK_PAUSE),
-                Err(Contended) if Label::is_of_another_run(root.run_id, path) => return replaced("another run", path),
-                Err(Contended) => {
+                Err(_) if root.folder.may_be_shared() => std::thread::sleep(LOCK_PAUSE),
+                Err(_) if Label::is_of_another_run(root.run_id, path) => return replaced("another run", path),
+                Err(Contended::AnotherRun) => return fail(format!("another run is appending to `{}`", path.display())),
+                Err(Contended::SameRun) => {
                     root.folder.note_double();
                     return fail(format!(
                         "another root, with a copy of the state folder, is writing `{}`",
@@ -55,20 +71,24 @@ impl LockedFile {
     }
 
     pub fn is_held(path: &Path, purpose: Purpose) -> bool {
-        matches!(Self::try_open(path, purpose, false), Ok(Err(Contended)))
+        matches!(Self::try_open(path, purpose, false), Ok(Err(_)))
     }
 
     fn try_open(path: &Path, purpose: Purpose, create: bool) -> Result<Result<Option<Self>, Contended>> {
         let opened = File::options().read(true).write(true).create(create).truncate(false).open(path);
         let opened = if create { opened.map(Some) } else { found(opened) };
         let Some(file) = opened.cant("write", path)? else { return Ok(Ok(None)) };
+        let file = Self(file, purpose);
         // Some network file systems have no locks, and must still be written to.
-        let locked = match purpose {
-            Purpose::Staging => offshoot_os::try_lock_advisory(&file),
-            Purpose::Output => offshoot_os::try_lock_apart(&file),
-        };
-        let (file, is_contended) = (Self(file, purpose), matches!(locked, Err(TryLockError::WouldBlock)));
-        Ok(if is_contended || !file.is_at(path)? { Err(Contended) } else { Ok(Some(file)) })
+        let is_held = |locked| matches!(locked, Err(TryLockError::WouldBlock));
+        Ok(match purpose {
+            Purpose::Staging if is_held(try_lock_advisory(&file.0)) || !file.is_at(path)? => Err(Contended::SameRun),
+            Purpose::Output { run_key } if is_held(try_lock_apart(&file.0, run_key)) => Err(Contended::SameRun),
+            Purpose::Output { .. } if is_held(try_lock_apart(&file.0, COMMON_KEY)) || !file.is_at(path)? => {
+                Err(Contended::AnotherRun)
+            }
+            _ => Ok(Some(file)),
+        })
     }
 
     fn is_at(&self, path: &Path) -> Result<bool> {
@@ -85,10 +105,10 @@ impl LockedFile {
 impl Drop for LockedFile {
     /// Closing isn't enough, since a command that is being started has a copy of the file.
     fn drop(&mut self) {
-        _ = match self.1 {
-            Purpose::Staging => offshoot_os::unlock_advisory(&self.0),
-            Purpose::Output => offshoot_os::unlock_apart(&self.0),
-        };
+        match self.1 {
+            Purpose::Staging => _ = offshoot_os::unlock_advisory(&self.0),
+            Purpose::Output { run_key } => _ = [COMMON_KEY, run_key].map(|key| offshoot_os::unlock_apart(&self.0, key)),
+        }
     }
 }
 

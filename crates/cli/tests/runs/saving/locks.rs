@@ -69,3 +69,21 @@ fn a_copy_that_gives_way_to_the_first_root_does_not_run_finally() {
     run.succeeds();
     assert_eq!(folder.tally("finally"), 1);
 }
+
+#[test]
+fn an_append_that_meets_another_run_at_its_file_still_runs_finally() {
+    let program = r#"treatment main() {
+            range(2) | each(i => sh("echo x; hold $ITEM", env: { ITEM: "item{i}" }), width: 1) | append("log")
+        }
+        treatment finally() { sh("tally finally") }"#;
+    let folder = Folder::new();
+    let run = folder.start_in("state", program, "");
+    folder.release("item0");
+    wait_until("it has appended", || folder.has("log") && folder.text("log") == "x\n");
+    // The lock that a run takes before it has looked at the file's label.
+    let log = std::fs::File::options().write(true).open(folder.path("log")).unwrap();
+    wait_until("the file is free", || offshoot_os::try_lock_apart(&log, 0).is_ok());
+    folder.release("item1");
+    run.ends("failed").assert_says("another run is appending");
+    assert_eq!(folder.tally("finally"), 1);
+}
