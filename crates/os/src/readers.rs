@@ -3,24 +3,30 @@
 use std::io;
 use std::path::Path;
 
-/// Whether every user who may reach the folder `from` may also read the file at `path`. Both are canonical.
+/// What the top folder of a checkout has.
+const CHECKOUT_SIGNS: [&str; 3] = [".git", ".hg", ".svn"];
+
+/// Whether every user who may reach the folder `from` may also read the file at `path`, to which `link` leads. All are
+/// canonical, but for the link's own name.
 ///
 /// If the way there has a hidden name, every user at all must. Tools keep secrets under such names, and trust the home
-/// or project folder around them.
-pub fn may_all_read(path: &Path, from: &Path) -> bool {
+/// or project folder around them. The same holds for a way out of a checkout, whose links anyone may have written.
+pub fn may_all_read(path: &Path, from: &Path, link: &Path) -> bool {
     let allows = |path: &Path, bits: u32| {
         let mode = path.metadata().and_then(|found| mode_without_acl(path, crate::file_mode(&found)));
         mode.is_ok_and(|mode| mode & bits == bits)
     };
     let is_shared = |folder: &Path| from.starts_with(folder);
     let is_hidden = |part: &Path| part.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."));
-    let may_be_secret = path.ancestors().take_while(|part| !is_shared(part)).any(is_hidden);
+    let is_checkout = |folder: &Path| CHECKOUT_SIGNS.iter().any(|sign| folder.join(sign).exists());
+    let asks_shared = path.ancestors().take_while(|part| !is_shared(part)).any(is_hidden)
+        || link.ancestors().skip(1).take_while(|folder| !path.starts_with(folder)).any(is_checkout);
     !crate::HAS_MODES
         || allows(path, 0o044)
             && path
                 .ancestors()
                 .skip(1)
-                .take_while(|folder| may_be_secret || !is_shared(folder))
+                .take_while(|folder| asks_shared || !is_shared(folder))
                 .all(|folder| allows(folder, 0o011))
 }
 

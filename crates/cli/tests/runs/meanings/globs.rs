@@ -112,6 +112,20 @@ fn a_link_gives_no_hidden_file_that_a_folder_around_the_tree_protects() {
 }
 
 #[test]
+fn a_link_out_of_a_checkout_gives_no_file_that_a_folder_around_it_protects() {
+    let folder = made_by(
+        "umask 022; mkdir -p repos/a/{.git,docs} keys; echo key > keys/id; echo page > repos/a/page; chmod 700 .
+         cd repos/a/docs; ln -s ../../../keys/id key; ln -s ../../../keys folder; ln -s ../page own; ln -s /etc/passwd public",
+    );
+    let print = |glob: &str| folder.start_body(&format!(r#"read_files("{glob}") | each(f => f.data) | stdout()"#), "");
+    for glob in ["repos/a/docs/k*", "repos/*/docs/key", "repos/a/docs/*/id"] {
+        assert_eq!(print(glob).ends("failed").assert_says("every user may read").text(), "");
+    }
+    assert_eq!(print("repos/a/docs/o*").succeeds().text(), "page\n");
+    assert_eq!(print("repos/a/docs/p*").succeeds().stdout, std::fs::read("/etc/passwd").unwrap());
+}
+
+#[test]
 #[ignore = "needs setfacl"]
 fn a_copy_of_a_file_with_an_acl_is_open_to_nobody_else() {
     let folder = made_by(
