@@ -1,10 +1,13 @@
 # pool-live-starves-items
 
-Status: open
+Status: fixed
 
 - **Found by** a model, testing the core's fixes. `7c2986b` has it too.
-- **How it shows.** In a named pool whose slots are held by `live` or unchecked commands, the items of an `each` that reads them never start,
-  so the run hangs.
-- **Cause.** Only a direct reader of such a command may share its slot. An item that was cut from its output isn't known as one.
-- **Tried.** A fix was begun that marks such items and lets them share the slot after a lease. Its case passed, but no seeds were run on it, so it isn't in.
-- **Test.** `checks/open-bugs/tests/pool-live-starves-items`, which is expected to fail.
+- **How it showed.** In a named pool whose slots were held by `live` or unchecked commands, the items of an `each` that read them never
+  started, so the run hung. So did a step that was given a value from their output.
+- **Cause.** Only a direct reader of such a command could share its slot.
+- **Fix.** A step is known to follow one that may never end if that is upstream of it, or of its item, and still runs. Once only
+  such commands and their readers have had the slots for a lease, the followers share one, a step at a time.
+- **Test.** `so_do_the_items_that_are_cut_from_its_output_one_after_another` and `so_does_a_step_that_is_given_a_value_from_its_output`,
+  in `crates/cli/tests/runs/contract/named_pools.rs`.
+- **Cost.** Behind a long `live` or unchecked command that would have ended by itself, one command more than `slots` may run.

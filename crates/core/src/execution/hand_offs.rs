@@ -52,6 +52,8 @@ impl Execution {
             followers: self.items_foreseen(id, usize::MAX).filter(|_| is_on_engine).map(|count| count as u32),
             supply: self.supply_of(id),
             has_unending_supply: self.has_unending_supply(id),
+            is_unending: self.is_unending_user(id),
+            follows_unending: self.follows_unending_user(id),
             may_queue: self.may_queue(id),
             may_race: self.may_race(id),
             kind: (self.frames[self.nodes[id].frame].plan_id, self.nodes[id].index),

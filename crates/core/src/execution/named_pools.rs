@@ -1,12 +1,13 @@
 //! A pool with a name lasts as long as the steps that can use it, in the frame that declares it. Its users may read one
 //! another's output, so placement is told how far that has come.
 
-use super::{Execution, FrameId, NodeId, Parent};
+use super::{Execution, FrameId, NodeId, Parent, Producer};
 use crate::placement::{HandOffId, Supply, Tenure};
-use crate::plan::Contents;
+use crate::plan::{Contents, reads};
 use crate::streams::StreamId;
 use offshoot_graph::{Expr, Node, Op, Place};
 use slotmap::Key;
+use std::collections::BTreeSet;
 
 /// The variable that a hand-off's pool is known by, if it has a name.
 pub(super) fn pool_name(node: &Node) -> Option<u32> {
@@ -76,6 +77,44 @@ impl Execution {
     pub(super) fn has_unending_supply(&self, id: NodeId) -> bool {
         self.pooled_inputs_with_risks(id)
             .any(|(_, risks)| risks.has(Contents::UNCHECKED) || risks.has(Contents::ENDLESS))
+    }
+
+    /// Whether the step may keep a slot of a named pool until another step does something about it.
+    pub(super) fn is_unending_user(&self, id: NodeId) -> bool {
+        let (node, step) = (&self.nodes[id], self.nodes[id].step());
+        let may_not_end = Contents::UNCHECKED.with(Contents::ENDLESS, true);
+        let reads_unending = step.node.inputs.iter().any(|&wire| node.plan.wires[wire as usize].risks.has(may_not_end));
+        let is_unending = reads_unending || step.contents.has(may_not_end.with(Contents::LIVE, true));
+        !node.done && step.contents.has(Contents::POOLED) && is_unending
+    }
+
+    /// Whether such a step is upstream of this one, or of the items and branches that it is in.
+    pub(super) fn follows_unending_user(&self, id: NodeId) -> bool {
+        if !self.nodes[id].step().contents.has(Contents::POOLED) {
+            return false;
+        }
+        let (mut pending, mut seen) = (vec![id], BTreeSet::new());
+        while let Some(reader) = pending.pop() {
+            if !seen.insert(reader) {
+                continue;
+            }
+            let (node, frame) = (&self.nodes[reader], &self.frames[self.nodes[reader].frame]);
+            if let Parent::Scope { node, .. } | Parent::Item { node, .. } = frame.parent {
+                pending.push(node);
+            }
+            let is_pooled = |wire: &u32| node.plan.wires[*wire as usize].risks.has(Contents::POOLED);
+            for wire in reads(&node.step().node).filter(is_pooled) {
+                if let Some(&Producer::Node(producer)) = self.producers.get(frame.streams[wire as usize])
+                    && self.nodes.contains_key(producer)
+                {
+                    if self.is_unending_user(producer) {
+                        return true;
+                    }
+                    pending.push(producer);
+                }
+            }
+        }
+        false
     }
 
     pub(super) fn supply_of(&self, id: NodeId) -> Supply {

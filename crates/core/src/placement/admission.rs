@@ -97,35 +97,67 @@ impl Placement {
             } else if self.is_long_ago(self.pools[id].placed_at) {
                 self.relieve(id, |user| user.has_unending_supply && user.supply == Supply::Flowing);
             }
+            self.serve_followers(id);
         }
     }
 
+    /// What an unending user's output has set off, such as an item, may be what ends it. While only such users and their
+    /// readers have the slots, those steps share one, one after another.
+    pub(super) fn serve_followers(&mut self, id: PoolId) {
+        let pool = &self.pools[id];
+        let stays = |it: HandOffId| {
+            let holder = &self.hand_offs[it];
+            (holder.subgraph.is_unending || self.is_early(it)) && self.is_long_ago(holder.turn_at)
+        };
+        if !pool.usage.is_unordered || pool.turn_holders().next().is_none() || !pool.turn_holders().all(stays) {
+            return;
+        }
+        let followers = pool.waiting.iter().map(|&(_, it)| it).chain(pool.queued()).filter(|&it| {
+            let user = &self.hand_offs[it];
+            user.subgraph.follows_unending && self.could_help(pool, it) && pool.free_member(user).is_none()
+        });
+        match followers.min_by_key(|&it| &self.hand_offs[it].subgraph.path) {
+            Some(first) if self.hand_offs[first].lane.is_some() => self.recall_to_share(first),
+            Some(first) => self.share_slot(id, first),
+            None => {}
+        }
+    }
+
+    fn recall_to_share(&mut self, queued: HandOffId) {
+        // Otherwise it would only be queued again.
+        self.hand_offs[queued].goes_alone = true;
+        self.recall(queued);
+    }
+
     /// Later items of a step that is there already wouldn't help, and would pile up behind a reader that is merely slow.
+    fn could_help(&self, pool: &Pool, id: HandOffId) -> bool {
+        let own = &self.hand_offs[id].subgraph;
+        let mut present = pool.turn_holders().map(|holder| &self.hand_offs[holder].subgraph);
+        !present.any(|holder| holder.step == own.step && holder.items < own.items)
+    }
+
+    fn share_slot(&mut self, id: PoolId, hand_off: HandOffId) {
+        let members = self.pools[id].members_for(&self.hand_offs[hand_off].pool_needs);
+        if let Some((&engine, _)) = members.min_by_key(|(_, member)| member.lanes.len()) {
+            let lane = self.outbox.new_id();
+            self.enter_lane(id, hand_off, engine, lane);
+        }
+    }
+
     pub(super) fn relieve(&mut self, id: PoolId, is_due: impl Fn(&Subgraph) -> bool) {
         let pool = &self.pools[id];
-        let could_help = |it: HandOffId| {
-            let own = &self.hand_offs[it].subgraph;
-            let mut present = pool.turn_holders().map(|holder| &self.hand_offs[holder].subgraph);
-            is_due(own) && !present.any(|holder| holder.step == own.step && holder.items < own.items)
-        };
+        let could_help = |it: HandOffId| is_due(&self.hand_offs[it].subgraph) && self.could_help(pool, it);
         let queued = pool.queued().find(|&it| could_help(it));
         if let Some(queued) = queued {
-            // Otherwise it would only be queued again.
-            self.hand_offs[queued].goes_alone = true;
-            return self.recall(queued);
+            return self.recall_to_share(queued);
         }
         let helpers = pool.waiting.iter().chain(&pool.early).filter(|(_, it)| could_help(*it));
         let Some(entry) = helpers.min_by_key(|(_, it)| &self.hand_offs[*it].subgraph.path).cloned() else {
             return;
         };
-        let members = pool.members_for(&self.hand_offs[entry.1].pool_needs);
-        let least_busy = members.min_by_key(|(_, member)| member.lanes.len()).map(|(&engine, _)| engine);
         self.pools[id].early.remove(&entry);
         self.pools[id].waiting.insert(entry.clone());
-        if let Some(engine) = least_busy {
-            let lane = self.outbox.new_id();
-            self.enter_lane(id, entry.1, engine, lane);
-        }
+        self.share_slot(id, entry.1);
         self.review_pool(id);
     }
 }

@@ -359,6 +359,7 @@ impl Placement {
             self.enter_lane(id, hand_off, engine, lane);
         }
         self.serve_early_users(id);
+        self.serve_followers(id);
         self.send_ahead(id);
         self.recall_queued(id);
         self.ask_for_items(id);

@@ -90,6 +90,29 @@ fn so_does_a_live_one() {
 }
 
 #[test]
+fn so_do_the_items_that_are_cut_from_its_output_one_after_another() {
+    let body = r#"
+        let one = pool(size: 1)
+        sh('''n=0; until [ -e "$LC_TEST_FOLDER/30" ]; do echo $((n += 1)); sleep 0.05; done''', live: true) on one
+            | lines()
+            | each(n => sh('''cd "$LC_TEST_FOLDER"; mkdir busy; touch $N; rmdir busy; echo $N''', env: { N: n }) on one, width: 4)
+            | stdout()"#;
+    let folder = Folder::new();
+    let ended = folder.start_body(body, "--lease 5s").succeeds();
+    assert!(ended.text().starts_with(&String::from_iter((1..=30).map(|n| format!("{n}\n")))));
+}
+
+#[test]
+fn so_does_a_step_that_is_given_a_value_from_its_output() {
+    let body = r#"
+        let one = pool(size: 1)
+        let log = sh('''until [ -e "$LC_TEST_FOLDER/port" ]; do echo port; sleep 0.05; done''', live: true) on one
+        let name = log | lines() | first()
+        sh('''touch "$LC_TEST_FOLDER/$NAME"; echo done''', env: { NAME: name }) on one | stdout()"#;
+    assert_eq!(Folder::new().start_body(body, "--lease 5s").succeeds().text(), "done\n");
+}
+
+#[test]
 fn a_slot_that_is_shared_leaves_the_pools_other_engine_free() {
     let body = r#"let p = pool(size: 2)
         let warm = sh("sleep 1") on p
