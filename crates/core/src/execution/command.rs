@@ -657,8 +657,9 @@ impl Execution {
     }
 
     pub fn on_command_event(&mut self, command: u64, event: CommandEvent) {
-        // A rollback that came meanwhile voids the attempt.
+        // A rollback that came meanwhile stops the attempt, and this may be the last that is heard of it.
         self.commands.get(&command).copied().into_iter().for_each(|id| self.follow_rollbacks(id));
+        let Some(event) = self.on_stopped_command_event(command, event) else { return };
         let Some(&id) = self.commands.get(&command) else { return };
         match event {
             CommandEvent::Ready if self.command(id).errand.is_some() => {

@@ -1,7 +1,8 @@
 //! Has the cuts of a frame's groups committed, or passes them on to the graph around it.
 
 use super::recovery::Going;
-use super::{Event, Execution, FrameId, NodeId, Parent};
+use super::scope::Site;
+use super::{Event, Execution, FrameId, NodeId, Parent, State};
 use crate::Time;
 use crate::checkpoints::cuts::{Choice, Facts, Keeping, Search, Use, position};
 use crate::checkpoints::{Checkpoint, Cut, Path, Pos, Uncaught, Variation};
@@ -227,7 +228,7 @@ impl Execution {
         let plan = self.frames[frame].plan.clone();
         let committed = |&step: &u32| {
             let node = self.node_at(frame, step)?;
-            let is_restored = matches!(self.nodes[node].state, super::State::Finished { .. });
+            let is_restored = matches!(self.nodes[node].state, State::Finished { .. });
             self.checkpoints.committed(&self.node_path(node)).filter(|it| it.done && is_restored)
         };
         let choice: Choice = plan.groups[number].members.iter().map(committed).collect();
@@ -254,11 +255,27 @@ impl Execution {
         for &step in &frozen {
             self.drop_spare_copies(self.node_at(frame, step).expect("it has finished"));
         }
+        if group.members.iter().filter_map(|&step| self.node_at(frame, step)).any(|it| self.hides_finished_work(it)) {
+            self.flush_checkpoints();
+        }
         let state = &mut self.frames[frame].groups[number];
         (state.committing, state.committed, state.eager) = (Some(id), choice, false);
         state.not_before = if group.live { self.now } else { self.now + COMMIT_INTERVAL };
         self.commits.insert(id, Committing { frame, group: number, is_final, kept, frozen });
         self.pass_commit(frame, None, Commit { origin: self.outbox.me, id, cut, settled });
+    }
+
+    /// Whether the node is or holds a finished scope that may run again in part. A cut has only the scope's end, so it is
+    /// the checkpoints inside that keep its commands from running again then.
+    fn hides_finished_work(&self, id: NodeId) -> bool {
+        let State::Scope(scope) = &self.nodes[id].state else { return false };
+        let Site::Here(inside) = scope.site else { return false };
+        let frame = &self.frames[inside];
+        if frame.done {
+            self.may_run_again_in_part(inside)
+        } else {
+            frame.nodes.iter().any(|&node| self.hides_finished_work(node))
+        }
     }
 
     /// `resume` runs a failed member again, which may take all of the group back. So its end is never committed.
@@ -342,10 +359,8 @@ impl Execution {
         };
         let around: Vec<NodeId> = hand_off.into_iter().chain(self.ancestry(frame).filter_map(scope_of)).collect();
         around.into_iter().for_each(|scope| self.drop_overtaken(scope, &commit.cut));
-        if !commit.settled.is_empty() {
-            // An earlier word that one of them isn't settled must not arrive after this.
-            self.pass_updates(top, false);
-        }
+        // It may rest on checkpoints that are queued. And an earlier word that something isn't settled must not follow it.
+        self.pass_updates(top, false);
         if matches!(self.frames[top].parent, Parent::Run(_)) {
             return self.events.push_back(Event::Commit(commit));
         }

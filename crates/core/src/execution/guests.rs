@@ -148,8 +148,8 @@ impl Execution {
         }
     }
 
-    /// Whether a finished guest may be asked again for one output, after its other work has been acknowledged.
-    fn may_run_again_in_part(&self, id: FrameId) -> bool {
+    /// Whether a finished frame may be asked again for one output, after its other work has been acknowledged.
+    pub(super) fn may_run_again_in_part(&self, id: FrameId) -> bool {
         let frame = &self.frames[id];
         let is_settled = |&wire: &u32| self.streams.settled_rank(frame.streams[wire as usize]) > 0;
         frame.plan.own_steps().any(|step| step.nondeterministic) && frame.plan.outputs.iter().any(is_settled)

@@ -4,7 +4,7 @@ use super::buffer::{Found, Part};
 use super::stream::Deposit;
 use super::{Check, Event, Mode, ReaderId, Remaking, StreamId, Streams, Waiting, parcels};
 use crate::checkpoints::{End, Pos};
-use offshoot_graph::Piece;
+use offshoot_graph::{Piece, item};
 use std::time::Duration;
 
 /// Readers that take turns to fall behind would have a repeatable command run again for each spoolful.
@@ -25,6 +25,14 @@ enum Verdict {
     /// It saw data after this offset, which has since been made anew.
     Stale(u64),
     NotYet,
+}
+
+fn is_inside_item(items: &[u8], offset: u64) -> bool {
+    let mut rest = items;
+    while ((items.len() - rest.len()) as u64) < offset {
+        item::take_encoded(&mut rest);
+    }
+    (items.len() - rest.len()) as u64 > offset
 }
 
 impl Streams {
@@ -112,11 +120,17 @@ impl Streams {
         }
     }
 
-    /// The stream's position at an offset, if that is known without the disk.
+    /// The stream's position at an offset, if that is known without the disk. An offset in another attempt's data may
+    /// be inside an item of this one's, where there is none.
     pub(super) fn pos_at(&self, id: StreamId, offset: u64) -> Option<Pos> {
         let stream = &self.streams[id];
         let found = match stream.buffer.find(offset) {
             Found::Cells(cells, at) => match &cells[at].part {
+                Part::Here(Piece::Data(items))
+                    if !stream.is_raw() && is_inside_item(items, offset - cells[at].start.offset) =>
+                {
+                    None
+                }
                 Part::Here(piece) => cells[at].pos_at(Some(piece), offset),
                 Part::Far(reference) if reference.is_parcel && offset > cells[at].start.offset => {
                     let inner = parcels::unpack(&cells[at], self.shelf.bytes(reference.name)?)?;

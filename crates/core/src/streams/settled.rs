@@ -42,6 +42,13 @@ impl Streams {
         !stream.nondeterministic || (is_checked && pos.rank() <= reader.pos.rank().min(stream.settled_rank()))
     }
 
+    /// Whether all of the stream is settled, and `pos` is its end. A finished reader may be at that of an earlier attempt,
+    /// and have yet to be rolled back.
+    pub fn ends_settled_at(&self, id: StreamId, pos: Pos) -> bool {
+        let stream = &self.streams[id];
+        !stream.nondeterministic || (pos == stream.last() && pos.rank() <= stream.settled_rank())
+    }
+
     /// Whether all that the reader has taken is settled.
     pub fn is_settled(&self, id: ReaderId) -> bool {
         self.is_settled_at(id, self.readers[id].pos)
