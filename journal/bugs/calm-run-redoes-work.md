@@ -13,5 +13,4 @@ made again.
 
 **Tried.** Nothing yet.
 
-**Test.** `open_bug_work_is_done_twice_without_a_fault`, in `crates/sim/tests/waste.rs`, is expected to panic. It has the three
-seeds, which may drift.
+**Test.** `open_bug_a_retry_restarts_another_reader_of_its_input`, in `crates/sim/tests/stories/waste.rs`, is expected to panic.

@@ -38,4 +38,10 @@ traced. The first matters most, since [stale-sink-taken-for-settled](stale-sink-
 On `85e6afdd`, 4 of 288,000 failed, also untraced: 743301559 (circles) and 744310146 (a hang) at size 15, and 741809733 (a hang) and
 742803540 (over a minute, perhaps a spin) at size 40.
 
-**Test.** `open_bug_a_run_fails_without_need`, in `crates/sim/tests/waste.rs`, is expected to panic. Its seeds may drift.
+**Traced since.** 720048255 was [finished-call-runs-command-again](finished-call-runs-command-again.md), and 744310146 was
+[replaced-value-taken-for-settled](replaced-value-taken-for-settled.md). Fresh seeds showed
+[rollback-cuts-item](rollback-cuts-item.md) and [ended-command-awaited-for-ever](ended-command-awaited-for-ever.md). In 800238403
+at size 6, a step of an item is moved when the spool is too small for the item's file. The item starts again to read that, which
+stops its `once` command.
+
+**Test.** `open_bug_an_item_that_is_read_again_stops_its_once_command`, in `crates/sim/tests/stories/waste.rs`, is expected to panic.

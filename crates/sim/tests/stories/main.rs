@@ -35,6 +35,7 @@ mod staging;
 mod stale_verdicts;
 mod stragglers;
 mod sweeps;
+mod waste;
 
 use offshoot_sim::Story;
 
