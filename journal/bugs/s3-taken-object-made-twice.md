@@ -9,5 +9,6 @@ Status: open
 - **Tried:** No request tells the two apart, so one of them must go wrong. Assuming a completion loses the object of a dropped
   upload, and refusing brings back [s3-upload-lost-after-commit](s3-upload-lost-after-commit.md). A spare upload that shows
   whether the store drops them was weighed: an abort of just the real one would then lose data. Other bytes are refused since
-  [s3-taken-object-mixes-attempts](s3-taken-object-mixes-attempts.md).
+  [s3-taken-object-mixes-attempts](s3-taken-object-mixes-attempts.md). On SeaweedFS, an upload that was aborted and one whose
+  object was taken gave the same status and error code to a completion, a listing of parts or versions, a new part and an abort.
 - **Test:** `checks/open-bugs/tests/s3-taken-object-made-twice`, which is expected to fail.

@@ -8,5 +8,7 @@ Status: open
 - **Cause:** The server leaves such folders out of every listing of the folder above.
 - **Tried:** Both versions of the listing, that of versions, a delimiter, and pages of one key: none gives the name, in an entry
   or a token. A folder that a glob names is found since [seaweed-hides-named-folder](seaweed-hides-named-folder.md). Refusing to
-  write such keys would fail sound runs, and not help with other programs' objects.
+  write such keys would fail sound runs, and not help with other programs' objects. Nor can a glob fail instead: a
+  folder with a `lib.versions` among its keys and one without gave the same keys, tokens and `IsTruncated`, at every page size
+  and with a prefix of the hidden name.
 - **Test:** `checks/open-bugs/tests/seaweed-hides-folders-from-globs`, which is expected to fail.

@@ -13,7 +13,7 @@ use crate::staging::{Label, Linkers};
 use crate::store::OutputEvent;
 use crate::syncs::folder_of;
 use crate::table::Table;
-use offshoot_os::{file_identity, path_bytes, path_from_bytes};
+use offshoot_os::{FileIdentity, file_identity, path_bytes, path_from_bytes};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::fs::Metadata;
@@ -297,8 +297,11 @@ fn check_output(root: &Root, path: &Path, written: Written, since_ns: i64) -> Re
         true => Linkers::of(root, path).map(|linkers| linkers.has_rival(root) && (is_other_file || is_other_version)),
         false => Label::run_of(path).map(|run| run.is_some_and(|run| run != root.run_id)),
     };
+    let FileIdentity { changed_ns, modified_ns, .. } = file_identity(&now);
     match by_another_run {
-        Ok(true) if file_identity(&now).changed_ns >= since_ns => replaced("another run", path),
+        Ok(true) if changed_ns >= since_ns => replaced("another run", path),
+        // Many disks without labels give the time of writing for both, which doesn't show a rival's rename.
+        Err(_) if changed_ns < since_ns && changed_ns != modified_ns => Ok(()),
         Err(_) if !now.is_dir() && is_other_file && is_other_version => replaced("another run or program", path),
         _ => Ok(()),
     }

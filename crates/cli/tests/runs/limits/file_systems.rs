@@ -112,6 +112,22 @@ fn without_labels_a_replaced_output_is_still_noticed() {
 
 #[test]
 #[ignore = "needs root and nftables"]
+fn without_labels_a_deployment_may_swap_its_folder_with_that_of_an_earlier_run() {
+    isolated(|_, folder| {
+        shell(folder, "mkdir disk; mount -t ramfs ramfs disk");
+        let program = r#"treatment main(version: String) {
+            let swap = '''cd "$LC_TEST_FOLDER/disk"; mkdir -p live; mv live was; mv next live; mv was next'''
+            exec(["sh", "-ec", swap], after: [bytes(version) | write("disk/next/app")], once: true)
+        }"#;
+        for version in ["1", "2", "3"] {
+            folder.run(program, &format!("version={version}"));
+        }
+        assert_eq!([folder.text("disk/next/app"), folder.text("disk/live/app")], ["2", "3"]);
+    });
+}
+
+#[test]
+#[ignore = "needs root and nftables"]
 fn a_state_folder_that_was_begun_on_a_full_disk_can_be_used_again() {
     isolated(|namespace, folder| {
         namespace.mount_small_disk(folder, "disk", 1);
