@@ -12,6 +12,7 @@ mod lambda;
 mod numbers;
 mod operators;
 mod pattern;
+mod shared_pattern;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -20,6 +21,7 @@ mod view;
 use crate::{Expr, Value};
 pub use folding::{Folded, Folding};
 pub use lambda::Lambda;
+pub use shared_pattern::drop_borrowed_patterns;
 pub use view::{Items, View};
 
 /// Holds what an evaluation makes, until it is reset.
@@ -39,7 +41,11 @@ pub fn eval(expr: &Expr, variables: &[Value], value_bytes_max: usize) -> Result<
     match expr {
         Expr::Const(value) => Ok(value.clone()),
         Expr::Var(index) => Ok(variables[*index as usize].clone()),
-        _ => Lambda::new(expr, variables, value_bytes_max).call(&[], &Arena::new()).map(View::to_value),
+        _ => {
+            let value = Lambda::new(expr, variables, value_bytes_max).call(&[], &Arena::new()).map(View::to_value);
+            drop_borrowed_patterns();
+            value
+        }
     }
 }
 

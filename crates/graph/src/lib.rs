@@ -25,7 +25,7 @@ pub use command::{
     OnFailure, OptionKind, OptionRow, Service, ServiceProgram, SharedTree, StepId, platform, waits_for_miss,
 };
 pub use edition::Edition;
-pub use eval::{Arena, EvalError, Folded, Folding, Items, Lambda, View, eval};
+pub use eval::{Arena, EvalError, Folded, Folding, Items, Lambda, View, drop_borrowed_patterns, eval};
 pub use expr::{BinaryOp, Expr};
 pub use failure::Failure;
 pub use file::{Burst, EachItem, FileForm, FileHeader, FileKind, FileLayout, FileNotes, FileTime, Hole, TIME_STEP_NS};

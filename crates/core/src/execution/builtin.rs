@@ -18,6 +18,8 @@ use std::time::Duration;
 
 /// A heavy treatment takes this much on the engine's own thread in less time than a job takes to change threads.
 const INLINE_BYTES_MAX: u64 = 8 << 10;
+/// A step that takes this much, as to compile a pattern, is long however small its input is.
+const INLINE_UNFORESEEN_BYTES_MAX: u64 = 1 << 20;
 /// How many steps a node takes before others get a turn.
 const STEPS_IN_A_ROW: usize = 4;
 /// A slow stream checkpoints this often.
@@ -254,6 +256,7 @@ impl Execution {
             _ if room == 0 => return Ok(false),
             _ => vec![Input::Room],
         };
+        let small = small && self.builtin(id).unforeseen_bytes < INLINE_UNFORESEEN_BYTES_MAX;
         let inline = cost == Cost::Light || (cost == Cost::Heavy && small);
         if inline && cost == Cost::Heavy {
             room = room.min(INLINE_BYTES_MAX);

@@ -78,6 +78,12 @@ impl Job {
 
 impl Work {
     pub fn run(self) -> Result<Stepped, Fault> {
+        let result = self.step();
+        let pattern_bytes = offshoot_graph::drop_borrowed_patterns();
+        result.map(|stepped| Stepped { unforeseen_bytes: stepped.unforeseen_bytes + pattern_bytes, ..stepped })
+    }
+
+    fn step(self) -> Result<Stepped, Fault> {
         let (mut treatment, inputs, room, digests) = match self {
             Self::Start(unstarted) => (unstarted.start()?, Vec::new(), 1, Digests::default()),
             Self::Step { treatment, inputs, room, digests } => (treatment, inputs, room, digests),

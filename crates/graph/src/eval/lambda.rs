@@ -1,6 +1,6 @@
 //! Prepares an expression once, to be run for many items.
 
-use super::pattern::Pattern;
+use super::shared_pattern::SharedPattern;
 use super::{Arena, Buffer, EvalError, Maker, Outcome, Slot, View, call, collections, format, operators};
 use crate::{BinaryOp, Expr, Function, Value};
 use memchr::memmem::Finder;
@@ -17,7 +17,7 @@ pub struct Lambda {
 impl Lambda {
     pub fn new(expr: &Expr, known: &[Value], value_bytes_max: usize) -> Self {
         let repeats = repeated_calls(expr);
-        Self { body: Node::new(expr, known, &repeats), repeat_count: repeats.len(), value_bytes_max }
+        Self { body: Node::new(expr, known, &repeats, value_bytes_max), repeat_count: repeats.len(), value_bytes_max }
     }
 
     #[inline(always)]
@@ -70,14 +70,14 @@ enum Node {
     If(Box<[Node; 3]>),
     Call(Function, Vec<Node>),
     Contains(Box<Node>, Box<Finder<'static>>),
-    Pattern(Function, Vec<Node>, Arc<Pattern>),
+    Pattern(Function, Vec<Node>, Arc<SharedPattern>),
     /// With its place in [`Frame::repeats`].
     Repeated(usize, Box<Node>),
 }
 
 impl Node {
-    fn new(expr: &Expr, known: &[Value], repeats: &[&Expr]) -> Self {
-        let one = |expr: &Expr| Self::new(expr, known, repeats);
+    fn new(expr: &Expr, known: &[Value], repeats: &[&Expr], value_bytes_max: usize) -> Self {
+        let one = |expr: &Expr| Self::new(expr, known, repeats, value_bytes_max);
         let all = |exprs: &[Expr]| exprs.iter().map(one).collect::<Vec<_>>();
         match expr {
             Expr::Const(value) => Self::Const(value.clone()),
@@ -99,7 +99,7 @@ impl Node {
             Expr::Binary(op, left, right) => Self::Binary(*op, [one(left), one(right)].into()),
             Expr::If(condition, then, otherwise) => Self::If([one(condition), one(then), one(otherwise)].into()),
             Expr::Call(function, args) => {
-                match (Self::call(*function, all(args)), repeats.iter().position(|it| *it == expr)) {
+                match (Self::call(*function, all(args), value_bytes_max), repeats.iter().position(|it| *it == expr)) {
                     (call, Some(place)) => Self::Repeated(place, call.into()),
                     (call, None) => call,
                 }
@@ -107,18 +107,19 @@ impl Node {
         }
     }
 
-    fn call(function: Function, mut args: Vec<Node>) -> Self {
+    fn call(function: Function, mut args: Vec<Node>, value_bytes_max: usize) -> Self {
         let Some(Self::Const(Value::String(second))) = args.get(1) else { return Self::Call(function, args) };
         match function {
             Function::Contains => {
                 let finder = Finder::new(second).into_owned();
                 Self::Contains(args.swap_remove(0).into(), finder.into())
             }
-            // A bad pattern is left to fail when it runs, since its branch may never be taken.
-            Function::Matches | Function::Captures | Function::ReplaceMatches => match Pattern::shared(second) {
-                Ok(pattern) => Self::Pattern(function, args, pattern),
-                Err(_) => Self::Call(function, args),
-            },
+            Function::Matches | Function::Captures | Function::ReplaceMatches => {
+                let pattern = SharedPattern::of(second);
+                // A bad pattern is left to fail when it runs, since its branch may never be taken.
+                _ = pattern.with(value_bytes_max, |_| Ok(()));
+                Self::Pattern(function, args, pattern)
+            }
             _ => Self::Call(function, args),
         }
     }
@@ -178,9 +179,9 @@ impl Node {
                 View::String(text) => finder.find(text).is_some(),
                 list => collections::position(*list, View::String(finder.needle())).is_some(),
             })),
-            Self::Pattern(function, args, pattern) => {
-                slot.write(with_arguments(args, frame, |args| pattern.call(*function, args, maker))?)
-            }
+            Self::Pattern(function, args, pattern) => slot.write(with_arguments(args, frame, |args| {
+                pattern.with(maker.value_bytes_max, |it| it.call(*function, args, maker))
+            })?),
         })
     }
 }

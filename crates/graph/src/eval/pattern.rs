@@ -6,15 +6,15 @@
 use super::call::Arguments;
 use super::{Buffer, Maker, Outcome, View, failed, format};
 use crate::Function;
-use regex::bytes::{Captures, Regex};
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
+use regex::bytes::{Captures, Regex, RegexBuilder};
+use std::sync::OnceLock;
 
 /// Added to a byte from 0x80 on, it gives the byte's stand-in.
 const STAND_IN_BASE: u32 = 0x10_FF00;
 
-/// By their text. One may take 10 MiB, and each item of an `each` has lambdas of its own.
-static IN_USE: Mutex<BTreeMap<Vec<u8>, Weak<Pattern>>> = Mutex::new(BTreeMap::new());
+/// The library doesn't say how large a compiled pattern is, but it stops as soon as one passes a limit.
+const SIZES_BYTES: [usize; 5] = [64 << 10, 256 << 10, 1 << 20, 5 << 19, 5 << 20];
+const BYTES_MAX: usize = 10 << 20;
 
 pub(super) struct Pattern {
     regex: Regex,
@@ -23,23 +23,22 @@ pub(super) struct Pattern {
 }
 
 impl Pattern {
-    /// The one that every lambda of this process uses for this text.
-    pub fn shared(pattern: &[u8]) -> Outcome<Arc<Self>> {
-        let mut in_use = IN_USE.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some(known) = in_use.get(pattern).and_then(Weak::upgrade) {
-            return Ok(known);
-        }
-        let compiled = Arc::new(Self::compile(pattern)?);
-        in_use.retain(|_, known| known.strong_count() > 0);
-        in_use.insert(pattern.into(), Arc::downgrade(&compiled));
-        Ok(compiled)
+    pub fn compile(pattern: &[u8]) -> Outcome<Self> {
+        Self::compile_within(pattern, BYTES_MAX)
     }
 
-    pub fn compile(pattern: &[u8]) -> Outcome<Self> {
+    /// Also gives about how many bytes it takes.
+    pub fn compile_and_measure(pattern: &[u8]) -> Outcome<(Self, usize)> {
+        let mut tries = SIZES_BYTES.into_iter().map(|bytes| Ok((Self::compile_within(pattern, bytes)?, bytes)));
+        tries.find(Result::is_ok).unwrap_or_else(|| Ok((Self::compile(pattern)?, BYTES_MAX)))
+    }
+
+    fn compile_within(pattern: &[u8], bytes_max: usize) -> Outcome<Self> {
         let refuse =
             |reason| failed(format!("{} isn't a regular expression: {reason}", format::excerpt(View::String(pattern))));
         let text = str::from_utf8(pattern).map_or_else(|_| with_stand_ins(pattern), String::from);
-        Ok(Self { regex: Regex::new(&text).map_err(refuse)?, wants_bytes: OnceLock::new() })
+        let regex = RegexBuilder::new(&text).size_limit(bytes_max).build().map_err(refuse)?;
+        Ok(Self { regex, wants_bytes: OnceLock::new() })
     }
 
     fn wants_bytes(&self) -> bool {

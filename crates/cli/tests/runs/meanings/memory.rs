@@ -19,6 +19,19 @@ fn the_items_of_an_each_share_a_compiled_pattern() {
 }
 
 #[test]
+fn patterns_that_differ_for_each_item_are_not_all_kept() {
+    let body = r#"let numbers = exec(["sh", "-c", "seq 3; sleep 4"]) | lines()
+        range(60) | each(n => {
+            let pattern = join(['''\w{40}|^''', "{n}$"], "")
+            numbers | filter(line => matches(line, pattern)) | count()
+        }, width: 60) | fold(0, (all, n) => all + n) | to_json() | stdout()"#;
+    let folder = Folder::new();
+    let ended = folder.start_body(body, "--memory 128MiB").succeeds();
+    ended.assert_kept_to(128);
+    assert_eq!(ended.text(), "3\n");
+}
+
+#[test]
 fn a_let_in_a_lambda_is_worked_out_once() {
     let uses = Vec::from_iter((1..40).map(|share| format!("sorted[len(sorted) * {share} / 40]"))).join(" + ");
     let body = format!(
