@@ -14,6 +14,7 @@ use std::fs::{self, FileType, Metadata};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// For the keys of all open folders together. A folder of a million short names is then listed about ten times.
 pub const KEY_BYTES_MAX: usize = 6 << 20;
@@ -21,6 +22,27 @@ pub const KEY_BYTES_MAX: usize = 6 << 20;
 const KEY_BYTES_MIN: usize = 128 << 10;
 /// A key's pointer and the allocator's header.
 const KEY_OVERHEAD_BYTES: usize = 40;
+
+/// What the walks of commands' folders hold or are about to. No budget counts them, so they share [`KEY_BYTES_MAX`].
+static SHARED_KEY_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// One walk's part of that.
+#[derive(Default)]
+struct Share(usize);
+
+impl Share {
+    /// Says what the others have.
+    fn set(&mut self, bytes: usize) -> usize {
+        let before = std::mem::replace(&mut self.0, bytes);
+        SHARED_KEY_BYTES.fetch_add(bytes.wrapping_sub(before), Relaxed) - before
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
 
 type Key = Box<[u8]>;
 /// It is asked about a folder's path.
@@ -32,6 +54,7 @@ pub struct Walk {
     root: PathBuf,
     after: Vec<u8>,
     key_bytes_max: usize,
+    share: Option<Share>,
     open: Vec<Folder>,
     was_empty: Option<WasEmpty>,
 }
@@ -75,7 +98,8 @@ impl Iterator for Walk {
 impl Walk {
     pub(crate) fn new(glob: Glob, root: PathBuf, after: Vec<u8>) -> Self {
         let open = vec![Folder::new(Vec::new(), root.clone(), glob.start(), true)];
-        Self { glob, root, after, key_bytes_max: KEY_BYTES_MAX, open, was_empty: None }
+        let share = glob.confined.then(Share::default);
+        Self { glob, root, after, key_bytes_max: KEY_BYTES_MAX, share, open, was_empty: None }
     }
 
     /// Holds fewer names than usual. Large folders are then listed more often.
@@ -165,8 +189,12 @@ impl Walk {
                 && let Some(listed_to) = folder.listed_to.take()
             {
                 let on_disk = folder.on_disk.clone();
-                self.list(&mut folder, &on_disk, &listed_to).map_err(|error| about(path_bytes(&on_disk), error))?;
+                let others = self.share.as_mut().map_or(0, |share| share.set(self.key_bytes_max));
+                let room = self.key_bytes_max.saturating_sub(others + self.key_bytes()).max(KEY_BYTES_MIN);
+                self.list(&mut folder, &on_disk, &listed_to, room).map_err(|it| about(path_bytes(&on_disk), it))?;
                 self.open.push(folder);
+                let held = self.key_bytes();
+                self.share.iter_mut().for_each(|share| _ = share.set(held));
             }
         }
         Ok(None)
@@ -193,8 +221,7 @@ impl Walk {
         Self { open: Vec::from_iter(inner), ..walk }.with_memory_bytes(0).next().is_some()
     }
 
-    fn list(&self, folder: &mut Folder, on_disk: &Path, listed_to: &[u8]) -> io::Result<()> {
-        let room = self.key_bytes_max.saturating_sub(self.key_bytes()).max(KEY_BYTES_MIN);
+    fn list(&self, folder: &mut Folder, on_disk: &Path, listed_to: &[u8], room: usize) -> io::Result<()> {
         let after = self.after.strip_prefix(&folder.prefix[..]).unwrap_or_default();
         let (mut keys, mut key_bytes) = (BinaryHeap::new(), 0);
         let mut lowest_left_out: Option<Key> = None;
@@ -219,7 +246,7 @@ impl Walk {
             let (name, kind) = entry?;
             if self.learn(folder, &name) {
                 let is_passed_over = folder.own_kind.is_some() && !folder.is_named;
-                return if is_passed_over { Ok(()) } else { self.list(folder, on_disk, listed_to) };
+                return if is_passed_over { Ok(()) } else { self.list(folder, on_disk, listed_to, room) };
             }
             let Some(key) = self.key(folder, &name, kind, in_range) else { continue };
             key_bytes += key.len() + KEY_OVERHEAD_BYTES;

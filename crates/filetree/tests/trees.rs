@@ -268,6 +268,18 @@ fn a_walk_with_little_memory_resumes_anywhere() {
 }
 
 #[test]
+fn the_walks_of_many_commands_share_their_memory() {
+    const WALKS: usize = 10;
+    let dir = tempfile::tempdir().unwrap();
+    (0..4000).for_each(|number| fs::write(dir.path().join(format!("{number:0200}")), "").unwrap());
+    let walk = || Glob::confined(["*"]).unwrap().walk(dir.path(), None).with_memory_bytes(1 << 20);
+    let mut walks = Vec::from_iter(std::iter::repeat_with(walk).take(WALKS));
+    walks.iter_mut().for_each(|walk| _ = walk.next().unwrap().unwrap());
+    assert!(walks.iter().map(|walk| walk.key_bytes()).sum::<usize>() < 3 << 20);
+    assert_eq!(walks.into_iter().flatten().count(), WALKS * 3999);
+}
+
+#[test]
 fn a_glob_may_be_as_long_as_a_path() {
     assert!(Glob::confined(["**/".repeat(1365) + "a"]).unwrap().matches(("b/".repeat(2000) + "a").as_bytes()));
     assert!(Glob::confined(["**/".repeat(1366)]).unwrap_err().contains("over 4096 bytes"));
