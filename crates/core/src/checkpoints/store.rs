@@ -146,13 +146,11 @@ impl CheckpointStore {
     }
 
     /// The updates that would give an empty store everything under `prefix`.
-    pub fn export(&self, prefix: &[u64]) -> Vec<Update> {
-        let mut updates = Vec::new();
+    pub fn export(&self, prefix: &[u64], mut take: impl FnMut(Update)) {
         self.entries.borrow_mut().visit(under(prefix), |path, entry| {
-            updates.extend(entry.updates(path));
+            entry.updates(path).for_each(&mut take);
             ControlFlow::Continue(())
         });
-        updates
     }
 
     /// The same for everything, as records of the journal.

@@ -67,7 +67,6 @@ impl Execution {
         let is_root = self.outbox.is_root();
         let checkpoints = start
             .checkpoints
-            .into_iter()
             .filter(|update| !(is_root && matches!(update, Update::Committed { .. } | Update::Settled { .. })));
         checkpoints.for_each(|update| self.checkpoints.apply(update));
         let plan = self.plans[&start.plan].clone();

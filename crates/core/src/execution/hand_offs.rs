@@ -9,7 +9,7 @@ use crate::checkpoints::{Checkpoint, Update};
 use crate::placement::{Event, HandOffId, Home, PoolId, PoolUse, Remnant, Subgraph, Tenure};
 use crate::plan::{Contents, Plan, PlanId};
 use crate::streams::{ReaderId, StreamId};
-use crate::wire::{Role, Source, Start, ToDelegate, ToOwner, ToRoot};
+use crate::wire::{PackedUpdates, Role, Source, Start, ToDelegate, ToOwner, ToRoot};
 use offshoot_fleet::{Milestone, blank_items};
 use offshoot_graph::{Needs, Op, Place};
 use slotmap::{Key, KeyData};
@@ -129,12 +129,17 @@ impl Execution {
         let inputs = senders.iter().map(|&sender| self.new_offer(sender).unwrap_or_default()).collect();
         let suspects = senders.iter().map(|&sender| self.suspect(self.streams.stream_of(sender))).collect();
         let place = self.body_place(id);
-        let mut checkpoints = self.checkpoints.export(&place.path);
-        checkpoints.retain(|update| update.path().len() > place.path.len());
+        let mut checkpoints = PackedUpdates::pack(|add| {
+            self.checkpoints.export(&place.path, |update| {
+                if update.path().len() > place.path.len() {
+                    add(update);
+                }
+            })
+        });
         // From a slow attempt's checkpoints a duplicate could succeed without the output that it is wanted for.
         let is_duplicate = is_understudy && !self.placement.is_doubted(self.placement.first_of(hand_off));
-        if is_duplicate && checkpoints.iter().all(|update| matches!(update, Update::Checkpoints { .. })) {
-            checkpoints.clear();
+        if is_duplicate && checkpoints.clone().all(|update| matches!(update, Update::Checkpoints { .. })) {
+            checkpoints = PackedUpdates::default();
         }
         let (plans, pooled) = (self.unsent_plans(hand_off, plan), self.placement.is_pooled(hand_off));
         let premises = self.inner_premises(id);

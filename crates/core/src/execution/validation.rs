@@ -67,7 +67,9 @@ impl Execution {
             .zip(&plan.wires)
             .try_for_each(|(source, wire)| validate_source(from, &wire.shape, source))?;
         let territory = Territory::new(&self.plans, start.plan, &start.place.path);
-        start.checkpoints.iter().try_for_each(|update| territory.validate_update(update))
+        let mut checkpoints = start.checkpoints.clone();
+        checkpoints.try_for_each(|update| territory.validate_update(&update))?;
+        require(checkpoints.bytes().is_empty(), "a checkpoint that can't be read")
     }
 
     pub fn validate_delegate_news(&self, from: Peer, attempt: u64, news: &ToOwner) -> Validity {

@@ -3,10 +3,12 @@
 mod encoding;
 pub(crate) mod journal;
 mod lending;
+mod packed;
 mod shallow;
 
 pub(crate) use encoding::{pack_pieces, unpack_pieces};
 pub(crate) use lending::{ChunkName, Loan, Note, Portion};
+pub(crate) use packed::PackedUpdates;
 
 use crate::checkpoints::{Checkpoint, Cut, Ending, Path, Pos, Update, digest_of};
 use crate::io::{CommandEnding, MoveReason, Outcome, Part, Peer, Time};
@@ -255,7 +257,7 @@ pub(crate) struct Start {
     pub inputs: Vec<Source>,
     /// For each input, the command to name if a replay of it differs.
     pub suspects: Vec<Option<String>>,
-    pub checkpoints: Vec<Update>,
+    pub checkpoints: PackedUpdates,
     /// Whether the delegate may be given more items afterwards.
     pub pooled: bool,
     /// If its one command is to be retried by its owner: how often it has failed.
