@@ -56,6 +56,8 @@ enum Note {
     Withdrawn(StepId),
     /// There was no room to note an attempt.
     Gap,
+    /// A step of this name has started, so its results in the runs that this one reuses are out of date.
+    Started(String),
 }
 
 /// What the notes of all of a run's roots come to.
@@ -68,6 +70,8 @@ pub struct Noted {
     /// By identity and name.
     pub failed: HashSet<([u8; 32], String)>,
     pub uses: Uses,
+    /// The names of the steps that it started, if it reused another run.
+    pub started: HashSet<String>,
     /// Whether some attempts are missing from those.
     pub has_gap: bool,
     pub bytes: usize,
@@ -102,6 +106,7 @@ impl Noted {
         }
         match note {
             Note::Gap => self.has_gap = true,
+            Note::Started(name) => _ = self.started.insert(name),
             Note::Setting(setting) => self.setting = setting,
             Note::Reuses(before) => self.reuses = Some(before),
             Note::Finished(attempt, finished) => _ = self.finished.insert(attempt.step, (attempt, finished)),
@@ -130,6 +135,7 @@ pub struct Notebook {
     writer: Option<(mpsc::Sender<Vec<u8>>, JoinHandle<()>)>,
     bytes: usize,
     has_gap: bool,
+    reuses: bool,
     now: Moment,
     running: HashMap<AttemptId, Attempt>,
     /// The steps whose results are noted.
@@ -138,9 +144,18 @@ pub struct Notebook {
 
 impl Notebook {
     pub fn new(state: &Path, incarnation: u64, setting: Setting, reuses: Option<PathBuf>) -> Self {
-        let (folder, steps) = (state.join(FOLDER), Noted::load(state).finished.into_keys().collect());
-        let (now, running) = ((incarnation, 0), HashMap::new());
-        let mut notebook = Self { folder, setting, writer: None, bytes: 0, has_gap: false, now, running, steps };
+        let noted = Noted::load(state);
+        let mut notebook = Self {
+            folder: state.join(FOLDER),
+            setting,
+            writer: None,
+            bytes: 0,
+            has_gap: false,
+            reuses: reuses.is_some() || noted.reuses.is_some(),
+            now: (incarnation, 0),
+            running: HashMap::new(),
+            steps: noted.finished.into_keys().collect(),
+        };
         reuses.into_iter().for_each(|earlier| notebook.note(&Note::Reuses(earlier)));
         notebook
     }
@@ -153,6 +168,9 @@ impl Notebook {
         is_repeat: bool,
     ) {
         self.now.1 += 1;
+        if self.reuses {
+            self.note_or_gap(&Note::Started(name.clone()));
+        }
         let stands_since = if is_repeat { self.now } else { (self.now.0, 0) };
         self.running.insert(
             id,
@@ -168,9 +186,15 @@ impl Notebook {
         if let Some(finished) = finished.filter(|_| self.bytes < NOTE_BYTES_MAX) {
             self.steps.insert(attempt.step);
             self.note(&Note::Finished(attempt, finished));
-        } else if self.bytes < NOTE_BYTES_MAX / 2 {
-            // The other half is left for results.
-            self.note(&Note::Failed(attempt));
+        } else {
+            self.note_or_gap(&Note::Failed(attempt));
+        }
+    }
+
+    fn note_or_gap(&mut self, note: &Note) {
+        // The other half is left for results.
+        if self.bytes < NOTE_BYTES_MAX / 2 {
+            self.note(note);
         } else if !std::mem::replace(&mut self.has_gap, true) {
             self.note(&Note::Gap);
         }

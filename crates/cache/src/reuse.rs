@@ -91,9 +91,15 @@ struct EarlierRun {
     uses: Uses,
     /// Not so if it took results from another run.
     has_all_uses: bool,
+    /// `None` if its notes lack some.
+    started: Option<HashSet<String>>,
 }
 
 impl EarlierRun {
+    fn may_have_started(&self, name: &str) -> bool {
+        self.started.as_ref().is_none_or(|started| started.contains(name))
+    }
+
     /// Whether the attempt followed just the steps that the errand's command has followed in this run.
     fn is_matched(&self, about: &CacheErrand, attempt: &Attempt, is_taken: impl Fn(&Use) -> bool) -> bool {
         about.causes.iter().all(|cause| {
@@ -143,6 +149,7 @@ impl Earlier {
                 failed: noted.failed,
                 uses,
                 has_all_uses,
+                started: (!noted.has_gap).then_some(noted.started),
             });
         }
         earlier
@@ -176,6 +183,7 @@ impl Earlier {
         };
         let is_own = |run: usize, attempt: &Attempt| {
             attempt.name == about.name
+                && !self.runs[..run].iter().any(|later| later.may_have_started(&about.name))
                 && (about.causes.is_empty() && !attempt.waits || self.runs[run].wiring == wiring)
                 && followed.is_none_or(|it| it.run == run && it.stands_since <= attempt.started)
                 && self.runs[run].is_matched(about, attempt, |it| taken.lock().takers.contains_key(&(run, it.step)))

@@ -31,6 +31,8 @@ pub struct Command {
     pub on_failure: OnFailure,
     /// Whether it is caught only by an `each` with `stop_early`. Its failure is then no result, and `resume` runs it again.
     pub is_searched: bool,
+    /// Whether the times of its files become part of an archive.
+    pub has_times_packed: bool,
     /// Of the files that it keeps.
     pub kept_form: FileForm,
     pub edition: Edition,
@@ -71,11 +73,12 @@ impl Command {
         self.has(CommandOption::Cache) || self.errand.is_some()
     }
 
-    /// Whether `--reuse` could take its result. One with no input may depend on the outside.
+    /// Whether `--reuse` could take its result. One with no input may depend on the outside, and reused files get new
+    /// times.
     pub fn may_be_reused(&self) -> bool {
         let has_input = self.options.keys().any(|option| option.row().kind.is_input());
         let is_effect = self.has(CommandOption::Once) || self.has(CommandOption::Live);
-        has_input && !is_effect && !self.is_cached()
+        has_input && !is_effect && !self.is_cached() && !self.has_times_packed
     }
 
     pub fn expressions(&self) -> impl Iterator<Item = &Expr> {
@@ -161,6 +164,7 @@ mod tests {
             secrets: Vec::new(),
             on_failure: OnFailure::EndRun,
             is_searched: false,
+            has_times_packed: false,
             kept_form: FileForm::default(),
             edition: Edition::LATEST,
             errand: None,

@@ -41,6 +41,7 @@ impl Checker<'_> {
             secrets,
             on_failure: OnFailure::EndRun,
             is_searched: false,
+            has_times_packed: false,
             kept_form: Default::default(),
             edition: self.edition,
             errand: None,

@@ -78,6 +78,7 @@ pub fn choose(graphs: &mut [Graph], entries: &[(GraphId, usize)], edition: Editi
                         if need.is_laid_out || edition >= Edition::Fourth && shows_times(command, need.times) =>
                     {
                         command.options.remove(&CommandOption::Repeatable);
+                        command.has_times_packed |= edition >= Edition::Fourth && need.times == Times::Packed;
                     }
                     _ => {}
                 }

@@ -213,3 +213,41 @@ fn without_the_cache_a_cached_command_runs_again_and_the_run_says_why() {
     assert_eq!(folder.tally("it"), 2);
     assert!(without.stderr.contains("commands with `cache: true` run again"), "{}", without.stderr);
 }
+
+#[test]
+fn a_result_is_not_taken_once_a_later_run_has_started_its_step_again() {
+    for is_killed in [false, true] {
+        let folder = Folder::new();
+        let body = r#"read("src") | sh('''cat >"HERE/installed"; if grep new "HERE/installed"; then hold it; fi''')"#
+            .replace("HERE", &folder.root().display().to_string());
+        folder.write("src", "old");
+        let first = folder.start_body(&body, "").succeeds();
+        folder.write("src", "new");
+        let mut second = folder.start_body(&body, &format!("--reuse {}", first.state));
+        let state = second.state.clone();
+        second.until_held("it", 1);
+        if is_killed {
+            let notes = folder.path(&format!("{state}/finished-1/1"));
+            second.until("its start was noted", |_| fs::read(&notes).is_ok_and(|notes| notes.ends_with(b"sh")));
+            second.crash();
+        } else {
+            folder.release("it");
+            second.succeeds();
+        }
+        folder.write("src", "old");
+        folder.start_body(&body, &format!("--reuse {state}")).succeeds();
+        assert_eq!(folder.text("installed"), "old");
+    }
+}
+
+#[test]
+fn files_whose_times_are_packed_keep_those_that_their_command_gives() {
+    let folder = Folder::new();
+    let body = r#"read("src") | sh('''cat >app; touch -d @1000000000 app''', keep: ["app"]).files
+        | tar(times: true) | write("out")"#;
+    folder.write("src", "x");
+    let first = folder.start_body(body, "").succeeds();
+    let archive = folder.read("out");
+    folder.start_body(body, &format!("--reuse {}", first.state)).succeeds();
+    assert!(folder.read("out") == archive);
+}
