@@ -147,6 +147,8 @@ impl Ready {
     pub fn run(self, root: Root, state: &Path, treatments: Treatments<'_>) -> Result<Outcome> {
         let Self { prepared, secrets, orchestrator, events } = self;
         let Prepared { record, mut program, arguments, mut options, briefing, ended } = prepared;
+        let umask = record.umask.or_else(offshoot_os::own_umask);
+        offshoot_os::set_umask(umask);
         briefing.iter().for_each(|briefing| briefing.cap(&mut options));
         if options.keep_going {
             program.keep_going();
@@ -180,6 +182,7 @@ impl Ready {
             registry: treatments.on(root.store()),
             base: record.working_directory,
             locale: record.locale.unwrap_or_else(offshoot_os::own_locale),
+            umask,
             settings: options.settings(),
             memory_bytes: options.memory,
             log_bytes_max: options.log_limit,

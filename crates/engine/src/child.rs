@@ -48,7 +48,8 @@ fn serve(
     store: Arc<Store>,
     registry: Registry,
 ) -> io::Result<Option<String>> {
-    let Bootstrap { root, membership, commands, slots, locale } = bootstrap;
+    let Bootstrap { root, membership, commands, slots, locale, umask } = bootstrap;
+    offshoot_os::set_umask(umask);
     let driver = Driver::new(&ticket.scratch, store.clone(), membership.memory_bytes);
     let sender = driver.clone();
     store.connect_to_root(move |message| sender.send_to_store(root, message));

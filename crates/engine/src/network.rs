@@ -41,6 +41,7 @@ pub struct Bootstrap {
     /// Where they keep `cache_folders`. Other engines use the folder that holds their own.
     pub slots: Option<PathBuf>,
     pub locale: offshoot_os::Locale,
+    pub umask: Option<u32>,
 }
 
 impl Membership {

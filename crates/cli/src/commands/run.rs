@@ -55,10 +55,18 @@ fn prepare(args: &Args, options: Options, id: String, state: &Path, treatments: 
     let working_directory = std::env::current_dir()
         .map_err(|error| Error::invalid(format!("cannot find the working directory: {error}")))?;
     let arguments = briefing.as_ref().map_or(&args.arguments, |briefing| &briefing.arguments).clone();
-    let locale = Some(offshoot_os::own_locale());
+    let (locale, umask) = (Some(offshoot_os::own_locale()), offshoot_os::own_umask());
     let sent_secrets = briefing.iter().flat_map(|briefing| briefing.secrets.keys().cloned()).collect();
-    let record =
-        Record { id, sources, arguments, options: args.options.clone(), working_directory, locale, sent_secrets };
+    let record = Record {
+        id,
+        sources,
+        arguments,
+        options: args.options.clone(),
+        working_directory,
+        locale,
+        umask,
+        sent_secrets,
+    };
     Ok(Prepared { arguments: record.bind_arguments(&program)?, record, program, options, briefing, ended: None })
 }
 

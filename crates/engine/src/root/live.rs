@@ -84,7 +84,8 @@ impl Live {
             .map_err(cannot(&format!("listen on {listen}")))?;
         let is_local = matches!(launch.orchestrator, Orchestrator::Local(_));
         let (commands, slots) = (scratch.commands.clone().filter(|_| is_local), is_local.then(|| scratch.slots()));
-        let bootstrap = Bootstrap { root: me, membership, commands, slots, locale: launch.locale.clone() };
+        let bootstrap =
+            Bootstrap { root: me, membership, commands, slots, locale: launch.locale.clone(), umask: launch.umask };
         let (client, local) = connect(runtime, &driver, launch.orchestrator, name, &bootstrap, &scratch.folder)
             .map_err(cannot("use the orchestrator"))?;
 

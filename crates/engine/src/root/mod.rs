@@ -91,6 +91,8 @@ pub struct Launch {
     pub base: PathBuf,
     /// What every command gets, on any engine.
     pub locale: offshoot_os::Locale,
+    /// This process's, for the other engines.
+    pub umask: Option<u32>,
     pub settings: Settings,
     pub memory_bytes: u64,
     pub log_bytes_max: u64,

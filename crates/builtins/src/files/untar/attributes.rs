@@ -3,6 +3,7 @@
 use super::damaged;
 use bytes::Bytes;
 use offshoot_graph::FileTime;
+use offshoot_os::{bits_denied_by_acl, bits_denied_by_acl_text};
 use offshoot_treatment::Fault;
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +28,16 @@ pub struct Details {
     pub map_is_in_body: bool,
 }
 
-pub fn read(mut content: &[u8], names: &mut Names, details: &mut Details) -> Result<(), Fault> {
+/// What runs before 0.2.0 pass over.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Extras {
+    /// The bits of the mode that would let in someone whom the entry's ACL shuts out.
+    pub denied_bits: u32,
+    /// Whether it is a folder of an incremental archive.
+    pub is_incremental: bool,
+}
+
+pub fn read(mut content: &[u8], names: &mut Names, details: &mut Details, extras: &mut Extras) -> Result<(), Fault> {
     while content.first().is_some_and(|&byte| byte != 0) {
         let (key, value) = take_attribute(&mut content).ok_or_else(|| damaged("a pax attribute is malformed"))?;
         // An empty value takes an earlier one back.
@@ -37,6 +47,9 @@ pub fn read(mut content: &[u8], names: &mut Names, details: &mut Details) -> Res
             b"linkpath" => names.target = given.map(Bytes::copy_from_slice),
             b"size" => names.size = given.map(number).transpose()?,
             b"mtime" => details.time = given.and_then(time),
+            b"SCHILY.acl.access" => extras.denied_bits |= bits_denied_by_acl_text(&String::from_utf8_lossy(value)),
+            b"SCHILY.xattr.system.posix_acl_access" => extras.denied_bits |= bits_denied_by_acl(value),
+            b"GNU.dumpdir" => extras.is_incremental = true,
             b"GNU.sparse.name" => details.real_path = given.map(Bytes::copy_from_slice),
             b"GNU.sparse.size" | b"GNU.sparse.realsize" => details.real_size = Some(number(value)?),
             b"GNU.sparse.offset" | b"GNU.sparse.numbytes" | b"GNU.sparse.map" => {

@@ -110,3 +110,58 @@ impl WaitingFolders {
         self.bytes
     }
 }
+
+/// The folders of an incremental archive. It lists them all before any file, so one is known to be empty only at its end.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ListedFolders {
+    by_path: BTreeMap<Vec<u8>, Listed>,
+    bytes: usize,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Listed {
+    pub mode: u32,
+    pub time: Option<FileTime>,
+    is_empty: bool,
+}
+
+impl ListedFolders {
+    /// Says whether there was room for it.
+    pub fn add(&mut self, path: &[u8], mode: u32, time: Option<FileTime>) -> bool {
+        let has_room = self.bytes < WAITING_BYTES_MAX;
+        if has_room {
+            self.by_path.insert(path.into(), Listed { mode, time, is_empty: true });
+            self.bytes += path.len() + FOLDER_BYTES;
+        }
+        has_room
+    }
+
+    /// Notes that an entry has this path. It replaces a folder that had it.
+    pub fn meet(&mut self, path: &[u8]) {
+        self.by_path.remove(path);
+        for slash in memchr::memchr_iter(b'/', path) {
+            self.by_path.get_mut(&path[..slash]).into_iter().for_each(|folder| folder.is_empty = false);
+        }
+    }
+
+    /// Gives a header what is known of the folders above it.
+    pub fn describe(&self, header: &mut FileHeader) {
+        let (modes, times) = (&mut header.layout.folder_modes, &mut header.notes.folder_times);
+        for (depth, slash) in memchr::memchr_iter(b'/', &header.path).enumerate() {
+            if let Some(folder) = self.by_path.get(&header.path[..slash]) {
+                modes.resize(modes.len().max(depth + 1), None);
+                times.resize(times.len().max(depth + 1), None);
+                (modes[depth], times[depth]) = (Some(folder.mode), folder.time);
+            }
+        }
+    }
+
+    pub fn empty(&self) -> Vec<(Vec<u8>, Listed)> {
+        let empty = self.by_path.iter().filter(|(_, folder)| folder.is_empty);
+        empty.map(|(path, folder)| (path.clone(), *folder)).collect()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}

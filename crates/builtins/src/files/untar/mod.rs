@@ -12,20 +12,22 @@ use super::{BLOCK_BYTES, padding};
 use crate::Entry;
 use crate::support::state::Added;
 use crate::support::{Limit, Stage, detached, drive, state, zeros};
-use attributes::{Details, Names};
+use attributes::{Details, Extras, Names};
 use bytes::Bytes;
-use folders::{OpenFolders, WaitingFolders, is_inside};
+use folders::{ListedFolders, OpenFolders, WaitingFolders, is_inside};
 use offshoot_graph::file::MODE_BITS;
 use offshoot_graph::{Edition, FileForm, FileHeader, FileKind, FileNotes, FileTime, Piece};
 use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Start, Takes};
 use serde::{Deserialize, Serialize};
 use sparse::{Pending, Run};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tar::{GnuExtSparseHeader, Header};
 use versions::Versions;
 
 /// The most that a long name, or the extended attributes of one entry, may take.
 const EXTENSION_BYTES_MAX: u64 = 1 << 20;
+/// A hard link to a later symbolic link is taken for one to a file. It is fixed, since the output must not depend on memory.
+const TARGETS_BYTES_MAX: usize = 2 << 20;
 
 pub const UNTAR: Entry = Entry {
     signature: "untar(data: Stream<Byte>) -> Stream<File>",
@@ -39,10 +41,13 @@ pub const UNTAR: Entry = Entry {
     reads: Reads::All,
     start: |start| {
         let is_first_form = FileForm::of_arguments(start.args) == FileForm::First;
-        let (edition, (at, more, waiting, versions)) = (start.edition, Default::default());
+        let (edition, (at, more, waiting, versions, recent)) = (start.edition, Default::default());
         let origin =
             if edition >= Edition::Fourth { FileNotes::origin_of_archive(start.path) } else { FileNotes::ANY_ARCHIVE };
-        drive(start, Untar { limit: Limit::of(start), edition, is_first_form, origin, at, more, waiting, versions })
+        drive(
+            start,
+            Untar { limit: Limit::of(start), edition, is_first_form, origin, at, more, waiting, versions, recent },
+        )
     },
 };
 
@@ -55,6 +60,7 @@ struct Untar {
     more: More,
     waiting: WaitingFolders,
     versions: Versions,
+    recent: Recent,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -84,6 +90,16 @@ struct More {
     sparse: Pending,
     /// What is left of a sparse file's body.
     runs: VecDeque<Run>,
+}
+
+/// What a run before 0.2.0 neither saved nor goes by.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Recent {
+    extras: Extras,
+    listed: ListedFolders,
+    /// Those of the symbolic links that no later entry has replaced, by path.
+    targets: BTreeMap<Vec<u8>, Bytes>,
+    targets_bytes: usize,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -222,6 +238,10 @@ impl Untar {
         self.at.at_end = header.as_bytes() == &[0; BLOCK_BYTES];
         if self.at.at_end {
             self.move_to(b"", out);
+            for (path, folder) in self.recent.listed.empty() {
+                self.give_folder(path, folder.mode, folder.time, out);
+            }
+            self.recent.listed = ListedFolders::default();
             self.more.global_time = None;
             return Ok(());
         }
@@ -250,10 +270,12 @@ impl Untar {
         match kind {
             b'L' => self.at.names.path = name(),
             b'K' => self.at.names.target = name(),
-            b'x' | b'X' => attributes::read(content, &mut self.at.names, &mut self.more.details)?,
+            b'x' | b'X' => {
+                attributes::read(content, &mut self.at.names, &mut self.more.details, &mut self.recent.extras)?
+            }
             b'g' => {
                 let mut global = Details { time: self.more.global_time, ..Details::default() };
-                attributes::read(content, &mut Names::default(), &mut global)?;
+                attributes::read(content, &mut Names::default(), &mut global, &mut Extras::default())?;
                 self.more.global_time = global.time;
             }
             _ => {}
@@ -270,14 +292,20 @@ impl Untar {
             return Err(refuse(&path, "lies under a link, and could leave its folder"));
         }
         self.move_to(&path, out);
-        let mut file = FileHeader::new(path.clone(), FileKind::File, header.mode().map_err(damaged)? & MODE_BITS);
+        self.recent.listed.meet(&path);
+        let is_recent = self.edition >= Edition::Fourth;
+        let extras = Some(std::mem::take(&mut self.recent.extras)).filter(|_| is_recent).unwrap_or_default();
+        let mode = header.mode().map_err(damaged)? & MODE_BITS & !extras.denied_bits;
+        let mut file = FileHeader::new(path.clone(), FileKind::File, mode);
         let own_time = || header.mtime().ok().map(|seconds| attributes::time_of_seconds(seconds as i64));
         file.notes.time = details.time.or(self.more.global_time).or_else(own_time);
         // The oldest form marks a folder by its name alone.
         if matches!(kind, b'5' | b'D') || matches!(kind, b'0' | 0) && name.ends_with(b"/") && size == 0 {
             // An incremental archive lists a folder's names as its body.
             self.at.padding_left = if kind == b'D' { (size as usize).saturating_add(padding(size)) } else { 0 };
-            if !path.is_empty() {
+            let is_incremental = is_recent && kind == b'D' || extras.is_incremental;
+            let is_placed = path.is_empty() || is_incremental && self.recent.listed.add(&path, mode, file.notes.time);
+            if !is_placed {
                 self.more.folders.open(path.clone(), file.mode, file.notes.time);
                 (self.at.folder, self.waiting.is_depth_first) = (Some((path, file.mode)), is_like_our_own(header));
             }
@@ -343,16 +371,29 @@ impl Untar {
             return self.link(FileHeader { mode: 0o777, ..link }, [to_top.as_bytes(), &first].concat().into(), out);
         }
         // A file that was given to `tar` twice is a link to itself the second time.
-        if link.path != first {
-            link.layout.same_as = Some(first.into());
-            self.start_entry(link, 0, out);
-            out.piece(Piece::FileEnd);
+        if link.path == first {
+            return Ok(());
         }
+        if let Some(target) = self.recent.targets.get(&first) {
+            return self.link(link, target.clone(), out);
+        }
+        link.layout.same_as = Some(first.into());
+        self.start_entry(link, 0, out);
+        out.piece(Piece::FileEnd);
         Ok(())
     }
 
     fn start_entry(&mut self, mut header: FileHeader, body_bytes: u64, out: &mut Output) {
         self.more.folders.describe(&mut header);
+        self.recent.listed.describe(&mut header);
+        self.recent.targets.remove(&header.path[..]);
+        if self.edition >= Edition::Fourth
+            && header.kind == FileKind::Symlink
+            && self.recent.targets_bytes < TARGETS_BYTES_MAX
+        {
+            self.recent.targets_bytes += size_of::<(Vec<u8>, Bytes)>() + header.path.len() + header.layout.target.len();
+            self.recent.targets.insert(header.path.to_vec(), Bytes::copy_from_slice(&header.layout.target));
+        }
         (header.notes.body_bytes, header.notes.origin) = (Some(body_bytes), self.origin);
         if self.edition >= Edition::Fourth && header.kind != FileKind::Folder {
             header.notes.origin = FileNotes::origin_of_archive(&[self.origin, self.versions.number(&header)]);
@@ -386,12 +427,17 @@ impl Untar {
 
     fn held_bytes(&self) -> usize {
         let runs = self.more.details.map.len() + self.more.sparse.map.len() + self.more.runs.len();
-        self.at.held.len() + self.at.links_bytes + runs * size_of::<Run>() + self.waiting.bytes()
+        self.at.held.len()
+            + self.at.links_bytes
+            + runs * size_of::<Run>()
+            + self.waiting.bytes()
+            + self.recent.listed.bytes()
+            + self.recent.targets_bytes
     }
 }
 
 impl Stage for Untar {
-    type State = (Place, Added<More>, Added<WaitingFolders>, Added<Versions>);
+    type State = (Place, Added<More>, Added<WaitingFolders>, Added<Versions>, Added<Recent>);
     const MAY_HOLD_MUCH: bool = true;
 
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
@@ -430,12 +476,18 @@ impl Stage for Untar {
     fn save(&self) -> Option<Self::State> {
         let is_small = self.held_bytes() <= state::HELD_BYTES_MAX;
         is_small.then(|| {
-            (self.at.clone(), Added(self.more.clone()), Added(self.waiting.clone()), Added(self.versions.clone()))
+            (
+                self.at.clone(),
+                Added(self.more.clone()),
+                Added(self.waiting.clone()),
+                Added(self.versions.clone()),
+                Added(self.recent.clone()),
+            )
         })
     }
 
-    fn restore(&mut self, (at, Added(more), Added(waiting), Added(versions)): Self::State) {
-        (self.at, self.more, self.waiting, self.versions) = (at, more, waiting, versions);
+    fn restore(&mut self, (at, Added(more), Added(waiting), Added(versions), Added(recent)): Self::State) {
+        (self.at, self.more, self.waiting, self.versions, self.recent) = (at, more, waiting, versions, recent);
     }
 
     fn is_sound(&self, _: &Start<'_>) -> bool {

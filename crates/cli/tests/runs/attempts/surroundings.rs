@@ -142,3 +142,24 @@ fn the_manuals_packages_may_depend_on_one_another() {
     folder.run(program.unwrap(), "source=repo out=out");
     assert_eq!([folder.text("out/dist/app/seen"), folder.text("out/dist/lib/seen")], ["app\nlib\n", "lib\n"]);
 }
+
+#[test]
+fn commands_and_sinks_keep_the_first_roots_umask() {
+    let folder = Folder::new();
+    let program = r#"treatment main() {
+        let tell = ["sh", "-c", "test -e \"$LC_TEST_FOLDER/go\" && umask"]
+        let told = concat(exec(tell).stdout, (exec(tell) on engine()).stdout)
+        told | file("told") | write_files("out")
+    }"#;
+    folder.write("p.flow", program);
+    let offshoot = |umask: &str, line: &str| {
+        let mut command = folder.command("sh");
+        command.args(["-c", &format!("umask {umask}; exec \"$0\" {line}")]).arg(crate::places::binary());
+        command.output().unwrap().status.code()
+    };
+    assert_eq!(offshoot("077", "run p.flow --state s"), Some(1));
+    folder.write("go", "");
+    assert_eq!(offshoot("022", "resume s"), Some(0));
+    assert_eq!(folder.text("out/told"), "0077\n".repeat(2));
+    assert_eq!(offshoot_os::file_mode(&folder.path("out/told").metadata().unwrap()) & 0o777, 0o600);
+}

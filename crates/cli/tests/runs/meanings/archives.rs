@@ -106,3 +106,39 @@ fn hard_links_take_nothing_from_the_number_of_files_that_a_sort_notes() {
     folder.start_body(body, "").succeeds();
     assert!(folder.has("out/a/17000"));
 }
+
+#[test]
+fn an_archived_acl_narrows_the_mode() {
+    for packer in ["tar --acls", "tar --xattrs", "bsdtar --format=pax"] {
+        let folder = made_by(&format!(
+            "mkdir t; cd t; touch barred plain shared; chmod 644 *; chmod 600 shared
+             setfacl -m u:1234:r shared; setfacl -m g:1234:- barred; {packer} -cf ../in.tar shared plain barred"
+        ));
+        folder.start_body(r#"read("in.tar") | untar() | tar() | write("out.tar")"#, "").succeeds();
+        assert_eq!(shell(&folder, "tar xpf out.tar; stat -c %a shared plain barred"), "600\n644\n640\n", "{packer}");
+    }
+}
+
+#[test]
+fn folders_of_an_incremental_archive_keep_their_modes_and_are_not_empty() {
+    for form in ["pax", "gnu"] {
+        let folder = made_by(&format!(
+            "mkdir -p t/{{a/deep,b/empty,c}}; touch t/{{a/deep,c}}/key; chmod 700 t/a t/a/deep t/c
+             touch -d @1000 t/a t/a/deep t/c; tar cf in.tar --format={form} -g snapshot t"
+        ));
+        assert_eq!(paths(&folder, r#"read("in.tar") | untar()"#), "t/a/deep/key t/c/key t/b/empty");
+        let body = r#"read("in.tar") | untar() | filter(f => f.kind == "file") | write_files("out")"#;
+        folder.start_body(body, "").succeeds();
+        assert_eq!(shell(&folder, "stat -c '%a %Y' out/t/{a,a/deep,c}"), "700 1000\n".repeat(3));
+    }
+}
+
+#[test]
+fn a_hard_link_to_a_symbolic_link_is_a_symbolic_link() {
+    let folder =
+        made_by("ln -s far a; ln -P a b; tar cf in.tar a b; rm a; echo new > a; ln a c; tar rf in.tar a c; rm a b c");
+    let links = r#"read("in.tar") | untar() | filter(f => f.kind == "symlink")"#;
+    assert_eq!(paths(&folder, links), "a b");
+    folder.start_body(&format!(r#"{links} | write_files("out")"#), "").succeeds();
+    assert_eq!(shell(&folder, "readlink out/b"), "far\n");
+}
