@@ -203,13 +203,16 @@ impl Placement {
         {
             return None;
         }
-        let members = pool.staying().filter(|(_, member)| !pool.takes_no_items(member));
+        // A lane that shares a slot would last for as long as items were queued in it.
+        let is_open = |member: &Member| !pool.takes_no_items(member) && member.lanes.len() <= pool.usage.slots;
+        let members = pool.staying().filter(|(_, member)| is_open(member));
         let lanes = members.flat_map(|(&engine, member)| member.lanes.iter().map(move |lane| (engine, lane)));
         let open = lanes.filter(|(_, (_, lane))| {
             let last = lane[lane.len() - 1];
             lane.len() <= pool.depth()
                 && self.shares_lane(last)
                 && !self.is_early(last)
+                && !(hand_off.subgraph.follows_unending && self.hand_offs[lane[0]].subgraph.is_unending)
                 && items_of(last) < items_of(id)
         });
         open.min_by_key(|(_, (_, lane))| (lane.len(), items_of(lane[0]))).map(|(engine, (&number, _))| (engine, number))

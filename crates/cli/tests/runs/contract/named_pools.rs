@@ -98,7 +98,7 @@ fn so_do_the_items_that_are_cut_from_its_output_one_after_another() {
             | each(n => sh('''cd "$LC_TEST_FOLDER"; mkdir busy; touch $N; rmdir busy; echo $N''', env: { N: n }) on one, width: 4)
             | stdout()"#;
     let folder = Folder::new();
-    let ended = folder.start_body(body, "--lease 5s").succeeds();
+    let ended = folder.start_body(body, "").succeeds();
     assert!(ended.text().starts_with(&String::from_iter((1..=30).map(|n| format!("{n}\n")))));
 }
 
@@ -109,7 +109,7 @@ fn so_does_a_step_that_is_given_a_value_from_its_output() {
         let log = sh('''until [ -e "$LC_TEST_FOLDER/port" ]; do echo port; sleep 0.05; done''', live: true) on one
         let name = log | lines() | first()
         sh('''touch "$LC_TEST_FOLDER/$NAME"; echo done''', env: { NAME: name }) on one | stdout()"#;
-    assert_eq!(Folder::new().start_body(body, "--lease 5s").succeeds().text(), "done\n");
+    assert_eq!(Folder::new().start_body(body, "").succeeds().text(), "done\n");
 }
 
 #[test]
