@@ -77,9 +77,11 @@ halved four times in a row and took 3 s to recover.
 Counting resends against a slowly falling figure for recent writes made no clear difference, so it wasn't kept. In eight
 runs each, the median was 18.8 s against 20.4, and the longest pause 9.0 s against 5.9.
 
+The long pauses came from [forgetting the window too soon](bugs/stalls-under-loss.md) with a short lease.
+
 ## What is left
 
-- Under steady loss, a chain of hops pauses for seconds.
+- Under steady loss, a chain of hops pauses for up to two seconds.
 - Batches under 16 KiB ride on the control pipe, and aren't slowed.
 - Only Linux reports losses and round trips, so other systems go by pings alone.
 - Streams yield to any other traffic that keeps a queue 150 ms longer than it was when they began.

@@ -36,6 +36,9 @@ const WIDE_WINDOW_BYTES: usize = 512 << 10;
 const BUSY_WINDOW_BYTES: usize = 2 << 20;
 /// A path is clear while it loses nothing, and its own delay is under this share of what makes an answer late.
 const CLEAR_DELAY_DIVISOR: u32 = 8;
+/// An idle sender keeps its window this long, however short the lease. One lost packet may hold up every hop of a chain
+/// for a second, and if they then start small, each waits for the one before it.
+const IDLE_KEPT_MIN: Duration = Duration::from_millis(2500);
 /// A sender that doesn't fill its window still pings this often.
 const PING_PERIOD: Duration = Duration::from_millis(100);
 
@@ -103,7 +106,7 @@ impl Throttle {
             Some(ping) if self.is_late(ping, now) => return 0,
             None if now < self.free_at => return 0,
             // What an idle sender knew of the link is stale.
-            None if now >= self.free_at + self.silence => {
+            None if now >= self.free_at + self.silence.max(IDLE_KEPT_MIN) => {
                 *self = Throttle { quickest: self.quickest, ..Throttle::new(now, self.silence) };
             }
             _ => {}
@@ -241,6 +244,20 @@ mod tests {
         let wide = (0..8).map(|_| round(0)).max().unwrap();
         assert!(wide > 4 * WIDE_WINDOW_BYTES && (0..LOSS_ANSWERS).all(|_| round(wide) == wide / 2));
         assert!((wide / 4 * 3..wide).contains(&(0..15).map(|_| round(0)).max().unwrap()));
+    }
+
+    #[test]
+    fn a_short_wait_for_another_hop_costs_no_window_on_a_short_lease() {
+        let mut now = Instant::now();
+        let mut throttle = Throttle::new(now, Duration::from_millis(500));
+        for _ in 0..6 {
+            let bytes = throttle.allowance(now);
+            assert!(throttle.handle_written(now, bytes));
+            now += Duration::from_millis(40);
+            throttle.handle_answer(now);
+        }
+        assert!(throttle.allowance(now + Duration::from_secs(1)) > 32 * WINDOW_FIRST_BYTES);
+        assert_eq!(throttle.allowance(now + Duration::from_secs(3)), WINDOW_FIRST_BYTES);
     }
 
     #[test]
