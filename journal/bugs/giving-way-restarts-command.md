@@ -10,9 +10,9 @@ Found by a model, with the simulator (seeds 710052914, and 811054280 with the ca
 **Cause.** Its item holds the pool's last slot, and waits over a lease for its input or its reader, while an earlier item wants
 the slot. The pool can't tell that from a deadlock, so the later item gives way.
 
-**Tried.** No code. Letting the earlier item share the slot instead, as [once-holder-jams-pool](once-holder-jams-pool.md) does,
-would run more commands than `slots` behind every slow producer. A fix must know that the wait doesn't depend on the earlier
-item, or start no command before its input flows.
+**Tried.** The earlier item was let share the slot instead, as in [once-holder-jams-pool](once-holder-jams-pool.md). On real processes
+nothing started twice then. But when the slow input came, both commands worked at once in a pool of one slot, so it was undone. A fix
+must know that the wait doesn't depend on the earlier item, and commands may wait for one another outside the graph.
 
 **Test.** `open_bug_a_command_that_gives_way_starts_twice_without_a_fault`, in `crates/sim/tests/stories/jammed_pools.rs`, is
-expected to panic. It wasn't tried on real processes.
+expected to panic. The same program shows it on real processes, with `--lease 2s`.

@@ -8,3 +8,5 @@ Status: open
 - **Cause:** Only a `once` command waits for its first input.
 - **Tried:** A `live` one waited too, if all its piped inputs were known to end. It was undone, since a server that is stopped
   through a pipe from its own tests [never started](live-server-waits-for-its-client.md). The two programs have the same graph.
+- **Weighed, not built:** To wait only if no other place is left and a hand-off upstream is unfinished. But the root can't tell a capacity
+  from a place that another run has for a moment, so such a server would then wait for ever where today it works.

@@ -8,6 +8,8 @@ Status: fixed
 - **Cause.** Only a direct reader of such a command could share its slot.
 - **Fix.** A step is known to follow one that may never end if that is upstream of it, or of its item, and still runs. Once only
   such commands and their readers have had the slots for a lease, the followers share one, a step at a time.
+- **Wrong at first.** Items were still queued in both lanes of a shared slot, so two ran at once after the command had ended. The test
+  failed now and then. An engine with more lanes than slots now gets none queued, nor does a follower queue behind such a command.
 - **Test.** `so_do_the_items_that_are_cut_from_its_output_one_after_another` and `so_does_a_step_that_is_given_a_value_from_its_output`,
   in `crates/cli/tests/runs/contract/named_pools.rs`.
 - **Cost.** Behind a long `live` or unchecked command that would have ended by itself, one command more than `slots` may run.

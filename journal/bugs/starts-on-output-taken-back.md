@@ -12,3 +12,5 @@ Status: open
   not one whose input comes from a command that waits for the step which is held back, and nothing shows such a wait. Nor could it
   cover `stdin()`, which may never end, or more output than the spool holds. The output of a command with `retries` is read on
   the same terms.
+- **Why no wait can mend it:** That server, and a command whose input is slow and then fails, look the same until the input ends. The
+  first needs its reader to start before that, and the second needs it not to. Only a new option could tell them apart.

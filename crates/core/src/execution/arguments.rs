@@ -4,6 +4,7 @@
 //! number, so that it keeps only its own latest value alive, however many engines there are.
 //!
 //! A large list that goes to many engines is packed once, since each order would otherwise hold an encoding of its own.
+//! So is one inside a record, or a short list, that differs each time.
 
 use super::values::{decoded_bytes, own_bytes};
 use super::{Execution, NodeId};
@@ -13,19 +14,24 @@ use crate::placement::HandOffId;
 use crate::plan::PlanId;
 use crate::streams::ReaderId;
 use crate::wire::{Argument, Sent, Source, Start};
+use bytes::Bytes;
 use offshoot_graph::{Piece, Value, View, item};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 const LARGE_BYTES_MIN: usize = 1 << 10;
+/// A list that is no longer than this is searched for parts to pack, as any record is.
+const SEARCHED_PARTS_MAX: usize = 8;
+/// Nor is anything searched that lies deeper.
+const SEARCHED_DEPTH_MAX: usize = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct Arguments {
     /// The last large value that it has sent for each plan and parameter, with its number.
     sent: BTreeMap<(PlanId, usize), (u64, Value)>,
     numbers: u64,
-    /// The last large list or record for each plan and parameter.
-    lists: BTreeMap<(PlanId, usize), List>,
+    /// The last large list or record for each plan, parameter and place in that.
+    lists: BTreeMap<((PlanId, usize), Vec<usize>), List>,
     /// By owner, plan and parameter.
     kept: BTreeMap<(EngineId, PlanId, usize), Value>,
 }
@@ -37,8 +43,24 @@ struct List {
     packed: Option<Value>,
 }
 
-fn unpack(Sent { value, is_packed }: Sent) -> Value {
-    if is_packed { item::take(&mut value.as_bytes().clone()) } else { value }
+impl Sent {
+    fn packed_texts(&self) -> impl Iterator<Item = &Bytes> {
+        self.packed.iter().map(|place| place.iter().fold(&self.value, |whole, &at| &whole.as_slice()[at]).as_bytes())
+    }
+
+    fn unpack(self) -> Value {
+        self.packed.iter().fold(self.value, |value, place| unpack_at(&value, place))
+    }
+}
+
+fn unpack_at(value: &Value, place: &[usize]) -> Value {
+    let [first, rest @ ..] = place else { return item::take(&mut value.as_bytes().clone()) };
+    map_parts(value, |at, part| if at == *first { unpack_at(part, rest) } else { part.clone() })
+}
+
+fn map_parts(whole: &Value, mut change: impl FnMut(usize, &Value) -> Value) -> Value {
+    let parts = whole.as_slice().iter().enumerate().map(|(at, part)| change(at, part)).collect();
+    if matches!(whole, Value::List(_)) { Value::List(parts) } else { Value::Record(parts) }
 }
 
 /// Goes only as far as it must.
@@ -70,18 +92,33 @@ impl Arguments {
     }
 
     fn pack_if_repeated(&mut self, parameter: (PlanId, usize), value: Value) -> Sent {
-        if let Value::List(parts) | Value::Record(parts) = &value
-            && is_large(&value)
-        {
-            let parts = Arc::downgrade(parts);
-            if let Some(list) = self.lists.get_mut(&parameter).filter(|list| list.parts.ptr_eq(&parts)) {
-                let packed = list.packed.get_or_insert_with(|| Value::String(item::to_bytes(&value)));
-                return Sent { value: packed.clone(), is_packed: true };
-            }
-            self.lists.retain(|_, list| list.parts.strong_count() > 0);
-            self.lists.insert(parameter, List { parts, packed: None });
+        let mut packed = Vec::new();
+        let repacked = self.pack_part(parameter, Vec::new(), &value, &mut packed);
+        Sent { value: if packed.is_empty() { value } else { repacked }, packed }
+    }
+
+    fn pack_part(
+        &mut self,
+        parameter: (PlanId, usize),
+        place: Vec<usize>,
+        value: &Value,
+        packed: &mut Vec<Vec<usize>>,
+    ) -> Value {
+        let (Value::List(parts) | Value::Record(parts)) = value else { return value.clone() };
+        if !is_large(value) {
+            return value.clone();
         }
-        Sent { value, is_packed: false }
+        let (key, own) = ((parameter, place.clone()), Arc::downgrade(parts));
+        if let Some(list) = self.lists.get_mut(&key).filter(|list| list.parts.ptr_eq(&own)) {
+            packed.push(place);
+            return list.packed.get_or_insert_with(|| Value::String(item::to_bytes(value))).clone();
+        }
+        self.lists.retain(|_, list| list.parts.strong_count() > 0);
+        self.lists.insert(key, List { parts: own, packed: None });
+        if place.len() == SEARCHED_DEPTH_MAX || matches!(value, Value::List(_)) && parts.len() > SEARCHED_PARTS_MAX {
+            return value.clone();
+        }
+        map_parts(value, |at, part| self.pack_part(parameter, [&place[..], &[at]].concat(), part, packed))
     }
 
     pub fn has_all(&self, owner: EngineId, plan: PlanId, args: &[Argument]) -> bool {
@@ -90,9 +127,9 @@ impl Arguments {
 
     fn take(&mut self, owner: EngineId, plan: PlanId, args: Vec<Argument>) -> Vec<Value> {
         let take = |(at, arg)| match arg {
-            Argument::Given(sent) => unpack(sent),
+            Argument::Given(sent) => sent.unpack(),
             Argument::ToKeep(sent) => {
-                let value = unpack(sent);
+                let value = sent.unpack();
                 self.kept.insert((owner, plan, at), value.clone());
                 value
             }
@@ -136,11 +173,12 @@ impl Execution {
     pub(super) fn receive_arguments(&mut self, owner: EngineId, start: &mut Start) -> (Vec<Value>, u64) {
         let own_count = start.args.len() - start.blocks.len();
         let new_bytes = start.args[..own_count].iter().map(|arg| match arg {
-            Argument::ToKeep(Sent { value, is_packed: true }) => decoded_bytes(value.as_bytes()),
-            Argument::ToKeep(sent) => own_bytes(std::slice::from_ref(&sent.value)),
-            // Its texts lie in this.
-            Argument::Given(Sent { value, is_packed: true }) => value.as_bytes().len() as u64,
-            Argument::Given(_) | Argument::Kept => 0,
+            Argument::ToKeep(sent) => {
+                own_bytes(std::slice::from_ref(&sent.value)).max(sent.packed_texts().map(|it| decoded_bytes(it)).sum())
+            }
+            // Its texts lie in these.
+            Argument::Given(sent) => sent.packed_texts().map(|text| text.len() as u64).sum(),
+            Argument::Kept => 0,
         });
         let new_bytes = new_bytes.sum();
         let mut args = self.arguments.take(owner, start.plan, std::mem::take(&mut start.args));

@@ -291,8 +291,8 @@ pub(crate) enum Argument {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Sent {
     pub value: Value,
-    /// Whether `value` is a text that holds the true one as an item. Orders can share the memory of a text.
-    pub is_packed: bool,
+    /// The places in `value` where a text holds the true part as an item. Orders can share the memory of a text.
+    pub packed: Vec<Vec<usize>>,
 }
 
 /// One slot of a pool's engine.

@@ -32,6 +32,25 @@ fn patterns_that_differ_for_each_item_are_not_all_kept() {
 }
 
 #[test]
+fn a_list_inside_the_record_of_each_item_is_encoded_once() {
+    let program = r#"
+        treatment work(table: List<String>) -> Stream<Byte> {
+            range(60) | each(n => {
+                let given = { n: n, inner: { tables: [["x{n}"], table], label: "{n}" } }
+                { bytes("{len(given.inner.tables[1][n])}{given.inner.tables[0][0]} ") } on PLACE
+            }, width: 60)
+        }
+        treatment main() { work(read("in") | lines() | collect()) | stdout() }"#;
+    for place in ["engine()", "pool(size: 2)"] {
+        let folder = Folder::new();
+        folder.write("in", format!("{}\n", "a".repeat(999)).repeat(3000));
+        let ended = folder.run(&program.replace("PLACE", place), "--memory 128MiB");
+        ended.assert_kept_to(128);
+        assert_eq!(ended.text(), String::from_iter((0..60).map(|n| format!("999x{n} "))));
+    }
+}
+
+#[test]
 fn a_let_in_a_lambda_is_worked_out_once() {
     let uses = Vec::from_iter((1..40).map(|share| format!("sorted[len(sorted) * {share} / 40]"))).join(" + ");
     let body = format!(
