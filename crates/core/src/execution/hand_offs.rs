@@ -53,7 +53,7 @@ impl Execution {
             supply: self.supply_of(id),
             has_unending_supply: self.has_unending_supply(id),
             is_unending: self.is_unending_user(id),
-            follows_unending: self.follows_unending_user(id),
+            leaders: self.leaders_of(id),
             may_queue: self.may_queue(id),
             may_race: self.may_race(id),
             kind: (self.frames[self.nodes[id].frame].plan_id, self.nodes[id].index),

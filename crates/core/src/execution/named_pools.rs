@@ -2,6 +2,7 @@
 //! another's output, so placement is told how far that has come.
 
 use super::{Execution, FrameId, NodeId, Parent, Producer};
+use crate::checkpoints::Path;
 use crate::placement::{HandOffId, Supply, Tenure};
 use crate::plan::{Contents, reads};
 use crate::streams::StreamId;
@@ -88,12 +89,12 @@ impl Execution {
         !node.done && step.contents.has(Contents::POOLED) && is_unending
     }
 
-    /// Whether such a step is upstream of this one, or of the items and branches that it is in.
-    pub(super) fn follows_unending_user(&self, id: NodeId) -> bool {
+    /// The steps like that which are upstream of this one, or of the items and branches that it is in.
+    pub(super) fn leaders_of(&self, id: NodeId) -> Vec<Path> {
         if !self.nodes[id].step().contents.has(Contents::POOLED) {
-            return false;
+            return Vec::new();
         }
-        let (mut pending, mut seen) = (vec![id], BTreeSet::new());
+        let (mut pending, mut seen, mut leaders) = (vec![id], BTreeSet::new(), BTreeSet::new());
         while let Some(reader) = pending.pop() {
             if !seen.insert(reader) {
                 continue;
@@ -107,14 +108,12 @@ impl Execution {
                 if let Some(&Producer::Node(producer)) = self.producers.get(frame.streams[wire as usize])
                     && self.nodes.contains_key(producer)
                 {
-                    if self.is_unending_user(producer) {
-                        return true;
-                    }
+                    leaders.extend(self.is_unending_user(producer).then_some(producer));
                     pending.push(producer);
                 }
             }
         }
-        false
+        leaders.into_iter().map(|leader| self.node_path(leader)).collect()
     }
 
     pub(super) fn supply_of(&self, id: NodeId) -> Supply {

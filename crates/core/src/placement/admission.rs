@@ -112,9 +112,17 @@ impl Placement {
         if !pool.usage.is_unordered || pool.turn_holders().next().is_none() || !pool.turn_holders().all(stays) {
             return;
         }
+        // A follower that shares a slot already is joined only by its own.
+        let is_shared = pool.members.values().any(|member| member.lanes.len() > pool.usage.slots);
+        let others = pool.turn_holders().filter(|&it| is_shared && !self.is_early(it));
+        let sharers = Vec::from_iter(others.map(|it| &self.hand_offs[it].subgraph).filter(|it| !it.leaders.is_empty()));
+        let is_due = |user: &Subgraph| {
+            let is_leader = |sharer: &&Subgraph| user.leaders.iter().any(|leader| sharer.path.starts_with(leader));
+            !user.leaders.is_empty() && sharers.iter().all(is_leader)
+        };
         let followers = pool.waiting.iter().map(|&(_, it)| it).chain(pool.queued()).filter(|&it| {
             let user = &self.hand_offs[it];
-            user.subgraph.follows_unending && self.could_help(pool, it) && pool.free_member(user).is_none()
+            is_due(&user.subgraph) && self.could_help(pool, it) && pool.free_member(user).is_none()
         });
         match followers.min_by_key(|&it| &self.hand_offs[it].subgraph.path) {
             Some(first) if self.hand_offs[first].lane.is_some() => self.recall_to_share(first),

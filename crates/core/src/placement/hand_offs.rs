@@ -29,9 +29,10 @@ pub(crate) struct Subgraph {
     pub supply: super::Supply,
     /// Whether one of those inputs may go on until its reader stops it, or for ever.
     pub has_unending_supply: bool,
-    /// In a named pool: whether it may never end by itself, and whether it was begun on the output of a user that may not.
+    /// In a named pool: whether it may never end by itself.
     pub is_unending: bool,
-    pub follows_unending: bool,
+    /// The steps that are so, and on whose output it was begun. It is their *follower*.
+    pub leaders: Vec<Path>,
     /// Whether its inputs can be sent to one engine and then to another, with nothing run again.
     pub may_queue: bool,
     /// Whether two attempts may run at once.

@@ -212,7 +212,7 @@ impl Placement {
             lane.len() <= pool.depth()
                 && self.shares_lane(last)
                 && !self.is_early(last)
-                && !(hand_off.subgraph.follows_unending && self.hand_offs[lane[0]].subgraph.is_unending)
+                && (hand_off.subgraph.leaders.is_empty() || !self.hand_offs[lane[0]].subgraph.is_unending)
                 && items_of(last) < items_of(id)
         });
         open.min_by_key(|(_, (_, lane))| (lane.len(), items_of(lane[0]))).map(|(engine, (&number, _))| (engine, number))

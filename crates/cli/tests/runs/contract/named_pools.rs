@@ -113,6 +113,23 @@ fn so_does_a_step_that_is_given_a_value_from_its_output() {
 }
 
 #[test]
+fn unchecked_steps_that_follow_it_share_the_slot_one_at_a_time() {
+    let body = r#"
+        let one = pool(size: 1)
+        let log = sh('''until [ -e "$LC_TEST_FOLDER/end" ]; do echo up; sleep 0.05; done''', live: true) on one
+        let ready = log | lines() | first()
+        let long = sh('''cd "$LC_TEST_FOLDER"; echo start >> order; for n in $(seq 150); do echo; sleep 0.1; done
+            echo end >> order; [ -e one ] && touch end; touch one''', after: ready, check: false) on one
+        let also = sh('''cd "$LC_TEST_FOLDER"; echo start >> order
+            echo end >> order; [ -e one ] && touch end; touch one''', after: ready, check: false) on one
+        long.status
+        also.status"#;
+    let folder = Folder::new();
+    folder.start_body(body, "").succeeds();
+    assert_eq!(folder.text("order"), "start\nend\n".repeat(2));
+}
+
+#[test]
 fn a_slot_that_is_shared_leaves_the_pools_other_engine_free() {
     let body = r#"let p = pool(size: 2)
         let warm = sh("sleep 1") on p
