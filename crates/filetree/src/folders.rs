@@ -15,6 +15,14 @@ const OWNER: u32 = 0o700;
 /// The mode that a folder gets, from the one that it came with, the one that it has, and whether it was there already.
 pub type ModeRule = fn(u32, u32, bool) -> u32;
 
+/// A new folder gets its mode as far as the umask allows. One that was there is opened to nobody, and is closed only
+/// to those who couldn't read or enter the one that came, so a shared folder stays shared.
+pub fn saved_folder_mode(given: u32, now: u32, was_there: bool) -> u32 {
+    let is_narrowed = |class: &u32| !was_there || given & class & 0o055 != class & 0o055;
+    let narrowed = [0o070, 0o007].into_iter().filter(is_narrowed).sum::<u32>() | OWNER;
+    now & (given | !narrowed) | given & !0o777
+}
+
 pub struct Folders {
     root: PathBuf,
     rule: ModeRule,

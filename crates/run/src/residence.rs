@@ -44,6 +44,16 @@ pub fn is_last_root_here(state: &Path) -> Result<bool> {
     })
 }
 
+/// Whether the last root of a service's local state came after the last that the service started. In doubt, it didn't.
+pub fn is_last_root_by_hand(state: &Path) -> bool {
+    let look = || {
+        let noted = fs::read_to_string(state.join(FILE)).ok()?;
+        let (record, incarnation) = offshoot_storage::last_root(state).ok()??;
+        Some(noted != name(&Record::decode(&record).ok()?.id, incarnation))
+    };
+    look().unwrap_or(false)
+}
+
 fn name(run_id: &str, incarnation: u32) -> String {
     format!("{run_id} {incarnation}")
 }

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `keeper` | The name of the last turn in which a root was started. |
 //! | `heirs/TURN` | Who has taken the run from that turn. The first to write it wins, and does so before it fences. |
+//! | `heirs/TURN.queued` | Another service has accepted the run since that turn, and may have yet to start it. |
 //! | `endings/TURN` | How the run ended in that turn. Its root writes it, since its service may be down. |
 
 use offshoot_core::Outcome;
@@ -50,6 +51,19 @@ impl Turn {
             self = self.next();
         }
         Ok(())
+    }
+
+    /// Keeps its service from discarding what the run has staged.
+    pub fn note_queued_elsewhere(&self) -> Result<()> {
+        notes::write(&self.queued_url(), b"yes".into())
+    }
+
+    pub fn is_queued_elsewhere(&self) -> Result<bool> {
+        Ok(notes::read(&self.queued_url())?.is_some())
+    }
+
+    fn queued_url(&self) -> String {
+        self.heir_url() + ".queued"
     }
 
     /// The last in which a root was started.

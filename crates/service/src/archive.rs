@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use offshoot_graph::FileTime;
-use offshoot_os::{file_identity, name_count, path_bytes};
+use offshoot_os::{file_identity, file_mode, name_count, path_bytes};
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, BufWriter, Read, Write};
 use std::path::{Component, Path, PathBuf};
@@ -24,6 +24,8 @@ const SYNCS_MAX: usize = 256;
 pub struct Packing {
     files: BTreeMap<PathBuf, PathBuf>,
     pub bytes: u64,
+    /// Whether a folder with no name is an entry too, as `.`.
+    pub(crate) lists_top: bool,
 }
 
 impl Packing {
@@ -79,7 +81,8 @@ impl Packing {
         let mut archive = tar::Builder::new(out);
         archive.follow_symlinks(false);
         let mut first_names = HashMap::new();
-        for (name, source) in self.files.iter().filter(|(name, _)| !name.as_os_str().is_empty()) {
+        for (name, source) in self.files.iter().filter(|(name, _)| self.lists_top || !name.as_os_str().is_empty()) {
+            let name = if name.as_os_str().is_empty() { Path::new(".") } else { name };
             let file = source.symlink_metadata().map_err(about(source))?;
             let (identity, is_shared) = (version_of(&file), file.is_file() && name_count(&file) > 1);
             let first = if is_shared { *first_names.entry(identity).or_insert(name) } else { name };
@@ -89,7 +92,7 @@ impl Packing {
             } else if first != name {
                 append_link(&mut archive, &file, tar::EntryType::Link, name, first)
             } else {
-                archive.append_path_with_name(source, name)
+                append_own(&mut archive, &file, source, name)
             };
             appended.map_err(about(source))?;
             // The library copies to the file's end, whatever size it has put in the header.
@@ -105,6 +108,26 @@ impl Packing {
 fn version_of(file: &fs::Metadata) -> (u64, u64, u64, i64) {
     let identity = file_identity(file);
     (identity.device, identity.inode, identity.size, identity.modified_ns)
+}
+
+/// An ACL doesn't travel, so the mode must shut out whoever that does.
+fn append_own(
+    archive: &mut tar::Builder<impl Write>,
+    file: &fs::Metadata,
+    source: &Path,
+    name: &Path,
+) -> io::Result<()> {
+    let mode = offshoot_os::mode_without_acl(source, file_mode(file))?;
+    if mode == file_mode(file) {
+        return archive.append_path_with_name(source, name);
+    }
+    let mut header = tar::Header::new_gnu();
+    header.set_metadata(file);
+    header.set_mode(mode);
+    match file.is_dir() {
+        true => archive.append_data(&mut header, name, io::empty()),
+        false => archive.append_data(&mut header, name, fs::File::open(source)?),
+    }
 }
 
 /// The library would tidy the target.

@@ -5,7 +5,7 @@
 
 use crate::archive::{self, about};
 use bytes::Bytes;
-use offshoot_filetree::{Folders, check_relative, real_place, remove_tree};
+use offshoot_filetree::{Folders, check_relative, real_place, remove_tree, saved_folder_mode};
 use offshoot_graph::{FileHeader, FileKind};
 use offshoot_os::{file_identity, file_mode, path_bytes, path_from_bytes};
 use std::collections::{BTreeSet, HashSet};
@@ -19,7 +19,6 @@ const LOCK: &str = "lock";
 const OWNER_BITS: u32 = 0o700;
 const EXECUTE_BITS: u32 = 0o111;
 const READ_BITS: u32 = 0o444;
-const SPECIAL_BITS: u32 = 0o7000;
 
 pub(crate) struct Delivery {
     folder: PathBuf,
@@ -47,6 +46,10 @@ impl Delivery {
                 let entry = entry?;
                 let name = entry.path_bytes();
                 let name = name.strip_suffix(b"/").unwrap_or(&name).to_vec();
+                if name == b"." {
+                    tree = Some((Vec::new(), Folders::new(self.folder.clone(), saved_folder_mode)));
+                    continue;
+                }
                 check_relative(&name).map_err(io::Error::other)?;
                 let (path, is_folder) =
                     (self.folder.join(path_from_bytes(&name)), entry.header().entry_type().is_dir());
@@ -63,7 +66,7 @@ impl Delivery {
                         folders.enter(&header, |_| ())
                     }
                     None if is_folder => self.make_way(&path).map(|()| {
-                        tree = Some(([&name[..], b"/"].concat(), Folders::new(path.clone(), folder_mode)));
+                        tree = Some(([&name[..], b"/"].concat(), Folders::new(path.clone(), saved_folder_mode)));
                     }),
                     None => self.make_way(path.parent().unwrap_or(&self.folder)),
                 }
@@ -143,10 +146,6 @@ fn remove_abandoned(folder: &Path) {
 fn link_at(path: &Path) -> Option<(u64, u64)> {
     let identity = file_identity(&path.symlink_metadata().ok().filter(fs::Metadata::is_symlink)?);
     Some((identity.device, identity.inode))
-}
-
-fn folder_mode(given: u32, found: u32, was_there: bool) -> u32 {
-    if was_there { found } else { given & found | given & SPECIAL_BITS }
 }
 
 fn narrow(staged: &Path, path: &Path) -> io::Result<()> {

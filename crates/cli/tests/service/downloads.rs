@@ -134,3 +134,40 @@ fn an_uploaded_file_is_no_output_for_being_named_like_stdout() {
     service.command(&["submit", "p.flow", "--upload", "stdout", "--download", "got"], 0);
     assert_eq!(service.shell("ls -A got"), "");
 }
+
+#[test]
+fn a_private_folder_is_private_after_a_download() {
+    let service = Service::new(&[]);
+    let program = r#"treatment main(out: String) {
+        sh("mkdir -m 700 keys; echo secret > keys/id", keep: ["keys"]).files | write_files(out)
+    }"#;
+    service.write("p.flow", program);
+    service.shell("mkdir -p old/out; mkdir -m 755 old/out/keys");
+    for (out, folder) in [(".", "new"), ("out", "old")] {
+        service.command(&["submit", "p.flow", &format!("out={out}"), "--download", folder], 0);
+        assert_eq!(service.shell(&format!("cd {folder}/{out}; stat -c %a keys; cat keys/id")), "700\nsecret\n");
+    }
+}
+
+#[test]
+fn an_upload_is_open_to_nobody_whom_its_acl_shuts_out() {
+    let service = Service::new(&[]);
+    service.write("p.flow", r#"treatment main() { read_files("in/**") | write_files("out") }"#);
+    service.shell("umask 077; mkdir -p in/keys; echo secret > in/keys/id; setfacl -m u:1234:r in/keys in/keys/id");
+    service.command(&["submit", "p.flow", "--upload=in", "--download=got"], 0);
+    assert_eq!(service.shell("cd got/out; stat -c %a keys keys/id; cat keys/id"), "700\n600\nsecret\n");
+}
+
+#[test]
+fn a_stdout_that_goes_while_it_is_sent_ends_in_an_error() {
+    let service = Service::new(&[]);
+    service.write("p.flow", r#"treatment main() { bytes("x") | stdout() }"#);
+    let id = service.command(&["submit", "p.flow"], 0).0.trim().to_owned();
+    service.expect(&id, "succeeded");
+    // It is sparse, and far more than sockets hold.
+    let path = service.run_path(&id, "stdout");
+    std::fs::File::options().write(true).open(&path).unwrap().set_len(1 << 30).unwrap();
+    let mut response = service.request(reqwest::Method::GET, &format!("/v1/runs/{id}/stdout")).send().unwrap();
+    std::fs::remove_file(path).unwrap();
+    assert!(response.copy_to(&mut std::io::sink()).is_err());
+}

@@ -322,3 +322,32 @@ fn a_run_that_is_being_resumed_by_hand_does_not_expire() {
     assert!(root.wait().unwrap().success() && was_kept);
     eventually("it to expire too", || (!service.run_path(&resumed, "").exists()).then_some(()));
 }
+
+#[test]
+fn a_cancel_by_hand_after_a_crash_stands() {
+    let mut service = Service::new(&[]);
+    let id = service.submit_cleaning("a", &["--lease=2s"]);
+    let root = service.root_pid(&id);
+    service.kill();
+    offshoot_os::kill_process(root).unwrap();
+    service.await_root_end(&id);
+    service.command(&["cancel", service.run_path(&id, "state").to_str().unwrap()], 0);
+    service.release("a");
+    service.start(&[]);
+    service.expect(&id, "cancelled");
+    assert_eq!(service.read("a.cleaned"), "cancelled\n");
+}
+
+#[test]
+fn a_stdout_that_was_printed_by_hand_is_known_to_be_lacking() {
+    let service = Service::new(&[]);
+    service.write("p.flow", r#"treatment main(gate: String) { sh("cat \"$G\"", env: { G: gate }) | stdout() }"#);
+    let words = ["submit", "p.flow", &service.gate("a"), "--key=k", "--wait"];
+    let id = service.command(&words[..4], 0).0.trim().to_owned();
+    service.expect(&id, "failed");
+    service.write("a", "late");
+    service.command(&["resume", service.run_path(&id, "state").to_str().unwrap(), "--orchestrator=local"], 0);
+    service.order(&id, "resume", 200);
+    service.expect(&id, "succeeded");
+    assert_contains(service.command(&words, 1).1, "only 0 of the 4 bytes");
+}

@@ -328,3 +328,89 @@ fn a_root_of_an_earlier_release_that_starts_after_the_upgrade_is_only_put_off() 
     socket.write_all(format!("{hello}\n").as_bytes()).unwrap();
     assert_contains(BufReader::new(socket).lines().next().unwrap().unwrap(), r#""type":"welcome""#);
 }
+
+#[test]
+fn a_folder_that_is_older_than_its_runs_success_gives_no_outputs() {
+    let mut service = Service::new(&[]);
+    service.write("p.flow", r#"treatment main(gate: String) { sh("cat \"$G\"", env: { G: gate }) | write("out") }"#);
+    let id = service.command(&["submit", "p.flow", &service.gate("a")], 0).0.trim().to_owned();
+    service.expect(&id, "failed");
+    service.shell("cp -a .offshoot/service/runs backup; echo late > a");
+    service.command(&["submit", "--resume", &id, "--wait"], 0);
+    service.kill();
+    service.shell("rm -r .offshoot/service/runs; mv backup .offshoot/service/runs");
+    service.start(&[]);
+    for file in ["stdout", "outputs"] {
+        let request = service.request(reqwest::Method::GET, &format!("/v1/runs/{id}/{file}"));
+        assert_contains(crate::support::answer(request, 409), "older than its success");
+    }
+}
+
+#[test]
+fn a_root_of_an_earlier_release_is_replaced_though_an_each_has_items_left() {
+    let mut service = Service::new(&[]);
+    let program = r#"treatment main(gate: String) {
+        let held = sh('''echo >> "$G.starts"; while [ -e "$G.hold" ]; do sleep 0.05; done; printf x''', env: { G: gate }) on engine()
+        let word = held | text()
+        let saved = range(40) | each(n => sh("echo x") on engine(tags: [word]), width: 1) | write("out")
+        sh("true", once: true, after: [saved])
+    }"#;
+    service.write("p.flow", program);
+    service.write("a.hold", "");
+    let id = service.command(&["submit", "p.flow", &service.gate("a"), "--lease=2s"], 0).0.trim().to_owned();
+    service.await_starts("a", 1);
+    service.root_pid(&id);
+    service.kill();
+    std::fs::remove_file(service.run_path(&id, "state/control.root")).unwrap();
+    std::fs::remove_file(service.path(".offshoot/service/orchestrator.token")).unwrap();
+    service.start(&[]);
+    service.release("a");
+    assert_eq!(service.expect(&id, "succeeded")["deaths"], 1);
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn retention_leaves_what_a_run_has_staged_while_it_waits_at_another_service() {
+    const STATE: &str = "--state=s3://test/awaited";
+    seaweed::with_bucket(|| {
+        let (mut first, second) = (Service::new(&[STATE]), Service::new(&[STATE, "--concurrency=0"]));
+        let program = r#"treatment main(out: String) {
+            range(2) | each(n => sh('''[ $N = 0 ] && echo early || sleep 600''', env: { N: n }), width: 1) | write(out)
+        }"#;
+        first.write("p.flow", program);
+        let out = format!("out={}", first.path("shared/out").display());
+        let id = first.command(&["submit", "p.flow", &out], 0).0.trim().to_owned();
+        let (state, staged) =
+            (format!("s3://test/awaited/{id}"), "find . -path '*/.offshoot-*' -type f -size -7c -size +5c");
+        let is_saved = || first.offshoot(&["status", &state, "--json"]).output().unwrap().stdout;
+        eventually("the item", || {
+            let status = serde_json::from_slice::<serde_json::Value>(&is_saved()).ok()?;
+            (status["outputs"][0]["acknowledged_bytes"] == 6).then_some(())
+        });
+        first.order(&id, "cancel", 200);
+        first.expect(&id, "cancelled");
+        let before = first.shell(staged);
+        assert_ne!(before, "", "{}", first.shell("find . -type f | xargs -d '\\n' ls -l"));
+        second.command(&["submit", "--resume", &state], 0);
+        first.kill();
+        first.start(&[STATE, "--keep-for=1s"]);
+        eventually("the expiry", || first.text("/metrics").contains("expired_total 1").then_some(()));
+        assert_eq!(first.shell(staged), before);
+    });
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_cancel_is_not_confirmed_for_a_run_that_has_gone_on_elsewhere() {
+    seaweed::with_bucket(|| {
+        let [first, second] = [(); 2].map(|()| Service::new(&["--state=s3://test/moved-on"]));
+        let id = first.submit_cleaning("a", &["--lease=2s"]);
+        let heir = second.command(&["submit", "--resume", &format!("s3://test/moved-on/{id}")], 0).0;
+        first.expect(&id, "failed");
+        let said = first.offshoot(&["submit", "--cancel", &id]).output().unwrap();
+        first.release("a");
+        second.expect(heir.trim(), "succeeded");
+        assert!(!said.status.success());
+        assert_contains(String::from_utf8_lossy(&said.stderr), "took it over");
+    });
+}

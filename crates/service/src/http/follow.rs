@@ -13,7 +13,6 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::future::OptionFuture;
 use offshoot_core::Status;
-use offshoot_graph::Location;
 use serde::Deserialize;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
@@ -105,13 +104,15 @@ pub async fn stdout(
     Path(id): Path<String>,
     Query(reading): Query<Reading>,
 ) -> Result<Response> {
-    OptionFuture::from(app.runs.queue().ok().map(|queue| queue.until_adopted())).await;
+    if let Ok(queue) = app.runs.queue() {
+        queue.until_adopted().await;
+        queue.check_folder(&id).await?;
+    }
     let (run, _) = app.runs.find(&id).await?;
     let mut response = send(app, id, RunFile::Stdout, reading).await?;
-    // Only such a record can be newer than the run's folder.
+    // Some may have been printed by hand, on another machine or after a backup.
     if method == Method::HEAD
         && run.status == RunStatus::Ended(Status::Succeeded)
-        && Location::is_object(run.state.as_bytes())
         && let Some(bytes) = blocking(move || Ok(offshoot_storage::printed_bytes(run.state.as_ref()).ok())).await?
     {
         response.headers_mut().insert(PRINTED_HEADER, bytes.into());
@@ -133,10 +134,12 @@ async fn send(app: Arc<App>, id: String, file: RunFile, reading: Reading) -> Res
         Ok((path.metadata().map_or(0, |file| file.len()), offshoot_storage::own_stdout_start(&path).unwrap_or(0)))
     };
     let (length, start) = blocking(look).await?;
+    let first = reading.offset.unwrap_or_default();
     let next = move |(mut follower, offset): (Follower, u64)| async move {
         loop {
-            let path = follower.path.clone();
-            let read = move || read_chunk(path, offset, is_lines).map_err(Error::cannot("read the run's file"));
+            let (path, was_there) = (follower.path.clone(), length > 0 || offset > first);
+            let read =
+                move || read_chunk(path, offset, is_lines, was_there).map_err(Error::cannot("read the run's file"));
             let chunk = blocking(read).await?;
             let end = offset + chunk.len() as u64;
             if end > offset {
@@ -146,7 +149,7 @@ async fn send(app: Arc<App>, id: String, file: RunFile, reading: Reading) -> Res
             }
         }
     };
-    let chunks = futures::stream::try_unfold((follower, reading.offset.unwrap_or_default()), next);
+    let chunks = futures::stream::try_unfold((follower, first), next);
     let kind = if is_lines { JSON_LINES } else { "application/octet-stream" };
     Ok((
         [(CONTENT_TYPE, kind)],
@@ -156,10 +159,11 @@ async fn send(app: Arc<App>, id: String, file: RunFile, reading: Reading) -> Res
         .into_response())
 }
 
-/// With `is_lines` it leaves out an unfinished line, which the next root would remove.
-fn read_chunk(path: PathBuf, offset: u64, is_lines: bool) -> io::Result<Vec<u8>> {
+/// With `is_lines` it leaves out an unfinished line, which the next root would remove. A file that `was_there` and has
+/// gone, as by retention, is an error.
+fn read_chunk(path: PathBuf, offset: u64, is_lines: bool, was_there: bool) -> io::Result<Vec<u8>> {
     let mut file = match File::open(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound && !was_there => return Ok(Vec::new()),
         other => other?,
     };
     let mut chunk = Vec::new();

@@ -36,6 +36,9 @@ pub async fn outputs(State(app): Shared, Path(id): Path<String>) -> Result<impl 
         Err(_) => true,
     };
     let (packing, elsewhere) = blocking(move || finished_outputs(&run, has_run, &folder.work())).await?;
+    if let Ok(queue) = app.runs.queue() {
+        queue.check_folder(&id).await?;
+    }
     let mut parts = packing.into_parts(turn).map_err(Error::cannot("start a thread"))?;
     let body = Body::from_stream(futures::stream::poll_fn(move |context| parts.poll_recv(context)));
     Ok(([("content-type", "application/x-tar".into()), (ELSEWHERE_HEADER, elsewhere.to_string())], body))

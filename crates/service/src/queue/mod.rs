@@ -25,6 +25,7 @@ use crate::{Error, Result, ServeOptions, blocking, now, random_hex};
 use database::Database;
 use offshoot_core::Status;
 use offshoot_graph::Edition;
+use offshoot_run::turn::{TAKEN_OVER, Turn};
 use offshoot_treatment::Registry;
 use room::Room;
 use rows::{Cancel, NewRun, Row};
@@ -142,7 +143,10 @@ impl Queue {
         let has_effects = blocking(move || match request {
             Request::Submit(submission) => Ok(admission::has_effects(&admission::check(&submission, &queue)?)),
             Request::TakeOver(TakeOver { state }) => {
-                holds_run(&state)?.then_some(false).ok_or(Error::Invalid(format!("`{state}` holds no run")))
+                holds_run(&state)?.then_some(()).ok_or(Error::Invalid(format!("`{state}` holds no run")))?;
+                let noted = Turn::last(state.trim_end_matches('/'))
+                    .and_then(|last| last.iter().try_for_each(Turn::note_queued_elsewhere));
+                noted.map(|()| false).map_err(Error::cannot("tell the run's last service"))
             }
         })
         .await?;
@@ -207,6 +211,9 @@ impl Queue {
             Ok::<_, Error>(row)
         });
         let row = task.await.map_err(Error::cannot("cancel the run"))??;
+        if row.run.message.as_deref() == Some(TAKEN_OVER) {
+            return Err(Error::Conflict(TAKEN_OVER.into()));
+        }
         if row.turns > 0 && (row.run.cancelling || row.run.status == RunStatus::Ended(Status::Cancelled)) {
             succession::bar_heirs(&row).await?;
         }
@@ -245,6 +252,22 @@ impl Queue {
     /// Whether a root has run it to an ending.
     pub async fn has_run(&self, id: &str) -> Result<bool> {
         Ok(self.row(id).await?.has_run)
+    }
+
+    /// Fails if a run with local state has succeeded and its folder doesn't say so, as after a backup of a live service.
+    pub async fn check_folder(&self, id: &str) -> Result {
+        let (row, folder) = (self.row(id).await?, self.folder(id));
+        if row.run.status != RunStatus::Ended(Status::Succeeded)
+            || succession::turn_of(&row).is_some()
+            // An earlier release may have saved no ending there.
+            || row.edition < Edition::Fourth
+            || blocking(move || Ok(folder.ending())).await?.is_some_and(|it| it.outcome.status == Status::Succeeded)
+        {
+            return Ok(());
+        }
+        Err(Error::Conflict(
+            "the run's folder is older than its success, as after a restore, and may lack some of its output".into(),
+        ))
     }
 
     /// That in which the run was accepted.

@@ -78,7 +78,11 @@ async fn discard_remote(queue: &Queue, turn: Turn) -> Result {
         return Ok(());
     }
     blocking(move || {
-        let is_ours = || Ok(!turn.has_heir()? && Turn::last(&turn.state)?.is_some_and(|last| last == turn));
+        let is_ours = || {
+            Ok(!turn.has_heir()?
+                && !turn.is_queued_elsewhere()?
+                && Turn::last(&turn.state)?.is_some_and(|last| last == turn))
+        };
         if is_ours().map_err(Error::cannot::<offshoot_s3::Error>("look for the run's heir"))?
             && let Err(error) = offshoot_storage::discard_staging(turn.state.as_ref())
         {

@@ -7,7 +7,7 @@ use crate::folder::RunFolder;
 use crate::model::Submission;
 use crate::options::WEBHOOK_VARIABLE;
 use crate::{Error, Result, RunFile, ServeOptions, TOKEN_VARIABLE};
-use offshoot_core::{Outcome, Reply, Request, Wait};
+use offshoot_core::{Outcome, Part, Reply, Request, Wait};
 use offshoot_run::Briefing;
 use offshoot_run::residence::has_begun;
 use std::fs::{self, File, TryLockError};
@@ -157,9 +157,9 @@ pub async fn replace_if_stranded(folder: RunFolder, watcher: FileWatcher, has_ef
         let (folder, watcher) = (folder.clone(), watcher.clone());
         let look = move || {
             if let Ok(Some(Reply::Status(engines))) = offshoot_engine::ask_root(&folder.local_state, Request::Status)
-                && let waits = Vec::from_iter(engines.iter().flat_map(|engine| &engine.parts).map(|part| &part.wait))
-                && waits.iter().any(|wait| matches!(wait, Wait::Engine(why) if is_in_vain(why)))
-                && !(has_effects && waits.contains(&&Wait::Nothing))
+                && let parts = Vec::from_iter(engines.iter().flat_map(|engine| &engine.parts))
+                && parts.iter().any(|part| matches!(&part.wait, Wait::Engine(why) if is_in_vain(why)))
+                && !(has_effects && parts.iter().any(|part| part.wait == Wait::Nothing && !has_items(part, &parts)))
                 && !has_begun(&folder.local_state)
                 && let Some(pid) = Root::find(&folder, &watcher)?.and_then(|root| root.pid())
             {
@@ -171,6 +171,11 @@ pub async fn replace_if_stranded(folder: RunFolder, watcher: FileWatcher, has_ef
         _ = crate::blocking(look).await;
         tokio::time::sleep(STRANDED_CHECK_PERIOD).await;
     }
+}
+
+/// An `each` says that it works for as long as it has items to start. Those that have started speak for it.
+fn has_items(each: &Part, parts: &[&Part]) -> bool {
+    parts.iter().any(|part| part.name.strip_prefix(&each.name).is_some_and(|item| item.starts_with('[')))
 }
 
 /// Whether the data folder was made after this Unix time. No copy can keep the time at which its lock was born.

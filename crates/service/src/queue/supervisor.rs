@@ -8,7 +8,7 @@ use crate::folder::RunFolder;
 use crate::{Error, Result, blocking, now};
 use offshoot_core::{Outcome, Request, Status};
 use offshoot_graph::Edition;
-use offshoot_run::residence::has_begun;
+use offshoot_run::residence::{has_begun, is_last_root_by_hand};
 use offshoot_run::turn::TAKEN_OVER;
 use offshoot_run::{Cause, Ending};
 use std::sync::Arc;
@@ -110,6 +110,8 @@ struct Stop {
     cause: Option<Cause>,
     /// Nothing was even tried, as when the service was restarted first.
     is_untried: bool,
+    /// `offshoot cancel` has wound the run up in place of a dead root.
+    is_cancelled_by_hand: bool,
 }
 
 impl Stop {
@@ -134,7 +136,7 @@ fn verdict(row: &Row, stop: &Stop, resumes_max: u32) -> Verdict {
     match (&stop.ending, stop.cause) {
         // A root of an earlier release gives no cause when its machine shuts down.
         (Some(Ending { outcome, owes_finally, .. }), None)
-            if status != Some(Status::Cancelled) || row.run.cancelling =>
+            if status != Some(Status::Cancelled) || row.run.cancelling || stop.is_cancelled_by_hand =>
         {
             let verdict = if *owes_finally && outcome.message != TAKEN_OVER { Verdict::WindUp } else { Verdict::End };
             // `invalid` would say that nothing ran, to someone who never asked for this root.
@@ -195,7 +197,12 @@ impl Supervisor {
             self.queue.metrics.add_used_seconds(ending.outcome.engine_seconds);
         }
         let is_untried = !was_started && ending.is_none() && how.as_ref().is_ok_and(|how| how == WAS_GONE);
-        Stop { how: how.unwrap_or_else(|error| error.to_string()), ending, cause, is_untried }
+        let state = self.folder.local_state.clone();
+        let is_cancelled_by_hand =
+            ending.as_ref().is_some_and(|it| it.outcome.status == Status::Cancelled && !it.owes_finally)
+                && succession::turn_of(&self.row).is_none()
+                && blocking(move || Ok(is_last_root_by_hand(&state))).await.unwrap_or(false);
+        Stop { how: how.unwrap_or_else(|error| error.to_string()), ending, cause, is_untried, is_cancelled_by_hand }
     }
 
     async fn find_root(&self) -> Option<Root> {

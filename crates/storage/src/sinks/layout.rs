@@ -282,7 +282,7 @@ impl Layout {
 
     /// For a pass that publishes records in order.
     pub fn folder_maker(&self) -> Folders {
-        Folders::new(self.dir.clone(), folder_mode)
+        Folders::new(self.dir.clone(), offshoot_filetree::saved_folder_mode)
     }
 
     /// A folder that the run has closed is closed again, although this file says nothing of its mode.
@@ -378,14 +378,6 @@ pub fn is_staged(header: &FileHeader) -> bool {
 /// As with `cp`, nobody gets to run a file as whoever saved it.
 fn mode_of(file: &FileHeader) -> Mode {
     Mode::AtMost(file.mode & !(SETUID | SETGID))
-}
-
-/// A new folder gets its mode as far as the umask allows. One that was there is opened to nobody, and is closed only
-/// to those who couldn't read or enter the one that came, so a shared folder stays shared.
-fn folder_mode(given: u32, now: u32, was_there: bool) -> u32 {
-    let is_narrowed = |class: &u32| !was_there || given & class & 0o055 != class & 0o055;
-    let narrowed = [0o070, 0o007].into_iter().filter(is_narrowed).sum::<u32>() | OWNER;
-    now & (given | !narrowed) | given & !0o777
 }
 
 /// Whether a file has a record's content, going by the parts that aren't holes.
