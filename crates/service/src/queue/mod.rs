@@ -266,7 +266,7 @@ impl Queue {
             return Ok(());
         }
         Err(Error::Conflict(
-            "the run's folder is older than its success, as after a restore, and may lack some of its output".into(),
+            "the run's record is gone or older than its success, as after a restore, so its output isn't whole".into(),
         ))
     }
 
