@@ -8,4 +8,6 @@ Status: open
 - **Tried.** Three designs, none built. Reusing nothing in a program with a `finally` takes `--reuse` from most that need it. Reusing only
   commands whose output is read misses a set-up that prints its address. Running again every command that another is `after:` needs the
   lineage of graphs that the planner doesn't trace, and still misses that set-up.
+  No rule over the graph can be right for all: the test's program with a `finally` that only writes a report, and a set-up that can't be
+  repeated, has the same graph. It was run: it succeeds with `--reuse` and with `resume`, and fails when the set-up runs again.
 - **Test.** `checks/open-bugs/tests/reuse-after-finally-skips-set-up`, which is expected to fail.
