@@ -6,6 +6,7 @@ use crate::settings::Settings;
 use crate::signer::Signer;
 use bytes::Bytes;
 use futures::{Stream, stream};
+use http::header::SERVER;
 use http::{Method, Response, StatusCode};
 use object_store::RetryConfig;
 use object_store::aws::{AmazonS3, AwsAuthorizer};
@@ -14,7 +15,7 @@ use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// What a signature wants escaped, in a query and in a path.
 const IN_QUERY: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
@@ -25,6 +26,8 @@ pub struct Bucket {
     pub client: AmazonS3,
     pub settings: Settings,
     signer: Signer,
+    /// By what the first answer calls its server.
+    is_seaweed: OnceLock<bool>,
 }
 
 /// A request that is made without the library.
@@ -54,11 +57,19 @@ impl Bucket {
         let client = builder.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() }).build();
         let client = client.map_err(|error| explain(&error))?;
         signer.set(client.credentials().clone(), settings.region.clone());
-        Ok(Self { name: name.into(), client, settings, signer })
+        Ok(Self { name: name.into(), client, settings, signer, is_seaweed: OnceLock::new() })
     }
 
     pub fn path_of(&self, key: &str) -> String {
         format!("{}/{}", self.name, utf8_percent_encode(key, IN_PATH))
+    }
+
+    pub async fn is_seaweed(&self) -> bool {
+        if self.is_seaweed.get().is_none() {
+            // A refusal serves as well.
+            _ = self.send(Request { query: &[("versioning", "")], ..Default::default() }).await;
+        }
+        self.is_seaweed.get() == Some(&true)
     }
 
     /// The error says only why.
@@ -82,6 +93,7 @@ impl Bucket {
         signer.try_authorize(&mut signed, None)?;
 
         let answer = exchange(&signed.into_parts().0, &self.signer, len, body).await.map_err(Error::other)?;
+        _ = self.is_seaweed.set(answer.headers().get(SERVER).is_some_and(|it| it.as_bytes().starts_with(b"SeaweedFS")));
         let kind = match answer.status() {
             status if status.is_success() => return Ok(answer),
             StatusCode::NOT_FOUND => ErrorKind::Missing,

@@ -188,6 +188,11 @@ impl Object {
         answer.is_ok_and(|answer| String::from_utf8_lossy(answer.body()).contains("<Status>"))
     }
 
+    /// Whether its server says that it is SeaweedFS, which keeps objects in a tree of folders.
+    pub async fn is_on_seaweed(&self) -> bool {
+        self.bucket.is_seaweed().await
+    }
+
     /// The metadata of that object, if it is there.
     pub async fn folder_marker(&self) -> Result<Option<Metadata>> {
         let request = Request { method: Method::HEAD, key: &self.prefix(), ..Default::default() };

@@ -2,7 +2,7 @@
 
 use super::batch::Staged;
 use super::metadata::{run_of, stamp_of};
-use super::{Fact, keeping, wait};
+use super::{Fact, keeping, seaweed, wait};
 use crate::encoding::key_of;
 use crate::error::{Result, diverged, fail};
 use crate::footprint::{Paths, replaced};
@@ -140,15 +140,18 @@ impl Publisher for Completion {
 
     fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
         let prepare = async |staged: &Staged| {
-            let Some(upload) = staged.upload(&self.target)? else { return Ok(()) };
-            let name = upload.object.to_string();
+            let Some(upload) = staged.upload(&self.target)? else {
+                return seaweed::check_key(root, &self.target.with_key(&staged.key)?, true).await;
+            };
+            let (object, name) = (upload.object.clone(), upload.object.to_string());
             // An earlier root may have read it.
             let is_read = root.identities.lock().is_known(key_of(&name))?;
             keeping::claim(root, &name, |claims, path| match is_read {
                 true => claims.read_and_written(path),
                 false => claims.write(path, owner(to, staged)),
             })?;
-            self.prepare_upload(root, to, staged, upload).await
+            self.prepare_upload(root, to, staged, upload).await?;
+            seaweed::check_key(root, &object, false).await
         };
         self.for_each(root, (from, to), prepare, |_| Ok(())).or_else(|fault| self.explain(fault))
     }

@@ -18,6 +18,7 @@ mod part;
 pub mod reach;
 pub mod registrar;
 mod search;
+mod seaweed;
 pub mod upload;
 pub mod web;
 

@@ -51,6 +51,9 @@ impl Pattern {
         excluded: impl IntoIterator<Item = Bytes>,
         is_folder: impl Fn(&[u8]) -> bool,
     ) -> Result<Self> {
+        // It is a name here, and no sign of an exclusion.
+        let has_bang = glob.starts_with(b"!") && edition >= Edition::Fourth;
+        let glob = if has_bang { [b"./", &glob[..]].concat().into() } else { glob };
         let spelt_out = RefCell::new(Vec::new());
         let note = |path: &[u8]| is_folder(path).then(|| spelt_out.borrow_mut().push(path.to_vec())).is_some();
         let base = Glob::new(edition, [&glob], note).map_err(Fault::Failed)?.base().to_owned();

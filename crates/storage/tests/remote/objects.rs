@@ -230,3 +230,31 @@ fn a_glob_finds_what_is_in_a_folder_that_seaweedfs_hides_if_it_names_that() {
         }
     });
 }
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_key_that_seaweedfs_would_turn_into_another_is_refused() {
+    with_bucket(|| {
+        let base = tempdir().unwrap();
+        put("slashes/a/b", b"kept");
+        let saved = Engine::create(base.path()).save("write_files", 1, "s3://test/slashes", &file("a\\b", b"new"));
+        assert_fails(saved, "SeaweedFS would turn");
+        assert_eq!(get("slashes/a/b").unwrap(), b"kept");
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_key_that_would_hide_an_object_on_seaweedfs_is_refused() {
+    with_bucket(|| {
+        let (first, second) = (tempdir().unwrap(), tempdir().unwrap());
+        let (same, later) = (Engine::create(first.path()), Engine::create(second.path()));
+        same.save("write", 1, "s3://test/clash/docs", &data(b"page")).unwrap();
+        later.save("write", 1, "s3://test/clash/other/more", &data(b"more")).unwrap();
+        for root in [same, later] {
+            let saved = root.save("write", 2, "s3://test/clash/docs/sub/more", &data(b"more"));
+            assert_fails(saved, "both an object and a folder");
+        }
+        assert_eq!(bytes_of(&Engine::detached().read("read_files", &["s3://test/clash/**"]).unwrap()), b"pagemore");
+    });
+}

@@ -19,6 +19,13 @@ fn a_glob_for_folders_matches_no_plain_file() {
 }
 
 #[test]
+fn a_glob_may_start_with_an_exclamation_mark() {
+    let folder = made_by("mkdir '!in'; touch '!in'/{a,b} '!c'");
+    assert_eq!(paths(&folder, r#"read_files("!in/*", exclude: ["./!in/b"], optional: true)"#), "a");
+    assert_eq!(paths(&folder, r#"read_files("!c")"#), "!c");
+}
+
+#[test]
 fn an_exclusion_may_be_written_from_above_the_fixed_folders() {
     let folder = made_by("mkdir -p site/public/tls; touch site/public/{index,tls/a.key}");
     let without = |leave: &str| paths(&folder, &format!(r#"read_files("site/public/**", exclude: ["{leave}"])"#));
