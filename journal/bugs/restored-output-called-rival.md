@@ -8,5 +8,5 @@ Status: open
 - **Cause:** The file has the other run's label and a new change time, just as a rival's has.
 - **Tried:** A time of publishing in the label was weighed. It must be written after the rename to be safe, by a clock that both
   runs share, and an object's metadata is fixed when its upload begins. It wasn't built, since a mistake there hides a true
-  rival.
+  rival. Writing it would also move the change time of a file that readers can already see.
 - **Test:** `checks/open-bugs/tests/restored-output-called-rival`, which is expected to fail.
