@@ -17,6 +17,7 @@ use std::sync::Arc;
 /// More than the engine gives a sink between two saves. Only a saved state can be acknowledged, so waiting for room any
 /// sooner could be waiting for itself.
 const UNASKED_BYTES_MAX: u64 = 8 << 20;
+const TINY_BYTES_MAX: u64 = 1024;
 
 pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Treatment>> {
     let root = store.root()?;
@@ -135,7 +136,7 @@ impl Writer {
             }
         };
         let Some(shared) = self.sink.clone() else { return Ok(()) };
-        if piece.is_some() {
+        if piece.as_ref().is_some_and(|piece| !self.stays_tiny(piece)) {
             self.wait_for_room(root, &shared)?;
         }
         let mut sink = shared.lock();
@@ -154,6 +155,11 @@ impl Writer {
             root.report_progress(&self.state);
         }
         Ok(())
+    }
+
+    /// A command's status waits for no room, since its other outputs may be dropped only once it is stored.
+    fn stays_tiny(&self, piece: &Piece) -> bool {
+        self.state.kind == Kind::Stored && self.state.log.len + piece.size() as u64 <= TINY_BYTES_MAX
     }
 
     /// Holds back a sink that stages in the state folder. It mustn't hold the sink's lock, which commits need.

@@ -204,6 +204,17 @@ fn only_what_is_unacknowledged_counts_against_the_quota() {
 }
 
 #[test]
+fn a_status_is_stored_though_its_commands_output_has_filled_the_quota() {
+    let base = tempdir().unwrap();
+    let engine = Engine::create(base.path());
+    let mut output = engine.start("_store", 1, &["output"], None).unwrap();
+    engine.commit(&output.put(&random(1, 2 << 20)).unwrap()).unwrap();
+    engine.store.set_spool_quota(1 << 20);
+    engine.save("_store", 2, "status", &data(b"0")).unwrap();
+    assert_fails(engine.save("_store", 3, "more", &data(&random(2, 1 << 20))), "OverLimit");
+}
+
+#[test]
 fn a_path_that_an_abandoned_attempt_staged_may_be_written_from_elsewhere() {
     for (abandoned, body) in ["write", "append"].into_iter().flat_map(|kind| [(kind, &b"new"[..]), (kind, b"")]) {
         for (kind, path, pieces) in [
