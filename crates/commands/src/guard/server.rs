@@ -116,10 +116,7 @@ impl Server {
         let lease = self.lease.map(|until| until.saturating_sub(now()).min(LEASE_CHECK_PERIOD));
         let waits =
             self.commands.values().filter_map(|command| if command.is_ending() { Some(SWEEP_PERIOD) } else { lease });
-        waits
-            .chain((!self.postponed.is_empty()).then_some(SWEEP_PERIOD))
-            .chain(self.lookouts.is_busy().then_some(Duration::ZERO))
-            .min()
+        waits.chain((!self.postponed.is_empty()).then_some(SWEEP_PERIOD)).chain(self.lookouts.longest_wait()).min()
     }
 
     /// A drain signals only the engine. So a signal to the guard is a shutdown or the like, which may have reached the

@@ -3,6 +3,7 @@
 
 mod arrivals;
 mod changes;
+mod disk_names;
 mod frame;
 mod init;
 mod privacy;
@@ -19,6 +20,7 @@ use windows as system;
 
 pub use arrivals::{Arrival, ArrivalWatch};
 pub use changes::{Change, FolderWatch, has_writer, is_unused};
+pub use disk_names::{DiskChange, DiskWatch, FolderKey};
 pub use init::leave_an_init_behind;
 pub use privacy::{Exposure, conceal_memory, conceal_variables};
 pub use system::line::{EngineLine, GuardLine};

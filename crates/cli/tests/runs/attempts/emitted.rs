@@ -1,5 +1,6 @@
 //! `emit` gives only whole files, and gives them as `keep` would.
 
+use crate::support::namespace::isolated;
 use crate::support::processes::{Signal, guard_of};
 use crate::support::*;
 use std::os::unix::fs::PermissionsExt;
@@ -372,4 +373,40 @@ fn a_recorder_may_stop_each_writer_by_a_kill_once_the_next_has_started() {
         done
     ''', emit: ["*.ts"], check: false).files | take(3) | each(it => it.data) | stdout()"#;
     assert_eq!(Folder::new().start_body(body, "--timeout 60s").succeeds().text(), "1\n2\n3\n");
+}
+
+#[test]
+#[ignore = "needs root and nftables"]
+fn a_file_that_came_and_went_in_a_new_folder_while_the_guard_was_paused_too_is_not_missed() {
+    let one_process =
+        r#"python3 -c "import os; os.mkdir('o/b'); open('o/b/1.ts', 'w'); os.remove('o/b/1.ts'); os.rmdir('o/b')""#;
+    for (rest, status) in [
+        ("rm o/a/1.ts; echo 3 > o/a/3.ts", "failed"),
+        ("rm -r o", "failed"),
+        (one_process, "failed"),
+        ("rm o/a/tmp", "succeeded"),
+        ("mkdir o/b; mv o/b elsewhere; touch elsewhere/1.ts; rm -r elsewhere", "succeeded"),
+    ] {
+        let body = format!(
+            r#"sh('''
+                hold start; mkdir -p o/a; echo 1 > o/a/1.ts; echo 2 > o/a/2.ts; touch o/a/tmp; {rest}; tally done
+            ''', emit: ["o/*/*.ts"]).files | each(it => it.data) | stdout()"#
+        );
+        isolated(|namespace, folder| {
+            // Other tests could fill the queue of a disk that they share.
+            namespace.mount_small_disk(folder, "own", 64);
+            let mut run = folder.start_body(&body, "--lease 10m --scratch own");
+            run.until_held("start", 1);
+            let both = [run.pid(), guard_of(run.pid()).unwrap()];
+            both.iter().for_each(|&pid| folder.signal(pid, Signal::STOP));
+            folder.release("start");
+            run.until_held("done", 1);
+            both.iter().for_each(|&pid| folder.signal(pid, Signal::CONT));
+            let ended = run.ends(status);
+            match status {
+                "failed" => _ = ended.assert_says(".ts` was removed or renamed too soon"),
+                _ => assert_eq!(ended.text(), "1\n2\n"),
+            }
+        });
+    }
 }
