@@ -1,8 +1,9 @@
 //! Finds out whether a command's failure may be its scratch disk's, which the command's status doesn't say.
 
-use super::{Attempt, Step, trouble};
+use super::{Attempt, Step, failure};
 use crate::runner::lock;
 use offshoot_graph::CommandOutcome;
+use offshoot_os::supervise::is_shortage;
 use std::convert::Infallible;
 use std::io::{self, Write};
 use std::path::Path;
@@ -24,6 +25,8 @@ const LOOK_BYTES: usize = 16 << 10;
 const TIGHT_BYTES: u64 = 1 << 30;
 /// And this much between two of the closest measurements, after a pause.
 const BURST_BYTES: u64 = 8 << 20;
+/// And make this many files between two looks.
+const TIGHT_INODES: u64 = 32 << 10;
 const NO_SPACE: &[u8] = b"No space left on device";
 
 /// What has been seen of an attempt's scratch disk.
@@ -34,6 +37,7 @@ pub struct DiskSigns {
     room: Mutex<Option<Room>>,
     /// The command has said that some disk is full.
     was_named: SetOnce<()>,
+    had_few_inodes: SetOnce<()>,
 }
 
 /// How the free bytes have gone.
@@ -82,10 +86,24 @@ impl Attempt {
         self.follow_room(folder, self.measure_room(folder).await.last)
     }
 
+    /// Watches the disk during some work that is often too brief to be worth a measurement.
+    pub(super) async fn watch_disk_during<T>(&self, folder: &Path, work: impl Future<Output = T>) -> T {
+        let watch = async {
+            tokio::time::sleep(MEASURE_EVERY_MIN).await;
+            self.watch_disk(folder).await.await
+        };
+        tokio::select! {
+            biased;
+            result = work => result,
+            never = watch => match never {},
+        }
+    }
+
     async fn follow_room(&self, folder: &Path, mut free_bytes: u64) -> Infallible {
         let mut looked = Instant::now();
         loop {
-            if free_bytes < NEARLY_FULL_BYTES && looked.elapsed() >= LOOK_EVERY {
+            let is_nearly_full = free_bytes < NEARLY_FULL_BYTES || self.disk.had_few_inodes.initialized();
+            if is_nearly_full && looked.elapsed() >= LOOK_EVERY {
                 self.probe_disk(folder, LOOK_BYTES).await;
                 looked = Instant::now();
             }
@@ -113,8 +131,13 @@ impl Attempt {
 
     /// The same for a command that has made room again before any look. Call it once its whole log has been seen.
     pub(super) async fn blame_disk_by_log(&self, folder: &Path, result: Step<i64>) -> Step<i64> {
-        let has_failed = self.is_flawed.initialized() && result != Err(CommandOutcome::Lost);
-        if has_failed && self.disk.was_named.initialized() && self.measure_room(folder).await.least < TIGHT_BYTES {
+        use CommandOutcome::{Failed, Lost, Rejected, TimedOut};
+        let has_failed = matches!(result, Err(Failed(_) | Rejected(_) | TimedOut(_)))
+            || self.is_flawed.initialized() && result != Err(Lost);
+        if has_failed
+            && self.disk.was_named.initialized()
+            && (self.measure_room(folder).await.least < TIGHT_BYTES || self.disk.had_few_inodes.initialized())
+        {
             let context = format!("it failed when its scratch disk had little room, at {}", folder.display());
             return Err(CommandOutcome::OverLimit(format!("{context}, and said: {}", NO_SPACE.escape_ascii())));
         }
@@ -123,7 +146,11 @@ impl Attempt {
 
     async fn measure_room(&self, folder: &Path) -> Room {
         let own = folder.to_owned();
-        let bytes = self.resources.on_disk(move || offshoot_os::free_disk_bytes(&own)).await;
+        let measure = move || (offshoot_os::free_disk_bytes(&own), offshoot_os::inodes(&own));
+        let (bytes, inodes) = self.resources.on_disk(measure).await;
+        if inodes.is_some_and(|it| it.free < TIGHT_INODES) {
+            _ = self.disk.had_few_inodes.set(());
+        }
         let mut room = lock(&self.disk.room);
         let bytes = bytes.ok().or(room.map(|it| it.last)).unwrap_or(TIGHT_BYTES);
         let known = Room::then(*room, bytes);
@@ -132,11 +159,12 @@ impl Attempt {
 
     async fn probe_disk(&self, folder: &Path, bytes: usize) {
         let own = folder.to_owned();
-        let is_disks =
-            |error: &io::Error| offshoot_os::is_disk_full(error) || error.kind() == io::ErrorKind::ReadOnlyFilesystem;
-        if let Some(error) = self.resources.on_disk(move || probe(&own, bytes)).await.err().filter(is_disks) {
-            let context = format!("it failed when its scratch disk took no more, at {}", folder.display());
-            _ = self.disk.trouble.set(trouble(&context, error));
+        let error = self.resources.on_disk(move || probe(&own, bytes)).await.err();
+        let context = format!("it failed when its scratch disk took no more, at {}", folder.display());
+        match error.filter(|error| !is_shortage(error)).map(|error| failure(&context, error)) {
+            // The command may have removed its folder, or closed it.
+            None | Some(CommandOutcome::Failed(_)) => {}
+            Some(trouble) => _ = self.disk.trouble.set(trouble),
         }
     }
 }

@@ -9,7 +9,7 @@ use offshoot_filetree::TreeWriter;
 use offshoot_graph::{Edition, Piece};
 use offshoot_os::supervise::is_shortage;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -54,6 +54,11 @@ impl Folder {
     /// What the attempt has to remove.
     pub fn into_own(self) -> Option<PathBuf> {
         (!self.is_given_away.into_inner()).then_some(self.root)
+    }
+
+    /// A folder on its disk that stays when a worker's is removed.
+    pub fn base(&self) -> &Path {
+        self.root.parent().unwrap_or(&self.root)
     }
 
     pub fn work(&self) -> PathBuf {

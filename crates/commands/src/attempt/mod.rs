@@ -247,7 +247,8 @@ impl Attempt {
         }
         if self.spec.worker {
             let asked = self.ask_worker(folder, &argvs[0], files, feeds.pop(), [stdout_reads, stderr_reads]);
-            return self.blame_disk(&folder.root, Box::pin(asked).await).await;
+            let result = self.blame_disk(folder.base(), Box::pin(asked).await).await;
+            return self.blame_disk_by_log(folder.base(), result).await;
         }
         let reads = [stdout_reads, stderr_reads].map(|reads| Arc::new(Mutex::new(reads)));
         let unwanted = SetOnce::new();

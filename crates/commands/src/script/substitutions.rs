@@ -3,6 +3,8 @@
 //! A wrapper waits for the substitution and holds its pipe meanwhile, so no reader sees an end before the failure is
 //! known. It leaves the status in a note beside the working folder, since the shell may have exited by then, and signals
 //! the shell, which stops after its current command. SIGURG does nothing to a program that has taken the shell's place.
+//!
+//! The disk may be full by then. So the note is made beforehand, empty, and is made executable if it can't be written.
 
 use super::Rules;
 use std::path::Path;
@@ -16,7 +18,8 @@ macro_rules! note {
 const PRELUDE: &str = concat!(
     "_sh_note=${PWD%/*}/",
     note!(),
-    "; builtin trap '{ [[ ! -s $_sh_note ]] || { builtin read _sh_status <\"$_sh_note\"; builtin exit $_sh_status; }; } 2>&-' URG; "
+    "; builtin trap '{ [[ ! -s $_sh_note && ! -x $_sh_note ]] || { builtin read _sh_status <\"$_sh_note\" || _sh_status=1; \
+    builtin exit $_sh_status; }; } 2>&-' URG; "
 );
 
 /// What the wrapper of a `>(...)` calls its process, by which the guard knows that it is no daemon.
@@ -47,7 +50,8 @@ pub(super) fn end(role: Role, rules: Rules) -> Vec<&'static str> {
     ];
     // Bash 4.4 ends a substitution at the first `)` that has no partner.
     let tell = "case ${_sh_note:+noted}$(builtin trap - ERR; builtin false; builtin echo lax) in (noted) \
-        builtin echo $_sh_status >> \"$_sh_note\"; builtin kill -URG $$;; esac; builtin exit $_sh_status; } 2>&-; } ";
+        builtin echo $_sh_status >> \"$_sh_note\" || command -p chmod u+x \"$_sh_note\" 2>/dev/null || :; \
+        builtin kill -URG $$;; esac; builtin exit $_sh_status; } 2>&-; } ";
     let naming = ["builtin printf ", READER_NAME, " 2>/dev/null >| /proc/self/comm || :; "];
     match role {
         Role::Reader if !rules.is_lenient => [&[start][..], &naming, &wait, &[tell]].concat(),
@@ -75,7 +79,7 @@ impl Author {
 
     /// What its script starts with.
     pub(super) fn prelude(self) -> String {
-        format!("{PRELUDE}_sh_note+={}; ", self.ending())
+        format!("{PRELUDE}_sh_note+={}; : >> \"$_sh_note\"; ", self.ending())
     }
 }
 
@@ -87,7 +91,11 @@ pub fn may_leave_note(argv: &[bytes::Bytes]) -> bool {
 /// The status of a substitution that failed in a script which began in `work`. It blocks.
 pub fn take_note(work: &Path, author: Author) -> Option<i64> {
     let note = work.with_file_name([note!(), author.ending()].concat());
-    let text = std::fs::read_to_string(&note).ok()?;
+    let metadata = note.metadata().ok()?;
+    if metadata.len() == 0 && offshoot_os::file_mode(&metadata) & 0o100 == 0 {
+        return None;
+    }
+    let text = std::fs::read_to_string(&note).unwrap_or_default();
     _ = std::fs::remove_file(note);
     Some(text.lines().next().and_then(|status| status.parse().ok()).unwrap_or(1))
 }

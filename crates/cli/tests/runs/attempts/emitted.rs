@@ -410,3 +410,24 @@ fn a_file_that_came_and_went_in_a_new_folder_while_the_guard_was_paused_too_is_n
         });
     }
 }
+
+#[test]
+fn a_file_that_has_been_given_may_not_be_cut_or_written_under_another_name() {
+    for (change, status) in [
+        (r#"python3 -c "import os; os.truncate('1.ts', 1)""#, "failed"),
+        ("ln 1.ts other; echo more >> other", "failed"),
+        ("ln 1.ts other; chmod u+r other; touch -h 1.ts", "succeeded"),
+        ("mv 1.ts other; echo more >> other", "succeeded"),
+    ] {
+        let body = format!(
+            r#"sh('''
+                echo 1 > 1.ts; echo 2 > 2.ts; hold seen; until [ $(stat -c %h 1.ts) = 1 ]; do sleep 0.01; done; {change}
+            ''', emit: ["*.ts"]).files | each(it => it.data | sh('''release seen; cat''')) | stdout()"#
+        );
+        let ended = Folder::new().start_body(&body, "").ends(status);
+        match status {
+            "failed" => _ = ended.assert_says("`1.ts` was changed after it was complete"),
+            _ => assert_eq!(ended.text(), "1\n2\n"),
+        }
+    }
+}

@@ -116,3 +116,72 @@ fn a_scratch_disk_that_was_filling_up_is_blamed_though_the_command_says_nothing(
         }
     });
 }
+
+/// Runs a call in a `try`, with its scratch folder in `disk`.
+fn try_on_disk<'f>(folder: &'f Folder, call: &str) -> Run<'f> {
+    let body = format!(r#"let tests = try {{ {call} }}; "{{tests.ok}}" | bytes() | stdout()"#);
+    folder.start_body(&body, "--scratch disk/scratch")
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_full_scratch_disk_is_blamed_when_a_worker_or_a_service_names_it() {
+    isolated(|namespace, folder| {
+        namespace.mount_small_disk(folder, "disk", 32);
+        let fill = "LC_ALL=C fallocate -l 60M big";
+        for call in [
+            format!(r#""1" | bytes() | sh('''read line; {fill}''', worker: true)"#),
+            format!(
+                r#""1" | bytes() | sh('''read line; echo "${{line%%,*}}, \"error\": \"$({fill} 2>&1)\"}}"; read line''', worker: true)"#
+            ),
+            format!("sh(''':''', services: (db: (run: '''{fill}''', ready: '''false''')))"),
+        ] {
+            try_on_disk(folder, &call).ends("over_limit").assert_says("scratch disk");
+        }
+        let own_failure = r#""1" | bytes() | sh('''read line; exit 1''', worker: true)"#;
+        assert_eq!(try_on_disk(folder, own_failure).succeeds().text(), "false");
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_scratch_disk_that_ran_out_of_inodes_is_blamed() {
+    isolated(|namespace, folder| {
+        namespace.mount_small_disk(folder, "disk", 4096);
+        shell(folder, "mount -o remount,nr_inodes=500 disk");
+        let fill = "sh('''trap 'rm *' EXIT; LC_ALL=C touch {1..600}''')";
+        try_on_disk(folder, fill).ends("over_limit").assert_says("scratch disk");
+        assert_eq!(try_on_disk(folder, "sh('''touch {1..100}; false''')").succeeds().text(), "false");
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_substitution_that_fails_on_a_full_disk_fails_its_script() {
+    isolated(|namespace, folder| {
+        namespace.mount_small_disk(folder, "disk", 8);
+        for script in ["cat <(cat /dev/zero > big); rm big; tally went_on", "echo > >(cat; cat /dev/zero > big)"] {
+            try_on_disk(folder, &format!("sh('''{script}''')")).ends("over_limit").assert_says("scratch disk");
+        }
+        assert_eq!(folder.tally("went_on"), 0);
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_scratch_disk_that_has_died_is_blamed() {
+    isolated(|_, folder| {
+        shell(folder, "mkdir disk; truncate -s 320M image; mkfs.xfs -q image; mount -o loop image disk");
+        let mut run = try_on_disk(folder, "sh('''hold go; echo > result''')");
+        run.until_held("go", 1);
+        shell(folder, "xfs_io -x -c shutdown disk");
+        folder.release("go");
+        let ended = run.exits();
+        assert!(ended.status != "succeeded", "{}", ended.text());
+        ended.assert_says("scratch");
+    });
+}
+
+fn shell(folder: &Folder, script: &str) {
+    assert!(folder.command("sh").args(["-ec", script]).status().unwrap().success(), "{script}");
+}

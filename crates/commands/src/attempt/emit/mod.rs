@@ -2,6 +2,7 @@
 
 mod follower;
 mod kills;
+mod marks;
 mod series;
 mod tracker;
 

@@ -2,6 +2,7 @@
 //! the command may remove a complete file although its reader is slow.
 
 use super::kills::Kills;
+use super::marks::Marks;
 use super::series::{Complete, Name, Series};
 use crate::attempt::keep::Stamp;
 use bytes::Bytes;
@@ -68,6 +69,7 @@ pub struct Tracker {
     /// in the stamp.
     pub complete: VecDeque<(usize, Complete, Stamp)>,
     kills: Kills,
+    marks: Marks,
     /// Whether the command accepts any status, and so may go on for ever.
     is_unchecked: bool,
     /// Those that have appeared since the last [`Self::account_for`].
@@ -119,6 +121,7 @@ impl Tracker {
             (FolderWatch::new()?, Default::default());
         let mut tracker = Self {
             kills: Kills::default(),
+            marks: Marks::default(),
             is_unchecked: spec.check.is_none(),
             just_complete: HashMap::new(),
             new_folders: Vec::new(),
@@ -229,6 +232,11 @@ impl Tracker {
         }
         let name = Name::new(path_bytes(&path));
         let series = self.series_of(&name.path).expect("only such files are in the backlog");
+        match change {
+            Change::Removed => self.marks.remove(&name.path),
+            Change::Relabelled => self.marks.forget_time(&name.path),
+            _ => {}
+        }
         let was_maybe_open = change != Change::Relabelled && self.maybe_open.remove(&path);
         match change {
             _ if !self.series[series].is_complete(&name) => self.note_in(series, name, change),
@@ -251,6 +259,7 @@ impl Tracker {
                 }
                 // They may be gone when it is given.
                 self.copy_folders(file.number, &path)?;
+                self.marks.add(&file.name.path, &metadata);
                 file.inode = file_identity(&metadata).inode;
                 self.complete.push_back((series, file, Stamp::new(self.work.join(path), &metadata)));
             }
@@ -336,9 +345,10 @@ impl Tracker {
         Ok(modes)
     }
 
+    /// A run of an earlier edition may rely on there being no such rule.
     fn check_mode(&self, path: &Path, given: Option<u32>) -> io::Result<()> {
         let now = self.work.join(path).symlink_metadata().ok().map(|it| file_mode(&it));
-        match given.zip(now).is_some_and(|(given, now)| given != now) {
+        match self.gives_folders && given.zip(now).is_some_and(|(given, now)| given != now) {
             true => Err(wrong(path, OTHER_MODE)),
             false => Ok(()),
         }
@@ -352,11 +362,14 @@ impl Tracker {
         self.series.iter_mut().for_each(|series| series.end_step(has_passed));
     }
 
-    /// Every step has passed, so a file that wasn't watched is whole too.
+    /// Every step has passed, so a file that wasn't watched is whole too. It fails if a complete one has changed unseen.
     pub fn find_unwatched(&mut self) -> io::Result<()> {
         let mut unseen = Vec::new();
         for found in self.patterns.iter().flat_map(|pattern| pattern.glob.walk(&self.work, None)) {
             let found = found?;
+            if self.gives_folders && self.marks.has_changed(&found.path, &found.metadata) {
+                return Err(wrong(&path_from_bytes(&found.path), "was changed after it was complete"));
+            }
             let is_unseen = |name: &Name| self.series_of(&name.path).is_some_and(|it| !self.series[it].knows(name));
             unseen.extend((!found.metadata.is_dir()).then(|| Name::new(&found.path)).filter(is_unseen));
         }

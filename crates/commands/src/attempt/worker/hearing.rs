@@ -200,6 +200,7 @@ impl<'a> Hearing<'a> {
     }
 
     async fn note(&mut self, output: CommandOutput, mut text: Bytes) -> Step<()> {
+        self.attempt.disk.note_log(&text);
         while !text.is_empty() {
             let masked = self.masks[output as usize].pass(text.split_to(text.len().min(PIECE_BYTES_MAX)));
             self.log.append(&self.attempt.resources, masked).await?;
