@@ -4,13 +4,18 @@ Status: open
 
 Found by a model, with the simulator.
 
-**How it shows.** A run with no fault does some work twice, and its output is right. With seeds 770010305 and 770014440, a
-command starts twice in a run in which only other commands were retried. With 811218162 (`--cached 30 --reuse`), 13 kB are
-made again.
+**How it shows.** A run with no fault does some work twice, and its output is right.
 
-**Cause.** Not traced, and there may be more than one. No item gives way in these runs, so it isn't
-[giving-way-restarts-command](giving-way-restarts-command.md).
+**Cause.** There are several.
 
-**Tried.** Nothing yet.
+- Fixed (seed 770014440): a command that was retried read the result of an `each` with no commands, in an item whose input
+  could differ. That wasn't kept, and making it again took it back from another command, which started again. It is now kept
+  if it has several readers, which costs room in the spool. The test is `a_retry_does_not_restart_another_reader_of_its_input`.
+- Open (770010305): a value from an attempt that is then retried makes the readers of a search stop. The search stops its
+  commands, and they start again when the retry sends those readers back.
+- Not traced: with 811218162 (`--cached 30 --reuse`), 13 kB were made again.
 
-**Test.** `open_bug_a_retry_restarts_another_reader_of_its_input`, in `crates/sim/tests/stories/waste.rs`, is expected to panic.
+[giving-way-restarts-command](giving-way-restarts-command.md) shows in the same way.
+
+**Test.** `open_bug_a_search_starts_again_for_a_retry_that_it_does_not_read` is expected to panic. Both tests are in
+`crates/sim/tests/stories/waste.rs`.

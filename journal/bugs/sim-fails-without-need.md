@@ -44,4 +44,8 @@ On `85e6afdd`, 4 of 288,000 failed, also untraced: 743301559 (circles) and 74431
 at size 6, a step of an item is moved when the spool is too small for the item's file. The item starts again to read that, which
 stops its `once` command.
 
+In 800186317, with three places, a `lines` whose readers have stopped is given back while it waits for the end of an `each`. Its
+next attempt needs data that the `each` no longer has, so all of those items run again, and the same happens. 720131958,
+743301559 and 800029794 go round in circles while 12% to 26% of the spooled pages are lost. No fix of these was built.
+
 **Test.** `open_bug_an_item_that_is_read_again_stops_its_once_command`, in `crates/sim/tests/stories/waste.rs`, is expected to panic.

@@ -1,5 +1,6 @@
 //! The core keeps its promises on a few thousand seeds, and each checker catches a bug that is planted for it.
 
+use offshoot_sim::generate::Generated;
 use offshoot_sim::{Check, Hazard, Options, Plant, Tally, simulate};
 use std::cell::RefCell;
 
@@ -166,4 +167,21 @@ fn stream_data_may_arrive_in_any_order() {
 #[test]
 fn a_lost_live_command_whose_input_has_since_failed_is_not_skipped() {
     assert_eq!(simulate(311_183_525, &Options::default(), None).failure, None);
+}
+
+/// After a resume `all` reports a cut from old checkpoints, and `x` runs again and is settled. Then `all` is needed again.
+#[test]
+fn a_cut_of_an_earlier_attempt_does_not_undo_a_settled_command() {
+    let program = r#"treatment main(dir: String, out: String) {
+    let all = { 
+      let x = exec(["x", "prelude=50", "differs_from=0", "works_ms=200"]).stdout
+      (a: x, n: x | count(), b: exec(["y", "prelude=20", "differs_from=0", "works_ms=1500"]).stdout, c: random_bytes(200))
+    } on engine()
+    all.b | append("{out}/b")
+    "{all.n}" | bytes() | write("{out}/n")
+    concat(all.a, all.c) | exec(["slow", "prelude=3", "works_ms=3000"]) on engine() | write("{out}/a")
+}
+"#;
+    let options = Options { program: Some(Generated::written(program)), ..Options::default() };
+    assert_eq!(simulate(226, &options, None).failure, None);
 }

@@ -31,8 +31,8 @@ pub(crate) trait Facts {
     /// In order.
     fn checkpoints(&self, step: u32) -> &[Arc<Checkpoint>];
 
-    /// The rank up to which a connection is settled.
-    fn settled_rank(&self, wire: WireId) -> u64;
+    /// Whether this is a place in the settled part of a connection.
+    fn is_settled_to(&self, wire: WireId, pos: Pos) -> bool;
 
     /// Whether all that a reader had taken at this checkpoint is known to be settled data.
     fn has_read_settled(&self, reader: Terminal, checkpoint: &Checkpoint) -> bool;
@@ -193,7 +193,7 @@ impl<'a, F: Facts> Search<'a, F> {
             return if self.purpose == Use::Commit { Some(unsettled) } else { self.ahead(connection, unsettled) };
         };
         let made = self.position(producer);
-        if made.rank() <= self.facts.settled_rank(connection.wire) || self.is_kept(connection) {
+        if self.facts.is_settled_to(connection.wire, made) || self.is_kept(connection) {
             return self.readers(connection).find(|&reader| self.position(reader) != made && !self.is_settled(reader));
         }
         if connection.leaves && self.purpose == Use::Commit {

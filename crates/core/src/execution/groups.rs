@@ -68,8 +68,8 @@ impl Facts for Running<'_> {
         node.filter(|node| node.done || !self.is_spare(step)).map_or(&[], |node| &node.checkpoints)
     }
 
-    fn settled_rank(&self, wire: WireId) -> u64 {
-        self.0.streams.settled_rank(self.0.frames[self.1].streams[wire as usize])
+    fn is_settled_to(&self, wire: WireId, pos: Pos) -> bool {
+        self.0.streams.is_settled_to(self.0.frames[self.1].streams[wire as usize], pos)
     }
 
     fn has_read_settled(&self, reader: Terminal, checkpoint: &Checkpoint) -> bool {
@@ -371,7 +371,12 @@ impl Execution {
     }
 
     /// Steps inside a scope are being committed without it. The root would refuse a later cut that had them further back.
+    /// A cut in which one of them ended otherwise is of an earlier attempt, and would undo the commit.
     fn drop_overtaken(&mut self, scope: NodeId, cut: &Cut) {
+        let is_replaced = |(path, old): &(Path, Arc<Checkpoint>)| {
+            old.done && cut.iter().any(|(other, new)| other == path && new.done && new.outs != old.outs)
+        };
+        self.nodes[scope].checkpoints.retain(|checkpoint| checkpoint.done || !checkpoint.inner.iter().any(is_replaced));
         let is_overtaken = |(path, old): &(Path, Arc<Checkpoint>)| {
             cut.iter().any(|(other, new)| other == path && new.progress() > old.progress())
         };

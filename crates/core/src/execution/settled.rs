@@ -78,7 +78,7 @@ impl Execution {
         let node = &self.nodes[id];
         let (reader, pos) = (node.readers[port], checkpoint.ins[port]);
         if node.frozen || (node.done && checkpoint.done) {
-            return node.frozen || self.streams.ends_settled_at(self.streams.stream_of(reader), pos);
+            return node.frozen || self.streams.is_settled_to(self.streams.stream_of(reader), pos);
         }
         // The cut of a scope that is under way may be of an earlier attempt. It says itself which inputs are settled.
         let is_own = !node.is_scope() || port < node.step().node.blocks.len();

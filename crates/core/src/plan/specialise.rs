@@ -394,6 +394,9 @@ impl Planner<'_> {
             (wire.itemised, wire.risks) = (wire.nondeterministic && itemised, risks);
             // Rewinding an `each` starts its items again, which a `once` command wouldn't survive.
             let fragile = matches!(node.op, Op::Each { .. }) && contents.has(Contents::ONCE);
+            // It also takes back what its other readers have, unless it is deterministic.
+            let is_shared = contents.has(Contents::EACH) && wire.nondeterministic && demand.readers > 1;
+            let fragile = fragile || (is_shared && wire.is_reread);
             let is_kept = demand.setback.is_kept();
             (wire.costly, wire.retained) = (costly, (costly && demand.at_risk) || fragile || is_kept);
             // A build's output stays with the parent, so that losing a test doesn't redo the build.

@@ -42,11 +42,12 @@ impl Streams {
         !stream.nondeterministic || (is_checked && pos.rank() <= reader.pos.rank().min(stream.settled_rank()))
     }
 
-    /// Whether all of the stream is settled, and `pos` is its end. A finished reader may be at that of an earlier attempt,
-    /// and have yet to be rolled back.
-    pub fn ends_settled_at(&self, id: StreamId, pos: Pos) -> bool {
+    /// Whether `pos` is in the stream's settled data. The cut of a scope may be of an earlier attempt, and so may the end
+    /// of a reader that has yet to be rolled back.
+    pub fn is_settled_to(&self, id: StreamId, pos: Pos) -> bool {
         let stream = &self.streams[id];
-        !stream.nondeterministic || (pos == stream.last() && pos.rank() <= stream.settled_rank())
+        let is_current = if pos.ended() { pos == stream.last() } else { pos == stream.marks.stamp(pos) };
+        !stream.nondeterministic || (is_current && pos.rank() <= stream.settled_rank())
     }
 
     /// Whether all that the reader has taken is settled.

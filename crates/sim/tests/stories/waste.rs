@@ -1,10 +1,10 @@
-//! Runs that do work twice with no fault, or fail without need.
+//! Runs that might do work twice with no fault, or fail without need.
 
 use crate::story;
+use std::time::Duration;
 
 #[test]
-#[should_panic = "a command started twice without a fault"]
-fn open_bug_a_retry_restarts_another_reader_of_its_input() {
+fn a_retry_does_not_restart_another_reader_of_its_input() {
     story(
         r#"
         let graph = [{ n: 1, needs: ["0"] }, { n: 0, needs: [] }]
@@ -15,6 +15,24 @@ fn open_bug_a_retry_restarts_another_reader_of_its_input() {
             other.stdout | sha256() | bytes() | file("{it.n}")
         } on pool(size: 1, slots: 2), label: it => "{it.n}", after: it => it.needs, width: 2)
         made | each(f => f.data) | write("data")
+        "#,
+    )
+    .weathers(&[], 100);
+}
+
+#[test]
+#[should_panic = "a command started twice without a fault"]
+fn open_bug_a_search_starts_again_for_a_retry_that_it_does_not_read() {
+    story(
+        r#"
+        let size = exec(["flaky", "prelude=9", "failures=2", "differs_from=0"], retries: 2).stdout | take(1) | count()
+        let tried = try {
+            let sums = range(9) | each(n => {
+                exec(["own{n}", "prelude=9", "works_ms=900"]).stdout | sha256()
+            }, width: 2, stop_early: true) on engine()
+            (found: if size == 0 { sums | take(2) | unlines() } else { fail("too long") })
+        } on engine()
+        if tried.ok { tried.found } else { "failed" | bytes() } | write("data")
         "#,
     )
     .weathers(&[], 200);
@@ -38,5 +56,28 @@ fn open_bug_an_item_that_is_read_again_stops_its_once_command() {
         run.until(|run| run.staged("data") > 1500);
         run.hand_off("copied");
         run.wait_ms(1000);
+    });
+}
+
+#[test]
+#[should_panic = "the spool can't hold its output until its place is free"]
+fn open_bug_a_finished_live_command_keeps_its_place_from_an_earlier_step() {
+    story(
+        r#"
+        let gate = exec(["gate", "unchecked=1"], check: false).status
+        let early = if gate >= 0 { random_bytes(9) on engine() } else { random_bytes(9) }
+        let followed = exec(["tail", "prelude=3000", "once=1"], live: true) on engine()
+        concat(early, followed) | write("data")
+        "#,
+    )
+    .with(|it| {
+        (it.weather.capacity, it.weather.spool_bytes, it.settings.limits.buffer_bytes) = (Some(1), Some(500), 400);
+        it.weather.deadline = Some(Duration::from_secs(20));
+    })
+    .tell(|run| {
+        run.keep_running("gate");
+        run.until(|run| run.successes("tail") == 1);
+        run.finish();
+        assert_eq!(run.outcomes()[0].message, "every output is acknowledged");
     });
 }
