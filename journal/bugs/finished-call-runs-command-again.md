@@ -15,6 +15,7 @@ sent them first, but one that ran in place didn't, and a commit could overtake t
 
 **Test.** `a_call_that_runs_again_for_one_output_keeps_the_command_whose_other_is_acknowledged`, in
 `crates/sim/tests/stories/discarded.rs`. Two programs of this
-shape failed with 34 of 8,000 and 165 of 5,000 seeds before, and with none after.
+shape failed with 34 of 8,000 and 165 of 5,000 seeds before, and with none after. On real processes, with the root killed
+as soon as the output appeared, 10 of 10 resumes of `7c2986b` diverged, and none of 10 with the fix.
 
 **Cost.** A commit may bring one batch of checkpoints forward. Speed not measured.

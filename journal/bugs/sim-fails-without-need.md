@@ -46,6 +46,8 @@ stops its `once` command.
 
 In 800186317, with three places, a `lines` whose readers have stopped is given back while it waits for the end of an `each`. Its
 next attempt needs data that the `each` no longer has, so all of those items run again, and the same happens. 720131958,
-743301559 and 800029794 go round in circles while 12% to 26% of the spooled pages are lost. No fix of these was built.
+743301559 and 800029794 go round in circles while 12% to 26% of the spooled pages are lost. In 800504289 at size 15, an
+engine that has finished holds 12 bytes that its parent never takes, so it keeps a place, and the run waits past its deadline. No fix
+of these was built.
 
 **Test.** `open_bug_an_item_that_is_read_again_stops_its_once_command`, in `crates/sim/tests/stories/waste.rs`, is expected to panic.
