@@ -20,6 +20,7 @@ pub struct Patron<'a> {
     pub program: &'a Program,
     pub secrets: &'a [Bytes],
     pub locale: Locale,
+    pub umask: Option<u32>,
     /// It is 1 for the run's first root.
     pub incarnation: u64,
     /// These two are local folders.
@@ -71,7 +72,8 @@ impl Desk {
     /// The cache isn't touched before the first errand.
     pub fn new(settings: Settings, patron: Patron<'_>, hooks: Hooks) -> Self {
         let wiring = crate::reuse::wiring(patron.program);
-        let locale = Locale::from_iter(patron.locale.into_iter().filter(|(name, _)| is_of_locale(name)));
+        let mut locale = Locale::from_iter(patron.locale.into_iter().filter(|(name, _)| is_of_locale(name)));
+        locale.extend(patron.umask.map(|umask| (crate::store::UMASK.into(), format!("{umask:o}"))));
         let setting = Setting { wiring, locale: locale.clone() };
         Self(Arc::new(Shared {
             notebook: Notebook::new(patron.state, patron.incarnation, setting, settings.reuses.clone()).into(),

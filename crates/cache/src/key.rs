@@ -81,7 +81,7 @@ fn known_as(field: &str) -> String {
         "read" | "kept_form" => "what is read of it".into(),
         "engine" => "what it asks of its engine".into(),
         "platform" => "the system or processor".into(),
-        "locale" => "the time zone or locale".into(),
+        "locale" => "the time zone, locale or umask".into(),
         option => format!("`{option}`"),
     }
 }

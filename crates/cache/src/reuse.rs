@@ -183,7 +183,6 @@ impl Earlier {
         };
         let is_own = |run: usize, attempt: &Attempt| {
             attempt.name == about.name
-                && !self.runs[..run].iter().any(|later| later.may_have_started(&about.name))
                 && (about.causes.is_empty() && !attempt.waits || self.runs[run].wiring == wiring)
                 && followed.is_none_or(|it| it.run == run && it.stands_since <= attempt.started)
                 && self.runs[run].is_matched(about, attempt, |it| taken.lock().takers.contains_key(&(run, it.step)))
@@ -194,7 +193,10 @@ impl Earlier {
             results.iter().filter(|(_, attempt, _)| may_borrow && !attempt.waits && is_other_item(attempt, about));
         let mut why = "the earlier run's result is another step's, or followed other steps";
         for (run, attempt, finished) in own.chain(others) {
-            if timeout.is_some_and(|timeout| finished.worked > timeout) {
+            if self.runs[..*run].iter().any(|later| later.may_have_started(&attempt.name)) {
+                why = "a later run has started its step again";
+                continue;
+            } else if timeout.is_some_and(|timeout| finished.worked > timeout) {
                 why = "in the earlier run it took longer than its `timeout` now allows";
                 continue;
             } else if *taken.lock().takers.entry((*run, attempt.step)).or_insert(about.step) != about.step {

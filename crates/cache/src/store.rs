@@ -23,6 +23,8 @@ use std::sync::{Arc, OnceLock};
 /// The number is the version of the entries' format.
 const FOLDER: &str = "results-1";
 const SALT: &str = "salt";
+/// The umask is kept with the locale under this name, since it too changes what every command makes.
+pub const UMASK: &str = "umask";
 /// It is trimmed whenever a run has added this share of the limit, and when the run ends.
 const TRIMS_PER_LIMIT: u64 = 16;
 
@@ -95,7 +97,8 @@ impl Store {
             None if self.settings.place.is_none() => Digest::default(),
             None => self.salt().map(|salt| *self.folder_salt.get_or_init(|| salt))?,
         };
-        Ok(blake3::keyed_hash(&salt, self.note_name("folders", (&self.settings.program, step)).as_bytes()).into())
+        let name = self.note_name("folders", (&self.settings.program, step, self.locale.get(UMASK)));
+        Ok(blake3::keyed_hash(&salt, name.as_bytes()).into())
     }
 
     fn salt(&self) -> io::Result<Digest> {

@@ -134,7 +134,8 @@ impl Client {
     pub async fn download(&self, id: &str, folder: &Path) -> Result<u64> {
         let (mut delivery, mut furthest, mut vain_tries) = (Delivery::new(folder), 0, 0);
         loop {
-            let mut response = self.send(|| self.request(Method::GET, &["runs", id, "outputs"]), OUTAGE_MAX).await?;
+            let request = || self.request_with(Method::GET, &["runs", id, "outputs"], Some("top=true"));
+            let mut response = self.send(request, OUTAGE_MAX).await?;
             let elsewhere =
                 response.headers().get(ELSEWHERE_HEADER).and_then(|count| count.to_str().ok()?.parse().ok());
             let runtime = tokio::runtime::Handle::current();

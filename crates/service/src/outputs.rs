@@ -12,7 +12,6 @@ use std::path::{Path, PathBuf};
 /// Also counts those that aren't in the folder.
 pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packing, usize)> {
     let (state, mut packing, mut elsewhere) = (run.state.as_ref(), Packing::default(), 0);
-    packing.lists_top = true;
     let record = match Record::read(state).map_err(unreadable)? {
         Some(record) => record,
         None if has_run => return Err(unreadable(format!("its record is gone from `{}`", run.state))),

@@ -171,3 +171,15 @@ fn a_stdout_that_goes_while_it_is_sent_ends_in_an_error() {
     std::fs::remove_file(path).unwrap();
     assert!(response.copy_to(&mut std::io::sink()).is_err());
 }
+
+#[test]
+fn an_archive_has_an_entry_for_its_top_only_on_request() {
+    let service = Service::new(&[]);
+    service.write("p.flow", r#"treatment main() { bytes("x") | file("a") | write_files(".") }"#);
+    service.command(&["submit", "p.flow", "--download=got"], 0);
+    let id = service.get("/v1/runs")["runs"][0]["id"].as_str().unwrap().to_owned();
+    for (query, names) in [("", "a\n"), ("?top=true", ".\na\n")] {
+        service.write("got.tar", &service.text(&format!("/v1/runs/{id}/outputs{query}")));
+        assert_eq!(service.shell("tar tf got.tar | tr -d /"), names);
+    }
+}

@@ -98,6 +98,7 @@ impl Live {
         let (state, incarnation) = (&root.state, incarnation.into());
         let patron = Patron {
             locale: launch.locale,
+            umask: launch.umask,
             program: &program,
             secrets: &secrets,
             incarnation,

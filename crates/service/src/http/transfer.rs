@@ -7,7 +7,7 @@ use crate::outputs::finished_outputs;
 use crate::{Error, Result, blocking};
 use axum::Json;
 use axum::body::{Body, Bytes};
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::response::IntoResponse;
 
 /// Send a part of an upload
@@ -21,13 +21,24 @@ pub async fn upload(State(app): Shared, part: Bytes) -> Result<Json<UploadedPart
     Ok(Json(UploadedPart { id: blocking(move || queue.uploads.save(&part)).await? }))
 }
 
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Listing {
+    /// Begin with an entry `.` if the run's own folder is itself an output.
+    top: Option<bool>,
+}
+
 /// Get the finished outputs that are in the run's own folder
-#[utoipa::path(get, path = "/v1/runs/{id}/outputs", params(("id" = String, Path)),
+#[utoipa::path(get, path = "/v1/runs/{id}/outputs", params(("id" = String, Path), Listing),
     responses(
         (status = 200, description = "A tar archive", content_type = "application/x-tar",
             headers(("Offshoot-Outputs-Elsewhere" = u64, description = "How many finished outputs aren't in it"))),
         (status = 409, description = "The run's record can't be read", body = Problem)))]
-pub async fn outputs(State(app): Shared, Path(id): Path<String>) -> Result<impl IntoResponse> {
+pub async fn outputs(
+    State(app): Shared,
+    Path(id): Path<String>,
+    Query(listing): Query<Listing>,
+) -> Result<impl IntoResponse> {
     let (run, folder) = app.runs.find(&id).await?;
     let turn = app.downloads.clone().acquire_owned().await;
     // Asked after the wait, in which the run may have expired.
@@ -35,7 +46,8 @@ pub async fn outputs(State(app): Shared, Path(id): Path<String>) -> Result<impl 
         Ok(queue) => queue.has_run(&id).await?,
         Err(_) => true,
     };
-    let (packing, elsewhere) = blocking(move || finished_outputs(&run, has_run, &folder.work())).await?;
+    let (mut packing, elsewhere) = blocking(move || finished_outputs(&run, has_run, &folder.work())).await?;
+    packing.lists_top = listing.top.unwrap_or(false);
     if let Ok(queue) = app.runs.queue() {
         queue.check_folder(&id).await?;
     }

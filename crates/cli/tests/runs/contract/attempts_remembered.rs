@@ -429,3 +429,21 @@ fn a_step_that_no_result_could_stand_for_does_not_wait_for_the_end_of_its_input(
         assert_eq!(reuse(&folder, &both, &first).succeeds().text(), "1\nready\n");
     }
 }
+
+#[test]
+fn nothing_that_was_made_under_another_umask_is_used() {
+    let folder = Folder::new();
+    let program = r#"treatment main() {
+        concat(
+            sh("umask", cache: true),
+            "" | bytes() | sh("cat; umask"),
+            sh("mkdir -p t; [ -e t/first ] || umask > t/first; cat t/first", cache_folders: ["t"]),
+        ) | write("out")
+    }"#;
+    folder.write("main.flow", program);
+    for (umask, options) in [("0077", "--state first"), ("0022", "--reuse first")] {
+        let line = format!("umask {umask}; exec \"$0\" run -q main.flow {options}");
+        assert!(folder.command("sh").args(["-c", &line]).arg(crate::places::binary()).status().unwrap().success());
+        assert_eq!(folder.text("out"), format!("{umask}\n").repeat(3));
+    }
+}

@@ -251,3 +251,17 @@ fn files_whose_times_are_packed_keep_those_that_their_command_gives() {
     folder.start_body(body, &format!("--reuse {}", first.state)).succeeds();
     assert!(folder.read("out") == archive);
 }
+
+#[test]
+fn another_item_takes_no_result_that_a_later_run_has_replaced() {
+    let folder = Folder::new();
+    let body = r#"read_files("in/*")
+        | each(f => f.data | sh('''cat >"$LC_TEST_FOLDER/$NAME"''', env: { NAME: stem(f.path) })) | write("out")"#;
+    folder.write("in/b", "old");
+    let first = folder.start_body(body, "").succeeds();
+    folder.write("in/b", "new");
+    let second = folder.start_body(body, &format!("--reuse {}", first.state)).succeeds();
+    ["in/a", "in/b"].iter().for_each(|name| folder.write(name, "old"));
+    folder.start_body(body, &format!("--reuse {}", second.state)).succeeds();
+    assert_eq!(folder.text("b"), "old");
+}
