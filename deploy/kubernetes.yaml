@@ -60,11 +60,11 @@ spec:
       serviceAccountName: orchestrator
       containers:
         - name: orchestrator
-          image: offshoot:0.2.0
+          image: offshoot:0.3.0
           args:
             - orchestrator
             - --backend=kubernetes
-            - --image=offshoot:0.2.0
+            - --image=offshoot:0.3.0
             - --listen=0.0.0.0:7400
             - --token-file=/etc/offshoot/token
             - --key-file=/etc/offshoot/key

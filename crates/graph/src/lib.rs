@@ -4,7 +4,6 @@
 //! order of their fields and variants is part of both formats.
 
 mod command;
-mod edition;
 mod eval;
 mod expr;
 mod failure;
@@ -16,6 +15,7 @@ mod location;
 mod needs;
 mod piece;
 mod program;
+mod release;
 mod stream_digest;
 mod types;
 mod value;
@@ -24,7 +24,6 @@ pub use command::{
     CacheErrand, CacheTask, Cause, Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec,
     OnFailure, OptionKind, OptionRow, Service, ServiceProgram, SharedTree, StepId, platform, waits_for_miss,
 };
-pub use edition::Edition;
 pub use eval::{Arena, EvalError, Folded, Folding, Items, Lambda, View, drop_borrowed_patterns, eval};
 pub use expr::{BinaryOp, Expr};
 pub use failure::Failure;
@@ -34,6 +33,7 @@ pub use location::{Location, ObjectUrl};
 pub use needs::{Needs, NeedsExpr};
 pub use piece::Piece;
 pub use program::{Graph, GraphId, Node, Op, Parameter, Place, Program, WireId};
+pub use release::{Edition, Release};
 pub use stream_digest::{StreamDigest, digest_on_this_platform};
 pub use types::{Shape, Type};
 pub use value::Value;

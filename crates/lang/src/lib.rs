@@ -18,6 +18,7 @@ mod units;
 pub use arguments::bind_arguments;
 pub use diagnostics::Diagnostics;
 pub use emit::fit_to_arguments;
+pub use emit::walk::expressions;
 pub use format::format_named;
 pub use offshoot_graph::Edition;
 use offshoot_graph::Program;

@@ -3,6 +3,7 @@
 
 mod briefing;
 pub mod cache;
+mod changes;
 mod error;
 pub mod folder;
 mod options;

@@ -5,7 +5,7 @@
 
 use crate::error::{Error, Result};
 use crate::{Record, folder};
-use offshoot_graph::Edition;
+use offshoot_graph::Release;
 use std::path::Path;
 use std::{fs, io};
 
@@ -40,7 +40,7 @@ pub fn is_last_root_here(state: &Path) -> Result<bool> {
     Ok(match fs::read_to_string(local.join(FILE)) {
         Ok(noted) => noted == name(&record.id, incarnation),
         // Earlier releases left no note.
-        Err(_) => record.sources.edition() < Edition::Fourth && local.join(folder::LOG).exists(),
+        Err(_) => record.sources.release() < Release::V0_2 && local.join(folder::LOG).exists(),
     })
 }
 

@@ -1,8 +1,8 @@
 //! A program's source files, from the disk or from a run's record.
 
 use crate::error::{Error, Result};
-use offshoot_graph::Program;
-use offshoot_lang::Edition;
+use offshoot_graph::{Program, Release};
+use offshoot_lang::Diagnostics;
 use offshoot_lang::limits::SOURCE_BYTES_MAX;
 use offshoot_treatment::Registry;
 use serde::{Deserialize, Serialize};
@@ -16,8 +16,8 @@ pub struct Sources {
     pub main: String,
     /// By the names that the compiler asks for.
     pub files: BTreeMap<String, String>,
-    #[serde(default = "Edition::unrecorded")]
-    edition: Edition,
+    #[serde(rename = "edition", default = "Release::unrecorded")]
+    release: Release,
 }
 
 impl Sources {
@@ -26,8 +26,8 @@ impl Sources {
         Self::read_accepted(None, path, registry)
     }
 
-    /// The same for a program that a service may have accepted in an earlier `edition`, whose meaning it keeps.
-    pub fn read_accepted(edition: Option<Edition>, path: &str, registry: &Registry) -> Result<(Self, Program)> {
+    /// The same for a program that a service of some `release` has accepted.
+    pub fn read_accepted(release: Option<Release>, path: &str, registry: &Registry) -> Result<(Self, Program)> {
         let files = RefCell::new(BTreeMap::new());
         let load = |name: &str| {
             let mut bytes = Vec::new();
@@ -36,23 +36,31 @@ impl Sources {
             files.borrow_mut().insert(name.to_owned(), String::from_utf8_lossy(&bytes).into_owned());
             Ok(bytes)
         };
-        let program = match edition {
-            Some(edition) => offshoot_lang::compile_recorded(edition, path, &load, registry),
+        let program = match release {
+            Some(release) => offshoot_lang::compile_recorded(release, path, &load, registry),
             None => offshoot_lang::compile(path, &load, registry),
-        }?;
-        Ok((
-            Self { main: path.into(), files: files.into_inner(), edition: edition.unwrap_or(Edition::LATEST) },
-            program,
-        ))
+        };
+        let release = release.unwrap_or(Release::CURRENT);
+        let program = program.map_err(|diagnostics| not_compiled(release, diagnostics))?;
+        Ok((Self { main: path.into(), files: files.into_inner(), release }, program))
     }
 
-    pub fn edition(&self) -> Edition {
-        self.edition
+    /// The release that began or accepted the run.
+    pub fn release(&self) -> Release {
+        self.release
     }
 
     pub fn compile(&self, registry: &Registry) -> Result<Program> {
         let load =
             |name: &str| self.files.get(name).map(|text| text.clone().into()).ok_or(io::ErrorKind::NotFound.into());
-        offshoot_lang::compile_recorded(self.edition, &self.main, &load, registry).map_err(Error::from)
+        offshoot_lang::compile_recorded(self.release, &self.main, &load, registry)
+            .map_err(|diagnostics| not_compiled(self.release, diagnostics))
     }
+}
+
+fn not_compiled(release: Release, diagnostics: Diagnostics) -> Error {
+    if release == Release::CURRENT {
+        return diagnostics.into();
+    }
+    crate::changes::refusal(release, &format!("is no longer valid:\n{}", diagnostics.render(false).trim_end()))
 }

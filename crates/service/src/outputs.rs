@@ -29,7 +29,7 @@ pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packin
 
     let recorded = offshoot_storage::written_paths(state).map_err(unreadable)?;
     let written = HashSet::<PathBuf>::from_iter(recorded.iter().map(|path| moved(path)));
-    let edition = record.sources.edition();
+    let edition = record.sources.release();
     // Whether each output is finished, by its real path.
     let mut outputs = HashMap::<PathBuf, bool>::new();
     for output in offshoot_storage::outputs(state).map_err(unreadable)? {

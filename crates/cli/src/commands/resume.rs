@@ -97,6 +97,7 @@ pub fn resume(
         return Ok(cancelled);
     }
     let program = record.sources.compile(&treatments.detached())?;
+    record.check_unchanged(&program)?;
     let mut merged = record.latest_options(state)?;
     let changed = merged.override_with(given);
     let options = offshoot_run::Options { again, ..merged.parse()? };

@@ -67,6 +67,7 @@ fn prepare(args: &Args, options: Options, id: String, state: &Path, treatments: 
         umask,
         sent_secrets,
     };
+    record.check_unchanged(&program)?;
     Ok(Prepared { arguments: record.bind_arguments(&program)?, record, program, options, briefing, ended: None })
 }
 

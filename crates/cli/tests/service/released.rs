@@ -8,13 +8,7 @@ use std::process::Command;
 const ID: &str = "a1d2d9ec57cad3cc";
 /// The output of a `once` command and of two items, which can't be made again.
 const PRINTED: &str = " 2a2d4513960be624\n 177404d3de274a97\n 78189ec224dc543d\n";
-const SUMS: &str = "498f80bd0bbe8061c35322f15ee8839d4cc49836cb80326c3e29febb302c1072
-fa3efc72013f6c7771bf710ae09f46c97d7edc9881f284235e4c5b0854a3522f
-8469d1321d5c2a132d6ea37dc2776a7a3e9dea1c34a04df57204a96b69cc5444
-55589d161f2a3722b339fadb1a458a00bf0b703e10e80a839520aa0ef2edcd95
-937113
-624999250000
-";
+const ADVICE: &str = "Finish it with offshoot 0.2.0";
 
 fn restore(name: &str, to: &Path) {
     assert!(
@@ -29,19 +23,19 @@ fn restore(name: &str, to: &Path) {
 }
 
 #[test]
-fn a_run_in_the_first_formats_is_carried_on() {
+fn a_run_in_the_first_formats_opens_whole() {
     let mut service = Service::stopped();
     std::fs::create_dir(service.path(".offshoot")).unwrap();
     restore("service-1", &service.path(".offshoot/service"));
     service.start(&[]);
 
-    let run = service.expect(ID, "succeeded");
+    let run = service.expect(ID, "failed");
+    assert_contains(&run["message"], ADVICE);
     assert_eq!((run["name"].as_str(), run["submitted_at"].as_f64()), (Some("stored.flow"), Some(1799170672.067539)));
     assert_eq!((run["owner"].as_str(), run["team"].as_str()), (Some(""), Some("")));
     service.expect_output(&service.submit(&service.submission("new")), "new");
-    let stdout = service.text(&format!("/v1/runs/{ID}/stdout"));
-    let last_item = stdout.strip_prefix(PRINTED).and_then(|rest| rest.strip_suffix(SUMS)).expect(&stdout);
-    assert_eq!(last_item.len(), PRINTED.len() / 3, "{stdout}");
+    assert_eq!(service.text(&format!("/v1/runs/{ID}/stdout")), PRINTED);
+    assert_same_journal(&service, "service-1", ID);
 
     let state = service.run_path(ID, "state");
     let (log, _) = service.command(&["logs", state.to_str().unwrap(), "stamp"], 0);
@@ -61,10 +55,12 @@ fn the_second_releases_queue_opens_whole() {
     service.write(".offshoot/service/token", "aaaaaaaaaaaaaaaaaaaaaaaa ana build");
     service.start(&["--keep-for", "876000h"]);
 
-    let run = service.expect(HALF, "succeeded");
+    let run = service.expect(HALF, "failed");
+    assert_contains(&run["message"], ADVICE);
+    assert_same_journal(&service, "service-2", HALF);
     assert_eq!((run["owner"].as_str(), run["team"].as_str()), (Some("ana"), Some("build")));
     let printed = " 8190c6c5f5acedd1\n f914529ff4f2129e\n 09e0ed366d19e698\n 90dc395ad9f0f3fe\n";
-    assert_eq!(service.text(&format!("/v1/runs/{HALF}/stdout")), format!("{printed}{SUMS}"));
+    assert_eq!(service.text(&format!("/v1/runs/{HALF}/stdout")), printed);
     assert_eq!(
         service.text(&format!("/v1/runs/{HALF}/events")).matches(r#""command_started","name":"stamp"#).count(),
         4
@@ -80,52 +76,44 @@ fn the_second_releases_queue_opens_whole() {
 }
 
 #[test]
-fn a_run_that_waits_in_the_first_releases_queue_keeps_its_meaning() {
+fn a_run_that_waits_in_the_first_releases_queue_gets_no_other_meaning() {
     let mut service = Service::stopped();
     std::fs::create_dir(service.path(".offshoot")).unwrap();
     restore("service-1-queued", &service.path(".offshoot/service"));
     service.start(&[]);
-    service.expect("dc9a3d5455e73589", "succeeded");
-    assert_eq!(service.text("/v1/runs/dc9a3d5455e73589/stdout"), service.shell(r#"echo "a\tb""#));
+    assert_contains(&service.expect("dc9a3d5455e73589", "invalid")["message"], ADVICE);
+    assert_eq!(service.text("/v1/runs/dc9a3d5455e73589/stdout"), "");
 }
 
-/// Resumes a run of `runs-1`, and expects what the release itself printed from there. A command that was acknowledged
-/// fails if it runs again. The runs' programs are in `runs-1/programs`.
-fn resume(name: &str) -> Service {
-    let place = Service::stopped();
-    restore(&format!("runs-1/{name}"), &place.path("run"));
-    let output = place.offshoot(&["resume", "run/state"]).env("LC_TIDIED", place.path("tidied")).output().unwrap();
-    assert!(output.status.success(), "{name}: {}", String::from_utf8_lossy(&output.stderr));
-    let rest = std::fs::read(place.path("run/rest")).unwrap();
-    assert!(output.stdout == rest, "{name}: {}", String::from_utf8_lossy(&output.stdout));
-    place
+fn assert_same_journal(service: &Service, stored: &str, id: &str) {
+    let before = std::fs::read(format!("tests/service/released/{stored}/runs/{id}/state/journal")).unwrap();
+    assert!(std::fs::read(service.run_path(id, "state/journal")).unwrap() == before);
 }
 
+/// The programs of these runs are in `programs`, beside them.
 #[test]
-fn a_program_that_needs_upgrade_steps_is_given_them() {
-    assert!(resume("upgraded").path("tidied").exists());
-}
-
-#[test]
-fn scripts_keep_their_shell_and_an_each_still_stops_with_its_reader() {
-    resume("scripts");
-}
-
-#[test]
-fn a_run_whose_steps_would_now_be_numbered_otherwise_is_carried_on() {
-    for name in ["caught_argument", "caught_let", "eager", "statement", "two_callers", "whole_file"] {
-        resume(name);
+fn a_run_that_uses_what_has_changed_is_left_as_it_is() {
+    for (name, change) in [
+        ("runs-1/caught_argument", "`try`"),
+        ("runs-1/caught_let", "`try`"),
+        ("runs-1/eager", "a step after `&&`"),
+        ("runs-1/files", "streams of files"),
+        ("runs-1/gzip", "`gzip`"),
+        ("runs-1/result", "a sink's result"),
+        ("runs-1/scripts", "scripts; an `each` of commands that may be read in part"),
+        ("runs-1/statement", "an unread value that could fail"),
+        ("runs-1/two_callers", "`try`"),
+        ("runs-1/untar", "`untar`"),
+        ("runs-1/upgraded", "is no longer valid"),
+        ("runs-1/whole_file", "streams of files"),
+    ] {
+        let place = Service::stopped();
+        restore(name, &place.path("run"));
+        restore(name, &place.path("before"));
+        let (_, said) = place.command(&["resume", "run/state"], 2);
+        assert_contains(&said, change);
+        assert_contains(&said, ADVICE);
+        place.command(&["status", "run/state"], 0);
+        assert_eq!(place.shell("diff -r before run || true"), "", "{name}");
     }
-}
-
-#[test]
-fn a_half_acknowledged_stream_of_files_or_of_gzip_goes_on_as_it_began() {
-    for name in ["files", "untar", "gzip"] {
-        resume(name);
-    }
-}
-
-#[test]
-fn reading_the_result_of_a_half_acknowledged_sink_runs_nothing_again() {
-    resume("result");
 }

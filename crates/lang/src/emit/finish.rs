@@ -30,7 +30,7 @@ pub fn finish(
     check(&graphs, &entries, true, "dropping unread results")?;
     match edition {
         Edition::Second => number_as_if_shared(&mut graphs, &firsts),
-        Edition::Third | Edition::Fourth => number_all_labels(&mut graphs),
+        _ => number_all_labels(&mut graphs),
     }
     graphs.iter_mut().for_each(|(graph, _)| label_trials(graph));
     let (mut graphs, owners): (Vec<_>, Vec<_>) = graphs.into_iter().unzip();

@@ -1,0 +1,67 @@
+//! Which release began a run.
+
+use crate::FileForm;
+use serde::{Deserialize, Serialize};
+use std::fmt::{self, Display};
+
+/// It says how to read what a run has stored, and whether the run may go on. It never selects a meaning.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Release {
+    /// The first of two that were called 0.1.0. Its records name no release.
+    #[serde(rename = "Second")]
+    V0_1Early,
+    #[serde(rename = "Third")]
+    V0_1,
+    #[serde(rename = "Fourth")]
+    V0_2,
+    #[default]
+    #[serde(rename = "0.3.0")]
+    V0_3,
+}
+
+impl Release {
+    pub const CURRENT: Self = Self::V0_3;
+
+    /// That of a record which names none.
+    pub fn unrecorded() -> Self {
+        Self::V0_1Early
+    }
+
+    /// The latest release that can finish every run of this one.
+    pub fn last_compatible(self) -> Self {
+        self.max(Self::V0_2)
+    }
+}
+
+impl Display for Release {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(match self {
+            Self::V0_1Early | Self::V0_1 => "0.1.0",
+            Self::V0_2 => "0.2.0",
+            Self::V0_3 => "0.3.0",
+        })
+    }
+}
+
+/// For the code that still gives old programs their old meanings. It goes with that code.
+pub type Edition = Release;
+
+#[allow(non_upper_case_globals)]
+impl Edition {
+    pub const Second: Self = Self::V0_1Early;
+    pub const Third: Self = Self::V0_1;
+    pub const Fourth: Self = Self::V0_2;
+    pub const LATEST: Self = Self::CURRENT;
+
+    pub fn file_form(self) -> FileForm {
+        if self == Self::Second { FileForm::First } else { FileForm::default() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_current_release_is_this_version() {
+        assert_eq!(super::Release::CURRENT.to_string(), env!("CARGO_PKG_VERSION"));
+    }
+}

@@ -1,0 +1,162 @@
+//! What has changed between releases. A stored run goes on only if its program uses none of it.
+//!
+//! A change belongs here if a run could give other results after it, or if what the run has stored would no longer fit.
+//! A new check of files or the machine doesn't, if it fails by name and `resume` works once the cause is removed.
+
+use crate::error::{Error, Result};
+use crate::{Options, Record};
+use offshoot_graph::CommandOption::{self, Cache, CacheFolders, Emit, Keep, KeepOptional, Live, Once};
+use offshoot_graph::Release::{self, V0_1, V0_2};
+use offshoot_graph::{Command, Expr, Graph, Node, Op, Program, Shape, Type};
+use offshoot_treatment::Hidden;
+
+struct Change {
+    /// The first release with the new meaning.
+    since: Release,
+    /// It completes "its program uses".
+    what: &'static str,
+    /// In doubt, it is.
+    is_used: fn(&Usage) -> bool,
+}
+
+/// `docs/upgrading.md` has the same list.
+const CHANGES: &[Change] = &[
+    Change { since: V0_1, what: "scripts", is_used: |run| run.commands().any(|it| !it.scripts.is_empty()) },
+    Change { since: V0_1, what: "streams of files", is_used: |run| run.program.graphs.iter().any(reads_files) },
+    Change { since: V0_1, what: "`gzip`", is_used: |run| run.calls(&["gzip"]) },
+    Change { since: V0_1, what: "a sink's result", is_used: |run| run.program.graphs.iter().any(reads_a_sink) },
+    Change { since: V0_1, what: "an `each` of commands that may be read in part", is_used: may_read_part_of_an_each },
+    Change {
+        since: V0_1,
+        what: "a step after `&&`, `||` or `??`",
+        is_used: |run| run.has_op(|op| matches!(op, Op::If { .. })) && run.mentions(&["&&", "||", "??"]),
+    },
+    Change { since: V0_1, what: "`finally` in a file that it uses", is_used: may_import_finally },
+    Change {
+        since: V0_2,
+        what: "globs",
+        is_used: |run| run.calls(&["read_files"]) || run.has_option(&[Keep, KeepOptional, Emit]),
+    },
+    Change { since: V0_2, what: "`tar` or `untar`", is_used: |run| run.calls(&["tar", "untar"]) },
+    Change { since: V0_2, what: "`parse_json`", is_used: |run| run.calls(&["parse_json"]) },
+    Change { since: V0_2, what: "`parse_csv`", is_used: |run| run.calls(&["parse_csv"]) },
+    Change { since: V0_2, what: "`s3://` paths", is_used: |run| run.mentions(&["s3://"]) },
+    Change { since: V0_2, what: "`try` or `stop_early`", is_used: catches_failures },
+    Change { since: V0_2, what: "`<(...)` or `>(...)` in a script", is_used: |run| run.mentions(&["<(", ">("]) },
+    Change { since: V0_2, what: "an unread value that could fail", is_used: may_compute_unread_value },
+    Change {
+        since: V0_2,
+        what: "commands beside `stdin()`, `live` or `once`",
+        is_used: |run| {
+            run.calls(&["stdin"]) && run.commands().count() > 0
+                || run.has_option(&[Live, Once]) && run.commands().count() > 1
+        },
+    },
+    Change {
+        since: V0_2,
+        what: "the cache or `--reuse`",
+        is_used: |run| run.options.reuse.is_some() || run.has_option(&[Cache, CacheFolders]),
+    },
+];
+
+impl Record {
+    /// Refuses a run whose `program` uses something that has changed since the release that began it.
+    pub fn check_unchanged(&self, program: &Program) -> Result<()> {
+        let (release, usage) =
+            (self.sources.release(), Usage { record: self, program, options: self.options.parse()? });
+        let used = CHANGES.iter().filter(|change| change.since > release && (change.is_used)(&usage));
+        let names = Vec::from_iter(used.map(|change| change.what));
+        if names.is_empty() {
+            return Ok(());
+        }
+        Err(refusal(release, &format!("uses what has changed since: {}", names.join("; "))))
+    }
+}
+
+/// `problem` completes "its program".
+pub(crate) fn refusal(release: Release, problem: &str) -> Error {
+    Error::invalid(format!(
+        "this run is from offshoot {release}, and its program {problem}\nNothing was changed. Finish it with offshoot {}, \
+         or start a new run",
+        release.last_compatible()
+    ))
+}
+
+/// A stored run, with its program as it compiles today.
+struct Usage<'a> {
+    record: &'a Record,
+    program: &'a Program,
+    options: Options,
+}
+
+impl Usage<'_> {
+    fn nodes(&self) -> impl Iterator<Item = &Node> {
+        self.program.graphs.iter().flat_map(|graph| &graph.nodes)
+    }
+
+    fn commands(&self) -> impl Iterator<Item = &Command> {
+        self.nodes().filter_map(|node| if let Op::Command(command) = &node.op { Some(&**command) } else { None })
+    }
+
+    fn has_op(&self, is_wanted: impl Fn(&Op) -> bool) -> bool {
+        self.nodes().any(|node| is_wanted(&node.op))
+    }
+
+    fn calls(&self, builtins: &[&str]) -> bool {
+        self.has_op(|op| is_call(op, builtins))
+    }
+
+    fn has_option(&self, options: &[CommandOption]) -> bool {
+        self.commands().any(|command| options.iter().any(|&option| command.has(option)))
+    }
+
+    /// Whether any of `texts` is in the program's files or its arguments.
+    fn mentions(&self, texts: &[&str]) -> bool {
+        let mut places = self.record.sources.files.values().chain(&self.record.arguments);
+        places.any(|place| texts.iter().any(|text| place.contains(text)))
+    }
+}
+
+fn is_call(op: &Op, builtins: &[&str]) -> bool {
+    matches!(op, Op::Builtin { name, .. } if builtins.contains(&name.as_str()))
+}
+
+fn reads_files(graph: &Graph) -> bool {
+    let mut inputs = graph.nodes.iter().flat_map(|node| &node.inputs);
+    inputs.any(|&wire| graph.wires[wire as usize] == Shape::Stream(Type::File))
+}
+
+fn reads_a_sink(graph: &Graph) -> bool {
+    let read = || graph.nodes.iter().flat_map(|node| &node.blocks).chain(&graph.outputs);
+    let sinks = graph.nodes.iter().filter(|node| is_call(&node.op, &["write", "append", "write_files", "stdout"]));
+    sinks.flat_map(|sink| &sink.outputs).any(|result| read().any(|wire| wire == result))
+}
+
+fn may_read_part_of_an_each(run: &Usage) -> bool {
+    run.has_op(|op| matches!(op, Op::Each { .. }))
+        && (run.commands().count() > 0 || run.calls(&[Hidden::Fail.name()]))
+        && (run.calls(&["take", "first", "zip"]) || run.has_option(&[CommandOption::Stdin, CommandOption::Pipes]))
+}
+
+fn may_import_finally(run: &Usage) -> bool {
+    let sources = &run.record.sources;
+    sources.files.iter().any(|(name, text)| *name != sources.main && text.contains("finally"))
+}
+
+fn catches_failures(run: &Usage) -> bool {
+    run.calls(&[Hidden::Recover.name()]) || run.has_op(|op| matches!(op, Op::Each { stop_early: Some(_), .. }))
+}
+
+/// It is a step of its own, or the unused part of a record that only the compiler writes.
+fn may_compute_unread_value(run: &Usage) -> bool {
+    fn has_unused_part(expr: &Expr) -> bool {
+        matches!(expr, Expr::Field(record, _) if matches!(**record, Expr::Record(_)) && record.can_fail())
+            || expr.children().into_iter().any(has_unused_part)
+    }
+    let mut values = run.program.graphs.iter().flat_map(|graph| &graph.values);
+    values.any(Expr::can_fail)
+        || run.nodes().any(|node| {
+            node.op == Op::Value && node.args[0].can_fail()
+                || offshoot_lang::expressions(&mut node.clone()).into_iter().any(|expr| has_unused_part(expr))
+        })
+}
