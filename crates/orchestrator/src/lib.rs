@@ -36,6 +36,7 @@ pub use options::{LocalOptions, Quota};
 pub use scheduler::Usage;
 pub use service::{Service, ServiceOptions, StockOptions};
 pub use ticket::Ticket;
+pub use tls::{accept_as_holder, connect_to_holder};
 
 /// Where the command line looks for the token that runs give. Engines don't inherit it.
 pub const TOKEN_VARIABLE: &str = "OFFSHOOT_TOKEN";

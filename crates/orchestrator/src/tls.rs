@@ -9,7 +9,8 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use std::io;
 use std::sync::Arc;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 /// The names in the certificates that come from the runs' token, the hosts' token and the orchestrator's own key.
 pub(crate) const RUNS_NAME: &str = "runs.offshoot";
@@ -17,6 +18,8 @@ pub(crate) const HOSTS_NAME: &str = "hosts.offshoot";
 pub(crate) const KEY_NAME: &str = "key.offshoot";
 /// The one that blank engines expect.
 pub(crate) const DESK_NAME: &str = "desk.offshoot";
+/// That of a root's control endpoint.
+const ROOT_NAME: &str = "root.offshoot";
 const PUBLIC_KEY_BYTES: usize = 32;
 
 /// What a client knows the orchestrator by.
@@ -88,6 +91,15 @@ pub(crate) fn acceptor<'a>(identities: impl IntoIterator<Item = (&'a str, &'a st
         .with_no_client_auth()
         .with_cert_resolver(Arc::new(certificates));
     Ok(Arc::new(config).into())
+}
+
+/// Encrypts a connection, and proves to its client that this end holds the secret.
+pub async fn accept_as_holder(secret: &str, socket: TcpStream) -> io::Result<server::TlsStream<TcpStream>> {
+    acceptor([(ROOT_NAME, secret)])?.accept(socket).await
+}
+
+pub async fn connect_to_holder(secret: &str, socket: TcpStream) -> io::Result<client::TlsStream<TcpStream>> {
+    connector(Proof::Token(secret), ROOT_NAME)?.connect(ROOT_NAME.try_into().map_err(io::Error::other)?, socket).await
 }
 
 fn provider() -> Arc<rustls::crypto::CryptoProvider> {

@@ -25,7 +25,7 @@ pub enum ErrorKind {
 }
 
 impl Error {
-    pub(crate) fn other(message: impl Into<String>) -> Self {
+    pub fn other(message: impl Into<String>) -> Self {
         Self { kind: ErrorKind::Other, message: message.into() }
     }
 }

@@ -4,6 +4,7 @@ use crate::encoding::decode;
 use crate::error::{Result, fail};
 use crate::footprint;
 use crate::journal::{Entry, OpenSink, Summary};
+use crate::own_folder::back_up;
 use crate::remote;
 use crate::root::Root;
 use crate::sinks::{Kind, Route, SharedSink, SinkState, Sinks};
@@ -46,6 +47,7 @@ pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]]) -> Result<()> {
         .and(prepared)?;
     footprint::check_if_suspicious(root)?;
     root.claims.lock().take_late_clash()?;
+    back_up(root, acks.iter())?;
     root.journal.append(&Entry::Commit { record, acks: acks.clone() })?;
     if acks.iter().any(|state| state.kind == Kind::Uploads) {
         root.journal.append(&Entry::Completing)?;
@@ -64,6 +66,7 @@ fn publish(root: &Root, batch: Vec<(SharedSink, SinkState)>) -> Result<()> {
         sink.lock().publish(root, state, &mut syncs)?;
     }
     syncs.run()?;
+    back_up(root, batch.iter().map(|(_, state)| state))?;
     root.footprint.flush()?;
     let settles = |state: &SinkState| state.complete && state.kind != Kind::Stdout;
     for (_, state) in &batch {

@@ -6,6 +6,7 @@
 use crate::encoding::key_of;
 use crate::error::{Context, Result, fail, found};
 use crate::journal::{self, Entry, Journal};
+use crate::own_folder::moved;
 use crate::remote::{Audit, Fact};
 use crate::root::Root;
 use crate::sources;
@@ -13,7 +14,7 @@ use crate::staging::{Label, Linkers};
 use crate::store::OutputEvent;
 use crate::syncs::folder_of;
 use crate::table::Table;
-use offshoot_os::{FileIdentity, file_identity, path_bytes, path_from_bytes};
+use offshoot_os::{FileIdentity, file_identity, path_bytes};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::fs::Metadata;
@@ -68,7 +69,7 @@ impl<T: Copy> Paths<T> {
         self.items.iter().scan(Vec::new(), |path, (shared, rest, fact)| {
             path.truncate(*shared);
             path.extend(rest);
-            Some((path_from_bytes(path), *fact))
+            Some((moved(path), *fact))
         })
     }
 }
@@ -258,8 +259,8 @@ pub fn recall(root: &Root) -> Result<()> {
                 }
                 Ok(())
             }),
-            Entry::GlobBase { given, canonical } => match path_from_bytes(given).canonicalize() {
-                Ok(now) if path_bytes(&now) != *canonical => sources::changed(path_from_bytes(given).display()),
+            Entry::GlobBase { given, canonical } => match moved(given).canonicalize() {
+                Ok(now) if now != moved(canonical) => sources::changed(moved(given).display()),
                 _ => Ok(()),
             },
             Entry::Remote(Fact::Written(_)) => Ok(()),

@@ -4,14 +4,15 @@ use crate::claims::STDOUT;
 use crate::error::{Context, Error, Result, fail};
 use crate::folder::{Folder, JOURNAL};
 use crate::journal::{self, Entry, Journal, Summary};
+use crate::own_folder::{self, moved};
 use crate::remote::Mirror;
-use crate::root::Root;
+use crate::root::{LostBase, Root};
 use crate::sinks::{ClosedFolders, Kind, SinkState, Sinks, printed_part};
 use crate::sources::{Identities, Relinked};
 use crate::store::{Observer, Recovered, Store};
 use crate::{commit, footprint, unsaved};
 use offshoot_graph::Location;
-use offshoot_os::{path_bytes, path_from_bytes};
+use offshoot_os::path_bytes;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
@@ -56,6 +57,7 @@ impl Store {
         let mut run = Recalled::read(take_folder(dir, may_take_over)?, observer)?;
         // The last root may have died before its own sync.
         run.root.journal.sync()?;
+        own_folder::restore(&run.root)?;
         run.carry_on().map_err(Error::Run)?;
         Ok(run.into_store(take_record)?)
     }
@@ -70,6 +72,9 @@ impl Store {
     ) -> Result<(Arc<Self>, Vec<u8>), Error> {
         let mut run = Recalled::read(take_folder(dir, may_take_over)?, observer)?;
         run.root.keeps_records = run.summary.sinks.values().all(|sink| sink.is_published());
+        if let Err(fault) = own_folder::restore(&run.root) {
+            _ = run.root.lost_base.set(LostBase { why: Error::from(fault).to_string(), may_write: false });
+        }
         run.claim_stdout()?;
         footprint::recall_claims(&run.root)?;
         Ok(run.into_store(take_record)?)
@@ -92,7 +97,7 @@ impl Recalled {
         let (mut untidy, mut areas, mut last_acks) = (Vec::new(), Vec::new(), Vec::new());
         let (uploaded, relinked) = (OnceLock::new(), Relinked::new(&folder.path));
         let (mut stored_bytes, mut placed) = (0, BTreeMap::new());
-        let (journal, header, summary) = Journal::open(&folder, |entry| match entry {
+        let (journal, header, mut summary) = Journal::open(&folder, |entry| match entry {
             Entry::Begin(_) => untidy.clear(),
             Entry::Record(_) | Entry::Revoked => last_acks.clear(),
             Entry::Commit { record: [], .. } => {}
@@ -103,13 +108,14 @@ impl Recalled {
                 stored_bytes += if state.kind == Kind::Stored { state.log.len } else { 0 };
                 untidy.extend((state.kind == Kind::Tree).then(|| state.clone()));
             }
-            Entry::Placed { sink, dir } => _ = placed.insert(*sink, path_from_bytes(dir)),
-            Entry::Uploaded(folder) => _ = uploaded.set(path_from_bytes(folder)),
+            Entry::Placed { sink, dir } => _ = placed.insert(*sink, moved(dir)),
+            Entry::Uploaded(folder) => _ = uploaded.set(moved(folder)),
             Entry::Relinked { file, changed_ns } => relinked.recall(*file, *changed_ns),
-            Entry::Area(area) => areas.push(path_from_bytes(area)),
+            Entry::Area(area) => areas.push(moved(area)),
             Entry::Folders(folders) => folders.iter().for_each(|(path, mode)| closed.note(&path, mode)),
             entry => identities.recall(entry),
         })?;
+        summary.sinks.values_mut().for_each(|sink| sink.staging = path_bytes(&moved(&sink.staging)).into());
         folder.quota.set_allowance(stored_bytes);
         let mut root = Root::new(folder, journal, &header, summary.incarnation + 1, areas, observer);
         (root.uploaded, root.relinked, root.seal) = (uploaded, relinked.into(), summary.seal.into());

@@ -5,6 +5,7 @@ use crate::error::{Context, Result, fail, found};
 use crate::folder::Folder;
 use crate::footprint::Footprint;
 use crate::journal::{Header, Journal};
+use crate::own_folder::{Backup, moved};
 use crate::remote::Leftovers;
 use crate::seal::Seal;
 use crate::sinks::{ClosedFolders, Printer, Route, SinkState, Sinks, check_replaceable, nearest_folder};
@@ -42,6 +43,8 @@ pub struct Root {
     pub lost_base: OnceLock<LostBase>,
     /// Its canonical path, if it holds what was uploaded for the run.
     pub uploaded: OnceLock<PathBuf>,
+    /// If it is the run's own, and the state is in object storage.
+    pub backup: Mutex<Option<Backup>>,
     /// The canonical path of the file that the user has the events copied to.
     pub events_copy: OnceLock<PathBuf>,
     pub observer: Observer,
@@ -76,7 +79,7 @@ impl Root {
         observer: Observer,
     ) -> Self {
         watch_disk_of(&folder.path);
-        let (journal, base) = (Arc::new(journal), path_from_bytes(&header.base));
+        let (journal, base) = (Arc::new(journal), moved(&header.base));
         let areas = Arc::new(Areas::new(header.run_id, journal.clone(), &folder.path, &base, areas));
         Self {
             footprint: Footprint::new(journal.clone(), &folder.path),
@@ -88,6 +91,7 @@ impl Root {
             base,
             lost_base: OnceLock::new(),
             uploaded: OnceLock::new(),
+            backup: Mutex::default(),
             events_copy: OnceLock::new(),
             observer,
             claims: Mutex::new(Claims::new(&folder.path, areas.clone())),

@@ -87,10 +87,11 @@ impl Store {
     }
 
     /// Says, before a new run reads anything, that its working directory holds what was uploaded for it. Those files are
-    /// then known by what a restore from a backup keeps.
+    /// then known by what a restore from a backup keeps. With the state in object storage, its outputs there are backed up.
     pub fn note_uploaded_base(&self) -> Result<(), Fault> {
         let root = self.root()?;
         let folder = root.base().canonicalize().cant("open", root.base())?;
+        crate::own_folder::Backup::begin(root)?;
         root.journal.append(&Entry::Uploaded(path_bytes(root.uploaded.get_or_init(|| folder))))
     }
 

@@ -81,6 +81,8 @@ pub enum Entry<'a> {
     },
     /// The earliest change time among the files of the next [`Entry::Written`]. Kept in the ledger.
     WrittenSince(i64),
+    /// What has changed in the run's own folder. Kept in the ledger.
+    BackedUp(crate::own_folder::Changes),
 }
 
 impl Entry<'_> {
@@ -99,6 +101,7 @@ impl Entry<'_> {
                 | Self::Glob(_)
                 | Self::GlobBase { .. }
                 | Self::Uploaded(_)
+                | Self::BackedUp(_)
                 | Self::Placed { .. }
                 | Self::Relinked { .. }
         )
@@ -165,7 +168,7 @@ impl Summary {
             Entry::Printed(offset) => self.printed = *offset,
             Entry::Revoked => self.sinks.values_mut().for_each(|sink| sink.acknowledged = sink.published.clone()),
             Entry::Record(_) | Entry::Source { .. } | Entry::Listed { .. } | Entry::Folders(_) => {}
-            Entry::WrittenSince(_) => {}
+            Entry::WrittenSince(_) | Entry::BackedUp(_) => {}
             Entry::Glob(_) | Entry::GlobBase { .. } | Entry::Uploaded(_) | Entry::Relinked { .. } => {}
             Entry::Area(_) | Entry::Read(_) | Entry::Written(_) | Entry::Remote(_) | Entry::Placed { .. } => {}
         }

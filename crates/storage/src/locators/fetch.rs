@@ -10,7 +10,6 @@ use crate::sources::file::OpenFile;
 use crate::store::Store;
 use bytes::Bytes;
 use offshoot_graph::{FileLayout, Piece};
-use offshoot_os::path_from_bytes;
 use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_treatment::{Input, Memory, Output, Start, Treatment, Want};
 use serde::{Deserialize, Serialize};
@@ -70,9 +69,9 @@ fn open(store: &Arc<Store>, locator: &Locator, buffer_bytes_max: usize) -> Resul
         }
         Locator::File { path, identity, holes, .. } => {
             let layout = FileLayout { holes: holes.clone(), ..FileLayout::default() };
-            store.root().and_then(|root| {
-                Ok(Opened::File(OpenFile::open(root, &path_from_bytes(path), *identity)?, layout.into()))
-            })
+            store
+                .root()
+                .and_then(|root| Ok(Opened::File(OpenFile::open(root, &root.locate(path), *identity)?, layout.into())))
         }
         Locator::Staged { .. } => misplaced(),
     }

@@ -19,6 +19,7 @@ pub mod reach;
 pub mod registrar;
 mod search;
 mod seaweed;
+pub mod series;
 pub mod upload;
 pub mod web;
 

@@ -1,17 +1,20 @@
 //! A standard output that is a file of its own for a run's `stdout()`, which successive roots keep free of repeats.
 //!
 //! A run that has moved from another machine starts its file part-way through the stream. A file beside it then holds
-//! the offset of its first byte.
+//! the offset of its first byte. With the state in object storage, a [`Series`] there takes the place of both.
 
+use crate::remote::series::{Series, SeriesWriter};
+use offshoot_graph::Location;
 use offshoot_os::{read_at, replace_private_file};
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-/// Gives the path of such a file, if the root's standard output is one.
+/// Gives the path of such a file, if the root's standard output is one, or else the URL of such a series.
 pub const OWN_STDOUT_VARIABLE: &str = "OFFSHOOT_OWN_STDOUT";
 /// The most that is written to a file between two syncs.
 pub(super) const FILE_WRITE_BYTES_MAX: u64 = 2 << 20;
+const GAP: &str = "another machine has printed what follows its end. Resume the run again to start the file afresh";
 
 fn start_path(path: &Path) -> PathBuf {
     path.with_extension("start")
@@ -31,8 +34,14 @@ fn ends_before(path: &Path, offset: u64) -> io::Result<bool> {
 
 /// Someone may be following the file, so a root can't start it afresh.
 pub(super) fn check_no_gap(path: &Path, offset: u64) -> io::Result<()> {
-    let why = "another machine has printed what follows its end. Resume the run again to start the file afresh";
-    if ends_before(path, offset)? { Err(io::Error::other(why)) } else { Ok(()) }
+    if own_series(offset)?.is_none() && ends_before(path, offset)? { Err(io::Error::other(GAP)) } else { Ok(()) }
+}
+
+/// Gets the series ready for the stream's bytes from `offset` on, if the root prints to one.
+pub(super) fn own_series(offset: u64) -> io::Result<Option<SeriesWriter>> {
+    let url = std::env::var(OWN_STDOUT_VARIABLE).ok().filter(|url| Location::is_object(url.as_bytes()));
+    let open = |url: String| offshoot_s3::wait(async { SeriesWriter::open(Series::at(&url)?, offset).await });
+    url.map(|url| open(url).map_err(io::Error::other)?.ok_or(io::Error::other(GAP))).transpose()
 }
 
 /// Starts the file afresh if the next root would go on from beyond its end, at the offset that `confirmed` gives. What it

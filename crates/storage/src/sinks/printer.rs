@@ -1,11 +1,12 @@
 //! The thread that writes acknowledged bytes to standard output, so that a slow reader never holds up the journal.
 
-use super::own_stdout::{FILE_WRITE_BYTES_MAX, OWN_STDOUT_VARIABLE, check_no_gap, continue_at};
+use super::own_stdout::{FILE_WRITE_BYTES_MAX, OWN_STDOUT_VARIABLE, check_no_gap, continue_at, own_series};
 use super::printed_file::{Earlier, cut};
 use super::{Kind, PrintedFile, SinkState};
 use crate::error::{Context, Result, diverged, fail};
 use crate::journal::{Entry, Journal, Summary};
 use crate::quota::Quota;
+use crate::remote::series::SeriesWriter;
 use crate::root::Root;
 use crate::staging::{Segments, trimmed_below};
 use crate::store::OutputEvent;
@@ -38,10 +39,14 @@ enum Destination {
     Stream(Box<dyn Write + Send>),
     /// The staged copy goes once it is printed, so a file must have it durably by then.
     File(File),
+    Series(SeriesWriter),
 }
 
 impl Destination {
     fn stdout(printed: u64, is_resumed: bool) -> io::Result<Self> {
+        if let Some(series) = own_series(printed)? {
+            return Ok(Self::Series(series));
+        }
         let Some(file) = offshoot_os::file_behind(io::stdout()) else {
             return Ok(Self::Stream(Box::new(offshoot_os::Patient(io::stdout()))));
         };
@@ -58,13 +63,14 @@ impl Destination {
     fn write_bytes_max(&self) -> u64 {
         match self {
             Self::Stream(_) => WRITE_BYTES_MAX,
-            Self::File(_) => FILE_WRITE_BYTES_MAX,
+            Self::File(_) | Self::Series(_) => FILE_WRITE_BYTES_MAX,
         }
     }
 
     fn write(&mut self, block: &[u8]) -> io::Result<()> {
         match self {
             Self::Stream(stream) => stream.write_all(block).and_then(|()| stream.flush()),
+            Self::Series(series) => offshoot_s3::wait(series.write(block)).map_err(io::Error::other),
             Self::File(file) => {
                 file.write_all(block)?;
                 // The cache would go on showing what the disk lacks.

@@ -99,7 +99,7 @@ pub struct NotedGlob {
 
 impl NotedGlob {
     pub fn claim(&self, root: &Root) -> Result<()> {
-        root.claims.lock().read_glob(&path_from_bytes(&self.base), self.key, self.pattern.to_glob()?);
+        root.claims.lock().read_glob(&crate::own_folder::moved(&self.base), self.key, self.pattern.to_glob()?);
         Ok(())
     }
 }
@@ -228,7 +228,7 @@ impl LocalListing {
                 let len = file.len - header.layout.hole_bytes();
                 let holes = header.layout.holes.clone();
                 if self.is_located {
-                    let path = Bytes::copy_from_slice(path_bytes(&path));
+                    let path = Bytes::copy_from_slice(path_bytes(crate::own_folder::portable(&path)));
                     (identity, self.hold(Locator::File { path, identity, holes, range: 0..len }.to_record()))
                 } else {
                     self.body = Body::File(file, FileLayout { holes, ..FileLayout::default() });

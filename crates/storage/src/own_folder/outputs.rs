@@ -1,0 +1,95 @@
+//! Reads a run's finished outputs from its backup, on any machine.
+
+use super::index::{Content, Index, Item};
+use super::moving::within;
+use super::packs::{self, PackReader};
+use crate::error::{Error, Result, fail};
+use crate::remote::{Mirror, NOTES_FOLDER};
+use crate::{journal, status};
+use bytes::Bytes;
+use offshoot_graph::Location;
+use offshoot_os::{path_bytes, path_from_bytes};
+use offshoot_s3::Object;
+use std::collections::{HashMap, HashSet};
+use std::path::{Component, Path, PathBuf};
+
+/// As on Linux.
+const LINKS_MAX: usize = 40;
+
+pub struct BackedUpOutputs {
+    /// By their paths in the run's own folder, sorted, each with its length.
+    pub items: Vec<(PathBuf, Item, u64)>,
+    /// How many finished outputs aren't in that folder.
+    pub elsewhere: usize,
+    /// The bytes of the files among `items`, one after another. A file that has several names comes under its first.
+    pub bodies: Box<dyn Iterator<Item = Result<Bytes, Error>> + Send>,
+}
+
+impl BackedUpOutputs {
+    /// `None` if the run makes no backups. It may be live.
+    pub fn read(state: &Path) -> Result<Option<Self>, Error> {
+        let copy = Location::is_object(path_bytes(state)).then(|| Mirror::peek(state, false)).transpose()?.flatten();
+        let Some(copy) = copy else { return Ok(None) };
+        let Some((header, _)) = journal::read_if_begun(copy.path(), |_| {})? else { return Ok(None) };
+        let Some(index) = Index::read(copy.path())? else { return Ok(None) };
+        let (base, mut elsewhere) = (path_from_bytes(&header.base), 0);
+        // Whether each output is finished, by its real path.
+        let mut outputs = HashMap::<PathBuf, bool>::new();
+        for output in status::outputs(copy.path())?.into_iter().filter(|output| !output.is_stdout) {
+            let is_local = !Location::is_object(output.path.as_bytes());
+            let Some(name) = real_name(&index, &output.place, LINKS_MAX).filter(|_| is_local) else {
+                elsewhere += usize::from(output.complete);
+                continue;
+            };
+            if let Some(Item { content: Content::File(file), .. }) = index.items.get(&name)
+                && output.complete
+                && index.len_of(*file) != output.acknowledged_bytes
+            {
+                lacks(&name)?;
+            }
+            *outputs.entry(name).or_default() |= output.complete;
+        }
+        let is_finished = |name: &Path| name.ancestors().find_map(|above| outputs.get(above)) == Some(&true);
+        let written = status::written_paths(copy.path())?;
+        let finished = written.iter().filter_map(|path| within(&base, path)).filter(|name| is_finished(name));
+        finished.clone().find(|name| !index.items.contains_key(*name)).map_or(Ok(()), lacks)?;
+        let wanted = HashSet::<&Path>::from_iter(finished.flat_map(Path::ancestors));
+        let is_wanted = |name: &Path| is_finished(name) && (wanted.contains(name) || outputs.contains_key(name));
+
+        let (mut items, mut files, mut extents) = (Vec::new(), HashSet::new(), Vec::new());
+        for (name, item) in index.items.iter().filter(|(name, _)| is_wanted(name)) {
+            let file = if let Content::File(file) = item.content { Some(file) } else { None };
+            extents.extend(file.filter(|file| files.insert(*file)).into_iter().flat_map(|file| index.extents(file)));
+            items.push((name.clone(), item.clone(), file.map_or(0, |file| index.len_of(file))));
+        }
+        let mut packs = PackReader::new(packs_of(state)?, extents.into());
+        let bodies = Box::new(std::iter::from_fn(move || packs.read().map_err(Error::from).transpose()));
+        Ok(Some(Self { items, elsewhere, bodies }))
+    }
+}
+
+fn packs_of(state: &Path) -> Result<Object> {
+    Ok(Object::parse(path_bytes(state))?.below(&format!("{NOTES_FOLDER}/{}", packs::FOLDER))?)
+}
+
+fn lacks(name: &Path) -> Result<()> {
+    fail(format!("`{}` isn't here as the run wrote it: it was written on another machine", name.display()))
+}
+
+/// Where a path leads through the folder's links. `None` if that is outside it.
+fn real_name(index: &Index, path: &Path, links_left: usize) -> Option<PathBuf> {
+    let (mut real, mut parts) = (PathBuf::new(), path.components());
+    while let Some(part) = parts.next() {
+        match part {
+            Component::Normal(name) => real.push(name),
+            Component::CurDir => {}
+            Component::ParentDir if real.pop() => {}
+            _ => return None,
+        }
+        if let Some(Item { content: Content::Link(target), .. }) = index.items.get(&real) {
+            let through = real.with_file_name(path_from_bytes(target)).join(parts.as_path());
+            return real_name(index, &through, links_left.checked_sub(1)?);
+        }
+    }
+    Some(real)
+}
