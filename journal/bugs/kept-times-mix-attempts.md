@@ -10,5 +10,5 @@ Status: fixed
 - **Fix.** The exemption holds only if it keeps at most one name, with an extension and no wildcard, as for a playlist. A
   folder with such a name would still be exempt. Sending kept files oldest first was rejected, since that order differs
   between attempts.
-- **Test.** `a_command_whose_times_are_saved_or_packed_is_not_repeatable`, in `crates/lang/tests/language/editions.rs`.
+- **Test.** `a_command_whose_times_are_saved_or_packed_is_not_repeatable`, in `crates/lang/tests/language/layouts.rs`.
 - **Cost.** The files of other such commands are acknowledged when they have ended. Speed not measured.

@@ -8,6 +8,6 @@ Status: fixed
 - **Cause:** Times are outside a stream's digest, so the second attempt passed for the first.
 - **Fix:** `repeatable` has no effect on a command whose files reach a `tar` whose `times` isn't the literal `false`. Stored
   runs keep their plan.
-- **Test:** `a_command_whose_times_are_saved_or_packed_is_not_repeatable` (crates/lang/tests/language/editions.rs), which shows
+- **Test:** `a_command_whose_times_are_saved_or_packed_is_not_repeatable` (crates/lang/tests/language/layouts.rs), which shows
   the old plan beside the new.
 - **Cost:** Such an archive is acknowledged only when the command has ended. Speed not measured.

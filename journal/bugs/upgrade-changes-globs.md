@@ -6,6 +6,6 @@ Status: fixed
 - **How it showed:** A run of `e4f34fd` that was resumed left a file out, or called untouched files changed.
 - **Cause:** Only the following of links went by the run's age.
 - **Fix:** A glob is compiled for the run's edition, on disk, in object storage, and in `keep` and `emit`.
-- **Test:** `each_edition_keeps_its_own_matches` (crates/filetree/tests/editions.rs). It can't be built without the fix, so
+- **Test:** `each_edition_keeps_its_own_matches` (crates/filetree/tests/walks.rs). It can't be built without the fix, so
   the case's script is what was seen to fail.
 - **Cost:** The old rules stay in the code, since a journal holds each listing.

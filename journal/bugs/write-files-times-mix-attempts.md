@@ -10,6 +10,6 @@ Status: fixed
   of their times, which a later attempt keeps. What remains: the several kept files of a command that also has `emit` may
   still come from two attempts. Giving a replay the first attempt's times is impossible, since those of the files that never
   arrived died with the engine.
-- **Test:** `a_command_whose_times_are_saved_or_packed_is_not_repeatable` (crates/lang/tests/language/editions.rs), which shows
+- **Test:** `a_command_whose_times_are_saved_or_packed_is_not_repeatable` (crates/lang/tests/language/layouts.rs), which shows
   the old plan beside the new.
 - **Cost:** Kept files are acknowledged only once all have arrived. examples/hls.flow is unaffected. Speed not measured.

@@ -4,7 +4,6 @@ use crate::confine::parts;
 use crate::listing::Wanted;
 use crate::own::is_own_name;
 use crate::{Walk, shown, wildcard};
-use offshoot_graph::Edition;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -30,8 +29,6 @@ pub struct Glob {
     starts: Vec<usize>,
     /// Whether no link is ever followed. Otherwise a linked folder is entered as a shell would.
     pub(crate) confined: bool,
-    /// A stored run lists what it listed before.
-    pub(crate) edition: Edition,
 }
 
 #[derive(Clone, Copy)]
@@ -80,26 +77,20 @@ impl Glob {
     /// may be written with those folders or relative to them, and applies both ways if it can be read both ways.
     /// `is_folder` says whether a path that starts a pattern is a folder's, so that it is fixed whatever it holds.
     pub fn new(
-        edition: Edition,
         patterns: impl IntoIterator<Item = impl AsRef<[u8]>>,
         is_folder: impl Fn(&[u8]) -> bool,
     ) -> Result<Self, String> {
-        Self::compile(edition, &patterns.into_iter().collect::<Vec<_>>(), Purpose::Source(&is_folder))
+        Self::compile(&patterns.into_iter().collect::<Vec<_>>(), Purpose::Source(&is_folder))
     }
 
     /// Patterns that must stay inside the folder that is walked, and follow no link. The base is that folder.
     pub fn confined(patterns: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<Self, String> {
-        Self::confined_in(Edition::LATEST, patterns)
-    }
-
-    /// The same for a run of any edition.
-    pub fn confined_in(edition: Edition, patterns: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<Self, String> {
-        Self::compile(edition, &patterns.into_iter().collect::<Vec<_>>(), Purpose::Confined)
+        Self::compile(&patterns.into_iter().collect::<Vec<_>>(), Purpose::Confined)
     }
 
     /// The same for `keep`, where a folder that a wildcard matches comes with all below it, as for `cp -r`.
-    pub fn kept(edition: Edition, patterns: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<Self, String> {
-        Self::compile(edition, &patterns.into_iter().collect::<Vec<_>>(), Purpose::Kept)
+    pub fn kept(patterns: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<Self, String> {
+        Self::compile(&patterns.into_iter().collect::<Vec<_>>(), Purpose::Kept)
     }
 
     /// The fixed leading folders that the patterns share, or `.` if there are none.
@@ -141,30 +132,28 @@ impl Glob {
         end.is_some_and(|end| self.takes_file(&end))
     }
 
-    fn compile(edition: Edition, texts: &[impl AsRef<[u8]>], purpose: Purpose) -> Result<Self, String> {
+    fn compile(texts: &[impl AsRef<[u8]>], purpose: Purpose) -> Result<Self, String> {
         let patterns = texts.iter().map(|text| Pattern::parse(text.as_ref())).collect::<Result<Vec<_>, _>>()?;
         let (base, names) = match purpose {
-            Purpose::Source(is_folder) => {
-                shared_folders(&patterns, &|path| edition > Edition::Second && is_folder(path))
-            }
+            Purpose::Source(is_folder) => shared_folders(&patterns, is_folder),
             Purpose::Confined | Purpose::Kept => (&[][..], Vec::new()),
         };
         let is_source = matches!(purpose, Purpose::Source(_));
-        let keeps_folders = matches!(purpose, Purpose::Kept) && edition >= Edition::Fourth;
-        let (mut steps, mut starts, confined) = (Vec::new(), Vec::new(), edition == Edition::Second || !is_source);
+        let keeps_folders = matches!(purpose, Purpose::Kept);
+        let (mut steps, mut starts, confined) = (Vec::new(), Vec::new(), !is_source);
         for &Pattern { text, excluding, ref parts } in &patterns {
             let stays_inside = |parts: &&[&[u8]]| !parts.iter().any(|part| matches!(*part, b"" | b".."));
-            let from_above = (excluding && edition >= Edition::Fourth).then(|| rests_below(parts, &names));
+            let from_above = excluding.then(|| rests_below(parts, &names));
             let from_above = Vec::from_iter(from_above.into_iter().flatten().filter(stays_inside));
             let below = Some(parts.strip_prefix(base).unwrap_or(parts)).filter(stays_inside);
             let Some(below) = below.or(from_above.first().copied()) else {
                 let folder = if is_source { "its fixed leading folders" } else { "its folder" };
                 return Err(format!("the glob {} leaves {folder}", shown(text)));
             };
-            if excluding && edition >= Edition::Fourth {
+            if excluding {
                 check_exclusion(text, below)?;
             }
-            let has_two_readings = excluding && parts != below && edition > Edition::Second;
+            let has_two_readings = excluding && parts != below;
             let as_written = Some(&parts[..]).filter(|parts| has_two_readings && stays_inside(parts));
             for parts in [below].into_iter().chain(as_written).chain(from_above) {
                 starts.push(steps.len());
@@ -185,7 +174,7 @@ impl Glob {
             [b""] => "/".into(),
             _ => offshoot_os::path_from_bytes(&names.join(&b'/')),
         };
-        Ok(Self { base, steps: steps.into(), starts, confined, edition })
+        Ok(Self { base, steps: steps.into(), starts, confined })
     }
 
     pub(crate) fn start(&self) -> Position {
@@ -235,7 +224,7 @@ impl Glob {
     /// Notes the parts that stand for their own spelling in a folder, since it has this entry. Says whether any is new.
     pub(crate) fn spell_out(&self, position: &mut Position, name: &[u8], is_folder: impl Fn() -> bool) -> bool {
         let known = position.spelt_out.len();
-        for &at in position.steps.iter().filter(|_| self.edition > Edition::Second) {
+        for &at in &position.steps {
             if matches!(&self.steps[at], Step::Name { pattern, .. } if pattern == name)
                 && wildcard::may_be_a_name(name)
                 && !position.spelt_out.contains(&at)
@@ -255,7 +244,7 @@ impl Glob {
     /// The same after any entry. A link counts as a folder if it leads to one.
     pub(crate) fn advance_as(&self, from: &Position, name: &[u8], is_folder: impl Fn() -> bool) -> Option<Position> {
         let needs_folder = |at: usize| matches!(self.steps[at..], [Step::Name { .. }, Step::AnyDepth { .. }, ..]);
-        self.advance_by(from, name, |at| self.edition < Edition::Fourth || !needs_folder(at) || is_folder())
+        self.advance_by(from, name, |at| !needs_folder(at) || is_folder())
     }
 
     /// Where they stand inside a linked folder, if it is entered. As in a shell, `**` doesn't lead into one.

@@ -4,7 +4,6 @@
 //! A folder is known by its name or by what it holds, so nothing has to be told where they are.
 
 use crate::wildcard;
-use offshoot_graph::Edition;
 use std::path::Path;
 use std::{fs, io};
 
@@ -54,18 +53,6 @@ const KINDS: [Kind; 8] = [
     Kind { signs: &["queue.db", "runs", "lock", "orchestrator.token"], start: b"", entries: SERVICE },
 ];
 
-/// A run of [`Edition::Third`] has passed over these too, and must list the same again. A user's folder may look so.
-const LOOK_ALIKES: [Kind; 4] = [
-    Kind { signs: &["offshoot.lock"], start: b"", entries: &["*"] },
-    Kind { signs: &["control.json", "commands.log"], start: b"{", entries: RUN },
-    Kind { signs: &["outcome.json", "commands.log"], start: b"{", entries: RUN },
-    Kind { signs: &["queue.db", "runs"], start: b"", entries: SERVICE },
-];
-
-fn kinds(edition: Edition) -> impl Iterator<Item = &'static Kind> {
-    KINDS.iter().chain(if edition == Edition::Third { &LOOK_ALIKES[..] } else { &[] })
-}
-
 /// Makes a folder for this user only, if it is missing, and marks all of it as Offshoot's own.
 pub fn mark_own(folder: &Path) -> io::Result<()> {
     offshoot_os::create_private_dir(folder)?;
@@ -80,7 +67,6 @@ pub fn mark_service_data(folder: &Path) -> io::Result<()> {
 /// Whether a walk that comes upon this path passes it over.
 pub fn is_own(path: &Path) -> bool {
     let name = offshoot_os::os_str_bytes(path.file_name().unwrap_or_default());
-    let kind_of = |folder| kind_of(Edition::LATEST, folder);
     is_own_name(name) || kind_of(path).is_some() || path.parent().and_then(kind_of).is_some_and(|kind| kind.has(name))
 }
 
@@ -90,12 +76,12 @@ pub(crate) fn is_own_name(name: &[u8]) -> bool {
 }
 
 /// Whether a folder that has this entry may be one of Offshoot's. Only then is it worth asking [`kind_of`].
-pub(crate) fn is_sign(edition: Edition, name: &[u8]) -> bool {
-    kinds(edition).any(|kind| kind.signs[0].as_bytes() == name)
+pub(crate) fn is_sign(name: &[u8]) -> bool {
+    KINDS.iter().any(|kind| kind.signs[0].as_bytes() == name)
 }
 
-pub(crate) fn kind_of(edition: Edition, folder: &Path) -> Option<&'static Kind> {
-    kinds(edition).find(|kind| {
+pub(crate) fn kind_of(folder: &Path) -> Option<&'static Kind> {
+    KINDS.iter().find(|kind| {
         let first = folder.join(kind.signs[0]);
         // One that can't be read is another user's, and private.
         let starts_right = || {

@@ -30,8 +30,7 @@ pub struct Entry {
 }
 
 pub enum Body {
-    /// Nothing, or the target of a link of the first form.
-    Held(Bytes),
+    Empty,
     /// The content of this file, without the header's holes. See [`crate::locate`].
     OnDisk(PathBuf, Metadata),
 }
@@ -87,11 +86,6 @@ impl TreeReader {
             kind if kind.is_dir() => FileHeader::new(path, FileKind::Folder, self.walk.mode_of(&on_disk, &metadata)?),
             _ => FileHeader::new(path, FileKind::File, self.walk.mode_of(&on_disk, &metadata)?),
         };
-        if self.form == FileForm::First {
-            let target = header.to_first_form();
-            let body = if metadata.is_file() { Body::OnDisk(on_disk, metadata) } else { Body::Held(target) };
-            return Ok(Entry { header, body });
-        }
         let content = self.content_of(&mut header, on_disk, &metadata)?;
         let mut length = 0;
         if let Some((path, metadata)) = &content {
@@ -105,7 +99,7 @@ impl TreeReader {
             self.walk.folders().map(|(mode, time)| (Some(mode), Some(time))).unzip();
         header.notes.time = Some(file_identity(&metadata).modified_ns);
         (header.notes.body_bytes, header.notes.origin) = (Some(length), self.origin);
-        let body = content.map_or(Body::Held(Bytes::new()), |(path, metadata)| Body::OnDisk(path, metadata));
+        let body = content.map_or(Body::Empty, |(path, metadata)| Body::OnDisk(path, metadata));
         Ok(Entry { header, body })
     }
 

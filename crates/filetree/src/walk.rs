@@ -7,7 +7,7 @@ use crate::glob::Position;
 use crate::listing::{self, Wanted};
 use crate::{Glob, about, own};
 use bytes::Bytes;
-use offshoot_graph::{Edition, FileTime};
+use offshoot_graph::FileTime;
 use offshoot_os::{file_identity, file_mode, path_bytes, path_from_bytes};
 use std::collections::BinaryHeap;
 use std::fs::{self, FileType, Metadata};
@@ -127,10 +127,6 @@ impl Walk {
         }
     }
 
-    pub(crate) fn edition(&self) -> Edition {
-        self.glob.edition
-    }
-
     /// Whether the file that the last match leads to may be read. Whoever wrote the tree mustn't get at this user's other
     /// files.
     pub(crate) fn may_read_through_link(&self, on_disk: &Path, canonical: &Path) -> bool {
@@ -140,13 +136,12 @@ impl Walk {
     }
 
     fn is_outside(&self, canonical: &Path) -> bool {
-        self.edition() >= Edition::Fourth && !self.root.canonicalize().is_ok_and(|root| canonical.starts_with(root))
+        !self.root.canonicalize().is_ok_and(|root| canonical.starts_with(root))
     }
 
     /// An ACL doesn't travel, so the mode must shut out whoever that does.
     pub(crate) fn mode_of(&self, on_disk: &Path, metadata: &Metadata) -> io::Result<u32> {
-        let mode = file_mode(metadata);
-        if self.edition() >= Edition::Fourth { offshoot_os::mode_without_acl(on_disk, mode) } else { Ok(mode) }
+        offshoot_os::mode_without_acl(on_disk, file_mode(metadata))
     }
 
     pub(crate) fn follows_links(&self) -> bool {
@@ -267,8 +262,8 @@ impl Walk {
 
     /// Says whether an entry changes what the rest of its folder means, so that listing has to start again.
     fn learn(&self, folder: &mut Folder, name: &[u8]) -> bool {
-        if folder.own_kind.is_none() && own::is_sign(self.glob.edition, name) {
-            folder.own_kind = own::kind_of(self.glob.edition, &folder.on_disk);
+        if folder.own_kind.is_none() && own::is_sign(name) {
+            folder.own_kind = own::kind_of(&folder.on_disk);
             return folder.own_kind.is_some();
         }
         self.glob.spell_out(&mut folder.position, name, || folder.on_disk.join(path_from_bytes(name)).is_dir())
@@ -276,7 +271,7 @@ impl Walk {
 
     /// Looks for what only a whole listing would be sure to come upon.
     fn learn_unlisted(&self, folder: &mut Folder) {
-        folder.own_kind = folder.own_kind.or_else(|| own::kind_of(self.glob.edition, &folder.on_disk));
+        folder.own_kind = folder.own_kind.or_else(|| own::kind_of(&folder.on_disk));
         for name in self.glob.spellings(&folder.position) {
             if folder.on_disk.join(path_from_bytes(name)).symlink_metadata().is_ok() {
                 self.learn(folder, name);
@@ -293,15 +288,11 @@ impl Walk {
         }
         let is_linked_folder = || kind.is_symlink() && on_disk().is_dir();
         // One that can't be followed is entered, which reports it by its own name.
-        let may_be_entered = || {
-            on_disk()
-                .metadata()
-                .map_or_else(|error| self.edition() >= Edition::Fourth && !leads_nowhere(&error), |it| it.is_dir())
-        };
+        let may_be_entered = || on_disk().metadata().map_or_else(|error| !leads_nowhere(&error), |it| it.is_dir());
         let is_match =
             || self.glob.advance_as(position, name, is_linked_folder).is_some_and(|it| self.glob.takes_file(&it));
         // A link and a path under it can't both be given, so it is a match itself only if it has none.
-        let is_given_itself = || self.edition() >= Edition::Fourth && is_match() && !self.has_match_in(folder, name);
+        let is_given_itself = || is_match() && !self.has_match_in(folder, name);
         if kind.is_symlink()
             && self.glob.advance_through_link(position, name).is_some()
             && may_be_entered()
@@ -321,7 +312,7 @@ impl Walk {
         let is_passed_over = |entry: fs::DirEntry| {
             let name = entry.file_name();
             let name = offshoot_os::os_str_bytes(&name);
-            self.edition() >= Edition::Fourth && own::is_own_name(name) && !self.glob.names(&position, name)
+            own::is_own_name(name) && !self.glob.names(&position, name)
         };
         let was_empty = || self.was_empty.as_ref().is_some_and(|ask| ask(&[&folder.prefix, name].concat()));
         let is_empty = || {

@@ -2,7 +2,7 @@
 #![cfg(unix)]
 
 use offshoot_filetree::{Body, Glob, TreeReader, TreeWriter, locate, mark_own};
-use offshoot_graph::{EachItem, Edition, FileForm, FileHeader, FileKind, Hole, Piece};
+use offshoot_graph::{EachItem, FileForm, FileHeader, FileKind, Hole, Piece};
 use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -39,7 +39,7 @@ fn write(mut writer: TreeWriter, items: &[Item]) -> io::Result<()> {
 
 fn read_after(root: &Path, glob: &Glob, form: FileForm, after: Option<&[u8]>) -> Vec<Item> {
     let with_body = |entry: offshoot_filetree::Entry| match entry.body {
-        Body::Held(body) => (entry.header, body.to_vec()),
+        Body::Empty => (entry.header, Vec::new()),
         Body::OnDisk(path, _) => {
             let (content, length) = (fs::read(path).unwrap(), entry.header.notes.body_bytes.unwrap());
             let body = (0..length).map(|at| content[locate(&entry.header.layout, at).0 as usize]).collect();
@@ -55,8 +55,7 @@ fn read(root: &Path, patterns: &[&str]) -> Vec<Item> {
 
 /// What a source would find in `root`.
 fn found(root: &Path, patterns: &[&str]) -> String {
-    let glob =
-        Glob::new(Edition::LATEST, patterns, |path| root.join(offshoot_os::path_from_bytes(path)).is_dir()).unwrap();
+    let glob = Glob::new(patterns, |path| root.join(offshoot_os::path_from_bytes(path)).is_dir()).unwrap();
     let paths =
         glob.walk(root.join(glob.base()), None).map(|found| String::from_utf8(found.unwrap().path.into()).unwrap());
     paths.collect::<Vec<_>>().join(" ")
@@ -83,7 +82,7 @@ fn a_tree_arrives_as_it_left_in_any_form() {
     assert!(sent.iter().map(|(_, body)| body.len()).sum::<usize>() < 9000, "nothing swells");
     for form in [FileForm::Tree, FileForm::Separable, FileForm::Readable] {
         let copy = tempfile::tempdir().unwrap();
-        let files = read_after(source.path(), &Glob::new(Edition::LATEST, ["**"], |_| false).unwrap(), form, None);
+        let files = read_after(source.path(), &Glob::new(["**"], |_| false).unwrap(), form, None);
         write(TreeWriter::new(copy.path()), &files).unwrap();
         assert_eq!(read(copy.path(), &["**"]), sent, "{form:?}");
         let of = |name| fs::symlink_metadata(copy.path().join(name)).unwrap();
@@ -213,9 +212,9 @@ fn the_base_is_the_fixed_leading_folders() {
         (&["/in/a/x", "/in/b/**", "!**/*.o"], "/in"),
         (&[r"in/\[1\]/"], "in/[1]"),
     ] {
-        assert_eq!(Glob::new(Edition::LATEST, patterns, |_| false).unwrap().base(), Path::new(base));
+        assert_eq!(Glob::new(patterns, |_| false).unwrap().base(), Path::new(base));
     }
-    assert!(Glob::new(Edition::LATEST, ["in/*/../x"], |_| false).is_err());
+    assert!(Glob::new(["in/*/../x"], |_| false).is_err());
     assert!(["/x", "../x", ""].iter().all(|pattern| Glob::confined([pattern]).is_err()));
 }
 
@@ -308,7 +307,7 @@ fn a_tree_of_any_depth_is_removed() {
 fn a_large_folder_gives_the_same_matches_however_it_is_listed() {
     let folder = tempfile::tempdir().unwrap();
     let matches = |pattern: &str| -> Vec<String> {
-        let walk = Glob::new(Edition::LATEST, [pattern, "!f12?"], |_| false).unwrap().walk(folder.path(), None);
+        let walk = Glob::new([pattern, "!f12?"], |_| false).unwrap().walk(folder.path(), None);
         walk.map(|found| String::from_utf8(found.unwrap().path.into()).unwrap()).collect()
     };
     let settle = |seconds| {

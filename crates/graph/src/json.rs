@@ -1,6 +1,6 @@
 //! Reads JSON straight into a value of the wanted type, for `parse_json` and for the arguments of `main`.
 
-use crate::{Arena, Edition, Type, View};
+use crate::{Arena, Type, View};
 use bumpalo::collections::Vec as ArenaVec;
 use serde::de::{
     Deserialize, DeserializeSeed, Deserializer, Error as DeError, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor,
@@ -31,7 +31,6 @@ pub fn read<'a>(
     arena: &'a Arena,
     bytes_max: usize,
     typed: Option<&dyn Typed>,
-    edition: Edition,
 ) -> Result<View<'a>, Error> {
     let has_rounded = Cell::new(false);
     let parse = |text: &'a [u8], checks_digits| {
@@ -44,9 +43,6 @@ pub fn read<'a>(
         parsed.and_then(|value| json.end().map(|()| value)).map_err(Error::Bad)
     };
     let (mut text, mut parsed) = (text, parse(text, false));
-    if edition < Edition::Fourth {
-        return parsed;
-    }
     if let Err(Error::Bad(_)) = parsed
         && let Some(mended) = without_lone_surrogates(text, arena)
     {

@@ -33,7 +33,7 @@ pub use location::{Location, ObjectUrl};
 pub use needs::{Needs, NeedsExpr};
 pub use piece::Piece;
 pub use program::{Graph, GraphId, Node, Op, Parameter, Place, Program, WireId};
-pub use release::{Edition, Release};
+pub use release::Release;
 pub use stream_digest::{StreamDigest, digest_on_this_platform};
 pub use types::{Shape, Type};
 pub use value::Value;

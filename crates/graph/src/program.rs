@@ -3,7 +3,7 @@
 //! A program is a set of graphs that refer to one another by number, so recursion needs no special form. A running
 //! graph has *variables*: the arguments that it was started with, and then its own `values`.
 
-use crate::{Command, CommandOption, Edition, Expr, NeedsExpr, OnFailure, Shape, Type};
+use crate::{Command, CommandOption, Expr, NeedsExpr, OnFailure, Release, Shape, Type};
 use serde::{Deserialize, Serialize};
 
 /// A place in [`Program::graphs`].
@@ -19,7 +19,8 @@ pub struct Program {
     pub parameters: Vec<Parameter>,
     /// Runs once `main` has ended in any way. Its arguments are `main`'s, and then the name of the run's status.
     pub finally: Option<GraphId>,
-    pub edition: Edition,
+    /// The one that began its run.
+    pub release: Release,
 }
 
 impl Program {

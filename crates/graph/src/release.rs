@@ -1,6 +1,5 @@
 //! Which release began a run.
 
-use crate::FileForm;
 use serde::{Deserialize, Serialize};
 use std::fmt::{self, Display};
 
@@ -40,21 +39,6 @@ impl Display for Release {
             Self::V0_2 => "0.2.0",
             Self::V0_3 => "0.3.0",
         })
-    }
-}
-
-/// For the code that still gives old programs their old meanings. It goes with that code.
-pub type Edition = Release;
-
-#[allow(non_upper_case_globals)]
-impl Edition {
-    pub const Second: Self = Self::V0_1Early;
-    pub const Third: Self = Self::V0_1;
-    pub const Fourth: Self = Self::V0_2;
-    pub const LATEST: Self = Self::CURRENT;
-
-    pub fn file_form(self) -> FileForm {
-        if self == Self::Second { FileForm::First } else { FileForm::default() }
     }
 }
 

@@ -1,6 +1,6 @@
 //! What stands for a stream of bytes or files in the cache's keys, and in the notes for `--reuse`.
 
-use crate::{Burst, Edition, FileHeader, FileTime, Piece, file};
+use crate::{Burst, FileHeader, FileTime, Piece, file};
 use blake3::Hasher;
 use std::collections::BTreeMap;
 
@@ -25,14 +25,12 @@ struct Dating {
     times: Vec<Dated>,
     /// For each file that an item gave, short hashes of its path and of its items.
     givers: Vec<[[u8; 8]; 2]>,
-    /// Earlier editions took equal times for times in the order of the paths, and left the items out.
-    is_exact: bool,
 }
 
 impl StreamDigest {
     /// One that keeps something for each file, so as to give [`Self::with_order`].
-    pub fn dating(edition: Edition) -> Self {
-        Self { dating: Some(Dating { is_exact: edition >= Edition::Fourth, ..Dating::default() }), ..Self::default() }
+    pub fn dating() -> Self {
+        Self { dating: Some(Dating::default()), ..Self::default() }
     }
 
     pub fn add(&mut self, piece: &Piece) {
@@ -41,10 +39,10 @@ impl StreamDigest {
             Piece::FileStart(header) => {
                 let part = file::digested_part(header);
                 self.files.update(&(part.len() as u64).to_le_bytes()).update(part);
-                if let Some(Dating { origins, bursts, times, givers, is_exact }) = &mut self.dating {
+                if let Some(Dating { origins, bursts, times, givers }) = &mut self.dating {
                     let (header, next) = (FileHeader::decode(header), origins.len() as u32);
                     let FileHeader { path, notes, .. } = &header;
-                    if *is_exact && !notes.items.is_empty() {
+                    if !notes.items.is_empty() {
                         let items = postcard::to_stdvec(&notes.items).expect("it is plain data");
                         givers.push([short_hash(path), short_hash(&items)]);
                     }
@@ -82,16 +80,14 @@ impl StreamDigest {
 
     /// Of that, of the order of the times within each origin, and of the items that gave a path more than once.
     pub fn with_order(&mut self) -> [u8; 32] {
-        let (mut hasher, Dating { bursts, mut times, mut givers, is_exact, .. }) =
+        let (mut hasher, Dating { bursts, mut times, mut givers, .. }) =
             (self.ended(), self.dating.take().unwrap_or_default());
         times.sort_unstable();
         let mut last = None;
         for (origin, time, place) in times {
             hasher.update(&origin.to_le_bytes()).update(&place.to_le_bytes());
-            if is_exact {
-                let is_tied = last.replace((origin, time)) == Some((origin, time));
-                hasher.update(&[u8::from(is_tied && !bursts[origin as usize].holds())]);
-            }
+            let is_tied = last.replace((origin, time)) == Some((origin, time));
+            hasher.update(&[u8::from(is_tied && !bursts[origin as usize].holds())]);
         }
         // Whether a path that comes again replaces its file or clashes with it depends on the items that gave the two.
         givers.sort_by_key(|[path, _]| *path);

@@ -97,8 +97,7 @@ fn whole(text: &str) -> Result<i64, String> {
 }
 
 fn from_json(text: &str, ty: &Type) -> Result<Value, String> {
-    match json::read(text.as_bytes(), ty, &Arena::new(), DEFAULT_BYTES_MAX, Some(&CommandLine), crate::Edition::LATEST)
-    {
+    match json::read(text.as_bytes(), ty, &Arena::new(), DEFAULT_BYTES_MAX, Some(&CommandLine)) {
         Ok(value) => Ok(value.to_value()),
         Err(json::Error::TooLarge) => Err("it is too large".into()),
         Err(json::Error::Bad(error)) if error.is_data() => Err(json::reason(&error)),

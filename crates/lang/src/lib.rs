@@ -10,7 +10,6 @@ mod emit;
 mod format;
 pub mod limits;
 mod load;
-mod migration;
 pub mod render;
 mod syntax;
 mod units;
@@ -20,8 +19,7 @@ pub use diagnostics::Diagnostics;
 pub use emit::fit_to_arguments;
 pub use emit::walk::expressions;
 pub use format::format_named;
-pub use offshoot_graph::Edition;
-use offshoot_graph::Program;
+use offshoot_graph::{Program, Release};
 use offshoot_treatment::Registry;
 use std::io;
 pub use units::{parse_duration, parse_size};
@@ -34,31 +32,26 @@ pub fn compile(
     load: &dyn Fn(&str) -> io::Result<Vec<u8>>,
     registry: &Registry,
 ) -> Result<Program, Diagnostics> {
-    compile_in(Edition::LATEST, path, load, registry, Diagnostics::default())
+    compile_with(path, load, registry, Diagnostics::default())
 }
 
-/// The same for the program of a run that has begun, in the edition that it began with.
+/// The same for the program of a run that `release` has begun or accepted. No lint refuses it.
 pub fn compile_recorded(
-    edition: Edition,
+    release: Release,
     path: &str,
     load: &dyn Fn(&str) -> io::Result<Vec<u8>>,
     registry: &Registry,
 ) -> Result<Program, Diagnostics> {
-    compile_in(edition, path, load, registry, Diagnostics::of_recorded())
+    compile_with(path, load, registry, Diagnostics::of_recorded()).map(|program| Program { release, ..program })
 }
 
-fn compile_in(
-    edition: Edition,
+fn compile_with(
     path: &str,
     load: &dyn Fn(&str) -> io::Result<Vec<u8>>,
     registry: &Registry,
     mut diagnostics: Diagnostics,
 ) -> Result<Program, Diagnostics> {
-    let program = load::load_program(path, load, &mut diagnostics).and_then(|mut files| {
-        migration::upgrade_files(edition, &mut files);
-        let mut program = check::check(edition, &files, path, registry, &mut diagnostics)?;
-        migration::upgrade_program(edition, &mut program);
-        Some(program)
-    });
+    let program = load::load_program(path, load, &mut diagnostics)
+        .and_then(|files| check::check(&files, path, registry, &mut diagnostics));
     program.ok_or(diagnostics)
 }

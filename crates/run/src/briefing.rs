@@ -4,7 +4,7 @@ use crate::error::{Error, Result};
 use crate::turn::Turn;
 use crate::{Options, secrets};
 use offshoot_core::Outcome;
-use offshoot_graph::Edition;
+use offshoot_graph::Release;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -14,8 +14,8 @@ use std::{fs, io};
 pub struct Briefing {
     /// The parameters of a new run, each as `NAME=VALUE`.
     pub arguments: Vec<String>,
-    /// That in which a new run was accepted.
-    pub edition: Option<Edition>,
+    /// The release that accepted a new run.
+    pub edition: Option<Release>,
     /// A new run was accepted before the service's data was copied, so it may have begun in the original.
     pub may_have_begun: bool,
     /// Unless it may have, this is to go once its state is made, so that a restore of the queue shows.

@@ -3,7 +3,7 @@
 use crate::archive::Packing;
 use crate::model::Run;
 use crate::{Error, Result};
-use offshoot_graph::{Edition, Location};
+use offshoot_graph::{Location, Release};
 use offshoot_run::Record;
 use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
@@ -29,7 +29,7 @@ pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packin
 
     let recorded = offshoot_storage::written_paths(state).map_err(unreadable)?;
     let written = HashSet::<PathBuf>::from_iter(recorded.iter().map(|path| moved(path)));
-    let edition = record.sources.release();
+    let release = record.sources.release();
     // Whether each output is finished, by its real path.
     let mut outputs = HashMap::<PathBuf, bool>::new();
     for output in offshoot_storage::outputs(state).map_err(unreadable)? {
@@ -37,7 +37,7 @@ pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packin
         let path = moved(&record.working_directory.join(&output.place)).canonicalize().ok();
         // `stdout()` has that name too, which an uploaded file may share.
         let is_file = |path: &PathBuf| {
-            output.path != "stdout" || edition == Edition::Second || written.iter().any(|it| it.starts_with(path))
+            output.path != "stdout" || release == Release::V0_1Early || written.iter().any(|it| it.starts_with(path))
         };
         match path.filter(|path| is_local && path.starts_with(work) && is_file(path)) {
             Some(path) => *outputs.entry(path).or_default() |= output.complete,
@@ -55,11 +55,11 @@ pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packin
         )));
     }
     let wanted = HashSet::<&Path>::from_iter(finished.flat_map(|path| path.ancestors()));
-    let is_wanted = |path: &Path| match edition {
+    let is_wanted = |path: &Path| match release {
         // That release listed nothing, and had no uploads.
-        Edition::Second => is_finished(path) && !offshoot_filetree::is_own(path),
+        Release::V0_1Early => is_finished(path) && !offshoot_filetree::is_own(path),
         // That one listed no folders.
-        Edition::Third => wanted.contains(path) || is_finished(path) && holds_empty_folder(path),
+        Release::V0_1 => wanted.contains(path) || is_finished(path) && holds_empty_folder(path),
         _ => wanted.contains(path),
     };
     for path in outputs.iter().filter(|(_, is_finished)| **is_finished).map(|(path, _)| path) {

@@ -9,7 +9,7 @@ use clap::ValueEnum;
 use offshoot_core::{Limits, Settings};
 use offshoot_fleet::Policy;
 use offshoot_graph::{Program, Value};
-use offshoot_lang::{Diagnostics, Edition};
+use offshoot_lang::Diagnostics;
 use offshoot_treatment::Registry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::LazyLock;
@@ -221,7 +221,12 @@ pub fn compile(text: &str) -> Result<Program, Failure> {
         if errors.render(false).matches(UNHEEDED_TRY).count() < errors.len() {
             return Err(errors);
         }
-        offshoot_lang::compile_recorded(Edition::LATEST, "seed.flow", &|_| Ok(text.into()), &storage::registry(None))
+        offshoot_lang::compile_recorded(
+            offshoot_graph::Release::CURRENT,
+            "seed.flow",
+            &|_| Ok(text.into()),
+            &storage::registry(None),
+        )
     });
     compiled.map_err(|errors| Failure::new(Check::Program, "the program doesn't compile", errors.render(false)))
 }

@@ -8,8 +8,6 @@ use crate::Entry;
 use crate::support::state::Added;
 use crate::support::{Pile, Stage, Started, drive, int_within, room};
 use bytes::Bytes;
-use libdeflater::{CompressionLvl, Compressor};
-use offshoot_graph::FileForm;
 use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Start, Takes};
 use std::io;
 use std::path::Path;
@@ -42,13 +40,7 @@ pub const GZIP: Entry = Entry {
     reads: Reads::All,
     start: |start| {
         let level = int_within(&start.args[0], "the level", 0..=9)? as i32;
-        if FileForm::of_arguments(start.args) != FileForm::First {
-            return framed(start, GZIP_FRAME_BYTES, GZIP_TABLES_BYTES, move |frame, place| {
-                Ok(gzip_part(level, frame, place))
-            });
-        }
-        // Such a run may have begun its output with a member for each frame, and must go on so.
-        framed(start, GZIP_FRAME_BYTES, GZIP_TABLES_BYTES, whole_frames(move |frame| Ok(gzip_member(level, frame))))
+        framed(start, GZIP_FRAME_BYTES, GZIP_TABLES_BYTES, move |frame, place| Ok(gzip_part(level, frame, place)))
     },
 };
 
@@ -94,14 +86,6 @@ fn gzip_part(level: i32, frame: &[u8], place: Place<'_>) -> Vec<u8> {
         part.extend([crc.to_le_bytes(), length.to_le_bytes()].as_flattened());
     }
     part
-}
-
-fn gzip_member(level: i32, data: &[u8]) -> Vec<u8> {
-    let mut compressor = Compressor::new(CompressionLvl::new(level).expect("the library has these levels"));
-    let mut member = vec![0; compressor.gzip_compress_bound(data.len())];
-    let length = compressor.gzip_compress(data, &mut member).expect("the bound is enough");
-    member.truncate(length);
-    member
 }
 
 /// The CRC-32 of the frames so far, and their length modulo 4 GiB.

@@ -3,7 +3,7 @@
 use super::sha256::emit_digest;
 use crate::Entry;
 use crate::support::Limit;
-use offshoot_graph::{Edition, StreamDigest, digest_on_this_platform};
+use offshoot_graph::{StreamDigest, digest_on_this_platform};
 use offshoot_treatment::{Cost, Fails, Fault, Input, Memory, Output, Reads, Start, Takes, Treatment, Want};
 
 pub const DIGEST: Entry = Entry {
@@ -13,17 +13,13 @@ pub const DIGEST: Entry = Entry {
     fails: Fails::Never,
     takes: Takes::Declared,
     reads: Reads::All,
-    start: |start| Digest::start(start, StreamDigest::dating(start.edition), Some(StreamDigest::with_order)),
+    start: |start| Digest::start(start, StreamDigest::dating(), StreamDigest::with_order),
 };
 
 pub const EXTENT: Entry = Entry {
     signature: "_extent<T>(data: Stream<T>) -> Block<String>",
     doc: "The same with nothing of the times, but with this engine's system and processor.",
-    start: |start| {
-        // In a run of an earlier edition the engine gives the block, which that run's checkpoints may cover.
-        let finish: Finish = |it| digest_on_this_platform(&it.content());
-        Digest::start(start, StreamDigest::default(), (start.edition >= Edition::Fourth).then_some(finish))
-    },
+    start: |start| Digest::start(start, StreamDigest::default(), |it| digest_on_this_platform(&it.content())),
     ..DIGEST
 };
 
@@ -31,13 +27,13 @@ type Finish = fn(&mut StreamDigest) -> [u8; 32];
 
 struct Digest {
     digest: StreamDigest,
-    finish: Option<Finish>,
+    finish: Finish,
     limit: Limit,
     has_ended: bool,
 }
 
 impl Digest {
-    fn start(start: &Start, digest: StreamDigest, finish: Option<Finish>) -> Result<Box<dyn Treatment>, Fault> {
+    fn start(start: &Start, digest: StreamDigest, finish: Finish) -> Result<Box<dyn Treatment>, Fault> {
         Ok(Box::new(Self { digest, finish, limit: Limit::of(start), has_ended: false }))
     }
 }
@@ -59,7 +55,7 @@ impl Treatment for Digest {
                 self.limit.check(self.digest.list_bytes(), "the list of a cached command's files")?;
             }
             Input::End => {
-                self.finish.into_iter().for_each(|finish| emit_digest(finish(&mut self.digest), out));
+                emit_digest((self.finish)(&mut self.digest), out);
                 self.has_ended = true;
             }
             Input::Room => {}

@@ -3,7 +3,6 @@
 use crate::harness::{builtin, shell};
 use crate::values::*;
 use fastrand::Rng;
-use offshoot_graph::FileForm;
 use offshoot_graph::{Shape, Type, Value};
 use std::time::Duration;
 
@@ -74,14 +73,11 @@ fn the_zstd_library_reads_ours_and_we_read_its() {
 #[test]
 fn compressed_bytes_are_pinned() {
     let numbers = Stream::of_bytes((0..400_000).map(|number| format!("{}\n", number * 7 % 9973)).collect::<String>());
-    let digest = |name, level, form: FileForm| {
-        blake3::hash(&builtin(name, [&numbers], BYTES).arg(int(level)).arg(form.to_argument()).run().bytes())
-            .to_string()[..16]
-            .to_owned()
+    let digest = |name, level| {
+        blake3::hash(&builtin(name, [&numbers], BYTES).arg(int(level)).run().bytes()).to_string()[..16].to_owned()
     };
-    let all = |form| [digest("zstd", 3, form), digest("gzip", 1, form), digest("gzip", 6, form)];
-    assert_eq!(all(FileForm::First), ["f44ed67533c76845", "50d28a1b297ada82", "893c427e7f412659"]);
-    assert_eq!(all(FileForm::default()), ["f44ed67533c76845", "da60a148eafc8101", "f6446514e01418fb"]);
+    let all = [digest("zstd", 3), digest("gzip", 1), digest("gzip", 6)];
+    assert_eq!(all, ["f44ed67533c76845", "da60a148eafc8101", "f6446514e01418fb"]);
 }
 
 #[test]

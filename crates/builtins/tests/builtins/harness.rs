@@ -3,7 +3,7 @@
 use crate::values::{BYTES, FILES, Stream};
 use bytes::Bytes;
 use fastrand::Rng;
-use offshoot_graph::{Edition, Expr, Piece, Shape, Value, item};
+use offshoot_graph::{Expr, Piece, Shape, Value, item};
 use offshoot_treatment::{Failing, Fault, Input, Output, Registry, Start, Treatment, Want, catching};
 use std::io::Write;
 use std::path::Path;
@@ -27,7 +27,6 @@ pub struct Call {
     args: Vec<Value>,
     lambdas: Vec<Expr>,
     value_bytes_max: usize,
-    edition: Edition,
     caught: bool,
     damaged: bool,
 }
@@ -42,7 +41,6 @@ pub fn builtin<const N: usize>(name: &'static str, inputs: [&Stream; N], output:
         args: Vec::new(),
         lambdas: Vec::new(),
         value_bytes_max: 16 << 20,
-        edition: Edition::LATEST,
         caught: false,
         damaged: false,
     }
@@ -108,7 +106,7 @@ impl Call {
         let inputs: Vec<_> = self.inputs.iter().map(|input| input.shape.clone()).collect();
         let started = (self.registry.get(self.name).expect("a registered name").start)(Start {
             name: self.name,
-            edition: self.edition,
+            release: Default::default(),
             path: &[],
             args: &self.args,
             lambdas: &self.lambdas,

@@ -6,7 +6,7 @@ use super::worker::{FilesHash, Kind};
 use super::{Attempt, Feed, Feeds, Step, failure, trouble};
 use crate::shortage::Shortage;
 use offshoot_filetree::TreeWriter;
-use offshoot_graph::{Edition, Piece};
+use offshoot_graph::Piece;
 use offshoot_os::supervise::is_shortage;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -76,7 +76,7 @@ impl Folder {
     /// For a worker, it gives a hash of the files.
     pub(super) async fn lay_out(&self, attempt: &Attempt, mut feeds: Feeds) -> Step<Option<Kind>> {
         let failed = |error| failure("its files could not be laid out", error);
-        let mut writer = Layer::new(self, attempt.spec.edition, attempt.spec.cache);
+        let mut writer = Layer::new(self, attempt.spec.cache);
         let mut hash = attempt.spec.worker.then(FilesHash::default);
         while let Feed::Pieces(pieces) = feeds.next(attempt).await? {
             attempt.modes.note(&pieces);
@@ -97,9 +97,8 @@ pub(super) struct Layer {
 }
 
 impl Layer {
-    /// The keys of earlier editions have no ties at all.
-    pub fn new(folder: &Folder, edition: Edition, is_keyed: bool) -> Self {
-        let untying = (is_keyed && edition >= Edition::Fourth).then(|| Untying::new(folder.work(), folder.temporary()));
+    pub fn new(folder: &Folder, is_keyed: bool) -> Self {
+        let untying = is_keyed.then(|| Untying::new(folder.work(), folder.temporary()));
         Self { writer: TreeWriter::new(folder.work()), untying }
     }
 

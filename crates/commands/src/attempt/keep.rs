@@ -3,7 +3,7 @@
 use super::{Attempt, KILLED, Reads, Step, failure};
 use bytes::Bytes;
 use offshoot_filetree::{Body, Entry, Found, Glob, TreeReader, braced_folder, locate, refuse_braces};
-use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Edition, FileHeader, FileKind, Piece};
+use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader, FileKind, Piece};
 use offshoot_os::{FileIdentity, file_identity};
 use std::collections::HashSet;
 use std::fs::{File, Metadata};
@@ -71,14 +71,13 @@ impl Keep {
         let given = || spec.keep.iter().chain(&spec.keep_optional);
         let excludes = |glob: &&Bytes| glob.starts_with(b"!");
         // Written for a shell, it would match nothing without a word.
-        let is_for_shell = |glob: &&Bytes| spec.edition >= Edition::Fourth && refuse_braces(glob).is_err();
+        let is_for_shell = |glob: &&Bytes| refuse_braces(glob).is_err();
         let required =
             spec.keep.iter().chain(spec.keep_optional.iter().filter(is_for_shell)).filter(|glob| !excludes(glob));
-        let alone =
-            |glob: &Bytes| Ok((glob.clone(), Glob::kept(spec.edition, given().filter(excludes).chain([glob]))?));
+        let alone = |glob: &Bytes| Ok((glob.clone(), Glob::kept(given().filter(excludes).chain([glob]))?));
         let keep = || {
             Ok(Self {
-                all: Glob::kept(spec.edition, given())?,
+                all: Glob::kept(given())?,
                 required: required.map(alone).collect::<Result<_, String>>()?,
                 emitted,
             })
@@ -190,7 +189,7 @@ impl Kept {
         let mut current =
             Current { start: vec![entry.header.to_piece()], header: entry.header, file: None, sent: 0, length: 0 };
         match entry.body {
-            Body::Held(body) => current.start.extend((!body.is_empty()).then_some(Piece::Data(body))),
+            Body::Empty => {}
             Body::OnDisk(path, metadata) => {
                 current.file = Some(File::open(path).map_err(|error| current.about(error))?);
                 current.length = metadata.len() - current.header.layout.hole_bytes();

@@ -10,7 +10,7 @@ use crate::guard::{Launch, Process};
 use crate::script;
 use crate::shortage::Shortage;
 use bytes::Bytes;
-use offshoot_graph::{CommandOutcome, CommandOutput, CommandSpec, Edition};
+use offshoot_graph::{CommandOutcome, CommandOutput, CommandSpec};
 use offshoot_os::supervise::{MESSAGE_ENDS_MAX, NamedPipe, PipeEnd, PipeReader, PipeWriter, is_shortage};
 use offshoot_os::{os_str_bytes, path_bytes, path_from_bytes};
 use std::io;
@@ -59,9 +59,7 @@ pub struct Launched {
 pub fn prepare(spec: &CommandSpec) -> Result<Vec<Vec<Bytes>>, String> {
     let steps = std::iter::once(&spec.argv).chain(&spec.later_steps).enumerate();
     let argvs = steps.map(|(step, argv)| match spec.scripts.contains(&step) {
-        // Such a run may have acknowledged what its earlier scripts gave under that shell.
-        true if spec.edition == Edition::Second => Ok(vec!["sh".into(), "-e".into(), "-c".into(), argv[0].clone()]),
-        true => script::argv(spec.edition, script::Author::Command, &argv[0]),
+        true => script::argv(script::Author::Command, &argv[0]),
         false => Ok(argv.clone()),
     });
     let argvs: Vec<_> = argvs.collect::<Result<_, _>>()?;
@@ -205,8 +203,7 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
         false => argv[0].clone(),
     };
     let (arguments, env) = (argv[1..].to_vec(), inherited.chain(own).chain(opening).chain(given).collect());
-    // An earlier release gave an empty pipe, and tools tell the two apart.
-    let has_stdin = attempt.spec.stdin && step == 0 || attempt.spec.edition < Edition::Fourth;
+    let has_stdin = attempt.spec.stdin && step == 0;
     let folder = path_bytes(&folder.work()).to_vec();
     Launch { program, arguments, env, folder, has_stdin, grace: attempt.resources.grace }
 }

@@ -229,7 +229,7 @@ impl Attempt {
 
     async fn run_in(self: &Arc<Self>, folder: &Folder, inbox: Inbox) -> Step<i64> {
         let Inbox { mut feeds, reads: [stdout_reads, stderr_reads, mut file_reads], .. } = inbox;
-        let emitted = Pattern::all(self.spec.edition, &self.spec.emit).map_err(CommandOutcome::Failed)?;
+        let emitted = Pattern::all(&self.spec.emit).map_err(CommandOutcome::Failed)?;
         let keep = keep::Keep::new(&self.spec, emitted.iter().map(|pattern| pattern.glob.clone()).collect())?;
         let argvs = launch::prepare(&self.spec).map_err(CommandOutcome::Failed)?;
         let mut files = None;

@@ -7,7 +7,7 @@ use crate::guard::{Exit, Process};
 use crate::mask::Mask;
 use crate::script::{self, Author};
 use bytes::Bytes;
-use offshoot_graph::{CommandOutcome, CommandOutput, Edition, Service};
+use offshoot_graph::{CommandOutcome, CommandOutput, Service};
 use offshoot_os::supervise::PipeReader;
 use std::sync::Arc;
 use std::time::Duration;
@@ -67,18 +67,14 @@ async fn take_note(attempt: &Attempt, folder: &Folder, author: Author) -> Option
 /// A service's shell would act on their failure only after its program, which doesn't end.
 async fn check_substitutions(attempt: &Attempt, folder: &Folder) -> Step<()> {
     let failed = |status| format!("a `<(...)` or `>(...)` in one of its services ended with status {status}");
-    let noted = take_note(attempt, folder, Author::Service).await.filter(|_| attempt.spec.edition >= Edition::Fourth);
+    let noted = take_note(attempt, folder, Author::Service).await;
     noted.map(failed).map(CommandOutcome::Failed).map_or(Ok(()), Err)
 }
 
 async fn start(attempt: &Attempt, folder: &Folder, service: &Service, author: Author) -> Step<Launched> {
     let program = if author == Author::Probe { &service.ready } else { &service.run };
     let failed = |why: &str| CommandOutcome::Failed(format!("its service `{}`: {why}", service.name));
-    let argv = if program.is_script {
-        script::argv(attempt.spec.edition, author, &program.argv[0])
-    } else {
-        Ok(program.argv.clone())
-    };
+    let argv = if program.is_script { script::argv(author, &program.argv[0]) } else { Ok(program.argv.clone()) };
     let argv = argv.map_err(|why| failed(&why))?;
     if argv.first().is_none_or(Bytes::is_empty) {
         return Err(failed("it names no program"));

@@ -64,7 +64,7 @@ pub async fn keep_tree(attempt: Arc<Attempt>, feeds: Feeds, maker: TreeMaker) {
 async fn lay_out(attempt: &Attempt, folder: &Folder, mut feeds: Feeds) -> Step<Arc<Tree>> {
     let (failed, root) = (|error| failure("its shared files could not be laid out", error), folder.work());
     // A cached command may be among its users.
-    let mut writer = Layer::new(folder, attempt.spec.edition, true);
+    let mut writer = Layer::new(folder, true);
     while let Feed::Pieces(pieces) = feeds.next(attempt).await? {
         let write = move || pieces.iter().try_for_each(|piece| writer.piece(piece)).map(|()| writer);
         writer = attempt.resources.on_disk(write).await.map_err(failed)?;

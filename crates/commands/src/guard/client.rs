@@ -119,8 +119,8 @@ impl Guard {
 
     /// Call it before the command is launched.
     pub fn post_lookout(self: &Arc<Self>, work: &Path, spec: &CommandSpec) -> Lookout {
-        let (work, edition, globs) = (path_bytes(work).into(), spec.edition, spec.emit.clone());
-        Lookout(self.ask(|tag| Request::PostLookout { tag, work, edition, globs }, Vec::new()))
+        let (work, globs) = (path_bytes(work).into(), spec.emit.clone());
+        Lookout(self.ask(|tag| Request::PostLookout { tag, work, globs }, Vec::new()))
     }
 
     /// Sends a request under a new tag, and listens for that.

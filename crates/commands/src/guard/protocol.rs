@@ -1,7 +1,6 @@
 //! What an engine and its guard tell each other. Both are the same program, so there is no version.
 
 use bytes::Bytes;
-use offshoot_graph::Edition;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io;
 use std::time::Duration;
@@ -38,7 +37,6 @@ pub enum Request {
     PostLookout {
         tag: u64,
         work: Vec<u8>,
-        edition: Edition,
         globs: Vec<Bytes>,
     },
     /// The engine now watches these folders itself. The answer is [`Report::Sighted`].

@@ -170,8 +170,8 @@ impl Server {
                 };
                 self.report(question, Report::Looked(standing));
             }
-            Request::PostLookout { tag, work, edition, globs } => {
-                self.lookouts.post(tag, path_from_bytes(&work), Pattern::all(edition, &globs).unwrap_or_default());
+            Request::PostLookout { tag, work, globs } => {
+                self.lookouts.post(tag, path_from_bytes(&work), Pattern::all(&globs).unwrap_or_default());
             }
             Request::RelieveLookout { tag, folders } => {
                 let sighted =

@@ -17,9 +17,8 @@ const HOOK: &[u8] = b"); { ${_sh_hook:-:} && :; } 2>&-; ";
 const RUN: &[u8] = b"\"${_sh_words[@]}\"; } ";
 /// Where the pipe of a `source <(...)` is put, since an array's would be closed before it is read.
 const PIPED: &[u8] = b"/dev/fd/61";
-/// These are set for this program if the script has those [`Rules`].
+/// Set for this program if the script has that one of the [`Rules`].
 const SIGNALS_JOBS: &str = "_sh_signals_jobs";
-const LENIENT: &str = "_sh_lenient";
 
 pub fn edits(prefix_text: &[u8], Inclusion { prefix, end, is_piped, .. }: &Inclusion) -> [Edit; 2] {
     let (word, redirection) = if *is_piped { (PIPED, &b"61< "[..]) } else { Default::default() };
@@ -29,8 +28,7 @@ pub fn edits(prefix_text: &[u8], Inclusion { prefix, end, is_piped, .. }: &Inclu
 
 /// Defines the function. Text that can hold neither a pipeline nor another inclusion costs no process.
 pub(super) fn hook(rules: Rules) -> Vec<u8> {
-    let flags = [(SIGNALS_JOBS, rules.signals_jobs), (LENIENT, rules.is_lenient)];
-    let settings = String::from_iter(flags.iter().filter(|flag| flag.1).map(|(name, _)| format!("{name}=1 ")));
+    let settings = if rules.signals_jobs { format!("{SIGNALS_JOBS}=1 ") } else { String::new() };
     // The guard is the shell's parent, and that name holds even if the file has been replaced.
     let program = match cfg!(target_os = "linux") {
         true => b"/proc/$PPID/exe".to_vec(),
@@ -65,8 +63,7 @@ pub fn script_main() -> ! {
 
 fn replacement(words: &[&[u8]]) -> Option<Vec<u8>> {
     let refusal = |why: String| [b"echo ", &quoted(why.as_bytes())[..], b" >&2; exit 2"].concat();
-    let [signals_jobs, is_lenient] = [SIGNALS_JOBS, LENIENT].map(|name| std::env::var_os(name).is_some());
-    let rules = Rules { signals_jobs, is_lenient };
+    let rules = Rules { signals_jobs: std::env::var_os(SIGNALS_JOBS).is_some() };
     let if_changed =
         |text: &[u8]| Some(wrapped(text, Part::Included, rules).unwrap_or_else(refusal)).filter(|new| new != text);
     let all_quoted = |words: &[&[u8]]| Vec::from_iter(words.iter().map(|word| quoted(word))).join(&b' ');

@@ -14,7 +14,6 @@ pub use own_name::opening_variable;
 pub use substitutions::{Author, READER_NAME, may_leave_note, take_note};
 
 use bytes::Bytes;
-use offshoot_graph::Edition;
 use scan::{Outline, Stop};
 use std::ops::Range;
 use substitutions::Role;
@@ -35,20 +34,11 @@ const STAGE_EXIT: &str = "; then builtin exit 0; fi; builtin exit $_sh_status; }
 struct Rules {
     /// The script may signal its jobs.
     signals_jobs: bool,
-    /// It is of a run that the second release began, and may pass only by that one's rules.
-    is_lenient: bool,
 }
 
-impl Rules {
-    /// A wrapper's test of whether its body has only lost its reader. Any program may exit with 141, or meet another broken
-    /// pipe. But the writing end of a pipe counts as readable only once it has no reader, and `read -t 0` just looks.
-    fn lost_reader(self) -> &'static str {
-        match self.is_lenient {
-            true => "[[ $_sh_status = 141 ]]",
-            false => "[[ $_sh_status = 141 && -p /dev/stdout ]] && builtin read -t 0 <&1",
-        }
-    }
-}
+/// A wrapper's test of whether its body has only lost its reader. Any program may exit with 141, or meet another broken
+/// pipe. But the writing end of a pipe counts as readable only once it has no reader, and `read -t 0` just looks.
+const LOST_READER: &str = "[[ $_sh_status = 141 && -p /dev/stdout ]] && builtin read -t 0 <&1";
 
 /// For pipelines that couldn't be wrapped. It ends the script once one has failed only by SIGPIPE, since that may have
 /// made a condition false. The trap on returns only makes the other one run. What follows sees the `$?` that
@@ -58,9 +48,8 @@ const WATCH: &str = "{ _sh_before=$?; } 2>&-; set -T; trap : RETURN; trap '{ [[ 
     >&2 || :; kill -PIPE $$; exit 141; }' DEBUG; \
     { ((!_sh_before)) || (builtin exit $_sh_before) && ((1)); } 2>&-; ";
 
-pub fn argv(edition: Edition, author: Author, script: &[u8]) -> Result<Vec<Bytes>, String> {
-    let rules = Rules { is_lenient: edition < Edition::Fourth, ..Rules::default() };
-    let text = wrapped(script, Part::Whole(author), rules)?;
+pub fn argv(author: Author, script: &[u8]) -> Result<Vec<Bytes>, String> {
+    let text = wrapped(script, Part::Whole(author), Rules::default())?;
     Ok(["bash", "-e", "-o", "pipefail", "-c"].map(Bytes::from).into_iter().chain([text.into()]).collect())
 }
 
@@ -98,22 +87,17 @@ fn wrapped(script: &[u8], part: Part, rules: Rules) -> Result<Vec<u8>, String> {
             ));
         }
     };
-    let Outline { early_stages, mut inclusions, mut substitutions, tested_sources, mut is_partial } = outline;
-    if rules.is_lenient {
-        is_partial |= inclusions.iter().any(|it| it.is_piped);
-        inclusions.retain(|it| it.is_plain && !it.is_piped);
-        substitutions.retain(|inside| !tested_sources.contains(&inside.start));
-    }
+    let Outline { early_stages, inclusions, substitutions, tested_sources, is_partial } = outline;
     // A signal to a job would hit its wrappers, and not its programs.
-    let rules = Rules { signals_jobs: !rules.is_lenient && (rules.signals_jobs || signals_jobs(script)), ..rules };
+    let rules = Rules { signals_jobs: rules.signals_jobs || signals_jobs(script) };
     let mut edits: Vec<Edit> = Vec::new();
     let mut replace = |place, order, parts: &[&str]| edits.push((place, order, parts.concat().into()));
     for stage in early_stages.iter().filter(|stage| !(stage.is_job && rules.signals_jobs)) {
         let Range { start, end } = stage.text;
         replace(start..start, 4, &[STAGE_START, if stage.is_time { "\\" } else { "" }]);
         match stage.joins_stderr {
-            true => replace(end..end + 2, 1, &[" 2>&1", STAGE_WAIT, rules.lost_reader(), STAGE_EXIT, "|"]),
-            false => replace(end..end, 1, &[STAGE_WAIT, rules.lost_reader(), STAGE_EXIT]),
+            true => replace(end..end + 2, 1, &[" 2>&1", STAGE_WAIT, LOST_READER, STAGE_EXIT, "|"]),
+            false => replace(end..end, 1, &[STAGE_WAIT, LOST_READER, STAGE_EXIT]),
         }
     }
     for &Range { start, end } in &substitutions {
@@ -124,7 +108,7 @@ fn wrapped(script: &[u8], part: Part, rules: Rules) -> Result<Vec<u8>, String> {
             _ if tested_sources.contains(&start) => Role::TestedSource,
             _ => Role::Writer,
         };
-        replace(end..end, 3, &substitutions::end(role, rules));
+        replace(end..end, 3, &substitutions::end(role));
     }
     edits.extend(inclusions.iter().flat_map(|it| inclusions::edits(&script[it.prefix.clone()], it)));
     let mut text = Vec::new();
@@ -133,7 +117,7 @@ fn wrapped(script: &[u8], part: Part, rules: Rules) -> Result<Vec<u8>, String> {
         text.extend(if may_substitute { author.prelude() } else { String::new() }.bytes());
         text.extend(STRICT_SUBSTITUTIONS.bytes());
         if !inclusions.is_empty() {
-            text.extend(if rules.is_lenient { "" } else { own_name::PRELUDE }.bytes());
+            text.extend(own_name::PRELUDE.bytes());
             text.extend(inclusions::hook(rules));
         }
     }

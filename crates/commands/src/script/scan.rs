@@ -44,8 +44,6 @@ pub struct Inclusion {
     pub end: usize,
     /// What follows that is the `<(...)` that it reads.
     pub is_piped: bool,
-    /// It is no `trap`, and starts with its bare name.
-    pub is_plain: bool,
 }
 
 pub enum Stop {
@@ -282,7 +280,6 @@ impl<'t> Scanner<'t> {
         let (prefix, is_movable) =
             (start..self.at, self.outline.count() == found_before && has(&self.text[start..self.at], "PATH") == 0);
         let name = self.keyword().replace(['\\', '\'', '"'], "");
-        let is_plain = prefix.is_empty() && matches!(self.keyword(), "eval" | "source" | ".");
         let arguments = self.text.len() - self.rest()[self.keyword().len()..].trim_ascii_start().len();
         let words_end = self.words(false)?;
         let words = &self.text[prefix.end..words_end.unwrap_or(self.at)];
@@ -311,7 +308,6 @@ impl<'t> Scanner<'t> {
                 prefix,
                 end: if is_piped { arguments } else { end },
                 is_piped,
-                is_plain,
             }),
             None => self.outline.is_partial = true,
         }

@@ -6,7 +6,7 @@
 //!
 //! The disk may be full by then. So the note is made beforehand, empty, and is made executable if it can't be written.
 
-use super::Rules;
+use super::LOST_READER;
 use std::path::Path;
 
 macro_rules! note {
@@ -40,12 +40,11 @@ pub(super) enum Role {
 /// Follows the body of a stage's wrapper. A lost reader and the script's own `kill $!` are no failures. Nor is the
 /// guard's SIGKILL for a `<(...)` that is left after the shell's exit. The `false` finds out whether `-e` holds here, which
 /// it doesn't in a condition. An exported function has no note to write.
-pub(super) fn end(role: Role, rules: Rules) -> Vec<&'static str> {
+pub(super) fn end(role: Role) -> Vec<&'static str> {
     let start = ") <&0 & { _sh_killed=; builtin trap '_sh_killed=1; builtin kill $!' TERM; ";
-    let forgiven = if rules.is_lenient { "[[ $_sh_status = 14[13] ]]" } else { rules.lost_reader() };
     let wait = [
         "builtin wait $! && builtin exit; _sh_status=$?; if [[ $_sh_killed ]] || { ",
-        forgiven,
+        LOST_READER,
         "; }; then builtin exit $_sh_status; fi; ",
     ];
     // Bash 4.4 ends a substitution at the first `)` that has no partner.
@@ -54,7 +53,7 @@ pub(super) fn end(role: Role, rules: Rules) -> Vec<&'static str> {
         builtin kill -URG $$;; esac; builtin exit $_sh_status; } 2>&-; } ";
     let naming = ["builtin printf ", READER_NAME, " 2>/dev/null >| /proc/self/comm || :; "];
     match role {
-        Role::Reader if !rules.is_lenient => [&[start][..], &naming, &wait, &[tell]].concat(),
+        Role::Reader => [&[start][..], &naming, &wait, &[tell]].concat(),
         Role::TestedSource => [&[start][..], &wait, &[RETURN]].concat(),
         _ => [&[start][..], &wait, &["((_sh_status != 137)) || builtin kill -0 $$ || builtin exit; ", tell]].concat(),
     }

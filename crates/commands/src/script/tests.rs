@@ -1,7 +1,7 @@
 use std::process::{Command, Output, Stdio};
 
 fn argv(script: &[u8]) -> Result<Vec<bytes::Bytes>, String> {
-    super::argv(offshoot_graph::Edition::LATEST, super::Author::Command, script)
+    super::argv(super::Author::Command, script)
 }
 
 fn bash(arguments: impl IntoIterator<Item = String>) -> Output {

@@ -69,12 +69,3 @@ fn a_failed_command_gives_only_its_complete_files() {
     let (outcome, record) = Bench::new().run(spec, vec![]);
     assert_eq!((outcome, listed(&record.outputs[2])), (Rejected(3), "1.ts=a".into()));
 }
-
-#[test]
-fn a_run_that_the_second_release_began_may_change_the_mode_of_a_complete_file() {
-    let script = "echo a > 1.ts; echo b > 2.ts; echo c > 3.ts
-        until [ $(stat -c %h 3.ts) = 2 ] && [ $(stat -c %h 1.ts) = 1 ]; do sleep 0.01; done; chmod 700 1.ts";
-    let outcome = |edition| Bench::new().run(CommandSpec { edition, ..emitting(&["*.ts"], sh(script)) }, vec![]).0;
-    assert_eq!(outcome(offshoot_graph::Edition::Third), Accepted(0));
-    assert_ne!(outcome(offshoot_graph::Edition::Fourth), Accepted(0));
-}

@@ -1,14 +1,24 @@
 //! `files` and `keep`.
 
 use crate::support::*;
-use offshoot_graph::{
-    CommandEvent, CommandOutcome::*, CommandOutput, CommandSpec, FileForm, FileHeader, FileKind, Piece,
-};
+use offshoot_graph::{CommandEvent, CommandOutcome::*, CommandOutput, CommandSpec, FileHeader, FileKind, Piece};
 
 fn file(path: &[u8], kind: FileKind, mode: u32, body: &[u8]) -> Vec<Piece> {
     let header = FileHeader::new(path.to_vec(), kind, mode);
     let body = if body.is_empty() { vec![] } else { data(body) };
     [vec![header.to_piece()], body, vec![Piece::FileEnd]].concat()
+}
+
+/// Only each file's path, kind, mode and body, with a link's target for its body.
+fn basics(pieces: &[Piece]) -> Vec<Piece> {
+    let plain = |piece| {
+        let Piece::FileStart(header) = &piece else { return vec![piece] };
+        let header = FileHeader::decode(header);
+        let mut pieces = file(&header.path, header.kind, header.mode, &header.layout.target);
+        pieces.pop();
+        pieces
+    };
+    joined(pieces).into_iter().flat_map(plain).collect()
 }
 
 fn joined(pieces: &[Piece]) -> Vec<Piece> {
@@ -61,10 +71,9 @@ fn kept_files_come_back_sorted_with_their_kinds_and_modes() {
     ];
     let given = kept.iter().rev().flatten().cloned().collect();
     let spec = CommandSpec { files: true, pipes: vec!["pipe".into()], ..sh("touch a.o sub/b.o") };
-    let (outcome, record) = Bench::new()
-        .run(CommandSpec { kept_form: FileForm::First, ..keeping(&["**", "!**/*.o"], spec) }, vec![given, vec![]]);
+    let (outcome, record) = Bench::new().run(keeping(&["**", "!**/*.o"], spec), vec![given, vec![]]);
     assert_eq!(outcome, Accepted(0));
-    assert!(joined(&record.outputs[CommandOutput::Files as usize]) == kept.concat());
+    assert!(basics(&record.outputs[CommandOutput::Files as usize]) == kept.concat());
 }
 
 #[test]
@@ -98,8 +107,7 @@ fn a_glob_for_what_is_in_a_folder_is_not_content_with_the_folders_name() {
     let globs = ["empty", "empty/", "link", "real/", "*/**", "**/real/**"];
     assert_eq!(bench.run(keeping(&globs, sh(script)), vec![]).0, Accepted(0));
     for glob in ["*", "ou?", "out/*"] {
-        let spec =
-            CommandSpec { kept_form: FileForm::First, ..keeping(&[glob], sh("mkdir -p out/deep; touch out/deep/a")) };
+        let spec = keeping(&[glob], sh("mkdir -p out/deep; touch out/deep/a"));
         let (outcome, record) = bench.run(spec, vec![]);
         let kept = joined(&record.outputs[CommandOutput::Files as usize]);
         assert!(
@@ -114,7 +122,7 @@ fn a_kept_link_into_the_working_folder_outlives_it() {
     let script = r#"mkdir -p d/e; ln -s "$PWD/d/f" a; ln -s "$PWD" b; ln -s "$PWD/d/f" d/e/c; ln -s /etc/hosts d/e/g"#;
     let links = [("a", "d/f"), ("b", "."), ("d/e/c", "../f"), ("d/e/g", "/etc/hosts")];
     let links = links.map(|(path, target)| file(path.as_bytes(), FileKind::Symlink, 0o777, target.as_bytes()));
-    let spec = CommandSpec { kept_form: FileForm::First, ..keeping(&["**"], sh(script)) };
+    let spec = keeping(&["**"], sh(script));
     let (_, record) = Bench::new().run(spec, vec![]);
-    assert!(joined(&record.outputs[CommandOutput::Files as usize]) == links.concat());
+    assert!(basics(&record.outputs[CommandOutput::Files as usize]) == links.concat());
 }

@@ -137,15 +137,7 @@ fn many_commands_run_at_once_and_keep_their_own_streams() {
 }
 
 #[test]
-fn a_script_of_the_second_edition_is_run_by_plain_sh() {
-    let spec =
-        CommandSpec { scripts: vec![0], edition: offshoot_graph::Edition::Second, ..exec(&["false | cat; echo $0"]) };
-    let (outcome, record) = Bench::new().run(spec, vec![]);
-    assert_eq!((outcome, record.stdout().as_str()), (Accepted(0), "sh\n"));
-}
-
-#[test]
-fn a_run_that_the_second_release_began_keeps_its_shell_and_its_empty_pipe() {
+fn a_script_is_strict_and_has_no_pipe_for_a_missing_input() {
     for script in [
         "yes | tee >(head -1 > /dev/null) | tail -1 > /dev/null",
         "cat <(sh -c 'kill $$')",
@@ -154,8 +146,7 @@ fn a_run_that_the_second_release_began_keeps_its_shell_and_its_empty_pipe() {
     ] {
         let bench =
             || Bench::with(&std::env::temp_dir(), std::time::Duration::from_secs(3), this_binary("support::guard"));
-        let outcome = |edition| bench().run(CommandSpec { edition, scripts: vec![0], ..exec(&[script]) }, vec![]).0;
-        assert_eq!(outcome(offshoot_graph::Edition::Third), Accepted(0), "{script}");
-        assert_ne!(outcome(offshoot_graph::Edition::Fourth), Accepted(0), "{script}");
+        let outcome = bench().run(CommandSpec { scripts: vec![0], ..exec(&[script]) }, vec![]).0;
+        assert_ne!(outcome, Accepted(0), "{script}");
     }
 }

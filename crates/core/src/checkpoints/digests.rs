@@ -3,7 +3,7 @@
 
 use super::{Pos, Span};
 use bytes::Bytes;
-use offshoot_graph::{FileForm, Piece};
+use offshoot_graph::Piece;
 
 /// Below this, going over the bytes again is faster than working their digest out.
 pub(crate) const SPAN_BYTES_MIN: u64 = 64 << 10;
@@ -47,10 +47,10 @@ impl Digests {
         self.take(data).unwrap_or_else(|| Span::of(data))
     }
 
-    /// As [`Pos::after_in`].
-    pub(crate) fn after(&mut self, start: Pos, form: FileForm, piece: &Piece) -> Pos {
+    /// As [`Pos::after`].
+    pub(crate) fn after(&mut self, start: Pos, piece: &Piece) -> Pos {
         let known = large(piece).and_then(|data| self.take(data));
-        known.map_or_else(|| start.after_in(form, piece), |span| span.end_from(start))
+        known.map_or_else(|| start.after(piece), |span| span.end_from(start))
     }
 }
 
@@ -69,7 +69,7 @@ mod tests {
         assert_eq!(digests.0.len(), 2);
         let start = Pos::START.after(&Piece::FileEnd);
         for piece in [&whole, &second, &first, &first] {
-            assert_eq!(digests.after(start, FileForm::First, piece), start.after(piece));
+            assert_eq!(digests.after(start, piece), start.after(piece));
         }
         assert!(digests.is_empty());
     }

@@ -1,8 +1,8 @@
 //! A place in a connection.
 
 use crc_fast::{CrcAlgorithm, Digest};
+use offshoot_graph::Piece;
 use offshoot_graph::file::digested_part;
-use offshoot_graph::{FileForm, Piece};
 use serde::{Deserialize, Serialize};
 
 /// A file's header counts as this much more than its length, so that windows also bound the number of tiny files.
@@ -159,16 +159,6 @@ impl Pos {
         Self::at(self.offset + Self::length_of(piece), digest)
     }
 
-    /// Like [`Self::after`], but in the first form with the digests that such a run has stored, which don't combine.
-    pub fn after_in(self, form: FileForm, piece: &Piece) -> Self {
-        let digest = match (form, piece) {
-            (FileForm::First, Piece::FileStart(header)) => crc(self.digest, digested_part(header)),
-            (FileForm::First, Piece::FileEnd) => crc(self.digest, &self.offset.to_le_bytes()),
-            _ => return self.after(piece),
-        };
-        Self::at(self.offset + Self::length_of(piece), digest)
-    }
-
     /// How far a piece moves the offset.
     pub fn length_of(piece: &Piece) -> u64 {
         match piece {
@@ -218,16 +208,6 @@ mod tests {
     fn file(header: &FileHeader, body: &[u8]) -> Vec<Piece> {
         let data = body.chunks(700).map(|part| Piece::Data(part.to_vec().into()));
         [header.to_piece()].into_iter().chain(data).chain([Piece::FileEnd]).collect()
-    }
-
-    #[test]
-    fn the_first_form_has_the_positions_that_such_a_run_stored() {
-        let pieces = file(&FileHeader::plain("a"), b"body");
-        let (header, end) =
-            (pieces[0].parts().1, pieces.iter().fold(Pos::START, |pos, it| pos.after_in(FileForm::First, it)));
-        let before_end = header.len() as u64 + 255 + 4;
-        let stored = !crc_fast::crc64_nvme(&[&header[..], b"body", &before_end.to_le_bytes()].concat());
-        assert_eq!((end.offset, end.digest), (before_end + 1, stored));
     }
 
     #[test]

@@ -121,11 +121,7 @@ pub(crate) fn validate_ending(shape: &Shape, end: Pos, pieces: Option<&[Piece]>)
     let is_one = pieces.len() <= 1 || matches!(shape, Shape::Stream(_));
     require(is_one && pieces.iter().all(|piece| piece.fits(shape)), "data that isn't of its connection's type")?;
     validate_files(shape, &mut Some(false), pieces, end.end)?;
-    let ends_there = |form| pieces.iter().fold(Pos::START, |pos, piece| pos.after_in(form, piece)) == end.bare();
-    require(
-        ends_there(Default::default()) || ends_there(offshoot_graph::FileForm::First),
-        "data that doesn't match its digest",
-    )
+    require(pieces.iter().fold(Pos::START, Pos::after) == end.bare(), "data that doesn't match its digest")
 }
 
 /// In a stream of files, data comes only between a file's start and its end. `in_file` is `None` while that is unknown.

@@ -356,11 +356,8 @@ impl Execution {
         run.masking.inspect(|request| _ = self.masking.remove(request));
     }
 
-    /// `None` until the root has answered. A stored run of an earlier edition may have acknowledged it as it is.
+    /// `None` until the root has answered.
     fn masked(&mut self, id: NodeId, message: String) -> Option<String> {
-        if self.nodes[id].plan.edition < offshoot_graph::Edition::Fourth {
-            return Some(message);
-        }
         if self.builtin(id).masking.is_none() {
             let request = self.outbox.new_id();
             self.builtin(id).masking = Some(request);
@@ -383,14 +380,6 @@ impl Execution {
     }
 
     fn finish_builtin(&mut self, id: NodeId) {
-        let node = &self.nodes[id];
-        if Hidden::of(&node.step().node.op) == Some(Hidden::Extent)
-            && node.plan.edition < offshoot_graph::Edition::Fourth
-        {
-            let end = self.streams.pos(node.inputs()[0]);
-            let extent = format!("{} {} {:x}", offshoot_graph::platform(), end.offset, end.digest);
-            self.streams.produce(node.outs[0], [Piece::Data(item::to_bytes(&Value::string(extent)))]);
-        }
         self.note_digested(id);
         let is_sink = self.nodes[id].is_sink();
         let treatment = self.builtin(id).treatment.as_ref().expect("it isn't in a job");

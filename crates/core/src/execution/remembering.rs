@@ -134,9 +134,9 @@ impl Execution {
         let reading = |digest: StreamDigest| Intake::Reading { digest: digest.into(), offset: 0 };
         let intake = |option| match option {
             CommandOption::Shared => {
-                self.shared_digests(id).map_or_else(|| reading(StreamDigest::dating(spec.edition)), Intake::Whole)
+                self.shared_digests(id).map_or_else(|| reading(StreamDigest::dating()), Intake::Whole)
             }
-            _ if command.is_cached() => reading(StreamDigest::dating(spec.edition)),
+            _ if command.is_cached() => reading(StreamDigest::dating()),
             _ if subject.is_some() => reading(StreamDigest::default()),
             _ => Intake::Ignored,
         };

@@ -31,7 +31,7 @@ pub(crate) type PlanId = u32;
 /// its own and no reader inside, and each input has a reader.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Plan {
-    pub edition: offshoot_graph::Edition,
+    pub release: offshoot_graph::Release,
     pub values: Vec<Expr>,
     pub wires: Vec<Wire>,
     pub inputs: u32,
@@ -59,8 +59,6 @@ pub(crate) struct Plan {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Wire {
     pub shape: Arc<Shape>,
-    /// Which digests its files have.
-    pub file_form: offshoot_graph::FileForm,
     /// Whether anything reads it.
     pub read: bool,
     pub nondeterministic: bool,
@@ -184,7 +182,7 @@ impl Step {
 impl Plan {
     pub fn compute_digest(&self, id: PlanId) -> u64 {
         let Self { values, wires, inputs, outputs, steps, groups, input_readers, output_producers, .. } = self;
-        let traits = (self.edition, self.standing, self.blanket, self.has_gates, self.is_copier, self.is_optional);
+        let traits = (self.release, self.standing, self.blanket, self.has_gates, self.is_copier, self.is_optional);
         digest_of(&(id, values, wires, inputs, outputs, steps, traits, groups, input_readers, output_producers))
     }
 

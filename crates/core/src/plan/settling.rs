@@ -21,7 +21,7 @@ pub(super) fn copier(shape: &Shape, duty: Duty) -> Graph {
 }
 
 /// Whether a step's input is only watched for a failure, as `try` does with the results of its sinks.
-pub(super) fn is_watched(node: &Node, input: usize) -> bool {
+fn is_watched(node: &Node, input: usize) -> bool {
     let first_watched = |node: &Node| if let [Expr::Const(count)] = &node.args[..] { count.as_int() } else { 0 };
     Hidden::of(&node.op) == Some(Hidden::Failures) && input as i64 >= first_watched(node)
 }

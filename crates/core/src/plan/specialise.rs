@@ -64,7 +64,7 @@ struct Planner<'a> {
     first_wrapper: usize,
     /// Those among the wrappers that stand for parts of a cached command. They are planned like the program's own.
     cache_graphs: BTreeSet<GraphId>,
-    edition: offshoot_graph::Edition,
+    release: offshoot_graph::Release,
     inventory: Inventory<'a>,
     family: Family,
     ids: BTreeMap<(GraphId, Context), PlanId>,
@@ -77,7 +77,7 @@ struct Planner<'a> {
 pub(crate) fn plan(mut program: Program, registry: &Registry, single: bool) -> Vec<Arc<Plan>> {
     super::lineage::describe_commands(&mut program.graphs);
     let inventory = Inventory::new(&program.graphs, registry, single);
-    let (first_wrapper, edition) = (program.graphs.len(), program.edition);
+    let (first_wrapper, release) = (program.graphs.len(), program.release);
     let (ids, wanted, copiers, cache_graphs) = Default::default();
     let family = Family::new(&program.graphs);
     let mut planner = Planner {
@@ -85,7 +85,7 @@ pub(crate) fn plan(mut program: Program, registry: &Registry, single: bool) -> V
         family,
         first_wrapper,
         cache_graphs,
-        edition,
+        release,
         inventory,
         ids,
         wanted,
@@ -129,13 +129,11 @@ impl Planner<'_> {
         let draft = self.draft(id, context);
         let demands = self.demands(&draft, context);
         let Graph { values, wires, inputs, outputs, nodes } = draft.graph;
-        let file_form = self.edition.file_form();
         let wire = |(shape, demand): (Shape, &Demand)| {
             let (read, direct) = (demand.readers > 0, matches!(shape, Shape::Stream(_)));
             let shape = Arc::new(shape);
             Wire {
                 shape,
-                file_form,
                 read,
                 direct,
                 nondeterministic: false,
@@ -162,7 +160,7 @@ impl Planner<'_> {
         draft.gates.iter().for_each(|&(gate, member)| steps[gate].after = Some(member as u32));
         let variables = context.args + values.len() as u32;
         let mut plan = Plan {
-            edition: self.edition,
+            release: self.release,
             values,
             wires,
             inputs,
@@ -186,22 +184,16 @@ impl Planner<'_> {
     }
 
     fn add_settling(&mut self, plan: &mut Plan, demands: &[Demand], variables: u32) {
-        // A run that began with no gates has no copies of what it has acknowledged so far, so it can't wait for them.
-        for at in (0..plan.steps.len()).filter(|_| self.edition > offshoot_graph::Edition::Second) {
+        for at in 0..plan.steps.len() {
             let step = &plan.steps[at];
             let is_provisional = plan.blanket || reads(&step.node).any(|it| plan.wires[it as usize].nondeterministic);
             let is_heeded = step.node.outputs.first().is_some_and(|&result| demands[result as usize].heeded);
             if step.is_root_sink() && is_provisional && is_heeded {
-                let is_waiting = |node: &Node| self.ok_waits_for_outputs() && demands[node.outputs[0] as usize].heeded;
+                let is_waiting = |node: &Node| demands[node.outputs[0] as usize].heeded;
                 settling::add_gate(plan, at, variables, is_waiting);
             }
         }
         settling::add_copies(plan, |shape, duty| self.copier(shape, duty));
-    }
-
-    /// In earlier editions a `try` needs only to have its sinks staged, and their stored runs have no gates for more.
-    fn ok_waits_for_outputs(&self) -> bool {
-        self.edition >= offshoot_graph::Edition::Fourth
     }
 
     fn copier(&mut self, shape: &Shape, duty: Duty) -> PlanId {
@@ -278,25 +270,25 @@ impl Planner<'_> {
         draft
     }
 
-    /// A stored run of an earlier edition has no such steps. Nor has a graph that was started on a value which could
-    /// differ: nothing is stored in it before that value is, which may be never.
+    /// A graph that was started on a value which could differ has no such steps:
+    /// nothing is stored in it before that value is, which may be never.
     fn needs_stored_values(&self, draft: &Draft, context: &Context) -> Vec<bool> {
-        match self.edition >= offshoot_graph::Edition::Fourth && !context.blanket {
-            true => endless::needs_stored_values(
-                &draft.graph,
-                &self.inventory,
-                &context.input_risks,
-                &context.nondeterministic_inputs,
-            ),
-            false => vec![false; draft.graph.nodes.len()],
+        if context.blanket {
+            return vec![false; draft.graph.nodes.len()];
         }
+        endless::needs_stored_values(
+            &draft.graph,
+            &self.inventory,
+            &context.input_risks,
+            &context.nondeterministic_inputs,
+        )
     }
 
     /// Whether it is the sink that has come between a command and whatever needed it to be stored.
     fn stores_a_command(&self, node: &Node) -> bool {
         let Op::Scope { body, place: Place::Root } = node.op else { return false };
         let is_store = |inner: &Node| Hidden::of(&inner.op) == Some(Hidden::Store);
-        self.edition >= offshoot_graph::Edition::Fourth && self.graphs[body as usize].nodes.iter().any(is_store)
+        self.graphs[body as usize].nodes.iter().any(is_store)
     }
 
     /// Works backwards from the readers.
@@ -337,10 +329,7 @@ impl Planner<'_> {
             reads(node).for_each(|wire| demands[wire as usize].feeds_once |= stored);
             let has_effects = contents.has(Contents::COMMAND) || contents.has(Contents::SINK);
             if has_effects || node.outputs.iter().any(|&wire| demands[wire as usize].heeded) {
-                let counts = |at: usize| self.ok_waits_for_outputs() || !settling::is_watched(node, at);
-                let inputs = node.inputs.iter().enumerate().filter(|&(at, _)| counts(at));
-                let heeded = node.blocks.iter().chain(inputs.map(|(_, wire)| wire));
-                heeded.for_each(|&wire| demands[wire as usize].heeded = true);
+                reads(node).for_each(|wire| demands[wire as usize].heeded = true);
             }
             let passes_on = matches!(node.op, Op::Builtin { .. })
                 && node.outputs.iter().any(|&wire| demands[wire as usize].is_dealt_out);

@@ -3,7 +3,7 @@
 use super::shelf::Reference;
 use crate::checkpoints::Pos;
 use crate::wire::ChunkName;
-use offshoot_graph::{FileForm, Piece};
+use offshoot_graph::Piece;
 use std::collections::VecDeque;
 
 /// What holding one piece costs beyond its bytes.
@@ -34,6 +34,10 @@ pub(crate) struct Cell {
 }
 
 impl Cell {
+    pub fn starts_file(&self) -> bool {
+        matches!(self.part, Part::Here(Piece::FileStart(_)))
+    }
+
     pub(super) fn piece(&self) -> Option<&Piece> {
         let Part::Here(piece) = &self.part else { return None };
         Some(piece)
@@ -97,12 +101,12 @@ pub(crate) struct Page {
 
 impl Page {
     /// Its cells, given the pieces that were written.
-    pub fn cells_of(&self, form: FileForm, pieces: Vec<Piece>) -> VecDeque<Cell> {
+    pub fn cells_of(&self, pieces: Vec<Piece>) -> VecDeque<Cell> {
         let (mut pieces, mut far, mut start) = (pieces.into_iter(), self.far.iter().peekable(), self.start);
         let next = || {
             let (end, part) = match far.next_if(|cell| cell.start == start) {
                 Some(cell) => (cell.end, cell.clone().passed().part),
-                None => pieces.next().map(|piece| (start.after_in(form, &piece), Part::Here(piece)))?,
+                None => pieces.next().map(|piece| (start.after(&piece), Part::Here(piece)))?,
             };
             Some(Cell { start: std::mem::replace(&mut start, end), end, part })
         };
@@ -188,8 +192,8 @@ impl Buffer {
     }
 
     /// Adds a piece that starts at `start`, and gives the position after it.
-    pub fn push(&mut self, start: Pos, form: FileForm, piece: Piece) -> Pos {
-        let end = start.after_in(form, &piece);
+    pub fn push(&mut self, start: Pos, piece: Piece) -> Pos {
+        let end = start.after(&piece);
         self.push_cell(Cell { start, end, part: Part::Here(piece) });
         end
     }

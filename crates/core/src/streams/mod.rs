@@ -39,7 +39,7 @@ use crate::checkpoints::{Digests, End, Ending, Marks, Pos, SPAN_BYTES_MIN, Span,
 use crate::outbox::Outbox;
 use crate::plan::Wire;
 use crate::{Action, Limits, Peer, Settings, Time};
-use offshoot_graph::{FileForm, Piece, Shape};
+use offshoot_graph::{Piece, Shape};
 use receiving::Inbound;
 use shelf::Shelf;
 use slotmap::SlotMap;
@@ -232,10 +232,6 @@ impl Streams {
         &self.streams[id].shape
     }
 
-    pub fn file_form(&self, id: StreamId) -> FileForm {
-        self.streams[id].file_form
-    }
-
     pub fn is_block(&self, id: StreamId) -> bool {
         self.streams[id].is_block()
     }
@@ -341,7 +337,7 @@ impl Streams {
         assert!(!stream.head.ended(), "data follows the end of a connection");
         let before = stream.head.offset;
         for piece in pieces {
-            let end = self.digests.after(stream.head, stream.file_form, &piece);
+            let end = self.digests.after(stream.head, &piece);
             let start = std::mem::replace(&mut stream.head, end).bare();
             stream.buffer.push_cell(buffer::Cell { start, end, part: Part::Here(piece) });
         }
@@ -358,7 +354,7 @@ impl Streams {
             stream.head = match &part {
                 Part::Far(reference) => reference.span.end_from(start),
                 Part::Here(Piece::Data(_)) if is_long => Span::between(from, to).end_from(start),
-                Part::Here(piece) => start.after_in(stream.file_form, piece),
+                Part::Here(piece) => start.after(piece),
             };
             stream.buffer.push_cell(buffer::Cell { start, end: stream.head, part });
             from = to;
@@ -412,11 +408,7 @@ impl Streams {
         }
         self.restart_at(id, Pos::START);
         let stream = &mut self.streams[id];
-        ending
-            .pieces
-            .into_iter()
-            .flatten()
-            .fold(Pos::START, |pos, piece| stream.buffer.push(pos, stream.file_form, piece));
+        ending.pieces.into_iter().flatten().fold(Pos::START, |pos, piece| stream.buffer.push(pos, piece));
         (stream.head, stream.marks) = (ending.pos, ending.marks.up_to(ending.pos));
         self.account(id);
     }

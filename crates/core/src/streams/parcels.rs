@@ -10,7 +10,7 @@ use super::{Event, StreamId, Streams};
 use crate::checkpoints::{End, Pos, Span, validate_files};
 use crate::wire::{ChunkName, pack_pieces, unpack_pieces};
 use bytes::Bytes;
-use offshoot_graph::{FileForm, Piece, Shape, Type};
+use offshoot_graph::{Piece, Shape, Type};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -53,16 +53,11 @@ impl Streams {
         self.opened_parcel.as_ref().map(|opened| opened.cells.clone())
     }
 
-    /// Whether a parcel could begin with this cell. The first form of digests can't be followed without the bytes.
-    pub(super) fn may_begin_parcel(&self, id: StreamId, cell: &Cell) -> bool {
-        matches!(cell.part, Part::Here(Piece::FileStart(_))) && self.streams[id].file_form != FileForm::First
-    }
-
     /// The small files that come next and are whole, and where they end.
     fn next_small_files(&self, id: StreamId, from: Pos, stop: u64) -> Option<(Vec<Piece>, Pos)> {
         let (stream, least) = (&self.streams[id], self.limits.lend_bytes_min);
         let Found::Cells(cells, first) = stream.buffer.find(from.offset) else { return None };
-        if cells[first].start != from || !self.may_begin_parcel(id, &cells[first]) {
+        if cells[first].start != from || !cells[first].starts_file() {
             return None;
         }
         let bytes_max = self.limits.chunk_bytes_max.min(least * PARCEL_LEAST_LOANS_MAX);

@@ -248,7 +248,7 @@ impl Streams {
         }
         let Found::Cells(cells, at) = stream.buffer.find(offset) else { return false };
         let is_lendable = matches!(cells[at].part, Part::Here(Piece::Data(_)))
-            || (self.may_begin_parcel(reader.stream, &cells[at]) && self.may_lend(reader.stream));
+            || (cells[at].starts_file() && self.may_lend(reader.stream));
         cells[at].start.offset == offset
             && (matches!(cells[at].part, Part::Far(_)) || (is_lendable && reading == Reading::Lending))
     }
@@ -358,7 +358,7 @@ impl Streams {
             let is_for_next_turn = if cell.part.is_parcel() {
                 !is_passed(cell, at)
             } else {
-                may_pack && !parts.is_empty() && self.may_begin_parcel(id, cell) && self.has_parcel_at(id, at, stop)
+                may_pack && !parts.is_empty() && cell.starts_file() && self.has_parcel_at(id, at, stop)
             };
             if is_for_next_turn {
                 break;

@@ -370,7 +370,7 @@ impl Streams {
         let stream = &mut self.streams[id];
         let page = &mut stream.buffer.pages[at];
         page.loading = false;
-        let cells = page.cells_of(stream.file_form, pieces.unwrap_or_default());
+        let cells = page.cells_of(pieces.unwrap_or_default());
         let end = cells.back().map_or(page.start, |last| last.end);
         if end == page.end || end.offset > page.end.offset {
             stream.loaded.push(page.start.offset);

@@ -9,7 +9,7 @@ use super::{ReaderId, StreamId};
 use crate::Time;
 use crate::checkpoints::{End, Marks, Pos};
 use crate::plan::{Contents, Wire};
-use offshoot_graph::{FileForm, Shape, Type};
+use offshoot_graph::{Shape, Type};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -40,7 +40,6 @@ pub(super) enum Deposit {
 #[derive(Debug)]
 pub(super) struct Stream {
     pub shape: Arc<Shape>,
-    pub file_form: FileForm,
     pub inbound: Option<Box<Inbound>>,
     pub readers: Vec<ReaderId>,
     /// After all that has been produced.
@@ -211,7 +210,6 @@ impl Stream {
     pub fn new(wire: &Wire, window: u64) -> Self {
         let mut stream = Self {
             shape: wire.shape.clone(),
-            file_form: wire.file_form,
             inbound: None,
             readers: Vec::new(),
             head: Pos::START,

@@ -10,7 +10,7 @@ pub use events::{CommandEvent, CommandOutcome, CommandOutput};
 pub use kinds::{OptionKind, Service, ServiceProgram};
 pub use options::{CommandOption, CommandSpec, OptionRow, SharedTree};
 
-use crate::{Edition, EvalError, Expr, FileForm, Value};
+use crate::{EvalError, Expr, FileForm, Value};
 use kinds::held::FromValue;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -35,7 +35,6 @@ pub struct Command {
     pub has_times_packed: bool,
     /// Of the files that it keeps.
     pub kept_form: FileForm,
-    pub edition: Edition,
     /// Never written by the compiler: it only asks the cache about the command that the rest describes.
     pub errand: Option<CacheErrand>,
     /// Nor is this: see [`crate::Program::reuse`].
@@ -109,7 +108,6 @@ impl Command {
             later_steps,
             scripts: self.scripts.clone(),
             kept_form: self.kept_form,
-            edition: self.edition,
             errand: self.errand.clone().map(Box::new),
             ..CommandSpec::default()
         };
@@ -166,7 +164,6 @@ mod tests {
             is_searched: false,
             has_times_packed: false,
             kept_form: FileForm::default(),
-            edition: Edition::LATEST,
             errand: None,
             is_reused: false,
             number: 0,

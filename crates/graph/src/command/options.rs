@@ -71,8 +71,6 @@ macro_rules! options {
             pub reports_exit: bool,
             /// Of the files that it keeps.
             pub kept_form: crate::FileForm,
-            /// That of its run.
-            pub edition: crate::Edition,
             /// Where its `shared` files are.
             pub shared_tree: Option<SharedTree>,
             /// Its name and what it asks of its engine, if it has `cache_folders` or `same_path`.
@@ -101,7 +99,7 @@ macro_rules! options {
             /// All that decides its result apart from its inputs and its machine. `env` may hold secrets' values.
             pub fn keyed(&self) -> Self {
                 let mut key = Self { argv: self.argv.clone(), later_steps: self.later_steps.clone(), ..Self::default() };
-                (key.scripts, key.kept_form, key.edition) = (self.scripts.clone(), self.kept_form, self.edition);
+                (key.scripts, key.kept_form) = (self.scripts.clone(), self.kept_form);
                 $(if $keyed {
                     key.$field.clone_from(&self.$field);
                 })*

@@ -7,7 +7,7 @@
 //! | Notes, unless they are empty | [`NOTES`], and [`FileNotes`] in postcard |
 //! | [`FileNotes::first_time`], if it has one | 8 bytes |
 //!
-//! A header of [`super::FileForm::First`] is the basics alone. The notes come last, so a digest covers a prefix.
+//! The notes come last, so a digest covers a prefix.
 
 use super::{FileHeader, FileKind, FileLayout, FileNotes, FileTime, MODE_BITS};
 use crate::{Piece, Value, View, item};
@@ -138,7 +138,7 @@ mod tests {
     }
 
     #[test]
-    fn a_header_of_the_first_form_is_still_read_and_written() {
+    fn a_plain_header_is_the_basics_alone() {
         let stored = b"\xF7\x04\0\0\0\0\0\0\0\xF1\x04file\xF3\xA4\x01\0\0\0\0\0\0\x03a/b";
         assert_eq!(FileHeader::decode(&Bytes::from_static(stored)), FileHeader::plain("a/b"));
         assert_eq!(bytes_of(&FileHeader::plain("a/b")), stored[..]);

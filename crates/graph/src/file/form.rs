@@ -4,14 +4,11 @@ use crate::Value;
 use serde::{Deserialize, Serialize};
 
 /// What a step that makes files must put in them. The compiler works it out from the steps that read them, and each
-/// of the last three serves the readers of those before it.
+/// serves the readers of those before it. Keys in the journal depend on their numbers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum FileForm {
-    /// That of a run which began before headers had more than a path, a kind and a mode. What it has acknowledged can
-    /// be checked and continued only by the same bytes, with the same digests.
-    First,
     /// They are only laid out or packed, all together, so a hard link needs no body.
-    Tree,
+    Tree = 1,
     /// A hard link may be parted from the file that it names, so it has a body of its own.
     #[default]
     Separable,
@@ -26,7 +23,7 @@ impl FileForm {
     }
 
     pub fn of_arguments(arguments: &[Value]) -> Self {
-        let forms = [Self::First, Self::Tree, Self::Separable, Self::Readable];
+        let forms = [Self::Tree, Self::Separable, Self::Readable];
         let last = arguments.last().filter(|last| matches!(last, Value::Record(_)));
         last.and_then(|last| forms.into_iter().find(|form| form.to_argument() == *last)).unwrap_or_default()
     }

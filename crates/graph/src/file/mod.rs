@@ -53,7 +53,7 @@ pub struct FileHeader {
 /// The rest of what a file is. Digests cover it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileLayout {
-    /// A symbolic link's text. In [`FileForm::First`] it is the link's body instead.
+    /// A symbolic link's text.
     pub target: Bytes,
     /// The path of the earlier file that this is a hard link to.
     pub same_as: Option<Bytes>,
@@ -103,7 +103,7 @@ pub struct EachItem {
 }
 
 impl FileNotes {
-    /// The origin of all that `untar` gives in a run before [`crate::Edition::Fourth`].
+    /// An origin that stands for all archives.
     pub const ANY_ARCHIVE: u64 = 1;
     /// The first bits of the origin that one call of `untar` has to itself.
     const ARCHIVE_MARK: u64 = 0x746172;
@@ -168,15 +168,9 @@ impl FileHeader {
         (self.kind == FileKind::Symlink || self.layout.same_as.is_some()) && !self.layout.has_content
     }
 
-    /// Whether it is a link of [`FileForm::First`], whose body is its target.
+    /// Whether it is a link whose body is its target, as the first release stored them.
     pub fn has_target_as_body(&self) -> bool {
         self.kind == FileKind::Symlink && self.layout.target.is_empty()
-    }
-
-    /// Leaves only what [`FileForm::First`] has, and gives a link's target, which is its body there.
-    pub fn to_first_form(&mut self) -> Bytes {
-        (self.mode, self.notes) = (self.mode & 0o777, FileNotes::default());
-        std::mem::take(&mut self.layout).target
     }
 
     pub fn shown_path(&self) -> String {

@@ -188,7 +188,7 @@ impl Checker<'_> {
             if is_gate {
                 self.note_gate(&operand, item.span);
             }
-            let operand = if self.edition >= crate::Edition::Fourth { self.compute_unread(operand) } else { operand };
+            let operand = self.compute_unread(operand);
             let (values, _) = operand.clone().split();
             if values.is_empty() {
                 let help = "wait for a command's `.status`, a sink's result, or a stream's `| count()`";

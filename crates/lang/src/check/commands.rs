@@ -6,7 +6,6 @@ use super::drafts::node;
 use super::operand::Operand;
 use super::types::Ty;
 use super::{Checker, all};
-use crate::Edition;
 use crate::diagnostics::Diagnostic;
 use crate::syntax::ast::{self, ExprKind};
 use offshoot_graph::{Command, CommandOption, Expr, Node, OnFailure, Op, Value};
@@ -43,7 +42,6 @@ impl Checker<'_> {
             is_searched: false,
             has_times_packed: false,
             kept_form: Default::default(),
-            edition: self.edition,
             errand: None,
             is_reused: false,
             number: 0,
@@ -104,8 +102,7 @@ impl Checker<'_> {
             let help = "values go through `env`, so that they can never be run: `sh('''echo \"$NAME\"''', env: { NAME: name })`";
             return self.fail(Diagnostic::at(script.span, "`sh` takes only literal text").help(help));
         };
-        let text = if self.edition == Edition::Second { text.to_vec() } else { without_indentation(text) };
-        Some(Expr::List(vec![Expr::Const(Value::string(text))]))
+        Some(Expr::List(vec![Expr::Const(Value::string(without_indentation(text)))]))
     }
 
     fn argv(&mut self, argv: Given) -> Option<Expr> {

@@ -39,8 +39,7 @@ impl Checker<'_> {
         match ty {
             Ty::Stream(item) => self.new_stream((**item).clone()),
             Ty::File => {
-                let whole = if self.edition < crate::Edition::Third { Ty::Byte } else { Ty::File };
-                Operand::File([self.new_parameter(&Ty::file_header(), lengths), self.new_stream(whole)].into())
+                Operand::File([self.new_parameter(&Ty::file_header(), lengths), self.new_stream(Ty::File)].into())
             }
             _ if ty.holds_files() => Parcel::whole(ty, Expr::Var(self.builder.symbol(None)), self.new_stream(Ty::File)),
             Ty::Bundle(parts) => Operand::Bundle(
@@ -128,9 +127,7 @@ impl Checker<'_> {
     /// Has the values that could fail computed although nothing reads them, as those of a `let` are.
     pub fn compute_unread(&mut self, operand: Operand) -> Operand {
         operand.map_leaves(&mut |leaf| match &leaf {
-            Operand::Value(_, expr) if expr.can_fail() && self.edition >= crate::Edition::Third => {
-                self.define(leaf, "value")
-            }
+            Operand::Value(_, expr) if expr.can_fail() => self.define(leaf, "value"),
             _ => leaf,
         })
     }
@@ -158,9 +155,6 @@ impl Checker<'_> {
     /// Has `result` also work out each definition of a pure draft that could fail, as a graph would. A lambda does
     /// that only for its statements.
     pub fn with_checks(&self, draft: &Draft, result: Expr) -> Expr {
-        if self.edition < crate::Edition::Fourth {
-            return result;
-        }
         let blocks = draft.nodes.iter().map(|node| (node.outputs[0], &node.args[0]));
         let definitions: BTreeMap<_, _> =
             draft.values.iter().map(|(symbol, value)| (*symbol, value)).chain(blocks).collect();

@@ -6,7 +6,6 @@ use super::operand::Operand;
 use super::treatments::Instance;
 use super::types::Ty;
 use super::{Checker, Context, all};
-use crate::Edition;
 use crate::diagnostics::Diagnostic;
 use crate::emit::{Owner, is_sink, walk};
 use crate::syntax::ast;
@@ -63,7 +62,7 @@ impl Checker<'_> {
 
     /// The context for a body whose failures are caught.
     pub fn catching(&self) -> Context {
-        Context { caught: self.edition >= Edition::Third, ..self.context }
+        Context { caught: true, ..self.context }
     }
 
     fn recover(&mut self, leaf: Operand) -> Operand {
@@ -87,7 +86,6 @@ impl Checker<'_> {
         let [message, after] = self.assign_fixed(call, piped.input, ["message", "after"], 1, 0)?;
         let (message, after) =
             (self.setting(message, &Ty::String), after.map_or(Some(Vec::new()), |it| self.after(it, false)));
-        self.fail_calls += 1;
         let op = Hidden::Fail.op();
         let fail = Node { blocks: after?, ..node("fail", op, vec![message??], Vec::new()) };
         let like = self.new_parameter(&Ty::Never, &mut std::iter::empty());

@@ -31,7 +31,6 @@ mod treatments;
 mod types;
 mod visibility;
 
-use crate::Edition;
 use crate::diagnostics::{Diagnostic, Diagnostics, Span};
 use crate::emit::{Builder, Draft, finish};
 use crate::limits::{TYPE_NESTING_MAX, TYPE_PARTS_MAX, WORK_MAX};
@@ -63,7 +62,6 @@ struct Context {
 }
 
 struct Checker<'a> {
-    edition: Edition,
     registry: &'a Registry,
     diagnostics: &'a mut Diagnostics,
     declarations: Declarations<'a>,
@@ -75,8 +73,6 @@ struct Checker<'a> {
     /// The type parameters in scope.
     generics: Vec<(std::rc::Rc<str>, Ty)>,
     context: Context,
-    /// How many calls of `fail` have been checked.
-    fail_calls: usize,
     /// The blocks that have been named where failures are caught, in order.
     named_blocks: Vec<crate::emit::Symbol>,
     /// The body and the place of each `each` with `stop_early`.
@@ -99,15 +95,8 @@ struct Checker<'a> {
 }
 
 /// The last of `files` holds `main`. The result means nothing if there are diagnostics.
-pub fn check(
-    edition: Edition,
-    files: &[ast::File],
-    path: &str,
-    registry: &Registry,
-    diagnostics: &mut Diagnostics,
-) -> Option<Program> {
+pub fn check(files: &[ast::File], path: &str, registry: &Registry, diagnostics: &mut Diagnostics) -> Option<Program> {
     let mut checker = Checker {
-        edition,
         registry,
         diagnostics,
         declarations: Declarations::default(),
@@ -118,7 +107,6 @@ pub fn check(
         names: Names::default(),
         generics: Vec::new(),
         context: Context::default(),
-        fail_calls: 0,
         named_blocks: Vec::new(),
         searches: Vec::new(),
         tries: Default::default(),
@@ -145,8 +133,14 @@ pub fn check(
         return None;
     }
     let entries = [Some((main, parameters.len())), finally.map(|finally| (finally, parameters.len() + 1))];
-    match finish(edition, &checker.builder.graphs, &Vec::from_iter(entries.into_iter().flatten()), registry) {
-        Ok(graphs) => Some(Program { graphs, finally: finally.map(|_| 1), main: 0, parameters, edition }),
+    match finish(&checker.builder.graphs, &Vec::from_iter(entries.into_iter().flatten()), registry) {
+        Ok(graphs) => Some(Program {
+            graphs,
+            finally: finally.map(|_| 1),
+            main: 0,
+            parameters,
+            release: offshoot_graph::Release::CURRENT,
+        }),
         Err(why) => checker.fail(Diagnostic::unplaced(format!("the compiler has made a mistake: {why}"))),
     }
 }

@@ -5,7 +5,6 @@ use super::control::Branch;
 use super::operand::{Operand, convert};
 use super::types::Ty;
 use super::{Checker, Context};
-use crate::Edition;
 use crate::diagnostics::Diagnostic;
 use crate::emit::Draft;
 use crate::syntax::ast::{self, Operator};
@@ -22,7 +21,7 @@ impl Checker<'_> {
     }
 
     pub fn binary(&mut self, operator: Operator, left: &ast::Expr, right: &ast::Expr) -> Option<Operand> {
-        let (a, fail_calls) = (self.expr_value(left), self.fail_calls);
+        let a = self.expr_value(left);
         let is_lazy = matches!(operator, Operator::OrElse | Operator::Plain(BinaryOp::And | BinaryOp::Or));
         let context = Context { conditional: self.context.conditional || is_lazy, ..self.context };
         let (mut draft, b) = self.drafting(|checker| checker.within(context, |checker| checker.expr_value(right)));
@@ -32,10 +31,7 @@ impl Checker<'_> {
         // So does a `let` that could fail.
         let mut lets =
             draft.values.iter().map(|(_, value)| value).chain(draft.nodes.iter().flat_map(|node| &node.args));
-        let is_apart = match draft.is_pure() {
-            true => is_lazy && lets.any(Expr::can_fail),
-            false => is_lazy && (self.edition >= Edition::Third || self.fail_calls > fail_calls),
-        };
+        let is_apart = is_lazy && (!draft.is_pure() || lets.any(Expr::can_fail));
         let grounds = match operator {
             Operator::Plain(BinaryOp::Or) => grounds_of_value(&b.0, &b.1),
             Operator::Plain(BinaryOp::And) => [grounds_of_value(&a.0, &a.1), grounds_of_value(&b.0, &b.1)].concat(),

@@ -68,7 +68,7 @@ impl Catcher {
             _ if owner == Some(Owner::Try) => return self.add_inner_try(node),
             _ if is_sink(&node.op, survey.registry) => return self.add_sink(node, survey),
             _ if reports || survey.is_heard(&node.op) => return self.add_failing(node),
-            Fails::IfMissing(lookout) => self.look_first(&mut node, lookout, survey),
+            Fails::IfMissing(lookout) => self.look_first(&mut node, lookout),
             Fails::OnArguments => self.start_first(&mut node),
             _ => {}
         }
@@ -103,13 +103,12 @@ impl Catcher {
     }
 
     /// Makes a source wait for `lookout`, and fail if that does.
-    fn look_first(&mut self, source: &mut Node, lookout: Hidden, survey: &Survey) {
+    fn look_first(&mut self, source: &mut Node, lookout: Hidden) {
         let failures = self.failures_wire();
         let [ready, found] = [(); 2].map(|()| self.wire(Shape::Block(Type::Bool)));
         let (blocks, args) = (source.blocks.clone(), source.args.clone());
-        let label = if survey.catches_all { String::new() } else { source.label.clone() };
         self.graph.nodes.extend([
-            Node { label, blocks, args, ..step(lookout.op(), Vec::new(), vec![failures]) },
+            Node { blocks, args, ..step(lookout.op(), Vec::new(), vec![failures]) },
             Node { args: vec![Expr::Const(Value::Bool(true))], ..step(Op::Value, Vec::new(), vec![ready]) },
             step(Hidden::Unless.op(), vec![ready, failures], vec![found]),
         ]);
@@ -128,7 +127,7 @@ impl Catcher {
     /// Files appear one by one, so those before a failure are all saved, or timing would decide which are.
     fn add_sink(&mut self, mut node: Node, survey: &Survey) {
         let (files, result) = (node.inputs[0], node.outputs[0]);
-        if !survey.catches_all || self.graph.wires[files as usize] != FILES {
+        if self.graph.wires[files as usize] != FILES {
             self.awaited.push(result);
             return self.graph.nodes.push(node);
         }
@@ -176,7 +175,7 @@ impl Catcher {
     }
 
     pub fn finish(mut self, reports: bool, survey: &Survey) -> Graph {
-        if survey.owner(self.original) == Owner::Try && survey.catches_all {
+        if survey.owner(self.original) == Owner::Try {
             // A `try` that takes in a failure from outside is skipped, so `ok` can't be true.
             let blocks =
                 (0..self.graph.inputs).filter(|&wire| matches!(self.graph.wires[wire as usize], Shape::Block(_)));
@@ -189,7 +188,7 @@ impl Catcher {
         }
         if reports {
             let is_alone = self.failures.len() + self.awaited.len() == 1;
-            if survey.is_thorough && !is_alone {
+            if !is_alone {
                 self.awaited = std::mem::take(&mut self.awaited).into_iter().map(|wire| self.ending_of(wire)).collect();
             }
             let output = self.wire(Shape::Stream(Failure::ty()));

@@ -6,15 +6,13 @@
 use super::local_paths::LocalPaths;
 use super::walk;
 use offshoot_graph::{
-    Command, CommandOption, Edition, Expr, FileForm, Graph, GraphId, Node, Op, Program, Shape, Type, Value, WireId,
+    Command, CommandOption, Expr, FileForm, Graph, GraphId, Node, Op, Program, Shape, Type, Value, WireId,
 };
 use offshoot_treatment::Hidden;
 use std::collections::BTreeSet;
 
 /// They make files from a tree, and take its form as a last argument.
 const MAKERS: [&str; 2] = ["read_files", "untar"];
-/// In a run of the first form, these too must give what they gave then.
-const CHANGED: [&str; 3] = ["gzip", "write_files", "_missing_read_files"];
 /// They read files all together, or pass them on so. Any other step is taken to part them.
 const KEEP_TOGETHER: [&str; 3] = ["tar", "concat", "under"];
 const FORWARDERS: [Hidden; 9] = [
@@ -62,11 +60,7 @@ impl Need {
 type Needs = Vec<Vec<Need>>;
 
 /// `entries` are the graphs that a run starts, each with its number of arguments.
-pub fn choose(graphs: &mut [Graph], entries: &[(GraphId, usize)], edition: Edition) {
-    if edition.file_form() == FileForm::First {
-        let nodes = graphs.iter_mut().flat_map(|graph| &mut graph.nodes);
-        return nodes.for_each(|node| tell(node, FileForm::First, &[&MAKERS[..], &CHANGED].concat()));
-    }
+pub fn choose(graphs: &mut [Graph], entries: &[(GraphId, usize)]) {
     let (needs, mut noted) = (settle(graphs, entries, &[]), BTreeSet::new());
     for (graph, needs) in graphs.iter_mut().zip(needs) {
         for Node { op, outputs, .. } in &mut graph.nodes {
@@ -74,11 +68,9 @@ pub fn choose(graphs: &mut [Graph], entries: &[(GraphId, usize)], edition: Editi
                 match op {
                     Op::Each { body, .. } if need.is_laid_out => _ = noted.insert((*body, output)),
                     // Its readers must start again with it, or get a mixture.
-                    Op::Command(command)
-                        if need.is_laid_out || edition >= Edition::Fourth && shows_times(command, need.times) =>
-                    {
+                    Op::Command(command) if need.is_laid_out || shows_times(command, need.times) => {
                         command.options.remove(&CommandOption::Repeatable);
-                        command.has_times_packed |= edition >= Edition::Fourth && need.times == Times::Packed;
+                        command.has_times_packed |= need.times == Times::Packed;
                     }
                     _ => {}
                 }
@@ -114,13 +106,11 @@ fn may_keep_several(command: &Command) -> bool {
 /// which has no hard links. It also lets bodies travel as [`super::locators`]. The same
 /// arguments must be given whenever the run is resumed.
 pub fn fit_to_arguments(program: &mut Program, arguments: &[Value]) {
-    if program.edition.file_form() != FileForm::First {
-        let entries =
-            [(program.main, arguments.len())].into_iter().chain(program.finally.map(|id| (id, arguments.len() + 1)));
-        let entries: Vec<_> = entries.collect();
-        settle(&mut program.graphs, &entries, arguments);
-        super::locators::introduce(program, &known_arguments(&entries, arguments));
-    }
+    let entries =
+        [(program.main, arguments.len())].into_iter().chain(program.finally.map(|id| (id, arguments.len() + 1)));
+    let entries: Vec<_> = entries.collect();
+    settle(&mut program.graphs, &entries, arguments);
+    super::locators::introduce(program, &known_arguments(&entries, arguments));
 }
 
 fn known_arguments(entries: &[(GraphId, usize)], arguments: &[Value]) -> Vec<(GraphId, Vec<Option<Value>>)> {
@@ -135,14 +125,14 @@ fn settle(graphs: &mut [Graph], entries: &[(GraphId, usize)], arguments: &[Value
     for (graph, needs) in graphs.iter_mut().zip(&needs) {
         for node in &mut graph.nodes {
             let form = node.outputs.iter().map(|&wire| needs[wire as usize].form).max();
-            tell(node, form.unwrap_or(FileForm::Tree), &MAKERS);
+            tell(node, form.unwrap_or(FileForm::Tree));
         }
     }
     needs
 }
 
-fn tell(node: &mut Node, form: FileForm, builtins: &[&str]) {
-    if is_one_of(node, builtins) {
+fn tell(node: &mut Node, form: FileForm) {
+    if is_one_of(node, &MAKERS) {
         // None of them takes a record of its own.
         node.args.pop_if(|last| matches!(last, Expr::Const(Value::Record(_))));
         node.args.push(Expr::Const(form.to_argument()));

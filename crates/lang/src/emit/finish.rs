@@ -2,7 +2,6 @@
 
 use super::verify::{Rules, verify};
 use super::{Owner, file_forms, file_sizes, guards, numbered, plain_bodies, walk};
-use crate::Edition;
 use offshoot_graph::{Graph, GraphId, Node, Op};
 use offshoot_treatment::{Hidden, Registry};
 use std::collections::{HashMap, HashSet};
@@ -10,34 +9,23 @@ use std::collections::{HashMap, HashSet};
 type Graphs = [(Graph, Owner)];
 
 /// The graphs that `entries` can reach, with those first. Each entry comes with its number of arguments.
-pub fn finish(
-    edition: Edition,
-    graphs: &Graphs,
-    entries: &[(GraphId, usize)],
-    registry: &Registry,
-) -> Result<Vec<Graph>, String> {
+pub fn finish(graphs: &Graphs, entries: &[(GraphId, usize)], registry: &Registry) -> Result<Vec<Graph>, String> {
     let check = |graphs: &Graphs, entries: &[_], guarded, pass: &str| {
         let rules = Rules { guarded };
         verify(graphs, entries, rules).map_err(|rule| format!("after {pass}, it no longer holds that {rule}"))
     };
     check(graphs, entries, false, "checking types")?;
-    let (mut graphs, firsts) =
-        guards::apply(edition, graphs, &Vec::from_iter(entries.iter().map(|(id, _)| *id)), registry);
+    let mut graphs = guards::apply(graphs, &Vec::from_iter(entries.iter().map(|(id, _)| *id)), registry);
     let entries: Vec<_> = (0..).zip(entries.iter().map(|(_, args)| *args)).collect();
     check(&graphs, &entries, true, "guarding against failures")?;
     plain_bodies::simplify(&mut graphs);
     (0..graphs.len()).for_each(|id| drop_unread_outputs(&mut graphs, id));
     check(&graphs, &entries, true, "dropping unread results")?;
-    match edition {
-        Edition::Second => number_as_if_shared(&mut graphs, &firsts),
-        _ => number_all_labels(&mut graphs),
-    }
+    number_all_labels(&mut graphs);
     graphs.iter_mut().for_each(|(graph, _)| label_trials(graph));
     let (mut graphs, owners): (Vec<_>, Vec<_>) = graphs.into_iter().unzip();
-    if edition > Edition::Second {
-        file_sizes::provide(&mut graphs, registry);
-    }
-    file_forms::choose(&mut graphs, &entries, edition);
+    file_sizes::provide(&mut graphs, registry);
+    file_forms::choose(&mut graphs, &entries);
     let graphs: Vec<_> = graphs.into_iter().zip(owners).collect();
     check(&graphs, &entries, true, "choosing the forms of files")?;
     Ok(graphs.into_iter().map(|(graph, _)| graph).collect())
@@ -73,22 +61,6 @@ fn number_all_labels(graphs: &mut Graphs) {
         if !labelled[id] {
             number_labels(graphs, id, &mut labelled);
         }
-    }
-}
-
-/// The first release made one graph of all copies that are alike, and numbered its labels once for each user. A journal
-/// holds a digest of those labels.
-fn number_as_if_shared(graphs: &mut Graphs, firsts: &[GraphId]) {
-    let mut shared = graphs.to_vec();
-    for ((id, (graph, _)), &first) in (0..).zip(&mut shared).zip(firsts) {
-        graph.nodes.retain(|_| id == first);
-        let bodies = graph.nodes.iter_mut().flat_map(|node| walk::bodies_mut(&mut node.op));
-        bodies.for_each(|body| *body = firsts[*body as usize]);
-    }
-    number_all_labels(&mut shared);
-    for ((graph, _), &first) in graphs.iter_mut().zip(firsts) {
-        let numbered = &shared[first as usize].0.nodes;
-        graph.nodes.iter_mut().zip(numbered).for_each(|(node, like)| node.label.clone_from(&like.label));
     }
 }
 

@@ -6,7 +6,6 @@
 use super::catching::Catcher;
 use super::survey::Survey;
 use super::{Owner, walk};
-use crate::Edition;
 use offshoot_graph::{CommandOption, Graph, GraphId, OnFailure, Op};
 use offshoot_treatment::{Registry, Role};
 use std::collections::BTreeMap;
@@ -15,30 +14,22 @@ use std::collections::BTreeMap;
 type Variant = (GraphId, OnFailure, bool, bool);
 
 struct Copier<'a> {
-    edition: Edition,
     survey: Survey<'a>,
     /// Only a treatment's copies are shared. Later passes fit any other to its one node.
     shared: BTreeMap<Variant, GraphId>,
     order: Vec<Variant>,
 }
 
-/// Numbers the copies in the order found, so that a graph with one user comes after it. Also gives, for each copy,
-/// the first that is like it.
-pub fn apply(
-    edition: Edition,
-    originals: &[(Graph, Owner)],
-    entries: &[GraphId],
-    registry: &Registry,
-) -> (Vec<(Graph, Owner)>, Vec<GraphId>) {
-    let survey = Survey::new(edition, originals, registry);
-    let mut copier = Copier { edition, survey, shared: BTreeMap::new(), order: Vec::new() };
+/// Numbers the copies in the order found, so that a graph with one user comes after it.
+pub fn apply(originals: &[(Graph, Owner)], entries: &[GraphId], registry: &Registry) -> Vec<(Graph, Owner)> {
+    let survey = Survey::new(originals, registry);
+    let mut copier = Copier { survey, shared: BTreeMap::new(), order: Vec::new() };
     entries.iter().for_each(|&entry| _ = copier.id((entry, OnFailure::EndRun, false, false)));
     let mut copies = Vec::new();
     while let Some(&variant) = copier.order.get(copies.len()) {
         copies.push((copier.copy(variant), copier.survey.owner(variant.0)));
     }
-    let mut firsts = BTreeMap::new();
-    (copies, (0..).zip(copier.order).map(|(id, variant)| *firsts.entry(variant).or_insert(id)).collect())
+    copies
 }
 
 pub fn is_sink(op: &Op, registry: &Registry) -> bool {
@@ -73,7 +64,7 @@ impl Copier<'_> {
             };
             let is_inner_searched = match owner {
                 Some(Owner::Try) => false,
-                Some(Owner::Search) if mode != OnFailure::Catch => self.edition >= Edition::Fourth,
+                Some(Owner::Search) if mode != OnFailure::Catch => true,
                 _ => is_searched,
             };
             for body in walk::bodies_mut(&mut node.op) {

@@ -1,7 +1,6 @@
 //! What can fail in a program's graphs, and where a failure can get to, before any of them is copied.
 
 use super::{Owner, is_sink, walk};
-use crate::Edition;
 use offshoot_graph::{Expr, Graph, GraphId, Node, Op, Shape, Type, WireId};
 use offshoot_treatment::{Fails, Hidden, Registry};
 use std::collections::HashSet;
@@ -13,10 +12,6 @@ const STEPS_FOLLOWED_MAX: u32 = 64;
 pub struct Survey<'a> {
     pub originals: &'a [(Graph, Owner)],
     pub registry: &'a Registry,
-    /// Whether failures of expressions, arguments and sorting steps are caught. That takes more steps and wires.
-    pub catches_all: bool,
-    /// Whether those of `tar` and `read_secret_url` are too, and `ok` waits for what is made of a source.
-    pub is_thorough: bool,
     /// By graph and wire: the node that makes it, and which of its outputs it is.
     producers: Vec<Vec<Option<(&'a Node, usize)>>>,
     /// By graph: the wires that a node reads or that it gives.
@@ -26,7 +21,7 @@ pub struct Survey<'a> {
 }
 
 impl<'a> Survey<'a> {
-    pub fn new(edition: Edition, originals: &'a [(Graph, Owner)], registry: &'a Registry) -> Self {
+    pub fn new(originals: &'a [(Graph, Owner)], registry: &'a Registry) -> Self {
         let producers = originals.iter().map(|(graph, _)| {
             let mut producers = vec![None; graph.wires.len()];
             for node in &graph.nodes {
@@ -39,9 +34,8 @@ impl<'a> Survey<'a> {
             of_nodes.chain(&graph.outputs).copied().collect()
         });
         let (producers, read) = (producers.collect(), read.collect());
-        let (catches_all, reports) = (edition >= Edition::Third, vec![false; originals.len()]);
-        let is_thorough = edition >= Edition::Fourth;
-        let mut survey = Self { originals, registry, catches_all, is_thorough, producers, read, reports };
+        let reports = vec![false; originals.len()];
+        let mut survey = Self { originals, registry, producers, read, reports };
         if originals.iter().any(|(_, owner)| matches!(owner, Owner::Try | Owner::Search)) {
             survey.find_reporters();
         }
@@ -56,8 +50,7 @@ impl<'a> Survey<'a> {
                 let can_fail = self.fails(&node.op) != Fails::Never || !self.risky(node).is_empty();
                 let meets_input = self.tries_input(node) || self.dead_ends(id, node).next().is_some();
                 // Its engine takes its last output for its failures, so something must read those.
-                let is_search =
-                    self.is_thorough && walk::bodies(&node.op).iter().any(|&it| self.owner(it) == Owner::Search);
+                let is_search = walk::bodies(&node.op).iter().any(|&it| self.owner(it) == Owner::Search);
                 found.extend((can_fail || is_search || is_sink(&node.op, self.registry) || meets_input).then_some(id));
             }
         }
@@ -81,17 +74,8 @@ impl<'a> Survey<'a> {
     }
 
     pub fn fails(&self, op: &Op) -> Fails {
-        let sorts = matches!(op, Op::Builtin { name, .. } if name.ends_with("_by"));
-        match self.registry.fails(op) {
-            _ if matches!(op, Op::Command(_)) || Hidden::of(op) == Some(Hidden::Fail) => Fails::OnInput,
-            _ if !self.is_thorough
-                && matches!(op, Op::Builtin { name, .. } if name == "tar" || name == "read_secret_url") =>
-            {
-                Fails::Never
-            }
-            fails if !self.catches_all && (fails == Fails::OnArguments || sorts) => Fails::Never,
-            fails => fails,
-        }
+        let fails_itself = matches!(op, Op::Command(_)) || Hidden::of(op) == Some(Hidden::Fail);
+        if fails_itself { Fails::OnInput } else { self.registry.fails(op) }
     }
 
     /// Whether it has a stream of failures of its own, which also tells the `try` if it is skipped.
@@ -103,13 +87,13 @@ impl<'a> Survey<'a> {
     pub fn risky(&self, node: &Node) -> Vec<Expr> {
         let mut node = node.clone();
         let all = walk::expressions(&mut node).into_iter();
-        all.filter(|expr| self.catches_all && expr.can_fail()).map(|expr| expr.clone()).collect()
+        all.filter(|expr| expr.can_fail()).map(|expr| expr.clone()).collect()
     }
 
     /// Whether it is a `try` that a failure from outside could skip, and with it each `try` around it.
     fn tries_input(&self, node: &Node) -> bool {
         let is_try = matches!(node.op, Op::Scope { body, .. } if self.owner(body) == Owner::Try);
-        self.catches_all && is_try && !node.inputs.is_empty()
+        is_try && !node.inputs.is_empty()
     }
 
     /// The outputs at which the failure of a source, or of what the node's graph is given, could stop unheard: a block that a built-in
@@ -138,26 +122,23 @@ impl<'a> Survey<'a> {
     /// Whether the failure of a source, or of one of the graph's inputs, could get to this wire with no step on the way
     /// that is heard.
     pub fn carries_failure(&self, id: GraphId, wire: WireId) -> bool {
-        self.catches_all && self.carries(id, wire, self.is_thorough, &mut { STEPS_FOLLOWED_MAX })
+        self.carries(id, wire, &mut { STEPS_FOLLOWED_MAX })
     }
 
-    fn carries(&self, id: GraphId, wire: WireId, or_source: bool, steps_left: &mut u32) -> bool {
+    fn carries(&self, id: GraphId, wire: WireId, steps_left: &mut u32) -> bool {
         let Some((node, port)) = self.follow(id, wire, steps_left) else { return true };
         let bodies = walk::bodies(&node.op);
         let passes = match &node.op {
-            op if or_source && matches!(self.fails(op), Fails::IfMissing(_)) => return true,
+            op if matches!(self.fails(op), Fails::IfMissing(_)) => return true,
             // A treatment or a `let` may hold the source itself.
-            Op::Scope { .. } | Op::If { .. } if or_source && self.gives_source(&bodies, port) => return true,
+            Op::Scope { .. } | Op::If { .. } if self.gives_source(&bodies, port) => return true,
             op if self.is_heard(op) || is_sink(op, self.registry) => false,
             Op::Scope { .. } | Op::If { .. } => bodies.into_iter().any(|body| {
-                self.graph(body)
-                    .outputs
-                    .get(port)
-                    .is_some_and(|&inner| self.carries(body, inner, or_source, steps_left))
+                self.graph(body).outputs.get(port).is_some_and(|&inner| self.carries(body, inner, steps_left))
             }),
             _ => true,
         };
-        passes && node.inputs.iter().any(|&input| self.carries(id, input, or_source, steps_left))
+        passes && node.inputs.iter().any(|&input| self.carries(id, input, steps_left))
     }
 
     /// Whether these bodies have such an output, and a source at any depth.
@@ -177,9 +158,7 @@ impl<'a> Survey<'a> {
 
     /// Whether a failure could end this wire inside a file.
     pub fn may_tear(&self, id: GraphId, wire: WireId) -> bool {
-        self.catches_all
-            && self.graph(id).wires[wire as usize] == FILES
-            && self.tears(id, wire, &mut { STEPS_FOLLOWED_MAX })
+        self.graph(id).wires[wire as usize] == FILES && self.tears(id, wire, &mut { STEPS_FOLLOWED_MAX })
     }
 
     fn tears(&self, id: GraphId, wire: WireId, steps_left: &mut u32) -> bool {
@@ -187,9 +166,7 @@ impl<'a> Survey<'a> {
         match &node.op {
             // These take back all that they gave. But the planner may put a plain copy in the place of an `_until`.
             Op::Command(_) => false,
-            op if Hidden::of(op) == Some(Hidden::Until) => {
-                self.is_thorough && self.tears(id, node.inputs[0], steps_left)
-            }
+            op if Hidden::of(op) == Some(Hidden::Until) => self.tears(id, node.inputs[0], steps_left),
             Op::Builtin { .. } => node
                 .inputs
                 .iter()

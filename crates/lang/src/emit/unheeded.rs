@@ -1,7 +1,7 @@
 //! Finds each `try` whose streams are saved, while nothing asks whether they were cut short.
 
 use super::{Builder, Owner, is_sink, runs_once, walk};
-use offshoot_graph::{Edition, Expr, Graph, GraphId, Node, Op, Shape, WireId};
+use offshoot_graph::{Expr, Graph, GraphId, Node, Op, Shape, WireId};
 use offshoot_treatment::{Fails, Hidden, Registry, Start};
 
 /// What becomes of a wire.
@@ -72,11 +72,11 @@ fn is_sure_stream(graph: &Graph, node: &Node, registry: &Registry) -> bool {
     match (registry.fails(&node.op), registry.get(name), Option::<Vec<_>>::from_iter(constants)) {
         (Fails::Never, ..) => !node.args.iter().any(Expr::can_fail),
         (Fails::OnArguments, Some(builtin), Some(args)) => (builtin.start)(Start {
+            release: Default::default(),
             name,
             path: &[],
             args: &args,
             lambdas,
-            edition: Edition::LATEST,
             inputs: &Vec::from_iter(node.inputs.iter().map(shape)),
             output: &output,
             state: None,

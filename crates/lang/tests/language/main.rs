@@ -11,9 +11,9 @@
 //!
 //! [`check`] lists what can stand in place of `compile`. `UPDATE_EXPECT=1 cargo test` rewrites what is expected.
 
-mod editions;
 mod examples;
 mod hostile;
+mod layouts;
 mod listing;
 mod locators;
 mod rules;

@@ -3,7 +3,7 @@
 use super::Queue;
 use crate::model::Submission;
 use crate::{Error, Result, ServeOptions};
-use offshoot_graph::{CommandOption, Edition, Op, Program};
+use offshoot_graph::{CommandOption, Op, Program, Release};
 use offshoot_treatment::Registry;
 use std::io;
 use std::path::{Component, Path};
@@ -18,7 +18,7 @@ pub fn check(submission: &Submission, queue: &Queue) -> Result<Program> {
     check_names(submission).map_err(Error::Invalid)?;
     check_words(submission, &queue.options)?;
     queue.uploads.check(&submission.upload, queue.options.upload_max)?;
-    let program = compile(submission, Edition::LATEST, &queue.registry)?;
+    let program = compile(submission, Release::CURRENT, &queue.registry)?;
     let arguments = offshoot_lang::bind_arguments(&program, &submission.arguments()).map_err(Error::Invalid)?;
     offshoot_run::secrets::check(&program, &arguments, &submission.secrets)?;
     Ok(program)
@@ -82,13 +82,13 @@ fn check_words(submission: &Submission, service: &ServeOptions) -> Result {
 }
 
 /// Never reads the service's own disk.
-pub fn compile(submission: &Submission, edition: Edition, registry: &Registry) -> Result<Program> {
+pub fn compile(submission: &Submission, edition: Release, registry: &Registry) -> Result<Program> {
     let load = |name: &str| {
         let text = plain_name(name).and_then(|name| submission.files.get(&name));
         text.map(|text| text.clone().into()).ok_or_else(|| io::Error::other("it is not among the submitted files"))
     };
     let program = match edition {
-        Edition::LATEST => offshoot_lang::compile(&submission.program, &load, registry),
+        Release::CURRENT => offshoot_lang::compile(&submission.program, &load, registry),
         earlier => offshoot_lang::compile_recorded(earlier, &submission.program, &load, registry),
     };
     Ok(program.map_err(offshoot_run::Error::from)?)

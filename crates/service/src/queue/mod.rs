@@ -24,7 +24,7 @@ use crate::model::{Run, RunFilter, RunPage, RunStatus, Submission, TakeOver};
 use crate::{Error, Result, ServeOptions, blocking, now, random_hex};
 use database::Database;
 use offshoot_core::Status;
-use offshoot_graph::Edition;
+use offshoot_graph::Release;
 use offshoot_run::turn::{TAKEN_OVER, Turn};
 use offshoot_treatment::Registry;
 use room::Room;
@@ -260,7 +260,7 @@ impl Queue {
         if row.run.status != RunStatus::Ended(Status::Succeeded)
             || succession::turn_of(&row).is_some()
             // An earlier release may have saved no ending there.
-            || row.edition < Edition::Fourth
+            || row.edition < Release::V0_2
             || blocking(move || Ok(folder.ending())).await?.is_some_and(|it| it.outcome.status == Status::Succeeded)
         {
             return Ok(());
@@ -271,7 +271,7 @@ impl Queue {
     }
 
     /// That in which the run was accepted.
-    pub async fn edition(&self, id: &str) -> Result<Edition> {
+    pub async fn edition(&self, id: &str) -> Result<Release> {
         Ok(self.row(id).await?.edition)
     }
 

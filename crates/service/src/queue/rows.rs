@@ -7,7 +7,7 @@ use super::{shares, succession};
 use crate::model::{Run, RunFilter, RunStatus, Submission};
 use crate::{Error, Result, now};
 use offshoot_core::Status;
-use offshoot_graph::Edition;
+use offshoot_graph::Release;
 use offshoot_run::secrets::Sent;
 use offshoot_run::turn::Turn;
 use rusqlite::{Connection, OptionalExtension, Params, params};
@@ -21,7 +21,7 @@ pub struct Row {
     pub number: i64,
     pub key: Option<String>,
     pub digest: String,
-    pub edition: Edition,
+    pub edition: Release,
     pub turns: u32,
     pub has_run: bool,
     pub known_ending: Option<f64>,
@@ -179,7 +179,7 @@ pub fn insert(db: &Connection, new: NewRun, queued_max: u32) -> Result<(Row, boo
     let sql =
         "INSERT INTO runs (id, idempotency_key, digest, name, state_url, submitted_at, queued_at, owner, team, edition)
         VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6, ?7, ?8, ?9) RETURNING *";
-    let (key, edition) = (key.map(|Key(key)| key), json!(Edition::LATEST));
+    let (key, edition) = (key.map(|Key(key)| key), json!(Release::CURRENT));
     let row = one(db, sql, params![id, key, digest, name, state_url, now(), owner.name, owner.team, edition.as_str()])?;
     if !secrets.is_empty() || !parts.is_empty() {
         let values = params![id, json!(secrets).to_string(), json!(parts).to_string()];

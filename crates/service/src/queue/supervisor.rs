@@ -7,7 +7,7 @@ use crate::changes::Listener;
 use crate::folder::RunFolder;
 use crate::{Error, Result, blocking, now};
 use offshoot_core::{Outcome, Request, Status};
-use offshoot_graph::Edition;
+use offshoot_graph::Release;
 use offshoot_run::residence::{has_begun, is_last_root_by_hand};
 use offshoot_run::turn::TAKEN_OVER;
 use offshoot_run::{Cause, Ending};
@@ -322,7 +322,7 @@ impl Supervisor {
             return how;
         }
         // Not by a signal, which a root can't tell from a shutdown. But the first release's know no such request.
-        if self.row.edition == Edition::Second && !is_ending && matches!(root, Root::Found { .. }) {
+        if self.row.edition == Release::V0_1Early && !is_ending && matches!(root, Root::Found { .. }) {
             _ = root.pid().map(offshoot_os::terminate_process);
         }
         let (mut is_told, mut heard, mut pause) = (is_ending, Instant::now(), Duration::ZERO);

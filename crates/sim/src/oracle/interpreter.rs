@@ -282,7 +282,7 @@ impl Interpreter<'_> {
         let shapes: Vec<Shape> = node.inputs.iter().map(|wire| graph.wires[*wire as usize].clone()).collect();
         let start = Start {
             name,
-            edition: Default::default(),
+            release: Default::default(),
             path: &[],
             args,
             lambdas,

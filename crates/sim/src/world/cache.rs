@@ -51,10 +51,7 @@ pub struct Witness {
 impl Witness {
     pub fn new(spec: &CommandSpec) -> Self {
         let own = spec.inputs().into_iter().enumerate().filter(|(_, option)| *option != CommandOption::Shared);
-        Self {
-            inputs: own.map(|(input, _)| (input, (StreamDigest::dating(spec.edition), false))).collect(),
-            ..Self::default()
-        }
+        Self { inputs: own.map(|(input, _)| (input, (StreamDigest::dating(), false))).collect(), ..Self::default() }
     }
 
     pub fn see_order(&mut self, order: &CommandOrder) {

@@ -16,7 +16,7 @@ use crate::sources::pattern::Pattern;
 use crate::store::OutputEvent;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use offshoot_graph::Edition;
+use offshoot_graph::Release;
 use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_s3::{ErrorKind, Head, Object};
 use serde::{Deserialize, Serialize};
@@ -40,7 +40,7 @@ pub enum Fact {
         is_whole: bool,
     },
     /// Takes the place of `Glob`, which earlier releases wrote.
-    GlobIn(Edition, ObjectGlob),
+    GlobIn(Release, ObjectGlob),
     /// An object that has appeared in a commit which was then revoked.
     Stranded(String),
 }
@@ -54,8 +54,8 @@ pub struct ObjectGlob {
 }
 
 impl ObjectGlob {
-    pub(super) fn claim(&self, edition: Edition, root: &Root) -> Result<()> {
-        let glob = Pattern::new(edition, self.glob.clone(), self.excluded.clone())?.to_glob()?;
+    pub(super) fn claim(&self, root: &Root) -> Result<()> {
+        let glob = Pattern::new(self.glob.clone(), self.excluded.clone())?.to_glob()?;
         root.claims.lock().read_glob(Path::new(self.base.trim_end_matches('/')), key_of(self), glob);
         Ok(())
     }
@@ -112,8 +112,7 @@ impl<'a> Audit<'a> {
     pub fn recall(&mut self, fact: &Fact) -> Result<()> {
         match fact {
             Fact::Folder(_) | Fact::Stranded(_) => {}
-            Fact::Glob(glob) => glob.claim(Edition::Third, self.root)?,
-            Fact::GlobIn(edition, glob) => glob.claim(*edition, self.root)?,
+            Fact::Glob(glob) | Fact::GlobIn(_, glob) => glob.claim(self.root)?,
             Fact::Read(objects) => {
                 objects.iter().try_for_each(|(name, was)| self.add(Check::Source(name.display().to_string(), was)))?
             }

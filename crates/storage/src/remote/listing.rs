@@ -22,7 +22,7 @@ use bytes::Bytes;
 use futures::stream::{BoxStream, Fuse};
 use futures::{StreamExt, TryFutureExt};
 use offshoot_filetree::Glob;
-use offshoot_graph::{Edition, FileForm, FileKind, ObjectUrl, Value};
+use offshoot_graph::{FileKind, ObjectUrl, Value};
 use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_s3::{CacheFinder, Listed, Metadata, Object, Task};
 use offshoot_treatment::{Memory, Start, Treatment};
@@ -74,25 +74,24 @@ fn list(store: &Arc<Store>, url: &ObjectUrl, start: Start, position: &Position) 
     let holds_any = |folder: &[u8]| is_folder(&[bucket.as_bytes(), folder].concat());
     // The last part may be a folder's own name too.
     let is_bracketed = text.rsplit('/').next().is_some_and(|last| last.contains('['));
-    let text = &if is_bracketed && start.edition > Edition::Second && holds_any(text.as_bytes()) {
+    let text = &if is_bracketed && holds_any(text.as_bytes()) {
         String::from_utf8_lossy(&escaped(text.as_bytes())).into_owned()
     } else {
         text.into()
     };
-    let as_given = Pattern::among(start.edition, text.clone().into(), [], holds_any)?;
+    let as_given = Pattern::among(text.clone().into(), [], holds_any)?;
     let excluded: Vec<_> = excluded.iter().map(|text| as_given.spell_out(text)).collect();
     let text = &*String::from_utf8_lossy(&as_given.spell_out(text.as_bytes())).into_owned();
-    let fixed = Pattern::new(start.edition, text.to_owned().into(), [])?.base;
-    let spelt_out =
-        |text: Bytes| escaped_below(&fixed, &text).filter(|_| start.edition >= Edition::Fourth).unwrap_or(text);
+    let fixed = Pattern::new(text.to_owned().into(), [])?.base;
+    let spelt_out = |text: Bytes| escaped_below(&fixed, &text).unwrap_or(text);
     let excluded: Vec<_> = excluded.into_iter().map(spelt_out).collect();
-    let pattern = Pattern::new(start.edition, text.to_owned().into(), excluded.clone())?;
+    let pattern = Pattern::new(text.to_owned().into(), excluded.clone())?;
     let glob = pattern.to_glob()?;
     let base = Some(pattern.base.to_string_lossy()).filter(|base| base != ".").unwrap_or_default();
     let base = Object::parse(format!("{bucket}{base}"))?;
     let claimed = ObjectGlob { base: base.to_string(), glob: text.to_owned().into(), excluded };
     let matches = Matches::new(key_of(&claimed), position.files);
-    wait(ask(store.clone(), Question::Globs(start.edition, claimed)))?;
+    wait(ask(store.clone(), Question::Globs(claimed)))?;
     reach::trust(store, &base);
     Ok(ObjectListing {
         located_above: extra_argument(start.args, 3).map(|keeps_tiny| if keeps_tiny { TINY_BYTES_MAX } else { 0 }),
@@ -106,13 +105,13 @@ fn list(store: &Arc<Store>, url: &ObjectUrl, start: Start, position: &Position) 
         alone: Vec::new(),
         base,
         glob,
-        names: (start.edition >= Edition::Fourth).then(BTreeMap::new),
+        names: BTreeMap::new(),
         origin: key_of(&start.path),
         is_literal: pattern.is_literal(),
         takes_folders: text.rsplit('/').next().is_some_and(|last| last == "**" || !last.contains(['*', '?', '['])),
-        may_be_absent: is_optional(start.args) && FileForm::of_arguments(start.args) != FileForm::First,
+        may_be_absent: is_optional(start.args),
         records: RecordFinder::default(),
-        caches: (start.edition >= Edition::Fourth).then(CacheFinder::default),
+        caches: CacheFinder::default(),
         window: BTreeMap::new(),
         last: position.after.as_ref().map(|after| String::from_utf8_lossy(after).into_owned()).unwrap_or_default(),
         after: position.after.clone().unwrap_or_default(),
@@ -150,16 +149,15 @@ struct ObjectListing {
     matches: Matches,
     base: Object,
     glob: Glob,
-    /// Whether there is anything at these paths, whose names are spelt as a wildcard is. Older runs don't ask.
-    names: Option<BTreeMap<Vec<u8>, bool>>,
+    /// Whether there is anything at these paths, whose names are spelt as a wildcard is.
+    names: BTreeMap<Vec<u8>, bool>,
     origin: u64,
     is_literal: bool,
     /// Whether the glob takes whole trees, and so their empty folders.
     takes_folders: bool,
     may_be_absent: bool,
     records: RecordFinder,
-    /// Older runs have listed those.
-    caches: Option<CacheFinder>,
+    caches: CacheFinder,
     /// The ETag and size of each match that is waiting, by path.
     window: BTreeMap<String, (Option<String>, u64)>,
     /// The last path to leave the window, and the last that an earlier attempt gave.
@@ -200,9 +198,7 @@ impl ObjectListing {
             if !is_wanted || self.records.is_record(&object).await? {
                 continue;
             }
-            if let Some(caches) = &mut self.caches
-                && caches.is_in_cache(&self.base, path).await?
-            {
+            if self.caches.is_in_cache(&self.base, path).await? {
                 continue;
             }
             if path <= self.last.as_str() {
@@ -247,7 +243,7 @@ impl ObjectListing {
     }
 
     async fn takes(&mut self, path: &str, is_folder: bool) -> Result<bool> {
-        let Some(names) = &mut self.names else { return Ok(self.glob.matches_as(path.as_bytes(), is_folder)) };
+        let names = &mut self.names;
         if names.len() > WINDOW_KEYS_MAX {
             names.clear();
         }

@@ -30,7 +30,7 @@ pub(super) enum Question {
     /// These objects are read, and have these identities.
     Reads(Vec<(String, u64)>),
     /// Whatever this glob could match is read.
-    Globs(offshoot_graph::Edition, ObjectGlob),
+    Globs(ObjectGlob),
     /// A URL is read. Its name leaves out any password and query.
     Downloads { name: String, is_whole: bool },
     /// Gives the first value that was ever offered for the key.
@@ -114,8 +114,8 @@ fn register(store: &Arc<Store>, question: Question) -> Result<u64> {
     let root = store.root()?;
     match question {
         Question::Reads(objects) => register_reads(root, objects)?,
-        Question::Globs(edition, glob) => {
-            glob.claim(edition, root).and_then(|()| Fact::GlobIn(edition, glob).note_once(root))?
+        Question::Globs(glob) => {
+            glob.claim(root).and_then(|()| Fact::GlobIn(crate::sources::pattern::GLOB_RULES, glob).note_once(root))?
         }
         Question::Downloads { name, is_whole } => Fact::Downloaded { name, is_whole }.note_once(root)?,
         Question::FirstSeen { key, value } => return root.identities.lock().first_seen(&root.journal, key, value),

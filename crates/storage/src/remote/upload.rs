@@ -19,7 +19,7 @@ use crate::sinks::{Kind, SinkState, out_of_order};
 use crate::store::Store;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use offshoot_graph::{FileForm, FileHeader, FileKind, FileLayout, ObjectUrl, Piece, Value};
+use offshoot_graph::{FileHeader, FileKind, FileLayout, ObjectUrl, Piece, Value};
 use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_s3::{ErrorKind, Metadata, Object, Task, Upload};
 use offshoot_treatment::{Fault, Input, Memory, Output, Start, Treatment, Want};
@@ -52,7 +52,6 @@ pub fn start(store: &Arc<Store>, place: &ObjectUrl, kind: Kind, start: Start) ->
     }
     let mut uploader = Uploader::new(store, target, is_tree, state, start.value_bytes_max, start.scratch)?;
     check_staged(store, &uploader.target, &uploader.state)?;
-    uploader.form = FileForm::of_arguments(start.args);
     uploader.records = extra_argument(start.args, 1).map(|_| Parser::default());
     Ok(Box::new(uploader))
 }
@@ -87,7 +86,6 @@ struct Uploader {
     /// Where its hidden objects go.
     folder: Object,
     is_tree: bool,
-    form: FileForm,
     buffer_bytes_max: u64,
     scratch: PathBuf,
     state: SinkState,
@@ -135,7 +133,6 @@ impl Uploader {
             target,
             folder,
             is_tree,
-            form: FileForm::default(),
             buffer_bytes_max: buffer_bytes_max as u64,
             scratch: scratch.into(),
             state,
@@ -360,7 +357,7 @@ impl Uploader {
                 }
             }
         }
-        self.state.count(&piece, self.form);
+        self.state.count(&piece);
         Ok(())
     }
 

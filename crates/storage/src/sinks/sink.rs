@@ -243,21 +243,14 @@ impl Sink {
     }
 
     /// Stages the piece that follows `state`, or the end, and advances the state.
-    pub fn stage(
-        &mut self,
-        root: &Root,
-        state: &mut SinkState,
-        was_saved: bool,
-        piece: Option<&Piece>,
-        form: offshoot_graph::FileForm,
-    ) -> Result<()> {
+    pub fn stage(&mut self, root: &Root, state: &mut SinkState, was_saved: bool, piece: Option<&Piece>) -> Result<()> {
         if self.acknowledged.complete {
             return diverged(state.name());
         }
         let destination = self.stager(root)?;
         if let Some(piece) = piece {
             destination.stage(root, state, piece)?;
-            state.count(piece, form);
+            state.count(piece);
             destination.remember(state, was_saved);
         } else if state.open_file.is_some() {
             return super::out_of_order();

@@ -4,8 +4,8 @@ use crate::encoding::key_of;
 use crate::prefix::{Prefix, checksum};
 use crate::remote::Batch;
 use bytes::Bytes;
+use offshoot_graph::Piece;
 use offshoot_graph::file::digested_part;
-use offshoot_graph::{FileForm, Piece};
 use offshoot_treatment::Want;
 use serde::{Deserialize, Serialize};
 
@@ -83,14 +83,12 @@ impl SinkState {
     }
 
     /// Each boundary is 8 bytes to the CRC, and none depends on where it is, so the states of two streams can be
-    /// combined. In the first form they can't.
-    pub fn count(&mut self, piece: &Piece, form: FileForm) {
-        let boundary: &[u8] = match (piece, form) {
-            (Piece::Data(data), _) => return self.received = self.received.then(data),
-            (Piece::FileStart(header), FileForm::First) => digested_part(header),
-            (Piece::FileEnd, FileForm::First) => &self.received.len.to_le_bytes(),
-            (Piece::FileStart(header), _) => &checksum(digested_part(header)).to_le_bytes(),
-            (Piece::FileEnd, _) => &FILE_END,
+    /// combined.
+    pub fn count(&mut self, piece: &Piece) {
+        let boundary: &[u8] = match piece {
+            Piece::Data(data) => return self.received = self.received.then(data),
+            Piece::FileStart(header) => &checksum(digested_part(header)).to_le_bytes(),
+            Piece::FileEnd => &FILE_END,
         };
         self.received.crc = self.received.then(boundary).crc;
         self.boundaries += 1;

@@ -9,7 +9,7 @@ use crate::quota::Writing;
 use crate::root::Root;
 use crate::store::Store;
 use bytes::Bytes;
-use offshoot_graph::{Edition, FileForm, Piece, Value};
+use offshoot_graph::{Piece, Release, Value};
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
 use std::cell::Cell;
 use std::sync::Arc;
@@ -30,9 +30,8 @@ pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Tre
     }
     let saved_tally =
         || decode_state::<(SinkState, Tally)>(start.state).map(|saved| saved.unzip().1.unwrap_or_default());
-    let tally = (kind == Kind::Tree && start.edition >= Edition::Fourth).then(saved_tally).transpose()?;
+    let tally = (kind == Kind::Tree && start.release >= Release::V0_2).then(saved_tally).transpose()?;
     match kind {
-        _ if start.edition < Edition::Fourth => {}
         Kind::Stdout => root.claims.lock().print()?,
         Kind::File | Kind::Append => root.check_is_no_descriptor(&state.path)?,
         Kind::Tree | Kind::Stored | Kind::Uploads => {}
@@ -46,7 +45,6 @@ pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Tre
         sink,
         generation: start.generation,
         bid: None,
-        form: FileForm::of_arguments(start.args),
         state,
         tally,
         behind: None,
@@ -60,7 +58,7 @@ pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Tre
         let waits_for_others = matches!(kind, Kind::File | Kind::Append) && start.args.last() == Some(&Value::Int(1));
         writer.bid = sink.take_over(root, writer.generation, &writer.state, waits_for_others)?;
         writer.behind = sink.rewind(root, &writer.state)?;
-        if kind == Kind::Append && !replaces && start.edition >= Edition::Fourth {
+        if kind == Kind::Append && !replaces {
             sink.spare_old_file(root)?;
         }
         if !waits_for_others {
@@ -77,7 +75,6 @@ struct Writer {
     sink: Option<SharedSink>,
     generation: u64,
     bid: Option<Bid>,
-    form: FileForm,
     state: SinkState,
     /// It is saved behind the state, where a commit passes over it.
     tally: Option<Tally>,
@@ -111,7 +108,7 @@ impl Writer {
             Piece::Data(data) if missing > 0 && data.len() as u64 > missing => Some(data.split_off(missing as usize)),
             _ => None,
         };
-        self.state.count(&piece, self.form);
+        self.state.count(&piece);
         self.catch_up()?;
         rest.map_or(Ok(None), |rest| self.skip_acknowledged(Piece::Data(rest)))
     }
@@ -122,7 +119,7 @@ impl Writer {
         let root = store.root()?;
         let piece = match (piece, &self.sink) {
             (Some(piece), None) => {
-                self.state.count(&piece, self.form);
+                self.state.count(&piece);
                 return Ok(());
             }
             (Some(piece), Some(_)) => match self.skip_acknowledged(piece)? {
@@ -142,7 +139,7 @@ impl Writer {
         let mut sink = shared.lock();
         sink.check_generation(self.generation)?;
         self.bid.map_or(Ok(()), |bid| sink.check_bid(root, bid))?;
-        sink.stage(root, &mut self.state, self.was_saved.take(), piece.as_ref(), self.form)?;
+        sink.stage(root, &mut self.state, self.was_saved.take(), piece.as_ref())?;
         drop(sink);
         if self.is_spare {
             root.folder.quota.excuse(self.state.id, self.state.log.len);

@@ -5,7 +5,7 @@ use super::pattern::{is_optional, no_match};
 use crate::encoding::{decode_state, encode};
 use crate::error::{Result, fail};
 use bytes::Bytes;
-use offshoot_graph::{Edition, FileHeader, Piece};
+use offshoot_graph::{FileHeader, Piece};
 use offshoot_treatment::{Input, Memory, Output, Start, Treatment, Want};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
@@ -66,8 +66,7 @@ pub fn start<L: Listing + 'static>(
         }
     }
     // Written for a shell, it would match nothing without a word.
-    let is_for_shell = start.edition >= Edition::Fourth
-        && offshoot_filetree::refuse_braces(start.args[0].as_bytes()).is_err()
+    let is_for_shell = offshoot_filetree::refuse_braces(start.args[0].as_bytes()).is_err()
         && !offshoot_filetree::braced_folder(start.args[0].as_bytes()).is_some_and(|path| listing.has_folder(path));
     let required = (!is_optional(start.args) || is_for_shell).then(|| start.args[0].to_text());
     Ok(Box::new(Files { listing, position, required, len, is_done: false }))

@@ -7,7 +7,7 @@ use crate::error::Result;
 use crate::remote::web;
 use crate::root::Root;
 use crate::store::Store;
-use offshoot_graph::{Failure, FileForm, Location};
+use offshoot_graph::{Failure, Location};
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -40,10 +40,9 @@ pub fn files(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let name = start.args[0].to_text();
     let unreadable = format!("can't read `{name}`: it leads to a file or folder that this user may not read");
     look(store, start, true, [no_match(&name), unreadable], |root| {
-        let (source, is_first_form) =
-            (LocalGlob::new(root, &start)?, FileForm::of_arguments(start.args) == FileForm::First);
+        let source = LocalGlob::new(root, &start)?;
         let mut matches = (!source.is_absent()).then(|| source.walk(None)).into_iter().flatten().peekable();
-        if is_first_form && source.is_absent() || !is_optional(start.args) && matches.peek().is_none() {
+        if !is_optional(start.args) && matches.peek().is_none() {
             return Ok(Finding::Missing);
         }
         let open = |found: offshoot_filetree::Found| {

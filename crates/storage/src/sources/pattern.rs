@@ -4,16 +4,19 @@ use crate::error::Result;
 use crate::root::Root;
 use bytes::Bytes;
 use offshoot_filetree::Glob;
-use offshoot_graph::{Edition, Value};
+use offshoot_graph::{Release, Value};
 use offshoot_treatment::{Fault, Start};
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
 use std::path::PathBuf;
 
+/// The journal notes with each glob the release that last changed how globs match.
+pub const GLOB_RULES: Release = Release::V0_2;
+
 /// The order of its fields is part of the journal's format.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Pattern {
-    edition: Edition,
+    rules: Release,
     glob: Bytes,
     excluded: Vec<Bytes>,
     /// Its leading folders that have a wildcard's characters in their names.
@@ -34,30 +37,35 @@ pub fn no_match(glob: &str) -> String {
 }
 
 impl Pattern {
-    pub fn new(edition: Edition, glob: Bytes, excluded: impl IntoIterator<Item = Bytes>) -> Result<Self> {
-        Self::among(edition, glob, excluded, |_| false)
+    pub fn new(glob: Bytes, excluded: impl IntoIterator<Item = Bytes>) -> Result<Self> {
+        Self::among(glob, excluded, |_| false)
     }
 
     /// From the arguments of a call that reads the root's own disk.
-    pub fn local(root: &Root, &Start { args, edition, .. }: &Start) -> Result<Self> {
+    pub fn local(root: &Root, &Start { args, .. }: &Start) -> Result<Self> {
         let excluded = args.get(1).into_iter().flat_map(Value::as_slice).map(|text| text.as_bytes().clone());
-        Self::among(edition, args[0].as_bytes().clone(), excluded, |path| root.locate(path).is_dir())
+        Self::among(args[0].as_bytes().clone(), excluded, |path| root.locate(path).is_dir())
     }
 
     /// `is_folder` is asked about each leading part that could be either a wildcard or a folder's name.
     pub fn among(
-        edition: Edition,
         glob: Bytes,
         excluded: impl IntoIterator<Item = Bytes>,
         is_folder: impl Fn(&[u8]) -> bool,
     ) -> Result<Self> {
         // It is a name here, and no sign of an exclusion.
-        let has_bang = glob.starts_with(b"!") && edition >= Edition::Fourth;
+        let has_bang = glob.starts_with(b"!");
         let glob = if has_bang { [b"./", &glob[..]].concat().into() } else { glob };
         let spelt_out = RefCell::new(Vec::new());
         let note = |path: &[u8]| is_folder(path).then(|| spelt_out.borrow_mut().push(path.to_vec())).is_some();
-        let base = Glob::new(edition, [&glob], note).map_err(Fault::Failed)?.base().to_owned();
-        Ok(Self { edition, glob, excluded: excluded.into_iter().collect(), spelt_out: spelt_out.into_inner(), base })
+        let base = Glob::new([&glob], note).map_err(Fault::Failed)?.base().to_owned();
+        Ok(Self {
+            rules: GLOB_RULES,
+            glob,
+            excluded: excluded.into_iter().collect(),
+            spelt_out: spelt_out.into_inner(),
+            base,
+        })
     }
 
     pub fn exclude_literally(&mut self, path: &[u8]) {
@@ -83,7 +91,7 @@ impl Pattern {
     pub fn to_glob(&self) -> Result<Glob> {
         let excluded = self.excluded.iter().map(|text| [b"!", &text[..]].concat());
         let is_folder = |path: &[u8]| self.spelt_out.iter().any(|known| known == path);
-        Glob::new(self.edition, [self.glob.to_vec()].into_iter().chain(excluded), is_folder).map_err(Fault::Failed)
+        Glob::new([self.glob.to_vec()].into_iter().chain(excluded), is_folder).map_err(Fault::Failed)
     }
 }
 
@@ -112,7 +120,7 @@ mod tests {
             ["**", "*.ts", "in/*.ts", "./in//**/*.ts", "in/sub", "in/", "in/*/[d-e].*", "in/{c}.*", "in/*", "in/?.ts"];
         for (glob, exclude) in globs.iter().flat_map(|glob| ["x", "in/sub", "sub", "**/*.txt"].map(|text| (glob, text)))
         {
-            let pattern = Pattern::new(Edition::LATEST, Bytes::from(*glob), [exclude.into()]).unwrap();
+            let pattern = Pattern::new(Bytes::from(*glob), [exclude.into()]).unwrap();
             let base = folder.path().join(&pattern.base);
             let walked: Vec<_> =
                 pattern.to_glob().unwrap().walk(&base, None).map(|file| file.unwrap().on_disk).collect();

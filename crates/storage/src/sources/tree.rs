@@ -17,7 +17,7 @@ use crate::syncs::folder_of;
 use bytes::Bytes;
 use offshoot_filetree::{self as filetree, Glob, TreeReader, Walk};
 use offshoot_graph::file::digested_part;
-use offshoot_graph::{Edition, FileForm, FileKind, FileLayout};
+use offshoot_graph::{FileForm, FileKind, FileLayout};
 use offshoot_os::{path_bytes, path_from_bytes};
 use offshoot_treatment::{Memory, Start, Treatment};
 use serde::{Deserialize, Serialize};
@@ -108,7 +108,7 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let (root, name, form) = (store.root()?, start.args[0].to_text(), FileForm::of_arguments(start.args));
     let (source, key) = (LocalGlob::new(root, &start)?, key_of(&&start.args[..2]));
     let is_absent = source.is_absent();
-    if is_absent && (form == FileForm::First || !is_optional(start.args)) {
+    if is_absent && !is_optional(start.args) {
         let missing = source.only.as_ref().unwrap_or(&source.base);
         missing.symlink_metadata().and_then(|_| missing.metadata()).cant(&format!("read `{name}` in"), missing)?;
     }
@@ -131,15 +131,14 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
         }));
         let reader = (!is_absent).then(|| TreeReader::new(walk, form, key));
         let (store, body, first) = (store.clone(), Body::Held(Bytes::new()), position.files);
-        // The first form has other matches, and each has other headers.
-        let matches = Matches::new(key_of(&(key, form == FileForm::First)), first);
-        let (glob_key, key) = (key, if form == FileForm::First { key } else { key_of(&(key, form)) });
+        // Both keys are in the journal. Each form has other headers.
+        let matches = Matches::new(key_of(&(key, false)), first);
+        let (glob_key, key) = (key, key_of(&(key, form as u32)));
         Ok(LocalListing {
             store,
             key,
-            glob_key: Some(glob_key).filter(|_| start.edition >= Edition::Fourth),
+            glob_key,
             name,
-            form,
             is_located: extra_argument(start.args, 3).is_some(),
             reader,
             listing_bytes: if source.only_file().is_some() { 0 } else { key_bytes_max },
@@ -162,10 +161,9 @@ fn empty_key(glob_key: u64, path: &[u8]) -> u64 {
 struct LocalListing {
     store: Arc<Store>,
     key: u64,
-    /// That of every call with this glob, if its empty folders are remembered.
-    glob_key: Option<u64>,
+    /// That of every call with this glob.
+    glob_key: u64,
     name: String,
-    form: FileForm,
     /// Whether it gives records in place of bodies.
     is_located: bool,
     /// `None` if there is no such folder.
@@ -211,9 +209,9 @@ impl LocalListing {
     }
 
     fn open(&mut self, filetree::Entry { header, body }: filetree::Entry) -> Result<Match> {
-        if let Some(glob_key) = self.glob_key.filter(|_| header.kind == FileKind::Folder) {
+        if header.kind == FileKind::Folder {
             let root = self.store.root()?;
-            root.identities.lock().first_seen(&root.journal, empty_key(glob_key, &header.path), 0)?;
+            root.identities.lock().first_seen(&root.journal, empty_key(self.glob_key, &header.path), 0)?;
         }
         self.note_way_to(&header.path)?;
         let (identity, len) = match body {
@@ -235,12 +233,13 @@ impl LocalListing {
                     (identity, len)
                 }
             }
-            filetree::Body::Held(body) => {
+            filetree::Body::Empty => {
+                let body = Bytes::new();
                 (key_of(&(&body, header.mode)), self.hold(if self.is_located { record_of_bytes(&body) } else { body }))
             }
         };
-        let with_header = || key_of(&(identity, digested_part(header.to_piece().parts().1)));
-        Ok(Match { identity: if self.form == FileForm::First { identity } else { with_header() }, len, header })
+        let identity = key_of(&(identity, digested_part(header.to_piece().parts().1)));
+        Ok(Match { identity, len, header })
     }
 }
 

@@ -82,7 +82,7 @@ impl Engine {
         }
         let start = Start {
             name,
-            edition: Default::default(),
+            release: Default::default(),
             path: &[place],
             args: &values,
             lambdas: &[],

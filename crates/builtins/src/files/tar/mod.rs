@@ -10,7 +10,7 @@ use crate::support::state::{Added, HELD_BYTES_MAX};
 use crate::support::{Limit, Pile, Stage, drive, room};
 use bare_links::BareLinks;
 use bytes::Bytes;
-use offshoot_graph::{Edition, FileHeader, FileKind, FileTime, Value};
+use offshoot_graph::{FileHeader, FileKind, FileTime, Value};
 use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Takes};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -19,8 +19,6 @@ use std::path::{Path, PathBuf};
 /// A link to a later file than these becomes a copy. It is fixed, since the output must not depend on memory.
 const LINKED_FILES_MAX: usize = 128 << 10;
 const LINKED_FILE_BYTES: usize = 64;
-/// A run before [`Edition::Fourth`] remembers only the latest few.
-const LATEST_FILES_MAX: usize = 400;
 /// What tools give a folder that an archive doesn't list.
 const USUAL_FOLDER_MODE: u32 = 0o755;
 
@@ -38,13 +36,12 @@ pub const TAR: Entry = Entry {
     start: |start| {
         let (keeps_times, scratch) = (start.args.first() == Some(&Value::Bool(true)), start.scratch.into());
         let (limit, state) = (Limit::of(start), State::default());
-        let (edition, more) = (start.edition, More::default());
-        drive(start, Tar { edition, keeps_times, scratch, limit, state, more, held: None, outgoing: VecDeque::new() })
+        let more = More::default();
+        drive(start, Tar { keeps_times, scratch, limit, state, more, held: None, outgoing: VecDeque::new() })
     },
 };
 
 struct Tar {
-    edition: Edition,
     keeps_times: bool,
     scratch: PathBuf,
     limit: Limit,
@@ -61,17 +58,17 @@ struct State {
     last: Bytes,
     /// The size of a body that is passing through, and how much of it is left.
     passing: Option<(u64, u64)>,
-    /// The latest files that have other names: a hash of each one's path, and one of its content and mode.
-    linked: VecDeque<(Hash, Hash)>,
+    /// Always empty. Saved states have a place for it.
+    reserved: Vec<()>,
     bare_links: BareLinks,
 }
 
-/// What a run before [`Edition::Fourth`] didn't save.
+/// It is saved behind the [`State`].
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct More {
     /// For each folder in the last entry's path, whether it has had an entry.
     has_entry: Vec<bool>,
-    /// Takes the place of [`State::linked`].
+    /// The files that have other names: a hash of each one's path, and one of its content and mode.
     linked: BTreeMap<Hash, Hash>,
 }
 
@@ -99,17 +96,15 @@ impl Tar {
     /// The blocks of an entry, after those of the folders that it is the first of a run to know the mode of.
     fn head(&mut self, file: &FileHeader, same_as: Option<&[u8]>, size: u64) -> Vec<u8> {
         let mut head = Vec::new();
-        let (ends, is_latest) = (|| memchr::memchr_iter(b'/', &file.path), self.edition >= Edition::Fourth);
+        let ends = || memchr::memchr_iter(b'/', &file.path);
         let shared = ends().take_while(|&end| self.state.last.starts_with(&file.path[..=end])).count();
-        let written = |time: Option<FileTime>| {
-            time.filter(|_| self.keeps_times).map(|time| if is_latest { time } else { time.max(0) })
-        };
+        let written = |time: Option<FileTime>| time.filter(|_| self.keeps_times);
         let has_entry = &mut self.more.has_entry;
         has_entry.truncate(shared);
         has_entry.resize(ends().count(), false);
         for ((depth, end), mode) in ends().enumerate().zip(&file.layout.folder_modes) {
             if let Some(mode) = mode.filter(|&mode| self.keeps_times || mode != USUAL_FOLDER_MODE)
-                && if is_latest { !std::mem::replace(&mut has_entry[depth], true) } else { depth >= shared }
+                && !std::mem::replace(&mut has_entry[depth], true)
             {
                 let time = written(file.notes.folder_times.get(depth).copied().flatten());
                 head.extend(blocks::head(
@@ -136,16 +131,12 @@ impl Tar {
         let content = content.map(|hasher| short(hasher.finalize()));
         let is_packed = |first: &Bytes| {
             let first = short(blake3::hash(first));
-            content
-                .is_some_and(|it| self.more.linked.get(&first) == Some(&it) || self.state.linked.contains(&(first, it)))
+            content.is_some_and(|it| self.more.linked.get(&first) == Some(&it))
         };
         let same_as = file.layout.same_as.clone().filter(is_packed);
         if let (Some(content), None) = (content, &same_as) {
             let path = short(blake3::hash(&file.path));
-            if self.edition < Edition::Fourth {
-                self.state.linked.push_back((path, content));
-                self.state.linked.drain(..self.state.linked.len().saturating_sub(LATEST_FILES_MAX));
-            } else if file.layout.same_as.is_none() && self.more.linked.len() < LINKED_FILES_MAX {
+            if file.layout.same_as.is_none() && self.more.linked.len() < LINKED_FILES_MAX {
                 self.more.linked.insert(path, content);
             }
         }
@@ -165,9 +156,8 @@ impl Stage for Tar {
         if !self.state.bare_links.admit(&file, self.limit)? {
             return Ok(());
         }
-        if !self.state.linked.is_empty() || !self.more.linked.is_empty() {
+        if !self.more.linked.is_empty() {
             let replaced = short(blake3::hash(&file.path));
-            self.state.linked.retain(|(path, _)| *path != replaced);
             self.more.linked.remove(&replaced);
         }
         let is_linked = file.notes.has_other_names || file.layout.same_as.is_some();

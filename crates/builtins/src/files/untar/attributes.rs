@@ -28,7 +28,6 @@ pub struct Details {
     pub map_is_in_body: bool,
 }
 
-/// What runs before 0.2.0 pass over.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Extras {
     /// The bits of the mode that would let in someone whom the entry's ACL shuts out.

@@ -16,7 +16,7 @@ use attributes::{Details, Extras, Names};
 use bytes::Bytes;
 use folders::{ListedFolders, OpenFolders, WaitingFolders, is_inside};
 use offshoot_graph::file::MODE_BITS;
-use offshoot_graph::{Edition, FileForm, FileHeader, FileKind, FileNotes, FileTime, Piece};
+use offshoot_graph::{FileHeader, FileKind, FileNotes, FileTime, Piece};
 use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Start, Takes};
 use serde::{Deserialize, Serialize};
 use sparse::{Pending, Run};
@@ -40,21 +40,14 @@ pub const UNTAR: Entry = Entry {
     takes: Takes::Declared,
     reads: Reads::All,
     start: |start| {
-        let is_first_form = FileForm::of_arguments(start.args) == FileForm::First;
-        let (edition, (at, more, waiting, versions, recent)) = (start.edition, Default::default());
-        let origin =
-            if edition >= Edition::Fourth { FileNotes::origin_of_archive(start.path) } else { FileNotes::ANY_ARCHIVE };
-        drive(
-            start,
-            Untar { limit: Limit::of(start), edition, is_first_form, origin, at, more, waiting, versions, recent },
-        )
+        let (at, more, waiting, versions, recent) = Default::default();
+        let origin = FileNotes::origin_of_archive(start.path);
+        drive(start, Untar { limit: Limit::of(start), origin, at, more, waiting, versions, recent })
     },
 };
 
 struct Untar {
     limit: Limit,
-    edition: Edition,
-    is_first_form: bool,
     origin: u64,
     at: Place,
     more: More,
@@ -80,7 +73,7 @@ struct Place {
     at_end: bool,
 }
 
-/// What a run of the first form didn't save.
+/// It is saved behind the [`Place`].
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct More {
     details: Details,
@@ -92,7 +85,7 @@ struct More {
     runs: VecDeque<Run>,
 }
 
-/// What a run before 0.2.0 neither saved nor goes by.
+/// It is saved last.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Recent {
     extras: Extras,
@@ -216,7 +209,7 @@ impl Untar {
         self.at.part = next.unwrap_or(Part::SparseBody);
         if next.is_none() {
             let mut header = FileHeader::decode(&self.more.sparse.header);
-            (header.layout.holes, self.more.runs) = self.more.sparse.plan(!self.is_first_form)?;
+            (header.layout.holes, self.more.runs) = self.more.sparse.plan()?;
             self.more.sparse.map = Vec::new();
             let body_bytes = self.more.sparse.length - header.layout.hole_bytes();
             self.start_entry(header, body_bytes, out);
@@ -293,8 +286,7 @@ impl Untar {
         }
         self.move_to(&path, out);
         self.recent.listed.meet(&path);
-        let is_recent = self.edition >= Edition::Fourth;
-        let extras = Some(std::mem::take(&mut self.recent.extras)).filter(|_| is_recent).unwrap_or_default();
+        let extras = std::mem::take(&mut self.recent.extras);
         let mode = header.mode().map_err(damaged)? & MODE_BITS & !extras.denied_bits;
         let mut file = FileHeader::new(path.clone(), FileKind::File, mode);
         let own_time = || header.mtime().ok().map(|seconds| attributes::time_of_seconds(seconds as i64));
@@ -303,7 +295,7 @@ impl Untar {
         if matches!(kind, b'5' | b'D') || matches!(kind, b'0' | 0) && name.ends_with(b"/") && size == 0 {
             // An incremental archive lists a folder's names as its body.
             self.at.padding_left = if kind == b'D' { (size as usize).saturating_add(padding(size)) } else { 0 };
-            let is_incremental = is_recent && kind == b'D' || extras.is_incremental;
+            let is_incremental = kind == b'D' || extras.is_incremental;
             let is_placed = path.is_empty() || is_incremental && self.recent.listed.add(&path, mode, file.notes.time);
             if !is_placed {
                 self.more.folders.open(path.clone(), file.mode, file.notes.time);
@@ -359,17 +351,13 @@ impl Untar {
         self.limit.check(self.at.links_bytes, "the list of the archive's links")?;
         self.at.links.insert(link.path.to_vec());
         (link.kind, link.layout.target) = (FileKind::Symlink, target);
-        link.mode = if self.is_first_form { link.mode } else { 0o777 };
+        link.mode = 0o777;
         self.start_entry(link, 0, out);
         out.piece(Piece::FileEnd);
         Ok(())
     }
 
     fn hard_link(&mut self, mut link: FileHeader, first: Vec<u8>, out: &mut Output) -> Result<(), Fault> {
-        if self.is_first_form {
-            let to_top = "../".repeat(memchr::memchr_iter(b'/', &link.path).count());
-            return self.link(FileHeader { mode: 0o777, ..link }, [to_top.as_bytes(), &first].concat().into(), out);
-        }
         // A file that was given to `tar` twice is a link to itself the second time.
         if link.path == first {
             return Ok(());
@@ -387,27 +375,22 @@ impl Untar {
         self.more.folders.describe(&mut header);
         self.recent.listed.describe(&mut header);
         self.recent.targets.remove(&header.path[..]);
-        if self.edition >= Edition::Fourth
-            && header.kind == FileKind::Symlink
-            && self.recent.targets_bytes < TARGETS_BYTES_MAX
-        {
+        if header.kind == FileKind::Symlink && self.recent.targets_bytes < TARGETS_BYTES_MAX {
             self.recent.targets_bytes += size_of::<(Vec<u8>, Bytes)>() + header.path.len() + header.layout.target.len();
             self.recent.targets.insert(header.path.to_vec(), Bytes::copy_from_slice(&header.layout.target));
         }
         (header.notes.body_bytes, header.notes.origin) = (Some(body_bytes), self.origin);
-        if self.edition >= Edition::Fourth && header.kind != FileKind::Folder {
+        if header.kind != FileKind::Folder {
             header.notes.origin = FileNotes::origin_of_archive(&[self.origin, self.versions.number(&header)]);
         }
-        let target = if self.is_first_form { header.to_first_form() } else { Bytes::new() };
         out.piece(header.to_piece());
-        out.data(target);
     }
 
     /// Gives the folders that the next entry shows to be empty.
     fn move_to(&mut self, next_path: &[u8], out: &mut Output) {
         if let Some((path, mode)) = self.at.folder.take().filter(|(folder, _)| !is_inside(next_path, folder)) {
             let time = self.more.folders.last_time();
-            if self.edition < Edition::Fourth || self.waiting.add(&path, mode, time) {
+            if self.waiting.add(&path, mode, time) {
                 self.give_folder(path, mode, time, out);
             }
         }

@@ -61,8 +61,8 @@ impl Pending {
         Ok(true)
     }
 
-    /// The holes for the file's header, and the runs of its body. With `may_have_holes` false, all zeros are in those.
-    pub fn plan(&self, may_have_holes: bool) -> Result<(Vec<Hole>, VecDeque<Run>), Fault> {
+    /// The holes for the file's header, and the runs of its body.
+    pub fn plan(&self) -> Result<(Vec<Hole>, VecDeque<Run>), Fault> {
         let (ranges, []) = self.map.as_chunks() else { return Err(unsound()) };
         let (mut gaps, mut end, mut longest) = (Vec::new(), 0, LongestHoles::default());
         for &[offset, stored] in ranges.iter().filter(|[_, stored]| *stored > 0).chain([&[self.length, 0]]) {
@@ -73,7 +73,7 @@ impl Pending {
         if gaps.iter().map(|gap| gap.2).sum::<u64>() != self.stored_bytes {
             return Err(unsound());
         }
-        gaps.iter().filter(|_| may_have_holes).for_each(|&(start, end, _)| longest.offer(start, end, self.length));
+        gaps.iter().for_each(|&(start, end, _)| longest.offer(start, end, self.length));
         let holes = longest.in_order();
         let mut left = holes.iter().peekable();
         let run = |(start, end, stored)| {

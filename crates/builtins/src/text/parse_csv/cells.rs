@@ -44,7 +44,6 @@ impl Columns {
         cells: &[&[u8]],
         header: &mut Option<(Vec<Option<usize>>, usize)>,
         numbers: &mut Numbers,
-        is_strict: bool,
         out: &mut Vec<u8>,
     ) -> Result<(), String> {
         let last_filled = cells.iter().rposition(|cell| !cell.is_empty()).unwrap_or(0);
@@ -54,8 +53,7 @@ impl Columns {
             return Ok(());
         };
         let Some((places, count)) = header else {
-            let places =
-                fields.iter().map(|(name, ty)| column(cells, name, ty, fields, is_strict)).collect::<Result<_, _>>()?;
+            let places = fields.iter().map(|(name, ty)| column(cells, name, ty, fields)).collect::<Result<_, _>>()?;
             *header = Some((places, cells.len()));
             return Ok(());
         };
@@ -69,7 +67,7 @@ impl Columns {
         item::put_record_prefix(fields.len(), out);
         let put = fields.iter().zip(places).try_for_each(|((name, ty), place)| {
             let cell = place.and_then(|place| cells.get(place).copied()).unwrap_or_default();
-            put_cell(cell, ty, numbers, is_strict, out)
+            put_cell(cell, ty, numbers, out)
                 .map_err(|wanted| format!("`{name}` is {}, which isn't {wanted}", quoted(cell, 200)))
         });
         put.inspect_err(|_| out.truncate(start))
@@ -77,19 +75,13 @@ impl Columns {
 }
 
 /// An optional column may be absent, but not just written in another way: all its values would be lost without a word.
-fn column(
-    names: &[&[u8]],
-    name: &str,
-    ty: &Type,
-    fields: &[(String, Type)],
-    is_strict: bool,
-) -> Result<Option<usize>, String> {
+fn column(names: &[&[u8]], name: &str, ty: &Type, fields: &[(String, Type)]) -> Result<Option<usize>, String> {
     let wanted = plain_name(name.as_bytes());
     let mut places = (0..names.len()).filter(|&place| plain_name(names[place]) == wanted);
     let may_be_meant = |other: &&[u8]| match str::from_utf8(other) {
         Ok(_) => {
             let other = plain_name(other);
-            (other.to_lowercase() == wanted.to_lowercase() || is_strict && have_same_letters(&other, &wanted))
+            (other.to_lowercase() == wanted.to_lowercase() || have_same_letters(&other, &wanted))
                 && fields.iter().all(|(it, _)| plain_name(it.as_bytes()) != other)
         }
         Err(_) => !name.is_ascii(),
@@ -116,24 +108,16 @@ fn plain_name(name: &[u8]) -> String {
 }
 
 /// Fails with what the cell should have been.
-fn put_cell(
-    cell: &[u8],
-    ty: &Type,
-    numbers: &mut Numbers,
-    is_strict: bool,
-    out: &mut Vec<u8>,
-) -> Result<(), &'static str> {
+fn put_cell(cell: &[u8], ty: &Type, numbers: &mut Numbers, out: &mut Vec<u8>) -> Result<(), &'static str> {
     let word = || str::from_utf8(cell.trim_ascii()).unwrap_or_default();
     let value = match ty {
         Type::Option(inner) => {
             let is_given = !if **inner == Type::String { cell } else { cell.trim_ascii() }.is_empty();
             item::put_list_prefix(is_given.into(), out);
-            return if is_given { put_cell(cell, inner, numbers, is_strict, out) } else { Ok(()) };
+            return if is_given { put_cell(cell, inner, numbers, out) } else { Ok(()) };
         }
-        Type::Int => View::Int(numbers.whole(word(), is_strict)?),
-        Type::Byte => {
-            View::Int(numbers.whole(word(), is_strict).ok().filter(|it| (0..256).contains(it)).ok_or("from 0 to 255")?)
-        }
+        Type::Int => View::Int(numbers.whole(word())?),
+        Type::Byte => View::Int(numbers.whole(word()).ok().filter(|it| (0..256).contains(it)).ok_or("from 0 to 255")?),
         Type::Float => View::Float(numbers.float(word())?),
         Type::Duration => {
             View::Duration(Duration::try_from_secs_f64(numbers.float(word())?).map_err(|_| "a number of seconds")?)

@@ -11,7 +11,6 @@ use bytes::{Buf, Bytes};
 use cells::Columns;
 use csv_core::{ReadRecordResult, Reader, ReaderBuilder};
 use numbers::Numbers;
-use offshoot_graph::Edition;
 use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Start, Takes};
 use serde::{Deserialize, Serialize};
 
@@ -54,7 +53,6 @@ pub const PARSE_CSV: Entry = Entry {
                 raw: Vec::new(),
                 row: None,
                 is_quoted: false,
-                is_strict: start.edition >= Edition::Fourth,
                 has_spare_cell: None,
                 has_ended: false,
             },
@@ -83,8 +81,6 @@ struct Parser {
     row: Option<Row>,
     /// Whether the first line so far ends inside quotes.
     is_quoted: bool,
-    /// An older run reads on as it began: it guesses, and passes over what is now refused.
-    is_strict: bool,
     /// Whether rows have an empty cell after the last column, once one has shown it.
     has_spare_cell: Option<bool>,
     has_ended: bool,
@@ -123,13 +119,6 @@ impl Row {
         self.text.1 = 0;
         ends.iter().map(|&end| &self.text.0[std::mem::replace(&mut start, end)..end]).collect()
     }
-}
-
-/// The one that is most common outside quotes, as an older run takes it.
-fn likely_separator(line: &[u8]) -> u8 {
-    let count =
-        |separator: &u8| line.split(|&byte| byte == b'"').step_by(2).flatten().filter(|it| *it == separator).count();
-    b"\t;,".iter().copied().max_by_key(count).unwrap_or(b',')
 }
 
 /// A spare cell that only some rows have is a separator inside a cell, which has shifted those after it.
@@ -172,18 +161,18 @@ impl Parser {
         }
         self.progress.rows += 1;
         let (cells, Progress { rows, header, numbers, separator, .. }) = (row.take_cells(), &mut self.progress);
-        let (is_strict, has_quote) = (self.is_strict, memchr::memchr(b'"', &self.raw).is_some());
+        let has_quote = memchr::memchr(b'"', &self.raw).is_some();
         let mut take_row = || {
-            if cells.iter().all(|cell| cell.is_empty()) && !(is_strict && has_quote) {
+            if cells.iter().all(|cell| cell.is_empty()) && !has_quote {
                 return Ok(());
             }
-            if is_strict && has_quote {
+            if has_quote {
                 quotes::check_row(&self.raw, separator.unwrap_or_default())?;
             }
-            if let Some((_, count)) = header.as_ref().filter(|_| is_strict) {
+            if let Some((_, count)) = header.as_ref() {
                 check_width(cells.len(), *count, *rows, &mut self.has_spare_cell, self.has_ended)?;
             }
-            self.columns.take_row(&cells, header, numbers, is_strict, batch)
+            self.columns.take_row(&cells, header, numbers, batch)
         };
         let result = take_row();
         self.raw.clear();
@@ -214,8 +203,7 @@ impl Parser {
     fn take_first_line(&mut self, data: &mut &[u8], batch: &mut Vec<u8>) -> Result<(), Fault> {
         const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
         let byte = data.get_u8();
-        let counts =
-            self.is_quoted || !self.is_strict || quotes::may_open_after(self.raw.last(), self.progress.separator);
+        let counts = self.is_quoted || quotes::may_open_after(self.raw.last(), self.progress.separator);
         self.raw.push(byte);
         self.is_quoted ^= byte == b'"' && counts;
         match &self.raw[..] {
@@ -238,8 +226,7 @@ impl Parser {
     fn read_raw(&mut self, batch: &mut Vec<u8>) -> Result<(), Fault> {
         let separator = match self.progress.separator {
             Some(known) => known,
-            None if self.is_strict => self.only_separator()?,
-            None => likely_separator(&self.raw),
+            None => self.only_separator()?,
         };
         self.progress.separator = Some(separator);
         self.progress.numbers.allows_comma = separator == b';';

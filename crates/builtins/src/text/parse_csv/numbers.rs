@@ -45,8 +45,8 @@ impl Numbers {
     }
 
     /// Data frames write whole numbers as `12.0` or `1e+05`.
-    pub fn whole(&self, word: &str, is_strict: bool) -> Result<i64, &'static str> {
-        let is_doubtful = || may_be_thousands(word) || is_strict && has_fraction(word);
+    pub fn whole(&self, word: &str) -> Result<i64, &'static str> {
+        let is_doubtful = || may_be_thousands(word) || has_fraction(word);
         let written_as_float = || self.parse(word).filter(|_| !is_doubtful()).and_then(exact_whole);
         word.parse().ok().or_else(written_as_float).ok_or("a whole number of 64 bits")
     }

@@ -31,15 +31,7 @@ pub const PARSE_JSON: Entry = Entry {
         let (to, ty, limit) = (Encoding::of_values(start.output)?, item_type(start.output).clone(), Limit::of(start));
         drive(
             start,
-            Parser {
-                edition: start.edition,
-                to,
-                ty,
-                limit,
-                scanner: Scanner::at_line(1),
-                text: Pile::default(),
-                unscanned: Bytes::new(),
-            },
+            Parser { to, ty, limit, scanner: Scanner::at_line(1), text: Pile::default(), unscanned: Bytes::new() },
         )
     },
 };
@@ -47,7 +39,6 @@ pub const PARSE_JSON: Entry = Entry {
 struct Parser {
     to: Encoding,
     ty: Type,
-    edition: offshoot_graph::Edition,
     limit: Limit,
     scanner: Scanner,
     /// What is needed of the value that has begun.
@@ -61,7 +52,7 @@ impl Parser {
     fn take(&mut self, data: &mut &[u8], arena: &Arena, batch: &mut Vec<u8>) -> Result<(), Fault> {
         if self.scanner.is_before_line()
             && let Some(end) = memchr::memchr(b'\n', data).filter(|&end| end <= self.limit.0)
-            && let Ok(value) = json::read(&data[..end], &self.ty, arena, self.limit.0, None, self.edition)
+            && let Ok(value) = json::read(&data[..end], &self.ty, arena, self.limit.0, None)
         {
             self.scanner.pass_line();
             data.advance(end + 1);
@@ -78,7 +69,7 @@ impl Parser {
 
     fn parse(&mut self, arena: &Arena, batch: &mut Vec<u8>) -> Result<(), Fault> {
         let (text, start) = (self.text.take_all()?, self.scanner.value_start());
-        match json::read(&text, &self.ty, arena, self.limit.0, None, self.edition) {
+        match json::read(&text, &self.ty, arena, self.limit.0, None) {
             Ok(value) => self.to.put(value, batch),
             Err(json::Error::TooLarge) => Err(self.limit.passed_by(format_args!("the value on line {}", start.line))),
             Err(json::Error::Bad(error)) => Err(bad(self.scanner.place_of(&text, &error), json::reason(&error))),

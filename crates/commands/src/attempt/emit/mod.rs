@@ -14,7 +14,7 @@ use super::{Attempt, Reads, Step, keep, trouble};
 use crate::guard::Lookout;
 use follower::Cue;
 use offshoot_filetree::{Glob, TreeReader};
-use offshoot_graph::{CommandOutput, CommandSpec, Edition};
+use offshoot_graph::{CommandOutput, CommandSpec};
 use std::path::PathBuf;
 use std::sync::Arc;
 use tokio::sync::mpsc;
@@ -31,7 +31,7 @@ pub struct Emitter {
 
 /// Whether folders and links come as they do with `keep`. An earlier edition's run may have acknowledged them otherwise.
 pub fn is_faithful(spec: &CommandSpec) -> bool {
-    spec.edition >= Edition::Fourth
+    !spec.emit.is_empty()
 }
 
 impl Emitter {

@@ -8,7 +8,6 @@ use crate::attempt::keep::Stamp;
 use bytes::Bytes;
 use offshoot_filetree::Glob;
 use offshoot_graph::CommandSpec;
-use offshoot_graph::Edition;
 use offshoot_os::supervise::{Change, FolderWatch, has_writer, is_unused};
 use offshoot_os::{file_identity, file_mode, path_bytes, path_from_bytes};
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
@@ -36,17 +35,15 @@ pub struct Pattern {
 }
 
 impl Pattern {
-    pub fn all(edition: Edition, globs: &[Bytes]) -> Result<Vec<Self>, String> {
+    pub fn all(globs: &[Bytes]) -> Result<Vec<Self>, String> {
         let (exclusions, wanted): (Vec<_>, Vec<_>) = globs.iter().partition(|glob| glob.starts_with(b"!"));
         let pattern = |text: &Bytes| {
-            if edition >= Edition::Fourth {
-                offshoot_filetree::refuse_braces(text)?;
-            }
+            offshoot_filetree::refuse_braces(text)?;
             let parts = || text.split(|&byte| byte == b'/').filter(|part| !matches!(part, [] | [b'.']));
             let is_wild = |part: &[u8]| part.iter().any(|byte| b"*?[\\".contains(byte));
             let is_deep = parts().any(|part| part == b"**") || !parts().next_back().is_some_and(is_wild);
             Ok(Self {
-                glob: Glob::confined_in(edition, exclusions.iter().copied().chain([text]))?,
+                glob: Glob::confined(exclusions.iter().copied().chain([text]))?,
                 fixed: parts().take_while(|part| !is_wild(part)).map(path_from_bytes).collect(),
                 depth_max: if is_deep { usize::MAX } else { parts().count() - 1 },
             })

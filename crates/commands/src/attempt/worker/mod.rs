@@ -14,7 +14,7 @@ use super::spill::Spill;
 use super::{Attempt, Feed, Feeds, KILLED, Reads, Step, launch};
 use bytes::Bytes;
 use hearing::Hearing;
-use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, Edition, Piece};
+use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, Piece};
 use protocol::Request;
 use stock::Worker;
 
@@ -97,8 +97,7 @@ impl Attempt {
         let launch::Launched { process, mut inputs, mut outputs, timer, .. } =
             launch::launch(self, folder, 0, argv).await?;
         let (stdin, stdout, stderr) = (inputs.remove(0).pipe, outputs.remove(0).pipe, outputs.remove(0).pipe);
-        let noted_beside =
-            (self.spec.edition >= Edition::Fourth && crate::script::may_leave_note(argv)).then(|| folder.work());
+        let noted_beside = crate::script::may_leave_note(argv).then(|| folder.work());
         Ok(Worker {
             kind,
             folder: folder.give_away(),

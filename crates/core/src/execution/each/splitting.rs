@@ -104,7 +104,7 @@ impl Execution {
             Piece::FileStart(header) => (file::record_of(&header), Piece::FileStart(header)),
             Piece::FileEnd => unreachable!("a file ends only after it starts"),
         };
-        let read = start.after_in(self.streams.file_form(self.streams.stream_of(reader)), &piece);
+        let read = start.after(&piece);
         self.streams.advance(reader, Pos { mark, ..read });
         match is_linked {
             true => self.add_linked_item(id, start, value, &piece),
@@ -117,7 +117,7 @@ impl Execution {
     pub(super) fn item_key(&self, id: NodeId, piece: &Piece) -> Option<u64> {
         let items = self.streams.stream_of(self.items_reader(id));
         let stamp = self.streams.pos(self.items_reader(id)).mark;
-        let digest = || stamp.mark(Pos::START.after_in(self.streams.file_form(items), piece).digest);
+        let digest = || stamp.mark(Pos::START.after(piece).digest);
         self.streams.is_nondeterministic(items).then(|| checkpoints::key(digest()))
     }
 

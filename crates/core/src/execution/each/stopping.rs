@@ -13,7 +13,7 @@ use crate::streams::{ReaderId, StreamId};
 use crate::wire::Need;
 use crate::{Outcome, Status};
 use bytes::Bytes;
-use offshoot_graph::{Edition, Failure, OnFailure, Op, Piece, item};
+use offshoot_graph::{Failure, OnFailure, Op, Piece, item};
 
 impl Execution {
     /// With `stop_early`, what becomes of a failure that counts.
@@ -28,12 +28,7 @@ impl Execution {
     }
 
     pub(super) fn runs_every_item(&self, id: NodeId) -> bool {
-        let contents = self.nodes[id].step().contents;
-        let has_effects = match self.frames[self.nodes[id].frame].plan.edition {
-            // The first release stopped commands with their readers too.
-            Edition::Second => contents.has(Contents::SINK) || contents.has(Contents::ONCE),
-            _ => contents.has(Contents::EFFECTS),
-        };
+        let has_effects = self.nodes[id].step().contents.has(Contents::EFFECTS);
         self.results(id).is_empty() || self.is_linked(id) || (has_effects && self.search(id).is_none())
     }
 

@@ -20,7 +20,7 @@ pub fn introduce(program: &mut Program, entries: &[(GraphId, Vec<Option<Value>>)
     let mut wiring = Wiring::new(&program.graphs, entries.iter().map(|(id, _)| *id));
     let texts = KnownTexts::find(&wiring.graphs, entries);
     let local = LocalPaths::find(&wiring.graphs, entries.iter().cloned());
-    let is_staged = writing::stage_early(&mut wiring, &texts, program.edition);
+    let is_staged = writing::stage_early(&mut wiring, &texts);
     if reading::fetch_late(&mut wiring, &texts, &local) || is_staged {
         program.graphs = wiring.graphs;
     }

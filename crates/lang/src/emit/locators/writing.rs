@@ -23,14 +23,14 @@ struct Way {
 }
 
 /// Says whether it changed anything.
-pub fn stage_early(wiring: &mut Wiring, texts: &KnownTexts, edition: crate::Edition) -> bool {
+pub fn stage_early(wiring: &mut Wiring, texts: &KnownTexts) -> bool {
     let mut is_changed = false;
     for sink in wiring.calls_of(&["write", "write_files"]) {
         let (is_tree, known) =
             (builtin_name(wiring.node(sink)) != "write", texts.of(sink.0, &wiring.node(sink).args[0]));
         // Rights and notifications go by prefix, so the bytes mustn't lie above the folder that they are meant for. Any
         // computed part may hold a `/`.
-        if edition >= crate::Edition::Fourth && !known.is_whole {
+        if !known.is_whole {
             continue;
         }
         let folder = if is_tree && known.is_whole { &known.start } else { known.folder() };

@@ -15,7 +15,7 @@ use crate::root::Root;
 use crate::sinks::{Kind, SinkState};
 use crate::store::Store;
 use bytes::Bytes;
-use offshoot_graph::{Edition, FileHeader, Piece};
+use offshoot_graph::{FileHeader, Piece};
 use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_s3::{Object, Task};
 use offshoot_treatment::{Fault, Input, Memory, Output, Start, Treatment, Want};
@@ -33,8 +33,6 @@ const WHOLE_BYTES_MAX: usize = 1 << 20;
 const UNGIVEN_MAX: usize = 3 * REQUESTS_MAX;
 /// Smaller pieces are joined, so that none holds a larger allocation.
 const SHARED_PIECE_BYTES_MIN: usize = 32 << 10;
-/// How much of a hidden object is read at once, to compare it.
-const COMPARED_BYTES_MAX: u64 = 1 << 20;
 
 pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let mut stager = Stager {
@@ -43,7 +41,6 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
         least_bytes: start.args[1].as_int() as usize,
         may_stage: if extra_argument(start.args, 2) == Some(true) { None } else { Some(false) },
         step: key_of(&start.path),
-        edition: start.edition,
         buffer_bytes_max: start.value_bytes_max,
         scratch: start.scratch.into(),
         has_holes: decode_state(start.state)?.unwrap_or(false),
@@ -69,7 +66,6 @@ struct Stager {
     /// `None` until the root has been asked.
     may_stage: Option<bool>,
     step: u64,
-    edition: Edition,
     buffer_bytes_max: usize,
     scratch: PathBuf,
     /// Of the open file. Only the sink can fill them in.
@@ -168,8 +164,8 @@ impl Stager {
         let (len, pieces) = (self.held.len, Vec::from_iter(self.held.take().filter(|piece| !piece.is_empty())));
         let content = pieces.iter().fold(Prefix::default(), |content, piece| content.then(piece));
         let hash = pieces.iter().fold(&mut blake3::Hasher::new(), |hasher, piece| hasher.update(piece)).finalize();
-        let (number, edition) = (fastrand::u64(..), self.edition);
-        let own = Attempt { store: store.clone(), folder: folder.clone(), run_id, number, edition };
+        let number = fastrand::u64(..);
+        let own = Attempt { store: store.clone(), folder: folder.clone(), run_id, number };
         let put = async move {
             own.object()?.write(pieces).await?;
             own.offer(step, content, hash).await
@@ -213,7 +209,7 @@ impl Stager {
     /// Gives the record of all that it has taken, or begins the request that will.
     fn flush(&mut self, out: &mut Output) -> Result<()> {
         if let Some(mut staging) = self.staging.take() {
-            let locator = staging.finish(self.step, self.edition).map_err(|fault| staging.give_up(fault))?;
+            let locator = staging.finish(self.step).map_err(|fault| staging.give_up(fault))?;
             out.data(locator.to_record());
         } else if self.is_worth_staging()? {
             self.put_whole()?;
@@ -237,14 +233,13 @@ impl Staging {
         reach::give_up(store, folder, self.uploader.try_again(fault).expect_err("it passes a fault on"))
     }
 
-    fn finish(&mut self, step: u64, edition: Edition) -> Result<Locator> {
+    fn finish(&mut self, step: u64) -> Result<Locator> {
         let uploader = &mut self.uploader;
         uploader.close().and_then(|()| uploader.await_requests())?;
         let staged = uploader.unsaved.pop().expect("it is open");
         let upload = staged.upload(&uploader.folder)?.expect("it has a part");
         let Uploader { store, folder, run_id, .. } = uploader;
-        let own =
-            Attempt { store: store.clone(), folder: folder.clone(), run_id: *run_id, number: self.number, edition };
+        let own = Attempt { store: store.clone(), folder: folder.clone(), run_id: *run_id, number: self.number };
         wait(async {
             // The answer to an earlier try may have been lost.
             if let Err(error) = upload.complete(&staged.parts).await {
@@ -261,7 +256,6 @@ struct Attempt {
     folder: Object,
     run_id: u64,
     number: u64,
-    edition: Edition,
 }
 
 impl Attempt {
@@ -275,18 +269,7 @@ impl Attempt {
             let number = ask(self.store.clone(), Question::FirstSeen { key, value: self.number }).await?;
             Result::<_>::Ok((number, self.folder.below(&hidden_name(self.run_id, number))?))
         };
-        let mut found = None;
-        if self.edition < Edition::Fourth {
-            // A replay must name the objects that the run has named, which it knew by their CRC alone.
-            let (number, first) = first_under(key_of(&("staged", step, content))).await?;
-            if number == self.number || hash_of(&first).await?.is_none_or(|first| first == hash) {
-                found = Some((number, first));
-            }
-        }
-        let (number, first) = match found {
-            Some(found) => found,
-            None => first_under(key_of(&("staged", step, hash.as_bytes()))).await?,
-        };
+        let (number, first) = first_under(key_of(&("staged", step, hash.as_bytes()))).await?;
         let own = self.object()?;
         // Somebody may have cleaned up after a run that had failed.
         if number != self.number
@@ -297,16 +280,6 @@ impl Attempt {
         }
         Ok(Locator::Staged { key: first.key().into(), content })
     }
-}
-
-/// `None` if there is no such object.
-async fn hash_of(object: &Object) -> Result<Option<blake3::Hash>> {
-    let Some(head) = object.head().await? else { return Ok(None) };
-    let mut hasher = blake3::Hasher::new();
-    for start in (0..head.len).step_by(COMPARED_BYTES_MAX as usize) {
-        hasher.update(&object.read_range(start..head.len.min(start + COMPARED_BYTES_MAX), None).await?.1);
-    }
-    Ok(Some(hasher.finalize()))
 }
 
 impl Treatment for Stager {

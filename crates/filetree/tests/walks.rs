@@ -1,8 +1,7 @@
-//! A stored run lists what the release that began it did, and so does a walk that has shed its names.
+//! What a walk lists, also after it has shed its names.
 #![cfg(unix)]
 
 use offshoot_filetree::{Glob, mark_service_data};
-use offshoot_graph::Edition;
 use std::process::Command;
 
 fn made_by(script: &str) -> tempfile::TempDir {
@@ -12,25 +11,24 @@ fn made_by(script: &str) -> tempfile::TempDir {
 }
 
 #[test]
-fn each_edition_keeps_its_own_matches() {
+fn awkward_names_and_exclusions_match_as_documented() {
     let dir = made_by(
         "mkdir -p a/a s/{'x[1]',x1} t/api/v1 u/job/runs own/runs; ln -s v1 t/api/current
          touch a/{,a/}test.py s/x1/b 's/x[1]/a' t/api/v1/index u/job/{queue.db,runs/x} own/{queue.db,mine}",
     );
     mark_service_data(&dir.path().join("own")).unwrap();
     for (patterns, expected) in [
-        (&["a/**", "!a/test.py"][..], ["a/test.py", "", ""]),
-        (&["s/x[1]/*"], ["x1/b x[1]/a", "a", "a"]),
-        (&["*/x[1]/*"], ["s/x1/b s/x[1]/a", "s/x[1]/a", "s/x[1]/a"]),
-        (&["a/**", "!**/test.py/"], ["", "", "a/test.py test.py"]),
-        (&["t/**/*/current"], ["api/current", "", "api/current"]),
-        (&["u/**"], ["job/queue.db job/runs/x", "", "job/queue.db job/runs/x"]),
-        (&["own/**"], ["mine"; 3]),
-        (&["a/*", "!{x,y}"], ["test.py", "test.py", "refused"]),
+        (&["a/**", "!a/test.py"][..], ""),
+        (&["s/x[1]/*"], "a"),
+        (&["*/x[1]/*"], "s/x[1]/a"),
+        (&["a/**", "!**/test.py/"], "a/test.py test.py"),
+        (&["t/**/*/current"], "api/current"),
+        (&["u/**"], "job/queue.db job/runs/x"),
+        (&["own/**"], "mine"),
+        (&["a/*", "!{x,y}"], "refused"),
     ] {
-        let found = [Edition::Second, Edition::Third, Edition::Fourth].map(|edition| {
-            let is_folder = |path: &[u8]| dir.path().join(offshoot_os::path_from_bytes(path)).is_dir();
-            let Ok(glob) = Glob::new(edition, patterns, is_folder) else { return "refused".into() };
+        let is_folder = |path: &[u8]| dir.path().join(offshoot_os::path_from_bytes(path)).is_dir();
+        let found = Glob::new(patterns, is_folder).map_or("refused".into(), |glob| {
             let walk = glob.walk(dir.path().join(glob.base()), None);
             Vec::from_iter(walk.map(|found| String::from_utf8(found.unwrap().path.into()).unwrap())).join(" ")
         });
