@@ -40,6 +40,10 @@ input is dated now. The price is that a step whose `env` differs in every run re
 A mount namespace would give any number of commands one path, but most containers allow none. So the path has the step's key in it,
 and attempts at one step on one machine take turns. The key is salted by the cache, so two projects with a `ci.flow` don't meet.
 
+Without `same_path`, folders first came back at any path. That gave [wrong answers](bugs/overlap-tests-other-commit.md), so the path is now
+part of what they are filed under. One manifest that notes its path would be less to keep, but runs that overlap would then replace
+each other's, and start empty about every other time.
+
 ## Measured
 
 ripgrep 15.2.0, `cargo build` with one line changed each time, in turn with a shell. A release build without LTO, on one machine

@@ -1,7 +1,7 @@
 //! The root's side of `cache_folders`. It keeps each step's packs, and never looks inside one.
 //!
-//! A step has a part of the shelf, `folders-1-KEY`, with its packs under their hashes, and `manifest`, which is the
-//! hashes of the packs that hold that. The number is the version of [`offshoot_folders`]' formats.
+//! A step has, for each path that it runs at, a part of the shelf, `folders-1-KEY`, with its packs under their hashes, and
+//! `manifest`, which is the hashes of the packs that hold that. The number is the version of [`offshoot_folders`]' formats.
 
 use crate::store::Store;
 use offshoot_folders::{Digest, PACK_BYTES, Reply, Request};
@@ -12,7 +12,7 @@ use std::sync::Arc;
 pub(crate) const PREFIX: &str = "folders-1-";
 const MANIFEST: &str = "manifest";
 /// A new number retires all that is kept, which then leaves as more is added.
-const PART_CONTEXT: &str = "offshoot cache folders 2";
+const PART_CONTEXT: &str = "offshoot cache folders 3";
 
 /// It may be cloned to any thread.
 #[derive(Clone)]
@@ -23,14 +23,13 @@ fn hex(digest: &Digest) -> String {
 }
 
 impl FolderDepot {
-    /// `step` stands for the command's name, its folders and its kind of engine. It blocks.
+    /// `step` stands for the command's name, its folders, its kind of engine and, once it has one, its path. It blocks.
     pub fn answer(&self, step: &Digest, request: Request) -> io::Result<Reply> {
         let (store, step) = (&self.0, *step);
         match request {
-            Request::Open if store.settings.place.is_none() => {
-                Ok(Reply::Opened { key: store.folder_key(&step)?, bytes_max: 0, manifest: Vec::new() })
-            }
-            Request::Open => store.briefly(0, move |store| answer(store, &step, Request::Open)),
+            Request::Name if store.settings.place.is_none() => store.folder_key(&step).map(Reply::Named),
+            Request::Open if store.settings.place.is_none() => Ok(Reply::Opened { bytes_max: 0, manifest: Vec::new() }),
+            Request::Name | Request::Open => store.briefly(0, move |store| answer(store, &step, request)),
             request => store.briefly(PACK_BYTES as u64, move |store| answer(store, &step, request)),
         }
     }
@@ -45,9 +44,10 @@ fn answer(store: &Arc<Store>, step: &Digest, request: Request) -> io::Result<Rep
         io::Result::Ok(shelf.use_part(&part)?.into_iter().filter_map(digest).collect::<Vec<Digest>>())
     };
     Ok(match request {
+        Request::Name => Reply::Named(key),
         Request::Open => {
             let manifest = shelf.read(&name(MANIFEST))?.unwrap_or_default().as_chunks().0.to_vec();
-            Reply::Opened { key, bytes_max: store.settings.bytes_max, manifest }
+            Reply::Opened { bytes_max: store.settings.bytes_max, manifest }
         }
         Request::Get(pack) => Reply::Pack(shelf.read(&name(&hex(&pack)))?),
         Request::List => Reply::Listed(packs()?),

@@ -8,6 +8,7 @@ pub type Digest = [u8; 32];
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
+    Name,
     Open,
     Get(Digest),
     /// Asks which packs there are.
@@ -22,9 +23,9 @@ pub enum Request {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
+    /// Stands for the step together with its program, its scope and this cache.
+    Named(Digest),
     Opened {
-        /// Stands for the step together with its program, its scope and this cache.
-        key: Digest,
         /// The cache's limit. 0 if the run has no cache.
         bytes_max: u64,
         /// The packs that hold its manifest. None if there is no manifest.
@@ -35,8 +36,11 @@ pub enum Reply {
     Done,
 }
 
-/// It blocks, and may be called from several threads.
-pub type Depot = dyn Fn(Request) -> io::Result<Reply> + Send + Sync;
+/// Asks about any step. It blocks, and may be called from several threads.
+pub type Depot = dyn Fn(&Digest, Request) -> io::Result<Reply> + Send + Sync;
+
+/// The same for one step at one path.
+pub(crate) type StepDepot = dyn Fn(Request) -> io::Result<Reply> + Send + Sync;
 
 pub(crate) fn unexpected() -> io::Error {
     io::Error::other("the root's answer doesn't fit the question")

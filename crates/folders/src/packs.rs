@@ -2,10 +2,10 @@
 //!
 //! Small files share a pack. A large one has packs of its own, so only those of its blocks that differ are sent.
 
-use crate::depot::unexpected;
+use crate::depot::{StepDepot, unexpected};
 use crate::manifest::{Content, Extent, Manifest, Pack, Tree};
 use crate::scan::{about, on_disk};
-use crate::{Depot, Digest, Reply, Request, parallel};
+use crate::{Digest, Reply, Request, parallel};
 use bytes::Bytes;
 use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
@@ -18,7 +18,7 @@ const COMPRESSION_LEVEL: i32 = 1;
 
 /// A line to the depot, which counts the bytes that it has moved.
 pub struct Carrier<'a> {
-    depot: &'a Depot,
+    depot: &'a StepDepot,
     moved_bytes: AtomicU64,
 }
 
@@ -30,7 +30,7 @@ fn damaged() -> io::Error {
 }
 
 impl<'a> Carrier<'a> {
-    pub fn new(depot: &'a Depot) -> Self {
+    pub fn new(depot: &'a StepDepot) -> Self {
         Self { depot, moved_bytes: AtomicU64::new(0) }
     }
 

@@ -1,6 +1,6 @@
 //! One attempt at a command in a slot: from taking it, through bringing the folders back and saving them, to leaving.
 
-use crate::depot::unexpected;
+use crate::depot::{StepDepot, unexpected};
 use crate::manifest::{Content, Manifest, Tree, parent};
 use crate::packs::Carrier;
 use crate::scan::{Hashes, about, on_disk};
@@ -64,7 +64,7 @@ pub struct Visit {
     folders: Vec<Bytes>,
     /// As in [`Manifest::command`].
     command: Digest,
-    depot: Box<Depot>,
+    depot: Box<StepDepot>,
     entries_max: usize,
     /// The cache's limit and the packs of the step's manifest, or why the cache isn't used.
     cache: Result<(u64, Vec<Digest>), String>,
@@ -85,10 +85,11 @@ struct Lists {
 impl Visit {
     /// `step` stands in for the depot's key if that gives none. `None` means that the command must wait for its path.
     pub fn begin(host: &Host, wish: &Wish, step: &Digest, depot: Box<Depot>) -> io::Result<Option<Self>> {
-        let (key, cache) = match depot(Request::Open) {
-            Ok(Reply::Opened { key, bytes_max: 0, .. }) => (key, Err("the run has --no-cache".into())),
-            Ok(Reply::Opened { key, bytes_max, manifest }) => (key, Ok((bytes_max, manifest))),
-            other => (*step, Err(format!("the cache can't be read: {}", other.err().unwrap_or_else(unexpected)))),
+        let unreadable =
+            |reply: io::Result<Reply>| format!("the cache can't be read: {}", reply.err().unwrap_or_else(unexpected));
+        let (key, named) = match depot(step, Request::Name) {
+            Ok(Reply::Named(key)) => (key, Ok(())),
+            other => (*step, Err(unreadable(other))),
         };
         let take =
             |base: &Path, count| (0..count).find_map(|number| Slot::take(base, &key, number).transpose()).transpose();
@@ -103,6 +104,13 @@ impl Visit {
         let Some(slot) = taken? else {
             return if wish.same_path { Ok(None) } else { Err(io::Error::other("too many commands are using them")) };
         };
+        let step_here = blake3::keyed_hash(step, offshoot_os::path_bytes(&slot.folder.canonicalize()?)).into();
+        let depot = Box::new(move |request| depot(&step_here, request));
+        let cache = named.and_then(|()| match depot(Request::Open) {
+            Ok(Reply::Opened { bytes_max: 0, .. }) => Err("the run has --no-cache".into()),
+            Ok(Reply::Opened { bytes_max, manifest }) => Ok((bytes_max, manifest)),
+            other => Err(unreadable(other)),
+        });
         let (folders, entries_max) = (wish.folders.clone(), (host.memory_bytes / ENTRY_BYTES) as usize);
         let command = blake3::keyed_hash(&key, &wish.command).into();
         Ok(Some(Self { slot, folders, command, depot, entries_max, cache, has_folders: false, kept_bytes: 0 }))
@@ -170,7 +178,7 @@ impl Visit {
     fn restore(&mut self, inputs: &mut Tree, earlier: &mut Option<Manifest>, now: i64) -> io::Result<String> {
         let (carrier, kept) = (Carrier::new(&self.depot), self.slot.kept());
         let names = self.cache.as_ref().ok().map(|(_, names)| names).filter(|names| !names.is_empty());
-        let names = names.ok_or(io::Error::other("the cache has none of this step"))?;
+        let names = names.ok_or(io::Error::other("the cache has none of this step at this path"))?;
         let mut manifest = carrier.get_manifest(names, &self.slot.manifest())?;
         if !manifest.is_sound(&self.folders) {
             return Err(io::Error::other("the cache's list of them makes no sense"));

@@ -86,7 +86,7 @@ impl Attempt {
         line: FolderLine,
     ) -> io::Result<Option<Visit>> {
         let own = self.clone();
-        let depot = Box::new(move |request| line(&step, request, &|| !own.abandoned.initialized()));
+        let depot = Box::new(move |step: &Digest, request| line(step, request, &|| !own.abandoned.initialized()));
         on_thread(move || Visit::begin(&host, &wish, &step, depot)).await
     }
 

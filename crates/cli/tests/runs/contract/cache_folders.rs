@@ -1,4 +1,4 @@
-//! `cache_folders` and `same_path`. A `--scratch` of its own stands for another machine.
+//! `cache_folders` and `same_path`.
 
 use crate::seaweed::{keys, put, with_bucket};
 use crate::support::*;
@@ -20,6 +20,12 @@ fn build(folder: &Folder, script: &str, words: &str) -> (String, String) {
     let call = format!(r#"sh('''{script}''', files: read_files("src/**"), cache_folders: ["target", "~/.tool"])"#);
     let ended = start(folder, &format!("{call} on engine() | stdout()"), words).succeeds();
     (ended.text().trim_end().into(), folder.ask(&format!("logs {}", ended.state)))
+}
+
+/// Puts this machine's copies aside as `left`, and takes up those that were put aside as `reached`, at the same path.
+fn change_machine(folder: &Folder, left: &str, reached: &str) {
+    fs::rename(folder.path("near"), folder.path(left)).unwrap();
+    _ = fs::rename(folder.path(reached), folder.path("near"));
 }
 
 fn sources() -> Folder {
@@ -58,11 +64,13 @@ fn another_machine_gets_every_kind_of_entry_and_then_only_what_changed() {
     let (made, log) = build(&folder, &format!("{MAKE}\n{LIST}"), "");
     assert!((5_000_000..5_100_000).contains(&bytes(&log, "sent")), "{log}");
 
-    let (far, log) = build(&folder, LIST, "--scratch far");
+    change_machine(&folder, "first", "second");
+    let (far, log) = build(&folder, LIST, "");
     assert!(far == made && bytes(&log, "fetched") > 5_000_000 && bytes(&log, "sent") < 10_000, "{far}\n{made}\n{log}");
     let change = "head -c 50000 /dev/urandom >target/new; rm -r target/link target/empty; mkdir target/link";
-    let (changed, log) = build(&folder, &format!("{change}\n{LIST}"), "--scratch far");
+    let (changed, log) = build(&folder, &format!("{change}\n{LIST}"), "");
     assert!(bytes(&log, "fetched") == 0 && bytes(&log, "sent") < 60_000, "{log}");
+    change_machine(&folder, "second", "first");
     let (near, log) = build(&folder, LIST, "");
     assert!(near == changed && bytes(&log, "fetched") < 60_000, "{near}\n{changed}\n{log}");
 }
@@ -118,6 +126,26 @@ fn another_argument_variable_or_secret_makes_every_input_newer_than_the_folders(
         ["built3", "built4", "built5"]
     );
     assert_eq!([run("y", "y", "other"), run("x", "x", "first")], ["6", "built7"]);
+}
+
+#[test]
+fn runs_that_overlap_get_only_folders_that_were_made_at_their_own_paths() {
+    let folder = Folder::new();
+    let body = r#"sh('''mkdir -p target; pwd >>target/paths; hold "$(cat gate)" >&2; cat target/paths''',
+        files: read_files("gate"), cache_folders: ["target"]) on engine() | stdout()"#;
+    let overlap = |gate: &str| {
+        folder.write("gate", gate);
+        let runs = [1, 2].map(|count| {
+            let mut run = start(&folder, body, "");
+            run.until_held(gate, count);
+            run
+        });
+        folder.release(gate);
+        runs.map(|run| run.succeeds().text().to_owned())
+    };
+    let paths = overlap("cold");
+    assert_ne!(paths[0], paths[1]);
+    assert_eq!(overlap("warm"), paths.map(|path| path.repeat(2)));
 }
 
 #[test]
@@ -187,7 +215,10 @@ fn a_damaged_or_missing_part_costs_one_build_from_nothing() {
         } else {
             fs::remove_file(folder.path(&part)).unwrap()
         }
-        assert_eq!([build(&folder, &script, "--scratch b").0, build(&folder, &script, "--scratch c").0], ["1", "2"]);
+        for count in ["1", "2"] {
+            change_machine(&folder, count, "new");
+            assert_eq!(build(&folder, &script, "").0, count);
+        }
     }
 }
 
@@ -246,7 +277,11 @@ fn they_come_back_from_object_storage_which_holds_only_the_latest() {
         // A new server takes longer over its first write than a run waits for a cache.
         put("first", b"write");
         let script = format!("{COUNT}; head -c 3000000 /dev/urandom >target/large");
-        let run = || (build(&sources(), &script, "--cache s3://test/cache").0, keys("cache/results-1").len());
+        let folder = sources();
+        let run = || {
+            _ = fs::remove_dir_all(folder.path("near"));
+            (build(&folder, &script, "--cache s3://test/cache").0, keys("cache/results-1").len())
+        };
         let (count, objects) = run();
         assert_eq!([count, run().0], ["1", "2"]);
         assert_eq!(run(), ("3".into(), objects));
