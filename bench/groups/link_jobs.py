@@ -21,7 +21,10 @@ from harness.trial import Trial
 TARGET = 1.15
 QUICK_DIVISOR = 8
 
-CUT = "ffmpeg -v error -f mpegts -i - -c copy -f segment -segment_time 2 %05d.ts"
+CUT = (
+    "ffmpeg -v error -f mpegts -i - -c copy -f segment -segment_time 2"
+    ' -segment_list "${OFFSHOOT_EMIT:-/dev/null}" %05d.ts'
+)
 ENCODE = "ffmpeg -v error -threads 1 -i - -s 426x240 -c:v libx264 -preset ultrafast -threads 1 -f mpegts -"
 ENCRYPT = f"openssl enc -aes-128-ctr -K {'5' * 32} -iv {'0' * 32}"
 PACK = f'{ENCRYPT} -in "$1" -out "$1.pak"'

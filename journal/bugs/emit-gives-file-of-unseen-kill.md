@@ -1,6 +1,6 @@
 # emit-gives-file-of-unseen-kill
 
-Status: open
+Status: fixed
 
 - **Found by** a model, as what remains after the fix of
   [emit-gives-file-of-hidden-kill](emit-gives-file-of-hidden-kill.md).
@@ -14,5 +14,7 @@ Status: open
   [emit-killed-helper-drops-report](emit-killed-helper-drops-report.md). Doubting one because a later one was closed
   first would drop the whole reports of parallel tests too. Tracing the command forbids debuggers and `sudo`. A command
   avoids it by writing under another name and renaming.
-- **Test.** `checks/open-bugs/tests/emit-gives-file-of-unseen-kill`, which is expected to fail.
-- **Cost.** None.
+- **Fix.** A command now [declares its files](../emit.md). One that fails gives no others.
+- **Test.** `attempts::emitted::a_command_that_fails_gives_only_what_it_declared`, in `crates/cli/tests/runs`, and
+  `checks/cases/emit-gives-file-of-unseen-kill`.
+- **Cost.** `emit` without `emit_when` is refused.

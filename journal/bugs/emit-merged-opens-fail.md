@@ -1,6 +1,6 @@
 # emit-merged-opens-fail
 
-Status: open
+Status: fixed
 
 - **Found by** a model, as what remains after the fix of [emit-gives-file-still-open](emit-gives-file-still-open.md).
 - **How it showed.** A job that holds its `emit` file open, and opens it again before and after a later one appears,
@@ -9,5 +9,7 @@ Status: open
   changed it, but for a last close that may be merged too.
 - **Tried.** Passing every change that came before the engine looked would let a command that does break its series pass
   or fail by timing. Reports of writes don't part the first two opens.
-- **Test.** `checks/open-bugs/tests/emit-merged-opens-fail`, which is expected to fail.
-- **Cost.** None.
+- **Fix.** A command now [declares its files](../emit.md). Opens are no longer watched.
+- **Test.** `attempts::emitted::opens_and_writes_while_the_engine_is_paused_do_no_harm`, in `crates/cli/tests/runs`, and
+  `checks/cases/emit-merged-opens-fail`.
+- **Cost.** `emit` without `emit_when` is refused.

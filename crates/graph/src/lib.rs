@@ -22,7 +22,7 @@ mod value;
 
 pub use command::{
     CacheErrand, CacheTask, Cause, Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec,
-    OnFailure, OptionKind, OptionRow, Service, ServiceProgram, SharedTree, StepId, platform, waits_for_miss,
+    EmitWhen, OnFailure, OptionKind, OptionRow, Service, ServiceProgram, SharedTree, StepId, platform, waits_for_miss,
 };
 pub use eval::{Arena, EvalError, Folded, Folding, Items, Lambda, View, drop_borrowed_patterns, eval};
 pub use expr::{BinaryOp, Expr};

@@ -1,58 +1,31 @@
 //! Streams the files that `keep` and `keep_optional` choose, one requested batch at a time.
 
+use super::emit::Version;
 use super::{Attempt, KILLED, Reads, Step, failure};
 use bytes::Bytes;
 use offshoot_filetree::{Body, Entry, Found, Glob, TreeReader, braced_folder, locate, refuse_braces};
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader, FileKind, Piece};
-use offshoot_os::{FileIdentity, file_identity};
-use std::collections::HashSet;
-use std::fs::{File, Metadata};
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
 /// What a file costs in memory besides its header and body, so that a batch of empty files is bounded too.
 const FILE_OVERHEAD_BYTES: usize = 3 * size_of::<Piece>();
 
-/// How a file was when it became complete.
-#[derive(Clone)]
-pub struct Stamp {
-    /// Where the command had it.
-    place: PathBuf,
-    identity: FileIdentity,
-}
-
-impl Stamp {
-    pub fn new(place: PathBuf, metadata: &Metadata) -> Self {
-        Self { place, identity: file_identity(metadata) }
-    }
-
-    /// No write dates a file back. But a copy may do both, which is reported only under the file's own name.
-    fn fits(&self, metadata: &Metadata) -> bool {
-        let (then, now) = (&self.identity, file_identity(metadata));
-        let is_in_place = || self.place.symlink_metadata().is_ok_and(|it| file_identity(&it).inode == then.inode);
-        now.size == then.size
-            && (now.modified_ns == then.modified_ns || now.modified_ns < then.changed_ns && is_in_place())
-    }
-}
-
 pub struct Keep {
     all: Glob,
     /// Each glob that must match, with the exclusions.
     required: Vec<(Bytes, Glob)>,
-    /// What these match has been sent already.
-    emitted: Vec<Glob>,
+    /// The files that this matches are `emit`'s to give.
+    emitted: Glob,
 }
 
 struct Kept {
     reader: TreeReader,
-    left_out: Vec<Glob>,
-    /// `emit` sends no empty folder, so none is left out.
-    has_all_folders: bool,
-    /// Nor are these, which it has passed over.
-    skipped: HashSet<Vec<u8>>,
+    left_out: Option<Glob>,
     modes: std::sync::Arc<super::modes::Modes>,
     /// How its one file must stay until it has been read.
-    stamp: Option<Stamp>,
+    version: Option<Version>,
     /// The file that is next, or under way. It is found ahead, so that the end is known without a request.
     current: Option<Current>,
 }
@@ -67,7 +40,7 @@ struct Current {
 }
 
 impl Keep {
-    pub fn new(spec: &CommandSpec, emitted: Vec<Glob>) -> Step<Self> {
+    pub fn new(spec: &CommandSpec, emitted: Glob) -> Step<Self> {
         let given = || spec.keep.iter().chain(&spec.keep_optional);
         let excludes = |glob: &&Bytes| glob.starts_with(b"!");
         // Written for a shell, it would match nothing without a word.
@@ -88,7 +61,7 @@ impl Keep {
     /// Follows a command's exit. Unless it is salvaged, nothing is sent if a required glob has no match.
     pub async fn collect(self, attempt: &Attempt, work: PathBuf, result: &Step<i64>, reads: &mut Reads) -> Step<()> {
         let (spec, Self { all, required, emitted }) = (&attempt.spec, self);
-        let has_succeeded = result.is_ok() && (spec.check.is_some() || !attempt.is_flawed.initialized());
+        let has_succeeded = attempt.has_succeeded(result);
         let mut matched = Ok(());
         if has_succeeded && !required.is_empty() && !attempt.abandoned.initialized() {
             let (work, kept, mut required) = (work.clone(), spec.keep.clone(), required);
@@ -110,7 +83,7 @@ impl Keep {
             return matched;
         }
         let reader = TreeReader::new(all.walk(&work, None), spec.kept_form, attempt.origin);
-        send(attempt, reader.leaving(work), emitted, None, reads).await.and(matched)
+        send(attempt, reader.leaving(work), Some(emitted), None, reads).await.and(matched)
     }
 }
 
@@ -155,14 +128,11 @@ fn satisfies(found: &Found, glob: &[u8]) -> bool {
 pub async fn send(
     attempt: &Attempt,
     reader: TreeReader,
-    left_out: Vec<Glob>,
-    stamp: Option<Stamp>,
+    left_out: Option<Glob>,
+    version: Option<Version>,
     reads: &mut Reads,
 ) -> Step<()> {
-    let has_all_folders = super::emit::is_faithful(&attempt.spec);
-    let skipped = attempt.skipped.get().filter(|_| !left_out.is_empty()).cloned().unwrap_or_default();
-    let mut kept =
-        Kept { skipped, reader, left_out, has_all_folders, stamp, modes: attempt.modes.clone(), current: None };
+    let mut kept = Kept { reader, left_out, version, modes: attempt.modes.clone(), current: None };
     kept = attempt.resources.on_disk(move || kept.find_next().map(|()| kept)).await.map_err(uncollected)?;
     while kept.current.is_some() {
         let bytes_max = reads.recv().await.ok_or(KILLED)?;
@@ -178,9 +148,7 @@ impl Kept {
     fn find_next(&mut self) -> io::Result<()> {
         self.current = None;
         let is_left_out = |entry: &Entry| {
-            let is_unsent = self.skipped.contains(&entry.header.path[..])
-                || self.has_all_folders && entry.header.kind == FileKind::Folder;
-            !is_unsent && self.left_out.iter().any(|glob| glob.matches(&entry.header.path))
+            entry.header.kind != FileKind::Folder && self.left_out.iter().any(|glob| glob.matches(&entry.header.path))
         };
         let Some(mut entry) = self.reader.find(|entry| !entry.as_ref().is_ok_and(is_left_out)).transpose()? else {
             return Ok(());
@@ -217,10 +185,10 @@ impl Kept {
             if current.sent < current.length {
                 break;
             }
-            if let Some((file, stamp)) = current.file.as_ref().zip(self.stamp.as_ref())
-                && !stamp.fits(&file.metadata()?)
+            if let Some((file, version)) = current.file.as_ref().zip(self.version)
+                && version != Version::of(&file.metadata()?)
             {
-                return Err(current.about(io::Error::other("it was changed after it was complete")));
+                return Err(current.about(io::Error::other("it was changed after it was declared")));
             }
             pieces.push(Piece::FileEnd);
             self.find_next()?;

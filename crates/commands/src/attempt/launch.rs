@@ -1,6 +1,7 @@
 //! Makes a command's pipes and environment, and has the guard start it.
 
 use super::diagnosis::{explain, spoilt_script};
+use super::emit;
 use super::folder::Folder;
 use super::input::Input;
 use super::output::Output;
@@ -10,7 +11,7 @@ use crate::guard::{Launch, Process};
 use crate::script;
 use crate::shortage::Shortage;
 use bytes::Bytes;
-use offshoot_graph::{CommandOutcome, CommandOutput, CommandSpec};
+use offshoot_graph::{CommandOutcome, CommandOutput, CommandSpec, EmitWhen};
 use offshoot_os::supervise::{MESSAGE_ENDS_MAX, NamedPipe, PipeEnd, PipeReader, PipeWriter, is_shortage};
 use offshoot_os::{os_str_bytes, path_bytes, path_from_bytes};
 use std::io;
@@ -48,7 +49,6 @@ const INHERITED: &[&str] = &[
 
 pub struct Launched {
     pub process: Arc<Process>,
-    pub pid: u32,
     /// `stdin` if it is given, and then the named pipes.
     pub inputs: Vec<Input>,
     pub outputs: Vec<Output>,
@@ -142,7 +142,7 @@ async fn try_launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
         Err(error) => return Err(trouble("its pipes could not be made", error)),
     };
     let process = Arc::new(attempt.guard.launch(describe(attempt, step, argv, folder), ends));
-    Ok(process.started().await?.map(|pid| Launched { process, pid, inputs, outputs, timer: timer.for_process(pid) }))
+    Ok(process.started().await?.map(|pid| Launched { process, inputs, outputs, timer: timer.for_process(pid) }))
 }
 
 struct Pipes {
@@ -192,7 +192,9 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
     let locale = attempt.resources.locale.get_or_init(offshoot_os::own_locale).clone();
     let inherited = inherited.chain(locale.into_iter().map(|(name, value)| (name.into(), value.into())));
     let own = offshoot_os::HOME_VARIABLES.iter().map(|name| (name, folder.home()));
+    let is_named = attempt.spec.emit_when == Some(EmitWhen::Named);
     let own = own
+        .chain(is_named.then(|| (&emit::PIPE_VARIABLE, emit::pipe_path(folder))))
         .chain(offshoot_os::TEMPORARY_VARIABLES.iter().map(|name| (name, folder.temporary())))
         .map(|(&name, path)| (name.into(), Bytes::copy_from_slice(path_bytes(&path))));
     let given = attempt.spec.env.iter().map(|(name, value)| (name.clone().into(), value.clone()));
@@ -205,5 +207,10 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
     let (arguments, env) = (argv[1..].to_vec(), inherited.chain(own).chain(opening).chain(given).collect());
     let has_stdin = attempt.spec.stdin && step == 0;
     let folder = path_bytes(&folder.work()).to_vec();
-    Launch { program, arguments, env, folder, has_stdin, grace: attempt.resources.grace }
+    let spec = &attempt.spec;
+    let (kept, emitted) = match spec.read[CommandOutput::Files as usize] {
+        true => ([&spec.keep[..], &spec.keep_optional].concat(), spec.emit.clone()),
+        false => Default::default(),
+    };
+    Launch { program, arguments, env, folder, has_stdin, grace: attempt.resources.grace, kept, emitted }
 }

@@ -24,7 +24,6 @@ mod timeout;
 mod untying;
 mod worker;
 
-pub use emit::Pattern;
 pub use feeds::Feed;
 pub use lasting::FolderLine;
 pub use shared::SharedTree;
@@ -37,7 +36,6 @@ use bytes::Bytes;
 use feeds::Feeds;
 use folder::Folder;
 use offshoot_graph::{CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec};
-use std::collections::HashSet;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use tokio::sync::{Mutex, Notify, SetOnce, mpsc};
@@ -94,10 +92,6 @@ pub struct Attempt {
     /// Some step has ended with a status other than 0, even if that was accepted.
     is_flawed: SetOnce<()>,
     has_cut_service: SetOnce<()>,
-    /// As in the last step's [`crate::guard::Exit`].
-    left_open: std::sync::Mutex<Vec<u64>>,
-    /// The paths that `emit` has passed over in the middle of a series, which `keep` may still give.
-    skipped: SetOnce<HashSet<Vec<u8>>>,
     disk: disk::DiskSigns,
 }
 
@@ -173,8 +167,6 @@ impl Attempt {
             is_flawed,
             has_cut_service,
             disk: disk::DiskSigns::default(),
-            left_open: Default::default(),
-            skipped: SetOnce::new(),
         });
         let controls = Controls { attempt: attempt.clone(), feeds: feeders, reads: vec![stdout.0, stderr.0, files.0] };
         let inbox = Inbox {
@@ -229,15 +221,15 @@ impl Attempt {
 
     async fn run_in(self: &Arc<Self>, folder: &Folder, inbox: Inbox) -> Step<i64> {
         let Inbox { mut feeds, reads: [stdout_reads, stderr_reads, mut file_reads], .. } = inbox;
-        let emitted = Pattern::all(&self.spec.emit).map_err(CommandOutcome::Failed)?;
-        let keep = keep::Keep::new(&self.spec, emitted.iter().map(|pattern| pattern.glob.clone()).collect())?;
+        let emitted = emit::Patterns::new(&self.spec.emit).map_err(CommandOutcome::Failed)?;
+        let keep = keep::Keep::new(&self.spec, emitted.glob.clone())?;
         let argvs = launch::prepare(&self.spec).map_err(CommandOutcome::Failed)?;
         let mut files = None;
         if self.spec.files {
             files = folder.lay_out(self, feeds.remove(self.spec.stdin.into())).await?;
         }
         self.bring_back(folder.lasting.as_ref()).await?;
-        let (emitter, cues) = emit::Emitter::start(self, folder, emitted).await?;
+        let mut emitter = emit::Emitter::start(self, folder, emitted).await?;
         if self.spec.held && !self.allowed.initialized() {
             self.emit(CommandEvent::Ready);
             tokio::select! {
@@ -251,34 +243,31 @@ impl Attempt {
             return self.blame_disk_by_log(folder.base(), result).await;
         }
         let reads = [stdout_reads, stderr_reads].map(|reads| Arc::new(Mutex::new(reads)));
-        let unwanted = SetOnce::new();
+        let (unwanted, has_succeeded) = (SetOnce::new(), SetOnce::new());
         let run = async {
-            let cues = cues;
-            let (result, tasks) = self.run_with_services(folder, &argvs, feeds, &reads, &cues).await;
+            let (result, tasks) = self.run_with_services(folder, &argvs, feeds, &reads).await;
             let was_cut_short = self.abandoned.initialized();
-            if result.is_ok() && !was_cut_short {
-                cues.accepted();
-                if self.spec.reports_exit {
-                    self.emit(CommandEvent::Exited);
-                }
+            if result.is_ok() && !was_cut_short && self.spec.reports_exit {
+                self.emit(CommandEvent::Exited);
             }
             if self.abandon_if_unwanted(&result) {
                 unwanted.set(()).ok();
             }
+            has_succeeded.set(self.has_succeeded(&result)).ok();
             (result, tasks, was_cut_short)
         };
         let emit = async {
-            let Some(emitter) = emitter else { return Ok(Ok(())) };
+            let Some(emitter) = &mut emitter else { return Ok(Ok(())) };
             tokio::select! {
                 biased;
-                emitted = emitter.run(self, &mut file_reads) => emitted,
+                emitted = emitter.run(self, &has_succeeded, &mut file_reads) => emitted,
                 _ = unwanted.wait() => Ok(Ok(())),
             }
         };
         let ((result, tasks, was_cut_short), emitted) = tokio::join!(run, emit);
         let is_between_files = emitted.is_ok();
         let mut result = match result {
-            // As it dies it may break its series, which is then no failure of its own.
+            // As it dies it may change a declared file, which is then no failure of its own.
             Err(CommandOutcome::Lost | CommandOutcome::OverLimit(_) | CommandOutcome::Trouble(_)) => result,
             _ => emitted.flatten().and(result),
         };
@@ -292,6 +281,11 @@ impl Attempt {
         let moved = steps::drain(tasks).await;
         let status = self.blame_disk_by_log(&folder.root, result.and_then(|status| moved.map(|()| status))).await?;
         if was_cut_short { Err(KILLED) } else { Ok(status) }
+    }
+
+    /// A status that is accepted only because none is checked is no success.
+    fn has_succeeded(&self, result: &Step<i64>) -> bool {
+        result.is_ok() && (self.spec.check.is_some() || !self.is_flawed.initialized())
     }
 
     fn wants_outputs(&self, result: &Step<i64>) -> bool {

@@ -1,25 +1,17 @@
 //! Runs an attempt's processes, one step after another, and judges how each ended.
 
-use super::emit::{Cues, StepEnd};
 use super::folder::Folder;
 use super::launch::{Launched, launch, remove_pipes};
 use super::services::Services;
 use super::timeout::Timer;
 use super::{Attempt, Feeds, Reads, Step};
-use crate::guard::{Exit, Process};
-use crate::runner::lock;
+use crate::guard::{CutOff, Exit, Process};
 use crate::script;
 use bytes::Bytes;
 use offshoot_graph::{CommandEvent, CommandOutcome};
 use std::sync::Arc;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
-
-/// Whether a signal gives this status: 124 from `timeout`, 125 from `xargs`, 128 + N from a shell, and 256 - N from
-/// Python. 255 is a common plain failure.
-fn tells_of_signal(status: i64) -> bool {
-    matches!(status, 124 | 125 | 129..=254)
-}
 
 /// They may still carry what a step has left in its pipes.
 type PipeTasks = JoinSet<Step<()>>;
@@ -37,13 +29,12 @@ impl Attempt {
         argvs: &[Vec<Bytes>],
         feeds: Vec<Feeds>,
         reads: &[Arc<Mutex<Reads>>; 2],
-        cues: &Cues,
     ) -> (Step<i64>, PipeTasks) {
         let (mut services, mut tasks) = (Services::default(), JoinSet::new());
         let run = async {
             let ran = async {
                 services.start(self, folder).await?;
-                self.run_steps(folder, argvs, feeds, reads, cues, &mut tasks).await
+                self.run_steps(folder, argvs, feeds, reads, &mut tasks).await
             };
             match (ran.await, services.stop(self, folder).await) {
                 (result, Ok(())) => result,
@@ -64,7 +55,6 @@ impl Attempt {
         argvs: &[Vec<Bytes>],
         feeds: Vec<Feeds>,
         reads: &[Arc<Mutex<Reads>>; 2],
-        cues: &Cues,
         tasks: &mut PipeTasks,
     ) -> Step<i64> {
         let (mut feeds, mut status) = (feeds.into_iter(), 0);
@@ -80,11 +70,10 @@ impl Attempt {
             if self.interrupted.initialized() {
                 return Err(CommandOutcome::Lost);
             }
-            let Launched { process, pid, inputs, outputs, timer } = match launch(self, folder, step, argv).await {
+            let Launched { process, inputs, outputs, timer } = match launch(self, folder, step, argv).await {
                 Err(super::KILLED) if self.abandoned.initialized() => break,
                 launched => launched?,
             };
-            cues.began(&process, pid);
             for (input, feeds) in inputs.into_iter().zip(&mut feeds) {
                 tasks.spawn(input.run(self.clone(), process.clone(), feeds));
             }
@@ -92,7 +81,7 @@ impl Attempt {
                 tasks.spawn(output.run(self.clone(), reads.clone()));
             }
             let result = self.await_result(folder, argv, &process, timer).await;
-            cues.ended(self.conclude_step(step, &result)).await;
+            self.conclude_step(step, &result);
             status = result?;
         }
         Ok(status)
@@ -116,23 +105,12 @@ impl Attempt {
     }
 
     /// The one verdict that the step's output, `emit`, `keep` and `cache_folders` go by.
-    fn conclude_step(&self, step: usize, result: &Step<i64>) -> StepEnd {
-        let left_open = std::mem::take(&mut *lock(&self.left_open));
-        let end = match *result {
-            _ if self.abandoned.initialized() => StepEnd::Stopped,
-            Ok(status) if status == 0 || self.spec.check.is_some() => StepEnd::Passed,
-            Ok(status) | Err(CommandOutcome::Rejected(status)) if !tells_of_signal(status) => {
-                StepEnd::Failed(left_open)
-            }
-            Ok(_) | Err(CommandOutcome::Rejected(_) | CommandOutcome::Failed(_)) => StepEnd::Killed,
-            Err(_) => StepEnd::Stopped,
-        };
+    fn conclude_step(&self, step: usize, result: &Step<i64>) {
         if *result != Ok(0) {
             self.is_flawed.set(()).ok();
         }
         self.abandon_if_unwanted(result);
         self.exited[step].set(result.is_ok()).ok();
-        end
     }
 
     /// Stops the process if it must, and gives its status if that is accepted.
@@ -155,16 +133,19 @@ impl Attempt {
         if timed_out { Err(CommandOutcome::TimedOut(status)) } else { Ok(status) }
     }
 
-    fn judge(&self, Exit { status, cut_off, left_open, .. }: Exit) -> Step<i64> {
-        lock(&self.left_open).extend(left_open);
+    fn judge(&self, Exit { status, cut_off, .. }: Exit) -> Step<i64> {
+        let grace = self.resources.grace;
         match cut_off {
             _ if self.spec.check.as_ref().is_some_and(|accepted| !accepted.contains(&status)) => {
                 Err(CommandOutcome::Rejected(status))
             }
-            Some(program) => Err(CommandOutcome::Failed(format!(
-                "`{program}` was still reading what the command wrote {:?} after it had exited, and was killed. \
-                 Have the command `wait` for it, or start a daemon with `</dev/null`",
-                self.resources.grace
+            Some(CutOff::Reader(program)) => Err(CommandOutcome::Failed(format!(
+                "`{program}` was still reading what the command wrote {grace:?} after it had exited, and was killed. \
+                 Have the command `wait` for it, or start a daemon with `</dev/null`"
+            ))),
+            Some(CutOff::Writer { program, file }) => Err(CommandOutcome::Failed(format!(
+                "the background job that writes `{file}` was still running `{program}` {grace:?} after the command had \
+                 exited, and was killed. Have the command `wait` for it or stop it, or don't keep that file"
             ))),
             None => Ok(status),
         }

@@ -4,14 +4,14 @@ use super::protocol::{Exit, Launch, Report, Request, Standing, decode, encode};
 use crate::resources::on_thread;
 use crate::runner::lock;
 use crate::shortage::{Activity, Shortage};
-use offshoot_graph::{CommandOutcome, CommandSpec};
+use offshoot_graph::CommandOutcome;
+use offshoot_os::path_bytes;
 use offshoot_os::supervise::{GuardLine, PipeEnd, is_shortage, kill_tagged};
-use offshoot_os::{path_bytes, path_from_bytes};
 use std::collections::HashMap;
 use std::ffi::OsString;
 use std::io;
 use std::ops::RangeInclusive;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -46,9 +46,6 @@ pub struct Process {
     tag: u64,
     reports: tokio::sync::Mutex<mpsc::UnboundedReceiver<Report>>,
 }
-
-/// Has the guard note a command's `emit` files in new folders, until it is dropped.
-pub struct Lookout(Process);
 
 /// All of a guard's tags, if this could be its first.
 pub fn tags_from(first: u64) -> Option<RangeInclusive<u64>> {
@@ -117,10 +114,12 @@ impl Guard {
         self.ask(|tag| Request::Start { tag, launch }, ends)
     }
 
-    /// Call it before the command is launched.
-    pub fn post_lookout(self: &Arc<Self>, work: &Path, spec: &CommandSpec) -> Lookout {
-        let (work, globs) = (path_bytes(work).into(), spec.emit.clone());
-        Lookout(self.ask(|tag| Request::PostLookout { tag, work, globs }, Vec::new()))
+    /// How often it has been signalled to stop, at some time after this call.
+    pub async fn stop_signals(self: &Arc<Self>) -> Result<u32, CommandOutcome> {
+        match self.ask(|tag| Request::CountStopSignals { tag }, Vec::new()).next_report().await? {
+            Report::StopSignals(count) => Ok(count),
+            _ => Err(CommandOutcome::Lost),
+        }
     }
 
     /// Sends a request under a new tag, and listens for that.
@@ -263,23 +262,5 @@ impl Process {
 impl Drop for Process {
     fn drop(&mut self) {
         lock(&self.guard.listeners).remove(&self.tag);
-    }
-}
-
-impl Lookout {
-    /// Gives the files that it has seen below these folders, which are no longer new.
-    pub async fn relieve(&self, folders: &[PathBuf]) -> Result<Vec<PathBuf>, CommandOutcome> {
-        let folders = folders.iter().map(|folder| path_bytes(folder).into()).collect();
-        self.0.guard.send(Request::RelieveLookout { tag: self.0.tag, folders }, Vec::new());
-        match self.0.next_report().await? {
-            Report::Sighted(paths) => Ok(paths.iter().map(|path| path_from_bytes(path)).collect()),
-            _ => Err(CommandOutcome::Lost),
-        }
-    }
-}
-
-impl Drop for Lookout {
-    fn drop(&mut self) {
-        self.0.guard.send(Request::DismissLookout { tag: self.0.tag }, Vec::new());
     }
 }

@@ -3,6 +3,7 @@
 //! Most are daemons, and are killed. One that reads a pipe, like the `gzip` of `cmd > >(gzip > out)`, may still be
 //! writing the command's result, so it is given time to finish.
 
+use super::protocol::CutOff;
 use crate::script::READER_NAME;
 use offshoot_os::supervise::Survivor;
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,13 +36,17 @@ pub enum Verdict {
     /// Kill all that is left.
     Over,
     /// Likewise, but this program hadn't finished.
-    CutOff(String),
+    CutOff(CutOff),
 }
 
 impl Leftovers {
     pub fn new(exited_at: Duration, grace: Duration) -> Self {
         let (spared, cpu_time) = (BTreeMap::new(), Duration::ZERO);
         Self { exited_at, grace, is_settled: false, spared, active_at: exited_at, cpu_time, cleared_at: None }
+    }
+
+    pub fn has_grace_left(&self, now: Duration) -> bool {
+        now.saturating_sub(self.exited_at) < self.grace
     }
 
     /// In `survivors`, parents come before their children.
@@ -70,7 +75,7 @@ impl Leftovers {
         } else {
             let unfinished = spared.iter().rfind(|it| is_active || (is_owed(it) && it.has_unread_input));
             match unfinished.filter(|_| self.cleared_at.is_none()) {
-                Some(survivor) => Verdict::CutOff(survivor.name.clone()),
+                Some(survivor) => Verdict::CutOff(CutOff::Reader(survivor.name.clone())),
                 None => self.judge_idle(now, survivors),
             }
         }
@@ -88,7 +93,7 @@ impl Leftovers {
             Some(_) if self.cleared_at.is_some_and(|at| now < at + self.grace) => {
                 Verdict::Wait(daemons.iter().map(|daemon| daemon.pid).collect())
             }
-            Some(reader) => Verdict::CutOff(reader.name.clone()),
+            Some(reader) => Verdict::CutOff(CutOff::Reader(reader.name.clone())),
         }
     }
 
@@ -120,12 +125,17 @@ impl Leftovers {
 
 #[cfg(test)]
 mod tests {
-    use super::{Verdict::*, *};
+    use super::Verdict::{Over, Wait};
+    use super::*;
 
     const GRACE: Duration = Duration::from_secs(5);
 
     fn idle(pid: u32, reads: &[u64], writes: &[u64]) -> Survivor {
         Survivor { pid, name: format!("p{pid}"), reads: reads.into(), writes: writes.into(), ..Survivor::default() }
+    }
+
+    fn cut_off(reader: &str) -> Verdict {
+        Verdict::CutOff(CutOff::Reader(reader.into()))
     }
 
     fn verdicts<const N: usize>(survivors: &[Survivor], milliseconds: [u64; N]) -> [Verdict; N] {
@@ -148,13 +158,13 @@ mod tests {
     fn what_the_command_wrote_is_waited_for_to_the_last_stage() {
         let last = Survivor { has_unread_input: true, ..idle(2, &[8], &[]) };
         let survivors = [last, idle(1, &[7], &[8]), Survivor { parent: 1, ..idle(3, &[], &[]) }, idle(4, &[], &[])];
-        assert_eq!(verdicts(&survivors, [0, 4999, 5000]), [Wait(vec![4]), Wait(vec![4]), CutOff("p2".into())]);
+        assert_eq!(verdicts(&survivors, [0, 4999, 5000]), [Wait(vec![4]), Wait(vec![4]), cut_off("p2")]);
     }
 
     #[test]
     fn a_reader_fails_the_command_only_if_it_is_still_at_work() {
         assert_eq!(verdicts(&[idle(1, &[7], &[])], [0, 5000]), [Wait(vec![]), Over]);
         let busy = Survivor { is_running: true, ..idle(1, &[7], &[]) };
-        assert_eq!(verdicts(&[busy], [0, 5000]), [Wait(vec![]), CutOff("p1".into())]);
+        assert_eq!(verdicts(&[busy], [0, 5000]), [Wait(vec![]), cut_off("p1")]);
     }
 }

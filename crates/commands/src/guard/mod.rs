@@ -2,10 +2,10 @@
 
 mod client;
 mod leftovers;
-mod lookouts;
 mod protocol;
 mod server;
+mod writing_jobs;
 
-pub use client::{Guard, Lookout, Process, tags_from};
-pub use protocol::{Exit, Launch, Standing};
+pub use client::{Guard, Process, tags_from};
+pub use protocol::{CutOff, Exit, Launch, Standing};
 pub use server::guard_main;

@@ -33,18 +33,8 @@ pub enum Request {
         tag: u64,
         question: u64,
     },
-    /// For the files that these globs of `emit` match in new folders below `work`.
-    PostLookout {
-        tag: u64,
-        work: Vec<u8>,
-        globs: Vec<Bytes>,
-    },
-    /// The engine now watches these folders itself. The answer is [`Report::Sighted`].
-    RelieveLookout {
-        tag: u64,
-        folders: Vec<Vec<u8>>,
-    },
-    DismissLookout {
+    /// The answer is [`Report::StopSignals`].
+    CountStopSignals {
         tag: u64,
     },
 }
@@ -59,6 +49,9 @@ pub struct Launch {
     pub has_stdin: bool,
     /// How long its processes have to end, once they are asked to or its own has.
     pub grace: Duration,
+    /// The globs of `keep`, and those of `emit`, if its files are wanted.
+    pub kept: Vec<Bytes>,
+    pub emitted: Vec<Bytes>,
 }
 
 /// Sent with a command's tag. Each but `Started` is the last for that command, and means that its whole tree is gone.
@@ -69,7 +62,7 @@ pub enum Report {
     Exited(Exit),
     Lost,
     Looked(Standing),
-    Sighted(Vec<Vec<u8>>),
+    StopSignals(u32),
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -81,17 +74,25 @@ pub enum Standing {
     Lost,
 }
 
+/// A program that had not finished the command's work when its grace ended, and was killed.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub enum CutOff {
+    /// Of what the command wrote to a pipe.
+    Reader(String),
+    Writer {
+        program: String,
+        file: String,
+    },
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct Exit {
     pub status: i64,
-    /// A program that was killed while it still worked on what the command wrote.
-    pub cut_off: Option<String>,
+    pub cut_off: Option<CutOff>,
     /// The engine's request to stop it came before it was over.
     pub was_stopped: bool,
     /// And some of it was still there when its grace ended.
     pub outlasted_grace: bool,
-    /// The inodes of the files that were being written by what its own process left running.
-    pub left_open: Vec<u64>,
 }
 
 pub fn encode(message: &impl Serialize) -> Vec<u8> {

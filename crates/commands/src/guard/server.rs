@@ -1,11 +1,10 @@
 //! The guard process: one thread that starts commands, and sees to it that all they started is gone when they are over.
 
 use super::leftovers::{Leftovers, Verdict};
-use super::lookouts::Lookouts;
-use super::protocol::{Exit, Launch, Report, Request, Standing, decode, encode};
-use crate::attempt::Pattern;
+use super::protocol::{CutOff, Exit, Launch, Report, Request, Standing, decode, encode};
+use super::writing_jobs::WritingJobs;
 use offshoot_os::supervise::{EngineLine, PipeEnd, ProcessTrees};
-use offshoot_os::{now, os_string_from_bytes, path_bytes, path_from_bytes};
+use offshoot_os::{now, os_string_from_bytes, path_from_bytes};
 use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::path::PathBuf;
@@ -40,10 +39,9 @@ pub fn guard_main() -> ! {
 fn serve() -> io::Result<()> {
     let line = EngineLine::accept()?;
     offshoot_os::raise_open_file_limit()?;
-    let (commands, lease, folder, slots, signals_seen, starts_from, postponed, lookouts) = Default::default();
+    let (commands, lease, folder, slots, signals_seen, starts_from, postponed) = Default::default();
     let trees = ProcessTrees::new()?;
-    let mut server =
-        Server { line, trees, commands, lease, folder, slots, signals_seen, starts_from, postponed, lookouts };
+    let mut server = Server { line, trees, commands, lease, folder, slots, signals_seen, starts_from, postponed };
     let reason = loop {
         if let Err(error) = server.step() {
             break error;
@@ -64,7 +62,6 @@ struct Server {
     starts_from: Duration,
     /// The starts that wait for that time.
     postponed: Vec<(Request, Vec<PipeEnd>)>,
-    lookouts: Lookouts,
 }
 
 #[derive(Default)]
@@ -77,13 +74,13 @@ struct Running {
     status: Option<i64>,
     /// From then until `kill_at` is set.
     leftovers: Option<Leftovers>,
-    cut_off: Option<String>,
+    writing_jobs: WritingJobs,
+    cut_off: Option<CutOff>,
     /// Set once it is ending: when whatever is left of it gets SIGKILL.
     kill_at: Option<Duration>,
     /// The engine asked for that.
     is_stopped: bool,
     outlasted_grace: bool,
-    left_open: BTreeSet<u64>,
     reported_from: Duration,
     /// How it ends will say nothing about the command.
     lost: bool,
@@ -97,8 +94,7 @@ impl Running {
 
 impl Server {
     fn step(&mut self) -> io::Result<()> {
-        let messages = self.line.wait(self.longest_wait(), self.lookouts.watch())?;
-        self.lookouts.step();
+        let messages = self.line.wait(self.longest_wait())?;
         for message in messages {
             self.handle(decode(&message.bytes)?, message.ends);
         }
@@ -116,7 +112,7 @@ impl Server {
         let lease = self.lease.map(|until| until.saturating_sub(now()).min(LEASE_CHECK_PERIOD));
         let waits =
             self.commands.values().filter_map(|command| if command.is_ending() { Some(SWEEP_PERIOD) } else { lease });
-        waits.chain((!self.postponed.is_empty()).then_some(SWEEP_PERIOD)).chain(self.lookouts.longest_wait()).min()
+        waits.chain((!self.postponed.is_empty()).then_some(SWEEP_PERIOD)).min()
     }
 
     /// A drain signals only the engine. So a signal to the guard is a shutdown or the like, which may have reached the
@@ -170,15 +166,7 @@ impl Server {
                 };
                 self.report(question, Report::Looked(standing));
             }
-            Request::PostLookout { tag, work, globs } => {
-                self.lookouts.post(tag, path_from_bytes(&work), Pattern::all(&globs).unwrap_or_default());
-            }
-            Request::RelieveLookout { tag, folders } => {
-                let sighted =
-                    self.lookouts.hand_over(tag, &Vec::from_iter(folders.iter().map(|it| path_from_bytes(it))));
-                self.report(tag, Report::Sighted(sighted.iter().map(|path| path_bytes(path).into()).collect()));
-            }
-            Request::DismissLookout { tag } => self.lookouts.dismiss(tag),
+            Request::CountStopSignals { tag } => self.report(tag, Report::StopSignals(self.signals_seen)),
         }
     }
 
@@ -197,7 +185,9 @@ impl Server {
             .stderr(next_end()?);
         let pid = self.trees.spawn(tag, command)?;
         let input_writers = ends.map(Some).collect();
-        self.commands.insert(tag, Running { input_writers, pipes, grace: launch.grace, ..Running::default() });
+        let writing_jobs = WritingJobs::new(path_from_bytes(&launch.folder), launch.kept, launch.emitted);
+        self.commands
+            .insert(tag, Running { input_writers, pipes, writing_jobs, grace: launch.grace, ..Running::default() });
         Ok(pid)
     }
 
@@ -255,11 +245,11 @@ impl Server {
         for (&tag, command) in self.commands.iter_mut().filter(|(_, command)| command.kill_at.is_none()) {
             let Some(leftovers) = &mut command.leftovers else { continue };
             let survivors = self.trees.survivors(tag, &command.pipes);
-            command.left_open.extend(survivors.iter().flat_map(|it| &it.written_files));
-            match leftovers.judge(now, &survivors) {
+            let held = command.writing_jobs.judge(&survivors, leftovers.has_grace_left(now));
+            match held.unwrap_or_else(|| leftovers.judge(now, &survivors)) {
                 Verdict::Wait(daemons) => daemons.into_iter().for_each(|pid| _ = offshoot_os::kill_process(pid)),
                 Verdict::Over => command.kill_at = Some(now),
-                Verdict::CutOff(program) => (command.kill_at, command.cut_off) = (Some(now), Some(program)),
+                Verdict::CutOff(cut) => (command.kill_at, command.cut_off) = (Some(now), Some(cut)),
             }
         }
     }
@@ -268,20 +258,9 @@ impl Server {
         self.heed_signals();
         self.trees.forget(tag);
         match self.commands.remove(&tag) {
-            Some(Running {
-                lost: false, status, cut_off, is_stopped: was_stopped, outlasted_grace, left_open, ..
-            }) => {
+            Some(Running { lost: false, status, cut_off, is_stopped: was_stopped, outlasted_grace, .. }) => {
                 let status = status.unwrap_or(KILLED_STATUS);
-                self.report(
-                    tag,
-                    Report::Exited(Exit {
-                        status,
-                        cut_off,
-                        was_stopped,
-                        outlasted_grace,
-                        left_open: Vec::from_iter(left_open),
-                    }),
-                );
+                self.report(tag, Report::Exited(Exit { status, cut_off, was_stopped, outlasted_grace }));
             }
             _ => self.report(tag, Report::Lost),
         }

@@ -1,10 +1,11 @@
 //! The files of `emit` come out while the command runs, and the same however fast it is.
 
 use crate::support::*;
-use offshoot_graph::{CommandEvent, CommandOutcome::*, CommandOutput, CommandSpec, FileHeader, Piece};
+use offshoot_graph::{CommandEvent, CommandOutcome::*, CommandOutput, CommandSpec, EmitWhen, FileHeader, Piece};
 
-fn emitting(globs: &[&'static str], spec: CommandSpec) -> CommandSpec {
-    CommandSpec { emit: globs.iter().map(|&glob| glob.into()).collect(), read: [false, false, true], ..spec }
+fn emitting(when: EmitWhen, globs: &[&'static str], spec: CommandSpec) -> CommandSpec {
+    let emit = globs.iter().map(|&glob| glob.into()).collect();
+    CommandSpec { emit, emit_when: Some(when), read: [false, false, true], ..spec }
 }
 
 /// As `path=content`.
@@ -22,50 +23,80 @@ fn at_both_speeds(script: &str) -> [CommandSpec; 2] {
     [";", "; sleep 0.1;"].map(|pause| sh(&script.replace(";;", pause)))
 }
 
+fn given(spec: CommandSpec) -> (offshoot_graph::CommandOutcome, String) {
+    let (outcome, record) = Bench::new().run(spec, vec![]);
+    (outcome, listed(&record.outputs[2]))
+}
+
 #[test]
-fn series_come_in_turn_and_by_number_and_kept_files_follow() {
-    let script =
-        "mkdir v;; for n in 8 9 10; do echo v$n > v/$n.ts;; done; echo a > 1.aac;; echo k > list; touch v/x.tmp";
+fn named_files_come_in_that_order_then_the_others_by_number_and_then_the_kept() {
+    let script = "mkdir v;; for n in 8 9 10 11; do echo v$n > v/$n.ts;; done; echo a > 1.aac; touch v/x.tmp
+        echo v/11.ts > $OFFSHOOT_EMIT;; printf 'v/x.tmp\n1.aac\n' > $OFFSHOOT_EMIT;; echo k > list";
     for spec in at_both_speeds(script) {
-        let spec =
-            CommandSpec { keep: vec!["list".into(), "*.aac".into()], ..emitting(&["v", "*.aac", "!**/*.tmp"], spec) };
-        let (outcome, record) = Bench::new().run(spec, vec![]);
-        assert_eq!(outcome, Accepted(0));
-        assert_eq!(listed(&record.outputs[2]), "v/8.ts=v8 1.aac=a v/9.ts=v9 v/10.ts=v10 list=k");
+        let spec = emitting(EmitWhen::Named, &["v", "*.aac", "!**/*.tmp"], spec);
+        let spec = CommandSpec { keep: vec!["list".into(), "*.aac".into()], ..spec };
+        assert_eq!(given(spec), (Accepted(0), "v/11.ts=v11 1.aac=a v/8.ts=v8 v/9.ts=v9 v/10.ts=v10 list=k".into()));
     }
 }
 
 #[test]
-fn a_file_comes_out_once_it_has_a_successor_and_is_closed_and_may_then_be_removed() {
-    let (bench, (_dir, notes)) = (Bench::new(), notes());
-    let script = r#"exec 3> 1.ts; echo a >&3; echo c > 2.ts; sleep 0.2; echo b >&3; exec 3>&-
-        until [ -e "$NOTES/go" ]; do sleep 0.01; done; rm 1.ts"#;
-    bench.runner.spawn(1, emitting(&["*.ts"], notes.sh(script)));
-    bench.runner.read(1, CommandOutput::Files, READ_BYTES);
-    let CommandEvent::Output { pieces, .. } = bench.next() else { panic!("a file comes first") };
-    assert_eq!(listed(&pieces), "1.ts=ab");
-    notes.write("go");
-    let (outcome, record) = bench.finish(1, vec![]);
-    assert_eq!((outcome, listed(&record.outputs[2])), (Accepted(0), "2.ts=c".into()));
+fn renamed_files_come_in_that_order_from_folders_that_are_made_for_them() {
+    let script =
+        "echo 1 > a/b/1.ts;; echo 3 > t; mv t a/b/3.ts;; echo 4 > c/t; mv c/t c/4.ts;; echo 2 > t; mv t a/b/2.ts
+        mkdir t; mv t c/folder.ts; touch t; mv t c/other";
+    for spec in at_both_speeds(script) {
+        let spec = emitting(EmitWhen::Renamed, &["./a/b/*.ts", "c/*.ts"], spec);
+        assert_eq!(given(spec), (Accepted(0), "a/b/3.ts=3 c/4.ts=4 a/b/2.ts=2 a/b/1.ts=1".into()));
+    }
 }
 
 #[test]
-fn breaking_a_series_fails_the_command_at_any_speed() {
-    for (script, named) in [
-        ("echo > 1.ts;; echo > 2.ts;; echo >> 1.ts", "`1.ts` was changed"),
-        ("echo > 2.ts;; echo > 3.ts;; echo > 1.ts", "`1.ts` was added"),
-        ("echo > 1.ts;; rm 1.ts;; echo > 2.ts", "`1.ts` was removed"),
+fn a_name_may_be_spelt_in_any_usual_way_and_counts_once_its_line_has_ended() {
+    let script = r#"touch 1 2 3 'a b' 5; exec > $OFFSHOOT_EMIT
+        printf './3\n\n%s/2\n1\r\na' "$PWD";; printf ' b\n5'; exit 1"#;
+    for spec in at_both_speeds(script) {
+        let spec = CommandSpec { salvage: true, ..emitting(EmitWhen::Named, &["*"], spec) };
+        assert_eq!(given(spec), (Rejected(1), "3= 2= 1= a b=".into()));
+    }
+}
+
+#[test]
+fn a_file_comes_out_once_it_is_declared_and_may_then_be_removed() {
+    for (when, declare) in
+        [(EmitWhen::Named, "echo a > 1.ts; echo 1.ts > $OFFSHOOT_EMIT"), (EmitWhen::Renamed, "echo a > t; mv t 1.ts")]
+    {
+        let (bench, (_dir, notes)) = (Bench::new(), notes());
+        let script = format!(r#"echo b > 0.ts; {declare}; until [ -e "$NOTES/go" ]; do sleep 0.01; done; rm 1.ts"#);
+        bench.runner.spawn(1, emitting(when, &["*.ts"], notes.sh(&script)));
+        bench.runner.read(1, CommandOutput::Files, READ_BYTES);
+        let CommandEvent::Output { pieces, .. } = bench.next() else { panic!("a file comes first") };
+        assert_eq!(listed(&pieces), "1.ts=a");
+        notes.write("go");
+        let (outcome, record) = bench.finish(1, vec![]);
+        assert_eq!((outcome, listed(&record.outputs[2])), (Accepted(0), "0.ts=b".into()));
+    }
+}
+
+#[test]
+fn a_wrong_declaration_fails_the_command_at_any_speed() {
+    use EmitWhen::{Named, Renamed};
+    for (when, glob, script, said) in [
+        (Named, "o/*.ts", "mkdir o; touch o/1.ts;; echo 1.ts", "`1.ts` was named, but matches no glob"),
+        (Named, "**", "touch ../tmp/a;; echo ../tmp/a", "matches no glob"),
+        (Named, "**", r#"touch ../tmp/a;; echo "$TMPDIR/a""#, "matches no glob"),
+        (Named, "**", "touch ../tmp/a; ln -s ../tmp o;; echo o/a", "never goes through a link"),
+        (Named, "*", "echo 1.ts", "`1.ts` was declared, but was never made"),
+        (Named, "*", "mkdir o;; echo o", "`o` was declared, but is no file"),
+        (Named, "*", "touch a; echo a;; echo a", "`a` was declared twice"),
+        (Named, "*", "head -c 5000 /dev/zero", "too long for a path"),
+        (Renamed, "*.ts", "for n in 1 2 1; do touch t; mv t $n.ts;; done", "`1.ts` was declared twice"),
+        (Renamed, "a/b/*.ts", "mv a c;; mkdir -p a/b", "the folder `a` was removed or moved"),
+        (Renamed, "o/*.ts", "rmdir o;; mkdir o", "the folder `o` was removed or moved"),
+        (Renamed, "o/*/*.ts", "true", "`o/*/*.ts` has no fixed folder"),
     ] {
-        for spec in at_both_speeds(script) {
-            let message = Bench::new().failure(emitting(&["*.ts"], spec), vec![]);
-            assert!(message.contains(named), "{message}");
+        for spec in at_both_speeds(&format!("exec > ${{OFFSHOOT_EMIT-/dev/null}}; {script}")) {
+            let outcome = given(emitting(when, &[glob], spec)).0;
+            assert!(matches!(&outcome, Failed(why) if why.contains(said)), "{script}: {outcome:?}");
         }
     }
-}
-
-#[test]
-fn a_failed_command_gives_only_its_complete_files() {
-    let spec = CommandSpec { salvage: true, ..emitting(&["*.ts"], sh("echo a > 1.ts; echo b > 2.ts; exit 3")) };
-    let (outcome, record) = Bench::new().run(spec, vec![]);
-    assert_eq!((outcome, listed(&record.outputs[2])), (Rejected(3), "1.ts=a".into()));
 }

@@ -32,6 +32,33 @@ fn a_reader_that_outlasts_the_grace_period_fails_the_command() {
     assert_eq!(bench.run(script("seq 10 > >(sleep 300); exit 3"), vec![]).0, Rejected(3));
 }
 
+fn keeping(text: &str) -> CommandSpec {
+    CommandSpec { keep: vec!["o".into()], read: [true, false, true], ..script(&format!("mkdir o; {text}")) }
+}
+
+#[test]
+fn a_background_job_finishes_the_files_that_are_kept() {
+    let bench = Bench::new();
+    for job in [
+        "{ echo 1; sleep 1; echo 2; } > o/a &",
+        "{ echo 1; sleep 1; echo 2; } | cat > o/a &",
+        "{ (echo 1; sleep 1) > o/a; sleep 0.5; echo 2 > o/b; } &",
+        "exec > >(cat > o/a); sleep 300 & seq 2;",
+        "sleep 300 > log & seq 2 > o/a;",
+    ] {
+        let (outcome, record) = bench.run(keeping(&format!("{job} until [ -s o/a ]; do sleep 0.01; done")), vec![]);
+        let data = record.outputs[2].iter().filter(|piece| matches!(piece, offshoot_graph::Piece::Data(_)));
+        let content = Vec::from_iter(data.flat_map(|piece| piece.parts().1.to_vec()));
+        assert_eq!((outcome, &content[..]), (Accepted(0), &b"1\n2\n"[..]), "{job}");
+    }
+}
+
+#[test]
+fn a_job_that_still_writes_a_kept_file_after_the_grace_period_fails_the_command() {
+    let message = Bench::with_grace(Duration::from_secs(1)).failure(keeping("exec 3> o/a; sleep 300 &"), vec![]);
+    assert!(message.contains("the background job that writes `o/a` was still running"), "{message}");
+}
+
 /// The grace period is longer than the bench waits for an outcome.
 #[test]
 fn daemons_are_not_waited_for() {

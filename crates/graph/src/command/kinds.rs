@@ -25,6 +25,27 @@ pub enum OptionKind {
     Switch,
     /// A `Bool` that shapes the plan, and so must be a literal.
     Flag,
+    /// The name of an [`EmitWhen`], as a literal.
+    EmitWhen,
+}
+
+/// How a command declares that a file of its `emit` is finished.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+pub enum EmitWhen {
+    /// It prints the file's path to a pipe.
+    Named,
+    /// It renames the file into place.
+    Renamed,
+}
+
+impl EmitWhen {
+    pub fn from_name(name: &[u8]) -> Option<Self> {
+        match name {
+            b"named" => Some(Self::Named),
+            b"renamed" => Some(Self::Renamed),
+            _ => None,
+        }
+    }
 }
 
 impl OptionKind {
@@ -35,7 +56,7 @@ impl OptionKind {
             Self::Pipes | Self::Variables | Self::Services | Self::Globs => Some(Value::List([].into())),
             Self::Statuses => Some(Value::Bool(true)),
             Self::Count => Some(Value::Int(0)),
-            Self::Duration => None,
+            Self::Duration | Self::EmitWhen => None,
         }
     }
 
@@ -58,6 +79,7 @@ impl OptionKind {
             Self::Count => "`Int = 0`",
             Self::Switch => "`Bool = false`",
             Self::Flag => "`Bool = false`, a literal",
+            Self::EmitWhen => "`\"named\"` or `\"renamed\"`",
         }
     }
 }
@@ -96,6 +118,7 @@ pub(super) mod held {
     pub type Count = i64;
     pub type Switch = bool;
     pub type Flag = bool;
+    pub type EmitWhen = Option<super::EmitWhen>;
 
     pub trait FromValue {
         fn from_value(value: &Value) -> Self;
@@ -154,6 +177,12 @@ pub(super) mod held {
     impl FromValue for Duration {
         fn from_value(value: &Value) -> Self {
             Some(value.as_duration())
+        }
+    }
+
+    impl FromValue for EmitWhen {
+        fn from_value(value: &Value) -> Self {
+            super::EmitWhen::from_name(value.as_bytes())
         }
     }
 

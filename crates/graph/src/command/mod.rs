@@ -7,7 +7,7 @@ mod options;
 
 pub use errand::{CacheErrand, CacheTask, Cause, StepId, platform, waits_for_miss};
 pub use events::{CommandEvent, CommandOutcome, CommandOutput};
-pub use kinds::{OptionKind, Service, ServiceProgram};
+pub use kinds::{EmitWhen, OptionKind, Service, ServiceProgram};
 pub use options::{CommandOption, CommandSpec, OptionRow, SharedTree};
 
 use crate::{EvalError, Expr, FileForm, Value};

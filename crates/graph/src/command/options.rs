@@ -141,7 +141,7 @@ options! {
     Live live: Flag, keyed: false, not_with(Retries, "never runs twice"), not_with(Repeatable, "is never run again"),
         "`true` for a camera or a server. Its output is saved, and can be acknowledged, while it runs. Otherwise like `once`."
     Emit emit: Globs, keyed: true,
-        "Numbered files that come out as `files` while it still runs, before those of `keep`."
+        "Files that come out as `files` while it still runs, before those of `keep`. It needs `emit_when`."
     Expect expect: Duration, keyed: false,
         "About how long it takes. It affects only when engines are asked for."
     Cache cache: Flag, keyed: false, not_with(Once, "may be skipped"), not_with(Live, "may be skipped"),
@@ -161,4 +161,6 @@ options! {
         "Folders such as `target`, which start as the step's last success left them. They may speed it up, and are never needed."
     SamePath same_path: Flag, keyed: true, not_with(Worker, "has its folder to itself"),
         "`true` gives the step the same absolute working folder and `HOME` on every engine, in every run with this cache."
+    EmitWhen emit_when: EmitWhen, keyed: true,
+        "How it declares a file of `emit` finished: it prints the path to the pipe `$OFFSHOOT_EMIT`, or renames the file into place."
 }

@@ -8,8 +8,12 @@ use super::{Checker, all};
 use crate::diagnostics::{Diagnostic, Span};
 use crate::emit::Symbol;
 use crate::syntax::ast::{self, ExprKind};
-use offshoot_graph::{BinaryOp, CommandOption, Expr, Function, OptionKind, OptionRow, Value};
+use offshoot_graph::{BinaryOp, CommandOption, EmitWhen, Expr, Function, OptionKind, OptionRow, Value};
 use std::collections::BTreeMap;
+
+const HOW_TO_DECLARE: &str = "give it `emit_when: \"named\"`, and have it print each finished file's path to the pipe \
+    `$OFFSHOOT_EMIT`, as `ffmpeg -segment_list \"$OFFSHOOT_EMIT\"` does. Or give it `emit_when: \"renamed\"`, and have it \
+    write each file under another name and rename it into place";
 
 #[derive(Default)]
 pub struct Options {
@@ -52,7 +56,18 @@ impl Checker<'_> {
                 sound = false;
             }
         }
-        sound.then_some(options)
+        match (spans.get(&CommandOption::Emit), spans.get(&CommandOption::EmitWhen)) {
+            (Some(&span), None) if options.values.contains_key(&CommandOption::Emit) => {
+                let error =
+                    Diagnostic::at(span, "`emit` needs `emit_when`: the command must say when a file is finished");
+                self.fail(error.help(HOW_TO_DECLARE))
+            }
+            (None, Some(&span)) => {
+                let error = Diagnostic::at(span, "`emit_when` needs `emit`");
+                self.fail(error.help("list the files, as in `emit: [\"*.ts\"]`"))
+            }
+            _ => sound.then_some(options),
+        }
     }
 
     /// Gives the option's value, and adds its wires and secrets to `options`.
@@ -68,6 +83,7 @@ impl Checker<'_> {
         let (name, span) = (row.name, given.span);
         let ty = match row.kind {
             OptionKind::Flag => return Some(Expr::Const(Value::Bool(self.flag(Some(given), name)?))),
+            OptionKind::EmitWhen => return self.emit_when(given),
             OptionKind::Pipes => return self.pipes(given, &mut options.inputs),
             OptionKind::Variables => return self.variables(given, &mut options.secrets),
             OptionKind::Services => return self.services(given),
@@ -197,6 +213,20 @@ impl Checker<'_> {
             Some(values.iter().flat_map(|value| self.builder.blocks_in(value)).collect::<Vec<_>>())
         });
         Some(all(blocks)?.concat())
+    }
+
+    fn emit_when(&mut self, given: Given) -> Option<Expr> {
+        match given.source {
+            Source::Written(ast::Expr { kind: ExprKind::Literal(value @ Value::String(name)), .. })
+                if EmitWhen::from_name(name).is_some() =>
+            {
+                Some(Expr::Const(value.clone()))
+            }
+            _ => {
+                let error = Diagnostic::at(given.span, "`emit_when` must be written as `\"named\"` or `\"renamed\"`");
+                self.fail(error.help(HOW_TO_DECLARE))
+            }
+        }
     }
 
     pub fn flag(&mut self, flag: Option<Given>, name: &str) -> Option<bool> {

@@ -1,33 +1,27 @@
 //! What it takes to run commands under a guard process: pipes, the line between an engine and its guard, and whole
 //! process trees.
 
-mod arrivals;
-mod changes;
-mod disk_names;
 mod frame;
 mod init;
 mod privacy;
+mod renames;
 #[cfg(unix)]
 mod unix;
 #[cfg(windows)]
 mod windows;
-mod writers;
 
 #[cfg(unix)]
 use unix as system;
 #[cfg(windows)]
 use windows as system;
 
-pub use arrivals::{Arrival, ArrivalWatch};
-pub use changes::{Change, FolderWatch, has_writer, is_unused};
-pub use disk_names::{DiskChange, DiskWatch, FolderKey};
 pub use init::leave_an_init_behind;
 pub use privacy::{Exposure, conceal_memory, conceal_variables};
+pub use renames::RenameWatch;
 pub use system::line::{EngineLine, GuardLine};
 pub use system::pipe::{NamedPipe, PipeEnd, PipeReader, PipeWriter};
 pub use system::trees::{ProcessTrees, kill_tagged, tree_cpu_time};
 pub use system::{create_new_private_dir, is_mount_point, is_shortage};
-pub use writers::{Writer, writers_of};
 
 /// The most pipe ends that one message can carry. Unix systems refuse at about 250.
 pub const MESSAGE_ENDS_MAX: usize = 128;
@@ -51,6 +45,6 @@ pub struct Survivor {
     pub reads: Vec<u64>,
     pub has_unread_input: bool,
     pub writes: Vec<u64>,
-    /// The inodes of the plain files that it has open for writing.
-    pub written_files: Vec<u64>,
+    /// The real paths of the plain files that it has open for writing.
+    pub written_files: Vec<std::path::PathBuf>,
 }

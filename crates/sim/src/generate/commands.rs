@@ -41,7 +41,7 @@ impl Generator {
         };
         if ports.files_out {
             let emits = !self.real_commands && self.lifetimes.percent(30);
-            arguments.push(format!("{}: [\"kept*\"]", if emits { "emit" } else { "keep" }));
+            arguments.push(format!("{}: [\"kept*\"]", if emits { r#"emit_when: "named", emit"# } else { "keep" }));
         }
         let program =
             if self.real_commands { real_program(&script, &ports) } else { format!("exec({}", script.argv()) };

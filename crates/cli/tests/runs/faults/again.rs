@@ -23,7 +23,7 @@ fn no_once_command_starts_while_another_still_needs_its_name_given() {
 fn a_live_command_that_emits_a_saved_name_again_is_not_told_to_resume() {
     let folder = Folder::new();
     let body = r#"
-        let camera = sh("echo 0 > seg0; echo 1 > seg1; hold camera", live: true, emit: ["seg*"])
+        let camera = sh("echo 0 > new; mv new seg0; hold camera", live: true, emit: ["seg*"], emit_when: "renamed")
         camera.files | write_files("out")"#;
     let mut run = folder.start_body(body, "");
     run.until("a file has appeared", |_| folder.has("out/seg0"));

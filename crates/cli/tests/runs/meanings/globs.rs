@@ -80,7 +80,7 @@ fn a_pattern_for_another_tool_never_matches_nothing_in_silence() {
         r#"read_files("in/*.\{key,pem}", optional: true)"#,
         r#"exec(["touch", "a.key"], keep: ["**", "!*.\{key,pem}"]).files"#,
         r#"exec(["touch", "a.key"], keep_optional: ["*.\{key,pem}"]).files"#,
-        r#"exec(["touch", "1.key"], emit: ["*.\{key,pem}"]).files"#,
+        r#"exec(["touch", "1.key"], emit: ["*.\{key,pem}"], emit_when: "named").files"#,
     ] {
         folder.start_body(&format!(r#"{call} | write_files("out")"#), "").ends("failed").assert_says("no `{a,b}`");
     }

@@ -1,83 +1,145 @@
-//! Sends the files that `emit` matches while the command runs.
+//! Gives the files of `emit`: each that the command declares finished, at once, and the others if it succeeds.
 
-mod follower;
-mod kills;
-mod marks;
-mod series;
-mod tracker;
+mod declarations;
+mod patterns;
+mod snapshots;
 
-pub use follower::{Cues, StepEnd};
-pub use tracker::Pattern;
+pub use declarations::{PIPE_VARIABLE, pipe_path};
+pub use patterns::Patterns;
+pub use snapshots::Version;
 
 use super::folder::Folder;
-use super::{Attempt, Reads, Step, keep, trouble};
-use crate::guard::Lookout;
-use follower::Cue;
+use super::{Attempt, Reads, Step, failure, keep};
+use crate::resources::on_thread;
+use crate::runner::lock;
+use declarations::Declarations;
 use offshoot_filetree::{Glob, TreeReader};
-use offshoot_graph::{CommandOutput, CommandSpec};
+use offshoot_graph::{CommandOutcome, CommandOutput};
+use snapshots::{Snapshot, Snapshots};
+use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
-use tokio::sync::mpsc;
-use tracker::Tracker;
+use std::sync::{Arc, Mutex};
+use tokio::sync::{SetOnce, mpsc};
 
+/// Keep it until the command is gone, which could not open its pipe otherwise.
 pub struct Emitter {
-    tracker: Tracker,
-    lookout: Option<Lookout>,
-    aside: PathBuf,
-    /// The working folder, if links into it are made relative.
-    left: Option<PathBuf>,
-    cues: mpsc::UnboundedReceiver<Cue>,
-}
-
-/// Whether folders and links come as they do with `keep`. An earlier edition's run may have acknowledged them otherwise.
-pub fn is_faithful(spec: &CommandSpec) -> bool {
-    !spec.emit.is_empty()
+    declarations: Declarations,
+    snapshots: Arc<Mutex<Snapshots>>,
+    work: PathBuf,
+    /// As [`stop_signals`] gave before the command's start.
+    stop_signals: u32,
 }
 
 impl Emitter {
-    /// Call it before the command starts. There is none if there are no patterns.
-    pub async fn start(attempt: &Arc<Attempt>, folder: &Folder, patterns: Vec<Pattern>) -> Step<(Option<Self>, Cues)> {
-        let (work, aside, (sender, cues)) = (folder.work(), folder.root.join("emit"), Cues::new());
-        if patterns.is_empty() {
-            return Ok((None, sender));
-        }
-        let left = is_faithful(&attempt.spec).then(|| work.clone());
-        let lookout =
-            patterns.iter().any(Pattern::has_folders).then(|| attempt.guard.post_lookout(&work, &attempt.spec));
-        let own = attempt.clone();
-        let start = move || {
-            let tracker = Tracker::start(patterns, work, aside.clone(), &own.spec)?;
-            Ok(Self { tracker, lookout, aside, left, cues })
-        };
-        match attempt.resources.on_disk(start).await {
-            Ok(emitter) => Ok((Some(emitter), sender)),
-            Err(error) => Err(trouble("its folder could not be watched (see `sysctl fs.inotify`)", error)),
-        }
+    /// Call it before the command starts. One without `emit` has none.
+    pub async fn start(attempt: &Attempt, folder: &Folder, patterns: Patterns) -> Step<Option<Self>> {
+        let Some(when) = attempt.spec.emit_when else { return Ok(None) };
+        let snapshots = Snapshots::new(patterns.glob.clone(), folder.work(), folder.root.join("emitted"));
+        let (work, pipe) = (folder.work(), pipe_path(folder));
+        let declarations = attempt.resources.on_disk(move || Declarations::open(when, patterns, work, &pipe)).await;
+        Ok(Some(Self {
+            declarations: declarations.map_err(|error| failure("its `emit` could not be set up", error))?,
+            snapshots: Arc::new(snapshots.into()),
+            work: folder.work(),
+            stop_signals: stop_signals(attempt).await?,
+        }))
     }
 
-    /// Either error stops the command. After the inner one, which is about the series, no file has been sent in part.
-    pub async fn run(self, attempt: &Attempt, reads: &mut Reads) -> Step<Step<()>> {
+    /// `has_succeeded` is set once the command's processes are gone. Either error stops the command. After the inner one,
+    /// no file has been sent in part.
+    pub async fn run(&mut self, attempt: &Attempt, has_succeeded: &SetOnce<bool>, reads: &mut Reads) -> Step<Step<()>> {
         // Each entry is a file on the command's own disk.
-        let (complete, mut queue) = mpsc::unbounded_channel();
-        let all = Glob::confined(["**"]).expect("it is a glob");
-        let send = async {
-            while let Some((number, stamp)) = queue.recv().await {
-                let folder = self.aside.join(u64::to_string(&number));
-                if attempt.spec.read[CommandOutput::Files as usize] {
-                    let reader = TreeReader::new(all.walk(&folder, None), attempt.spec.kept_form, attempt.origin);
-                    let reader = self.left.iter().cloned().fold(reader, TreeReader::leaving);
-                    keep::send(attempt, reader, Vec::new(), Some(stamp), reads).await?;
-                }
-                attempt.resources.remove(folder).await;
+        let (declared, mut queue) = mpsc::unbounded_channel();
+        let work = self.work.clone();
+        let send_declared = async {
+            while let Some(snapshot) = queue.recv().await {
+                send(attempt, snapshot, work.clone(), reads).await?;
             }
             Ok(())
         };
-        let follow = async {
-            let followed = follower::follow(attempt, self.tracker, self.lookout, self.cues, complete).await;
-            let followed = followed.inspect_err(|_| _ = attempt.abandoned.set(()));
-            if attempt.spec.salvage { Ok(followed) } else { followed.map(Ok) }
+        let listen = async {
+            let heard = self.listen(attempt, has_succeeded, declared).await;
+            let heard = heard.inspect_err(|_| _ = attempt.abandoned.set(()));
+            if attempt.spec.salvage { Ok(heard) } else { heard.map(Ok) }
         };
-        let (followed, ()) = tokio::try_join!(follow, send).inspect_err(|_| _ = attempt.abandoned.set(()))?;
-        Ok(followed)
+        let (heard, ()) = tokio::try_join!(listen, send_declared).inspect_err(|_| _ = attempt.abandoned.set(()))?;
+        if heard.is_err() || attempt.abandoned.initialized() || !*has_succeeded.wait().await {
+            return Ok(heard);
+        }
+        let undeclared = match self.with_snapshots(|snapshots| snapshots.undeclared()).await {
+            Ok(paths) => paths,
+            Err(outcome) => return Ok(Err(outcome)),
+        };
+        for path in undeclared.into_iter().filter(|_| attempt.spec.read[CommandOutput::Files as usize]) {
+            let snapshot = self.with_snapshots(move |snapshots| snapshots.link(&path)).await?;
+            send(attempt, snapshot, work.clone(), reads).await?;
+        }
+        Ok(Ok(()))
     }
+
+    /// Returns when the command has ended or is being stopped. A program that is told to stop may finish a file early and
+    /// declare it, so nothing counts from then on.
+    async fn listen(
+        &mut self,
+        attempt: &Attempt,
+        has_succeeded: &SetOnce<bool>,
+        declared: mpsc::UnboundedSender<Snapshot>,
+    ) -> Step<()> {
+        loop {
+            let had_ended = has_succeeded.initialized();
+            let paths = self.declarations.take();
+            if attempt.abandoned.initialized() {
+                return Ok(());
+            }
+            match paths.map_err(not_given)? {
+                Some(paths) => {
+                    let declare = move |all: &mut Snapshots| paths.iter().map(|path| all.declare(path)).collect();
+                    let snapshots: Vec<_> = self.with_snapshots(declare).await?;
+                    if stop_signals(attempt).await? != self.stop_signals {
+                        return Err(CommandOutcome::Lost);
+                    }
+                    snapshots.into_iter().for_each(|snapshot| _ = declared.send(snapshot));
+                }
+                None if had_ended => return self.with_snapshots(Snapshots::verify).await,
+                None => tokio::select! {
+                    readable = self.declarations.readable() => readable.map_err(not_given)?,
+                    _ = has_succeeded.wait() => {}
+                },
+            }
+        }
+    }
+
+    /// It doesn't queue behind other disk jobs, since the command may soon remove a file.
+    async fn with_snapshots<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&mut Snapshots) -> io::Result<T> + Send + 'static,
+    ) -> Step<T> {
+        let snapshots = self.snapshots.clone();
+        on_thread(move || job(&mut lock(&snapshots))).await.map_err(not_given)
+    }
+}
+
+/// A shutdown signals the guard and the command alike, and the attempt is lost. Only the files of a `repeatable` command
+/// must then be those that its next attempt gives.
+async fn stop_signals(attempt: &Attempt) -> Step<u32> {
+    if attempt.spec.repeatable { attempt.guard.stop_signals().await } else { Ok(0) }
+}
+
+async fn send(attempt: &Attempt, snapshot: Snapshot, work: PathBuf, reads: &mut Reads) -> Step<()> {
+    if attempt.spec.read[CommandOutput::Files as usize] {
+        let walk = Glob::confined(["**"]).expect("it is a glob").walk(&snapshot.folder, None);
+        let reader = TreeReader::new(walk, attempt.spec.kept_form, attempt.origin).leaving(work);
+        keep::send(attempt, reader, None, Some(snapshot.version), reads).await?;
+    }
+    attempt.resources.remove(snapshot.folder).await;
+    Ok(())
+}
+
+fn not_given(error: io::Error) -> CommandOutcome {
+    failure("its `emit` files could not be given", error)
+}
+
+/// What the command did wrong with a file or folder.
+fn misuse(path: &[u8], what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidInput, format!("`{}` {what}", String::from_utf8_lossy(path)))
 }

@@ -98,10 +98,12 @@ pub fn survivor(pid: Pid, engines_pipes: &[u64]) -> Option<Survivor> {
         name: String::from_utf8_lossy(fs::read(format!("/proc/{pid}/comm")).ok()?.trim_ascii()).into(),
         is_running: fields.starts_with(['R', 'D']),
         cpu_time: cpu_time(pid)?,
-        written_files: written_files(pid).collect(),
         ..Survivor::default()
     };
     for OpenFile { link, kind, inode, mode } in open_files(pid) {
+        if kind == FileType::RegularFile && mode & 0o200 != 0 {
+            survivor.written_files.extend(fs::read_link(&link));
+        }
         let Some(pipe) = Some(inode).filter(|pipe| kind == FileType::Fifo && !engines_pipes.contains(pipe)) else {
             continue;
         };
@@ -114,11 +116,6 @@ pub fn survivor(pid: Pid, engines_pipes: &[u64]) -> Option<Survivor> {
         }
     }
     Some(survivor)
-}
-
-/// The inodes of the plain files that it has open for writing.
-pub fn written_files(pid: Pid) -> impl Iterator<Item = u64> {
-    open_files(pid).filter(|it| it.kind == FileType::RegularFile && it.mode & 0o200 != 0).map(|it| it.inode)
 }
 
 struct OpenFile {

@@ -98,6 +98,13 @@ impl PipeReader {
         Ok((Self(OwnEnd::new(reader.into(), Interest::READABLE)?), PipeEnd(writer.into())))
     }
 
+    /// The same for a new pipe with a name in a folder.
+    pub fn named(path: &Path) -> io::Result<(Self, PipeEnd)> {
+        make_named(path)?;
+        let reader = OwnEnd::new(open(path, OFlags::RDONLY)?, Interest::READABLE)?;
+        Ok((Self(reader), PipeEnd(open(path, OFlags::WRONLY)?)))
+    }
+
     /// Waits for bytes, and gives false if none can come any more.
     pub async fn readable(&self) -> io::Result<bool> {
         loop {
@@ -137,11 +144,7 @@ impl PipeReader {
 
 impl NamedPipe {
     pub fn create(path: &Path) -> io::Result<(Self, PipeWriter)> {
-        let name = std::ffi::CString::new(crate::path_bytes(path))?;
-        // SAFETY: the name ends in a zero and outlives the call.
-        if unsafe { libc::mkfifo(name.as_ptr(), 0o600) } != 0 {
-            return Err(io::Error::last_os_error());
-        }
+        make_named(path)?;
         let pipe = Self { path: path.to_owned(), _reader: open(path, OFlags::RDONLY)? };
         Ok((pipe, PipeWriter(OwnEnd::new(open(path, OFlags::WRONLY)?, Interest::WRITABLE)?)))
     }
@@ -158,6 +161,12 @@ impl NamedPipe {
         // The command is free to remove the name.
         let _ = open(&self.path, OFlags::WRONLY);
     }
+}
+
+fn make_named(path: &Path) -> io::Result<()> {
+    let name = std::ffi::CString::new(crate::path_bytes(path))?;
+    // SAFETY: the name ends in a zero and outlives the call.
+    if unsafe { libc::mkfifo(name.as_ptr(), 0o600) } == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 fn open(path: &Path, access: OFlags) -> io::Result<OwnedFd> {

@@ -3,7 +3,7 @@
 use super::pipe::{PipeEnd, PipeReader, PipeWriter, peek};
 use super::{POLL_PERIOD, check};
 use crate::process::open_process;
-use crate::supervise::{ArrivalWatch, Message, frame};
+use crate::supervise::{Message, frame};
 use std::fs::File;
 use std::io::{self, IoSlice};
 use std::os::windows::io::{AsHandle, AsRawHandle, FromRawHandle, OwnedHandle};
@@ -88,7 +88,7 @@ impl EngineLine {
         self.outbox.extend(frame::encode(bytes, &[]));
     }
 
-    pub fn wait(&mut self, _timeout: Option<Duration>, _arrivals: Option<&ArrivalWatch>) -> io::Result<Vec<Message>> {
+    pub fn wait(&mut self, _timeout: Option<Duration>) -> io::Result<Vec<Message>> {
         if !self.outbox.is_empty() {
             let sent = self.reports.try_write(&self.outbox).unwrap_or(0);
             self.outbox.drain(..sent);

@@ -93,6 +93,10 @@ impl PipeReader {
         Ok((Self(reader), end))
     }
 
+    pub fn named(_path: &Path) -> io::Result<(Self, PipeEnd)> {
+        Err(no_named_pipes())
+    }
+
     pub async fn readable(&self) -> io::Result<bool> {
         loop {
             match peek(&self.0) {
@@ -122,10 +126,14 @@ impl NamedPipe {
     pub fn remove(_path: &Path) {}
 
     pub fn create(_path: &Path) -> io::Result<(Self, PipeWriter)> {
-        Err(io::Error::new(io::ErrorKind::Unsupported, "Windows has no named pipes in folders"))
+        Err(no_named_pipes())
     }
 
     pub fn admit_readers(&self) {}
+}
+
+fn no_named_pipes() -> io::Error {
+    io::Error::new(io::ErrorKind::Unsupported, "Windows has no named pipes in folders")
 }
 
 fn pipe() -> io::Result<(File, File)> {

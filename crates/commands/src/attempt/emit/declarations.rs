@@ -1,0 +1,106 @@
+//! Hears which files a command declares finished, in either way of `emit_when`.
+
+use super::misuse;
+use super::patterns::{Patterns, names};
+use crate::attempt::folder::Folder;
+use offshoot_graph::EmitWhen;
+use offshoot_os::supervise::{PipeEnd, PipeReader, RenameWatch};
+use offshoot_os::{path_bytes, path_from_bytes};
+use std::io;
+use std::path::{Path, PathBuf};
+
+pub const PIPE_VARIABLE: &str = "OFFSHOOT_EMIT";
+/// No system takes a longer path.
+const LINE_BYTES_MAX: usize = 4096;
+const READ_BYTES_MAX: usize = 4096;
+
+pub fn pipe_path(folder: &Folder) -> PathBuf {
+    folder.root.join("emit")
+}
+
+pub struct Declarations {
+    source: Source,
+    patterns: Patterns,
+    work: PathBuf,
+}
+
+enum Source {
+    /// While it has a writer of its own, the pipe doesn't end between two of the command's.
+    Named {
+        pipe: PipeReader,
+        _writer: PipeEnd,
+        unended_line: Vec<u8>,
+    },
+    Renamed(RenameWatch),
+}
+
+impl Declarations {
+    /// It blocks.
+    pub fn open(when: EmitWhen, patterns: Patterns, work: PathBuf, pipe: &Path) -> io::Result<Self> {
+        let source = match when {
+            EmitWhen::Named => {
+                let (pipe, _writer) = PipeReader::named(pipe)?;
+                Source::Named { pipe, _writer, unended_line: Vec::new() }
+            }
+            EmitWhen::Renamed => Source::Renamed(make_and_watch(&work, &patterns.fixed_folders()?)?),
+        };
+        Ok(Self { source, patterns, work })
+    }
+
+    /// Returns when there may be more to take.
+    pub async fn readable(&self) -> io::Result<()> {
+        match &self.source {
+            Source::Named { pipe, .. } => pipe.readable().await.map(drop),
+            Source::Renamed(watch) => watch.readable().await,
+        }
+    }
+
+    /// The next paths in the working folder, or `None` if nothing has happened. It doesn't wait.
+    pub fn take(&mut self) -> io::Result<Option<Vec<Vec<u8>>>> {
+        let mut paths = match &mut self.source {
+            Source::Named { pipe, .. } if pipe.queued_bytes() == 0 => return Ok(None),
+            Source::Named { pipe, unended_line, .. } => {
+                let text = [std::mem::take(unended_line), pipe.read(READ_BYTES_MAX)?].concat();
+                let mut lines = text.split(|&byte| byte == b'\n');
+                if lines.clone().any(|line| line.len() > LINE_BYTES_MAX) {
+                    return Err(misuse(b"$OFFSHOOT_EMIT", "was given a line that is too long for a path"));
+                }
+                *unended_line = lines.next_back().unwrap_or_default().into();
+                let lines = lines.map(|line| line.strip_suffix(b"\r").unwrap_or(line));
+                lines.filter(|line| !line.is_empty()).map(|line| self.path_named(line)).collect::<io::Result<_>>()?
+            }
+            Source::Renamed(watch) => match watch.take()? {
+                Some(paths) => Vec::from_iter(paths.iter().map(|path| path_bytes(path).to_vec())),
+                None => return Ok(None),
+            },
+        };
+        paths.retain(|path: &Vec<u8>| self.patterns.glob.matches(path));
+        Ok(Some(paths))
+    }
+
+    fn path_named(&self, line: &[u8]) -> io::Result<Vec<u8>> {
+        let named = path_from_bytes(line);
+        let relative = match named.is_absolute() {
+            true => named.strip_prefix(&self.work).or(named.strip_prefix(self.work.canonicalize()?)).ok(),
+            false => Some(&*named),
+        };
+        let path = relative.map(|path| Vec::from_iter(names(path_bytes(path))).join(&b'/'));
+        path.filter(|path| names(path).all(|name| name != b"..") && self.patterns.without_exclusions.matches(path))
+            .ok_or_else(|| misuse(line, "was named, but matches no glob. Print its path from the working folder"))
+    }
+}
+
+/// The folders on the way are watched too, since moving one moves those in it.
+fn make_and_watch(work: &Path, folders: &[PathBuf]) -> io::Result<RenameWatch> {
+    let mut watch = RenameWatch::new()?;
+    for folder in folders.iter().flat_map(|folder| Vec::from_iter(folder.ancestors()).into_iter().rev()) {
+        let on_disk = work.join(folder);
+        match on_disk.symlink_metadata() {
+            Ok(metadata) if metadata.is_dir() => {}
+            Ok(_) => return Err(misuse(path_bytes(folder), "is among its files, and is no folder")),
+            Err(_) => std::fs::create_dir(&on_disk)?,
+        }
+        watch.add(&on_disk, folder.into())?;
+    }
+    Ok(watch)
+}

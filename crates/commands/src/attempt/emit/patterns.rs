@@ -1,0 +1,40 @@
+//! The globs of `emit`.
+
+use super::misuse;
+use bytes::Bytes;
+use offshoot_filetree::{Glob, refuse_braces};
+use offshoot_os::path_from_bytes;
+use std::io;
+use std::path::PathBuf;
+
+pub struct Patterns {
+    pub glob: Glob,
+    pub(super) without_exclusions: Glob,
+    inclusions: Vec<Bytes>,
+}
+
+impl Patterns {
+    pub fn new(globs: &[Bytes]) -> Result<Self, String> {
+        let inclusions = Vec::from_iter(globs.iter().filter(|glob| !glob.starts_with(b"!")).cloned());
+        inclusions.iter().try_for_each(|glob| refuse_braces(glob))?;
+        Ok(Self { glob: Glob::confined(globs)?, without_exclusions: Glob::confined(&inclusions)?, inclusions })
+    }
+
+    /// What comes before the last `/` of each glob, which must have no wildcard.
+    pub(super) fn fixed_folders(&self) -> io::Result<Vec<PathBuf>> {
+        let folder_of = |glob: &Bytes| {
+            let folder = &glob[..glob.iter().rposition(|&byte| byte == b'/').unwrap_or(0)];
+            if folder.iter().any(|byte| b"*?[\\".contains(byte)) {
+                let why =
+                    "has no fixed folder, which `emit_when: \"renamed\"` needs. List each folder, or use \"named\"";
+                return Err(misuse(glob, why));
+            }
+            Ok(names(folder).map(path_from_bytes).collect())
+        };
+        self.inclusions.iter().map(folder_of).collect()
+    }
+}
+
+pub(super) fn names(path: &[u8]) -> impl Iterator<Item = &[u8]> {
+    path.split(|&byte| byte == b'/').filter(|name| !matches!(name, [] | [b'.']))
+}
