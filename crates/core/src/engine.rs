@@ -492,7 +492,8 @@ fn serves_log(action: &Action) -> bool {
         Action::Command { order, .. } => matches!(order, CommandOrder::LogSaved),
         Action::Remember(..) => true,
         Action::Event(event) => {
-            matches!(event, crate::Event::CommandStarted { .. } | crate::Event::CommandFinished { .. })
+            use crate::Event::{CommandFinished, CommandStarted, StepStarted};
+            matches!(event, CommandStarted { .. } | StepStarted { .. } | CommandFinished { .. })
         }
         Action::Advise(_) | Action::Log { .. } | Action::Reply { .. } | Action::Forget(_) | Action::Exit { .. } => true,
         _ => false,

@@ -273,7 +273,8 @@ impl Store {
             let notice = format!("can't remove what the run has staged: {}", Error::from(fault.clone()));
             (root.observer)(OutputEvent::Notice(notice));
         };
-        let is_final = succeeded && verdict.is_ok() && root.journal.sync().inspect_err(keep).is_ok();
+        let record = || Sinks::disown_abandoned(root).and_then(|()| root.journal.sync());
+        let is_final = succeeded && verdict.is_ok() && record().inspect_err(keep).is_ok();
         Sinks::close(root, is_final);
         if is_final {
             remote::sweep(root);

@@ -16,15 +16,28 @@ impl Coordinator {
     pub(super) fn on_command_started(&mut self, engine: EngineId, log: &str, begun: Option<Begun>) {
         *self.log_attempt(log) += 1;
         let attempt = *self.log_attempt(log);
-        let Some(Begun { id, name, subject }) = begun else { return };
-        self.on_command_finished(engine, id, CommandEnding::Stopped, None, None);
-        self.outbox.act(Action::Event(Event::CommandStarted { name: name.clone(), attempt, engine }));
+        let Some(Begun { id, origin, once, name, subject }) = begun else { return };
+        self.on_command_finished(engine, id, CommandEnding::Stopped, None, None, None);
+        self.outbox.act(Action::Event(Event::CommandStarted {
+            name: name.clone(),
+            attempt,
+            engine,
+            origin: *origin,
+            once,
+        }));
         let is_remembered = subject.is_some();
         if let Some(subject) = subject {
             let memo = Memo::Started { name: name.clone(), subject, is_repeat: attempt > 1 };
             self.outbox.act(Action::Remember((engine, id), memo));
         }
         self.commands.insert((engine, id), RunningCommand { name, attempt, since: self.now, is_remembered });
+    }
+
+    pub(super) fn on_step_started(&mut self, engine: EngineId, id: u64, log: &str) {
+        let Some(RunningCommand { name, attempt, .. }) = self.commands.get(&(engine, id)) else { return };
+        let Some(step) = log.strip_prefix(name).and_then(|rest| rest.strip_prefix('/')) else { return };
+        let event = Event::StepStarted { name: name.clone(), attempt: *attempt, engine, step: step.into() };
+        self.outbox.act(Action::Event(event));
     }
 
     /// It isn't the latest attempt if a duplicate or a replacement has started since.
@@ -38,6 +51,7 @@ impl Coordinator {
         engine: EngineId,
         id: u64,
         outcome: CommandEnding,
+        reason: Option<String>,
         exit_code: Option<i64>,
         finished: Option<Box<Finished>>,
     ) {
@@ -51,7 +65,9 @@ impl Coordinator {
             self.outbox.act(Action::Remember((engine, id), Memo::Ended { finished }));
         }
         let seconds = (self.now - since).as_micros() as f64 / 1e6;
-        self.outbox.act(Action::Event(Event::CommandFinished { name, attempt, engine, outcome, exit_code, seconds }));
+        let reason = reason.map(|reason| String::from_utf8_lossy(&(self.mask)(reason.into())).into());
+        let event = Event::CommandFinished { name, attempt, engine, outcome, reason, exit_code, seconds };
+        self.outbox.act(Action::Event(event));
     }
 
     pub(super) fn has_commands_on(&self, engine: EngineId) -> bool {
@@ -61,7 +77,7 @@ impl Coordinator {
     /// Nothing more will be heard from this engine.
     pub(super) fn finish_commands_on(&mut self, engine: EngineId, outcome: CommandEnding) {
         let ids = Vec::from_iter(self.commands.range((engine, 0)..=(engine, u64::MAX)).map(|(&(_, id), _)| id));
-        ids.into_iter().for_each(|id| self.on_command_finished(engine, id, outcome, None, None));
+        ids.into_iter().for_each(|id| self.on_command_finished(engine, id, outcome, None, None, None));
         self.last_words.extract_if((engine, 0)..=(engine, u64::MAX), |_, _| true).for_each(drop);
     }
 

@@ -217,9 +217,9 @@ impl Coordinator {
             ToRoot::Want(want) => self.on_want(*want),
             ToRoot::Backlog { needs, backlog } => self.broker.backlog(self.now, from.id, &needs, backlog),
             ToRoot::Unwant { want } => self.on_unwant(from.id, want),
-            ToRoot::Started { engine, subgraph, losses, is_duplicate, items, path } => {
+            ToRoot::Started { engine, subgraph, origin, losses, is_duplicate, items, path } => {
                 self.broker.working_on(engine, items, path);
-                self.on_started_on(engine, subgraph, losses, is_duplicate);
+                self.on_started_on(engine, subgraph, *origin, losses, is_duplicate);
             }
             ToRoot::Advanced { engine, items, path } => self.broker.working_on(engine, items, path),
             ToRoot::Silence { engine, is_silent } => {
@@ -258,9 +258,12 @@ impl Coordinator {
                 let values = places.iter().map(|place| self.secrets.get(place).cloned()).collect();
                 self.tell(from, FromRoot::Secrets { id, values });
             }
-            ToRoot::CommandStarted { name, begun } => self.on_command_started(from.id, &name, begun),
-            ToRoot::CommandFinished { id, outcome, exit_code, finished } => {
-                self.on_command_finished(from.id, id, outcome, exit_code, finished)
+            ToRoot::CommandStarted { name, step_of, begun } => {
+                self.on_command_started(from.id, &name, begun);
+                step_of.into_iter().for_each(|id| self.on_step_started(from.id, id, &name));
+            }
+            ToRoot::CommandFinished { id, outcome, reason, exit_code, finished } => {
+                self.on_command_finished(from.id, id, outcome, reason, exit_code, finished)
             }
             ToRoot::Log { id, name, text } => self.on_log(from, id, name, text),
             ToRoot::Mask { id, text } => self.tell(from, FromRoot::Masked { id, text: (self.mask)(text) }),

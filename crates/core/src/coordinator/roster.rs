@@ -176,7 +176,14 @@ impl Coordinator {
         self.tell(to, FromRoot::Assigned { want, engine });
     }
 
-    pub(super) fn on_started_on(&mut self, engine: EngineId, subgraph: String, losses: u32, is_duplicate: bool) {
+    pub(super) fn on_started_on(
+        &mut self,
+        engine: EngineId,
+        subgraph: String,
+        origin: crate::Origin,
+        losses: u32,
+        is_duplicate: bool,
+    ) {
         if is_duplicate {
             let attempts = self.attempts.entry(subgraph.clone()).or_default();
             (attempts.restarts, attempts.is_duplicated) = (attempts.restarts + 1, true);
@@ -185,7 +192,7 @@ impl Coordinator {
         let Some(member) = self.members.get_mut(&engine) else { return };
         member.has_had_others |= member.subgraph.replace(subgraph.clone()).is_some();
         let (parent, depth, pid) = (member.parent.expect("it has a parent"), member.depth, member.pid);
-        self.outbox.act(Action::Event(Event::EngineStarted { engine, parent, depth, pid, subgraph, attempt }));
+        self.outbox.act(Action::Event(Event::EngineStarted { engine, parent, depth, pid, subgraph, attempt, origin }));
     }
 
     /// Tells the orchestrator what is lacking, has pools let go of idle engines if it is room, and tells them who only

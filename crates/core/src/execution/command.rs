@@ -21,6 +21,8 @@ use offshoot_treatment::Fault;
 
 const STREAMS: [CommandOutput; 3] = [CommandOutput::Stdout, CommandOutput::Stderr, CommandOutput::Files];
 
+const TIMED_OUT: &str = "the command reached its timeout";
+
 /// The pause before the first retry. Each later one is twice as long, up to the most.
 const RETRY_PAUSE_MIN: Time = Time::from_millis(500);
 const RETRY_PAUSE_MAX: Time = Time::from_secs(60);
@@ -328,13 +330,22 @@ impl Execution {
         (self.nodes[id].worked, self.command(id).working_since) = (Time::ZERO, Some(self.now));
         self.command(id).is_announced = true;
         let subject = self.command(id).memento.as_ref().and_then(|memento| memento.subject.clone());
-        let begun = Begun { id: self.command(id).id, name: self.node_name(id), subject };
+        let once = self.nodes[id].step().contents.has(Contents::ONCE);
+        let begun =
+            Begun { id: self.command(id).id, origin: self.origin(id).into(), once, name: self.node_name(id), subject };
         self.begin_log(id, Some(begun));
     }
 
     fn note_end(&mut self, id: NodeId, outcome: &CommandOutcome) {
         self.count_work(id, false);
         let run = self.command(id);
+        let reason = match outcome {
+            CommandOutcome::TimedOut(_) => Some(TIMED_OUT.into()),
+            CommandOutcome::Failed(why) | CommandOutcome::OverLimit(why) | CommandOutcome::Trouble(why) => {
+                Some(why.clone())
+            }
+            _ => None,
+        };
         let (outcome, exit_code) = match *outcome {
             CommandOutcome::Accepted(code) if run.errand.is_some() => (CommandEnding::Cached, Some(code)),
             CommandOutcome::Accepted(code) => (CommandEnding::Succeeded, Some(code)),
@@ -350,7 +361,7 @@ impl Execution {
             let memento =
                 run.memento.take().filter(|_| is_success && run.statuses.iter().all(|it| *it == Value::Int(0)));
             let (id, finished) = (run.id, memento.and_then(|memento| self.remember(id, *memento)));
-            self.outbox.tell_root(ToRoot::CommandFinished { id, outcome, exit_code, finished });
+            self.outbox.tell_root(ToRoot::CommandFinished { id, outcome, reason, exit_code, finished });
         }
     }
 
@@ -364,8 +375,9 @@ impl Execution {
     }
 
     fn begin_log(&mut self, id: NodeId, begun: Option<Begun>) {
-        let name = self.step_name(id);
-        self.outbox.tell_root(ToRoot::CommandStarted { name, begun });
+        let (name, run) = (self.step_name(id), self.command(id));
+        let step_of = (!run.steps.is_empty()).then_some(run.id);
+        self.outbox.tell_root(ToRoot::CommandStarted { name, step_of, begun });
     }
 
     fn log(&mut self, id: NodeId, text: Bytes) {
@@ -448,7 +460,7 @@ impl Execution {
 
     fn announce_stop(&mut self, id: u64) {
         let (outcome, exit_code, finished) = (CommandEnding::Stopped, None, None);
-        self.outbox.tell_root(ToRoot::CommandFinished { id, outcome, exit_code, finished });
+        self.outbox.tell_root(ToRoot::CommandFinished { id, outcome, reason: None, exit_code, finished });
     }
 
     pub fn has_stopped_commands(&self) -> bool {
@@ -784,7 +796,7 @@ impl Execution {
             CommandOutcome::OverLimit(why) => return self.check(id, Err(Fault::OverLimit(why))),
             CommandOutcome::Trouble(why) => return self.check(id, Err(Fault::Trouble(why))),
             CommandOutcome::Rejected(code) => (code, format!("the command ended with status {code}")),
-            CommandOutcome::TimedOut(code) => (code, "the command reached its timeout".into()),
+            CommandOutcome::TimedOut(code) => (code, TIMED_OUT.into()),
         };
         self.nodes[id].failures += 1;
         if self.nodes[id].failures <= self.command(id).retries {

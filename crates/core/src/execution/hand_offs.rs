@@ -46,6 +46,7 @@ impl Execution {
             name: self.node_name(id),
             path: self.node_path(id),
             items: self.item_numbers(id),
+            origin: self.origin(id).into(),
             runs_once: self.nodes[id].step().contents.has(Contents::ONCE),
             runs_commands: self.nodes[id].step().contents.has(Contents::COMMAND),
             step: (body, self.frames[self.nodes[id].frame].depth),

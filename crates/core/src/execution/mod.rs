@@ -15,6 +15,7 @@ mod contests;
 mod copies;
 mod deferral;
 mod demand;
+mod dependencies;
 mod each;
 mod evaluator;
 mod failing;

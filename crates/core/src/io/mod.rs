@@ -10,7 +10,10 @@ pub use archive::{Archive, Record};
 pub use finished::{AttemptId, Finished, Memo, Subject};
 pub use job::{Job, JobDone};
 pub(crate) use job::{Reserved, Stepped, Unstarted, Work};
-pub use report::{CommandEnding, EngineReport, Event, MoveReason, Outcome, Part, Reply, Request, Status, Wait};
+pub use report::{
+    Awaited, CommandEnding, Dependency, EngineReport, Event, MoveReason, Origin, Outcome, Part, Reply, Request, Status,
+    Wait,
+};
 pub use settings::{Limits, Settings};
 
 use crate::Message;

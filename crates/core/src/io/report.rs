@@ -19,6 +19,7 @@ pub enum Event {
         pid: u32,
         subgraph: String,
         attempt: u32,
+        origin: Origin,
     },
     EngineLost {
         engine: EngineId,
@@ -36,15 +37,56 @@ pub enum Event {
         name: String,
         attempt: u32,
         engine: EngineId,
+        origin: Origin,
+        once: bool,
+    },
+    /// One of a command's `steps`.
+    StepStarted {
+        name: String,
+        attempt: u32,
+        engine: EngineId,
+        step: String,
     },
     CommandFinished {
         name: String,
         attempt: u32,
         engine: EngineId,
         outcome: CommandEnding,
+        /// Why it failed, if its status doesn't say.
+        reason: Option<String>,
         exit_code: Option<i64>,
         seconds: f64,
     },
+}
+
+/// Where a command or a hand-off stands in its run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The numbers of the items around it, outermost first. They tell apart items that share a label.
+    pub items: Vec<u64>,
+    /// `None` if they are too many to list.
+    pub waits_for: Option<Vec<Dependency>>,
+}
+
+/// A command, or a subgraph with commands or hand-offs in it, that another waits for.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Dependency {
+    pub name: String,
+    pub items: Vec<u64>,
+    pub what: Awaited,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Awaited {
+    /// A block or an item.
+    Value,
+    /// All of which a command needs before it runs.
+    Files,
+    /// It is read as it comes.
+    Stream,
+    /// In the `width` of an `each`, which one of its items must leave.
+    Place,
 }
 
 /// How an attempt at a command ended.

@@ -8,9 +8,10 @@ use super::{Event, HandOffId, Placement, PoolId, Purpose, Remnant};
 use crate::checkpoints::Path;
 use crate::plan::PlanId;
 use crate::wire::{Body, Lease, ToDelegate, ToRoot};
-use crate::{EngineId, MoveReason, Peer, Time};
+use crate::{EngineId, MoveReason, Origin, Peer, Time};
 use offshoot_fleet::Want;
 use offshoot_graph::Needs;
+use std::sync::Arc;
 
 /// All that placement knows of what it places.
 #[derive(Clone, Debug)]
@@ -19,6 +20,8 @@ pub(crate) struct Subgraph {
     pub path: Path,
     /// The numbers of the enclosing items, outermost first. Lower ones are more urgent.
     pub items: Vec<u64>,
+    /// Only for its events.
+    pub origin: Arc<Origin>,
     /// Whether it holds a `once` command, which a restart must not cut short.
     pub runs_once: bool,
     pub runs_commands: bool,
@@ -254,7 +257,8 @@ impl Placement {
             (self.delegate_of(id).expect("it is placed"), self.hand_offs[id].subgraph.name.clone());
         let Subgraph { items, path, .. } = self.hand_offs[self.oldest_on(engine).unwrap_or(id)].subgraph.clone();
         let (losses, is_duplicate) = (self.hand_offs[id].losses, self.hand_offs[id].understudy.is_some());
-        self.outbox.tell_root(ToRoot::Started { engine, subgraph, losses, is_duplicate, items, path });
+        let origin = Box::new(Origin::clone(&self.hand_offs[id].subgraph.origin));
+        self.outbox.tell_root(ToRoot::Started { engine, subgraph, origin, losses, is_duplicate, items, path });
     }
 
     pub fn hand_off_of(&self, attempt: u64) -> Option<HandOffId> {

@@ -318,12 +318,16 @@ pub(crate) struct Place {
     pub stamp: crate::checkpoints::Stamp,
     /// Whether it is in an item that a retry upstream may yet take back.
     pub is_revocable: bool,
+    /// For events: what it waited for to begin, and then what each of its inputs comes from.
+    pub waits_for: Vec<Option<Vec<crate::Dependency>>>,
 }
 
 /// An attempt at a command that has just started.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Begun {
     pub id: u64,
+    pub origin: Box<crate::Origin>,
+    pub once: bool,
     pub name: String,
     pub subject: Option<crate::Subject>,
 }
@@ -459,6 +463,7 @@ pub(crate) enum ToRoot {
         is_duplicate: bool,
         items: Vec<u64>,
         path: Path,
+        origin: Box<crate::Origin>,
     },
     /// A pool's engine has finished its earliest item, and this is the next that it runs.
     Advanced {
@@ -525,12 +530,15 @@ pub(crate) enum ToRoot {
     /// An attempt at a command, or at one of its steps, begins.
     CommandStarted {
         name: String,
+        /// The command, if the name ends in that of one of its `steps`.
+        step_of: Option<u64>,
         /// Unless it is a later step.
         begun: Option<Begun>,
     },
     CommandFinished {
         id: u64,
         outcome: CommandEnding,
+        reason: Option<String>,
         exit_code: Option<i64>,
         finished: Option<Box<crate::Finished>>,
     },

@@ -2,7 +2,7 @@
 
 use super::events::{EventFile, Line};
 use super::interruption::Interruption;
-use super::logs::{LogWriter, Printed};
+use super::logs::{LogInput, LogWriter};
 use super::records::Records;
 use super::tenure::{Loss, Watch};
 use super::{Launch, Orchestrator, Ports, Root, Scratch, journal};
@@ -258,7 +258,7 @@ impl Writers {
         copy: Option<EventFile>,
         log_writer: LogWriter,
         echo: Box<dyn io::Write + Send>,
-    ) -> io::Result<(Self, mpsc::Sender<JournalOrder>, mpsc::Sender<Printed>)> {
+    ) -> io::Result<(Self, mpsc::Sender<JournalOrder>, mpsc::Sender<LogInput>)> {
         let files = [root.presence().events.try_clone()?].into_iter().chain(copy).collect();
         let ((orders, order_queue), (printed, printed_queue)) = (mpsc::channel(), mpsc::channel());
         let (store, events) = (root.store(), root.events.clone());

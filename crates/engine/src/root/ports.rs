@@ -1,10 +1,10 @@
 //! Where the actions go that only the root has. None of these waits.
 
 use super::events::{Events, Line};
-use super::logs::{Numbering, Printed};
+use super::logs::{LogInput, Numbering, Printed};
 use bytes::Bytes;
 use offshoot_cache::Desk;
-use offshoot_core::{AttemptId, Event, JournalOrder, Reply};
+use offshoot_core::{AttemptId, CommandEnding, Event, JournalOrder, Reply};
 use offshoot_fleet::Order;
 use offshoot_orchestrator::Client;
 use parking_lot::Mutex;
@@ -19,7 +19,7 @@ pub struct Ports {
     client: Client,
     events: Events,
     journal: Sender<JournalOrder>,
-    log: Sender<Printed>,
+    log: Sender<LogInput>,
     numbering: Arc<Mutex<Numbering>>,
     askers: HashMap<u64, oneshot::Sender<Reply>>,
     requests: u64,
@@ -31,7 +31,7 @@ impl Ports {
         client: Client,
         events: Events,
         journal: Sender<JournalOrder>,
-        log: Sender<Printed>,
+        log: Sender<LogInput>,
         numbering: Arc<Mutex<Numbering>>,
     ) -> Self {
         Self { cache, client, events, journal, log, numbering, askers: HashMap::new(), requests: 0 }
@@ -50,12 +50,17 @@ impl Ports {
         if let Line::CommandStarted { name, attempt, log_attempt, .. } = &mut line {
             *log_attempt = Some(self.numbering.lock().start(name, *attempt)).filter(|number| number != attempt);
         }
+        if let Line::CommandFinished { name, attempt, outcome, exit_code, .. } = &line {
+            let has_failed =
+                matches!(outcome, CommandEnding::Failed | CommandEnding::Lost) || exit_code.is_some_and(|it| it != 0);
+            _ = self.log.send(LogInput::Ended { command: name.clone(), attempt: *attempt, has_failed });
+        }
         self.events.add(line);
     }
 
     pub fn log(&self, id: u64, of: AttemptId, name: String, attempt: u32, text: Bytes) {
         self.cache.see_log(of, &name, text.clone());
-        _ = self.log.send(Printed { id, name, attempt, text });
+        _ = self.log.send(LogInput::Printed(Printed { id, name, attempt, text }));
     }
 
     /// Gives the id for a request.

@@ -83,6 +83,8 @@ pub enum Entry<'a> {
     WrittenSince(i64),
     /// What has changed in the run's own folder. Kept in the ledger.
     BackedUp(crate::own_folder::Changes),
+    /// The run has succeeded, so the sinks that have nothing acknowledged belonged to attempts that were given up.
+    Succeeded,
 }
 
 impl Entry<'_> {
@@ -127,6 +129,7 @@ pub struct Summary {
     pub incarnation: u32,
     /// Whether [`Entry::Completing`] follows the last commit that has a record.
     pub is_completing: bool,
+    pub has_succeeded: bool,
     pub printed: u64,
     pub printed_file: Option<PrintedFile>,
     pub seal: Option<Seal>,
@@ -156,6 +159,7 @@ impl Summary {
                 acks.iter().for_each(|ack| self.sink(ack).acknowledged = ack.clone());
             }
             Entry::Completing => self.is_completing = true,
+            Entry::Succeeded => self.has_succeeded = true,
             Entry::Opened { state, staging } => {
                 let sink = OpenSink { staging: staging.clone(), acknowledged: state.clone(), published: state.clone() };
                 self.sinks.insert(state.id, sink);
@@ -193,5 +197,6 @@ impl Summary {
             .chain(self.printed_file.map(Entry::PrintingTo))
             .chain(self.seal.map(Entry::Sealed))
             .chain(sinks)
+            .chain(self.has_succeeded.then_some(Entry::Succeeded))
     }
 }

@@ -76,6 +76,14 @@ impl Sinks {
         shared
     }
 
+    /// For a success: takes the sinks of abandoned attempts off the list of outputs.
+    pub fn disown_abandoned(root: &Root) -> Result<()> {
+        let open: Vec<_> = root.sinks.lock().open.values().cloned().collect();
+        let is_abandoned = |state: &SinkState| state.is_first() && state.kind != Kind::Stored;
+        let has_any = open.iter().any(|sink| is_abandoned(&sink.lock().acknowledged));
+        if has_any { root.journal.append(&Entry::Succeeded) } else { Ok(()) }
+    }
+
     /// Stops every sink. After a success it removes what abandoned attempts have staged, and otherwise only staging
     /// files that hold nothing for `resume`.
     pub fn close(root: &Root, succeeded: bool) {

@@ -6,7 +6,7 @@ mod text;
 
 use crate::error::{Error, Result};
 use crate::state::StateArg;
-use offshoot_core::{EngineReport, Outcome, Reply, Request};
+use offshoot_core::{EngineReport, Outcome, Reply, Request, Status};
 use offshoot_run::Ending;
 use offshoot_storage::OutputStatus;
 
@@ -60,6 +60,11 @@ pub fn run(args: Args) -> Result {
         _ => Phase::Interrupted,
     };
     let cache = cache::Lookups::read(&offshoot_engine::Root::events_path(state));
-    let report = Report { phase, cache, outputs: offshoot_storage::outputs(state).map_err(Error::invalid)? };
+    let mut outputs = offshoot_storage::outputs(state).map_err(Error::invalid)?;
+    if matches!(&phase, Phase::Ended(outcome) if outcome.status == Status::Succeeded) {
+        // The journals of earlier releases still list the outputs of abandoned attempts.
+        outputs.retain(|output| output.complete || output.needed_bytes > 0);
+    }
+    let report = Report { phase, cache, outputs };
     crate::print(if args.json { json::render(&report) } else { text::render(&report, state) })
 }

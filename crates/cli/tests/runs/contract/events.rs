@@ -163,3 +163,38 @@ fn an_item_goes_by_its_label_in_events_logs_and_failures() {
     let log = folder.ask("logs state tests[linux-a/b.txt]");
     assert!(log.contains("of a/b.txt") && !log.contains("of bad"), "{log}");
 }
+
+#[test]
+fn a_command_says_which_steps_it_waits_for_through_built_ins_and_engines() {
+    let program = r#"treatment main() {
+        let build = sh('''echo a | tee a''', keep: ["a"]) on engine()
+        let lint = sh("true") on engine()
+        let test = sh("cat a", files: build.files, after: [lint]) on engine()
+        let pack = build | xor(1) | sh("cat") on engine()
+        let shards = range(2) | each(n => sh("true", after: [test]), label: n => "same", width: 1)
+    }"#;
+    let events = Folder::new().start(program, "").succeeds().events;
+    let waits = |kind: &str, key: &str, name: &str, items: Value| {
+        let event = events.of(kind).into_iter().find(|it| it[key] == name && it["items"] == items).unwrap();
+        let show = |it: &Value| format!("{} of {}", it["what"].as_str().unwrap(), it["name"].as_str().unwrap());
+        Vec::from_iter(event["waits_for"].as_array().unwrap().iter().map(show)).join(", ")
+    };
+    let of_command = |name, items: &[u64]| waits("command_started", "name", name, items.into());
+    assert_eq!(of_command("build/sh", &[]), "");
+    assert_eq!(of_command("test/sh", &[]), "files of build/sh, value of lint/sh");
+    assert_eq!(of_command("pack/sh", &[]), "stream of build/sh");
+    assert_eq!(of_command("shards[same]/sh", &[0]), "value of test/sh");
+    assert_eq!(of_command("shards[same]/sh", &[1]), "place of shards, value of test/sh");
+    assert_eq!(
+        waits("engine_started", "subgraph", "test/sh", Value::Array(vec![])),
+        "stream of build/sh, value of lint/sh"
+    );
+}
+
+#[test]
+fn a_command_says_which_of_its_steps_began_and_why_it_failed() {
+    let program = r#"treatment main() { steps((wait: "sleep 600", never: "true"), timeout: 100ms) }"#;
+    let events = Folder::new().start(program, "").ends("failed").events;
+    assert_eq!(Vec::from_iter(events.of("step_started").iter().map(|it| &it["step"])), ["wait"]);
+    assert_eq!(events.of("command_finished")[0]["reason"], "the command reached its timeout");
+}

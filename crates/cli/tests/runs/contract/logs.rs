@@ -74,3 +74,24 @@ fn follow_prints_until_the_run_ends() {
     run.succeeds();
     assert!(follower.wait().unwrap().success() && folder.text("followed").ends_with("before\nafter\n"));
 }
+
+#[test]
+fn among_many_chatty_shards_the_failed_one_keeps_its_end_and_the_others_say_what_is_missing() {
+    let program = r#"treatment main() {
+        range(300) | each(n => sh('''seq 8000 >&2; [ $N != 100 ] || { echo the cause >&2; exit 1; }''', env: { N: n }),
+            width: 4, keep_going: true)
+    }"#;
+    let folder = Folder::new();
+    folder.start_in("state", program, "--log-limit 1MiB --quiet").ends("failed");
+    assert!(folder.ask("logs state each[100]").trim_end().ends_with("8000\nthe cause"));
+    assert!(folder.ask("logs state each[101]").contains("bytes are left out here"));
+}
+
+#[test]
+fn an_attempt_that_printed_nothing_keeps_its_number_after_a_resume() {
+    let program = r#"treatment main() { sh('''[ $(tally runs) = 2 ]; echo done''') }"#;
+    let folder = Folder::new();
+    folder.start_in("state", program, "").ends("failed");
+    folder.resume("state", "").succeeds();
+    assert!(folder.ask("logs state").contains("sh, attempt 2"));
+}

@@ -51,3 +51,25 @@ fn an_idle_stdin_waits_for_input() {
     assert!(parts.iter().any(|part| part["name"] == "stdin" && part["waits_for"] == "input"), "{status}");
     run.succeeds();
 }
+
+#[test]
+fn a_success_lists_no_output_of_an_attempt_that_was_given_up() {
+    for sink in ["write", "append"] {
+        let program = r#"treatment main() {
+            let build = sh('''tally builds; hold go''') on engine()
+            if (build | lines() | first()) == "1" { build | SINK("warnings") }
+            build | write("app")
+        }"#;
+        let folder = Folder::new();
+        let mut run = folder.start_in("state", &program.replace("SINK", sink), "");
+        run.until("the branch began to write", |events| events.received("warnings") > 0);
+        let engine = run.engine("build/sh", 1);
+        run.lose(&engine);
+        folder.release("go");
+        run.succeeds();
+        let outputs = offshoot_storage::outputs(&folder.path("state")).unwrap();
+        assert_eq!(Vec::from_iter(outputs.iter().map(|output| &output.path)), ["app"]);
+        assert_eq!(folder.status("state")["outputs"].as_array().unwrap().len(), 1);
+        assert!(!folder.has("warnings"));
+    }
+}

@@ -103,6 +103,16 @@ impl Execution {
         self.ancestry(self.nodes[id].frame).filter_map(of_frame).fold(0, u64::wrapping_add)
     }
 
+    /// The numbers and labels of the items that this one waits for.
+    pub(in crate::execution) fn items_named_by(&self, id: NodeId, number: u64) -> impl Iterator<Item = (u64, String)> {
+        let State::Each(each) = &self.nodes[id].state else { unreachable!("it is a running each") };
+        let all = each.links.as_ref().map_or(&[][..], |links| &links.all);
+        all.get(number as usize).into_iter().flat_map(|link| &link.after).map(move |&earlier| {
+            let arguments = Vec::from_iter(each.args.iter().chain([&all[earlier as usize].value]).cloned());
+            (earlier, self.label_for(id, &arguments).unwrap_or(earlier.to_string()))
+        })
+    }
+
     /// Adds an item that has no frame yet.
     pub(super) fn add_linked_item(&mut self, id: NodeId, start: Pos, value: Value, piece: &Piece) {
         let (number, key) = (self.links(id).all.len() as u64, self.item_key(id, piece));

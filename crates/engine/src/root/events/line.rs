@@ -1,6 +1,6 @@
 //! The events' format.
 
-use offshoot_core::{CommandEnding, EngineId, Event, MoveReason, Outcome, Status};
+use offshoot_core::{CommandEnding, EngineId, Event, MoveReason, Origin, Outcome, Status};
 use serde::{Deserialize, Serialize};
 use std::time::SystemTime;
 
@@ -20,6 +20,9 @@ pub enum Line {
         pid: u32,
         subgraph: String,
         attempt: u32,
+        /// Earlier releases recorded none.
+        #[serde(flatten)]
+        origin: Option<Origin>,
     },
     EngineLost {
         engine: EngineId,
@@ -40,6 +43,16 @@ pub enum Line {
         /// Its number in the log, if that isn't `attempt`.
         #[serde(skip_serializing_if = "Option::is_none")]
         log_attempt: Option<u32>,
+        #[serde(flatten)]
+        origin: Option<Origin>,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        once: bool,
+    },
+    StepStarted {
+        name: String,
+        attempt: u32,
+        engine: EngineId,
+        step: String,
     },
     CommandFinished {
         name: String,
@@ -48,6 +61,8 @@ pub enum Line {
         outcome: CommandEnding,
         exit_code: Option<i64>,
         seconds: f64,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        reason: Option<String>,
     },
     CacheMissed {
         name: String,
@@ -78,17 +93,18 @@ impl From<Event> for Line {
     fn from(event: Event) -> Self {
         match event {
             Event::EngineRequested { subgraph, parent, attempt } => Self::EngineRequested { subgraph, parent, attempt },
-            Event::EngineStarted { engine, parent, depth, pid, subgraph, attempt } => {
-                Self::EngineStarted { engine, parent, depth, pid, subgraph, attempt }
+            Event::EngineStarted { engine, parent, depth, pid, subgraph, attempt, origin } => {
+                Self::EngineStarted { engine, parent, depth, pid, subgraph, attempt, origin: Some(origin) }
             }
             Event::EngineLost { engine, reason } => Self::EngineLost { engine, reason },
             Event::EngineFinished { engine } => Self::EngineFinished { engine },
             Event::SubgraphMoved { subgraph, engine, reason } => Self::SubgraphMoved { subgraph, engine, reason },
-            Event::CommandStarted { name, attempt, engine, .. } => {
-                Self::CommandStarted { name, attempt, engine, log_attempt: None }
+            Event::CommandStarted { name, attempt, engine, origin, once } => {
+                Self::CommandStarted { name, attempt, engine, log_attempt: None, origin: Some(origin), once }
             }
-            Event::CommandFinished { name, attempt, engine, outcome, exit_code, seconds } => {
-                Self::CommandFinished { name, attempt, engine, outcome, exit_code, seconds }
+            Event::StepStarted { name, attempt, engine, step } => Self::StepStarted { name, attempt, engine, step },
+            Event::CommandFinished { name, attempt, engine, outcome, exit_code, seconds, reason } => {
+                Self::CommandFinished { name, attempt, engine, outcome, exit_code, seconds, reason }
             }
         }
     }

@@ -1,19 +1,31 @@
 //! Keeps a run's log within its limit, without letting one command hide the others or how any of them ended.
 //!
-//! Three quarters of the limit hold everything. After that an attempt's start is saved as it comes, up to seven
-//! eighths. Its end is held here until the run ends, and the last eighth is for the ends that came last.
+//! Three quarters of the limit hold everything. After that an attempt's start is saved as it comes, up to thirteen
+//! sixteenths, and its end is held here. A failed attempt's end is saved when it fails, and the ends that came last
+//! when the run ends. Two things are saved even past the limit: a short end of each attempt that failed, and a note
+//! in each log that lacks something.
 
 use bytes::Bytes;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 const START_BYTES_MAX: usize = 64 << 10;
 const END_BYTES_MAX: usize = 32 << 10;
-/// Attempts whose ends are held, which bounds the memory.
+/// What a failed attempt keeps, however many have failed or are running.
+const END_BYTES_MIN: usize = 2 << 10;
+/// Attempts whose whole ends are held, of those that run and of those that have ended. It bounds the memory.
 const ATTEMPTS_MAX: usize = 128;
 /// What a record's header and a clock, or the prefix of a line in the echo, take besides the name.
 const FRAME_BYTES: usize = 32;
-/// Kept free for the last word, on what has no place of its own.
-const SUMMARY_BYTES: u64 = 1 << 10;
+
+/// The sixteenths of the limit up to which each kind of text is saved. The last is left for notes and short ends.
+const SHARE_OF_ALL: u64 = 12;
+const SHARE_OF_STARTS: u64 = 13;
+const SHARE_OF_ENDS: u64 = 15;
+
+/// Whether this is the name of the command, or of one of its steps.
+pub fn is_log_of(name: &str, command: &str) -> bool {
+    name == command || name.rsplit_once('/').is_some_and(|(above, _)| above == command)
+}
 
 #[derive(Clone)]
 pub struct Part {
@@ -65,80 +77,91 @@ impl Late {
 pub struct Limit {
     bytes_max: u64,
     used: u64,
-    /// The one that printed last comes last.
-    late: VecDeque<Late>,
-    /// What was left out with no note of its own.
-    unnoted_bytes: u64,
+    takes_all: bool,
+    /// By attempt and name.
+    running: BTreeMap<(u32, String), Late>,
+    /// Those that didn't fail, in the order in which they ended.
+    ended: VecDeque<Late>,
 }
 
 impl Limit {
     /// A resumed run has at least half of the limit, since its own failures must be seen too.
     pub fn new(bytes_max: u64, logged_bytes: u64) -> Self {
-        Self { bytes_max, used: logged_bytes.min(bytes_max / 2), late: VecDeque::new(), unnoted_bytes: 0 }
+        let (running, ended) = Default::default();
+        Self { bytes_max, used: logged_bytes.min(bytes_max / 2), takes_all: true, running, ended }
     }
 
     /// Adds what is to be saved now to `kept`.
     pub fn admit(&mut self, part: &Part, kept: &mut Vec<Part>) {
-        // An empty part only records that there was an attempt.
-        if part.text.is_empty() {
-            return kept.push(part.clone());
+        self.takes_all &= self.fits(part, SHARE_OF_ALL);
+        if self.takes_all {
+            return self.keep(part.clone(), kept);
         }
-        if self.late.is_empty() && self.keep(part.clone(), 6, kept) {
-            return;
-        }
-        let known = self.late.iter().rposition(|late| late.attempt == part.attempt && late.name == part.name);
+        let key = (part.attempt, part.name.clone());
         let new = || Late { name: part.name.clone(), attempt: part.attempt, is_mid_line: true, ..Late::default() };
-        let mut late = known.and_then(|index| self.late.remove(index)).unwrap_or_else(new);
+        let mut late = self.running.remove(&key).unwrap_or_else(new);
         let is_start = late.later_bytes == 0 && late.start_bytes + part.text.len() <= START_BYTES_MAX;
-        if is_start && self.keep(part.clone(), 7, kept) {
+        if is_start && self.fits(part, SHARE_OF_STARTS) {
+            self.keep(part.clone(), kept);
             late.start_bytes += part.text.len();
             late.is_mid_line = !part.text.ends_with(b"\n");
         } else {
-            let note = late.part(late.note("the log is near --log-limit. The end of this follows when the run ends"));
-            if late.later_bytes == 0 && self.keep(note, 7, kept) {
+            if late.later_bytes == 0 {
+                // The root may die with the end still held.
+                self.keep(late.part(late.note("the log is near --log-limit")), kept);
                 late.is_mid_line = false;
             }
+            let shared_bytes = ATTEMPTS_MAX * END_BYTES_MAX / (self.running.len() + 1);
+            let end_bytes_max = shared_bytes.clamp(END_BYTES_MIN, END_BYTES_MAX);
             late.later_bytes += part.text.len() as u64;
-            late.end.extend_from_slice(&part.text[part.text.len().saturating_sub(END_BYTES_MAX)..]);
-            late.end.drain(..late.end.len().saturating_sub(END_BYTES_MAX));
+            late.end.extend_from_slice(&part.text[part.text.len().saturating_sub(end_bytes_max)..]);
+            late.end.drain(..late.end.len().saturating_sub(end_bytes_max));
         }
-        self.late.push_back(late);
-        if self.late.len() > ATTEMPTS_MAX
-            && let Some(quietest) = self.late.pop_front()
-        {
-            self.keep_end(&quietest, 7, kept);
+        self.running.insert(key, late);
+    }
+
+    /// An attempt at a command has ended, with all of its steps.
+    pub fn end(&mut self, command: &str, attempt: u32, has_failed: bool, kept: &mut Vec<Part>) {
+        let names = (attempt, command.to_owned())..(attempt, format!("{command}/{}", char::MAX));
+        let logs = Vec::from_iter(self.running.extract_if(names, |(_, name), _| is_log_of(name, command)));
+        for (_, late) in logs.into_iter().filter(|(_, late)| late.later_bytes > 0) {
+            if has_failed {
+                self.keep_end(&late, SHARE_OF_ENDS, END_BYTES_MIN, kept);
+                continue;
+            }
+            self.ended.push_back(late);
+            if self.ended.len() > ATTEMPTS_MAX
+                && let Some(oldest) = self.ended.pop_front()
+            {
+                self.keep_end(&oldest, SHARE_OF_STARTS, 0, kept);
+            }
         }
     }
 
     /// Gives what is to be saved when the run has ended.
     pub fn finish(&mut self) -> Vec<Part> {
         let mut kept = Vec::new();
-        std::mem::take(&mut self.late).iter().rev().for_each(|late| self.keep_end(late, 8, &mut kept));
+        let held = std::mem::take(&mut self.ended).into_iter().chain(std::mem::take(&mut self.running).into_values());
+        held.rev().filter(|late| late.later_bytes > 0).for_each(|it| self.keep_end(&it, SHARE_OF_ENDS, 0, &mut kept));
         kept.reverse();
-        if self.unnoted_bytes > 0 {
-            let text = format!("[offshoot: {} more bytes are left out, to keep to --log-limit]\n", self.unnoted_bytes);
-            kept.push(Part { name: "offshoot".into(), attempt: 1, text: text.into() });
-        }
         kept
     }
 
-    /// Keeps as much of an attempt's end as fits.
-    fn keep_end(&mut self, late: &Late, eighths: u64, kept: &mut Vec<Part>) {
-        let mut lengths = std::iter::successors(Some(late.end.len()), |&length| (length > 0).then_some(length / 2));
-        if late.later_bytes > 0 && !lengths.any(|length| self.keep(late.ending(length), eighths, kept)) {
-            self.unnoted_bytes += late.later_bytes;
-        }
+    /// Keeps as much of an attempt's end as fits, and at least `length_min`.
+    fn keep_end(&mut self, late: &Late, share: u64, length_min: usize, kept: &mut Vec<Part>) {
+        let lengths = std::iter::successors(Some(late.end.len()), |length| Some(length / 2));
+        let mut endings = lengths.take_while(|&length| length > length_min).map(|length| late.ending(length));
+        let ending = endings.find(|ending| self.fits(ending, share));
+        self.keep(ending.unwrap_or_else(|| late.ending(length_min.min(late.end.len()))), kept);
     }
 
-    /// Keeps a part if the log then stays within so many eighths of the limit.
-    fn keep(&mut self, part: Part, eighths: u64, kept: &mut Vec<Part>) -> bool {
-        let used = self.used + part.cost();
-        let fits = used + SUMMARY_BYTES <= self.bytes_max / 8 * eighths;
-        if fits {
-            self.used = used;
-            kept.push(part);
-        }
-        fits
+    fn fits(&self, part: &Part, share: u64) -> bool {
+        self.used + part.cost() <= self.bytes_max / 16 * share
+    }
+
+    fn keep(&mut self, part: Part, kept: &mut Vec<Part>) {
+        self.used += part.cost();
+        kept.push(part);
     }
 }
 
@@ -146,26 +169,53 @@ impl Limit {
 mod tests {
     use super::*;
 
+    const LIMIT: u64 = 4 << 20;
+
+    fn part(name: &str, text: impl Into<Bytes>) -> Part {
+        Part { name: name.into(), attempt: 1, text: text.into() }
+    }
+
+    fn by_name(kept: &[Part]) -> BTreeMap<&str, String> {
+        let mut logs = BTreeMap::<_, String>::new();
+        kept.iter().for_each(|part| *logs.entry(&*part.name).or_default() += str::from_utf8(&part.text).unwrap());
+        logs
+    }
+
     #[test]
-    fn the_limit_holds_and_every_byte_is_kept_or_counted() {
-        const LIMIT: u64 = 1 << 20;
+    fn the_limit_holds_and_each_log_keeps_or_counts_every_byte() {
         for seed in 0..40 {
             let mut random = fastrand::Rng::with_seed(seed);
-            let (mut limit, mut kept, mut printed) = (Limit::new(LIMIT, 0), Vec::new(), 0);
-            let (commands, length_max) = (1 << random.u32(..10), 1 << random.u32(8..17));
+            let (mut limit, mut kept, mut printed) = (Limit::new(LIMIT, 0), Vec::new(), BTreeMap::new());
+            let (commands, length_max) = (1 << random.u32(..10), 1 << random.u32(10..18));
             for _ in 0..600 {
-                let text = vec![b'#'; random.usize(..length_max)];
-                printed += text.len();
-                let name = format!("step[{}]", random.u32(..commands));
-                limit.admit(&Part { name, attempt: 1, text: text.into() }, &mut kept);
+                let (name, length) = (format!("step[{}]", random.u32(..commands)), random.usize(1..length_max));
+                limit.admit(&part(&name, vec![b'#'; length]), &mut kept);
+                if random.u8(..4) == 0 {
+                    limit.end(&name, 1, random.u8(..8) == 0, &mut kept);
+                }
+                *printed.entry(name).or_insert(0) += length;
             }
-            limit.admit(&Part { name: "last".into(), attempt: 1, text: "the cause".into() }, &mut kept);
             kept.extend(limit.finish());
-            assert!(kept.iter().filter(|part| !part.text.is_empty()).map(Part::cost).sum::<u64>() <= LIMIT, "{seed}");
-            let text: String = kept.iter().map(|part| str::from_utf8(&part.text).unwrap()).collect();
-            let counts = text.split("[offshoot: ").filter_map(|note| note.split_once(' ')?.0.parse::<usize>().ok());
-            assert_eq!(text.matches('#').count() + counts.sum::<usize>(), printed, "{seed}");
-            assert!(text.contains("the cause"), "{seed}");
+            assert!(kept.iter().map(Part::cost).sum::<u64>() <= LIMIT, "{seed}");
+            let logs = by_name(&kept);
+            for (name, printed) in printed {
+                let text = &logs[&*name];
+                let counts = text.split("[offshoot: ").filter_map(|note| note.split_once(' ')?.0.parse::<usize>().ok());
+                assert_eq!(text.matches('#').count() + counts.sum::<usize>(), printed, "{seed} {name}");
+            }
         }
+    }
+
+    #[test]
+    fn every_failure_keeps_its_end_however_many_run_and_fail() {
+        let (mut limit, mut kept) = (Limit::new(LIMIT, 0), Vec::new());
+        let commands = Vec::from_iter((0..3000).map(|shard| format!("tests[{shard}]/steps")));
+        for command in &commands {
+            limit.admit(&part(&format!("{command}/run"), "#".repeat(50_000) + "the cause"), &mut kept);
+        }
+        commands.iter().for_each(|command| limit.end(command, 1, true, &mut kept));
+        let logs = by_name(&kept);
+        assert!(logs.len() == commands.len() && logs.values().all(|log| log.ends_with("the cause")));
+        assert!(kept.iter().map(Part::cost).sum::<u64>() <= LIMIT + 3000 * (END_BYTES_MIN as u64 + 500));
     }
 }

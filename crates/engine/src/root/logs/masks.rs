@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// How long the possible start of a secret is held back, since no word comes when a command's log ends.
+/// How long the possible start of a secret is held back.
 const HOLD_MAX: Duration = Duration::from_secs(1);
 /// How long it is remembered after that, in case the rest follows.
 const REMEMBER_MAX: Duration = Duration::from_secs(60);
@@ -38,11 +38,12 @@ impl Masks {
         Part { name: key.0, attempt, text }
     }
 
-    /// What has been held long enough, or `all` that is held.
-    pub fn release(&mut self, all: bool) -> Vec<Part> {
+    /// What has been held long enough, or belongs to a log that has ended.
+    pub fn release(&mut self, has_ended: impl Fn(&str, u32) -> bool) -> Vec<Part> {
         let (mut parts, now) = (Vec::new(), Instant::now());
         self.open.retain(|(name, attempt), (mask, since)| {
-            let text = if all || now - *since >= HOLD_MAX { mask.flush() } else { Default::default() };
+            let text =
+                if has_ended(name, *attempt) || now - *since >= HOLD_MAX { mask.flush() } else { Default::default() };
             parts.extend((!text.is_empty()).then(|| Part { name: name.clone(), attempt: *attempt, text }));
             now - *since < REMEMBER_MAX
         });

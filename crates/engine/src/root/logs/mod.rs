@@ -12,7 +12,7 @@ pub use file::Entry as LogEntry;
 pub(super) use masks::masked_message;
 pub use numbering::Numbering;
 pub use reader::LogReader;
-pub use writer::{LogWriter, Printed};
+pub use writer::{LogInput, LogWriter, Printed};
 
 #[cfg(test)]
 mod tests {
@@ -24,7 +24,7 @@ mod tests {
     fn log(state: &Path, entries: &[(&str, u32, &'static str)]) -> String {
         let (sender, queue) = std::sync::mpsc::channel();
         for (id, &(name, attempt, text)) in (0..).zip(entries) {
-            sender.send(Printed { id, name: name.into(), attempt, text: text.into() }).unwrap();
+            sender.send(LogInput::Printed(Printed { id, name: name.into(), attempt, text: text.into() })).unwrap();
         }
         drop(sender);
         let (mut echo, saved) = (Vec::new(), std::cell::RefCell::new(Vec::new()));
@@ -59,7 +59,7 @@ mod tests {
         let (state, (sender, queue)) = (tempfile::tempdir().unwrap(), std::sync::mpsc::channel());
         let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32;
         log(state.path(), &[("a", 1, "x")]);
-        sender.send(Printed { id: 0, name: "a".into(), attempt: 1, text: "y".into() }).unwrap();
+        sender.send(LogInput::Printed(Printed { id: 0, name: "a".into(), attempt: 1, text: "y".into() })).unwrap();
         drop(sender);
         let (writer, before) = (LogWriter::open(state.path(), u64::MAX, false).unwrap().timed(), now());
         writer.run(queue, Vec::new(), |_| (), |_| ()).unwrap();

@@ -1,7 +1,12 @@
 //! The core counts attempts from 1 under each root. The log carries on from those of earlier roots.
 
 use super::file::name_key;
+use crate::root::events::Line;
+use offshoot_run::folder::EVENTS;
 use std::collections::HashMap;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
+use std::path::Path;
 
 type ByName = HashMap<[u8; 12], u32>;
 
@@ -20,6 +25,22 @@ impl Numbering {
         for last in below.into_iter().chain([self.own.entry(name_key(name)).or_default()]) {
             *last = attempt.max(*last);
         }
+    }
+
+    /// An attempt that printed nothing is only in the events.
+    pub fn recall_events(&mut self, state: &Path) -> io::Result<()> {
+        let events = match File::open(state.join(EVENTS)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            opened => opened?,
+        };
+        let length = events.metadata()?.len();
+        for line in BufReader::new(io::Read::take(events, length)).split(b'\n') {
+            if let Ok(Line::CommandStarted { name, attempt, log_attempt, .. }) = serde_json::from_slice(&line?) {
+                let last = self.own.entry(name_key(&name)).or_default();
+                *last = log_attempt.unwrap_or(attempt).max(*last);
+            }
+        }
+        Ok(())
     }
 
     /// Gives the number under which an attempt that begins now is logged.

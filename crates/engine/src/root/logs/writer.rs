@@ -2,7 +2,7 @@
 
 use super::echo::Echo;
 use super::file::{Entry, MAGIC, Records};
-use super::limit::{Limit, Part};
+use super::limit::{Limit, Part, is_log_of};
 use super::masks::Masks;
 use super::numbering::Numbering;
 use bytes::Bytes;
@@ -30,6 +30,11 @@ pub struct Printed {
     pub text: Bytes,
 }
 
+pub enum LogInput {
+    Printed(Printed),
+    Ended { command: String, attempt: u32, has_failed: bool },
+}
+
 pub struct LogWriter {
     file: File,
     pub(crate) numbering: Arc<Mutex<Numbering>>,
@@ -51,6 +56,7 @@ impl LogWriter {
             numbering.recall(entry.name, entry.attempt);
             end = next;
         }
+        numbering.recall_events(state)?;
         if end == Records::START {
             file.set_len(0)?;
             file.write_all(MAGIC)?;
@@ -81,7 +87,7 @@ impl LogWriter {
     /// failure it only echoes, since the commands of `finally` wait for their answers too.
     pub fn run(
         mut self,
-        queue: Receiver<Printed>,
+        queue: Receiver<LogInput>,
         echo: impl Write,
         saved: impl Fn(Vec<u64>),
         failed: impl Fn(&io::Error),
@@ -93,18 +99,32 @@ impl LogWriter {
             let is_holding = echo.is_holding() || self.masks.is_holding();
             let first = queue.recv_timeout(if is_holding { QUIET_MAX } else { Duration::MAX });
             is_over = matches!(first, Err(RecvTimeoutError::Disconnected));
+            let is_quiet = matches!(first, Err(RecvTimeoutError::Timeout));
             let batch = first.into_iter().chain(queue.try_iter()).take(BATCH_ENTRIES_MAX);
-            let (ids, mut parts): (Vec<_>, Vec<_>) = batch.map(|printed| (printed.id, self.part(printed))).unzip();
-            parts.extend(self.masks.release(is_over));
-            parts.retain(|part| !part.text.is_empty());
-            let mut kept = Vec::new();
-            parts.iter().for_each(|part| self.limit.admit(part, &mut kept));
+            let (mut ids, mut parts, mut kept) = (Vec::new(), Vec::new(), Vec::new());
+            for input in batch {
+                match input {
+                    LogInput::Printed(printed) => {
+                        ids.push(printed.id);
+                        let part = self.part(printed);
+                        self.admit([part], &mut parts, &mut kept);
+                    }
+                    LogInput::Ended { command, attempt, has_failed } => {
+                        let attempt = self.numbering.lock().number(&command, attempt);
+                        let held = self.masks.release(|name, other| other == attempt && is_log_of(name, &command));
+                        self.admit(held, &mut parts, &mut kept);
+                        self.limit.end(&command, attempt, has_failed, &mut kept);
+                    }
+                }
+            }
+            let held = self.masks.release(|_, _| is_over);
+            self.admit(held, &mut parts, &mut kept);
             health = health.and_then(|()| self.save(&kept, (self.clock)()).inspect_err(&failed));
             wrote |= !parts.is_empty();
             echo.show(&entries(if self.limits_echo { &kept } else { &parts }));
             if !ids.is_empty() {
                 saved(ids);
-            } else if !is_over {
+            } else if is_quiet {
                 echo.release();
             }
         }
@@ -116,6 +136,13 @@ impl LogWriter {
         health?;
         // These were held back, for nobody knows how long.
         if wrote { self.save(&last, 0).and_then(|()| self.file.sync_data()) } else { Ok(()) }
+    }
+
+    fn admit(&mut self, new: impl IntoIterator<Item = Part>, all: &mut Vec<Part>, kept: &mut Vec<Part>) {
+        for part in new.into_iter().filter(|part| !part.text.is_empty()) {
+            self.limit.admit(&part, kept);
+            all.push(part);
+        }
     }
 
     fn save(&mut self, parts: &[Part], time: u32) -> io::Result<()> {

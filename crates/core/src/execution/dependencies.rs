@@ -1,0 +1,108 @@
+//! Which other steps a command or a hand-off waits for, as events tell it. Built-ins in between are looked through.
+
+use super::{Execution, NodeId, Parent, Producer};
+use crate::plan::Contents;
+use crate::streams::ReaderId;
+use crate::{Awaited, Dependency, Origin};
+use offshoot_graph::{Op, OptionKind};
+use std::collections::BTreeSet;
+
+/// Bounds the time that a search takes, and the size of its event. One that goes past it gives no answer.
+const VISITS_MAX: usize = 256;
+
+#[derive(Default)]
+struct Search {
+    found: BTreeSet<Dependency>,
+    to_visit: Vec<(ReaderId, Awaited)>,
+}
+
+impl Execution {
+    pub(super) fn origin(&self, id: NodeId) -> Origin {
+        let node = &self.nodes[id];
+        let options = if let Op::Command(command) = &node.step().node.op { command.inputs() } else { Vec::new() };
+        let inputs = node.inputs().iter().enumerate().map(|(at, &reader)| {
+            let is_laid_out = options.get(at).is_some_and(|option| option.row().kind == OptionKind::FileStream);
+            (reader, if is_laid_out { Awaited::Files } else { Awaited::Stream })
+        });
+        Origin { items: self.item_numbers(id), waits_for: self.dependencies_with(id, inputs.collect()) }
+    }
+
+    /// What a hand-off waited for before it began, and then what each of its inputs comes from.
+    pub(super) fn dependencies_to_send(&self, id: NodeId) -> Vec<Option<Vec<Dependency>>> {
+        let of_input =
+            |&reader| self.search_upstream(Search { to_visit: vec![(reader, Awaited::Stream)], ..Search::default() });
+        [self.dependencies_with(id, Vec::new())]
+            .into_iter()
+            .chain(self.nodes[id].inputs().iter().map(of_input))
+            .collect()
+    }
+
+    /// Those behind these inputs, and those without which the node and the graphs around it couldn't begin.
+    fn dependencies_with(&self, id: NodeId, inputs: Vec<(ReaderId, Awaited)>) -> Option<Vec<Dependency>> {
+        let mut search = Search { to_visit: inputs, ..Search::default() };
+        let blocks = |id: NodeId| {
+            let node = &self.nodes[id];
+            node.readers[..node.step().node.blocks.len()].iter().map(|&reader| (reader, Awaited::Value))
+        };
+        search.to_visit.extend(blocks(id));
+        for frame in self.ancestry(self.nodes[id].frame) {
+            match &self.frames[frame].parent {
+                Parent::Run(_) => {}
+                Parent::Guest(guest) => search.found.extend(guest.place.waits_for.first()?.clone()?),
+                &Parent::Scope { node, .. } => search.to_visit.extend(blocks(node)),
+                &Parent::Item { node, number, .. } => {
+                    search.to_visit.extend(blocks(node).chain([(self.nodes[node].inputs()[0], Awaited::Value)]));
+                    search.found.extend((number >= self.width_of(node)).then(|| self.dependency(node, Awaited::Place)));
+                    for (earlier, label) in self.items_named_by(node, number).take(VISITS_MAX + 1) {
+                        let mut item = self.dependency(node, Awaited::Value);
+                        item.name += &format!("[{label}]");
+                        item.items.push(earlier);
+                        search.found.insert(item);
+                    }
+                }
+            }
+        }
+        self.search_upstream(search)
+    }
+
+    fn search_upstream(&self, Search { mut found, mut to_visit }: Search) -> Option<Vec<Dependency>> {
+        let mut visited = BTreeSet::new();
+        while visited.len().max(found.len()) <= VISITS_MAX {
+            let Some((reader, what)) = to_visit.pop() else { return Some(Vec::from_iter(found)) };
+            let stream = self.streams.stream_of(reader);
+            if !visited.insert((stream, what)) {
+                continue;
+            }
+            match self.producers[stream] {
+                Producer::Node(id) => {
+                    let node = self.nodes.get(id)?;
+                    if node.step().contents.has(Contents::COMMAND) || node.step().contents.has(Contents::HAND_OFF) {
+                        found.insert(self.dependency(id, what));
+                    } else {
+                        let blocks = node.step().node.blocks.len();
+                        let kinds = std::iter::repeat_n(Awaited::Value, blocks).chain(std::iter::repeat(what));
+                        to_visit.extend(node.readers.iter().copied().zip(kinds));
+                        if let Parent::Scope { node: scope, .. } = self.frames[node.frame].parent {
+                            let scope = &self.nodes[scope];
+                            to_visit.extend(scope.readers[..scope.blocks_ended].iter().map(|&it| (it, Awaited::Value)));
+                        }
+                    }
+                }
+                // What an item comes from is among what it waited for to begin.
+                Producer::Item(..) => {}
+                Producer::Port(frame, port) => {
+                    let Parent::Guest(guest) = &self.frames.get(frame)?.parent else { continue };
+                    let outside = guest.place.waits_for.get(port as usize + 1)?.clone()?;
+                    let inside =
+                        |it: Dependency| if it.what == Awaited::Stream { Dependency { what, ..it } } else { it };
+                    found.extend(outside.into_iter().map(inside));
+                }
+            }
+        }
+        None
+    }
+
+    fn dependency(&self, id: NodeId, what: Awaited) -> Dependency {
+        Dependency { name: self.node_name(id), items: self.item_numbers(id), what }
+    }
+}
