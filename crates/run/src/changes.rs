@@ -1,7 +1,7 @@
 //! What has changed between releases. A stored run goes on only if its program uses none of it.
 //!
 //! A change belongs here if a run could give other results after it, or if what the run has stored would no longer fit.
-//! A new check of files or the machine doesn't, if it fails by name and `resume` works once the cause is removed.
+//! A new check of the files that it meets doesn't, since that can only fail it by name.
 
 use crate::error::{Error, Result};
 use crate::{Options, Record};
@@ -39,10 +39,14 @@ const CHANGES: &[Change] = &[
     },
     Change { since: V0_2, what: "`tar` or `untar`", is_used: |run| run.calls(&["tar", "untar"]) },
     Change { since: V0_2, what: "`parse_json`", is_used: |run| run.calls(&["parse_json"]) },
-    Change { since: V0_2, what: "`parse_csv`", is_used: |run| run.calls(&["parse_csv"]) },
+    Change { since: Release::V0_3, what: "`parse_csv`", is_used: |run| run.calls(&["parse_csv"]) },
     Change { since: V0_2, what: "`s3://` paths", is_used: |run| run.mentions(&["s3://"]) },
     Change { since: V0_2, what: "`try` or `stop_early`", is_used: catches_failures },
-    Change { since: V0_2, what: "`<(...)` or `>(...)` in a script", is_used: |run| run.mentions(&["<(", ">("]) },
+    Change {
+        since: V0_2,
+        what: "`<(...)` or `>(...)` in a script",
+        is_used: |run| run.mentions(&["<(", " >(", "=>("]),
+    },
     Change { since: V0_2, what: "an unread value that could fail", is_used: may_compute_unread_value },
     Change {
         since: V0_2,

@@ -19,13 +19,13 @@ pub const PARSE_CSV: Entry = Entry {
     doc: "One item for each row, as in `parse_csv<{ name: String, \"unit price\": Option<Float> }>()`. If `T` is a record, the\n\
           first row names the columns, and those that `T` lacks are ignored. A field is a `String`, `Int`, `Byte`, `Float`,\n\
           `Bool` or `Duration` in seconds, or an `Option` of one, which is `none` if its cell is empty or its column absent.\n\
-          `parse_csv<List<String>>()` gives every row as it is.\n\
+          An input without that first row fails the run. `parse_csv<List<String>>()` gives every row as it is.\n\
           \n\
           The separator is the one byte that is given, or that a first line such as `sep=;` names, or else the one of `,`, `;`\n\
           and tab that the first row has outside quotes. If it has several, the run fails unless one finds the most of `T`'s\n\
           fields. Quoted cells may hold separators, line ends and `\"\"`, and end at their closing quote. Any kind of line end\n\
-          and a byte order mark are accepted, and blank lines and rows of bare separators are left out. A short row ends in\n\
-          empty cells, unless it is the last and has no line end. Either every row may end in a spare separator, or none.\n\
+          and a byte order mark are accepted, and lines that are empty or have only spaces, or only separators, are left out.\n\
+          A short row ends in empty cells, unless it is the last and has no line end. Either every row may end in a spare separator, or none.\n\
           \n\
           Text is kept as it is. Names, numbers and `Bool`s may have spaces around them, and `TRUE` may be in any\n\
           case. With `;` between cells, `1,5` is a `Float`. `3.0` and `1e+05` are `Int`s. Anything else fails the run, and the\n\
@@ -159,6 +159,11 @@ impl Parser {
         if !has_ended {
             return Ok(());
         }
+        if self.raw.trim_ascii().is_empty() {
+            row.take_cells();
+            self.raw.clear();
+            return Ok(());
+        }
         self.progress.rows += 1;
         let (cells, Progress { rows, header, numbers, separator, .. }) = (row.take_cells(), &mut self.progress);
         let has_quote = memchr::memchr(b'"', &self.raw).is_some();
@@ -212,7 +217,8 @@ impl Parser {
             b"PK\x03\x04" => {
                 return Err(Fault::Failed("this is a workbook or a zip file: save the sheet as CSV".into()));
             }
-            BYTE_ORDER_MARK | b"\r" | b"\n" => self.raw.clear(),
+            BYTE_ORDER_MARK => self.raw.clear(),
+            line @ [.., b'\r' | b'\n'] if line.trim_ascii().is_empty() => self.raw.clear(),
             &[b's', b'e', b'p', b'=', separator, b'\r' | b'\n'] if separator != b'"' => {
                 self.progress.separator.get_or_insert(separator);
                 (self.progress.has_begun, self.raw) = (true, Vec::new());
@@ -248,9 +254,12 @@ impl Parser {
         }
         self.has_ended = true;
         self.take_all(b"\n", batch)?;
-        match self.raw.is_empty() {
-            true => Ok(()),
-            false => Err(Fault::Failed(format!("bad CSV in row {}: a quote is never closed", self.progress.rows + 1))),
+        if !self.raw.is_empty() {
+            Err(Fault::Failed(format!("bad CSV in row {}: a quote is never closed", self.progress.rows + 1)))
+        } else if matches!(self.columns, Columns::Named(_)) && self.progress.header.is_none() {
+            Err(Fault::Failed("the CSV is empty: it has no row that names its columns".into()))
+        } else {
+            Ok(())
         }
     }
 }

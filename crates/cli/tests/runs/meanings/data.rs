@@ -89,3 +89,20 @@ fn half_of_a_utf_16_pair_is_read_as_the_replacement_character() {
         &[(r#""\ude00\ud83d\ude00 \\ud83d \ud83d""#, "\"\u{fffd}😀 \\\\ud83d \u{fffd}\"")],
     );
 }
+
+#[test]
+fn a_csv_line_of_spaces_is_empty_and_a_csv_without_a_header_is_refused() {
+    let folder = Folder::new();
+    let start = |text: &str| {
+        folder.write("in.csv", text);
+        folder.start_body(r#"read("in.csv") | parse_csv<{ a: String }>() | to_json() | stdout()"#, "")
+    };
+    for text in ["a,b\n  \nx,y\n \t", " \r\n\t\r\na;b\r\nx;y\r\n \r\n", "a\n \nx\n", "a,b\nx,y,\n \n"] {
+        assert_eq!(start(text).succeeds().text(), "{\"a\":\"x\"}\n", "{text:?}");
+    }
+    assert_eq!(start("a\n\" \"\n").succeeds().text(), "{\"a\":\" \"}\n");
+    assert_eq!(start("a").succeeds().text(), "");
+    for text in ["", "\u{feff}", " \n\n", ",,\n", "sep=;\n"] {
+        start(text).ends("failed").assert_says("no row that names its columns");
+    }
+}
