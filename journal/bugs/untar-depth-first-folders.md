@@ -1,12 +1,17 @@
 # untar-depth-first-folders
 
-Status: open
+Status: fixed
 
 - **Found by** a model, testing archives.
-- **How it showed.** In an archive from `find -depth`, `untar` gives full folders as empty ones, after their files. If a `filter` drops
-  them, a folder of mode 700 is saved as 755.
+- **How it showed.** In an archive from `find -depth`, `untar` gives full folders as empty ones, after their files. If a
+  `filter` dropped them, a folder of mode 700 was saved as 755.
 - **Cause.** A folder's mode travels with its files, and such an archive has it only after them.
-- **Tried.** Nothing was built. Leaving the folders out would lose their modes even with no `filter`. Giving the modes to
-  the files means holding every body until the archive ends, and nothing at its start tells this order from a list of files.
-- **Test.** `checks/open-bugs/tests/untar-depth-first-folders`, which is expected to fail.
-- **Cost.** None.
+- **Fix.** The compiler tells `untar` if its files pass a step that could drop a folder, on their way to one that applies
+  modes. It then notes the folders that it has given files in with no mode, and fails by name if one is later listed as
+  narrower than 755. Failing for every reader was rejected: a plain `untar() | write_files()` ends with the right mode, and
+  would have stopped with the wrong one. Giving the modes to the files would mean holding every body until the archive ends,
+  also for archives that list no folders at all.
+- **Test.** `a_folder_that_is_listed_after_its_files_gets_its_mode_or_fails_the_run`, in
+  `crates/cli/tests/runs/meanings/archives.rs`.
+- **Cost.** Files that were saved before the folder's entry came stay where they are, as after any failure. With over 4,000
+  unlisted folders, such an `untar` stops saving its state. Past 262,144, any narrow folder fails it.

@@ -26,6 +26,8 @@ pub(crate) const ALL: &[crate::Entry] = &[
 
 /// A tar archive is made of blocks of this size.
 const BLOCK_BYTES: usize = 512;
+/// What tools give a folder that an archive doesn't list.
+const USUAL_FOLDER_MODE: u32 = 0o755;
 
 /// The zeros that follow a body of `size` bytes in a tar archive.
 fn padding(size: u64) -> usize {

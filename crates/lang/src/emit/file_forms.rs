@@ -32,6 +32,16 @@ struct Need {
     form: FileForm,
     is_laid_out: bool,
     times: Times,
+    modes: Modes,
+}
+
+/// What becomes of the modes of the files' folders.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Modes {
+    Unused,
+    Applied,
+    /// A step on the way may leave out the folders that are items of their own.
+    AppliedAfterParting,
 }
 
 /// What becomes of the files' times. They differ between attempts, though no digest shows it.
@@ -44,7 +54,13 @@ enum Times {
 
 impl Need {
     fn of(form: FileForm) -> Self {
-        Self { form, is_laid_out: false, times: Times::Unseen }
+        Self { form, is_laid_out: false, times: Times::Unseen, modes: Modes::Unused }
+    }
+
+    /// The same before a step that may part the files.
+    fn parted(self) -> Self {
+        let modes = if self.modes == Modes::Unused { Modes::Unused } else { Modes::AppliedAfterParting };
+        Self { modes, ..self.and(Self::of(FileForm::Separable)) }
     }
 
     fn and(self, other: Self) -> Self {
@@ -52,6 +68,7 @@ impl Need {
             form: self.form.max(other.form),
             is_laid_out: self.is_laid_out || other.is_laid_out,
             times: self.times.max(other.times),
+            modes: self.modes.max(other.modes),
         }
     }
 }
@@ -125,6 +142,10 @@ fn settle(graphs: &mut [Graph], entries: &[(GraphId, usize)], arguments: &[Value
     for (graph, needs) in graphs.iter_mut().zip(&needs) {
         for node in &mut graph.nodes {
             let form = node.outputs.iter().map(|&wire| needs[wire as usize].form).max();
+            if is_one_of(node, &["untar"]) {
+                let loses_late_modes = needs[node.outputs[0] as usize].modes == Modes::AppliedAfterParting;
+                node.args = vec![Expr::Const(Value::Bool(loses_late_modes))];
+            }
             tell(node, form.unwrap_or(FileForm::Tree));
         }
     }
@@ -171,7 +192,7 @@ fn own_need(node: &Node, is_local: impl Fn(&Expr) -> bool) -> Option<Need> {
     };
     let form = match &node.op {
         Op::Command(command) if command.has(CommandOption::Files) || command.has(CommandOption::Shared) => {
-            return Some(Need { is_laid_out: true, ..Need::of(FileForm::Tree) });
+            return Some(Need { is_laid_out: true, modes: Modes::Applied, ..Need::of(FileForm::Tree) });
         }
         _ if is_one_of(node, &KEEP_TOGETHER) || is_one_of(node, &FORWARDERS.map(Hidden::name)) => FileForm::Tree,
         _ if is_one_of(node, &["write_files"]) && is_local(&node.args[0]) => FileForm::Tree,
@@ -179,7 +200,8 @@ fn own_need(node: &Node, is_local: impl Fn(&Expr) -> bool) -> Option<Need> {
         Op::Builtin { .. } => FileForm::Separable,
         _ => return None,
     };
-    Some(Need { times, ..Need::of(form) })
+    let modes = if is_one_of(node, &["tar", "write_files"]) { Modes::Applied } else { Modes::Unused };
+    Some(Need { times, modes, ..Need::of(form) })
 }
 
 /// Passes needs upstream in one graph, and into and out of its bodies. Says whether any grew.
@@ -194,7 +216,9 @@ fn spread(graphs: &[Graph], id: usize, paths: &LocalPaths, needs: &mut Needs) ->
     for node in graphs[id].nodes.iter().rev() {
         if let Some(own) = own_need(node, |path| paths.is_local(id, path)) {
             let passed_on = node.outputs.iter().filter(|_| matches!(node.op, Op::Builtin { .. }));
-            let need = passed_on.fold(own, |need, &wire| need.and(needs[id][wire as usize]));
+            let later = passed_on.map(|&wire| needs[id][wire as usize]);
+            let need =
+                later.map(|need| if own.form > FileForm::Tree { need.parted() } else { need }).fold(own, Need::and);
             node.inputs.iter().for_each(|&wire| add(needs, id, wire, need));
         }
         for body in walk::bodies(&node.op).into_iter().map(|body| body as usize) {
@@ -208,7 +232,7 @@ fn spread(graphs: &[Graph], id: usize, paths: &LocalPaths, needs: &mut Needs) ->
             if let Some(files) = node.output_for_items() {
                 add(needs, id, files, needs[body][0].and(Need::of(FileForm::Separable)));
             } else if let Op::Each { .. } = node.op {
-                add(needs, id, node.inputs[0], Need::of(FileForm::Separable));
+                add(needs, id, node.inputs[0], needs[id][node.inputs[0] as usize].parted());
             }
         }
     }

@@ -4,7 +4,7 @@ mod bare_links;
 mod blocks;
 
 use super::paths::{PATH_BYTES_MAX, refuse};
-use super::{BLOCK_BYTES, padding};
+use super::{BLOCK_BYTES, USUAL_FOLDER_MODE, padding};
 use crate::Entry;
 use crate::support::state::{Added, HELD_BYTES_MAX};
 use crate::support::{Limit, Pile, Stage, drive, room};
@@ -19,8 +19,6 @@ use std::path::{Path, PathBuf};
 /// A link to a later file than these becomes a copy. It is fixed, since the output must not depend on memory.
 const LINKED_FILES_MAX: usize = 128 << 10;
 const LINKED_FILE_BYTES: usize = 64;
-/// What tools give a folder that an archive doesn't list.
-const USUAL_FOLDER_MODE: u32 = 0o755;
 
 pub const TAR: Entry = Entry {
     signature: "tar(files: Stream<File>, times: Bool = false) -> Stream<Byte>",

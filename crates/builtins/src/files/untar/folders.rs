@@ -2,11 +2,14 @@
 
 use offshoot_graph::{FileHeader, FileTime};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A further folder is taken for empty at once. It is fixed, since the output must not depend on memory.
 const WAITING_BYTES_MAX: usize = 2 << 20;
 const FOLDER_BYTES: usize = 96;
+/// Past this, any folder may be one of them.
+const UNLISTED_FOLDERS_MAX: usize = 256 << 10;
+const UNLISTED_FOLDER_BYTES: usize = 16;
 
 /// Outermost first, each with its path, mode and time.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -163,5 +166,36 @@ impl ListedFolders {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+}
+
+/// The folders that entries have been given in before the archive listed them, as one from `find -depth` does.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct UnlistedFolders(BTreeSet<[u8; 8]>);
+
+fn short_hash(path: &[u8]) -> [u8; 8] {
+    *blake3::hash(path).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+impl UnlistedFolders {
+    /// Notes those above an entry that is being given.
+    pub fn note(&mut self, header: &FileHeader) {
+        for (depth, slash) in memchr::memchr_iter(b'/', &header.path).enumerate() {
+            if header.layout.folder_modes.get(depth).is_none_or(Option::is_none) && !self.is_full() {
+                self.0.insert(short_hash(&header.path[..slash]));
+            }
+        }
+    }
+
+    pub fn may_have(&self, folder: &[u8]) -> bool {
+        self.is_full() || self.0.contains(&short_hash(folder))
+    }
+
+    fn is_full(&self) -> bool {
+        self.0.len() >= UNLISTED_FOLDERS_MAX
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.len() * UNLISTED_FOLDER_BYTES
     }
 }

@@ -8,15 +8,15 @@ mod sparse;
 mod versions;
 
 use super::paths::{self, refuse};
-use super::{BLOCK_BYTES, padding};
+use super::{BLOCK_BYTES, USUAL_FOLDER_MODE, padding};
 use crate::Entry;
 use crate::support::state::Added;
 use crate::support::{Limit, Stage, detached, drive, state, zeros};
 use attributes::{Details, Extras, Names};
 use bytes::Bytes;
-use folders::{ListedFolders, OpenFolders, WaitingFolders, is_inside};
+use folders::{ListedFolders, OpenFolders, UnlistedFolders, WaitingFolders, is_inside};
 use offshoot_graph::file::MODE_BITS;
-use offshoot_graph::{FileHeader, FileKind, FileNotes, FileTime, Piece};
+use offshoot_graph::{FileHeader, FileKind, FileNotes, FileTime, Piece, Value};
 use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Start, Takes};
 use serde::{Deserialize, Serialize};
 use sparse::{Pending, Run};
@@ -34,7 +34,9 @@ pub const UNTAR: Entry = Entry {
     doc: "The files, links and empty folders of a tar archive, in its order and with their modes, times and holes. A `/` that\n\
           starts a path is dropped. A hard link has no `data`, and needs the file that it names. The run fails if the archive\n\
           is damaged or cut short, if a path has a `..` or lies under a link, or if an entry is a device or a pipe. Unless\n\
-          the archive is from `tar()`, an empty folder comes after the rest of the folder that it is in.",
+          the archive is from `tar()`, an empty folder comes after the rest of the folder that it is in. A folder that\n\
+          is listed after its files, with a mode narrower than 755, fails the run if they pass a step such as `filter` on their\n\
+          way to `write_files`, `tar` or a command.",
     cost: Cost::Heavy,
     fails: Fails::OnInput,
     takes: Takes::Declared,
@@ -42,7 +44,8 @@ pub const UNTAR: Entry = Entry {
     start: |start| {
         let (at, more, waiting, versions, recent) = Default::default();
         let origin = FileNotes::origin_of_archive(start.path);
-        drive(start, Untar { limit: Limit::of(start), origin, at, more, waiting, versions, recent })
+        let unlisted = (start.args.first() == Some(&Value::Bool(true))).then(UnlistedFolders::default);
+        drive(start, Untar { limit: Limit::of(start), origin, at, more, waiting, versions, recent, unlisted })
     },
 };
 
@@ -54,6 +57,8 @@ struct Untar {
     waiting: WaitingFolders,
     versions: Versions,
     recent: Recent,
+    /// Only if the compiler says that its files may be saved without its folders, which would lose a mode that came late.
+    unlisted: Option<UnlistedFolders>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -293,6 +298,7 @@ impl Untar {
         file.notes.time = details.time.or(self.more.global_time).or_else(own_time);
         // The oldest form marks a folder by its name alone.
         if matches!(kind, b'5' | b'D') || matches!(kind, b'0' | 0) && name.ends_with(b"/") && size == 0 {
+            self.check_is_in_time(&path, mode)?;
             // An incremental archive lists a folder's names as its body.
             self.at.padding_left = if kind == b'D' { (size as usize).saturating_add(padding(size)) } else { 0 };
             let is_incremental = kind == b'D' || extras.is_incremental;
@@ -313,6 +319,14 @@ impl Untar {
                 Err(refuse(&path, format_args!("isn't a file, link or folder (its type flag is `{flag}`)")))
             }
         }
+    }
+
+    fn check_is_in_time(&self, folder: &[u8], mode: u32) -> Result<(), Fault> {
+        if USUAL_FOLDER_MODE & !mode == 0 || !self.unlisted.as_ref().is_some_and(|it| it.may_have(folder)) {
+            return Ok(());
+        }
+        let advice = "Pack folders before their files, or unpack the archive with a command";
+        Err(refuse(folder, format_args!("is a folder whose mode, {mode:o}, comes too late for its files. {advice}")))
     }
 
     fn read_file(
@@ -374,6 +388,7 @@ impl Untar {
     fn start_entry(&mut self, mut header: FileHeader, body_bytes: u64, out: &mut Output) {
         self.more.folders.describe(&mut header);
         self.recent.listed.describe(&mut header);
+        self.unlisted.iter_mut().for_each(|unlisted| unlisted.note(&header));
         self.recent.targets.remove(&header.path[..]);
         if header.kind == FileKind::Symlink && self.recent.targets_bytes < TARGETS_BYTES_MAX {
             self.recent.targets_bytes += size_of::<(Vec<u8>, Bytes)>() + header.path.len() + header.layout.target.len();
@@ -416,11 +431,12 @@ impl Untar {
             + self.waiting.bytes()
             + self.recent.listed.bytes()
             + self.recent.targets_bytes
+            + self.unlisted.as_ref().map_or(0, UnlistedFolders::bytes)
     }
 }
 
 impl Stage for Untar {
-    type State = (Place, Added<More>, Added<WaitingFolders>, Added<Versions>, Added<Recent>);
+    type State = (Place, Added<More>, Added<WaitingFolders>, Added<Versions>, Added<Recent>, Added<UnlistedFolders>);
     const MAY_HOLD_MUCH: bool = true;
 
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
@@ -465,11 +481,14 @@ impl Stage for Untar {
                 Added(self.waiting.clone()),
                 Added(self.versions.clone()),
                 Added(self.recent.clone()),
+                Added(self.unlisted.clone().unwrap_or_default()),
             )
         })
     }
 
-    fn restore(&mut self, (at, Added(more), Added(waiting), Added(versions), Added(recent)): Self::State) {
+    fn restore(&mut self, state: Self::State) {
+        let (at, Added(more), Added(waiting), Added(versions), Added(recent), Added(unlisted)) = state;
+        self.unlisted = self.unlisted.take().and(Some(unlisted));
         (self.at, self.more, self.waiting, self.versions, self.recent) = (at, more, waiting, versions, recent);
     }
 

@@ -142,3 +142,27 @@ fn a_hard_link_to_a_symbolic_link_is_a_symbolic_link() {
     folder.start_body(&format!(r#"{links} | write_files("out")"#), "").succeeds();
     assert_eq!(shell(&folder, "readlink out/b"), "far\n");
 }
+
+#[test]
+fn a_folder_that_is_listed_after_its_files_gets_its_mode_or_fails_the_run() {
+    let folder = made_by(
+        "umask 022; mkdir -p d/{keys/old,open}; echo k > d/keys/old/id; echo o > d/open/a; chmod 700 d/keys
+         pack() { tar -cf $1 --no-recursion -T -; }
+         find d -depth | pack depth; { find d -type f | sort; find d -type d; } | pack last; find d/open -depth | pack open",
+    );
+    let start = |archive: &str, rest: &str| folder.start_body(&format!(r#"read("{archive}") | untar() | {rest}"#), "");
+    let only_files = r#"filter(f => f.kind == "file")"#;
+    for archive in ["depth", "last"] {
+        start(archive, &format!(r#"write_files("{archive}.out")"#)).succeeds();
+        assert_eq!(shell(&folder, &format!("stat -c %a {archive}.out/d/keys")).trim(), "700");
+        assert_eq!(start(archive, &format!("{only_files} | each(f => f.data) | stdout()")).succeeds().text().len(), 4);
+        for rest in [
+            format!(r#"{only_files} | write_files("{archive}.some")"#),
+            format!("{only_files} | tar() | stdout()"),
+            r#"each(f => exec(["true"], files: f))"#.into(),
+        ] {
+            start(archive, &rest).ends("failed").assert_says("`d/keys`").assert_says("700");
+        }
+    }
+    start("open", &format!(r#"{only_files} | write_files("open.out")"#)).succeeds();
+}
