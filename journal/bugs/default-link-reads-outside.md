@@ -9,5 +9,6 @@ Status: fixed
   way to it. The same holds for files in a linked folder that the glob enters, which had the same leak. Folders that hold the
   tree too aren't asked. Asking them was tried first, and refused a plain `../real/day.log` in any private home or
   temporary folder. So a file of mode 644 that only such a shared folder protects is still read. Stored runs are spared.
-- **Test:** `a_link_out_of_the_tree_gives_only_what_every_user_may_read` (crates/cli/tests/runs/meanings/globs.rs).
+  [link-reads-shared-folder](link-reads-shared-folder.md) has since replaced this rule.
+- **Test:** `a_link_gives_content_only_from_the_globs_folders_and_those_that_are_named` (crates/cli/tests/runs/meanings/globs.rs).
 - **Cost:** Links to one's own private files now fail, unless the glob starts above both ends. Speed not measured.

@@ -29,6 +29,7 @@ pub struct Glob {
     starts: Vec<usize>,
     /// Whether no link is ever followed. Otherwise a linked folder is entered as a shell would.
     pub(crate) confined: bool,
+    pub(crate) links_to: Arc<[PathBuf]>,
 }
 
 #[derive(Clone, Copy)]
@@ -91,6 +92,11 @@ impl Glob {
     /// The same for `keep`, where a folder that a wildcard matches comes with all below it, as for `cp -r`.
     pub fn kept(patterns: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<Self, String> {
         Self::compile(&patterns.into_iter().collect::<Vec<_>>(), Purpose::Kept)
+    }
+
+    /// Lets links give what is in these canonical `folders`, as well as what is in the base.
+    pub fn with_links_to(self, folders: Vec<PathBuf>) -> Self {
+        Self { links_to: folders.into(), ..self }
     }
 
     /// The fixed leading folders that the patterns share, or `.` if there are none.
@@ -174,7 +180,7 @@ impl Glob {
             [b""] => "/".into(),
             _ => offshoot_os::path_from_bytes(&names.join(&b'/')),
         };
-        Ok(Self { base, steps: steps.into(), starts, confined })
+        Ok(Self { base, steps: steps.into(), starts, confined, links_to: Arc::default() })
     }
 
     pub(crate) fn start(&self) -> Position {

@@ -121,9 +121,9 @@ impl TreeReader {
             // Nothing says that this link's `data` is wanted, so one that can't be read fails only if it is.
             FileKind::Symlink if self.form == FileForm::Readable && self.walk.follows_links() => {
                 let found = fs::canonicalize(&on_disk).and_then(|path| fs::metadata(&path).map(|file| (path, file)));
-                found.ok().filter(|(path, file)| {
-                    file.is_file() && self.walk.may_read_through_link(&on_disk, path) && File::open(path).is_ok()
-                })
+                found
+                    .ok()
+                    .filter(|(path, file)| file.is_file() && self.walk.may_link_to(path) && File::open(path).is_ok())
             }
             FileKind::Symlink | FileKind::Folder => None,
         })

@@ -76,8 +76,8 @@ struct Folder {
     listed_to: Option<Key>,
     /// The last key that has been taken.
     taken_to: Key,
-    /// If this is outside the root, the link that has led out of that.
-    way_out: Option<PathBuf>,
+    /// Whether a link has led here, to a place that links may give nothing from.
+    is_forbidden: bool,
 }
 
 pub struct Found {
@@ -127,16 +127,10 @@ impl Walk {
         }
     }
 
-    /// Whether the file that the last match leads to may be read. Whoever wrote the tree mustn't get at this user's other
-    /// files.
-    pub(crate) fn may_read_through_link(&self, on_disk: &Path, canonical: &Path) -> bool {
-        let link = self.open.last().and_then(|folder| folder.way_out.as_deref()).unwrap_or(on_disk);
-        !self.is_outside(canonical)
-            || self.root.canonicalize().is_ok_and(|root| offshoot_os::may_all_read(canonical, &root, link))
-    }
-
-    fn is_outside(&self, canonical: &Path) -> bool {
-        !self.root.canonicalize().is_ok_and(|root| canonical.starts_with(root))
+    /// Whether a link may give what is there. Whoever wrote the tree mustn't get at this user's other files.
+    pub(crate) fn may_link_to(&self, canonical: &Path) -> bool {
+        self.glob.links_to.iter().any(|folder| canonical.starts_with(folder))
+            || self.root.canonicalize().is_ok_and(|root| canonical.starts_with(root))
     }
 
     /// An ACL doesn't travel, so the mode must shut out whoever that does.
@@ -164,15 +158,11 @@ impl Walk {
             if let Some(key) = folder.keys.pop() {
                 let path = [&folder.prefix[..], &key].concat();
                 let Some(name) = key.strip_suffix(b"/") else {
-                    let (found, is_outside) =
-                        (describe(path, folder.on_disk.join(path_from_bytes(&key)))?, folder.way_out.is_some());
+                    let found = describe(path, folder.on_disk.join(path_from_bytes(&key)))?;
                     folder.taken_to = key;
-                    if is_outside
-                        && found.metadata.is_file()
-                        && !self.may_read_through_link(&found.on_disk, &found.on_disk)
-                    {
-                        let why = "a link leads to it from the glob's fixed folders, and not every user may read it. \
-                                   Start the glob at a folder that holds it";
+                    if folder.is_forbidden && !self.may_link_to(&found.on_disk) {
+                        let why = "a link leads to it out of the glob's fixed folders. To allow that, name the folder \
+                                   that the link leads to in `links_to`";
                         return Err(about(&found.path, io::Error::new(io::ErrorKind::PermissionDenied, why)));
                     }
                     return Ok(Some(found));
@@ -198,15 +188,14 @@ impl Walk {
     /// `None` if it is excluded.
     fn enter(&self, outer: &Folder, name: &[u8]) -> io::Result<Option<Folder>> {
         let (path, mut on_disk) = ([&outer.prefix, name, b"/"].concat(), outer.on_disk.join(path_from_bytes(name)));
-        let (is_link, mut way_out) = (!self.glob.confined && on_disk.is_symlink(), outer.way_out.clone());
+        let (is_link, mut is_forbidden) = (!self.glob.confined && on_disk.is_symlink(), outer.is_forbidden);
         if is_link {
-            let target = fs::canonicalize(&on_disk).map_err(|error| about(&path, error))?;
-            way_out = way_out.or(Some(on_disk)).filter(|_| self.is_outside(&target));
-            on_disk = target;
+            on_disk = fs::canonicalize(&on_disk).map_err(|error| about(&path, error))?;
+            is_forbidden = !self.may_link_to(&on_disk);
         }
         let advance = if is_link { Glob::advance_through_link } else { Glob::advance };
         let (inside, is_named) = (advance(&self.glob, &outer.position, name), self.glob.names(&outer.position, name));
-        Ok(inside.map(|position| Folder { way_out, ..Folder::new(path, on_disk, position, is_named) }))
+        Ok(inside.map(|position| Folder { is_forbidden, ..Folder::new(path, on_disk, position, is_named) }))
     }
 
     /// An error counts as a match, so that the walk itself comes upon it.
@@ -336,7 +325,7 @@ fn describe(path: Vec<u8>, on_disk: PathBuf) -> io::Result<Found> {
 
 impl Folder {
     fn new(prefix: Vec<u8>, on_disk: PathBuf, position: Position, is_named: bool) -> Self {
-        let (own_kind, mode_and_time, keys, key_bytes, taken_to, way_out) = Default::default();
+        let (own_kind, mode_and_time, keys, key_bytes, taken_to, is_forbidden) = Default::default();
         Self {
             prefix,
             on_disk,
@@ -347,7 +336,7 @@ impl Folder {
             keys,
             key_bytes,
             taken_to,
-            way_out,
+            is_forbidden,
             listed_to: Some(Key::default()),
         }
     }

@@ -3,33 +3,6 @@
 use std::io;
 use std::path::Path;
 
-/// What the top folder of a checkout has.
-const CHECKOUT_SIGNS: [&str; 3] = [".git", ".hg", ".svn"];
-
-/// Whether every user who may reach the folder `from` may also read the file at `path`, to which `link` leads. All are
-/// canonical, but for the link's own name.
-///
-/// If the way there has a hidden name, every user at all must. Tools keep secrets under such names, and trust the home
-/// or project folder around them. The same holds for a way out of a checkout, whose links anyone may have written.
-pub fn may_all_read(path: &Path, from: &Path, link: &Path) -> bool {
-    let allows = |path: &Path, bits: u32| {
-        let mode = path.metadata().and_then(|found| mode_without_acl(path, crate::file_mode(&found)));
-        mode.is_ok_and(|mode| mode & bits == bits)
-    };
-    let is_shared = |folder: &Path| from.starts_with(folder);
-    let is_hidden = |part: &Path| part.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."));
-    let is_checkout = |folder: &Path| CHECKOUT_SIGNS.iter().any(|sign| folder.join(sign).exists());
-    let asks_shared = path.ancestors().take_while(|part| !is_shared(part)).any(is_hidden)
-        || link.ancestors().skip(1).take_while(|folder| !path.starts_with(folder)).any(is_checkout);
-    !crate::HAS_MODES
-        || allows(path, 0o044)
-            && path
-                .ancestors()
-                .skip(1)
-                .take_while(|folder| asks_shared || !is_shared(folder))
-                .all(|folder| allows(folder, 0o011))
-}
-
 /// The mode for a copy that has no ACL, such that nobody gains by it. With an ACL, the group's bits are only a mask, and
 /// anyone whom it names may be in the group or among the others.
 #[cfg(target_os = "linux")]

@@ -18,11 +18,12 @@ const SOURCES: &[(&str, Starter, Fails, &str)] = &[
         "The bytes of a file, an `s3://` object or an `https://` URL. The run fails if it changes while it is needed.",
     ),
     (
-        "read_files(glob: String, exclude: List<String> = [], optional: Bool = false) -> Stream<File>",
+        "read_files(glob: String, exclude: List<String> = [], optional: Bool = false, links_to: List<String> = []) -> Stream<File>",
         read_files,
         Fails::IfMissing(Hidden::MissingReadFiles),
         "The files that match `glob` and none of `exclude`, sorted by path. Paths are relative to the glob's fixed \
-         leading folders. It fails if nothing matches, unless `optional`. `glob` may start with `s3://`.",
+         leading folders. It fails if nothing matches, unless `optional`. A link gives content only from those \
+         folders and the ones that `links_to` names. `glob` may start with `s3://`.",
     ),
     (
         "read_secret_url(url: Secret) -> Stream<Byte>",

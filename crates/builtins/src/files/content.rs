@@ -79,7 +79,7 @@ fn no_content(link: &FileHeader) -> Fault {
     };
     let advice = match link.kind {
         FileKind::File => "",
-        _ => ". `read_files` follows one out of its glob's fixed folders only to a file that every user may read",
+        _ => ". `read_files` follows one out of its glob's fixed folders only into a folder that `links_to` names",
     };
     let (path, target) = (link.shown_path(), String::from_utf8_lossy(target));
     Fault::Failed(format!(

@@ -94,7 +94,7 @@ fn list(store: &Arc<Store>, url: &ObjectUrl, start: Start, position: &Position) 
     wait(ask(store.clone(), Question::Globs(claimed)))?;
     reach::trust(store, &base);
     Ok(ObjectListing {
-        located_above: extra_argument(start.args, 3).map(|keeps_tiny| if keeps_tiny { TINY_BYTES_MAX } else { 0 }),
+        located_above: extra_argument(start.args, 4).map(|keeps_tiny| if keeps_tiny { TINY_BYTES_MAX } else { 0 }),
         name: start.args[0].to_text(),
         matches,
         record: Bytes::new(),

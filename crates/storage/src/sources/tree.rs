@@ -17,7 +17,7 @@ use crate::syncs::folder_of;
 use bytes::Bytes;
 use offshoot_filetree::{self as filetree, Glob, TreeReader, Walk};
 use offshoot_graph::file::digested_part;
-use offshoot_graph::{FileForm, FileKind, FileLayout};
+use offshoot_graph::{FileForm, FileKind, FileLayout, Value};
 use offshoot_os::{path_bytes, path_from_bytes};
 use offshoot_treatment::{Memory, Start, Treatment};
 use serde::{Deserialize, Serialize};
@@ -48,7 +48,9 @@ impl LocalGlob {
                 pattern.exclude_literally(path_bytes(folder.unwrap_or(below)));
             }
         }
-        let (glob, only) = (pattern.to_glob()?, pattern.is_literal().then(|| root.locate(args[0].as_bytes())));
+        let links_to = args.get(3).into_iter().flat_map(Value::as_slice).map(|it| linked_folder(root, it.as_bytes()));
+        let glob = pattern.to_glob()?.with_links_to(links_to.collect::<Result<_>>()?);
+        let only = pattern.is_literal().then(|| root.locate(args[0].as_bytes()));
         Ok(Self { pattern, glob, given_base: given, base, only })
     }
 
@@ -72,6 +74,14 @@ impl LocalGlob {
     pub fn walk(&self, after: Option<&[u8]>) -> Walk {
         self.glob.walk(&self.base, after)
     }
+}
+
+/// Where a folder of `links_to` is. An empty name, as from a parameter that was left out, mustn't open up `.`.
+fn linked_folder(root: &Root, name: &[u8]) -> Result<PathBuf> {
+    if name.is_empty() {
+        return crate::error::fail("`links_to` has an empty name. For the working directory, write `.`");
+    }
+    Ok(canonical_so_far(&root.locate_for_reading(name)?))
 }
 
 fn canonical_so_far(path: &Path) -> PathBuf {
@@ -139,7 +149,7 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
             key,
             glob_key,
             name,
-            is_located: extra_argument(start.args, 3).is_some(),
+            is_located: extra_argument(start.args, 4).is_some(),
             reader,
             listing_bytes: if source.only_file().is_some() { 0 } else { key_bytes_max },
             body,

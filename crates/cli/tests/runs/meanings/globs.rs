@@ -91,18 +91,31 @@ fn a_pattern_for_another_tool_never_matches_nothing_in_silence() {
 }
 
 #[test]
-fn a_link_out_of_the_tree_gives_only_what_every_user_may_read() {
+fn a_link_gives_content_only_from_the_globs_folders_and_those_that_are_named() {
     let folder = made_by(
-        "mkdir -p in/{own,links} home; echo own > in/own/a; chmod 600 in/own/a; echo key > home/id; chmod 700 home
-         ln -s ../own/a in/links/inside; ln -s /etc/passwd in/links/public; ln -s ../../home/id in/links/key; ln -s ../home in/home
-         mkdir -m 755 beside; echo open > beside/a; chmod 644 beside/a home/id; ln -s ../../beside/a in/links/beside; chmod 700 .",
+        "umask 022; mkdir -p in/{own,links} real real-keys; echo own > in/own/a; chmod 600 in/own/a; echo log > real/a
+         echo key > real-keys/id; ln -s real alias; ln -s ../real-keys/id real/onward; ln -s ../real in/folder
+         cd in/links; ln -s ../own/a inside; ln -s /etc/passwd public; ln -s ../../real/{a,onward} ../../real-keys/id .",
     );
-    let print = |glob: &str| folder.start_body(&format!(r#"read_files("{glob}") | each(f => f.data) | stdout()"#), "");
-    assert_eq!(print("in/*/inside").succeeds().text(), "own\n");
-    assert_eq!(print("in/*/beside").succeeds().text(), "open\n");
-    assert_eq!(print("in/*/public").succeeds().stdout, std::fs::read("/etc/passwd").unwrap());
-    for (glob, name) in [("in/*/key", "`links/key`"), ("in/*/id", "`home/id`")] {
-        assert_eq!(print(glob).ends("failed").assert_says(name).assert_says("every user may read").text(), "");
+    let print = |glob: &str, named: &str| {
+        let body =
+            format!(r#"read_files("{glob}", links_to: [{named}]) | each(f => f.data | xor(0) on engine()) | stdout()"#);
+        folder.start_body(&body, "")
+    };
+    assert_eq!(print("in/*/inside", "").succeeds().text(), "own\n");
+    for named in [r#""real""#, r#""missing", "alias/""#] {
+        assert_eq!(print("in/*/a", named).succeeds().text(), "log\nlog\nown\n");
+    }
+    for (glob, named, said) in [
+        ("in/*/public", "", "`links/public`"),
+        ("in/links/a", "", "`a`"),
+        ("in/*/a", "", "`folder/a`"),
+        ("in/*/id", r#""real""#, "`links/id`"),
+        ("in/l*/onward", r#""real""#, "`links/onward`"),
+        ("in/f*/onward", r#""real""#, "`folder/onward`"),
+        ("in/*/id", r#""""#, "empty name"),
+    ] {
+        assert_eq!(print(glob, named).ends("failed").assert_says(said).assert_says("`links_to`").text(), "");
     }
 }
 
@@ -114,7 +127,7 @@ fn a_link_gives_no_hidden_file_that_a_folder_around_the_tree_protects() {
     );
     for glob in ["in/k*", "in/e*", "in/*/id"] {
         let run = folder.start_body(&format!(r#"read_files("{glob}") | each(f => f.data) | stdout()"#), "");
-        assert_eq!(run.ends("failed").assert_says("every user may read").text(), "");
+        assert_eq!(run.ends("failed").assert_says("`links_to`").text(), "");
     }
 }
 
@@ -122,14 +135,13 @@ fn a_link_gives_no_hidden_file_that_a_folder_around_the_tree_protects() {
 fn a_link_out_of_a_checkout_gives_no_file_that_a_folder_around_it_protects() {
     let folder = made_by(
         "umask 022; mkdir -p repos/a/{.git,docs} keys; echo key > keys/id; echo page > repos/a/page; chmod 700 .
-         cd repos/a/docs; ln -s ../../../keys/id key; ln -s ../../../keys folder; ln -s ../page own; ln -s /etc/passwd public",
+         cd repos/a/docs; ln -s ../../../keys/id key; ln -s ../../../keys folder; ln -s ../page own",
     );
     let print = |glob: &str| folder.start_body(&format!(r#"read_files("{glob}") | each(f => f.data) | stdout()"#), "");
     for glob in ["repos/a/docs/k*", "repos/*/docs/key", "repos/a/docs/*/id"] {
-        assert_eq!(print(glob).ends("failed").assert_says("every user may read").text(), "");
+        assert_eq!(print(glob).ends("failed").assert_says("`links_to`").text(), "");
     }
-    assert_eq!(print("repos/a/docs/o*").succeeds().text(), "page\n");
-    assert_eq!(print("repos/a/docs/p*").succeeds().stdout, std::fs::read("/etc/passwd").unwrap());
+    assert_eq!(print("repos/a/*/own").succeeds().text(), "page\n");
 }
 
 #[test]

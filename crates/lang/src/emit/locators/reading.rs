@@ -76,7 +76,7 @@ pub fn fetch_late(wiring: &mut Wiring, texts: &KnownTexts, local: &LocalPaths) -
     for (_, origin) in sources.iter().filter(|(wire, _)| located.contains_key(wire)) {
         let (step, node) = (origin.source, wiring.node_mut(origin.source));
         // It follows the arguments of its signature, and says whether a tiny body is better sent along.
-        let place = if builtin_name(node) == "read" { 1 } else { 3 };
+        let place = if builtin_name(node) == "read" { 1 } else { 4 };
         node.args.insert(place, Expr::Const(Value::Bool(!sifted.contains(&step))));
     }
     for step in wiring.calls_of(&["chunks"]) {
