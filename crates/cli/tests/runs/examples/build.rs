@@ -63,3 +63,32 @@ fn a_failed_test_keeps_every_log_and_gives_no_package() {
     assert!(logged(&folder, "FAIL").contains(&"broken".into()));
     assert!(!folder.has("out/shop.tar.gz") && !folder.has("out/SHA256SUMS"));
 }
+
+#[test]
+#[ignore = "needs git and git-lfs"]
+fn a_checkout_has_its_submodules_and_large_files_or_fails() {
+    let folder = Folder::new();
+    let (logo, icon) = (folder.input("app/logo.png", 200_000), folder.input("library/icon.png", 1000));
+    shell(
+        &folder,
+        r#"exec 2>&1; export HOME="$PWD"
+        commit() { git lfs install --local; git lfs track '*.png'; git add .; git -c user.name=a -c user.email=a@b commit -m a; }
+        cd library; git init; commit; cd ../app; git init; git config -f .lfsconfig lfs.fetchexclude '*'
+        git -c protocol.file.allow=always submodule add ../library; commit"#,
+    );
+    let example = example("build");
+    let checkout = &example[..example.find("\n}").unwrap()];
+    let url = folder.path("app").display().to_string().replace(' ', "%20");
+    let main =
+        |out| format!("\n}}\ntreatment main() {{ checkout(\"file://{url}\", \"HEAD\") | write_files(\"{out}\") }}");
+    // Git takes a submodule from a local path only if it is told to.
+    let allowed = checkout.replace("env: {", r#"env: { GIT_ALLOW_PROTOCOL: "file","#);
+    folder.run(&(allowed.clone() + &main("out")), "");
+    assert!(folder.read("out/logo.png") == logo && folder.read("out/library/icon.png") == icon);
+    assert!(!folder.has("out/.git") && !folder.has("out/library/.git"));
+
+    folder.start(&(checkout.to_owned() + &main("partial")), "").ends("failed");
+    shell(&folder, "rm -r library/.git/lfs/objects");
+    folder.start(&(allowed + &main("partial")), "").ends("failed");
+    assert!(!folder.has("partial"));
+}

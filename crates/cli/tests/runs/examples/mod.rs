@@ -3,6 +3,7 @@
 mod build;
 mod hls;
 mod logs;
+mod manual;
 mod sharing;
 mod trees;
 
