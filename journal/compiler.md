@@ -35,6 +35,8 @@ and a hand-off.
 
 ## Editions
 
+0.3.0 deleted them: see [upgrades.md](upgrades.md).
+
 `resume` compiles the stored text again, and marks are kept by the numbers of steps. Giving the right side of `&&` a branch
 of its own renumbers steps, and so does a `try` that catches expressions, so an earlier run's marks would have met the wrong
 ones. A fingerprint of the graph would only have refused such runs. Dropping the marks would have run acknowledged commands

@@ -45,6 +45,9 @@ class Campaign:
         finally:
             pool.shutdown(cancel_futures=True)
         summarise(verdicts, time.monotonic() - began)
+        if self.released:
+            refused = sum(verdict.get("is_refused", False) for verdict in verdicts)
+            print(f"Runs that were refused, and left to their release: {refused}")
         return not any(verdict["violations"] for verdict in verdicts)
 
     def _try(self, seed: int, isolated: bool) -> Json:

@@ -41,7 +41,9 @@ def main() -> None:
     session: Session
     if arguments.released:
         only = only or upgrade.RELEASES[arguments.release]
-        session = upgrade.UpgradeSession(arguments.released, binary, seed, only, arguments.store_port)
+        session = upgrade.UpgradeSession(
+            arguments.release, arguments.released, binary, seed, only, arguments.store_port
+        )
     else:
         plan = make_plan(seed, only, arguments.faults, arguments.network)
         session = (WarmSession if "warm" in plan.workload.traits else Session)(binary, plan)
@@ -57,6 +59,11 @@ def main() -> None:
     if crashes:
         raise RuntimeError("".join(crashes))
     broken = violations(history, upgrade.CLAIMS if arguments.released else CLAIMS)
+    is_refused = False
+    if isinstance(session, upgrade.UpgradeSession):
+        is_refused = session.is_refused
+        if session.refusal_faults:
+            broken["refusal_is_right"] = "; ".join(session.refusal_faults)
     if not broken:
         session.clean_up()
     history.save(Path("history.json"))
@@ -64,6 +71,7 @@ def main() -> None:
         "workload": history.workload,
         "faults": [fault.kind + "@holder" * fault.on_holder for fault in history.faults],
         "exit_code": history.roots[-1].exit_code,
+        "is_refused": is_refused,
         "violations": broken,
     }
     print(json.dumps(verdict))

@@ -2,11 +2,13 @@
 
 import io
 import os
+import re
 import subprocess
 import tarfile
 from pathlib import Path
 from random import Random
 
+import changes
 import check_endings
 import check_engines
 import check_outputs
@@ -15,9 +17,9 @@ from catalogue import PROGRAMS
 from deployment.bucket import Bucket
 from deployment.site import BUCKET
 from plan import Plan, Step, make_plan
-from record import IN_BUCKET, STATE_IN_BUCKET
+from record import IN_BUCKET, STATE, STATE_IN_BUCKET
 from session import MENDED, ROOT_SECONDS_MAX, Session
-from workloads import WORKLOADS
+from workloads import FLOWS, WORKLOADS, Workload
 
 CLAIMS = [
     check_outputs.right_outputs,
@@ -35,8 +37,14 @@ CLAIMS = [
 ]
 # The others can't succeed, or add only bulk.
 _PROGRAMS = [name for name in WORKLOADS if name not in ("poison", "liar", "orphans", "unrepeatable", "live_cut")]
+_LATER_PROGRAMS = _PROGRAMS + [name for name in PROGRAMS if name not in WORKLOADS]
 # Each release's commit, and the programs that it can run.
-RELEASES = {"e4f34fd": _PROGRAMS, "7c2986b": _PROGRAMS + [name for name in PROGRAMS if name not in WORKLOADS]}
+RELEASES = {"e4f34fd": _PROGRAMS, "7c2986b": _LATER_PROGRAMS, "c1bc4a6": _LATER_PROGRAMS}
+_STORES = [[], [], [], [IN_BUCKET], [STATE_IN_BUCKET], [IN_BUCKET, STATE_IN_BUCKET]]
+# One seed in this many takes any program. The others draw again until theirs must resume.
+_ANY_PROGRAM_EVERY = 4
+_DRAWS_MAX = 30
+_EXIT_INVALID = 2
 _STOPS = ["kill_root", "kill_root", "power_loss", "cancel", "interrupt"]
 _CUES = [None, "output_acknowledged", "output_acknowledged", "engine_finished"]
 
@@ -54,18 +62,35 @@ def build_release(repository: Path, commit: str) -> Path:
 
 
 class UpgradeSession(Session):
-    """The release runs the first one or two roots. Today's binary runs the rest, and may be stopped too."""
+    """The release runs the first one or two roots. Today's binary runs the rest, and may be stopped too.
 
-    def __init__(self, released: str, binary: str, seed: int, only: list[str], store_port: int | None) -> None:
+    If it refuses the run, the release must be able to finish it.
+    """
+
+    def __init__(
+        self, release: str, released: str, binary: str, seed: int, only: list[str], store_port: int | None
+    ) -> None:
         random = Random(f"upgrade {seed}")
-        self._today = binary
+        self._released, self._today = released, binary
         self._released_roots = random.choice([1, 1, 1, 2])
-        super().__init__(released, self._plan(seed, only, random))
+        self._is_upgraded = False
+        self.is_refused = False
+        self.refusal_faults: list[str] = []
+        for draw in range(_DRAWS_MAX):
+            plan = self._plan(seed + (draw << 40), only, random)
+            traits = random.choice(_STORES) if store_port and plan.name in WORKLOADS else []
+            must_resume = seed % _ANY_PROGRAM_EVERY > 0
+            text = _write_for(release, plan.workload, must_resume)
+            text += " s3://" * (IN_BUCKET in traits) + " --reuse" * ("reuses" in plan.workload.traits)
+            self._changes = changes.used(release, text)
+            if not (must_resume and self._changes):
+                break
+        super().__init__(released, plan)
         self._prefix = f"{seed}/"
         self._bucket = Bucket(store.LOOPBACK, store_port) if store_port else None
         if store_port and self.plan.name in WORKLOADS:
             os.environ.update(store.environment(store.LOOPBACK, store_port), TMPDIR=os.getcwd())
-            self._use_store(random.choice([[], [], [], [IN_BUCKET], [STATE_IN_BUCKET], [IN_BUCKET, STATE_IN_BUCKET]]))
+            self._use_store(traits)
 
     def start(self) -> None:
         super().start()
@@ -73,15 +98,15 @@ class UpgradeSession(Session):
         self.wait_until(self.observer.fetch_status, ROOT_SECONDS_MAX)
 
     def resume(self, starved: bool = False) -> None:
-        if len(self.history.roots) >= self._released_roots or MENDED.exists():
-            self._upgrade()
-        super().resume(starved)
+        if not self._is_upgraded and (len(self.history.roots) >= self._released_roots or MENDED.exists()):
+            self._upgrade_and_resume()
+        else:
+            super().resume(starved)
 
     def finish(self) -> None:
         """A run that ended before it could be stopped must still open, and do nothing more."""
-        if self.observer.binary != self._today:
-            self._upgrade()
-            super().resume()
+        if not self._is_upgraded:
+            self._upgrade_and_resume()
             self.await_root()
             self.root.stdout_offset = len(self.history.roots[-2].stdout) + self.history.roots[-2].stdout_offset
 
@@ -111,8 +136,50 @@ class UpgradeSession(Session):
             self.history.sinks, self.observer.url = workload.sinks, url
             self.observer.fetch_outputs = lambda: bucket.mirror(f"{self._prefix}out/", Path("out"))
 
-    def _upgrade(self) -> None:
-        if self.observer.binary != self._today:
-            self.kill_everything()
-            self.observer.binary = self._today
-            self.observer.ask_status(at_rest=True)
+    def _upgrade_and_resume(self) -> None:
+        self.kill_everything()
+        self._is_upgraded, self.observer.binary = True, self._today
+        self.observer.ask_status(at_rest=True)
+        before = self._stored() if self._changes else set()
+        super().resume()
+        # Any other run that is refused breaks `survives`.
+        if self._changes and (named := self._await_refusal()):
+            after = self._stored()
+            self.refusal_faults = [f"the program doesn't use {name}" for name in sorted(named - self._changes)]
+            self.refusal_faults += sorted({f"{path} has changed" for path, _ in after ^ before})
+            with self.observer.state_lock:
+                self.history.roots.pop()
+                self.is_refused, self.observer.binary = True, self._released
+            super().resume()
+
+    def _await_refusal(self) -> set[str]:
+        """The changes that the latest root names, unless it gets to work."""
+        self.wait_until(lambda: len(self.root.events) > 1, ROOT_SECONDS_MAX)
+        if self._process.poll() != _EXIT_INVALID:
+            return set()
+        self.observer.read_events()
+        said = Path(f"stderr.{len(self.history.roots) - 1}").read_text()
+        refusal = re.search(r"what has changed since: (.*)\n.*Finish it with offshoot 0\.2\.0", said)
+        return set(refusal[1].split("; ")) if refusal else set()
+
+    def _stored(self) -> set[tuple[Path, int]]:
+        """Each file of the state and the outputs, with a hash of its content."""
+        if self._bucket:
+            self._bucket.mirror(self._prefix, Path("stored"))
+        files = (path for folder in (STATE, "out", "stored") for path in [Path(folder), *Path(folder).rglob("*")])
+        return {(path, hash(path.read_bytes())) for path in files if path.is_file()}
+
+
+def _write_for(release: str, workload: Workload, must_resume: bool) -> str:
+    """Spells the program as that release needs it, and gives the text of all its files."""
+    text = (workload.inputs.get(str(workload.program)) or workload.program.read_bytes()).decode()
+    files = {name: (FLOWS / name).read_text() for name in re.findall(r'^use "(.*)"', text, re.MULTILINE)}
+    workload.program = Path(workload.program.name)
+    files[str(workload.program)] = text
+    for name in files:
+        files[name] = re.sub(r',\s*emit_when: "\w+"', "", files[name])
+        if release == "e4f34fd" and must_resume:
+            # It is what `sh` meant there.
+            files[name] = re.sub(r"\bsh\(('''.*?''')", r'exec(["sh", "-ec", \1]', files[name], flags=re.DOTALL)
+        workload.inputs[name] = files[name].encode()
+    return "\n".join(files.values())

@@ -9,3 +9,5 @@ Status: fixed
 - **Test.** `emitting::a_run_that_the_second_release_began_may_change_the_mode_of_a_complete_file`, in
   `crates/commands/tests/commands`.
 - **Cost.** Such a run gives a file with the mode that it had when it was read, as it did.
+- **Since 0.3.0** such a run [is refused](../upgrades.md) with nothing changed, and the old meaning is gone with its test.
+  `crates/cli/tests/service/released.rs` tests the refusal.

@@ -9,3 +9,5 @@ Status: fixed
 - **Test:** `each_edition_keeps_its_own_matches` (crates/filetree/tests/walks.rs). It can't be built without the fix, so
   the case's script is what was seen to fail.
 - **Cost:** The old rules stay in the code, since a journal holds each listing.
+- **Since 0.3.0** such a run [is refused](../upgrades.md) with nothing changed, and the old meaning is gone with its test.
+  `crates/cli/tests/service/released.rs` tests the refusal.

@@ -10,3 +10,5 @@ Status: fixed
 - **Test:** `a_run_that_waits_in_the_first_releases_queue_keeps_its_meaning`, `the_second_releases_queue_opens_whole`
   (crates/cli/tests/service/released.rs).
 - **Cost:** The database has version 3, which earlier releases refuse.
+- **Since 0.3.0** such a run [is refused](../upgrades.md) with nothing changed, and the old meaning is gone with its test.
+  `crates/cli/tests/service/released.rs` tests the refusal.

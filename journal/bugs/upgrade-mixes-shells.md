@@ -11,3 +11,5 @@ Status: fixed
 - **Test:** `scripts_keep_their_shell_and_an_each_still_stops_with_its_reader` (crates/cli/tests/service/released.rs), on a
   state that `e4f34fd` left.
 - **Cost:** The old behaviours stay in the code, for those runs only.
+- **Since 0.3.0** such a run [is refused](../upgrades.md) with nothing changed, and the old meaning is gone with its test.
+  `crates/cli/tests/service/released.rs` tests the refusal.

@@ -90,14 +90,17 @@ pub fn resume(
     ended: Option<Outcome>,
     treatments: Treatments<'_>,
 ) -> Result<Outcome> {
-    let (successor, record) = Successor::new(state, given.parse()?.timeout).map_err(Error::invalid)?;
+    let compile = |record: &Record| {
+        let program = record.sources.compile(&treatments.detached())?;
+        record.check_unchanged(&program).map(|()| program)
+    };
+    let (successor, record, program) =
+        Successor::new(state, given.parse()?.timeout, compile).map_err(Error::invalid)?;
     // Another root may have ended just before this one had the lock.
     let succeeded = success(state, briefing.is_some());
     if let Some(cancelled) = ended.clone().filter(|_| briefing.is_none() && !offshoot_run::is_interrupted(state)) {
         return Ok(cancelled);
     }
-    let program = record.sources.compile(&treatments.detached())?;
-    record.check_unchanged(&program)?;
     let mut merged = record.latest_options(state)?;
     let changed = merged.override_with(given);
     let options = offshoot_run::Options { again, ..merged.parse()? };

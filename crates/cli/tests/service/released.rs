@@ -8,6 +8,13 @@ use std::process::Command;
 const ID: &str = "a1d2d9ec57cad3cc";
 /// The output of a `once` command and of two items, which can't be made again.
 const PRINTED: &str = " 2a2d4513960be624\n 177404d3de274a97\n 78189ec224dc543d\n";
+const SUMS: &str = "498f80bd0bbe8061c35322f15ee8839d4cc49836cb80326c3e29febb302c1072
+fa3efc72013f6c7771bf710ae09f46c97d7edc9881f284235e4c5b0854a3522f
+8469d1321d5c2a132d6ea37dc2776a7a3e9dea1c34a04df57204a96b69cc5444
+55589d161f2a3722b339fadb1a458a00bf0b703e10e80a839520aa0ef2edcd95
+937113
+624999250000
+";
 const ADVICE: &str = "Finish it with offshoot 0.2.0";
 
 fn restore(name: &str, to: &Path) {
@@ -67,6 +74,30 @@ fn the_second_releases_queue_opens_whole() {
     );
     assert_contains(&service.expect("ed690a079d1f4267", "failed")["message"], "status 3");
 
+    assert_contains(&service.expect(QUEUED, "invalid")["message"], "globs");
+    service.write("queued.flow", &std::fs::read_to_string(service.run_path(QUEUED, "program/queued.flow")).unwrap());
+    let (_, said) = service.command(&["submit", "queued.flow", "key=env:KEY", "--key=nightly", "--download=got"], 2);
+    assert_contains(said, QUEUED);
+}
+
+#[test]
+fn the_queue_of_0_2_0_opens_whole_and_goes_on() {
+    const HALF: &str = "33203892f16f45fc";
+    const QUEUED: &str = "a516b24742d2e2e0";
+    let mut service = Service::stopped();
+    std::fs::create_dir(service.path(".offshoot")).unwrap();
+    restore("service-3", &service.path(".offshoot/service"));
+    service.write(".offshoot/service/token", "aaaaaaaaaaaaaaaaaaaaaaaa ana build");
+    service.start(&["--keep-for", "876000h"]);
+
+    let run = service.expect(HALF, "succeeded");
+    assert_eq!((run["owner"].as_str(), run["team"].as_str()), (Some("ana"), Some("build")));
+    let printed = " 72145e0f3069be44\n f86ceb4c62e32a64\n 7dfa1fc6299c3c2b\n 61acf9ea2048caa2\n";
+    assert_eq!(service.text(&format!("/v1/runs/{HALF}/stdout")), format!("{printed}{SUMS}"));
+    let events = service.text(&format!("/v1/runs/{HALF}/events"));
+    assert_eq!(events.matches(r#""command_started","name":"stamp"#).count(), 4);
+    assert_contains(&service.expect("4109871db3c40733", "invalid")["message"], "`parse_csv`");
+
     // It has an upload, a secret and a key.
     service.expect(QUEUED, "succeeded");
     service.write("queued.flow", &std::fs::read_to_string(service.run_path(QUEUED, "program/queued.flow")).unwrap());
@@ -106,6 +137,7 @@ fn a_run_that_uses_what_has_changed_is_left_as_it_is() {
         ("runs-1/untar", "`untar`"),
         ("runs-1/upgraded", "is no longer valid"),
         ("runs-1/whole_file", "streams of files"),
+        ("runs-3/csv", "`parse_csv`"),
     ] {
         let place = Service::stopped();
         restore(name, &place.path("run"));
@@ -115,5 +147,15 @@ fn a_run_that_uses_what_has_changed_is_left_as_it_is() {
         assert_contains(&said, ADVICE);
         place.command(&["status", "run/state"], 0);
         assert_eq!(place.shell("diff -r before run || true"), "", "{name}");
+    }
+}
+
+/// Each must print the `rest` that its release printed from there. A command that was acknowledged fails if it runs again.
+#[test]
+fn any_other_run_goes_on_as_it_began() {
+    for name in ["caught_let", "eager", "files", "kept", "result", "untar"] {
+        let place = Service::stopped();
+        restore(&format!("runs-3/{name}"), &place.path("run"));
+        assert_eq!(place.command(&["resume", "run/state"], 0).0, place.read("run/rest"), "{name}");
     }
 }

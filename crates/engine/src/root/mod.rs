@@ -134,15 +134,20 @@ pub struct Successor {
 }
 
 impl Successor {
-    /// Call it before any thread starts.
-    pub fn new(state: &Path, timeout: Option<Duration>) -> Result<(Self, Record), String> {
+    /// Call it before any thread starts. Nothing is written until `accept` has passed the run's record.
+    pub fn new<T, E: ToString>(
+        state: &Path,
+        timeout: Option<Duration>,
+        accept: impl FnOnce(&Record) -> Result<T, E>,
+    ) -> Result<(Self, Record, T), String> {
         let (process, reception) = start_process(timeout)?;
         let record = within(timeout, || Record::require(state))
             .inspect_err(|_| stop_waiting())
             .map_err(|error| error.to_string())?;
+        let accepted = accept(&record).inspect_err(|_| stop_waiting()).map_err(|error| error.to_string())?;
         make_local_folder(state)?;
         let presence = Presence::new(state, &process, &reception)?;
-        Ok((Self { presence, process, reception, state: state.into(), run_id: record.id.clone() }, record))
+        Ok((Self { presence, process, reception, state: state.into(), run_id: record.id.clone() }, record, accepted))
     }
 
     pub fn is_cancelled(&self) -> bool {

@@ -1,0 +1,47 @@
+"""The changes for which a stored run may be refused, found in a program's text without the product's help."""
+
+import re
+
+_COMMAND = r"\b(sh|exec|steps)\("
+_TWO_COMMANDS = f"{_COMMAND}.*{_COMMAND}"
+
+# By the last release that had the old meaning, oldest first: each change's name, and patterns that must all be found.
+_CHANGED_AFTER = {
+    "e4f34fd": {
+        "scripts": [r"\b(sh|steps)\("],
+        "streams of files": [r"\b(read_files|file|chunks|content_chunks|untar)\(|\.files\b"],
+        "`gzip`": [r"\bgzip\("],
+        "a sink's result": [r"(\blet \w+ =|\beach\().*\b(write|append|write_files|stdout)\("],
+        "an `each` of commands that may be read in part": [
+            r"\beach\(",
+            _COMMAND,
+            rf"\| {_COMMAND}|\b(take|first|zip)\(",
+        ],
+        "a step after `&&`, `||` or `??`": [r"&&|\|\||\?\?"],
+    },
+    "7c2986b": {
+        "globs": [r"\bread_files\(|\b(keep|keep_optional|emit):"],
+        "`tar` or `untar`": [r"\b(un)?tar\("],
+        "`parse_json`": [r"\bparse_json\b"],
+        "`s3://` paths": ["s3://"],
+        "`try` or `stop_early`": [r"\btry \{|\bstop_early:"],
+        "`<(...)` or `>(...)` in a script": [r"<\(|[ =]>\("],
+        "an unread value that could fail": [r"\b(to_int|unwrap)\("],
+        "commands beside `stdin()`, `live` or `once`": [r"\bstdin\(|\b(live|once):", rf"\bstdin\(|{_TWO_COMMANDS}"],
+        "the cache or `--reuse`": [r"\bcache(_folders)?:|--reuse"],
+    },
+    "c1bc4a6": {
+        "`parse_csv`": [r"\bparse_csv\b"],
+    },
+}
+
+
+def used(release: str, text: str) -> set[str]:
+    """The names of those that have come since `release`."""
+    tables = list(_CHANGED_AFTER.values())[list(_CHANGED_AFTER).index(release) :]
+    return {
+        name
+        for table in tables
+        for name, patterns in table.items()
+        if all(re.search(pattern, text, re.DOTALL) for pattern in patterns)
+    }
