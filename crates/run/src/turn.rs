@@ -1,4 +1,4 @@
-//! Which service may resume a run whose state is in object storage. Every call blocks.
+//! Who may resume a run whose state is in object storage. Every call blocks.
 //!
 //! | Below the state | Content |
 //! |---|---|
@@ -12,43 +12,72 @@ use offshoot_s3::{Result, notes};
 use serde::{Deserialize, Serialize};
 
 pub const TAKEN_OVER: &str = "another service took it over, or it was resumed elsewhere";
-/// Stands in place of an heir's identity, so that there can be none.
-pub const NO_HEIR: &[u8] = b"none";
-/// The heir is whoever resumed the run of their own accord.
-pub const BY_HAND: &[u8] = b"by hand";
 
-/// One stay of a run in one service's care. Resuming it by hand begins another, which has no heir.
+/// One stay of a run in the care of one service, or of one replica. No root starts in a turn that has an heir.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Turn {
     pub state: String,
     pub name: String,
 }
 
+#[derive(Clone, PartialEq)]
+pub enum Heir {
+    /// The turn of another replica of the same service.
+    Turn(String),
+    /// Whoever resumed the run of their own accord, or gave it to another service.
+    ByHand,
+    /// An earlier release has noted that there is to be none.
+    Barred,
+}
+
+impl Heir {
+    fn parse(note: Vec<u8>) -> Self {
+        match note.strip_prefix(b"turn ") {
+            Some(name) => Self::Turn(String::from_utf8_lossy(name).into()),
+            None if note == b"none" => Self::Barred,
+            None => Self::ByHand,
+        }
+    }
+
+    fn note(&self) -> Vec<u8> {
+        match self {
+            Self::Turn(name) => format!("turn {name}").into(),
+            Self::ByHand => b"by hand".into(),
+            Self::Barred => b"none".into(),
+        }
+    }
+}
+
 impl Turn {
-    pub fn heir_url(&self) -> String {
+    /// Another turn of the same run.
+    pub fn named(&self, name: String) -> Self {
+        Self { state: self.state.clone(), name }
+    }
+
+    fn heir_url(&self) -> String {
         format!("{}/heirs/{}", self.state, self.name)
     }
 
+    pub fn heir(&self) -> Result<Option<Heir>> {
+        Ok(notes::read(&self.heir_url())?.map(Heir::parse).filter(|heir| *heir != Heir::Barred))
+    }
+
     pub fn has_heir(&self) -> Result<bool> {
-        Ok(notes::read(&self.heir_url())?.is_some_and(|heir| heir != NO_HEIR))
+        Ok(self.heir()?.is_some())
     }
 
     /// Names the heir unless there is one, and gives whichever was named first.
-    pub fn propose_heir(&self, heir: &[u8]) -> Result<Option<Vec<u8>>> {
-        notes::write_if_new(&self.heir_url(), heir.into())?;
-        notes::read(&self.heir_url())
+    pub fn propose_heir(&self, heir: &Heir) -> Result<Heir> {
+        notes::write_if_new(&self.heir_url(), heir.note())?;
+        Ok(self.heir()?.unwrap_or(Heir::Barred))
     }
 
-    /// The first turn of whichever service inherits this one. Anyone can name it, so it can in turn be inherited from a
-    /// service that was lost before it had told anyone.
-    pub fn next(&self) -> Self {
-        Self { state: self.state.clone(), name: blake3::hash(self.name.as_bytes()).to_hex()[..32].into() }
-    }
-
-    /// Ends this turn and all that have been inherited from it, even those that wait in a queue, but for `own`.
-    pub fn end_by_hand(mut self, own: Option<&Self>) -> Result<()> {
-        while Some(&self) != own && self.propose_heir(BY_HAND)?.is_some_and(|heir| heir != BY_HAND && heir != NO_HEIR) {
-            self = self.next();
+    /// Ends this turn and all that have been inherited from it, but for `own`.
+    fn end_by_hand(mut self, own: Option<&Self>) -> Result<()> {
+        while Some(&self) != own
+            && let Heir::Turn(next) = self.propose_heir(&Heir::ByHand)?
+        {
+            self.name = next;
         }
         Ok(())
     }

@@ -29,6 +29,10 @@ pub struct Packing {
 }
 
 impl Packing {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.files.is_empty()
+    }
+
     /// Adds a file or a folder under the path that is given or, if that leaves the working directory, its last name.
     /// Offshoot's own folders are left out.
     pub fn add_given(&mut self, path: &Path) -> io::Result<()> {

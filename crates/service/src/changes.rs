@@ -40,7 +40,7 @@ impl<K: Clone + Eq + Hash> Signals<K> {
         self.0.lock().get(key).into_iter().for_each(|sender| sender.send_replace(()));
     }
 
-    fn raise_all(&self) {
+    pub fn raise_all(&self) {
         self.0.lock().values().for_each(|sender| sender.send_replace(()));
     }
 }

@@ -113,10 +113,13 @@ impl Client {
         self.create("runs", submission, key).await
     }
 
+    pub async fn about(&self) -> Result<About> {
+        self.json_from(|| self.request(Method::GET, &["about"]), FIRST_OUTAGE_MAX).await
+    }
+
     /// Gives the ids of the parts, for a submission.
     pub async fn upload(&self, packing: Packing) -> Result<Vec<String>> {
-        let about = self.json_from(|| self.request(Method::GET, &["about"]), FIRST_OUTAGE_MAX).await;
-        let About { upload_bytes_max, .. } = about?;
+        let About { upload_bytes_max, .. } = self.about().await?;
         if packing.bytes > upload_bytes_max {
             return Err(Error::upload_over(packing.bytes, upload_bytes_max));
         }

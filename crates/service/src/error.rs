@@ -17,6 +17,9 @@ pub enum Error {
     /// Try again later.
     #[error("{0}")]
     Busy(String),
+    /// The database gave no answer. Try again, although it may have been carried out.
+    #[error("{0}")]
+    Unavailable(String),
     /// That of the data folder. Try again when it has room.
     #[error("{0}")]
     FullDisk(String),

@@ -8,7 +8,7 @@
 //! | `events.jsonl`, `stdout`, `stderr` | What all of its roots wrote. |
 //! | `stdout.start` | The offset of the first byte in `stdout`, if the run came from another service. |
 //! | `briefing.json` | What a new root is told, until it has read it. |
-//! | `again.json` | The names that the last resumption gave for `--again`, until a root is started with them. |
+//! | `root.turn` | With replicas, the turn in which the last root here was started. |
 //! | `root.lock` | Empty, and the root's standard input, so that its lock lasts exactly as long as the root. |
 //! | `root.pid` | The root's process id. It counts only while that lock is held. It goes once the run is due another root. |
 
@@ -59,15 +59,7 @@ impl RunFolder {
         self.path.join("again.json")
     }
 
-    /// Replaces the names that the next root is given for `--again`. A run that never started has no use for any.
-    pub fn allow_again(&self, names: &[String]) -> Result {
-        if names.is_empty() || !self.path.exists() {
-            return self.take_again().map(drop);
-        }
-        save_private(&self.again(), &serde_json::json!(names).to_string())
-    }
-
-    /// Gives them only once, whatever fails afterwards.
+    /// Gives the names that a release before 0.3.0 has left for `--again`. It does so only once, whatever fails afterwards.
     pub fn take_again(&self) -> Result<Vec<String>> {
         let take = || -> io::Result<Vec<String>> {
             let text = match std::fs::read(self.again()) {
@@ -86,6 +78,22 @@ impl RunFolder {
 
     pub fn root_pid(&self) -> PathBuf {
         self.path.join("root.pid")
+    }
+
+    fn root_turn(&self) -> PathBuf {
+        self.path.join("root.turn")
+    }
+
+    pub fn note_turn(&self, name: &str) -> Result {
+        std::fs::write(self.root_turn(), name).map_err(Error::cannot_write("note the run's turn"))
+    }
+
+    pub fn has_turn(&self) -> bool {
+        self.root_turn().exists()
+    }
+
+    pub fn is_of_turn(&self, turn: &offshoot_run::turn::Turn) -> bool {
+        std::fs::read_to_string(self.root_turn()).is_ok_and(|name| name == turn.name)
     }
 
     /// Whether a root has been started that isn't yet forgotten.

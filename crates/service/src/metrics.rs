@@ -1,4 +1,4 @@
-//! What Prometheus reads. Counters start again with the service.
+//! What Prometheus reads. Counters are one replica's, and start again with it. Gauges are the whole queue's.
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -13,6 +13,9 @@ pub struct Metrics {
     registry: Registry,
     pub queued: Gauge,
     pub running: Gauge,
+    pub unfetched: Gauge,
+    pub replicas: Gauge,
+    pub database_up: Gauge,
     pub accepted: Counter,
     pub finished: Labelled,
     pub expired: Counter,
@@ -36,6 +39,9 @@ impl Metrics {
         Self {
             queued: add(all, "runs_queued", "Runs that wait for a place", Gauge::default()),
             running: add(all, "runs_running", "Runs that have a place", Gauge::default()),
+            unfetched: add(all, "runs_unfetched", "Old runs that are kept for their outputs", Gauge::default()),
+            replicas: add(all, "replicas", "Replicas that aren't silent", Gauge::default()),
+            database_up: add(all, "database_up", "Whether the queue's database answers", Gauge::default()),
             accepted: add(all, "runs_accepted", "Runs that were submitted or taken over", Counter::default()),
             finished: add(all, "runs_finished", "Runs that ended, by status", Family::default()),
             expired: add(all, "runs_expired", "Ended runs that were removed", Counter::default()),

@@ -193,6 +193,9 @@ pub struct About {
     pub version: String,
     /// False for `offshoot view`, which has one run.
     pub has_queue: bool,
+    /// Whether it has replicas, so that a run can't rely on one machine's folders.
+    #[serde(default)]
+    pub is_shared: bool,
     /// Whether this token may submit, cancel and resume.
     pub may_write: bool,
     /// This token's name and team.

@@ -3,7 +3,7 @@
 use offshoot_lang::{parse_duration, parse_size};
 use offshoot_orchestrator::LocalOptions;
 use offshoot_run::{parse_log_limit, parse_memory};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -11,8 +11,8 @@ use std::time::Duration;
 pub const LOCAL_URL: &str = "http://127.0.0.1:7410";
 /// Runs don't inherit it.
 pub const WEBHOOK_VARIABLE: &str = "OFFSHOOT_WEBHOOK";
-/// A service shows that it lives every 2 s.
-const TAKE_OVER_AFTER_MIN: Duration = Duration::from_secs(10);
+/// Nor this.
+pub const DATABASE_VARIABLE: &str = "OFFSHOOT_DATABASE";
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ServeOptions {
@@ -22,8 +22,17 @@ pub struct ServeOptions {
     /// Keep each run's state under this s3:// prefix, so that another machine can take it over
     #[arg(long, value_name = "URL", value_parser = parse_prefix)]
     pub state: Option<String>,
-    /// Resume the runs of any other service with the same --state that has been silent for this long
-    #[arg(long, value_name = "TIME", requires = "state", value_parser = parse_patience)]
+    /// Share the queue with other replicas, in this postgres:// database. A queue in --data is moved there
+    #[arg(long, value_name = "URL", env = DATABASE_VARIABLE, hide_env_values = true, requires = "state")]
+    pub database: Option<String>,
+    /// A folder that all replicas have at this path, so that runs may use it. It can be given many times
+    #[arg(long, value_name = "DIR", requires = "database", value_parser = parse_shared_path)]
+    pub shared_path: Vec<PathBuf>,
+    /// Keys that encrypt submitters' secrets, one a line. The first is for new ones [default: one made on the first start, in --data, or with --database under --state]
+    #[arg(long, value_name = "FILE")]
+    pub secrets_key_file: Option<PathBuf>,
+    /// Replicas have replaced standbys. With --database it has no effect
+    #[arg(long, hide = true, value_parser = parse_duration)]
     pub take_over_after: Option<Duration>,
     /// Where each run that ends is sent, in a POST
     #[arg(long, value_name = "URL", env = WEBHOOK_VARIABLE, hide_env_values = true, value_parser = parse_webhook)]
@@ -51,7 +60,7 @@ pub struct ServeOptions {
     #[arg(long, value_name = "FILE", help_heading = "Access")]
     pub metrics_token_file: Option<PathBuf>,
 
-    /// The most runs at once
+    /// The most runs at once, on all replicas together
     #[arg(long, value_name = "N", default_value_t = 64, help_heading = "Limits")]
     pub concurrency: u32,
     /// The most runs at once for one team, or without a name for each of the others. It can be given many times
@@ -82,6 +91,9 @@ pub struct ServeOptions {
     /// The most ended runs that are kept
     #[arg(long, value_name = "N", default_value_t = 100_000, help_heading = "Limits")]
     pub keep_runs: u32,
+    /// How long a run is kept instead, if its own folder has outputs that nobody has downloaded [default: until then]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, help_heading = "Limits")]
+    pub keep_unfetched_for: Option<Duration>,
 
     /// A running orchestrator for all runs, instead of engines on this machine
     #[arg(long, value_name = "URL", requires = "orchestrator_token_file", help_heading = "Engines")]
@@ -89,9 +101,9 @@ pub struct ServeOptions {
     /// A file that holds that orchestrator's token
     #[arg(long, value_name = "FILE", requires = "orchestrator", help_heading = "Engines")]
     pub orchestrator_token_file: Option<PathBuf>,
-    /// This machine's address, at which engines reach their roots
-    #[arg(long, value_name = "IP", default_value = "127.0.0.1", help_heading = "Engines")]
-    pub root_address: IpAddr,
+    /// This machine's address, at which engines and other replicas reach its roots [default: 127.0.0.1, or the one that leads to --database]
+    #[arg(long, value_name = "IP", help_heading = "Engines")]
+    pub root_address: Option<IpAddr>,
     /// Where results and past durations are kept, for each team apart: a folder, or s3://BUCKET/PREFIX [default: `cache` in --data]
     #[arg(long, value_name = "DIR", value_parser = offshoot_run::cache::parse_place, help_heading = "Cache")]
     pub cache: Option<PathBuf>,
@@ -108,6 +120,15 @@ pub struct ServeOptions {
 }
 
 impl ServeOptions {
+    /// The prefix under which replicas keep all that isn't in their database.
+    pub(crate) fn shared_state(&self) -> Option<&str> {
+        self.database.as_ref().and(self.state.as_deref())
+    }
+
+    pub(crate) fn root_address(&self) -> IpAddr {
+        self.root_address.unwrap_or(Ipv4Addr::LOCALHOST.into())
+    }
+
     pub(crate) fn concurrency_of(&self, team: &str) -> u32 {
         let given = |name| self.team_concurrency.iter().rfind(|(team, _)| team.as_deref() == name);
         given(Some(team)).or(given(None)).map_or(self.concurrency, |&(_, limit)| limit)
@@ -124,9 +145,10 @@ fn parse_webhook(text: &str) -> Result<reqwest::Url, &'static str> {
     url.ok_or("expected an http:// or https:// URL")
 }
 
-fn parse_patience(text: &str) -> Result<Duration, String> {
-    let too_short = || format!("less than {TAKE_OVER_AFTER_MIN:?} would take runs from a service that is only slow");
-    Some(parse_duration(text)?).filter(|patience| *patience >= TAKE_OVER_AFTER_MIN).ok_or_else(too_short)
+fn parse_shared_path(text: &str) -> Result<PathBuf, &'static str> {
+    Some(PathBuf::from(text))
+        .filter(|path| path.is_absolute() && path.is_dir())
+        .ok_or("expected a folder's absolute path")
 }
 
 fn parse_prefix(text: &str) -> Result<String, &'static str> {

@@ -9,6 +9,11 @@ use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
+/// Whether a download would hold anything.
+pub fn has_outputs(run: &Run, folder: &crate::folder::RunFolder) -> Result<bool> {
+    Ok(folder.work().exists() && !finished_outputs(run, false, &folder.work())?.0.is_empty())
+}
+
 /// Also counts those that aren't in the folder.
 pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packing, usize)> {
     let (state, mut packing, mut elsewhere) = (run.state.as_ref(), Packing::default(), 0);

@@ -3,7 +3,7 @@
 use crate::changes::FileWatcher;
 use crate::folder::RunFolder;
 use crate::http::{App, Listener};
-use crate::queue::Queue;
+use crate::queue::{Address, Queue};
 use crate::runs::Runs;
 use crate::tokens::{Right, TOKEN_FILE, Tokens, ensure_token_file, new_token};
 use crate::{Error, Result, ServeOptions};
@@ -16,21 +16,44 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 const WORKERS: usize = 2;
-const BLOCKING_THREADS_MAX: usize = 64;
+/// Most wait for the store, as when a replica takes over all the runs of another.
+const BLOCKING_THREADS_MAX: usize = 512;
 /// That of a main thread, for which the compiler's limit on nesting was chosen. Only what is used takes memory.
 const STACK_BYTES: usize = 8 << 20;
+const NO_STANDBYS: &str = "replicas have replaced standbys. Stop each service, and start it with `--database \
+    postgres://USER:PASSWORD@HOST/DATABASE` in place of --take-over-after. That moves its queue to the database";
 
 /// Serves until SIGTERM or Ctrl-C, which stops no run. `ready` is given the service's URL.
 pub fn serve(mut options: ServeOptions, registry: Registry, ready: impl FnOnce(&str)) -> Result {
-    GivenOptions::default().with("listen", options.root_address).parse()?;
+    match &options.database {
+        Some(url) => {
+            let (address, listening) = (Address::parse(url)?, options.listen.ip());
+            let listening = Some(listening).filter(|ip| !ip.is_loopback() && !ip.is_unspecified());
+            options.root_address = options.root_address.or(listening).or_else(|| address.local_ip());
+            if options.take_over_after.is_some() {
+                log!(
+                    "--take-over-after has no effect: a run is taken over once its root has been silent for its --lease"
+                );
+            }
+        }
+        None if options.take_over_after.is_some() => return Err(Error::Invalid(NO_STANDBYS.into())),
+        None => {}
+    }
+    GivenOptions::default().with("listen", options.root_address()).parse()?;
     until_stopped(async {
         let listener = Listener::bind(options.listen, options.tls_cert.as_deref().zip(options.tls_key.as_deref()))?;
         let _lock;
         (options.data, _lock) = lock_data(&options.data)?;
-        let tokens = load_tokens(&options)?;
+        // Nothing has started if a given file is wrong. The default one may come from the database.
+        let mut tokens = given_tokens(&options)?;
         let (watcher, executable) = (watcher()?, executable()?);
         let registry = Arc::new(registry);
         let queue = Queue::start(options, registry.clone(), watcher.clone(), executable.clone()).await?;
+        if queue.options.token_file.is_none() {
+            let own = queue.options.data.join(TOKEN_FILE);
+            ensure_token_file(&own).and_then(|()| tokens.grant_file(Right::Write, &own))?;
+            log!("the token is in {}", own.display());
+        }
         ready(&listener.url());
         listener.serve(App::new(Runs::Queue(queue), tokens, registry, watcher, executable)).await
     })
@@ -88,15 +111,12 @@ fn lock_data(data: &Path) -> Result<(PathBuf, File)> {
     }
 }
 
-fn load_tokens(options: &ServeOptions) -> Result<Tokens> {
-    let own = options.data.join(TOKEN_FILE);
-    if options.token_file.is_none() {
-        ensure_token_file(&own)?;
-        log!("the token is in {}", own.display());
-    }
+fn given_tokens(options: &ServeOptions) -> Result<Tokens> {
     let mut tokens = Tokens::default();
-    tokens.grant_file(Right::Write, options.token_file.as_ref().unwrap_or(&own))?;
-    for (right, file) in [(Right::Read, &options.read_token_file), (Right::Metrics, &options.metrics_token_file)] {
+    let ServeOptions { token_file, read_token_file, metrics_token_file, .. } = options;
+    for (right, file) in
+        [(Right::Write, token_file), (Right::Read, read_token_file), (Right::Metrics, metrics_token_file)]
+    {
         file.iter().try_for_each(|file| tokens.grant_file(right, file))?;
     }
     Ok(tokens)

@@ -8,6 +8,7 @@
 mod builtins;
 mod claims;
 mod commit;
+mod copying;
 mod encoding;
 mod error;
 mod folder;
@@ -32,6 +33,7 @@ mod table;
 mod unsaved;
 
 pub use builtins::register;
+pub use copying::copy_to_store;
 pub use error::Error;
 pub use folder::{STATE_NAMES, STILL_GOING};
 pub use leftovers::{discard_staging, is_unborn};

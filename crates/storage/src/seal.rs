@@ -27,6 +27,8 @@ pub struct Seal {
     replaces: Option<u64>,
 }
 
+const MISSING: Seal = Seal { number: 0, identity: 0, replaces: None };
+
 impl Store {
     /// Whether the state is a copy, for a run that has `once` commands. One that has no seal yet is given its first.
     pub fn is_a_copy(&self) -> Result<bool> {
@@ -47,9 +49,9 @@ impl Store {
 
     /// Makes a new run's state a copy from its start, since the run may have begun before in a state that is unknown.
     pub fn note_copy(&self) -> Result<()> {
-        let (root, missing) = (self.root()?, Seal { number: 0, identity: 0, replaces: None });
-        *root.seal.lock() = Some(missing);
-        root.journal.append(&Entry::Sealed(missing))
+        let root = self.root()?;
+        *root.seal.lock() = Some(MISSING);
+        root.journal.append(&Entry::Sealed(MISSING))
     }
 
     /// Call it before a `once` command starts.
@@ -69,6 +71,19 @@ pub fn is_younger_than_its_run(state: &Path, created_ns: i64) -> bool {
 fn born_ns(file: &Metadata) -> i64 {
     let born = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok()).filter(|it| !it.is_zero());
     born.map_or(file_identity(file).changed_ns, |born| born.as_nanos() as i64)
+}
+
+/// Makes a copy that is to replace a state count as that does: as the run's own, or as a copy.
+pub fn hand_over(original: &Root, copy: &Root) -> Result<()> {
+    let is_own = match *original.seal.lock() {
+        Some(seal) => identity(&original.folder, seal.number)? == Some(seal.identity),
+        None => !is_younger_than_its_run(&original.folder.path, original.created_ns),
+    };
+    if is_own {
+        replace(copy, None)
+    } else {
+        copy.journal.append(&Entry::Sealed(MISSING)).and_then(|()| copy.journal.sync())
+    }
 }
 
 /// For a run that has succeeded.

@@ -92,6 +92,10 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
                 if !args.upload.is_empty() {
                     submission.upload = client.upload(packing).await?;
                 }
+                // Another replica may be given the run, and that isn't on this machine.
+                if args.directory.is_none() && submission.directory.is_some() && client.about().await?.is_shared {
+                    submission.directory = None;
+                }
                 client.submit(&submission, args.key).await
             }
             (_, Some(url), _) if offshoot_graph::Location::is_object(url.as_bytes()) => {

@@ -157,3 +157,39 @@ fn advice_names_every_once_command_that_was_cut_off_and_none_that_finished() {
     place.command(&Vec::from_iter(advice.split_whitespace()), 0);
     assert_eq!(place.starts("a"), 4);
 }
+
+#[test]
+fn a_root_that_dies_as_it_winds_a_run_up_is_replaced() {
+    let service = Service::new(&[]);
+    let program = r#"treatment main(gate: String) { sh('''echo >> "$G.starts"; sleep 600''', env: { G: gate }) }
+        treatment finally(gate: String) {
+            sh('''echo >> "$G.starts"; while [ -e "$G.hold" ]; do sleep 0.05; done; echo >> "$G.cleaned"''', env: { G: gate })
+        }"#;
+    service.write("p.flow", program);
+    service.write("a.hold", "");
+    let id = service.command(&["submit", "p.flow", &service.gate("a"), "--lease=2s"], 0).0.trim().to_owned();
+    service.await_starts("a", 1);
+    service.shell(&format!("kill -STOP {}", service.root_pid(&id)));
+    service.order(&id, "cancel", 200);
+    for starts in [2, 3] {
+        offshoot_os::kill_process(service.root_pid(&id)).unwrap();
+        service.await_starts("a", starts);
+    }
+    service.release("a");
+    assert_eq!(service.expect(&id, "cancelled")["message"], "it was cancelled");
+    assert_eq!(service.read("a.cleaned"), "\n");
+}
+
+#[test]
+fn a_run_whose_own_folder_has_outputs_expires_only_once_they_are_fetched() {
+    let service = Service::new(&["--keep-for=1s"]);
+    service.write("p.flow", r#"treatment main() { read("in") | write("out") }"#);
+    service.write("in", "kept");
+    let id = service.command(&["submit", "p.flow", "--upload=in"], 0).0.trim().to_owned();
+    let await_metric =
+        |line| crate::support::eventually(line, || service.text("/metrics").contains(line).then_some(()));
+    await_metric("offshoot_runs_unfetched 1");
+    assert_contains(service.text(&format!("/v1/runs/{id}/outputs")), "kept");
+    await_metric("offshoot_runs_expired_total 1");
+    assert!(!service.run_path(&id, "").exists());
+}

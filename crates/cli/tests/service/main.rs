@@ -2,6 +2,7 @@
 #![cfg(unix)]
 
 mod api;
+mod database_faults;
 mod downloads;
 mod endings;
 mod faults;
@@ -15,10 +16,10 @@ mod places;
 mod relay;
 mod released;
 mod repeats;
+mod replicas;
 mod restoring;
-mod standbys;
+mod shared_state;
 mod submit;
-mod succession;
 mod support;
 mod teams;
 mod transfer;

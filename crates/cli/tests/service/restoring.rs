@@ -146,19 +146,6 @@ fn a_run_that_only_the_store_knows_to_have_begun_is_carried_on_or_wound_up() {
 }
 
 #[test]
-fn a_root_of_an_earlier_release_is_replaced_when_it_needs_an_engine() {
-    let mut service = Service::new(&[]);
-    let id = service.submit_held("a");
-    service.kill();
-    // Like one of those, it has left no note, and gets no engine.
-    std::fs::remove_file(service.run_path(&id, "state/control.root")).unwrap();
-    std::fs::remove_file(service.path(".offshoot/service/orchestrator.token")).unwrap();
-    service.start(&[]);
-    service.release("a");
-    assert_eq!(service.expect_output(&id, "a")["deaths"], 1);
-}
-
-#[test]
 fn a_part_of_an_upload_that_is_damaged_on_the_disk_is_refused() {
     let mut service = Service::new(&["--concurrency=0"]);
     service.write("p.flow", r#"treatment main() { read("input") | stdout() }"#);
@@ -189,66 +176,6 @@ fn an_upload_is_not_served_for_an_output_that_another_machine_wrote() {
         service.shell(&format!("rm -r '{work}'; mv aside '{work}'"));
         assert_contains(service.command(&words, 1).1, "written on another machine");
     });
-}
-
-#[test]
-fn a_root_of_the_first_release_is_replaced_only_when_it_needs_an_engine() {
-    let handed_off = (CLEANING.replacen("status })", "status }) on engine()", 1))
-        .replacen("sh(", "let first = sh(\"true\") on engine()\nsh(", 1)
-        .replacen("gate }", "gate }, after: [first]", 1);
-    for (program, deaths) in
-        [(CLEANING.into(), 0), (handed_off.replacen("gate }", "gate }, once: true", 1), 1), (handed_off, 1)]
-    {
-        let mut service = Service::new(&[]);
-        service.write("p.flow", &program);
-        service.write("a.hold", "");
-        let id = service.command(&["submit", "p.flow", &service.gate("a"), "out=out"], 0).0.trim().to_owned();
-        service.await_starts("a", 1);
-        service.root_pid(&id);
-        service.kill();
-        std::fs::remove_file(service.run_path(&id, "state/control.root")).unwrap();
-        let database = rusqlite::Connection::open(service.path(".offshoot/service/queue.db")).unwrap();
-        database.execute("UPDATE runs SET edition = 'Second'", []).unwrap();
-        drop(database);
-        std::fs::remove_file(service.path(".offshoot/service/orchestrator.token")).unwrap();
-        service.start(&[]);
-        service.release("a");
-        assert_eq!(service.expect(&id, "succeeded")["deaths"], deaths);
-        assert_eq!(service.starts("a"), 1);
-        assert_eq!(service.read("a.cleaned"), "succeeded\n");
-    }
-}
-
-#[test]
-fn a_root_of_an_earlier_release_is_spared_while_it_may_still_get_on() {
-    let held = r#"sh("echo >> \"$G.starts\"; while [ -e \"$G.hold\" ]; do sleep 0.05; done", env: { G: gate }"#;
-    let late = r#"let go = sh("until [ -e \"$G.go\" ]; do sleep 0.05; done; printf x", env: { G: gate })
-        sh("true") on engine(tags: [go | text()])"#;
-    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let other = format!("--orchestrator=tls://{}", silent.local_addr().unwrap());
-    for (body, options) in [
-        (format!("range(3) | each(n => {held}) on pool(size: 1), width: 3) | stdout()"), vec![]),
-        (format!("{held}, once: true); {late}"), vec!["--delay=100..100"]),
-        (format!("{held}); {late}"), vec![&*other, "--orchestrator-token-file=other.token"]),
-    ] {
-        let mut service = Service::stopped();
-        service.write("other.token", "0123456789abcdef0123");
-        service.shell("chmod 600 other.token; touch a.hold");
-        service.start(&options);
-        service.write("p.flow", &format!("treatment main(gate: String) {{ {body} }}"));
-        let id = service.command(&["submit", "p.flow", &service.gate("a")], 0).0.trim().to_owned();
-        service.await_starts("a", 1);
-        let root = service.root_pid(&id);
-        service.kill();
-        std::fs::remove_file(service.run_path(&id, "state/control.root")).unwrap();
-        service.start(&options);
-        service.write("a.go", "");
-        // It is looked at each second, and nothing says when.
-        std::thread::sleep(std::time::Duration::from_secs(3));
-        let later = service.root_pid(&id);
-        service.order(&id, "cancel", 200);
-        assert_eq!((later, &service.expect(&id, "cancelled")["deaths"]), (root, &0.into()), "{body}");
-    }
 }
 
 #[test]
@@ -344,28 +271,6 @@ fn a_folder_that_is_older_than_its_runs_success_gives_no_outputs() {
         let request = service.request(reqwest::Method::GET, &format!("/v1/runs/{id}/{file}"));
         assert_contains(crate::support::answer(request, 409), "older than its success");
     }
-}
-
-#[test]
-fn a_root_of_an_earlier_release_is_replaced_though_an_each_has_items_left() {
-    let mut service = Service::new(&[]);
-    let program = r#"treatment main(gate: String) {
-        let held = sh('''echo >> "$G.starts"; while [ -e "$G.hold" ]; do sleep 0.05; done; printf x''', env: { G: gate }) on engine()
-        let word = held | text()
-        let saved = range(40) | each(n => sh("echo x") on engine(tags: [word]), width: 1) | write("out")
-        sh("true", once: true, after: [saved])
-    }"#;
-    service.write("p.flow", program);
-    service.write("a.hold", "");
-    let id = service.command(&["submit", "p.flow", &service.gate("a"), "--lease=2s"], 0).0.trim().to_owned();
-    service.await_starts("a", 1);
-    service.root_pid(&id);
-    service.kill();
-    std::fs::remove_file(service.run_path(&id, "state/control.root")).unwrap();
-    std::fs::remove_file(service.path(".offshoot/service/orchestrator.token")).unwrap();
-    service.start(&[]);
-    service.release("a");
-    assert_eq!(service.expect(&id, "succeeded")["deaths"], 1);
 }
 
 #[test]

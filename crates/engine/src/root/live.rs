@@ -141,6 +141,12 @@ impl Live {
             Writers::start(root, &driver, (&tenure, &interruption), launch.events, log_writer, launch.echo)
                 .map_err(cannot("write in the state folder"))?;
         mark_as_begun(root, has_finally || launch.is_served)?;
+        // An heir names itself and then looks for a record, so one of the two sees the other.
+        if let Some(turn) = launch.turn.as_ref().filter(|_| incarnation == 1)
+            && turn.has_heir().map_err(|error| error.to_string())?
+        {
+            return Err(offshoot_run::turn::TAKEN_OVER.into());
+        }
         offshoot_run::residence::note_root(&root.place, &launch.id, root.store.incarnation(), launch.is_served)
             .map_err(cannot("write in the state folder"))?;
         let ports = Ports::new(cache, client, root.events.clone(), journal, log, numbering);

@@ -37,7 +37,15 @@ pub async fn about(State(app): Shared, Extension(holder): Extension<Holder>) -> 
     let version = env!("CARGO_PKG_VERSION").into();
     let (Holder { right, name, team }, queue) = (holder, app.runs.queue().ok());
     let upload_bytes_max = queue.map_or(0, |queue| queue.options.upload_max);
-    Json(About { version, has_queue: queue.is_some(), may_write: right == Right::Write, name, team, upload_bytes_max })
+    Json(About {
+        version,
+        has_queue: queue.is_some(),
+        is_shared: queue.is_some_and(|queue| queue.is_shared()),
+        may_write: right == Right::Write,
+        name,
+        team,
+        upload_bytes_max,
+    })
 }
 
 /// List runs

@@ -165,6 +165,7 @@ impl IntoResponse for Error {
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::Conflict(_) => StatusCode::CONFLICT,
             Self::Busy(_) => StatusCode::TOO_MANY_REQUESTS,
+            Self::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
             Self::FullDisk(_) | Self::Failed(_) => StatusCode::INTERNAL_SERVER_ERROR,
         };
         problem(status, self.to_string())

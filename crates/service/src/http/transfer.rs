@@ -46,12 +46,21 @@ pub async fn outputs(
         Ok(queue) => queue.has_run(&id).await?,
         Err(_) => true,
     };
+    let mut unfetched = app.runs.queue().ok().map(|queue| (queue.clone(), run.clone()));
     let (mut packing, elsewhere) = blocking(move || finished_outputs(&run, has_run, &folder.work())).await?;
     packing.lists_top = listing.top.unwrap_or(false);
     if let Ok(queue) = app.runs.queue() {
         queue.check_folder(&id).await?;
     }
     let mut parts = packing.into_parts(turn).map_err(Error::cannot("start a thread"))?;
-    let body = Body::from_stream(futures::stream::poll_fn(move |context| parts.poll_recv(context)));
+    let body = Body::from_stream(futures::stream::poll_fn(move |context| {
+        let part = std::task::ready!(parts.poll_recv(context));
+        if let Some((queue, run)) = unfetched.take_if(|_| !matches!(part, Some(Ok(_))))
+            && part.is_none()
+        {
+            tokio::spawn(async move { queue.note_fetched(run).await });
+        }
+        part.into()
+    }));
     Ok(([("content-type", "application/x-tar".into()), (ELSEWHERE_HEADER, elsewhere.to_string())], body))
 }

@@ -1,12 +1,12 @@
 //! Checks a submission before it is accepted, so that a mistake is told to its author at once.
 
-use super::Queue;
+use super::{Queue, local_paths};
 use crate::model::Submission;
 use crate::{Error, Result, ServeOptions};
-use offshoot_graph::{CommandOption, Op, Program, Release};
+use offshoot_graph::{CommandOption, Op, Program, Release, Value};
 use offshoot_treatment::Registry;
 use std::io;
-use std::path::{Component, Path};
+use std::path::{Component, Path, PathBuf};
 
 const NAME_BYTES_MAX: usize = 200;
 /// Most file systems allow 255 for each part.
@@ -21,7 +21,33 @@ pub fn check(submission: &Submission, queue: &Queue) -> Result<Program> {
     let program = compile(submission, Release::CURRENT, &queue.registry)?;
     let arguments = offshoot_lang::bind_arguments(&program, &submission.arguments()).map_err(Error::Invalid)?;
     offshoot_run::secrets::check(&program, &arguments, &submission.secrets)?;
+    if queue.is_shared() {
+        check_movable(submission, &program, &arguments, &queue.options.shared_path)?;
+    }
     Ok(program)
+}
+
+/// Any replica may start a run, and any other may finish it.
+fn check_movable(submission: &Submission, program: &Program, arguments: &[Value], shared: &[PathBuf]) -> Result {
+    let directory = submission.directory.as_ref().map(PathBuf::from);
+    let directory = directory.filter(|path| !local_paths::is_on_every_machine(path, shared));
+    let Some(path) = directory.or_else(|| local_paths::find(program, arguments, shared)) else { return Ok(()) };
+    Err(Error::Invalid(format!(
+        "`{}` is a path on one machine, but this service has replicas, and a run must be able to move between them. Use \
+         an s3:// URL, or a relative path with --upload or --download. If every replica has that folder, give it to \
+         `offshoot serve` as --shared-path",
+        path.display()
+    )))
+}
+
+/// For a run that was accepted without replicas. In doubt, it does.
+pub fn needs_this_machine(submission: &Submission, release: Release, queue: &Queue) -> bool {
+    let check = || {
+        let program = compile(submission, release, &queue.registry)?;
+        let arguments = offshoot_lang::bind_arguments(&program, &submission.arguments()).map_err(Error::Invalid)?;
+        check_movable(submission, &program, &arguments, &queue.options.shared_path)
+    };
+    check().is_err()
 }
 
 /// Whether it has a `once` or `live` command.

@@ -1,19 +1,27 @@
-//! The durable queue. Its database is the only record of which runs exist and which have a place.
+//! The durable queue. Its database is the only record of which runs exist, which have a place, and in whose care.
 
 mod admission;
 mod database;
+mod expiry;
+mod local_paths;
+mod moving;
+mod opening;
+mod replicas;
 mod retention;
 mod room;
 mod root;
 mod rows;
 mod seal;
+mod secrets;
 mod shares;
-mod succession;
 mod supervisor;
+#[cfg(test)]
+mod tests;
 mod uploads;
 mod webhook;
 
 pub use admission::compile;
+pub use database::Address;
 pub use rows::{Key, Owner};
 
 use crate::changes::{FileWatcher, Signals};
@@ -22,35 +30,47 @@ use crate::folder::RunFolder;
 use crate::metrics::Metrics;
 use crate::model::{Run, RunFilter, RunPage, RunStatus, Submission, TakeOver};
 use crate::{Error, Result, ServeOptions, blocking, now, random_hex};
-use database::Database;
+use database::{Database, Db};
 use offshoot_core::Status;
 use offshoot_graph::Release;
-use offshoot_run::turn::{TAKEN_OVER, Turn};
+use offshoot_run::turn::{Heir, TAKEN_OVER, Turn};
 use offshoot_treatment::Registry;
 use room::Room;
 use rows::{Cancel, NewRun, Row};
-use rusqlite::Connection;
+use secrets::Keys;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
+use supervisor::Supervisors;
 use tokio::sync::{Notify, RwLock, Semaphore};
+use tokio::time::timeout;
 use uploads::Uploads;
 use webhook::Webhook;
 
 const ID_BYTES: usize = 8;
 /// Each takes a thread for a moment, and holds its program in memory.
-const STARTS_AT_ONCE_MAX: usize = 8;
+const STARTS_AT_ONCE_MAX: usize = 32;
 /// The pause before the database is tried again, after a failure such as a full disk.
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// The same while the database is out of reach.
+const RECONNECT_PAUSE: Duration = Duration::from_millis(500);
+/// The replica that accepts a run or frees a place starts the next run at once. Others look this often, in case it can't.
+const DISPATCH_PERIOD: Duration = Duration::from_millis(500);
+/// For what the store could add to an answer that must not wait out its outage.
+const GLANCE_TIME_MAX: Duration = Duration::from_secs(3);
 
 pub struct Queue {
     pub metrics: Metrics,
-    /// Raised with a run's id when its row has changed.
+    /// Raised with a run's id when any replica has changed its row.
     pub changes: Signals<String>,
     pub options: ServeOptions,
     pub uploads: Uploads,
     webhook: Option<Webhook>,
     database: Database,
+    /// This start's name in the database. It is empty if there are no replicas, so that the next start has its claims.
+    replica: String,
+    keys: Arc<Keys>,
+    supervisors: Supervisors,
     engines: Engines,
     registry: Arc<Registry>,
     room: Room,
@@ -58,8 +78,6 @@ pub struct Queue {
     executable: PathBuf,
     /// Raised when a run may have joined the queue or left a place.
     dispatch: Notify,
-    /// Raised when the list of running runs may have changed.
-    roll_changed: Notify,
     starts: Semaphore,
     /// In Unix seconds. A row from before then may be from a backup, and not know that its run has begun.
     opened_at: f64,
@@ -80,10 +98,19 @@ impl Queue {
         watcher: FileWatcher,
         executable: PathBuf,
     ) -> Result<Arc<Self>> {
+        let (settings, changes) = (options.clone(), Signals::default());
+        let keys = Arc::new(blocking(move || Keys::load(&settings)).await?);
+        // In this order, so that a wrong URL leaves an earlier release's queue as it was.
+        let database = opening::open(&options, &keys, changes.clone()).await?;
+        let (earlier, home) = opening::open_earlier(&options, &keys).await?.unzip();
+        let home = home.unwrap_or_default();
         let queue = Arc::new(Self {
             metrics: Metrics::new(),
-            changes: Signals::default(),
-            database: Database::open(&options.data.join("queue.db"))?,
+            database,
+            changes,
+            replica: if options.database.is_some() { home.clone() + &random_hex(ID_BYTES)? } else { String::new() },
+            keys,
+            supervisors: Supervisors::default(),
             engines: Engines::start(&options).await?,
             uploads: Uploads::open(&options.data)?,
             webhook: Webhook::of(&options)?,
@@ -93,15 +120,20 @@ impl Queue {
             watcher,
             executable,
             dispatch: Notify::new(),
-            roll_changed: Notify::new(),
             starts: Semaphore::new(STARTS_AT_ONCE_MAX),
             opened_at: now(),
             adopting: Arc::default(),
         });
-        succession::start(&queue)?;
+        if let Some(earlier) = earlier {
+            moving::move_queue(&queue, earlier, &home).await?;
+        }
+        if queue.is_shared() {
+            replicas::join(&queue).await?;
+            tokio::spawn(retention::keep_sweeping_folders(queue.clone()));
+        }
         let adoption = Arc::new(queue.adopting.clone().write_owned().await);
-        for row in queue.database.run(rows::running).await? {
-            tokio::spawn(supervisor::supervise(queue.clone(), row, Some(adoption.clone())));
+        for row in queue.claims().await? {
+            supervisor::start(&queue, row, Some(adoption.clone()));
         }
         tokio::spawn(queue.clone().keep_dispatching());
         tokio::spawn(retention::keep_expiring(queue.clone()));
@@ -115,28 +147,76 @@ impl Queue {
         drop(self.adopting.read().await);
     }
 
+    /// Whether the database is one that other replicas may use.
+    pub fn is_shared(&self) -> bool {
+        self.options.database.is_some()
+    }
+
     async fn keep_dispatching(self: Arc<Self>) {
-        let claim = || {
-            let queue = self.clone();
-            self.database
-                .run(move |db| shares::claim(db, queue.options.concurrency, |team| queue.options.concurrency_of(team)))
+        let claim = |db: &dyn Db, Self { replica, options, .. }: &Self| {
+            shares::claim(db, replica, options.concurrency, |team| options.concurrency_of(team))
         };
         loop {
             self.room.wait().await;
-            for row in persist(claim).await {
-                self.metrics.wait_seconds.observe(now() - row.run.queued_at);
-                tokio::spawn(supervisor::supervise(self.clone(), row, None));
+            for Row { run, .. } in self.claim(claim).await {
+                self.metrics.wait_seconds.observe(run.started_at.unwrap_or(run.queued_at) - run.queued_at);
             }
-            self.roll_changed.notify_one();
-            self.dispatch.notified().await;
+            while timeout(DISPATCH_PERIOD, self.dispatch.notified()).await.is_err() && !self.has_unclaimed_place().await
+            {
+            }
         }
+    }
+
+    /// Whether a run waits although there is a place, which another replica may have been unable to fill.
+    async fn has_unclaimed_place(&self) -> bool {
+        let places = self.options.concurrency;
+        let look = move |db: &dyn Db| {
+            Ok(rows::is_any_queued_before(db, db.now()? - DISPATCH_PERIOD.as_secs_f64())?
+                && rows::count(db, RunStatus::Running)? < places)
+        };
+        self.is_shared() && self.database.read(look).await.unwrap_or(false)
+    }
+
+    /// Supervises the runs that a job claims.
+    async fn claim(
+        self: &Arc<Self>,
+        job: impl FnOnce(&dyn Db, &Self) -> Result<Vec<Row>> + Send + 'static,
+    ) -> Vec<Row> {
+        let queue = self.clone();
+        let claim = move |db: &dyn Db| {
+            let rows = job(db, &queue)?;
+            rows.iter().try_for_each(|row| db.announce(&row.run.id)).map(|()| rows)
+        };
+        match self.database.write(claim).await {
+            Ok(rows) => {
+                rows.iter().for_each(|row| supervisor::start(self, row.clone(), None));
+                rows
+            }
+            Err(error) => {
+                pause_after(&error).await;
+                self.find_unanswered_claims().await;
+                self.dispatch.notify_one();
+                Vec::new()
+            }
+        }
+    }
+
+    /// A claim may have been committed although its answer was lost, and no other replica would take that run.
+    async fn find_unanswered_claims(self: &Arc<Self>) {
+        persist(|| self.claims()).await.into_iter().for_each(|row| supervisor::start(self, row, None));
+    }
+
+    /// It is a write so that it comes after any commit that is still under way.
+    async fn claims(&self) -> Result<Vec<Row>> {
+        let replica = self.replica.clone();
+        self.database.write(move |db| rows::in_care_of(db, &replica)).await
     }
 
     /// Returns once the run is on disk. Also says whether it is new, and not a repeat of an earlier request.
     pub async fn accept(self: &Arc<Self>, request: Request, owner: Owner, key: Option<Key>) -> Result<(Run, bool)> {
         let new = self.describe(&request, owner, key)?;
         let (key, digest) = (new.key.clone(), new.digest.clone());
-        if let Some(row) = self.database.run(move |db| rows::repeat(db, key.as_ref(), &digest)).await? {
+        if let Some(row) = self.database.read(move |db| rows::repeat(db, key.as_ref(), &digest)).await? {
             return Ok((self.located(row).run, false));
         }
         let queue = self.clone();
@@ -153,7 +233,7 @@ impl Queue {
         let (id, queued_max) = (new.id.clone(), self.options.queue);
         // The store knows whether a run with its state there has begun.
         let seal = (has_effects && new.state_url.is_none()).then(|| seal::path(&self.options.data, &id));
-        let insert = move |db: &Connection, _: &str| {
+        let insert = move |db: &dyn Db, _: &str| {
             let (row, is_new) = rows::insert(db, new, queued_max)?;
             if let Some(seal) = seal.filter(|_| is_new) {
                 seal::make(&seal).map_err(Error::cannot_write("seal the run"))?;
@@ -186,67 +266,81 @@ impl Queue {
             Request::Submit(submission) => submission.digest(),
             Request::TakeOver(_) => blake3::hash(name.as_bytes()).to_string(),
         };
+        let secrets = self.keys.encrypt_secrets(&id, &secrets)?;
         Ok(NewRun { id, key, digest, name, owner, state_url, submission, secrets, parts })
     }
 
     pub async fn cancel(self: &Arc<Self>, id: &str) -> Result<Run> {
-        let (queue, row) = (self.clone(), self.row(id).await?);
-        let may_have_begun = match row.turns {
-            0 => self.may_be_in_store(&row) || self.folder(id).path.exists(),
-            _ => self.folder(id).has_had_root(),
-        };
-        let cancel = move |db: &Connection, id: &str| match rows::cancel(db, id, may_have_begun)? {
+        let (queue, may_have_begun) = (self.clone(), self.may_have_begun(self.row(id).await?).await);
+        let cancel = move |db: &dyn Db, id: &str| match rows::cancel(db, &queue.replica, id, may_have_begun)? {
             (row, Cancel::Ended) => queue.note_ending(db, &row).map(|()| (row, Cancel::Ended)),
             unended => Ok(unended),
         };
         let (queue, id) = (self.clone(), id.to_owned());
         // A task of its own, since the caller may hang up.
         let task = tokio::spawn(async move {
-            let (row, done) = queue.change(&id, cancel).await?;
-            match done {
-                Cancel::Ended => queue.count_finished(Status::Cancelled),
-                Cancel::Dequeued => drop(tokio::spawn(supervisor::supervise(queue, row.clone(), None))),
-                Cancel::Noted => {}
+            let changed = queue.change(&id, cancel).await;
+            match &changed {
+                Ok((_, Cancel::Ended)) => queue.after_ending(Status::Cancelled),
+                Ok((row, Cancel::Dequeued)) => supervisor::start(&queue, row.clone(), None),
+                Err(Error::Unavailable(_)) => drop(tokio::spawn(async move { queue.find_unanswered_claims().await })),
+                _ => {}
             }
-            Ok::<_, Error>(row)
+            changed.map(|(row, _)| row)
         });
         let row = task.await.map_err(Error::cannot("cancel the run"))??;
-        if row.run.message.as_deref() == Some(TAKEN_OVER) {
+        let is_cancelled = row.run.cancelling || row.run.status == RunStatus::Ended(Status::Cancelled);
+        if row.run.message.as_deref() == Some(TAKEN_OVER) || is_cancelled && has_left(&row).await {
             return Err(Error::Conflict(TAKEN_OVER.into()));
-        }
-        if row.turns > 0 && (row.run.cancelling || row.run.status == RunStatus::Ended(Status::Cancelled)) {
-            succession::bar_heirs(&row).await?;
         }
         Ok(self.located(row).run)
     }
 
+    /// Whether a run that is queued may have a root all the same, since the database is from a backup.
+    async fn may_have_begun(&self, row: Row) -> bool {
+        let folder = self.folder(&row.run.id);
+        match row.turns {
+            _ if self.is_shared() && row.run.status == RunStatus::Queued => {
+                let keeper = glance(&row, |turn| Turn::last(&turn.state)).await;
+                keeper.is_none_or(|keeper| keeper.is_some_and(|keeper| row.is_later(&keeper)))
+            }
+            0 => self.may_be_in_store(&row) || folder.path.exists(),
+            _ => folder.has_had_root(),
+        }
+    }
+
     pub async fn resume(self: &Arc<Self>, id: &str, again: Vec<String>) -> Result<Run> {
-        succession::reclaim(&self.row(id).await?).await?;
         let (run, folder) = (self.run(id).await?, self.folder(id));
         if run.status.is_over() && run.state.starts_with("s3://") {
             // If the store is out of reach, the root still refuses to leave a gap.
             _ = crate::blocking(move || folder.restart_stdout(run.state.as_ref())).await;
         }
         let queue = self.clone();
-        let resume = move |db: &Connection, id: &str| {
+        let resume = move |db: &dyn Db, id: &str| {
             let was_over = rows::get(db, id)?.run.status.is_over();
-            let row = rows::resume(db, id, queue.options.queue)?;
+            let row = rows::resume(db, id, &again, queue.options.queue)?;
             if was_over {
                 queue.folder(id).forget_root();
-                queue.folder(id).allow_again(&again)?;
+                queue.folder(id).take_again()?;
             }
             Ok(row)
         };
         Ok(self.located(self.change(id, resume).await?).run)
     }
 
+    /// Call it once a run's outputs have been sent whole. If it had ended by then, it may now expire.
+    pub async fn note_fetched(&self, run: Run) {
+        _ = self.database.write(move |db| expiry::note_fetched(db, &run)).await.inspect_err(log_failure);
+    }
+
     pub async fn run(&self, id: &str) -> Result<Run> {
         Ok(self.row(id).await?.run)
     }
 
+    /// Without its secrets.
     pub async fn submission(&self, id: &str) -> Result<Option<Submission>> {
         let id = id.to_owned();
-        self.database.run(move |db| rows::submission(db, &id)).await
+        self.database.read(move |db| rows::submission(db, &id)).await
     }
 
     /// Whether a root has run it to an ending.
@@ -258,7 +352,7 @@ impl Queue {
     pub async fn check_folder(&self, id: &str) -> Result {
         let (row, folder) = (self.row(id).await?, self.folder(id));
         if row.run.status != RunStatus::Ended(Status::Succeeded)
-            || succession::turn_of(&row).is_some()
+            || row.turn_in_store().is_some()
             // An earlier release may have saved no ending there.
             || row.edition < Release::V0_2
             || blocking(move || Ok(folder.ending())).await?.is_some_and(|it| it.outcome.status == Status::Succeeded)
@@ -270,14 +364,14 @@ impl Queue {
         ))
     }
 
-    /// That in which the run was accepted.
+    /// The release that accepted the run.
     pub async fn edition(&self, id: &str) -> Result<Release> {
         Ok(self.row(id).await?.edition)
     }
 
     pub(crate) async fn list(&self, filter: RunFilter, before: Option<i64>, limit: u32) -> Result<RunPage> {
         let before = before.unwrap_or(i64::MAX);
-        let mut found = self.database.run(move |db| rows::list(db, &filter, before, limit + 1)).await?;
+        let mut found = self.database.search(move |db| rows::list(db, &filter, before, limit + 1)).await?;
         let has_more = found.len() > limit as usize;
         found.truncate(limit as usize);
         let next = found.last().filter(|_| has_more).map(|row| row.number);
@@ -285,10 +379,21 @@ impl Queue {
     }
 
     pub async fn render_metrics(&self) -> Result<String> {
-        let count = |db: &Connection| Ok((rows::count(db, RunStatus::Queued)?, rows::count(db, RunStatus::Running)?));
-        let (queued, running) = self.database.run(count).await?;
-        self.metrics.queued.set(queued.into());
-        self.metrics.running.set(running.into());
+        let count = |db: &dyn Db| {
+            Ok([
+                rows::count(db, RunStatus::Queued)?,
+                rows::count(db, RunStatus::Running)?,
+                expiry::count_unfetched(db)?,
+                replicas::count(db)?.max(1),
+            ])
+        };
+        // In an outage, the last counts stand.
+        let counts = self.database.read(count).await;
+        let Metrics { queued, running, unfetched, replicas, database_up, .. } = &self.metrics;
+        database_up.set(counts.is_ok().into());
+        for (gauge, count) in [queued, running, unfetched, replicas].into_iter().zip(counts.into_iter().flatten()) {
+            gauge.set(count.into());
+        }
         Ok(self.metrics.render(self.engines.warm_seconds()))
     }
 
@@ -299,12 +404,12 @@ impl Queue {
 
     async fn row(&self, id: &str) -> Result<Row> {
         let id = id.to_owned();
-        Ok(self.located(self.database.run(move |db| rows::get(db, &id)).await?))
+        Ok(self.located(self.database.read(move |db| rows::get(db, &id)).await?))
     }
 
     /// Whether a run that has never been started, as far as its row knows, may yet have a state in object storage.
     fn may_be_in_store(&self, row: &Row) -> bool {
-        row.run.submitted_at < self.opened_at && succession::turn_of(row).is_some()
+        row.run.submitted_at < self.opened_at && row.turn_in_store().is_some()
     }
 
     fn located(&self, mut row: Row) -> Row {
@@ -318,12 +423,12 @@ impl Queue {
     async fn change<T: Send + 'static>(
         self: &Arc<Self>,
         id: &str,
-        job: impl FnOnce(&Connection, &str) -> Result<T> + Send + 'static,
+        job: impl FnOnce(&dyn Db, &str) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (queue, id) = (self.clone(), id.to_owned());
         let task = tokio::spawn(async move {
             let row_id = id.clone();
-            let value = queue.database.run(move |db| job(db, &row_id)).await?;
+            let value = queue.database.write(move |db| db.announce(&row_id).and_then(|()| job(db, &row_id))).await?;
             queue.changes.raise(&id);
             queue.dispatch.notify_one();
             Ok(value)
@@ -332,14 +437,13 @@ impl Queue {
     }
 
     /// It belongs in the transaction that ends the run.
-    fn note_ending(&self, db: &Connection, row: &Row) -> Result {
-        let Some(webhook) = &self.webhook else { return Ok(()) };
-        // Its look at the database can't be answered before this transaction has ended.
-        webhook.news.notify_one();
-        webhook::note(db, &self.located(row.clone()).run)
+    fn note_ending(&self, db: &dyn Db, row: &Row) -> Result {
+        if self.webhook.is_some() { webhook::note(db, &self.located(row.clone()).run) } else { Ok(()) }
     }
 
-    fn count_finished(&self, status: Status) {
+    /// It follows that transaction.
+    fn after_ending(&self, status: Status) {
+        self.webhook.iter().for_each(|webhook| webhook.news.notify_one());
         self.metrics.finished.get_or_create(&[("status", status.name().into())]).inc();
     }
 }
@@ -358,8 +462,30 @@ async fn persist<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> T
     loop {
         match attempt().await {
             Ok(value) => return value,
-            Err(error) => log!("{error}"),
+            Err(error) => pause_after(&error).await,
         }
-        tokio::time::sleep(RETRY_PAUSE).await;
     }
+}
+
+async fn pause_after(error: &Error) {
+    log_failure(error);
+    tokio::time::sleep(if let Error::Unavailable(_) = error { RECONNECT_PAUSE } else { RETRY_PAUSE }).await;
+}
+
+/// An outage of the database is logged by the heartbeat alone.
+fn log_failure(error: &Error) {
+    if !matches!(error, Error::Unavailable(_)) {
+        log!("{error}");
+    }
+}
+
+/// Whether the run is known to have been resumed by hand, or at another service.
+async fn has_left(row: &Row) -> bool {
+    row.turns > 0 && glance(row, Turn::heir).await == Some(Some(Heir::ByHand))
+}
+
+/// `None` if the run's state is local, or the store gives no prompt answer.
+async fn glance<T: Send + 'static>(row: &Row, look: fn(&Turn) -> offshoot_s3::Result<T>) -> Option<T> {
+    let turn = row.turn_in_store()?;
+    timeout(GLANCE_TIME_MAX, blocking(move || Ok(look(&turn).ok()))).await.ok()?.ok()?
 }

@@ -1,94 +1,177 @@
-//! Removes runs that ended long ago.
+//! Removes runs that ended long ago. Any number of replicas may do so at once.
 
-use super::{Queue, rows, seal};
-use crate::{Error, Result, blocking, now};
+use super::database::Db;
+use super::expiry::{self, Expired, Limits};
+use super::root::Root;
+use super::rows::Row;
+use super::{Queue, log_failure, seal};
+use crate::folder::RunFolder;
+use crate::{Error, Result, blocking};
+use futures::{StreamExt, stream};
 use offshoot_run::turn::Turn;
 use std::sync::Arc;
 use std::time::Duration;
 
 const PERIOD_MIN: Duration = Duration::from_millis(100);
 const PERIOD_MAX: Duration = Duration::from_secs(10);
+const SWEEP_PERIOD_MAX: Duration = Duration::from_mins(10);
 /// Keeps each transaction short.
 const BATCH_RUNS_MAX: u32 = 200;
+/// Each may wait for the store.
+const RUNS_AT_ONCE_MAX: usize = 8;
 
 pub async fn keep_expiring(queue: Arc<Queue>) {
     loop {
         match expire_some(&queue).await {
             Ok(0) => {}
             Ok(_) => continue,
-            Err(error) => log!("{error}"),
+            Err(error) => log_failure(&error),
         }
         tokio::time::sleep(queue.options.keep_for.clamp(PERIOD_MIN, PERIOD_MAX)).await;
     }
 }
 
-/// A run is forgotten before its folder goes, so that it can't be resumed from half a folder.
+/// A run is forgotten before its files go, so that it can't be resumed from half a folder. Gives how many runs it has
+/// dealt with.
 async fn expire_some(queue: &Arc<Queue>) -> Result<usize> {
-    let (ended_before, kept_max) = (now() - queue.options.keep_for.as_secs_f64(), queue.options.keep_runs);
-    let expire = |limit| {
-        let owner = queue.clone();
-        // Someone may have resumed it by hand.
-        let is_live = move |id: &str| offshoot_engine::is_live(&owner.folder(id).local_state).unwrap_or(false);
-        queue.database.run(move |db| rows::expire(db, ended_before, kept_max, limit, is_live))
+    let options = &queue.options;
+    let limits = Limits { age: options.keep_for, runs: options.keep_runs, unfetched_age: options.keep_unfetched_for };
+    let due = queue.database.search(move |db| expiry::due(db, limits, BATCH_RUNS_MAX)).await?;
+    let fates = stream::iter(due).map(|(row, is_unsearched)| fate(queue.clone(), row, is_unsearched));
+    let fates = Arc::<[_]>::from_iter(fates.buffered(RUNS_AT_ONCE_MAX).collect::<Vec<_>>().await.into_iter().flatten());
+    let settle = |count| {
+        let (fates, replica) = (fates.clone(), queue.replica.clone());
+        queue.database.write(move |db| fates.iter().take(count).try_for_each(|fate| fate.settle(db, &replica)))
     };
     // On a full disk, the database has room for only so much.
-    let expired = match expire(BATCH_RUNS_MAX).await {
-        Ok(expired) => expired,
-        Err(_) => expire(1).await?,
-    };
-    for (id, _) in &expired {
-        let (folder, seal) = (queue.folder(id), seal::path(&queue.options.data, id));
-        let remove = move || {
-            _ = std::fs::remove_file(seal);
-            let discarded = offshoot_storage::discard_staging(&folder.local_state).map_err(std::io::Error::other);
-            Ok(offshoot_filetree::remove_tree(&folder.path).and(discarded))
-        };
-        if let Err(error) = blocking(remove).await? {
-            log!("cannot remove the folder of run {id}: {error}");
-        }
+    if !fates.is_empty() && settle(fates.len()).await.is_err() {
+        settle(1).await?;
     }
-    let (mut cleared, mut is_store_down) = (Vec::new(), false);
-    for (id, turn) in expired {
-        match turn {
-            Some(_) if is_store_down => {}
-            Some(turn) => match discard_remote(queue, turn).await {
-                Ok(()) => cleared.push(id),
-                Err(error) => {
-                    log!("run {id}: {error}");
-                    is_store_down = true;
-                }
-            },
-            None => cleared.push(id),
-        }
+
+    let replica = queue.replica.clone();
+    let expired = queue.database.read(move |db| expiry::expired(db, &replica)).await?;
+    for Expired { id, .. } in &expired {
+        remove_folder(queue, id).await;
+    }
+    let removals = stream::iter(expired).map(|expired| remove_from_store(queue.clone(), expired));
+    let (mut removals, mut cleared) = (removals.buffer_unordered(RUNS_AT_ONCE_MAX), Vec::new());
+    // After one failure, the store is probably down.
+    while let Some(Ok(id)) = removals.next().await.map(|removed| removed.inspect_err(log_failure)) {
+        cleared.push(id);
     }
     let count = cleared.len();
     if count > 0 {
-        queue.database.run(move |db| rows::clear_expired(db, &cleared)).await?;
+        let own = queue.database.write(move |db| expiry::clear(db, &cleared)).await?;
         queue.database.purge().await;
-        queue.metrics.expired.inc_by(count as u64);
+        queue.metrics.expired.inc_by(own as u64);
     }
-    Ok(count)
+    Ok(count + fates.len())
 }
 
-/// Removes what a run with its state in object storage has staged, unless it has gone on elsewhere. An error means that
-/// it is worth trying again.
-async fn discard_remote(queue: &Queue, turn: Turn) -> Result {
-    let state = turn.state.clone();
-    if queue.database.run(move |db| rows::is_state_kept(db, &state)).await? {
-        return Ok(());
+enum Fate {
+    Forget(Row),
+    /// Its own folder has the only copy of an acknowledged output.
+    KeepUntilFetched(Row),
+}
+
+impl Fate {
+    fn settle(&self, db: &dyn Db, replica: &str) -> Result {
+        match self {
+            Self::Forget(row) => expiry::forget(db, replica, row),
+            Self::KeepUntilFetched(row) => expiry::keep_until_fetched(db, &row.run),
+        }
+    }
+}
+
+/// `None` if it is to be looked at again.
+async fn fate(queue: Arc<Queue>, row: Row, is_unsearched: bool) -> Option<Fate> {
+    let has_own_folder = queue.submission(&row.run.id).await.ok()?.is_none_or(|it| it.directory.is_none());
+    let (row, folder) = (queue.located(row.clone()), queue.folder(&row.run.id));
+    let look = move || {
+        // Someone may have resumed it by hand.
+        if offshoot_engine::is_live(&folder.local_state).unwrap_or(false) {
+            return Ok(None);
+        }
+        let has_outputs = is_unsearched && has_own_folder && may_have_outputs(&row, &folder)?;
+        Ok(Some(if has_outputs { Fate::KeepUntilFetched(row) } else { Fate::Forget(row) }))
+    };
+    blocking(look).await.inspect_err(log_failure).ok()?
+}
+
+/// If its record can't be read although the store answers, it may.
+fn may_have_outputs(row: &Row, folder: &RunFolder) -> Result<bool> {
+    crate::outputs::has_outputs(&row.run, folder).or_else(|_| {
+        let answer = row.turn_in_store().map(|turn| Turn::last(&turn.state)).transpose();
+        answer.map(|_| true).map_err(Error::cannot("look for a run's outputs"))
+    })
+}
+
+pub async fn remove_folder(queue: &Queue, id: &str) {
+    let (folder, seal) = (queue.folder(id), seal::path(&queue.options.data, id));
+    let remove = move || {
+        _ = std::fs::remove_file(seal);
+        let discarded = offshoot_storage::discard_staging(&folder.local_state).map_err(std::io::Error::other);
+        Ok(offshoot_filetree::remove_tree(&folder.path).and(discarded))
+    };
+    if let Ok(Err(error)) = blocking(remove).await {
+        log!("cannot remove the folder of run {id}: {error}");
+    }
+}
+
+/// Gives the run's id. An error means that it is worth trying again.
+pub async fn remove_from_store(queue: Arc<Queue>, Expired { id, state_url, turn }: Expired) -> Result<String> {
+    let Some(state) = state_url.or(turn.as_ref().map(|turn| turn.state.clone())) else { return Ok(id) };
+    let url = state.clone();
+    if queue.database.read(move |db| expiry::is_state_kept(db, &url)).await? {
+        return Ok(id);
     }
     blocking(move || {
-        let is_ours = || {
-            Ok(!turn.has_heir()?
-                && !turn.is_queued_elsewhere()?
-                && Turn::last(&turn.state)?.is_some_and(|last| last == turn))
-        };
-        if is_ours().map_err(Error::cannot::<offshoot_s3::Error>("look for the run's heir"))?
-            && let Err(error) = offshoot_storage::discard_staging(turn.state.as_ref())
+        let is_ours = turn.as_ref().map(|turn| has_stayed(&id, turn)).transpose();
+        if is_ours.map_err(Error::cannot(format!("look for the heir of run {id}")))? == Some(true)
+            && let Err(error) = offshoot_storage::discard_staging(state.as_ref())
         {
-            log!("cannot remove what `{}` has staged: {error}", turn.state);
+            log!("cannot remove what `{state}` has staged: {error}");
         }
-        Ok(())
+        Ok(id)
     })
     .await
+}
+
+/// Whether a run has neither gone on nor been queued elsewhere since its last turn.
+fn has_stayed(id: &str, turn: &Turn) -> offshoot_s3::Result<bool> {
+    // A turn that has only found the run's ending started no root.
+    let Some(keeper) = Turn::last(&turn.state)?.filter(|it| it == turn || it.name.starts_with(id)) else {
+        return Ok(false);
+    };
+    Ok(!turn.has_heir()? && !keeper.is_queued_elsewhere()?)
+}
+
+/// Removes this replica's folders of the runs that others have forgotten.
+pub async fn keep_sweeping_folders(queue: Arc<Queue>) {
+    loop {
+        tokio::time::sleep(queue.options.keep_for.clamp(PERIOD_MIN, SWEEP_PERIOD_MAX)).await;
+        _ = sweep_folders(&queue).await.inspect_err(log_failure);
+    }
+}
+
+async fn sweep_folders(queue: &Arc<Queue>) -> Result {
+    let runs = queue.options.data.join("runs");
+    let mut ids = blocking(move || {
+        let entries = runs.read_dir().map_err(Error::cannot("list the runs' folders"))?;
+        Ok(Vec::from_iter(entries.flatten().filter_map(|entry| entry.file_name().into_string().ok())))
+    })
+    .await?;
+    ids.sort_unstable();
+    for ids in ids.chunks(BATCH_RUNS_MAX as usize) {
+        let (first, last) = (ids[0].clone(), ids[ids.len() - 1].clone());
+        let kept = queue.database.search(move |db| expiry::ids_between(db, &first, &last)).await?;
+        for id in ids.iter().filter(|id| kept.binary_search(id).is_err()) {
+            let (folder, watcher) = (queue.folder(id), queue.watcher.clone());
+            // A folder without a turn is from before the move to this database, and may have the only copy of something.
+            if blocking(move || Ok(folder.has_turn() && Root::find(&folder, &watcher)?.is_none())).await? {
+                remove_folder(queue, id).await;
+            }
+        }
+    }
+    Ok(())
 }

@@ -1,13 +1,13 @@
 //! A run's root process: starting it, finding it again, and waiting for its end.
 
 use super::rows::Row;
-use super::{Queue, seal, succession};
+use super::{Queue, seal};
 use crate::changes::{FileListener, FileWatcher, file_change};
 use crate::folder::RunFolder;
 use crate::model::Submission;
-use crate::options::WEBHOOK_VARIABLE;
+use crate::options::{DATABASE_VARIABLE, WEBHOOK_VARIABLE};
 use crate::{Error, Result, RunFile, ServeOptions, TOKEN_VARIABLE};
-use offshoot_core::{Outcome, Part, Reply, Request, Wait};
+use offshoot_core::Outcome;
 use offshoot_run::Briefing;
 use offshoot_run::residence::has_begun;
 use std::fs::{self, File, TryLockError};
@@ -20,10 +20,6 @@ use std::time::Duration;
 /// So the lock is also tried after pauses that double from the first to the second of these.
 const RECHECK_MIN: Duration = Duration::from_millis(10);
 const RECHECK_MAX: Duration = Duration::from_secs(if cfg!(target_os = "linux") { 60 } else { 1 });
-const STRANDED_CHECK_PERIOD: Duration = Duration::from_secs(1);
-/// How 0.1.0 explains a wait for an engine that it hasn't asked the orchestrator for.
-const OWN_WAITS: [&str; 2] = ["its pool has no free slot", "it will get one when its inputs are about to come"];
-const VERSION_REFUSAL: &str = "but the orchestrator is Offshoot";
 
 /// What a new root is for.
 pub enum Errand {
@@ -31,6 +27,8 @@ pub enum Errand {
     Begin,
     /// Resume the run if anything of it was saved, and otherwise begin it.
     CarryOn,
+    /// Something of it is known to be saved.
+    Resume,
     /// Run only `finally`, and end like this.
     WindUp(Outcome),
 }
@@ -64,12 +62,15 @@ impl Root {
         let lock = File::options().read(true).append(true).create(true).open(folder.root_lock());
         let lock = lock.map_err(Error::cannot_write("open the root's lock"))?;
         lock.try_lock().map_err(Error::cannot("lock the run's folder"))?;
+        if queue.is_shared() {
+            folder.note_turn(&row.turn)?;
+        }
 
         let mut command = Command::new(offshoot_os::follow_program(&queue.executable));
         let secrets = submission.as_ref().map(|submission| submission.secrets.clone()).unwrap_or_default();
         let ServeOptions { memory_max, spool_max, .. } = queue.options;
         let mut briefing =
-            Briefing { secrets, turn: succession::turn_of(row), memory_max, spool_max, ..Briefing::default() };
+            Briefing { secrets, turn: row.turn_in_store(), memory_max, spool_max, ..Briefing::default() };
         // A state in object storage is named after the run that began it.
         let first_id = state
             .file_name()
@@ -79,6 +80,7 @@ impl Root {
         let is_saved = || offshoot_storage::recorded_run(state).map_err(Error::cannot("read the run's state"));
         let is_new = match errand {
             Errand::Begin => true,
+            Errand::Resume => false,
             Errand::CarryOn => {
                 submission.is_some() && !row.has_run && !has_begun(&folder.local_state) && is_saved()?.is_none()
             }
@@ -111,7 +113,7 @@ impl Root {
             }
             _ => {
                 command.current_dir(&folder.path).arg("resume");
-                command.args(folder.take_again()?.iter().map(|name| format!("--again={name}")));
+                command.args(row.again.iter().chain(&folder.take_again()?).map(|name| format!("--again={name}")));
                 add_service_options(&mut command, queue, row, &folder).arg(state)
             }
         };
@@ -144,38 +146,6 @@ impl Root {
             Self::Found { lock, pid, .. } => pid.filter(|_| is_held(lock).unwrap_or(false)),
         }
     }
-}
-
-/// Kills a root of an earlier release once it waits for an engine, which this release won't give it. The next root
-/// carries on, and runs its `finally`. One that `has_effects` is left for as long as any of its steps works.
-pub async fn replace_if_stranded(folder: RunFolder, watcher: FileWatcher, has_effects: bool, has_own_engines: bool) {
-    // Another orchestrator may still be of the root's release.
-    let is_in_vain =
-        move |why: &str| if has_own_engines { !OWN_WAITS.contains(&why) } else { why.contains(VERSION_REFUSAL) };
-    // Earlier releases left no such note.
-    while !has_begun(&folder.local_state) {
-        let (folder, watcher) = (folder.clone(), watcher.clone());
-        let look = move || {
-            if let Ok(Some(Reply::Status(engines))) = offshoot_engine::ask_root(&folder.local_state, Request::Status)
-                && let parts = Vec::from_iter(engines.iter().flat_map(|engine| &engine.parts))
-                && parts.iter().any(|part| matches!(&part.wait, Wait::Engine(why) if is_in_vain(why)))
-                && !(has_effects && parts.iter().any(|part| part.wait == Wait::Nothing && !has_items(part, &parts)))
-                && !has_begun(&folder.local_state)
-                && let Some(pid) = Root::find(&folder, &watcher)?.and_then(|root| root.pid())
-            {
-                log!("stopping the root in `{}`, whose release gets no engines here", folder.path.display());
-                _ = offshoot_os::kill_process(pid);
-            }
-            Ok(())
-        };
-        _ = crate::blocking(look).await;
-        tokio::time::sleep(STRANDED_CHECK_PERIOD).await;
-    }
-}
-
-/// An `each` says that it works for as long as it has items to start. Those that have started speak for it.
-fn has_items(each: &Part, parts: &[&Part]) -> bool {
-    parts.iter().any(|part| part.name.strip_prefix(&each.name).is_some_and(|item| item.starts_with('[')))
 }
 
 /// Whether the data folder was made after this Unix time. No copy can keep the time at which its lock was born.
@@ -216,7 +186,7 @@ fn add_service_options<'a>(command: &'a mut Command, queue: &Queue, row: &Row, f
     command.arg(format!("--cache-scope={}", row.run.team)).args(queue.options.no_cache.then_some("--no-cache"));
     command.arg("--cache-limit").arg(format!("{}B", queue.options.cache_limit));
     command.arg("--log-limit").arg(format!("{}B", queue.options.log_limit));
-    command.arg("--listen").arg(queue.options.root_address.to_string()).arg("--")
+    command.arg("--listen").arg(queue.options.root_address().to_string()).arg("--")
 }
 
 fn spawn(mut command: Command, folder: &RunFolder, lock: File) -> io::Result<tokio::process::Child> {
@@ -225,7 +195,7 @@ fn spawn(mut command: Command, folder: &RunFolder, lock: File) -> io::Result<tok
     offshoot_os::sync_dir(&folder.path)?;
     command.env(offshoot_storage::OWN_STDOUT_VARIABLE, folder.file(RunFile::Stdout));
     command.env(offshoot_run::folder::LOCAL_STATE_VARIABLE, &folder.local_state);
-    command.env_remove(TOKEN_VARIABLE).env_remove(WEBHOOK_VARIABLE);
+    command.env_remove(TOKEN_VARIABLE).env_remove(WEBHOOK_VARIABLE).env_remove(DATABASE_VARIABLE);
     offshoot_os::own_process_group(&mut command);
     // Emptied first, so that it never names an earlier root.
     let mut pid_file = File::create(folder.root_pid())?;

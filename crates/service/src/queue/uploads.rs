@@ -91,7 +91,7 @@ impl Uploads {
 pub async fn keep_sweeping(queue: Arc<Queue>) {
     loop {
         let sweep = async {
-            let (used, queue) = (queue.database.run(rows::used_parts).await?, queue.clone());
+            let (used, queue) = (queue.database.search(rows::used_parts).await?, queue.clone());
             blocking(move || queue.uploads.remove_old(|id| used.contains(id)).map_err(Error::cannot("remove uploads")))
                 .await
         };

@@ -1,16 +1,18 @@
 //! Tells a URL of each run's end. What is still to be told is in the database, so it outlasts a restart.
 
+use super::database::{Db, values};
 use super::{Queue, persist};
 use crate::model::Run;
 use crate::tokens::read_tokens;
-use crate::{Error, Result, ServeOptions, client, now};
-use rusqlite::{Connection, OptionalExtension, params};
+use crate::{Error, Result, ServeOptions, client};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Notify;
 
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(10);
+/// How often to look for notices that have come due, or that another replica has left.
+const LOOK_PERIOD: Duration = Duration::from_secs(1);
 /// After a failure, the pause is as long as the ending is old, within these seconds.
 const PAUSE_MIN: f64 = 1.0;
 const PAUSE_MAX: f64 = 300.0;
@@ -25,11 +27,11 @@ pub struct Webhook {
     pub news: Notify,
 }
 
-struct Notice {
-    number: i64,
-    json: String,
-    ended_at: f64,
-    due_at: f64,
+pub struct Notice {
+    pub number: i64,
+    pub json: String,
+    /// In seconds since the run ended.
+    age: f64,
 }
 
 impl Webhook {
@@ -56,44 +58,45 @@ impl Webhook {
 }
 
 /// It belongs in the transaction that ends the run.
-pub fn note(db: &Connection, run: &Run) -> Result {
+pub fn note(db: &dyn Db, run: &Run) -> Result {
     let json = serde_json::to_string(run).expect("a run is plain data");
-    db.prepare_cached("INSERT INTO notices (json, ended_at, due_at) VALUES (?1, ?2, ?2)")?
-        .execute(params![json, now()])?;
-    Ok(())
+    db.execute("INSERT INTO notices (json, ended_at, due_at) VALUES (?1, ?2, ?2)", values![json, run.finished_at])
 }
 
 pub async fn keep_telling(queue: Arc<Queue>) {
     let Some(webhook) = &queue.webhook else { return };
     loop {
-        let Notice { number, json, ended_at, .. } = match persist(|| queue.database.run(next)).await {
-            Some(notice) if notice.due_at <= now() => notice,
-            later => {
-                let pause = later.map_or(PAUSE_MAX, |notice| (notice.due_at - now()).clamp(0.0, PAUSE_MAX));
-                _ = tokio::time::timeout(Duration::from_secs_f64(pause), webhook.news.notified()).await;
-                continue;
-            }
+        let is_due = persist(|| queue.database.read(|db| Ok(first_due(db, db.now()?)?.is_some()))).await;
+        let taken = if is_due { persist(|| queue.database.write(take)).await } else { None };
+        let Some(Notice { number, json, age }) = taken else {
+            _ = tokio::time::timeout(LOOK_PERIOD, webhook.news.notified()).await;
+            continue;
         };
-        let (sent, age) = (webhook.send(json).await, now() - ended_at);
-        let due_at = sent.err().and_then(|error| {
+        let pause = webhook.send(json).await.err().and_then(|error| {
             log!("{error}. {}", if age < AGE_MAX { "It will be tried again" } else { "That was the last try" });
-            (age < AGE_MAX).then(|| now() + age.clamp(PAUSE_MIN, PAUSE_MAX))
+            (age < AGE_MAX).then(|| age.clamp(PAUSE_MIN, PAUSE_MAX))
         });
-        persist(|| queue.database.run(move |db| settle(db, number, due_at))).await;
+        persist(|| queue.database.write(move |db| settle(db, number, pause))).await;
     }
 }
 
-fn next(db: &Connection) -> Result<Option<Notice>> {
-    let mut statement =
-        db.prepare_cached("SELECT number, json, ended_at, due_at FROM notices ORDER BY due_at LIMIT 1")?;
-    let read = |(number, json, ended_at, due_at)| Notice { number, json, ended_at, due_at };
-    Ok(statement.query_row([], |row| row.try_into().map(read)).optional()?)
+fn first_due(db: &dyn Db, now: f64) -> Result<Option<Notice>> {
+    let sql = "SELECT number, json, ?1 - ended_at FROM notices WHERE due_at <= ?1 ORDER BY due_at LIMIT 1";
+    Ok(db.tuples(sql, values![now])?.pop().map(|(number, json, age)| Notice { number, json, age }))
 }
 
-fn settle(db: &Connection, number: i64, due_at: Option<f64>) -> Result {
-    match due_at {
-        Some(time) => db.execute("UPDATE notices SET due_at = ? WHERE number = ?", params![time, number])?,
-        None => db.execute("DELETE FROM notices WHERE number = ?", [number])?,
-    };
-    Ok(())
+/// No other replica gets the notice for as long as sending it may take.
+pub fn take(db: &dyn Db) -> Result<Option<Notice>> {
+    let Some(notice) = first_due(db, db.now()?)? else { return Ok(None) };
+    settle(db, notice.number, Some(ANSWER_TIME_MAX.as_secs_f64() + PAUSE_MIN)).map(|()| Some(notice))
+}
+
+/// Puts a notice off for some seconds, or else removes it.
+pub fn settle(db: &dyn Db, number: i64, pause: Option<f64>) -> Result {
+    match pause {
+        Some(pause) => {
+            db.execute("UPDATE notices SET due_at = ?1 WHERE number = ?2", values![db.now()? + pause, number])
+        }
+        None => db.execute("DELETE FROM notices WHERE number = ?1", values![number]),
+    }
 }

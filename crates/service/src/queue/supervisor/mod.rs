@@ -1,19 +1,26 @@
 //! Sees one run through from its place in the queue to its end, over as many roots as that takes.
 
-use super::root::{Errand, Root, replace_if_stranded};
+mod inheritance;
+
+use super::database::Db;
+use super::root::{Errand, Root};
 use super::rows::{self, Row};
-use super::{Queue, RETRY_PAUSE, admission, compile, persist, succession};
+use super::{Queue, RETRY_PAUSE, compile, has_left, persist};
 use crate::changes::Listener;
 use crate::folder::RunFolder;
-use crate::{Error, Result, blocking, now};
+use crate::model::{RunStatus, Submission};
+use crate::{Error, Result, blocking};
+use inheritance::in_store;
 use offshoot_core::{Outcome, Request, Status};
-use offshoot_graph::Release;
 use offshoot_run::residence::{has_begun, is_last_root_by_hand};
-use offshoot_run::turn::TAKEN_OVER;
+use offshoot_run::turn::{Heir, TAKEN_OVER, Turn};
 use offshoot_run::{Cause, Ending};
+use parking_lot::Mutex;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::OwnedRwLockWriteGuard;
+use tokio::sync::{Notify, OwnedRwLockWriteGuard};
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 /// The pause before a dead root is replaced grows fourfold from the first of these to the second.
@@ -30,6 +37,7 @@ const ROOM_PATIENCE_MIN: Duration = Duration::from_secs(15);
 const ROOM_PATIENCE_MAX: Duration = Duration::from_hours(1);
 const MESSAGE_BYTES_MAX: usize = 16 << 10;
 const WAS_GONE: &str = "it was gone when the service started";
+const WAS_SILENT: &str = "it and its replica fell silent";
 
 struct Supervisor {
     queue: Arc<Queue>,
@@ -38,8 +46,11 @@ struct Supervisor {
     changes: Listener<String>,
     /// No root of this run has ever been started.
     is_first: bool,
-    /// Its state is in object storage, from a root that neither its row nor its folder knows of.
-    was_forgotten: bool,
+    /// Its state is in object storage, from a root that may not have ended, and that its folder may not know of.
+    has_root_elsewhere: bool,
+    /// Raised once the row is no longer in this turn, which ends the supervisor where it stands. Any root carries on,
+    /// for the next turn to deal with.
+    dismissal: Arc<Notify>,
     /// The time of the last ending that was looked at.
     seen_ending: Option<f64>,
     room_patience: Duration,
@@ -50,56 +61,43 @@ struct Supervisor {
 /// Keeps every `stdout` from being read until each of its holders has been dropped.
 pub type Adoption = Arc<OwnedRwLockWriteGuard<()>>;
 
-/// `adoption` is given for a run that an earlier service left running.
-pub async fn supervise(queue: Arc<Queue>, row: Row, mut adoption: Option<Adoption>) {
-    let (folder, changes) = (queue.folder(&row.run.id), queue.changes.listen(row.run.id.clone()));
-    let is_first = adoption.is_none() && row.turns == 1;
-    let (seen_ending, room_patience, had_ample_room) = (None, ROOM_PATIENCE_MIN, false);
-    let mut this = Supervisor {
-        queue,
+/// By run, the turn and the task of its latest supervisor.
+pub type Supervisors = Mutex<HashMap<String, (String, JoinHandle<()>)>>;
+
+/// Does nothing if the row's turn has a supervisor. `adoption` is given for a run that an earlier start left running.
+pub fn start(queue: &Arc<Queue>, row: Row, adoption: Option<Adoption>) {
+    let (id, turn, mut supervisors) = (row.run.id.clone(), row.turn.clone(), queue.supervisors.lock());
+    if supervisors.get(&id).is_none_or(|(supervised, _)| *supervised != turn) {
+        queue.changes.raise(&id);
+        let earlier = supervisors.remove(&id).map(|(_, task)| task);
+        supervisors.insert(id, (turn, tokio::spawn(supervise(queue.clone(), row, adoption, earlier))));
+    }
+}
+
+async fn supervise(queue: Arc<Queue>, row: Row, adoption: Option<Adoption>, earlier: Option<JoinHandle<()>>) {
+    if let Some(earlier) = earlier {
+        _ = earlier.await;
+    }
+    let (id, dismissal) = (row.run.id.clone(), Arc::new(Notify::new()));
+    let supervisor = Supervisor {
+        folder: queue.folder(&id),
+        changes: queue.changes.listen(id.clone()),
+        is_first: adoption.is_none() && row.turns == 1 && row.turn == row.first_turn,
+        queue: queue.clone(),
         row,
-        folder,
-        changes,
-        is_first,
-        was_forgotten: false,
-        seen_ending,
-        room_patience,
-        had_ample_room,
+        has_root_elsewhere: false,
+        dismissal: dismissal.clone(),
+        seen_ending: None,
+        room_patience: ROOM_PATIENCE_MIN,
+        had_ample_room: false,
     };
-    loop {
-        this.refresh().await;
-        let how = match adoption.take() {
-            Some(adoption) => this.adopt(Some(adoption)).await,
-            // The database is older than the run's folder, as after it was restored.
-            None if this.is_first && this.folder.path.exists() => this.adopt(None).await,
-            None if this.folder.has_had_root() && this.find_root().await.is_some() => this.adopt(None).await,
-            None => match this.inherited_ending().await {
-                Some(Outcome { status, message, .. }) => return this.finish(status, shortened(message), None).await,
-                None => this.start().await,
-            },
-        };
-        if let Err(Error::Invalid(why)) = how {
-            return this.finish(Status::Invalid, why, None).await;
-        }
-        let stop = this.examine(how).await;
-        this.refresh().await;
-        let time = stop.ending.as_ref().map(|ending| ending.time);
-        let verdict = verdict(&this.row, &stop, this.queue.options.resumes);
-        if !matches!(verdict, Verdict::End(..) | Verdict::WindUp(..)) {
-            this.folder.forget_root();
-        }
-        match verdict {
-            Verdict::End(status, message) => return this.finish(status, message, time).await,
-            Verdict::WindUp(status, message) => return this.wind_up(status, message, &stop).await,
-            Verdict::AwaitRoom if this.can_never_fit().await => {
-                return this.wind_up(Status::OverLimit, shortened(stop.message()), &stop).await;
-            }
-            Verdict::AwaitRoom => this.wait_for_room().await,
-            _ if this.has_heir().await => return this.finish(Status::Failed, TAKEN_OVER.into(), time).await,
-            Verdict::Mourn => this.mourn(&stop.message(), time).await,
-            Verdict::Retry if stop.cause.is_some() => sleep(RETRY_PAUSE).await,
-            Verdict::Retry => {}
-        }
+    tokio::select! {
+        () = supervisor.run(adoption) => {}
+        () = dismissal.notified() => {}
+    }
+    let mut supervisors = queue.supervisors.lock();
+    if supervisors.get(&id).is_some_and(|(_, task)| task.id() == tokio::task::id()) {
+        supervisors.remove(&id);
     }
 }
 
@@ -112,6 +110,8 @@ struct Stop {
     is_untried: bool,
     /// `offshoot cancel` has wound the run up in place of a dead root.
     is_cancelled_by_hand: bool,
+    /// It never got as far as replacing a root on another machine.
+    has_left_earlier_root: bool,
 }
 
 impl Stop {
@@ -138,10 +138,10 @@ fn verdict(row: &Row, stop: &Stop, resumes_max: u32) -> Verdict {
         (Some(Ending { outcome, owes_finally, .. }), None)
             if status != Some(Status::Cancelled) || row.run.cancelling || stop.is_cancelled_by_hand =>
         {
-            let verdict = if *owes_finally && outcome.message != TAKEN_OVER { Verdict::WindUp } else { Verdict::End };
+            let owes_finally = *owes_finally || stop.has_left_earlier_root && outcome.status != Status::Succeeded;
+            let verdict = if owes_finally && outcome.message != TAKEN_OVER { Verdict::WindUp } else { Verdict::End };
             // `invalid` would say that nothing ran, to someone who never asked for this root.
-            let is_unasked =
-                outcome.status == Status::Invalid && (*owes_finally || succession::is_newly_inherited(row));
+            let is_unasked = outcome.status == Status::Invalid && owes_finally;
             verdict(if is_unasked { Status::Failed } else { outcome.status }, shortened(outcome.message.clone()))
         }
         _ if row.run.cancelling => Verdict::WindUp(Status::Cancelled, "it was cancelled".into()),
@@ -165,21 +165,90 @@ fn shortened(mut message: String) -> String {
     message
 }
 
+async fn heir_of(turn: &Turn) -> Option<Heir> {
+    in_store("look for the run's heir", turn, Turn::heir).await
+}
+
 impl Supervisor {
+    async fn run(mut self, mut adoption: Option<Adoption>) {
+        let mut is_bereft = false;
+        if self.queue.is_shared() {
+            if let Some(Outcome { status, message, .. }) = self.inherit().await {
+                return self.finish(status, shortened(message), Some(crate::now())).await;
+            }
+            // Only the store speaks for earlier turns.
+            self.seen_ending = self.new_ending().await.map(|ending| ending.time);
+            (is_bereft, self.is_first) = (self.has_root_elsewhere, self.is_first && !self.has_root_elsewhere);
+        }
+        loop {
+            self.refresh().await;
+            let how = match adoption.take() {
+                _ if std::mem::take(&mut is_bereft) => Ok(WAS_SILENT.into()),
+                Some(adoption) => self.adopt(Some(adoption)).await,
+                // The database is older than the run's folder, as after it was restored.
+                None if self.is_first && self.folder.path.exists() => self.adopt(None).await,
+                None if self.folder.has_had_root() && self.find_root().await.is_some() => self.adopt(None).await,
+                None => self.start().await,
+            };
+            if let Err(Error::Invalid(why)) = how {
+                let status = if self.has_root_elsewhere { Status::Failed } else { Status::Invalid };
+                return self.finish(status, why, None).await;
+            }
+            let stop = self.examine(how).await;
+            self.refresh().await;
+            let time = stop.ending.as_ref().map(|ending| ending.time);
+            let verdict = verdict(&self.row, &stop, self.queue.options.resumes);
+            if !matches!(verdict, Verdict::End(..) | Verdict::WindUp(..)) {
+                self.folder.forget_root();
+            }
+            match verdict {
+                Verdict::End(status, message) => return self.finish(status, message, time).await,
+                Verdict::WindUp(status, message) => return self.wind_up(status, message, &stop).await,
+                Verdict::AwaitRoom if self.can_never_fit().await => {
+                    return self.wind_up(Status::OverLimit, shortened(stop.message()), &stop).await;
+                }
+                Verdict::AwaitRoom => self.wait_for_room().await,
+                _ if self.has_left().await => return self.finish(Status::Failed, TAKEN_OVER.into(), time).await,
+                Verdict::Mourn => self.mourn(&stop.message(), time).await,
+                Verdict::Retry if stop.cause.is_some() => sleep(RETRY_PAUSE).await,
+                Verdict::Retry => {}
+            }
+        }
+    }
+
+    /// Never returns once the turn has ended.
     async fn refresh(&mut self) {
-        self.row = persist(|| self.queue.row(&self.row.run.id)).await;
+        let look = || async {
+            match self.queue.row(&self.row.run.id).await {
+                Err(Error::NotFound) => Ok(None),
+                row => row.map(Some),
+            }
+        };
+        match persist(look).await {
+            Some(row) if row.turn == self.row.turn && row.run.status == RunStatus::Running => self.row = row,
+            _ => {
+                self.dismissal.notify_one();
+                std::future::pending().await
+            }
+        }
+    }
+
+    /// Waits out an outage of the database.
+    async fn change<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&dyn Db, &Row) -> Result<T> + Clone + Send + 'static,
+    ) -> T {
+        persist(|| {
+            let (job, row) = (job.clone(), self.row.clone());
+            self.queue.change(&self.row.run.id, move |db, _| job(db, &row))
+        })
+        .await
     }
 
     /// It waits for the store, which the next root will need. That root asks again as it takes the run.
-    async fn has_heir(&mut self) -> bool {
-        let row = self.row.clone();
-        self.unless_cancelled(persist(|| succession::has_heir(&row))).await.unwrap_or(false)
-    }
-
-    /// How a run that has come from a silent service has meanwhile ended there. Its root outlives that service.
-    async fn inherited_ending(&mut self) -> Option<Outcome> {
-        let row = self.row.clone();
-        persist(|| succession::inherited_ending(&row)).await
+    async fn has_left(&mut self) -> bool {
+        let Some(turn) = self.row.turn_in_store() else { return false };
+        self.unless_cancelled(heir_of(&turn)).await == Some(Some(Heir::ByHand))
     }
 
     async fn examine(&mut self, how: Result<String>) -> Stop {
@@ -200,9 +269,14 @@ impl Supervisor {
         let state = self.folder.local_state.clone();
         let is_cancelled_by_hand =
             ending.as_ref().is_some_and(|it| it.outcome.status == Status::Cancelled && !it.owes_finally)
-                && succession::turn_of(&self.row).is_none()
+                && self.row.turn_in_store().is_none()
                 && blocking(move || Ok(is_last_root_by_hand(&state))).await.unwrap_or(false);
-        Stop { how: how.unwrap_or_else(|error| error.to_string()), ending, cause, is_untried, is_cancelled_by_hand }
+        let (how, has_left_earlier_root) = (how.unwrap_or_else(|error| error.to_string()), self.has_root_to_replace());
+        Stop { how, ending, cause, is_untried, is_cancelled_by_hand, has_left_earlier_root }
+    }
+
+    fn has_root_to_replace(&self) -> bool {
+        self.has_root_elsewhere && !has_begun(&self.folder.local_state)
     }
 
     async fn find_root(&self) -> Option<Root> {
@@ -217,16 +291,7 @@ impl Supervisor {
         self.is_first = false;
         if let Some(root) = self.find_root().await {
             drop(adoption);
-            if has_begun(&self.folder.local_state) {
-                return Ok(self.watch(root, false).await);
-            }
-            let (has_effects, has_own_engines) = (self.has_effects().await, self.queue.options.orchestrator.is_none());
-            let folder = self.folder.clone();
-            let rescue =
-                tokio::spawn(replace_if_stranded(folder, self.queue.watcher.clone(), has_effects, has_own_engines));
-            let how = self.watch(root, false).await;
-            rescue.abort();
-            return Ok(how);
+            return Ok(self.watch(root, false).await);
         }
         if self.new_ending().await.is_none() {
             let (folder, state) = (self.folder.clone(), self.row.run.state.clone());
@@ -235,28 +300,20 @@ impl Supervisor {
         Ok(WAS_GONE.into())
     }
 
-    /// Whether killing its root could lose a `once` or `live` command. In doubt, it could.
-    async fn has_effects(&self) -> bool {
-        let (queue, edition) = (self.queue.clone(), self.row.edition);
-        let Some(submission) = persist(|| queue.submission(&self.row.run.id)).await else { return true };
-        let Ok(program) = blocking(move || compile(&submission, edition, &queue.registry)).await else { return true };
-        admission::has_effects(&program)
-    }
-
     async fn start(&mut self) -> Result<String> {
-        if self.is_first && self.queue.may_be_in_store(&self.row) {
-            let holds_run = || {
-                let state = self.row.run.state.clone();
-                blocking(move || super::holds_run(&state))
-            };
-            self.was_forgotten = persist(holds_run).await;
-            self.is_first = !self.was_forgotten;
+        if self.is_first && !self.queue.is_shared() && self.queue.may_be_in_store(&self.row) {
+            self.has_root_elsewhere = self.holds_run().await;
+            self.is_first = !self.has_root_elsewhere;
             self.refresh().await;
         }
         if self.row.run.cancelling {
             return Ok("it was never started".into());
         }
-        let errand = if std::mem::take(&mut self.is_first) { Errand::Begin } else { Errand::CarryOn };
+        let errand = match std::mem::take(&mut self.is_first) {
+            true => Errand::Begin,
+            false if self.has_root_elsewhere => Errand::Resume,
+            false => Errand::CarryOn,
+        };
         let root = self.launch(errand).await?;
         Ok(self.watch(root, false).await)
     }
@@ -264,19 +321,34 @@ impl Supervisor {
     async fn launch(&self, errand: Errand) -> Result<Root> {
         let (queue, row) = (self.queue.clone(), self.row.clone());
         let _turn = self.queue.starts.acquire().await;
-        let submission = queue.submission(&row.run.id).await?;
+        let submission = self.submission_with_secrets().await?;
+        // They are given only once, whatever fails afterwards.
+        if !row.again.is_empty() {
+            self.change(rows::forget_again).await;
+        }
         let root = blocking(move || Root::start(&queue, &row, submission, errand)).await?;
         // The run's folder exists now, for those who follow its files.
         self.queue.changes.raise(&self.row.run.id);
         Ok(root)
     }
 
+    async fn submission_with_secrets(&self) -> Result<Option<Submission>> {
+        let read = || {
+            let id = self.row.run.id.clone();
+            self.queue.database.read(move |db| Ok((rows::submission(db, &id)?, rows::secrets(db, &id)?)))
+        };
+        let (submission, secrets) = persist(read).await;
+        let secrets = self.queue.keys.decrypt_secrets(&self.row.run.id, &secrets)?;
+        Ok(submission.map(|submission| Submission { secrets, ..submission }))
+    }
+
     /// Ends a run whose root has stopped, with one more that runs only its `finally`.
     async fn wind_up(mut self, status: Status, message: String, last: &Stop) {
-        if !(self.was_forgotten && !self.folder.path.exists() || self.owes_finally().await) {
+        if !(self.has_root_to_replace() || self.owes_finally().await) {
             let refusal = last.ending.as_ref().filter(|ending| ending.cause.is_none());
             return self.finish(status, message, refusal.map(|ending| ending.time)).await;
         }
+        let mut deaths = 0;
         let stop = loop {
             let how = match self.launch(Errand::WindUp(Outcome::new(status, &*message))).await {
                 Ok(root) => Ok(self.watch(root, true).await),
@@ -285,10 +357,19 @@ impl Supervisor {
             let stop = self.examine(how).await;
             match stop.cause {
                 Some(Cause::FullDisk) => self.queue.room.wait().await,
-                Some(Cause::Outage) => _ = persist(|| succession::has_heir(&self.row)).await,
+                Some(Cause::Outage) => {}
+                // It was killed or shut down, or lost touch with its state.
+                Some(Cause::Stopped) if deaths < self.queue.options.resumes => deaths += 1,
+                None if stop.ending.is_none() && deaths < self.queue.options.resumes => deaths += 1,
                 _ => break stop,
             }
+            if let Some(turn) = self.row.turn_in_store()
+                && heir_of(&turn).await.is_some()
+            {
+                break stop;
+            }
             sleep(RETRY_PAUSE).await;
+            self.refresh().await;
         };
         if let Some(Ending { outcome, time, .. }) =
             stop.ending.as_ref().filter(|it| it.outcome.status == Status::Succeeded)
@@ -321,10 +402,7 @@ impl Supervisor {
         if let Some(how) = self.unless_cancelled(root.wait()).await {
             return how;
         }
-        // Not by a signal, which a root can't tell from a shutdown. But the first release's know no such request.
-        if self.row.edition == Release::V0_1Early && !is_ending && matches!(root, Root::Found { .. }) {
-            _ = root.pid().map(offshoot_os::terminate_process);
-        }
+        // Not by a signal, which a root can't tell from a shutdown.
         let (mut is_told, mut heard, mut pause) = (is_ending, Instant::now(), Duration::ZERO);
         loop {
             if let Ok(how) = timeout(pause, root.wait()).await {
@@ -376,28 +454,41 @@ impl Supervisor {
         let id = &self.row.run.id;
         log!("resuming run {id}, whose root died: {how}");
         self.queue.metrics.root_deaths.inc();
-        persist(|| self.queue.change(id, move |db, id| rows::count_death(db, id, ending))).await;
+        self.change(move |db, row| rows::count_death(db, row, ending)).await;
         sleep(PAUSE_MIN.saturating_mul(4u32.saturating_pow(self.row.run.deaths)).min(PAUSE_MAX)).await;
     }
 
     async fn finish(self, status: Status, message: String, ending: Option<f64>) {
         // The store may be why it failed, so the ending doesn't wait for it to come back.
-        let barred = if status == Status::Succeeded { Ok(()) } else { succession::bar_heirs(&self.row).await };
-        let (status, message) = match barred.inspect_err(|error| log!("run {}: {error}", self.row.run.id)) {
-            Err(Error::Conflict(_)) => (Status::Failed, TAKEN_OVER.into()),
+        let (status, message) = match status {
+            Status::Succeeded => (status, message),
+            _ if has_left(&self.row).await => (Status::Failed, TAKEN_OVER.into()),
+            // The database has forgotten a later turn, in which the run may have gone on.
+            _ if self.was_replaced_by_replica(&message).await => return drop(self.change(rows::abandon).await),
             _ => (status, message),
         };
-        let save = || {
-            let (queue, message) = (self.queue.clone(), message.clone());
-            self.queue.change(&self.row.run.id, move |db, id| {
-                queue.note_ending(db, &rows::finish(db, id, status, &message, ending)?)?;
-                Ok(status == Status::Succeeded && rows::forget_belongings(db, id)?)
-            })
+        let queue = self.queue.clone();
+        let save = move |db: &dyn Db, row: &Row| {
+            let Some(ended) = rows::finish(db, row, status, &message, ending)? else { return Ok(None) };
+            queue.note_ending(db, &ended)?;
+            Ok(Some((status == Status::Succeeded && rows::forget_belongings(db, &row.run.id)?, ended.run)))
         };
-        if persist(save).await {
+        let Some((had_secrets, run)) = self.change(save).await else { return };
+        if had_secrets {
             self.queue.database.purge().await;
         }
-        self.queue.count_finished(status);
-        self.queue.metrics.run_seconds.observe(now() - self.row.run.started_at.unwrap_or_else(now));
+        self.queue.after_ending(status);
+        self.queue
+            .metrics
+            .run_seconds
+            .observe(run.finished_at.zip(run.started_at).map_or(0.0, |(end, start)| end - start));
+    }
+
+    async fn was_replaced_by_replica(&self, message: &str) -> bool {
+        let was_replaced = message.contains(TAKEN_OVER) || message.contains(offshoot_engine::REPLACED);
+        let Some(turn) = self.row.turn_in_store().filter(|_| was_replaced && self.queue.is_shared()) else {
+            return false;
+        };
+        matches!(heir_of(&turn).await, Some(Heir::Turn(_)))
     }
 }

@@ -1,0 +1,108 @@
+//! Replicas through the faults of their database.
+
+use crate::object_storage::seaweed::ports;
+use crate::relay::{mentions, relay};
+use crate::replicas::{begin, expect_success, submission, with_shared};
+use crate::shared_state::lose;
+use crate::support::{Service, answer, assert_contains, eventually};
+use reqwest::Method;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+
+fn await_database(replica: &Service) {
+    eventually("the database", || replica.text("/metrics").contains("offshoot_database_up 1").then_some(()));
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn an_outage_that_ends_in_a_fail_over_stops_no_root_and_loses_no_run() {
+    with_shared(|mut shared| {
+        let standby = shared.database.with_standby(ports::reserve());
+        shared.url = format!("postgres://test@127.0.0.1:{},127.0.0.1:{}/postgres", standby.port, shared.database.port);
+        let [first, second] = [(); 2].map(|()| shared.replica(&["--concurrency=2"]));
+        let (long, short) = (begin(&first, "long", true), begin(&second, "short", true));
+        let queued = first.submit(&submission(&first, "queued", true));
+
+        shared.database.crash();
+        assert_contains(answer(first.request(Method::GET, "/v1/runs"), 503), "cannot reach the queue's database");
+        second.release("short");
+        second.await_root_end(&short);
+        // Longer than a lease.
+        std::thread::sleep(std::time::Duration::from_secs(12));
+        standby.control(&["promote"]);
+
+        [&first, &second].into_iter().for_each(await_database);
+        assert_eq!(first.expect(&short, "succeeded")["deaths"], 0);
+        expect_success(&second, &queued, (&first, "queued"), 1);
+        assert_eq!(expect_success(&second, &long, (&first, "long"), 1)["deaths"], 0);
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_claim_whose_answer_is_lost_after_its_commit_is_still_run() {
+    with_shared(|mut shared| {
+        let step = Arc::new(AtomicU32::new(0));
+        let seen = step.clone();
+        let way = relay(&format!("127.0.0.1:{}", shared.database.port), move |is_request, piece| {
+            let advances = |from, word| {
+                !is_request && mentions(piece, word) && seen.compare_exchange(from, from + 1, SeqCst, SeqCst).is_ok()
+            };
+            advances(0, "running") || !advances(1, "COMMIT")
+        });
+        shared.url = format!("{}/postgres", way.replace("http://", "postgres://test@"));
+        let replica = shared.replica(&[]);
+        expect_success(&replica, &begin(&replica, "a", true), (&replica, "a"), 1);
+        assert_eq!(step.load(SeqCst), 2);
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_database_that_has_forgotten_a_start_repeats_no_run_that_has_ended_and_resumes_one_that_has_not() {
+    with_shared(|shared| {
+        let (database, front) = (&shared.database, shared.replica(&["--concurrency=0"]));
+        let [ended, cut] = ["ended", "cut"].map(|name| front.submit(&submission(&front, name, false)));
+        let while_down = |script| {
+            database.control(&["stop"]);
+            database.run("sh", &["-ec", script]);
+            database.start();
+        };
+        while_down("cp -a data backup");
+        let mut worker = shared.replica(&[]);
+        front.shell("touch ended.fail; rm ended.hold");
+        front.expect(&ended, "failed");
+        front.await_starts("cut", 1);
+        lose(&mut worker, &cut);
+        while_down("rm -r data; mv backup data");
+
+        let later = shared.replica(&[]);
+        expect_success(&later, &cut, (&front, "cut"), 2);
+        later.expect(&ended, "failed");
+        assert_eq!((front.starts("ended"), &*front.read("ended.cleaned")), (1, "failed\n"));
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb`, `pg_ctl` and `openssl` on PATH"]
+fn the_servers_certificate_is_checked() {
+    with_shared(|mut shared| {
+        let make = "cd data; echo 'hostssl all all 127.0.0.1/32 trust' > pg_hba.conf
+            key='-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes'
+            for name in ca other; do openssl req -x509 $key -subj /CN=$name -keyout $name.key -out $name.crt; done
+            openssl req -x509 $key -subj /CN=server -keyout server.key -out server.crt -CA ca.crt -CAkey ca.key \
+                -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE";
+        shared.database.control(&["stop"]);
+        shared.database.run("sh", &["-ec", make]);
+        shared.database.configure("ssl = on");
+        shared.database.start();
+        let trusting = |name| format!("?sslmode=verify-full&sslrootcert={}", shared.database.path(name).display());
+        let [database, state] = shared.options();
+        assert_contains(
+            Service::stopped().command(&["serve", &(database + &trusting("other.crt")), &state], 2).1,
+            "sslrootcert=FILE",
+        );
+        shared.url += &trusting("ca.crt");
+        await_database(&shared.replica(&[]));
+    });
+}

@@ -1,0 +1,305 @@
+//! Replicas that share a real PostgreSQL server and a real S3 server, through the loss of their machines.
+
+#[path = "../../../service/src/queue/tests/postgres.rs"]
+pub mod postgres;
+
+use crate::object_storage::seaweed::{self, ports};
+use crate::shared_state::{lose, objects, with_outages};
+use crate::support::{CLEANING, Process, Service, answer, assert_contains, eventually};
+use postgres::Postgres;
+use reqwest::Method;
+use serde_json::{Value, json};
+use std::fs::{self, File};
+
+pub struct Shared {
+    pub database: Postgres,
+    pub url: String,
+    /// In the bucket `test`.
+    pub prefix: String,
+}
+
+pub fn with_shared(test: impl FnOnce(Shared)) {
+    seaweed::with_bucket(|| {
+        let database = Postgres::new(ports::reserve());
+        test(Shared { url: database.url(), prefix: format!("replicas-{}", database.port), database });
+    });
+}
+
+impl Shared {
+    pub fn options(&self) -> [String; 2] {
+        [format!("--database={}", self.url), format!("--state=s3://test/{}", self.prefix)]
+    }
+
+    pub fn start(&self, replica: &mut Service, options: &[&str]) {
+        let [database, state] = self.options();
+        replica.start(&[&[&*database, &state], options].concat());
+    }
+
+    pub fn replica(&self, options: &[&str]) -> Service {
+        let mut replica = Service::stopped();
+        self.start(&mut replica, options);
+        replica
+    }
+}
+
+/// A run of [`CLEANING`] whose output goes to the bucket.
+pub fn submission(place: &Service, name: &str, is_once: bool) -> Value {
+    place.write(&format!("{name}.hold"), "");
+    let program = CLEANING.replacen("gate })", &format!("gate }}, once: {is_once})"), 1);
+    let parameters = json!({ "gate": place.path(name), "out": format!("s3://test/{}", out_key(place, name)) });
+    json!({ "program": "p.flow", "files": { "p.flow": program }, "parameters": parameters })
+}
+
+fn out_key(place: &Service, name: &str) -> String {
+    format!("outputs-{}/{name}", place.url.rsplit(':').next().unwrap())
+}
+
+/// Returns once its step is waiting.
+pub fn begin(replica: &Service, name: &str, is_once: bool) -> String {
+    let id = replica.submit(&submission(replica, name, is_once));
+    replica.await_starts(name, 1);
+    id
+}
+
+pub fn await_take_over(heir: &Service, id: &str) {
+    eventually("the take-over", || heir.read("service.log").contains(&format!("{id} takes over")).then_some(()));
+}
+
+/// Lets a run that began at `place` end, and checks how often its step has started.
+pub fn expect_success(asked: &Service, id: &str, (place, name): (&Service, &str), starts: usize) -> Value {
+    place.await_starts(name, starts);
+    place.release(name);
+    let run = asked.expect(id, "succeeded");
+    assert_eq!((place.starts(name), &*place.read(&format!("{name}.cleaned"))), (starts, "succeeded\n"));
+    assert_eq!(objects(asked, &format!("{}*", out_key(place, name))), "early\nlate\n");
+    run
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn one_replica_finishes_the_running_and_the_queued_runs_of_a_lost_one_under_their_ids_and_keys() {
+    with_shared(|shared| {
+        let [mut first, second, third] = [(); 3].map(|()| shared.replica(&["--concurrency=1"]));
+        let keyed = submission(&first, "running", false);
+        let submit = |replica: &Service, code| {
+            let request = replica.request(Method::POST, "/v1/runs").header("idempotency-key", "k").json(&keyed);
+            answer(request, code)["id"].as_str().unwrap().to_owned()
+        };
+        let running = submit(&first, 201);
+        first.await_starts("running", 1);
+        let queued = first.submit(&submission(&first, "queued", true));
+        // Longer than a lease, and nothing says when a take-over hasn't happened.
+        std::thread::sleep(std::time::Duration::from_secs(15));
+        assert_eq!((first.starts("running"), first.starts("queued")), (1, 0));
+
+        lose(&mut first, &running);
+        first.await_starts("running", 2);
+        shared.start(&mut first, &["--concurrency=1"]);
+        assert_eq!(submit(&second, 200), running);
+        assert_eq!(expect_success(&third, &running, (&first, "running"), 2)["deaths"], 1);
+        expect_success(&second, &queued, (&first, "queued"), 1);
+        assert_eq!(first.get("/v1/runs")["runs"].as_array().unwrap().len(), 2);
+        assert_eq!(first.token(), third.token());
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_take_over_that_meets_an_outage_of_the_store_is_tried_again() {
+    with_shared(|shared| {
+        let (mut first, mut heir) = (shared.replica(&[]), Service::stopped());
+        let id = begin(&first, "a", false);
+        lose(&mut first, &id);
+        let is_out = with_outages(&mut heir, "record");
+        is_out.store(true, std::sync::atomic::Ordering::SeqCst);
+        shared.start(&mut heir, &[]);
+        eventually("the failure", || heir.read("service.log").contains("cannot read the run's state").then_some(()));
+        is_out.store(false, std::sync::atomic::Ordering::SeqCst);
+        expect_success(&heir, &id, (&first, "a"), 2);
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_run_that_ends_or_is_cancelled_as_its_replica_goes_is_not_run_again() {
+    with_shared(|shared| {
+        let mut first = shared.replica(&[]);
+        let [early, late, cancelled] = ["early", "late", "cancelled"].map(|name| begin(&first, name, false));
+        first.shell(&format!("kill -STOP {}", first.root_pid(&cancelled)));
+        first.order(&cancelled, "cancel", 200);
+        lose(&mut first, &cancelled);
+        let end = |name: &str, id| {
+            first.write(&format!("{name}.fail"), "");
+            first.release(name);
+            first.await_root_end(id);
+        };
+        end("early", &early);
+        let heir = shared.replica(&[]);
+        await_take_over(&heir, &late);
+        end("late", &late);
+        for (id, name, status) in
+            [(early, "early", "failed"), (late, "late", "failed"), (cancelled, "cancelled", "cancelled")]
+        {
+            heir.expect(&id, status);
+            assert_eq!((first.starts(name), first.read(&format!("{name}.cleaned")).trim()), (1, status));
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn runs_that_a_lost_heir_had_claimed_in_the_database_or_also_in_the_store_go_to_the_next() {
+    with_shared(|shared| {
+        let (mut first, mut second) = (shared.replica(&[]), Service::stopped());
+        let [a, b] = ["a", "b"].map(|name| begin(&first, name, false));
+        lose(&mut first, &a);
+        lose(&mut first, &b);
+        let turn = fs::read_to_string(first.run_path(&b, "root.turn")).unwrap();
+        first.write("claim.flow", r#"treatment main(at: String) { "turn of-one-that-is-gone" | bytes() | write(at) }"#);
+        first.command(&["run", "claim.flow", &format!("at=s3://test/{}/{b}/heirs/{turn}", shared.prefix)], 0);
+        with_outages(&mut second, "record").store(true, std::sync::atomic::Ordering::SeqCst);
+        shared.start(&mut second, &[]);
+        [&a, &b].into_iter().for_each(|id| await_take_over(&second, id));
+        drop(second);
+        let last = shared.replica(&[]);
+        expect_success(&last, &a, (&first, "a"), 2);
+        expect_success(&last, &b, (&first, "b"), 2);
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_run_comes_back_to_a_replica_that_has_an_old_folder_of_it_even_as_a_copy() {
+    with_shared(|shared| {
+        let (mut first, mut copy) = (shared.replica(&[]), Service::stopped());
+        let id = begin(&first, "a", false);
+        first.command(&["submit", "--cancel", &id, "--wait"], 130);
+        first.kill();
+        first.shell(&format!("cp -a .offshoot '{}'; rm a.cleaned", copy.folder.path().display()));
+        shared.start(&mut copy, &[]);
+        copy.order(&id, "resume", 200);
+        first.await_starts("a", 2);
+        shared.start(&mut first, &[]);
+        lose(&mut copy, &id);
+        expect_success(&first, &id, (&first, "a"), 3);
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn no_replica_takes_a_run_back_from_someone_who_has_resumed_it_by_hand() {
+    with_shared(|shared| {
+        let mut first = shared.replica(&[]);
+        let id = begin(&first, "a", false);
+        lose(&mut first, &id);
+        let words = ["resume", &format!("s3://test/{}/{id}", shared.prefix), "--orchestrator=local"];
+        let mut by_hand = Process(first.offshoot(&words).spawn().unwrap());
+        first.await_starts("a", 2);
+        assert_contains(&shared.replica(&[]).expect(&id, "failed")["message"], "resumed elsewhere");
+        first.release("a");
+        assert_eq!((by_hand.exit_code(), first.starts("a")), (Some(0), 2));
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_root_that_stands_still_as_it_starts_does_not_take_the_run_back_or_outlive_its_cancel() {
+    with_shared(|shared| {
+        for has_begun in [true, false] {
+            let mut first = Service::stopped();
+            // Its roots wait here as they start, if this is a pipe.
+            first.write("engines", "the-token-of-the-orchestrator");
+            let mut orchestrator = first.offshoot(&["orchestrator", "--backend", "local", "--listen", "127.0.0.1:0"]);
+            let (_orchestrator, url) =
+                Process::announced(orchestrator.args(["--token-file=engines", "--scratch=fleet"]));
+            shared.start(&mut first, &["--orchestrator", &url, "--orchestrator-token-file", "engines"]);
+            let begun = has_begun.then(|| begin(&first, "a", false));
+            first.shell("rm engines; mkfifo engines");
+            begun.iter().for_each(|id| offshoot_os::kill_process(first.root_pid(id)).unwrap());
+            let id = begun.unwrap_or_else(|| first.submit(&submission(&first, "a", false)));
+            let mut pipe = File::options().write(true).open(first.path("engines")).unwrap();
+            first.kill();
+            let root = first.root_pid(&id);
+            first.shell(&format!("kill -STOP {root}"));
+
+            let heir = shared.replica(&[if has_begun { "--concurrency=1" } else { "--concurrency=0" }]);
+            if has_begun {
+                first.await_starts("a", 2);
+            } else {
+                heir.order(&id, "cancel", 200);
+                shared.replica(&[]).expect(&id, "cancelled");
+                first.release("a");
+            }
+            first.shell(&format!("kill -CONT {root}"));
+            std::io::Write::write_all(&mut pipe, b"the-token-of-the-orchestrator").unwrap();
+            drop(pipe);
+            first.await_root_end(&id);
+            if has_begun {
+                assert_contains(fs::read_to_string(first.run_path(&id, "stderr")).unwrap(), "took it over");
+                expect_success(&heir, &id, (&first, "a"), 2);
+            } else {
+                assert_eq!(first.starts("a"), 0);
+            }
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_run_that_needs_one_machines_paths_is_refused_unless_all_replicas_share_them() {
+    with_shared(|shared| {
+        let mut replica = Service::stopped();
+        replica.shell("mkdir nfs");
+        let (here, nfs) = (replica.path("").display().to_string(), replica.path("nfs").display().to_string());
+        shared.start(&mut replica, &["--concurrency=0", "--shared-path", &nfs]);
+        let program = r#"treatment save(dir: String, n: Int) -> Block<Int> { bytes("x") | write("{dir}/{n}") }
+            treatment main(out: String) { range(2) | each(n => save(out, n)) }"#;
+        for (out, directory, code) in [
+            ("/srv/out", None, 422),
+            ("../out", None, 422),
+            (&format!("{nfs}/../out"), None, 422),
+            ("out", Some(&here), 422),
+            ("out", Some(&nfs), 201),
+            (&nfs, None, 201),
+            ("out", None, 201),
+            ("s3://test/out", None, 201),
+        ] {
+            let body = json!({ "program": "p.flow", "files": { "p.flow": program }, "parameters": { "out": out }, "directory": directory });
+            let said = answer(replica.request(Method::POST, "/v1/runs").json(&body), code);
+            assert_eq!(said.to_string().contains("is a path on one machine"), code == 422, "{said}");
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_replica_with_another_prefix_or_key_is_refused() {
+    with_shared(|shared| {
+        let (_first, other, [database, state]) = (shared.replica(&[]), Service::stopped(), shared.options());
+        assert_contains(other.command(&["serve", &database, "--state=s3://test/other"], 2).1, &shared.prefix);
+        other.write("key", "another-key-for-secrets");
+        assert_contains(other.command(&["serve", &database, &state, "--secrets-key-file=key"], 2).1, "another key");
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_run_that_any_replica_forgets_leaves_the_disk_of_its_own() {
+    with_shared(|shared| {
+        let (mut first, second) = (shared.replica(&[]), shared.replica(&["--keep-for=1s", "--concurrency=0"]));
+        let id = begin(&first, "a", false);
+        first.release("a");
+        eventually("retention", || second.text("/metrics").contains("offshoot_runs_expired_total 1").then_some(()));
+        first.kill();
+        shared.start(&mut first, &["--keep-for=1s"]);
+        eventually("the folder to go", || (!first.run_path(&id, "").exists()).then_some(()));
+    });
+}
+
+#[test]
+fn a_standby_is_refused_with_its_upgrade_step() {
+    let place = Service::stopped();
+    let (_, said) = place.command(&["serve", "--state=s3://test/runs", "--take-over-after=2m"], 2);
+    assert_contains(said, "start it with `--database postgres://");
+    assert!(!place.path(".offshoot").exists());
+}

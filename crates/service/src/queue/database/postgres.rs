@@ -1,0 +1,272 @@
+//! One connection to the database that replicas share. It is made again whenever it has broken.
+
+use super::{Address, Db, Record, Session};
+use crate::{Error, Result};
+use bytes::BytesMut;
+use serde_json::Value;
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::runtime::Handle;
+use tokio::task::AbortHandle;
+use tokio_postgres::error::SqlState;
+use tokio_postgres::types::{IsNull, ToSql, Type, to_sql_checked};
+use tokio_postgres::{AsyncMessage, Client, Connection, NoTls, Row, Socket, Statement};
+
+/// Each takes the schema to the next version.
+const MIGRATIONS: [&str; 1] = [include_str!("schema/postgres-1.sql")];
+/// The lock makes writers take turns, as in SQLite. Its number is `offshoot` in ASCII.
+const BEGIN: &str = "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT pg_advisory_xact_lock(8027216031693893492)";
+/// A replica that stands still or is cut off while it has that lock loses it after the timeout. A commit that the
+/// server wouldn't wait for is no commit.
+const SESSION: &str = "SET search_path = offshoot; SET idle_in_transaction_session_timeout = '3s'; SET jit = off;
+    SELECT set_config('synchronous_commit', 'on', FALSE) WHERE current_setting('synchronous_commit') = 'off'";
+const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
+const TLS_ADVICE: &str = "Add sslrootcert=FILE to the URL for the certificates to trust, or sslmode=disable on a \
+    network that you trust";
+
+/// What a replica hears from the database.
+pub enum News<'a> {
+    /// The id of a run.
+    Changed(&'a str),
+    /// Anything may have changed unheard.
+    Connected,
+}
+
+type Hear = Arc<dyn Fn(News<'_>) + Send + Sync>;
+
+#[derive(Clone)]
+pub enum Purpose {
+    Writes,
+    Reads,
+    Searches,
+    /// This one also listens, since it is the first to find out that it has broken.
+    Heartbeats(Hear),
+}
+
+impl Purpose {
+    /// A connection that gives no answer in this time is given up.
+    fn patience(&self) -> Duration {
+        Duration::from_secs(match self {
+            Self::Heartbeats(_) => 3,
+            Self::Writes | Self::Reads => 10,
+            Self::Searches => 30,
+        })
+    }
+}
+
+pub struct Postgres {
+    address: Address,
+    purpose: Purpose,
+    runtime: Handle,
+    /// Or why there is none.
+    link: RefCell<Result<Link>>,
+}
+
+struct Link {
+    client: Client,
+    statements: HashMap<String, Statement>,
+    driver: AbortHandle,
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.driver.abort();
+    }
+}
+
+impl Postgres {
+    /// Call it within the runtime. It connects at its first use.
+    pub fn new(address: Address, purpose: Purpose) -> Self {
+        Self { address, purpose, runtime: Handle::current(), link: Err(unavailable("it isn't connected")).into() }
+    }
+
+    fn connect(&mut self) -> Result {
+        let Address { config, tls } = &self.address;
+        let connect = async {
+            Ok(match tls {
+                Some(tls) => self.drive(config.connect(tls.clone()).await?),
+                None => self.drive(config.connect(NoTls).await?),
+            })
+        };
+        let link = self.within(CONNECT_TIME_MAX, connect)?.map_err(|error: tokio_postgres::Error| {
+            let why = cause(&error);
+            unavailable(&if error.to_string().contains("TLS") { format!("{why}. {TLS_ADVICE}") } else { why })
+        })?;
+        self.link = Ok(link).into();
+        self.set_up().inspect_err(|error| self.link = Err(error.clone()).into())
+    }
+
+    fn set_up(&self) -> Result {
+        self.script(&format!("SET statement_timeout = {}; {SESSION}", self.purpose.patience().as_millis()))?;
+        match &self.purpose {
+            Purpose::Writes => self.migrate(),
+            Purpose::Heartbeats(hear) => self.script("LISTEN offshoot").map(|()| hear(News::Connected)),
+            Purpose::Reads | Purpose::Searches => Ok(()),
+        }
+    }
+
+    fn drive<S: AsyncRead + AsyncWrite + Unpin + Send + 'static>(
+        &self,
+        (client, mut connection): (Client, Connection<Socket, S>),
+    ) -> Link {
+        let purpose = self.purpose.clone();
+        let driver = tokio::spawn(async move {
+            while let Some(Ok(message)) = std::future::poll_fn(|context| connection.poll_message(context)).await {
+                if let (AsyncMessage::Notification(note), Purpose::Heartbeats(hear)) = (message, &purpose) {
+                    hear(News::Changed(note.payload()));
+                }
+            }
+        });
+        Link { client, statements: HashMap::new(), driver: driver.abort_handle() }
+    }
+
+    fn migrate(&self) -> Result {
+        let db: &dyn Db = self;
+        self.script(BEGIN)?;
+        if db
+            .column::<String>("SELECT current_setting('server_encoding')", &[])?
+            .iter()
+            .any(|it| !["UTF8", "SQL_ASCII"].contains(&&**it))
+        {
+            return Err(Error::Invalid(
+                "the queue's database can't hold all text: make it with ENCODING 'UTF8'".into(),
+            ));
+        }
+        // A user who is given the schema needn't have the right to make one.
+        if db.query("SELECT TRUE FROM pg_namespace WHERE nspname = 'offshoot'", &[])?.is_empty() {
+            self.script("CREATE SCHEMA offshoot")?;
+        }
+        self.script("CREATE TABLE IF NOT EXISTS settings (name TEXT PRIMARY KEY, value TEXT NOT NULL)")?;
+        self.script("INSERT INTO settings VALUES ('version', '0') ON CONFLICT DO NOTHING")?;
+        let version = db.column::<usize>("SELECT value::BIGINT FROM settings WHERE name = 'version'", &[])?[0];
+        let latest = MIGRATIONS.len();
+        let missing = MIGRATIONS.get(version..).ok_or_else(|| {
+            Error::Invalid(format!(
+                "the queue's database has version {version}, and this offshoot reads up to {latest}"
+            ))
+        })?;
+        missing.iter().try_for_each(|migration| self.script(migration))?;
+        self.script(&format!("UPDATE settings SET value = '{latest}' WHERE name = 'version'; COMMIT"))
+    }
+
+    /// A failure ends the connection, so that nothing is taken for committed in a transaction that has failed.
+    fn script(&self, sql: &str) -> Result {
+        let done = self.call(async |link| link.client.batch_execute(sql).await);
+        done.inspect_err(|error| *self.link.borrow_mut() = Err(error.clone()))
+    }
+
+    fn script_if_writing(&self, sql: &str) -> Result {
+        if matches!(self.purpose, Purpose::Writes) { self.script(sql) } else { Ok(()) }
+    }
+
+    fn call<T>(&self, call: impl AsyncFnOnce(&mut Link) -> Result<T, tokio_postgres::Error>) -> Result<T> {
+        let mut link = self.link.borrow_mut();
+        let loss = match self.within(self.purpose.patience(), call(link.as_mut().map_err(|error| error.clone())?)) {
+            Ok(Ok(value)) => return Ok(value),
+            Ok(Err(error)) if error.code().is_some_and(is_the_statements_own) => {
+                return Err(Error::cannot("use the queue's database")(cause(&error)));
+            }
+            Ok(Err(error)) => unavailable(&cause(&error)),
+            Err(silence) => silence,
+        };
+        *link = Err(loss.clone());
+        Err(loss)
+    }
+
+    fn within<T>(&self, patience: Duration, work: impl Future<Output = T>) -> Result<T> {
+        let answer = self.runtime.block_on(async { tokio::time::timeout(patience, work).await });
+        answer.map_err(|_| unavailable(&format!("there was no answer in {patience:?}")))
+    }
+}
+
+impl Db for Postgres {
+    fn query(&self, sql: &str, values: &[Value]) -> Result<Vec<Record>> {
+        self.call(async |Link { client, statements, .. }| {
+            if !statements.contains_key(sql) {
+                statements.insert(sql.into(), client.prepare(&sql.replace('?', "$")).await?);
+            }
+            let (statement, values) = (&statements[sql], Vec::from_iter(values.iter().map(Bound)));
+            let columns = Arc::<[String]>::from_iter(statement.columns().iter().map(|column| column.name().into()));
+            let rows = client.query(statement, &Vec::from_iter(values.iter().map(|value| value as _))).await?;
+            let values = |row: &Row| (0..row.len()).map(|index| read(row, index)).collect::<Result<_, _>>();
+            rows.iter().map(|row| Ok(Record { columns: columns.clone(), values: values(row)? })).collect()
+        })
+    }
+
+    fn now(&self) -> Result<f64> {
+        Ok((self as &dyn Db).column("SELECT date_part('epoch', clock_timestamp())", &[])?[0])
+    }
+
+    fn announce(&self, id: &str) -> Result {
+        self.query("SELECT TRUE FROM pg_notify('offshoot', ?1)", &[id.into()]).map(drop)
+    }
+}
+
+impl Session for Postgres {
+    fn begin(&mut self) -> Result {
+        if !self.link.get_mut().as_ref().is_ok_and(|link| !link.client.is_closed()) {
+            self.connect()?;
+        }
+        self.script_if_writing(BEGIN)
+    }
+
+    fn begin_job(&self) -> Result {
+        self.script_if_writing("SAVEPOINT job")
+    }
+
+    fn end_job(&self, keeps: bool) -> Result {
+        self.script_if_writing(if keeps { "RELEASE job" } else { "ROLLBACK TO job; RELEASE job" })
+    }
+
+    fn commit(&mut self) -> Result {
+        self.script_if_writing("COMMIT")
+    }
+}
+
+pub fn cause(error: &tokio_postgres::Error) -> String {
+    std::error::Error::source(error).map_or_else(|| error.to_string(), ToString::to_string)
+}
+
+fn unavailable(why: &str) -> Error {
+    Error::Unavailable(format!("cannot reach the queue's database: {why}"))
+}
+
+/// Otherwise the server is shutting down, is no longer the primary, or has run out of patience.
+fn is_the_statements_own(state: &SqlState) -> bool {
+    !["08", "25", "57"].iter().any(|class| state.code().starts_with(class))
+}
+
+/// It takes the type that the server expects.
+#[derive(Debug)]
+struct Bound<'a>(&'a Value);
+
+impl ToSql for Bound<'_> {
+    fn to_sql(&self, ty: &Type, out: &mut BytesMut) -> Result<IsNull, Box<dyn std::error::Error + Send + Sync>> {
+        match (self.0, ty) {
+            (Value::Null, _) => Ok(IsNull::Yes),
+            // Text can't hold a zero byte there, and a run whose message has one must still end.
+            (Value::String(text), _) => text.replace('\0', "\u{fffd}").to_sql_checked(ty, out),
+            (flag, &Type::BOOL) => (*flag == true || *flag == 1).to_sql(ty, out),
+            (number, &Type::FLOAT8) => number.as_f64().ok_or("expected a number")?.to_sql(ty, out),
+            (number, _) => number.as_i64().ok_or("expected an integer")?.to_sql_checked(ty, out),
+        }
+    }
+
+    fn accepts(_: &Type) -> bool {
+        true
+    }
+
+    to_sql_checked!();
+}
+
+fn read(row: &Row, index: usize) -> Result<Value, tokio_postgres::Error> {
+    Ok(match *row.columns()[index].type_() {
+        Type::BOOL => row.try_get::<_, Option<bool>>(index)?.into(),
+        Type::INT8 => row.try_get::<_, Option<i64>>(index)?.into(),
+        Type::FLOAT8 => row.try_get::<_, Option<f64>>(index)?.into(),
+        _ => row.try_get::<_, Option<String>>(index)?.into(),
+    })
+}

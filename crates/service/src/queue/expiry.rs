@@ -1,0 +1,97 @@
+//! The operations by which runs that ended long ago are forgotten.
+
+use super::database::{Db, from_json, values};
+use super::rows::{self, Row};
+use crate::Result;
+use crate::model::{Run, RunStatus};
+use offshoot_core::Status;
+use offshoot_run::turn::Turn;
+use serde_json::json;
+use std::time::Duration;
+
+/// How long ended runs are kept.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    pub age: Duration,
+    pub runs: u32,
+    /// The only one for runs with outputs that nobody has fetched.
+    pub unfetched_age: Option<Duration>,
+}
+
+/// A run that is forgotten, and whose files are still to be removed.
+pub struct Expired {
+    pub id: String,
+    pub state_url: Option<String>,
+    /// Its last, if its state is in object storage and it hasn't succeeded.
+    pub turn: Option<Turn>,
+}
+
+/// Gives the oldest runs that are past a limit, each with whether it must first be searched for outputs.
+pub fn due(db: &dyn Db, limits: Limits, count_max: u32) -> Result<Vec<(Row, bool)>> {
+    let sql = "SELECT finished_at FROM runs WHERE finished_at IS NOT NULL AND outputs != 'unfetched'
+        ORDER BY finished_at DESC LIMIT 1 OFFSET ?1";
+    let (now, surplus) = (db.now()?, db.column(sql, values![limits.runs])?.pop().unwrap_or(0.0));
+    let sql = "SELECT * FROM runs WHERE finished_at <= ?1 AND outputs != 'unfetched' AND outputs = ?2
+        ORDER BY finished_at LIMIT ?3";
+    let mut due = Vec::new();
+    for outputs in ["fetched", "unknown"] {
+        let found = rows::all(db, sql, values![(now - limits.age.as_secs_f64()).max(surplus), outputs, count_max])?;
+        due.extend(found.into_iter().map(|row| (row, outputs == "unknown")));
+    }
+    if let Some(age) = limits.unfetched_age {
+        let sql = "SELECT * FROM runs WHERE finished_at <= ?1 AND outputs = 'unfetched' ORDER BY finished_at LIMIT ?2";
+        due.extend(
+            rows::all(db, sql, values![now - age.as_secs_f64(), count_max])?.into_iter().map(|row| (row, false)),
+        );
+    }
+    Ok(due)
+}
+
+/// Like the next two, it does nothing to a run that has been resumed since.
+pub fn keep_until_fetched(db: &dyn Db, ended: &Run) -> Result {
+    let sql = "UPDATE runs SET outputs = 'unfetched' WHERE id = ?1 AND finished_at = ?2 AND outputs = 'unknown'";
+    db.execute(sql, values![ended.id, ended.finished_at])
+}
+
+pub fn note_fetched(db: &dyn Db, ended: &Run) -> Result {
+    let sql = "UPDATE runs SET outputs = 'fetched' WHERE id = ?1 AND finished_at = ?2";
+    db.execute(sql, values![ended.id, ended.finished_at])
+}
+
+/// Of several replicas that try, the first is given the run's files to remove.
+pub fn forget(db: &dyn Db, replica: &str, row: &Row) -> Result {
+    let sql = "DELETE FROM runs WHERE id = ?1 AND finished_at = ?2 RETURNING state_url";
+    let turn = row.turn_in_store().filter(|_| row.run.status != RunStatus::Ended(Status::Succeeded));
+    let turn = turn.map(|turn| json!(turn).to_string());
+    db.column::<Option<String>>(sql, values![row.run.id, row.run.finished_at])?.iter().try_for_each(|state_url| {
+        db.execute("INSERT INTO expired VALUES (?1, ?2, ?3, ?4)", values![row.run.id, turn, replica, state_url])
+    })
+}
+
+/// Those that this replica has forgotten, or one that is gone.
+pub fn expired(db: &dyn Db, replica: &str) -> Result<Vec<Expired>> {
+    let sql = "SELECT id, state_url, turn FROM expired WHERE replica = ?1 OR replica NOT IN (SELECT id FROM replicas)";
+    let read = |(id, state_url, turn): (_, _, Option<String>)| {
+        Ok(Expired { id, state_url, turn: turn.as_deref().map(from_json).transpose()? })
+    };
+    db.tuples(sql, values![replica])?.into_iter().map(read).collect()
+}
+
+/// Gives how many were still there.
+pub fn clear(db: &dyn Db, ids: &[String]) -> Result<usize> {
+    ids.iter().map(|id| Ok(db.query("DELETE FROM expired WHERE id = ?1 RETURNING id", values![id])?.len())).sum()
+}
+
+pub fn count_unfetched(db: &dyn Db) -> Result<u32> {
+    Ok(db.column("SELECT count(*) FROM runs WHERE outputs = 'unfetched'", &[])?[0])
+}
+
+/// Whether any run that is kept could still carry on from this state.
+pub fn is_state_kept(db: &dyn Db, state_url: &str) -> Result<bool> {
+    Ok(!db.query("SELECT id FROM runs WHERE state_url = ?1", values![state_url])?.is_empty())
+}
+
+/// The ids of the runs that are kept, in a range.
+pub fn ids_between(db: &dyn Db, first: &str, last: &str) -> Result<Vec<String>> {
+    db.column("SELECT id FROM runs WHERE id BETWEEN ?1 AND ?2 ORDER BY id", values![first, last])
+}

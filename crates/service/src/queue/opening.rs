@@ -1,0 +1,84 @@
+//! Opens the queue's database, and checks that a replica is set up like the others.
+
+use super::database::{Address, Database, Db, News, values};
+use super::moving;
+use super::secrets::Keys;
+use crate::changes::Signals;
+use crate::folder::save_private;
+use crate::tokens::{TOKEN_FILE, new_token};
+use crate::{Error, Result, ServeOptions};
+use std::path::Path;
+use std::sync::Arc;
+
+/// In the data folder.
+const SQLITE_FILE: &str = "queue.db";
+
+pub async fn open(options: &ServeOptions, keys: &Arc<Keys>, changes: Signals<String>) -> Result<Database> {
+    let Some((url, prefix)) = options.database.as_deref().zip(options.shared_state()) else {
+        let database = open_sqlite(&options.data, keys.clone()).await?;
+        if database.read(|db| setting(db, moving::MOVED)).await?.is_some() {
+            let data = options.data.display();
+            return Err(Error::Invalid(format!("the queue in `{data}` has moved to PostgreSQL: give its --database")));
+        }
+        return Ok(database);
+    };
+    let hear = move |news: News<'_>| match news {
+        News::Changed(id) => changes.raise(&id.to_owned()),
+        News::Connected => changes.raise_all(),
+    };
+    let database = Database::postgres(Address::parse(url)?, hear).await?;
+    let (file, prefix, keys) = (options.data.join(TOKEN_FILE), prefix.to_owned(), keys.clone());
+    let own = std::fs::read_to_string(&file).or_else(|_| new_token().map(|token| token + "\n"))?;
+    let tokens = database.write(move |db| agree(db, &keys, &prefix, &own)).await?;
+    if options.token_file.is_none() && !file.exists() {
+        save_private(&file, &tokens)?;
+    }
+    Ok(database)
+}
+
+/// The queue that a replica's data folder had before, and a name for that folder.
+pub async fn open_earlier(options: &ServeOptions, keys: &Arc<Keys>) -> Result<Option<(Database, String)>> {
+    if options.database.is_none() || !options.data.join(SQLITE_FILE).exists() {
+        return Ok(None);
+    }
+    let (database, new) = (open_sqlite(&options.data, keys.clone()).await?, crate::random_hex(super::ID_BYTES)?);
+    let home = database.write(move |db| first(db, "home", &new)).await?;
+    Ok(Some((database, home)))
+}
+
+async fn open_sqlite(data: &Path, keys: Arc<Keys>) -> Result<Database> {
+    let database = Database::sqlite(&data.join(SQLITE_FILE))?;
+    if database.write(move |db| keys.encrypt_plain(db)).await? {
+        database.purge().await;
+    }
+    Ok(database)
+}
+
+/// The first replica's prefix and default tokens hold for all. Gives those tokens, which also prove the key.
+fn agree(db: &dyn Db, keys: &Keys, prefix: &str, tokens: &str) -> Result<String> {
+    let agreed = first(db, "state", prefix)?;
+    if agreed != prefix {
+        return Err(Error::Invalid(format!(
+            "the replicas of this --database have `--state {agreed}`. Give that, or a database of its own"
+        )));
+    }
+    let tokens =
+        keys.decrypt(TOKEN_FILE, &first(db, TOKEN_FILE, &keys.encrypt(TOKEN_FILE, tokens)?)?).ok_or_else(|| {
+            let advice = "give every replica the same --secrets-key-file, or none, and the same store";
+            Error::Invalid(format!("the secrets in this --database are encrypted with another key: {advice}"))
+        })?;
+    set(db, TOKEN_FILE, &keys.encrypt(TOKEN_FILE, &tokens)?).map(|()| tokens)
+}
+
+pub fn setting(db: &dyn Db, name: &str) -> Result<Option<String>> {
+    Ok(db.column("SELECT value FROM settings WHERE name = ?1", values![name])?.pop())
+}
+
+pub fn set(db: &dyn Db, name: &str, value: &str) -> Result {
+    db.execute("INSERT INTO settings VALUES (?1, ?2) ON CONFLICT (name) DO UPDATE SET value = ?2", values![name, value])
+}
+
+/// Gives a setting this value unless it has one, and gives that.
+fn first(db: &dyn Db, name: &str, value: &str) -> Result<String> {
+    setting(db, name)?.map_or_else(|| set(db, name, value).map(|()| value.into()), Ok)
+}

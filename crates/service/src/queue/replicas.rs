@@ -1,0 +1,106 @@
+//! Which replicas live, and who takes the runs of one that doesn't.
+//!
+//! One heartbeat renews all of a replica's claims, so their cost doesn't grow with its runs. They expire on the
+//! database's clock. An expiry only moves a run's supervision: its root is left alone for as long as it answers.
+
+use super::database::{Db, values};
+use super::{Queue, rows};
+use crate::Result;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::sleep;
+
+const HEARTBEAT_PERIOD: Duration = Duration::from_millis(250);
+/// A replica's claims expire this long after its last heartbeat.
+pub const SILENCE_MAX: Duration = Duration::from_secs(3);
+/// After an outage, this is time enough for every replica to give up a dead connection and to make another.
+const RETURN_TIME_MAX: Duration = Duration::from_secs(15);
+/// Fewer orphans than this aren't worth sharing out.
+const TAKEN_AT_ONCE_MIN: u32 = 32;
+
+/// Tells another replica's silence from an outage, by whether this one was heard meanwhile. Times are the database's.
+#[derive(Clone, Copy, Default)]
+pub struct Witness {
+    last_heartbeat: Option<f64>,
+    /// It has been heard without a gap since then.
+    steady_since: f64,
+    /// Until then, those that were last heard before that may be on their way back.
+    lenient_until: f64,
+}
+
+impl Witness {
+    /// Notes a heartbeat. A replica whose last one is in the range that this gives has expired.
+    pub fn heard(&mut self, now: f64) -> std::ops::Range<f64> {
+        let silence = SILENCE_MAX.as_secs_f64();
+        match self.last_heartbeat.replace(now) {
+            Some(last) if (0.0..silence / 2.0).contains(&(now - last)) => {}
+            Some(_) => (self.steady_since, self.lenient_until) = (now, now + RETURN_TIME_MAX.as_secs_f64()),
+            None => (self.steady_since, self.lenient_until) = (now, now + silence),
+        }
+        (if now < self.lenient_until { self.steady_since } else { 0.0 })..now - silence
+    }
+}
+
+/// Renews a replica's claims, and ends those that have expired.
+pub fn heartbeat(db: &dyn Db, replica: &str, now: f64, witness: &mut Witness) -> Result {
+    let sql = "INSERT INTO replicas VALUES (?1, ?2) ON CONFLICT (id) DO UPDATE SET heard_at = ?2";
+    db.execute(sql, values![replica, now])?;
+    let expired = witness.heard(now);
+    db.execute("DELETE FROM replicas WHERE heard_at >= ?1 AND heard_at < ?2", values![expired.start, expired.end])
+}
+
+pub fn count(db: &dyn Db) -> Result<u32> {
+    Ok(db.column("SELECT count(*) FROM replicas", &[])?[0])
+}
+
+/// Returns after the first heartbeat, before which this replica's claims would be taken for orphans.
+pub async fn join(queue: &Arc<Queue>) -> Result {
+    let witness = beat(queue, Witness::default()).await?;
+    tokio::spawn(keep_beating(queue.clone(), witness));
+    if queue.options.concurrency > 0 {
+        tokio::spawn(keep_taking_orphans(queue.clone()));
+    }
+    Ok(())
+}
+
+async fn beat(queue: &Queue, mut witness: Witness) -> Result<Witness> {
+    let replica = queue.replica.clone();
+    queue.database.heartbeat(move |db| heartbeat(db, &replica, db.now()?, &mut witness).map(|()| witness)).await
+}
+
+/// It alone logs an outage, for all who wait it out.
+async fn keep_beating(queue: Arc<Queue>, mut witness: Witness) {
+    let mut last_failure = None;
+    loop {
+        sleep(HEARTBEAT_PERIOD).await;
+        let failure = beat(&queue, witness).await.map(|later| witness = later).err().map(|error| error.to_string());
+        match &failure {
+            _ if failure == last_failure => {}
+            Some(failure) => log!("{failure}. Runs carry on, and it is tried again"),
+            None => log!("the queue's database answers again"),
+        }
+        last_failure = failure;
+    }
+}
+
+async fn keep_taking_orphans(queue: Arc<Queue>) {
+    loop {
+        sleep(HEARTBEAT_PERIOD).await;
+        let replica = queue.replica.clone();
+        let counts = queue.database.read(move |db| Ok((rows::count_orphans(db, &replica)?, count(db)?))).await;
+        if let Ok((orphans @ 1.., replicas)) = counts
+            && !queue.room.is_full().await
+        {
+            let share = orphans.div_ceil(replicas.max(1)).max(TAKEN_AT_ONCE_MIN);
+            for row in queue.claim(move |db, queue| take_orphans(db, &queue.replica, share)).await {
+                log!("run {} takes over here from a replica that is silent", row.run.id);
+            }
+        }
+    }
+}
+
+/// A replica that has expired itself takes none until its next heartbeat, since its own runs are among them.
+pub fn take_orphans(db: &dyn Db, replica: &str, limit: u32) -> Result<Vec<rows::Row>> {
+    let is_gone = db.query("SELECT id FROM replicas WHERE id = ?1", values![replica])?.is_empty();
+    if is_gone { Ok(Vec::new()) } else { rows::take_orphans(db, replica, limit) }
+}

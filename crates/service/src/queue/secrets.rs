@@ -1,0 +1,105 @@
+//! Encrypts what the database keeps of secrets. The key is never in the database, so a dump of that gives none away.
+
+use super::database::{Db, from_json, values};
+use crate::tokens::{ensure_token_file, new_token, read_tokens};
+use crate::{Error, Result, ServeOptions};
+use aws_lc_rs::aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use offshoot_run::secrets::Sent;
+use offshoot_s3::notes;
+
+/// In the data folder, or for replicas in the bucket.
+const KEY_FILE: &str = "secrets.token";
+const KEY_CONTEXT: &str = "offshoot service secrets 1";
+
+/// The first encrypts, and any decrypts, so that a key can be replaced.
+pub struct Keys(Vec<RandomizedNonceKey>);
+
+impl Keys {
+    /// Makes one unless there is one. It blocks.
+    pub fn load(options: &ServeOptions) -> Result<Self> {
+        let own = options.data.join(KEY_FILE);
+        let mut tokens = match (&options.secrets_key_file, options.shared_state()) {
+            (Some(file), _) => read_tokens(file)?,
+            (None, Some(prefix)) => {
+                vec![key_in_store(&format!("{prefix}/{}/{KEY_FILE}", offshoot_storage::NOTES_FOLDER))?]
+            }
+            (None, None) => ensure_token_file(&own).map(|()| Vec::new())?,
+        };
+        // It may have encrypted some before the service had another.
+        if tokens.is_empty() || own.exists() {
+            tokens.extend(read_tokens(&own)?);
+        }
+        Ok(Self::of(&tokens))
+    }
+
+    pub fn of(tokens: &[String]) -> Self {
+        let keys = tokens.iter().map(|token| blake3::derive_key(KEY_CONTEXT, token.as_bytes()));
+        Self(keys.map(|key| RandomizedNonceKey::new(&AES_256_GCM, &key).expect("it has 256 bits")).collect())
+    }
+
+    /// The result can be decrypted only for the same `owner`.
+    pub fn encrypt(&self, owner: &str, text: &str) -> Result<String> {
+        let mut bytes = text.as_bytes().to_vec();
+        let nonce =
+            self.0[0].seal_in_place_append_tag(Aad::from(owner), &mut bytes).map_err(Error::cannot("encrypt"))?;
+        Ok(BASE64_STANDARD.encode([&nonce.as_ref()[..], &bytes].concat()))
+    }
+
+    pub fn decrypt(&self, owner: &str, stored: &str) -> Option<String> {
+        let bytes = BASE64_STANDARD.decode(stored).ok()?;
+        let (nonce, bytes) = bytes.split_first_chunk::<NONCE_LEN>()?;
+        self.0.iter().find_map(|key| {
+            let text = key.open_in_place(Nonce::from(nonce), Aad::from(owner), &mut bytes.to_vec()).ok()?.to_vec();
+            String::from_utf8(text).ok()
+        })
+    }
+
+    /// Empty if there are none.
+    pub fn encrypt_secrets(&self, id: &str, secrets: &Sent) -> Result<String> {
+        if secrets.is_empty() { Ok(String::new()) } else { self.encrypt(id, &serde_json::json!(secrets).to_string()) }
+    }
+
+    pub fn decrypt_secrets(&self, id: &str, stored: &str) -> Result<Sent> {
+        if stored.is_empty() {
+            return Ok(Sent::new());
+        }
+        let advice = format!("put back the service's `{KEY_FILE}` or its --secrets-key-file, and resume the run");
+        let lost = || Error::Invalid(format!("the run's secrets were encrypted with another key: {advice}"));
+        from_json(&self.decrypt(id, stored).ok_or_else(lost)?)
+    }
+
+    /// Encrypts the secrets that a release before 0.3.0 has stored. Says whether there were any.
+    pub fn encrypt_plain(&self, db: &dyn Db) -> Result<bool> {
+        let plain = db.tuples::<(String, String)>("SELECT id, secrets FROM belongings WHERE secrets LIKE '{%'", &[])?;
+        for (id, json) in &plain {
+            db.execute("UPDATE belongings SET secrets = ?1 WHERE id = ?2", values![self.encrypt(id, json)?, id])?;
+        }
+        Ok(!plain.is_empty())
+    }
+}
+
+/// The first replica to ask makes it.
+fn key_in_store(url: &str) -> Result<String> {
+    let new = new_token()?;
+    let key = notes::write_if_new(url, new.into()).and_then(|()| notes::read(url));
+    let key = key.map_err(Error::cannot("get the key for secrets"))?.unwrap_or_default();
+    let key = String::from_utf8_lossy(&key).split_whitespace().next().map(String::from);
+    key.ok_or_else(|| Error::Invalid(format!("`{url}` holds no key")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_secret_opens_only_with_one_of_its_keys_and_for_its_own_run() {
+        let keys = |tokens: &[&str]| Keys::of(&Vec::from_iter(tokens.iter().map(|token| token.to_string())));
+        let stored = keys(&["old"]).encrypt("run", "hidden").unwrap();
+        assert_ne!(keys(&["old"]).encrypt("run", "hidden").unwrap(), stored);
+        assert_eq!(keys(&["new", "old"]).decrypt("run", &stored).as_deref(), Some("hidden"));
+        assert_eq!(keys(&["new"]).decrypt("run", &stored), None);
+        assert_eq!(keys(&["old"]).decrypt("other", &stored), None);
+        assert_eq!(keys(&["old"]).decrypt("run", &stored[..8]), None);
+    }
+}

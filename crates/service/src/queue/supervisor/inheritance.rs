@@ -1,0 +1,145 @@
+//! What a replica finds out before it starts a root in a new turn.
+//!
+//! The database says who should run, but it may have lost its last commits, and knows nothing of what a root did after
+//! its replica fell silent. So the run's state alone says whether the run has begun or ended.
+
+use super::Supervisor;
+use crate::queue::{holds_run, persist, replicas};
+use crate::{Error, Result, blocking};
+use offshoot_core::{Outcome, Request, Status};
+use offshoot_run::turn::{Heir, TAKEN_OVER, Turn};
+use std::time::Duration;
+use tokio::time::{Instant, timeout};
+
+/// How often a root on another machine is asked whether it lives.
+const ASK_PERIOD: Duration = Duration::from_millis(500);
+/// However long the run's `--lease` is.
+const SILENCE_MAX: Duration = Duration::from_secs(60);
+
+impl Supervisor {
+    /// Returns once no earlier turn can start a root, and none has one that answers. Gives the run's ending if it has
+    /// one by then.
+    pub(super) async fn inherit(&mut self) -> Option<Outcome> {
+        let (own, claimed) = (self.row.turn_in_store()?, Instant::now());
+        let mut keeper = self.keeper().await;
+        if let Some(ending) = self.outlast(keeper.as_ref(), claimed).await {
+            return Some(ending);
+        }
+        let is_take_over = self.row.turn != self.row.first_turn;
+        if is_take_over {
+            if !self.succeed_earlier_turns(&own).await {
+                return Some(Outcome::new(Status::Failed, TAKEN_OVER));
+            }
+            // A root may have begun just before its turn ended.
+            let earlier = std::mem::replace(&mut keeper, self.keeper().await);
+            if let Some(ending) = self.outlast(keeper.as_ref().filter(|_| keeper != earlier), Instant::now()).await {
+                return Some(ending);
+            }
+        }
+        if keeper.map_or(is_take_over, |keeper| !self.folder.is_of_turn(&keeper)) {
+            self.discard_folder().await;
+        }
+        None
+    }
+
+    /// Waits until the keeper's root has ended or fallen silent. To replace a root that works would fail its `once`
+    /// commands, and its replica may only be restarting.
+    async fn outlast(&mut self, keeper: Option<&Turn>, claimed: Instant) -> Option<Outcome> {
+        let keeper = keeper.filter(|keeper| self.row.is_recent(keeper))?;
+        // Asked first, since it takes a while, and the wait is counted from the claim.
+        let had_begun = self.holds_run().await;
+        let ending = self.await_ending(keeper.clone(), claimed).await;
+        self.has_root_elsewhere = had_begun || self.holds_run().await;
+        ending
+    }
+
+    async fn await_ending(&mut self, keeper: Turn, claimed: Instant) -> Option<Outcome> {
+        if self.folder.is_of_turn(&keeper) {
+            if let Some(root) = self.find_root().await {
+                self.watch(root, false).await;
+            }
+            return ending_of(&keeper).await;
+        }
+        // The rest of a lease is for the next root to start in.
+        let patience = SILENCE_MAX.min(self.lease().await * 3 / 4);
+        let mut deadline = claimed + patience.saturating_sub(replicas::SILENCE_MAX);
+        loop {
+            let (state, asked) = (self.folder.local_state.clone(), Instant::now());
+            let request = if self.row.run.cancelling { Request::CancelMain } else { Request::Status };
+            if let Ok(Some(_)) = blocking(move || Ok(offshoot_engine::ask_root(&state, request).ok().flatten())).await {
+                deadline = Instant::now() + patience;
+            } else if let Some(ending) = ending_of(&keeper).await {
+                return Some(ending);
+            } else if asked >= deadline {
+                return None;
+            }
+            if timeout(ASK_PERIOD, self.changes.next()).await.is_ok() {
+                self.refresh().await;
+            }
+        }
+    }
+
+    /// Makes this turn the heir of the last one before it. False if the run has been resumed by hand instead.
+    async fn succeed_earlier_turns(&mut self, own: &Turn) -> bool {
+        let mut turn = own.named(self.row.first_turn.clone());
+        while turn != *own {
+            // A turn is in the database before it is in the store. So if `turn` is a later one, this finds out.
+            self.refresh().await;
+            let heir = Heir::Turn(own.name.clone());
+            match in_store("claim the run", &turn, move |turn| turn.propose_heir(&heir)).await {
+                Heir::Turn(next) => turn.name = next,
+                Heir::ByHand => return false,
+                Heir::Barred => break,
+            }
+        }
+        true
+    }
+
+    /// Another machine has had a root since the last one here.
+    async fn discard_folder(&self) {
+        if let Some(mut root) = self.find_root().await {
+            _ = root.pid().map(offshoot_os::kill_process);
+            root.wait().await;
+        }
+        let remove = || {
+            let path = self.folder.path.clone();
+            blocking(move || offshoot_filetree::remove_tree(&path).map_err(Error::cannot("remove a run's old folder")))
+        };
+        persist(remove).await;
+    }
+
+    async fn keeper(&self) -> Option<Turn> {
+        in_store("look for the run's last root", &self.row.turn_in_store()?, |own| Turn::last(&own.state)).await
+    }
+
+    pub(super) async fn holds_run(&self) -> bool {
+        let look = || {
+            let state = self.row.run.state.clone();
+            blocking(move || holds_run(&state))
+        };
+        persist(look).await
+    }
+
+    async fn lease(&self) -> Duration {
+        let submission = persist(|| self.queue.submission(&self.row.run.id)).await.unwrap_or_default();
+        let lease = || -> Result<_> { Ok(submission.given_options()?.parse()?.lease) };
+        lease().unwrap_or(SILENCE_MAX)
+    }
+}
+
+async fn ending_of(turn: &Turn) -> Option<Outcome> {
+    in_store("look for the run's ending", turn, Turn::ending).await
+}
+
+/// Waits out a failure of the store.
+pub async fn in_store<T: Send + 'static>(
+    action: &'static str,
+    turn: &Turn,
+    call: impl FnOnce(&Turn) -> offshoot_s3::Result<T> + Clone + Send + 'static,
+) -> T {
+    persist(|| {
+        let (turn, call) = (turn.clone(), call.clone());
+        blocking(move || call(&turn).map_err(Error::cannot(action)))
+    })
+    .await
+}

@@ -1,0 +1,273 @@
+//! One suite for the operations of the queue, on both of its databases.
+
+#[cfg(unix)]
+#[path = "../../../../storage/tests/remote/ports.rs"]
+mod ports;
+#[cfg(unix)]
+#[allow(dead_code)]
+mod postgres;
+mod released;
+
+use super::database::{Database, Db};
+use super::replicas::{self, Witness};
+use super::rows::{self, Cancel, Key, NewRun, Owner, Row};
+use super::{expiry, shares, webhook};
+use crate::model::{RunFilter, RunStatus, Submission};
+use crate::{Error, Result};
+use futures::future::join_all;
+use offshoot_core::Status;
+use std::time::Duration;
+
+/// Each test is given two replicas' connections. With SQLite, they are the same.
+macro_rules! on_both {
+    ($($test:ident),* $(,)?) => {
+        mod on_sqlite {$(
+            #[tokio::test]
+            async fn $test() {
+                let folder = tempfile::tempdir().unwrap();
+                let database = super::Database::sqlite(&folder.path().join("queue.db")).unwrap();
+                super::$test([&database, &database]).await.unwrap();
+            }
+        )*}
+
+        #[cfg(unix)]
+        mod on_postgres {$(
+            #[tokio::test]
+            #[ignore = "needs PostgreSQL's `initdb` and `pg_ctl` on PATH"]
+            async fn $test() {
+                let server = super::postgres::Postgres::new(super::ports::reserve());
+                let open = || super::Database::postgres(crate::queue::Address::parse(&server.url()).unwrap(), |_| {});
+                let (one, other) = tokio::try_join!(open(), open()).unwrap();
+                super::$test([&one, &other]).await.unwrap();
+            }
+        )*}
+    };
+}
+
+on_both!(
+    a_failed_job_undoes_only_itself,
+    a_key_makes_one_run_however_many_ask_at_once,
+    no_run_is_claimed_twice_and_no_limit_is_passed,
+    a_turn_that_has_ended_changes_nothing,
+    an_operation_whose_answer_was_lost_can_be_repeated,
+    an_outage_expires_nobody_who_comes_back,
+    a_run_with_a_home_is_claimed_only_there,
+    a_search_takes_any_text_as_text,
+    a_notice_goes_to_one_replica_at_a_time,
+    a_run_expires_once_and_not_if_it_was_resumed_or_has_unfetched_outputs,
+);
+
+type Both<'a> = [&'a Database; 2];
+
+fn new_run(id: &str, team: &str) -> NewRun {
+    NewRun {
+        id: id.into(),
+        key: None,
+        digest: "digest".into(),
+        name: id.into(),
+        owner: Owner { name: "owner".into(), team: team.into() },
+        state_url: Some(format!("s3://test/{id}")),
+        submission: Some(serde_json::json!(Submission::default()).to_string()),
+        secrets: String::new(),
+        parts: vec![format!("part of {id}")],
+    }
+}
+
+fn add(db: &dyn Db, id: &str) -> Result {
+    rows::insert(db, new_run(id, "team"), 100).map(drop)
+}
+
+fn claim_all(db: &dyn Db, replica: &str) -> Result<Vec<Row>> {
+    shares::claim(db, replica, 100, |_| 100)
+}
+
+fn add_running(db: &dyn Db, replica: &str, id: &str) -> Result<Row> {
+    add(db, id).and_then(|()| Ok(claim_all(db, replica)?.remove(0)))
+}
+
+fn add_failed(db: &dyn Db, id: &str, message: &str) -> Result<Row> {
+    Ok(rows::finish(db, &add_running(db, "a", id)?, Status::Failed, message, Some(1.0))?.unwrap())
+}
+
+fn ids<'a>(rows: impl IntoIterator<Item = &'a Row>) -> Vec<&'a str> {
+    rows.into_iter().map(|row| &*row.run.id).collect()
+}
+
+async fn a_failed_job_undoes_only_itself([database, _]: Both<'_>) -> Result {
+    let job = |number: u32| {
+        database.write(move |db| match add(db, &number.to_string()).map(|()| number % 3)? {
+            0 => Ok(()),
+            1 => Err(Error::NotFound),
+            _ => add(db, &number.to_string()),
+        })
+    };
+    let results = join_all((0..90).map(job)).await;
+    assert!(results.iter().enumerate().all(|(number, result)| result.is_ok() == (number % 3 == 0)));
+    let kept = database.search(|db| rows::list(db, &RunFilter::default(), i64::MAX, 100)).await?;
+    assert_eq!(kept.len(), 30);
+    assert!(kept.iter().all(|row| row.run.id.parse::<u32>().unwrap() % 3 == 0));
+    Ok(())
+}
+
+async fn a_key_makes_one_run_however_many_ask_at_once(both: Both<'_>) -> Result {
+    let submit = |number: usize, digest: &str| {
+        let key = Some(Key::of_team("team", "key"));
+        let new = NewRun { key, digest: digest.into(), ..new_run(&number.to_string(), "team") };
+        both[number % 2].write(move |db| rows::insert(db, new, 100))
+    };
+    let answers =
+        join_all((0..20).map(|number| submit(number, "same"))).await.into_iter().collect::<Result<Vec<_>>>()?;
+    assert_eq!(answers.iter().filter(|(_, is_new)| *is_new).count(), 1);
+    assert!(answers.iter().all(|(row, _)| row.run.id == answers[0].0.run.id));
+    assert!(matches!(submit(20, "other").await, Err(Error::Conflict(_))));
+    Ok(())
+}
+
+async fn no_run_is_claimed_twice_and_no_limit_is_passed(both: Both<'_>) -> Result {
+    let fill = |db: &dyn Db| {
+        let mut runs =
+            ["capped", "x", "y"].iter().flat_map(|team| (0..20).map(move |n| new_run(&format!("{team}{n:02}"), team)));
+        runs.try_for_each(|new| rows::insert(db, new, 60).map(drop))
+    };
+    both[0].write(fill).await?;
+    assert!(matches!(both[1].write(|db| rows::insert(db, new_run("more", "x"), 60)).await, Err(Error::Busy(_))));
+    let mut claimed = Vec::new();
+    for places in 1..=12 {
+        let claim = move |db: &dyn Db| shares::claim(db, "any", places, |team| if team == "capped" { 2 } else { 100 });
+        let (one, other) = tokio::try_join!(both[0].write(claim), both[1].write(claim))?;
+        claimed.extend(one.into_iter().chain(other));
+        assert_eq!(claimed.len(), places as usize);
+    }
+    assert_eq!(ids(&claimed).join(" "), "capped00 x00 y00 capped01 x01 y01 x02 y02 x03 y03 x04 y04");
+    Ok(())
+}
+
+async fn a_turn_that_has_ended_changes_nothing([a, b]: Both<'_>) -> Result {
+    let stale = a.write(|db| add_running(db, "a", "run")).await?;
+    b.heartbeat(|db| replicas::heartbeat(db, "b", 1.0, &mut Witness::default())).await?;
+    let take = |db: &dyn Db| replicas::take_orphans(db, "b", 10);
+    let (one, other) = tokio::try_join!(a.write(take), b.write(take))?;
+    let [taken] = <[Row; 1]>::try_from([one, other].concat()).unwrap();
+    assert!(taken.turn != stale.turn && taken.first_turn == stale.turn);
+    assert!(taken.is_recent(&stale.turn_in_store().unwrap()));
+    a.write(move |db| {
+        assert!(rows::count_death(db, &stale, None)?.is_none() && rows::abandon(db, &stale)?.is_none());
+        assert!(rows::finish(db, &stale, Status::Failed, "", None)?.is_none());
+        assert_eq!(rows::cancel(db, "a", "run", false)?.1, Cancel::Noted);
+        assert!(rows::in_care_of(db, "b")?[0].run.cancelling);
+        rows::finish(db, &taken, Status::Cancelled, "", None)?.unwrap();
+        rows::resume(db, "run", &["deploy".into()], 10)?;
+        let resumed = claim_all(db, "b")?.remove(0);
+        assert!(resumed.again == ["deploy"] && !resumed.is_recent(&taken.turn_in_store().unwrap()));
+        assert!(rows::finish(db, &taken, Status::Cancelled, "", None)?.is_none());
+        Ok(())
+    })
+    .await
+}
+
+async fn an_operation_whose_answer_was_lost_can_be_repeated([database, _]: Both<'_>) -> Result {
+    let test = |db: &dyn Db| {
+        let row = add_running(db, "a", "run")?;
+        assert_eq!(rows::in_care_of(db, "a")?[0].turn, row.turn);
+        rows::count_death(db, &row, Some(1799170672.067539))?;
+        rows::count_death(db, &row, None)?;
+        let finish = || rows::finish(db, &row, Status::Succeeded, "", None);
+        let (first, second) = (finish()?.unwrap(), finish()?);
+        assert_eq!((first.run.deaths, first.known_ending, second.is_none()), (1, Some(1799170672.067539), true));
+        Ok(())
+    };
+    database.write(test).await
+}
+
+async fn an_outage_expires_nobody_who_comes_back([database, _]: Both<'_>) -> Result {
+    let test = |db: &dyn Db| {
+        let mut witnesses = [Witness::default(); 4];
+        let mut living_after = |seconds: std::ops::RangeInclusive<u32>, heard: &[usize]| {
+            for (now, &replica) in seconds.flat_map(|now| heard.iter().map(move |replica| (now, replica))) {
+                replicas::heartbeat(db, &replica.to_string(), now.into(), &mut witnesses[replica]).unwrap();
+            }
+            replicas::count(db).unwrap()
+        };
+        assert_eq!(living_after(1..=10, &[0, 1, 2, 3]), 4);
+        assert_eq!(living_after(70..=75, &[0]), 4, "the others may still be connecting");
+        assert_eq!(living_after(76..=76, &[0, 1, 2]), 4);
+        assert_eq!(living_after(77..=79, &[0, 1]), 4);
+        assert_eq!(living_after(80..=80, &[0, 1]), 3, "one that came back has no more excuse");
+        assert_eq!(living_after(81..=85, &[0, 1]), 2, "one was lost in the outage");
+        assert_eq!(living_after(3600..=3605, &[0]), 2, "the new primary's clock is ahead");
+        Ok(())
+    };
+    database.heartbeat(test).await
+}
+
+async fn a_run_with_a_home_is_claimed_only_there([database, _]: Both<'_>) -> Result {
+    let test = |db: &dyn Db| {
+        add(db, "tied")
+            .and_then(|()| db.execute("UPDATE runs SET home = 'here'", &[]))
+            .and_then(|()| add(db, "free"))?;
+        replicas::heartbeat(db, "there", 1.0, &mut Witness::default())?;
+        assert_eq!(ids(&claim_all(db, "there")?), ["free"]);
+        assert_eq!(ids(&claim_all(db, "here1")?), ["tied"]);
+        assert_eq!((rows::count_orphans(db, "there")?, rows::count_orphans(db, "here2")?), (0, 1));
+        Ok(())
+    };
+    database.write(test).await
+}
+
+async fn a_search_takes_any_text_as_text([database, _]: Both<'_>) -> Result {
+    let test = |db: &dyn Db| {
+        add_failed(db, "first", "100% of it's ?1 Broken\0 Étage")?;
+        add_failed(db, "second", "plain")?;
+        add(db, "third")?;
+        let found = |status, failed, search: &str| {
+            ids(&rows::list(db, &RunFilter { status, failed, search: search.into() }, i64::MAX, 10).unwrap()).join(" ")
+        };
+        for search in ["%", "'s ?1", "BROKEN", "Étage"] {
+            assert_eq!(found(None, false, search), "first", "{search}");
+        }
+        assert_eq!(found(None, false, ""), "third second first");
+        assert_eq!(found(None, true, ""), "second first");
+        assert_eq!(found(Some(RunStatus::Queued), false, "owner"), "third");
+        assert_eq!(found(Some(RunStatus::Queued), true, "") + &found(None, false, "_"), "");
+        assert!(matches!(rows::get(db, "first\0"), Err(Error::NotFound)));
+        Ok(())
+    };
+    database.write(test).await
+}
+
+async fn a_notice_goes_to_one_replica_at_a_time([a, b]: Both<'_>) -> Result {
+    a.write(|db| webhook::note(db, &add_failed(db, "run", "broken")?.run)).await?;
+    let (one, other) = tokio::try_join!(a.write(webhook::take), b.write(webhook::take))?;
+    let notice = one.xor(other).unwrap();
+    assert!(notice.json.contains("broken"));
+    let retry =
+        move |pause| move |db: &dyn Db| webhook::settle(db, notice.number, pause).and_then(|()| webhook::take(db));
+    assert!(b.write(retry(Some(-1.0))).await?.is_some() && b.write(retry(None)).await?.is_none());
+    Ok(())
+}
+
+async fn a_run_expires_once_and_not_if_it_was_resumed_or_has_unfetched_outputs([database, _]: Both<'_>) -> Result {
+    let test = |db: &dyn Db| {
+        let [old, resumed, held, _] = ["old", "resumed", "held", "newest"].map(|id| add_failed(db, id, "").unwrap());
+        let due = |unfetched_age| {
+            let due = expiry::due(db, expiry::Limits { age: Duration::from_hours(1), runs: 1, unfetched_age }, 10);
+            ids(due.unwrap().iter().map(|(row, _)| row)).join(" ")
+        };
+        assert_eq!(due(None), "old resumed held");
+        rows::resume(db, "resumed", &[], 10)?;
+        expiry::keep_until_fetched(db, &held.run)?;
+        for replica in ["a", "b"] {
+            replicas::heartbeat(db, replica, 1.0, &mut Witness::default())?;
+            expiry::forget(db, replica, &old).and_then(|()| expiry::forget(db, replica, &resumed))?;
+        }
+        assert_eq!((expiry::expired(db, "a")?.len(), expiry::expired(db, "b")?.len()), (1, 0));
+        assert_eq!(expiry::clear(db, &["old".into(), "old".into()])?, 1);
+        assert_eq!(expiry::ids_between(db, "a", "z")?, ["held", "newest", "resumed"]);
+        assert_eq!(rows::used_parts(db)?.len(), 3);
+        assert_eq!((&*due(None), &*due(Some(Duration::ZERO))), ("", "held"));
+        expiry::note_fetched(db, &held.run)?;
+        assert_eq!(due(None), "held");
+        Ok(())
+    };
+    database.write(test).await
+}
