@@ -65,7 +65,8 @@ spec:
             - orchestrator
             - --backend=kubernetes
             - --image=offshoot:0.3.0
-            - --listen=0.0.0.0:7400
+            # IPv6 and IPv4. Nodes whose kernel has no IPv6 at all need 0.0.0.0.
+            - "--listen=[::]:7400"
             - --token-file=/etc/offshoot/token
             - --key-file=/etc/offshoot/key
             # Set this to what the cluster can hold, so that runs share it fairly.

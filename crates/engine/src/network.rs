@@ -7,7 +7,7 @@ use offshoot_core::{EngineId, Input, Message, Peer, Settings};
 use offshoot_link::{Lane, Network, Options, Receiver, RunKeys};
 use serde::{Deserialize, Serialize};
 use std::io;
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -54,9 +54,11 @@ impl Membership {
         listen: Option<IpAddr>,
         root: Option<Peer>,
     ) -> io::Result<(Network, Peer)> {
-        let advertise = match (listen, root) {
-            (Some(listen), Some(root)) if listen.is_unspecified() => Some(address_towards(listen, root.address)?),
-            _ => None,
+        let (listen, advertise) = match (listen, root) {
+            (Some(listen), Some(root)) if listen.is_unspecified() => {
+                (Some(any_address_like(root.address)), Some(address_towards(root.address)?))
+            }
+            _ => (listen, None),
         };
         let options = Options {
             listen: listen.map(|listen| (listen, 0).into()),
@@ -73,9 +75,13 @@ impl Membership {
     }
 }
 
+fn any_address_like(other: SocketAddr) -> IpAddr {
+    if other.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
+}
+
 /// This machine's address on the route to `other`. Connecting a UDP socket sends nothing.
-fn address_towards(any: IpAddr, other: SocketAddr) -> io::Result<IpAddr> {
-    let socket = UdpSocket::bind((any, 0))?;
+fn address_towards(other: SocketAddr) -> io::Result<IpAddr> {
+    let socket = UdpSocket::bind((any_address_like(other), 0))?;
     socket.connect(other)?;
     Ok(socket.local_addr()?.ip())
 }

@@ -146,7 +146,7 @@ impl Broker {
             let kind = self.stock.kind(&needs);
             kind.pace.arrived();
             kind.served_at = self.now;
-            kind.trouble = None;
+            kind.trouble.take_if(|_| !kind.hopeless);
             self.stock.advance(self.now, engine, Stage::Idle);
         }
         true

@@ -49,7 +49,9 @@ impl Gate {
         stranger: Stranger,
         inputs: mpsc::Sender<Input>,
     ) -> io::Result<()> {
-        let reached_at = socket.local_addr()?;
+        let mut reached_at = socket.local_addr()?;
+        // A listener on `::` shows an IPv4 address in a form that a machine without IPv6 can't dial.
+        reached_at.set_ip(reached_at.ip().to_canonical());
         let (mut reader, mut writer, private) = within(STEP_TIME_MAX, self.open(socket)).await?;
         let line = within(STEP_TIME_MAX, stranger.greeting(&mut reader)).await?;
         match self.identify(&line, private) {

@@ -3,8 +3,10 @@
 use crate::backend::remote::Refusal;
 use reqwest::StatusCode;
 
-/// What admission says while a new namespace or quota is being set up.
-const SETTING_UP: [&str; 3] = ["status unknown for quota", "error looking up service account", "not yet ready"];
+/// What a server says until it has loaded its roles, and admission while a new namespace or quota is being set up. A
+/// role that is really missing reads the same, so that is reported at the run's deadline.
+const SETTING_UP: [&str; 4] =
+    ["cannot create resource", "status unknown for quota", "error looking up service account", "not yet ready"];
 
 pub(super) fn judge(status: StatusCode, reason: String) -> Refusal {
     let is_rejection =
@@ -52,5 +54,13 @@ mod tests {
         ));
         assert!(matches!(judge(StatusCode::FORBIDDEN, "status unknown for quota: q".into()), Refusal::Passing(_)));
         assert!(matches!(judge(StatusCode::BAD_GATEWAY, String::new()), Refusal::Passing(_)));
+    }
+
+    #[test]
+    fn a_server_that_has_yet_to_load_its_roles_is_asked_again() {
+        let judged = |reason: &str| judge(StatusCode::FORBIDDEN, reason.into());
+        let no_role = r#"pods is forbidden: User "orchestrator" cannot create resource "pods" in API group """#;
+        assert!(matches!(judged(no_role), Refusal::Passing(_)));
+        assert!(matches!(judged(r#"pods "a" is forbidden: violates PodSecurity"#), Refusal::Lasting(_)));
     }
 }
