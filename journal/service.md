@@ -37,6 +37,8 @@ only if the service was asked to cancel. Otherwise it is a death, and the run is
 
 ## When the service's machine is gone
 
+Standbys, here and under "Cancels and standbys", have since been replaced by [one queue for all replicas](shared-queue.md).
+
 A run whose state is in object storage can be resumed anywhere, but somebody has to decide to. A shared database for
 the queue would add a server to run. The orchestrator keeps nothing, and must never matter to a run. So services use the
 bucket that they already share: each rewrites a list of its running runs, and a standby that sees a list stay the same
