@@ -67,4 +67,5 @@ the message that reports the command's end. An allowance bounds them, so a flood
 A step that is `after:` a command may be reused only if that one was. Blocks could have said whether they are fresh, at the cost
 of a change to every message. Instead the plan lists the nearest commands upstream (`plan/lineage.rs`), and the root, which has
 looked all of those up by then, checks the list. They must also come from the same earlier run: otherwise a test that passed
-after an old build, and failed after the new one, would be taken from the older run.
+after an old build, and failed after the new one, would be taken from the older run. That list has since been
+[replaced](reuse.md).

@@ -10,4 +10,5 @@ Status: open
   lineage of graphs that the planner doesn't trace, and still misses that set-up.
   No rule over the graph can be right for all: the test's program with a `finally` that only writes a report, and a set-up that can't be
   repeated, has the same graph. It was run: it succeeds with `--reuse` and with `resume`, and fails when the set-up runs again.
+  The [one rule](../reuse.md) doesn't reach it: no loss would run the set-up again, and `resume` skips it too.
 - **Test.** `checks/open-bugs/tests/reuse-after-finally-skips-set-up`, which is expected to fail.

@@ -1,13 +1,13 @@
 //! Takes the core's orders for errands, each of which has a thread, and watches the commands whose results are kept.
 
-use crate::notes::{Notebook, Setting};
+use crate::notes::Notebook;
 use crate::patience::ANSWER_WAIT_MAX;
-use crate::reuse::{Earlier, Taken};
+use crate::reuse::Earlier;
 use crate::store::{Settings, Store};
 use crate::watch::{Watch, Watched};
 use bytes::Bytes;
 use offshoot_core::{AttemptId, CommandOrder, Finished, Memo};
-use offshoot_graph::{CacheErrand, CacheTask, CommandEvent, CommandOutcome, CommandSpec, Piece, Program, item};
+use offshoot_graph::{CacheErrand, CacheTask, CommandEvent, CommandOutcome, CommandSpec, Piece, Provenance, item};
 use offshoot_os::{Locale, is_of_locale};
 use parking_lot::{Condvar, Mutex};
 use std::collections::{HashMap, VecDeque};
@@ -17,7 +17,6 @@ use std::time::Instant;
 
 /// The root that a desk serves.
 pub struct Patron<'a> {
-    pub program: &'a Program,
     pub secrets: &'a [Bytes],
     pub locale: Locale,
     pub umask: Option<u32>,
@@ -47,10 +46,9 @@ pub(crate) struct Shared {
     watch: Mutex<Watch>,
     /// Told when an attempt ends, or an errand is stopped.
     watch_changed: Condvar,
-    notebook: Mutex<Notebook>,
+    pub notebook: Mutex<Notebook>,
     /// It is read when it is first needed.
     pub earlier: OnceLock<Earlier>,
-    pub taken: Mutex<Taken>,
     warned: Once,
 }
 
@@ -59,6 +57,8 @@ pub(crate) struct Errand {
     id: u64,
     pub spec: CommandSpec,
     pub about: CacheErrand,
+    /// As in [`Finished`], once the inputs have ended.
+    pub rests_on: Provenance,
     pub shared: Arc<Shared>,
     orders: mpsc::Receiver<CommandOrder>,
     /// Those that came before their turn. The core has at most one outstanding for each port.
@@ -71,12 +71,10 @@ pub(crate) struct Stopped;
 impl Desk {
     /// The cache isn't touched before the first errand.
     pub fn new(settings: Settings, patron: Patron<'_>, hooks: Hooks) -> Self {
-        let wiring = crate::reuse::wiring(patron.program);
         let mut locale = Locale::from_iter(patron.locale.into_iter().filter(|(name, _)| is_of_locale(name)));
         locale.extend(patron.umask.map(|umask| (crate::store::UMASK.into(), format!("{umask:o}"))));
-        let setting = Setting { wiring, locale: locale.clone() };
         Self(Arc::new(Shared {
-            notebook: Notebook::new(patron.state, patron.incarnation, setting, settings.reuses.clone()).into(),
+            notebook: Notebook::new(patron.state, patron.incarnation, locale.clone(), settings.reuses.clone()).into(),
             store: Arc::new(Store::new(settings, locale)),
             hooks,
             scratch: patron.scratch,
@@ -84,7 +82,6 @@ impl Desk {
             watch: Watch::new(patron.secrets).into(),
             watch_changed: Condvar::new(),
             earlier: OnceLock::new(),
-            taken: Taken::new(wiring, patron.incarnation == 1).into(),
             warned: Once::new(),
         }))
     }
@@ -95,7 +92,8 @@ impl Desk {
         match (order, errands.get(&id)) {
             (CommandOrder::Spawn(mut spec), _) if spec.errand.is_some() => {
                 let ((sender, orders), about) = (mpsc::channel(), *spec.errand.take().expect("it has one"));
-                let errand = Errand { id, spec: *spec, about, shared: self.0.clone(), orders, early: VecDeque::new() };
+                let (rests_on, shared) = (about.awaited, self.0.clone());
+                let errand = Errand { id, spec: *spec, about, rests_on, shared, orders, early: VecDeque::new() };
                 crate::threads::start(|| errand.run())?;
                 errands.insert(id, sender);
             }
@@ -121,8 +119,8 @@ impl Desk {
 
     pub fn remember(&self, attempt: AttemptId, memo: Memo) {
         match memo {
-            Memo::Started { name, subject, is_repeat } => match subject.cached_on {
-                None => self.0.notebook.lock().start(attempt, name, subject, is_repeat),
+            Memo::Started { name, subject } => match subject.cached_on {
+                None => self.0.notebook.lock().start(attempt, name, subject),
                 Some(_) if self.0.store.settings.place.is_none() => {}
                 Some(platform) => self.0.watch.lock().start(attempt, name, subject.step, subject.identity, platform),
             },
@@ -166,7 +164,7 @@ impl Errand {
     }
 
     /// The attempt at the command whose account `fits`. Word of its end may still be on the way.
-    pub fn attempt_that(&self, fits: impl Fn(&Finished) -> bool) -> Result<Option<Watched>, Stopped> {
+    pub fn attempt_that(&self, fits: impl Fn(&Finished) -> bool) -> Result<Option<(Box<Finished>, Watched)>, Stopped> {
         let (mut watch, deadline) = (self.shared.watch.lock(), Instant::now() + ANSWER_WAIT_MAX);
         loop {
             if !self.shared.errands.lock().contains_key(&self.id) {
@@ -188,7 +186,10 @@ impl Errand {
             if let Some(at) = self.early.iter().position(&wanted) {
                 return Ok(self.early.remove(at).expect("it was found"));
             }
-            self.early.push_back(self.orders.recv().map_err(|_| Stopped)?);
+            match self.orders.recv().map_err(|_| Stopped)? {
+                CommandOrder::RestsOn(provenance) => self.rests_on = provenance,
+                order => self.early.push_back(order),
+            }
         }
     }
 

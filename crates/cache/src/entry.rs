@@ -8,7 +8,8 @@ use crate::key::Digest;
 use crate::patience::{Held, Patience};
 use crate::shelf::Opened;
 use bytes::{Buf, Bytes};
-use offshoot_graph::{FileHeader, FileTime, Piece};
+use offshoot_core::Finished;
+use offshoot_graph::{FileHeader, FileTime, Piece, Provenance};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
@@ -29,12 +30,17 @@ struct Summary {
     times: Vec<FileTime>,
     /// For each step.
     logs: Vec<Bytes>,
+    provenance: Provenance,
+    rests_on: Provenance,
 }
 
 /// A command's outputs. An error may come in place of any piece, or of the end.
 pub struct Outputs {
     pub times: Vec<FileTime>,
     pub pieces: Box<dyn Iterator<Item = io::Result<(u8, Piece)>> + Send>,
+    /// These two are as in [`Finished`].
+    pub provenance: Provenance,
+    pub rests_on: Provenance,
 }
 
 pub fn times_of(piece: &Piece) -> impl Iterator<Item = FileTime> + use<> {
@@ -88,9 +94,10 @@ impl Writer {
         [&fields, content, hash.as_bytes()].into_iter().try_for_each(|part| self.file.write_all(part))
     }
 
-    pub fn finish(mut self, key: &Digest, logs: Vec<Bytes>) -> io::Result<NamedTempFile> {
+    pub fn finish(mut self, key: &Digest, attempt: &Finished, logs: Vec<Bytes>) -> io::Result<NamedTempFile> {
         let (nonce, offset) = (std::mem::replace(&mut self.key, *key), self.len);
-        let summary = Summary { nonce, times: std::mem::take(&mut self.times).into_iter().collect(), logs };
+        let times = std::mem::take(&mut self.times).into_iter().collect();
+        let summary = Summary { nonce, times, logs, provenance: attempt.provenance, rests_on: attempt.rests_on };
         self.frame(SUMMARY, 0, &postcard::to_stdvec(&summary).map_err(io::Error::other)?)?;
         self.file.write_all(&offset.to_le_bytes())?;
         self.file.into_inner().map_err(io::IntoInnerError::into_error)
@@ -130,8 +137,9 @@ impl Reader {
 
     /// With the log of each step.
     pub fn into_outputs(mut self) -> (Outputs, Vec<Bytes>) {
-        let Summary { times, logs, .. } = std::mem::take(&mut self.summary);
-        (Outputs { times, pieces: Box::new(std::iter::from_fn(move || self.next().transpose())) }, logs)
+        let Summary { times, logs, provenance, rests_on, .. } = std::mem::take(&mut self.summary);
+        let pieces = Box::new(std::iter::from_fn(move || self.next().transpose()));
+        (Outputs { times, pieces, provenance, rests_on }, logs)
     }
 
     /// The next piece, and the number of its output.
@@ -186,7 +194,7 @@ mod tests {
     fn written(text: &'static str) -> Vec<u8> {
         let mut writer = Writer::new(NamedTempFile::new().unwrap());
         pieces(text).iter().for_each(|(output, piece)| writer.add(*output, piece).unwrap());
-        std::fs::read(writer.finish(&[1; 32], vec!["log".into()]).unwrap()).unwrap()
+        std::fs::read(writer.finish(&[1; 32], &Finished::default(), vec!["log".into()]).unwrap()).unwrap()
     }
 
     /// What it gives, and whether it got to the end.

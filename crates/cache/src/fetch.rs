@@ -2,7 +2,7 @@
 
 use crate::desk::{Errand, Stopped};
 use crate::entry::{Outputs, Reader};
-use crate::reuse::{Earlier, Origin};
+use crate::reuse::Earlier;
 use crate::store::Store;
 use bytes::Bytes;
 use offshoot_core::CommandOrder;
@@ -82,37 +82,27 @@ impl Errand {
 
     pub(crate) fn reuse(&mut self) -> Result<CommandOutcome, Stopped> {
         let found = self.look_back()?;
-        self.shared.taken.lock().note(self.about.number, found.as_ref().ok().and_then(|(origin, _)| *origin));
-        self.conclude(found.map_or_else(|why| Found::Miss(why.into()), |(_, hit)| hit))
+        self.conclude(found.unwrap_or_else(|why| Found::Miss(why.into())))
     }
 
-    /// A hit, with what commands that wait for it must have followed, or why there is none.
-    fn look_back(&mut self) -> Result<Result<(Option<Origin>, Found), &'static str>, Stopped> {
+    /// A hit, or why there is none.
+    fn look_back(&mut self) -> Result<Result<Found, &'static str>, Stopped> {
         let (shared, identity) = (self.shared.clone(), self.about.identity);
-        let earlier = shared.earlier.get_or_init(|| {
-            shared
-                .store
-                .settings
-                .reuses
-                .as_deref()
-                .map(|state| Earlier::load(state, &shared.store.locale))
-                .unwrap_or_default()
-        });
+        let load = |state| Earlier::load(state, &shared.store.locale);
+        let earlier =
+            shared.earlier.get_or_init(|| shared.store.settings.reuses.as_deref().map(load).unwrap_or_default());
         // A command that can't be reused needn't wait for the ends of its inputs.
-        if !earlier.may_have(&self.about) {
-            return Ok(Err("the earlier run didn't finish this command, or kept no note of that"));
+        if let Err(why) = earlier.results_for(&self.about) {
+            return Ok(Err(why));
         }
-        let Some(followed) = shared.taken.lock().followed_by(&self.about.causes) else {
-            return Ok(Err("it waits for a sink or a command that wasn't reused, or is in `finally`"));
-        };
         let inputs = self.digests()?;
         let name = format!("{identity:?}{inputs:?}");
         if shared.store.spoilt.lock().contains(&name) {
             return Ok(Err(UNREADABLE));
         }
         let logs = vec!["[its result was taken from an earlier run]\n".into(); self.about.steps.len().max(1)];
-        let found = earlier.take(&self.about, &inputs, self.spec.timeout, followed, &shared.taken);
-        Ok(found.map(|(origin, outputs)| (origin, Found::Hit { name, result: (outputs, logs) })))
+        let found = earlier.take(&self.about, &inputs, self.rests_on, self.spec.timeout, &shared.notebook);
+        Ok(found.map(|outputs| Found::Hit { name, result: (outputs, logs) }))
     }
 
     fn conclude(&mut self, found: Found) -> Result<CommandOutcome, Stopped> {
@@ -133,7 +123,7 @@ impl Errand {
     }
 
     fn play(&mut self, mut outputs: Outputs, logs: Vec<Bytes>) -> Result<io::Result<()>, Stopped> {
-        self.tell(CommandEvent::Ready);
+        self.tell(CommandEvent::Hit { provenance: outputs.provenance, rested_on: outputs.rests_on });
         for (step, log) in logs.into_iter().enumerate() {
             if step > 0 {
                 self.tell(CommandEvent::NextStep(0));

@@ -76,12 +76,12 @@ impl Errand {
         let fits = |it: &Finished| it.bears_out(&self.about.identity, &digests, &contents);
         let attempt = if has_succeeded { self.attempt_that(fits)? } else { None };
         // It has failed or been taken back, or it ran under an earlier root.
-        let Some(attempt) = attempt else { return Ok(()) };
+        let Some((finished, attempt)) = attempt else { return Ok(()) };
         let (spec, about, store) = (self.spec.clone(), self.about.clone(), store.clone());
         Ok(writer.spend(len, move |writer| {
             let platform = attempt.platform.clone();
             let key = store.key(&spec, &about, &digests, &platform)?;
-            let file = writer.finish(&key.digest(), attempt.into_logs(&about.steps))?;
+            let file = writer.finish(&key.digest(), &finished, attempt.into_logs(&about.steps))?;
             let bytes = file.as_file().metadata()?.len();
             store.shelf()?.put(&key.name(), file)?;
             store.note_added(&about, &key, &platform, bytes)

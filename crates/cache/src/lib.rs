@@ -17,7 +17,6 @@ mod reuse;
 mod shelf;
 mod store;
 mod threads;
-mod uses;
 mod watch;
 
 pub use desk::{Desk, Hooks, Patron};

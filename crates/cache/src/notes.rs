@@ -1,11 +1,11 @@
-//! What a run writes down of its finished commands, for `--reuse`.
+//! What a run writes down of the commands that it has finished or taken, for `--reuse`.
 //!
 //! Each root adds a file to the state's `finished-1` folder, named by its incarnation. It is a run of [`Note`]s, each in
 //! postcard after its length in 4 bytes and its seal. Nothing is synced: what is lost or damaged only runs again.
 
-use crate::uses::Uses;
 use offshoot_core::{AttemptId, Finished, Subject};
-use offshoot_graph::StepId;
+use offshoot_graph::{CacheErrand, Provenance, StepId};
+use offshoot_os::Locale;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::{self, File};
@@ -15,66 +15,49 @@ use std::sync::mpsc;
 use std::thread::JoinHandle;
 
 pub const FOLDER: &str = "finished-1";
-/// A root notes no more results than this, and a later run reads no more in all, since it holds them in memory.
-pub const NOTE_BYTES_MAX: usize = 16 << 20;
+/// A run notes no more results than this, since a later one holds them in memory.
+const NOTE_BYTES_MAX: usize = 16 << 20;
+/// About half of that in notes of starts. Beyond it, only those that take a result back are noted.
+const STARTS_MAX: usize = 100_000;
 /// A new number retires all notes.
-const SEAL_CONTEXT: &str = "offshoot reuse notes 4";
+const SEAL_CONTEXT: &str = "offshoot reuse notes 5";
 
-/// A root's incarnation, and how many commands had started under it.
-pub type Moment = (u64, u64);
-
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Attempt {
     pub name: String,
-    pub number: u32,
+    /// These three are as in [`CacheErrand`].
     pub step: StepId,
     pub identity: [u8; 32],
-    pub waits: bool,
-    pub started: Moment,
-    pub ended: Moment,
-    /// What started before this may have followed an earlier attempt at the same step.
-    pub stands_since: Moment,
-}
-
-/// What all of a run's commands ran under.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Setting {
-    /// As [`crate::reuse::wiring`] gives it.
-    pub wiring: [u8; 32],
-    pub locale: offshoot_os::Locale,
+    pub awaited: Provenance,
 }
 
 #[derive(Serialize, Deserialize)]
 enum Note {
-    Setting(Setting),
-    /// This run took results from that one, and they are still there.
+    /// What all of the run's commands ran under.
+    Locale(Locale),
+    /// This run took results from that one, and their large outputs are still there.
     Reuses(PathBuf),
+    /// It takes back its step's result, if there is one.
+    Started(Attempt),
     Finished(Attempt, Box<Finished>),
-    /// It ended in any way that left no result.
-    Failed(Attempt),
-    /// This step has started again, so its result is taken back.
-    Withdrawn(StepId),
-    /// There was no room to note an attempt.
+    /// There was no room to note a start.
     Gap,
-    /// A step of this name has started, so its results in the runs that this one reuses are out of date.
-    Started(String),
 }
 
 /// What the notes of all of a run's roots come to.
 #[derive(Default)]
 pub struct Noted {
-    pub setting: Setting,
+    pub locale: Locale,
     pub reuses: Option<PathBuf>,
-    /// By step.
+    /// The last attempt at each step is in one of these two.
     pub finished: HashMap<StepId, (Attempt, Box<Finished>)>,
-    /// By identity and name.
-    pub failed: HashSet<([u8; 32], String)>,
-    pub uses: Uses,
-    /// The names of the steps that it started, if it reused another run.
-    pub started: HashSet<String>,
+    pub unfinished: HashMap<StepId, Attempt>,
+    /// The steps that it ran itself.
+    started: HashSet<StepId>,
     /// Whether some attempts are missing from those.
     pub has_gap: bool,
-    pub bytes: usize,
+    bytes: usize,
+    starts: usize,
 }
 
 impl Noted {
@@ -96,22 +79,24 @@ impl Noted {
                 noted.has_gap = true;
             }
         }
-        noted.uses.sort();
         noted
     }
 
     fn add(&mut self, note: Note) {
-        if let Note::Finished(attempt, _) | Note::Failed(attempt) = &note {
-            self.uses.add(attempt);
-        }
         match note {
-            Note::Gap => self.has_gap = true,
-            Note::Started(name) => _ = self.started.insert(name),
-            Note::Setting(setting) => self.setting = setting,
+            Note::Locale(locale) => self.locale = locale,
             Note::Reuses(before) => self.reuses = Some(before),
-            Note::Finished(attempt, finished) => _ = self.finished.insert(attempt.step, (attempt, finished)),
-            Note::Failed(attempt) => _ = self.failed.insert((attempt.identity, attempt.name)),
-            Note::Withdrawn(step) => _ = self.finished.remove(&step),
+            Note::Started(attempt) => {
+                self.starts += 1;
+                self.started.insert(attempt.step);
+                self.finished.remove(&attempt.step);
+                self.unfinished.insert(attempt.step, attempt);
+            }
+            Note::Finished(attempt, finished) => {
+                self.unfinished.remove(&attempt.step);
+                self.finished.insert(attempt.step, (attempt, finished));
+            }
+            Note::Gap => self.has_gap = true,
         }
     }
 }
@@ -131,82 +116,92 @@ fn take_note(bytes: &mut &[u8]) -> Option<Note> {
 /// Writes on a thread of its own, which is started for the first note.
 pub struct Notebook {
     folder: PathBuf,
-    setting: Setting,
+    incarnation: u64,
+    locale: Locale,
     writer: Option<(mpsc::Sender<Vec<u8>>, JoinHandle<()>)>,
-    bytes: usize,
-    has_gap: bool,
-    reuses: bool,
-    now: Moment,
     running: HashMap<AttemptId, Attempt>,
+    /// For each step of those, the attempt that started last. Word of an earlier one's end may come after that.
+    latest: HashMap<StepId, AttemptId>,
+    /// This and the rest are of all of the run's roots.
+    bytes: usize,
+    starts: usize,
+    has_gap: bool,
+    started: HashSet<StepId>,
     /// The steps whose results are noted.
-    steps: HashSet<StepId>,
+    finished: HashSet<StepId>,
+    /// The step that has each of the earlier run's results.
+    owners: HashMap<Provenance, StepId>,
 }
 
 impl Notebook {
-    pub fn new(state: &Path, incarnation: u64, setting: Setting, reuses: Option<PathBuf>) -> Self {
+    pub fn new(state: &Path, incarnation: u64, locale: Locale, reuses: Option<PathBuf>) -> Self {
         let noted = Noted::load(state);
         let mut notebook = Self {
             folder: state.join(FOLDER),
-            setting,
+            incarnation,
+            locale,
             writer: None,
-            bytes: 0,
-            has_gap: false,
-            reuses: reuses.is_some() || noted.reuses.is_some(),
-            now: (incarnation, 0),
             running: HashMap::new(),
-            steps: noted.finished.into_keys().collect(),
+            latest: HashMap::new(),
+            bytes: noted.bytes,
+            starts: noted.starts,
+            has_gap: noted.has_gap,
+            started: noted.started,
+            owners: noted.finished.iter().map(|(&step, (_, finished))| (finished.provenance, step)).collect(),
+            finished: noted.finished.into_keys().collect(),
         };
         reuses.into_iter().for_each(|earlier| notebook.note(&Note::Reuses(earlier)));
         notebook
     }
 
-    pub fn start(
-        &mut self,
-        id: AttemptId,
-        name: String,
-        Subject { step, number, identity, waits, .. }: Subject,
-        is_repeat: bool,
-    ) {
-        self.now.1 += 1;
-        if self.reuses {
-            self.note_or_gap(&Note::Started(name.clone()));
-        }
-        let stands_since = if is_repeat { self.now } else { (self.now.0, 0) };
-        self.running.insert(
-            id,
-            Attempt { name, number, step, identity, waits, started: self.now, ended: self.now, stands_since },
-        );
-        if self.steps.remove(&step) {
-            self.note(&Note::Withdrawn(step));
-        }
-    }
-
-    pub fn end(&mut self, id: AttemptId, finished: Option<Box<Finished>>) {
-        let Some(attempt) = self.running.remove(&id).map(|it| Attempt { ended: self.now, ..it }) else { return };
-        if let Some(finished) = finished.filter(|_| self.bytes < NOTE_BYTES_MAX) {
-            self.steps.insert(attempt.step);
-            self.note(&Note::Finished(attempt, finished));
-        } else {
-            self.note_or_gap(&Note::Failed(attempt));
-        }
-    }
-
-    fn note_or_gap(&mut self, note: &Note) {
-        // The other half is left for results.
-        if self.bytes < NOTE_BYTES_MAX / 2 {
-            self.note(note);
+    pub fn start(&mut self, id: AttemptId, name: String, Subject { step, identity, awaited, .. }: Subject) {
+        let attempt = Attempt { name, step, identity, awaited };
+        self.running.insert(id, attempt.clone());
+        self.latest.insert(step, id);
+        if self.finished.remove(&step) || self.starts < STARTS_MAX {
+            self.starts += 1;
+            self.started.insert(step);
+            self.note(&Note::Started(attempt));
         } else if !std::mem::replace(&mut self.has_gap, true) {
             self.note(&Note::Gap);
         }
     }
 
+    pub fn end(&mut self, id: AttemptId, finished: Option<Box<Finished>>) {
+        let Some(attempt) = self.running.remove(&id).filter(|it| self.latest.get(&it.step) == Some(&id)) else {
+            return;
+        };
+        self.latest.remove(&attempt.step);
+        if let Some(finished) = finished {
+            self.note_result(attempt, finished);
+        }
+    }
+
+    /// Makes a result of the earlier run that of the errand's step, unless another has it or this one may have started.
+    pub fn take_over(&mut self, about: &CacheErrand, finished: &Finished) -> bool {
+        let &CacheErrand { step, identity, awaited, .. } = about;
+        let may_have_started = self.has_gap || self.started.contains(&step);
+        let stands = !may_have_started && *self.owners.entry(finished.provenance).or_insert(step) == step;
+        if stands {
+            self.note_result(Attempt { name: about.name.clone(), step, identity, awaited }, finished.clone().into());
+        }
+        stands
+    }
+
+    fn note_result(&mut self, attempt: Attempt, finished: Box<Finished>) {
+        if self.bytes < NOTE_BYTES_MAX {
+            self.finished.insert(attempt.step);
+            self.note(&Note::Finished(attempt, finished));
+        }
+    }
+
     fn note(&mut self, note: &Note) {
         if self.writer.is_none() {
-            let (folder, incarnation, (sender, notes)) = (self.folder.clone(), self.now.0, mpsc::channel());
+            let (folder, incarnation, (sender, notes)) = (self.folder.clone(), self.incarnation, mpsc::channel());
             // A result that can't be withdrawn mustn't stay.
             let work = move || _ = write(&folder, incarnation, notes).or_else(|_| fs::remove_dir_all(&folder));
             self.writer = std::thread::Builder::new().spawn(work).ok().map(|thread| (sender, thread));
-            self.send(&Note::Setting(self.setting.clone()));
+            self.send(&Note::Locale(self.locale.clone()));
         }
         self.send(note);
     }
@@ -234,4 +229,54 @@ fn write(folder: &Path, incarnation: u64, notes: mpsc::Receiver<Vec<u8>>) -> io:
     offshoot_os::create_private_dir(folder)?;
     let mut file = File::create_new(folder.join(incarnation.to_string()))?;
     notes.iter().try_for_each(|it| file.write_all(&[&(it.len() as u32).to_le_bytes()[..], &seal(&it), &it].concat()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use offshoot_graph::CacheTask;
+
+    fn result(number: u64) -> Box<Finished> {
+        Box::new(Finished { provenance: Provenance::unique(1, number), ..Finished::default() })
+    }
+
+    fn start(notebook: &mut Notebook, step: u8, attempt: u64) {
+        let subject = Subject { step: [step; 16], identity: [0; 32], awaited: Provenance::NONE, cached_on: None };
+        notebook.start((0, attempt), "sh".into(), subject);
+    }
+
+    fn takes(notebook: &mut Notebook, step: u8, number: u64) -> bool {
+        let (outputs, steps, name, needs, identity, awaited) = Default::default();
+        let (task, step) = (CacheTask::Reuse, [step; 16]);
+        notebook.take_over(&CacheErrand { task, outputs, steps, name, needs, identity, step, awaited }, &result(number))
+    }
+
+    fn as_root(state: &Path, incarnation: u64, work: impl FnOnce(&mut Notebook)) {
+        let mut notebook = Notebook::new(state, incarnation, Locale::new(), None);
+        work(&mut notebook);
+        notebook.close(true);
+    }
+
+    #[test]
+    fn only_the_attempt_that_started_last_leaves_a_result() {
+        let state = tempfile::tempdir().unwrap();
+        as_root(state.path(), 1, |notebook| {
+            [(1, 1), (1, 2), (2, 3), (3, 4)].into_iter().for_each(|(step, attempt)| start(notebook, step, attempt));
+            [1, 3, 4].into_iter().for_each(|attempt| notebook.end((0, attempt), Some(result(attempt))));
+        });
+        as_root(state.path(), 2, |notebook| start(notebook, 2, 5));
+        assert_eq!(Vec::from_iter(Noted::load(state.path()).finished.into_keys()), [[3; 16]]);
+    }
+
+    #[test]
+    fn no_root_gives_a_result_to_a_second_step_or_to_one_that_has_started() {
+        let state = tempfile::tempdir().unwrap();
+        let verdicts = |notebook: &mut Notebook| [(2, 1), (3, 2), (1, 1)].map(|(step, it)| takes(notebook, step, it));
+        as_root(state.path(), 1, |notebook| {
+            assert!(takes(notebook, 1, 1));
+            start(notebook, 3, 1);
+            assert_eq!(verdicts(notebook), [false, false, true]);
+        });
+        as_root(state.path(), 2, |notebook| assert_eq!(verdicts(notebook), [false, false, true]));
+    }
 }

@@ -62,9 +62,8 @@ impl Watch {
     }
 
     /// Takes an attempt whose account `fits`.
-    pub fn take(&mut self, name: &str, fits: impl Fn(&Finished) -> bool) -> Option<Watched> {
-        let (_, (_, watched)) = self.ended.extract_if(|_, (it, watched)| watched.name == name && fits(it)).next()?;
-        Some(watched)
+    pub fn take(&mut self, name: &str, fits: impl Fn(&Finished) -> bool) -> Option<(Box<Finished>, Watched)> {
+        Some(self.ended.extract_if(|_, (it, watched)| watched.name == name && fits(it)).next()?.1)
     }
 }
 

@@ -17,6 +17,8 @@ use std::path::PathBuf;
 pub struct Setup {
     pub me: Peer,
     pub pid: u32,
+    /// Random, so that its attempts differ from those of every other engine, in any run.
+    pub nonce: u64,
     pub settings: Settings,
     pub registry: Registry,
     /// Passed on to treatments.

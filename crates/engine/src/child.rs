@@ -68,6 +68,7 @@ fn serve(
     let setup = Setup {
         me,
         pid: std::process::id(),
+        nonce: getrandom::u64()?,
         settings,
         registry,
         archive: crate::archive::in_folder(&scratch),

@@ -47,5 +47,7 @@ fn run(runner: &Runner, id: u64, order: CommandOrder) {
         CommandOrder::Unshare => runner.unshare(id),
         CommandOrder::Interrupt => runner.interrupt(id),
         CommandOrder::Stop => runner.stop(id),
+        // Its errand has ended.
+        CommandOrder::RestsOn(_) => {}
     }
 }

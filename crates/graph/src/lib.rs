@@ -21,8 +21,9 @@ mod types;
 mod value;
 
 pub use command::{
-    CacheErrand, CacheTask, Cause, Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec,
-    EmitWhen, OnFailure, OptionKind, OptionRow, Service, ServiceProgram, SharedTree, StepId, platform, waits_for_miss,
+    CacheErrand, CacheTask, Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec, EmitWhen,
+    OnFailure, OptionKind, OptionRow, Provenance, Service, ServiceProgram, SharedTree, StepId, platform,
+    waits_for_miss,
 };
 pub use eval::{Arena, EvalError, Folded, Folding, Items, Lambda, View, drop_borrowed_patterns, eval};
 pub use expr::{BinaryOp, Expr};

@@ -86,6 +86,7 @@ impl Arguments {
             Options { plant: self.plant, overtaking: self.overtaking, mangled_runs: self.mangle, ..Options::default() };
         (options.recipe.steps_max, options.program) = (self.size, self.program.clone());
         (options.recipe.cached_percent, options.reuses) = (self.cached, self.reuse);
+        options.recipe.feeds_followers = self.reuse;
         options.recipe.has_followers = self.followers;
         options.recipe.features.retain(|feature| allowed(feature, self.features.as_ref(), &self.no_features));
         options.hazards.retain(|hazard| allowed(hazard, self.faults.as_ref(), &self.no_faults));

@@ -1,23 +1,35 @@
 //! Which attempts each part of a connection rests on.
 
 use super::{Pos, Stamp};
+use offshoot_graph::Provenance;
 use serde::{Deserialize, Serialize};
 
 /// The stamps of a connection's data. Most connections have one for all of it.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Marks {
     /// In order: where the data with each earlier stamp ends.
     pub earlier: Vec<(u64, Stamp)>,
     /// Of all that follows those.
     pub last: Stamp,
+    /// Of all the data. It travels and is stored in positions.
+    #[serde(skip)]
+    pub provenance: Provenance,
+}
+
+/// Like positions, they are compared without their provenance.
+impl PartialEq for Marks {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.earlier, self.last) == (&other.earlier, other.last)
+    }
 }
 
 impl Marks {
     /// Gives a position the stamp of the data just before it.
     pub fn stamp(&self, pos: Pos) -> Pos {
         let earlier = self.earlier.get(self.earlier.partition_point(|&(end, _)| end < pos.offset));
-        let mark = if pos.offset == 0 { Stamp::default() } else { earlier.map_or(self.last, |it| it.1) };
-        Pos { mark, ..pos }
+        let of_data = (earlier.map_or(self.last, |it| it.1), self.provenance);
+        let (mark, provenance) = if pos.offset == 0 { Default::default() } else { of_data };
+        Pos { mark, provenance, ..pos }
     }
 
     /// The first place after `offset` at which the stamp changes.
@@ -37,7 +49,7 @@ impl Marks {
     /// Those of the data before a position. If that is of other data, only its own stamp is known.
     pub fn up_to(&self, pos: Pos) -> Self {
         let count = if self.stamp(pos) == pos { self.earlier.partition_point(|it| it.0 < pos.offset) } else { 0 };
-        Self { earlier: self.earlier[..count].into(), last: pos.mark }
+        Self { earlier: self.earlier[..count].into(), last: pos.mark, provenance: pos.provenance }
     }
 
     pub fn is_uniform(&self) -> bool {
@@ -81,7 +93,7 @@ mod tests {
         let at = |offset| marks.stamp(Pos { offset, ..Pos::START });
         assert_eq!([0, 1, 10, 11].map(|offset| at(offset).mark), [Stamp::default(), a, a, b]);
         assert_eq!([0, 9, 10].map(|offset| marks.next_change(offset)), [10, 10, u64::MAX]);
-        assert_eq!((marks.up_to(at(10)), marks.up_to(at(11))), (Marks { earlier: vec![], last: a }, marks.clone()));
+        assert_eq!((marks.up_to(at(10)), marks.up_to(at(11))), (Marks { last: a, ..Marks::default() }, marks.clone()));
         assert!(marks.up_to(Pos { mark: unused, ..at(11) }).is_uniform());
     }
 

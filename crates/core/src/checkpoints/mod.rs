@@ -25,7 +25,7 @@ pub(crate) use uncaught::Uncaught;
 pub(crate) use validation::{Territory, validate_ending, validate_files};
 
 use bytes::Bytes;
-use offshoot_graph::Piece;
+use offshoot_graph::{Piece, Provenance};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -89,6 +89,12 @@ impl Checkpoint {
         (FIXED_BYTES * (1 + self.inner.len()) + positions + self.state.len() + saved.sum::<usize>()) as u64
     }
 
+    /// If it could be that of an `each` that is under way: how many items it has joined, and what those rest on.
+    pub fn joined_items(&self) -> Option<(u64, Provenance)> {
+        let (count, rest) = self.state.split_first_chunk().filter(|(_, rest)| !self.done && is_provenance(rest))?;
+        Some((u64::from_le_bytes(*count), Provenance::from_bytes(rest)))
+    }
+
     pub fn holds_sink(&self) -> bool {
         self.sink.is_some() || self.inner.iter().any(|(_, inner)| inner.sink.is_some())
     }
@@ -110,6 +116,11 @@ impl Checkpoint {
     pub fn marks(&self, port: usize) -> Marks {
         self.variation.marks().get(port).unwrap_or(&Marks::default()).up_to(self.outs[port])
     }
+}
+
+/// A state leaves out one that is none.
+fn is_provenance(state: &[u8]) -> bool {
+    state.is_empty() || state.len() == size_of::<Provenance>()
 }
 
 /// How a connection ended, and all of it if it is small.

@@ -1,8 +1,8 @@
 //! A place in a connection.
 
 use crc_fast::{CrcAlgorithm, Digest};
-use offshoot_graph::Piece;
 use offshoot_graph::file::digested_part;
+use offshoot_graph::{Piece, Provenance};
 use serde::{Deserialize, Serialize};
 
 /// A file's header counts as this much more than its length, so that windows also bound the number of tiny files.
@@ -74,7 +74,7 @@ impl Stamp {
 }
 
 /// Equal positions have the same data before them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredPos", into = "StoredPos")]
 pub(crate) struct Pos {
     pub offset: u64,
@@ -86,6 +86,15 @@ pub(crate) struct Pos {
     pub mark: Stamp,
     /// Of the end. Only a full one has one.
     pub stamp: Stamp,
+    /// The connection's, when this was given out. It isn't compared, since a `repeatable` command's attempts differ in it.
+    pub provenance: Provenance,
+}
+
+impl PartialEq for Pos {
+    fn eq(&self, other: &Self) -> bool {
+        let compared = |&Self { offset, digest, end, mark, stamp, provenance: _ }| (offset, digest, end, mark, stamp);
+        compared(self) == compared(other)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -100,12 +109,15 @@ enum StoredEnd {
     Refused,
     Failed,
     Stamped { end: End, mark: Stamp, stamp: Stamp },
+    Traced { end: End, mark: Stamp, stamp: Stamp, provenance: Provenance },
 }
 
 impl From<Pos> for StoredPos {
     fn from(pos: Pos) -> Self {
+        let Pos { mark, stamp, provenance, .. } = pos;
         let end = match pos.end {
-            end if pos.rests_on() != Stamp::default() => StoredEnd::Stamped { end, mark: pos.mark, stamp: pos.stamp },
+            end if provenance != Provenance::NONE => StoredEnd::Traced { end, mark, stamp, provenance },
+            end if pos.rests_on() != Stamp::default() => StoredEnd::Stamped { end, mark, stamp },
             End::NotYet => StoredEnd::NotYet,
             End::Full => StoredEnd::Full,
             End::Short => StoredEnd::Short,
@@ -124,6 +136,7 @@ impl From<StoredPos> for Pos {
             StoredEnd::NotYet => pos,
             StoredEnd::Full => pos.with_end(End::Full),
             StoredEnd::Stamped { end, mark, stamp } => Self { mark, ..pos }.ending(end, stamp),
+            StoredEnd::Traced { end, mark, stamp, provenance } => Self { mark, provenance, ..pos }.ending(end, stamp),
             StoredEnd::Short => pos.with_end(End::Short),
             StoredEnd::Caught(level) => pos.with_end(End::Caught(level)),
             StoredEnd::Refused => pos.with_end(End::Refused),
@@ -136,7 +149,7 @@ impl Pos {
     pub const START: Self = Self::at(0, u64::MAX);
 
     pub const fn at(offset: u64, digest: u64) -> Self {
-        Self { offset, digest, end: End::NotYet, mark: Stamp(0), stamp: Stamp(0) }
+        Self { offset, digest, end: End::NotYet, mark: Stamp(0), stamp: Stamp(0), provenance: Provenance::NONE }
     }
 
     /// The place in the data alone, as a buffer knows it.
@@ -147,6 +160,11 @@ impl Pos {
     /// The stamp of all that comes before it.
     pub fn rests_on(self) -> Stamp {
         if self.stamp == Stamp::default() { self.mark } else { self.stamp }
+    }
+
+    /// What a reader that is here has waited for.
+    pub fn waited_for(self) -> Provenance {
+        if self.ended() { self.provenance } else { self.provenance.partial() }
     }
 
     /// Each unit of offset is one byte to the CRC, and no piece counts its own offset. So a [`super::Span`] works.

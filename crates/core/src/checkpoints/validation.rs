@@ -70,7 +70,9 @@ impl<'a> Territory<'a> {
     /// For a checkpoint of the whole plan.
     pub fn validate_frame_checkpoint(&self, checkpoint: &Checkpoint) -> Validity {
         require(
-            checkpoint.aligned && checkpoint.sink.is_none() && checkpoint.state.is_empty(),
+            checkpoint.aligned
+                && checkpoint.sink.is_none()
+                && (checkpoint.state.is_empty() || checkpoint.done && super::is_provenance(&checkpoint.state)),
             "a step's checkpoint in place of a frame's",
         )?;
         self.validate_ports(self.plan, self.plan.inputs as usize, &self.plan.outputs, checkpoint)
@@ -85,12 +87,11 @@ impl<'a> Territory<'a> {
                 false
             }
             Op::Builtin { .. } => checkpoint.state.len() <= STATE_BYTES_MAX,
-            // Its state counts the items that it has joined.
             Op::Each { .. } if !checkpoint.done => {
-                checkpoint.state[..].try_into().is_ok_and(|joined| u64::from_le_bytes(joined) <= OFFSET_MAX)
+                checkpoint.joined_items().is_some_and(|(count, _)| count <= OFFSET_MAX)
             }
             Op::Command(_) if step.contents.has(crate::plan::Contents::LIVE) => checkpoint.state.is_empty(),
-            _ => checkpoint.done && checkpoint.state.is_empty(),
+            _ => checkpoint.done && super::is_provenance(&checkpoint.state),
         };
         require(fits, "a checkpoint that its step couldn't have made")
     }

@@ -27,7 +27,7 @@ impl Coordinator {
         }));
         let is_remembered = subject.is_some();
         if let Some(subject) = subject {
-            let memo = Memo::Started { name: name.clone(), subject, is_repeat: attempt > 1 };
+            let memo = Memo::Started { name: name.clone(), subject };
             self.outbox.act(Action::Remember((engine, id), memo));
         }
         self.commands.insert((engine, id), RunningCommand { name, attempt, since: self.now, is_remembered });

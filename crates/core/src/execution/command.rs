@@ -15,7 +15,7 @@ use bytes::Bytes;
 use offshoot_fleet::Milestone;
 use offshoot_graph::{
     CacheTask, Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec, Failure, OnFailure,
-    Op, OptionKind, Piece, Value, eval, item,
+    Op, OptionKind, Piece, Provenance, Value, eval, item,
 };
 use offshoot_treatment::Fault;
 
@@ -62,6 +62,8 @@ enum Exit {
 pub(crate) struct CommandRun {
     id: u64,
     pub(super) stamp: Stamp,
+    /// An errand has none unless it hits.
+    pub(super) provenance: Provenance,
     path: Path,
     stage: Stage,
     feeds: Vec<Feed>,
@@ -189,6 +191,7 @@ impl Execution {
         let piped = (0..).zip(spec.inputs()).filter(|(_, option)| option.row().kind != OptionKind::FileStream);
         let waits = self.nodes[id].step().contents.has(Contents::CLAIMED_ON_INPUT);
         let piped = piped.filter(|_| waits).map(|(input, _)| input).collect();
+        let number = self.outbox.new_id();
         let run = CommandRun {
             path,
             piped,
@@ -196,8 +199,9 @@ impl Execution {
             errand: spec.errand.as_ref().map(|errand| errand.task),
             is_announced: false,
             memento: None,
-            id: self.outbox.new_id(),
+            id: number,
             stamp: self.new_stamp(id),
+            provenance: if spec.errand.is_some() { Provenance::NONE } else { Provenance::unique(self.nonce, number) },
             feeds: vec![Feed::Ready; self.nodes[id].inputs().len()],
             reading: [false; 3],
             stoppable: spec.check.is_none() && !status_read && spec.read.contains(&true),
@@ -360,7 +364,8 @@ impl Execution {
             let is_success = outcome == CommandEnding::Succeeded && exit_code == Some(0);
             let memento =
                 run.memento.take().filter(|_| is_success && run.statuses.iter().all(|it| *it == Value::Int(0)));
-            let (id, finished) = (run.id, memento.and_then(|memento| self.remember(id, *memento)));
+            let provenance = run.provenance;
+            let (id, finished) = (run.id, memento.and_then(|memento| self.remember(id, *memento, provenance)));
             self.outbox.tell_root(ToRoot::CommandFinished { id, outcome, reason, exit_code, finished });
         }
     }
@@ -659,7 +664,11 @@ impl Execution {
             if self.streams.pos(reader).end.is_failure() {
                 return self.skip_command(id, self.streams.pos(reader).end);
             }
-            self.command(id).feeds[input] = feed;
+            let run = self.command(id);
+            run.feeds[input] = feed;
+            if run.errand == Some(CacheTask::Reuse) && run.feeds.iter().all(|&feed| feed == Feed::Over) {
+                self.order(id, CommandOrder::RestsOn(self.command_rests_on(id)));
+            }
             self.order(id, order);
             if feed == Feed::Over {
                 let digests = self.close_input(id, input);
@@ -674,7 +683,11 @@ impl Execution {
         let Some(event) = self.on_stopped_command_event(command, event) else { return };
         let Some(&id) = self.commands.get(&command) else { return };
         match event {
-            CommandEvent::Ready if self.command(id).errand.is_some() => {
+            CommandEvent::Hit { provenance, rested_on } => {
+                // The cache goes by its key alone, but what waits for a hit also waits for all that the hit has.
+                let rests_on = self.command_rests_on(id);
+                let others = if rests_on == rested_on { Provenance::NONE } else { rested_on.and(rests_on) };
+                self.command(id).provenance = provenance.and(others);
                 self.note_start(id);
                 self.report_milestone(id, Milestone::Began);
             }
@@ -816,6 +829,7 @@ impl Execution {
     fn produce_stamped(&mut self, id: NodeId, out: StreamId, pieces: Vec<Piece>) {
         let stamp = self.command(id).stamp;
         self.streams.mark(out, stamp);
+        self.give_provenance(id);
         self.streams.produce(out, pieces);
     }
 

@@ -14,6 +14,7 @@ mod settling;
 mod splitting;
 mod stopping;
 
+use super::provenance::as_state;
 use super::{FrameId, NodeId, State};
 use crate::checkpoints::{Checkpoint, Cut, End, Pos, Stamp, Uncaught, Update};
 use crate::execution::Execution;
@@ -22,7 +23,7 @@ use crate::plan::{Contents, PlanId};
 use crate::streams::{ReaderId, StreamId};
 use crate::{Outcome, Status};
 use bytes::Bytes;
-use offshoot_graph::{Failure, Value};
+use offshoot_graph::{Failure, Provenance, Value};
 use std::collections::VecDeque;
 
 /// Faults seldom cause this many in a row. An item that can't finish in the spool's quota would go on for ever.
@@ -80,6 +81,8 @@ pub(crate) struct Each {
     head_failure: Option<Failure>,
     /// For its outputs. It is new whenever an item has to run again, or to be joined again.
     pub(super) stamp: Stamp,
+    /// Of the items before the head.
+    joined: Provenance,
     /// The last firm barrier that it has passed in the stream of items. No retry upstream takes back what is before it.
     firm: u64,
     /// An item whose failure ends the run, unless it is taken back.
@@ -98,7 +101,7 @@ impl Each {
 
 /// The first item that an `each` had not joined at a checkpoint.
 fn head_of(checkpoint: &Checkpoint) -> u64 {
-    u64::from_le_bytes(checkpoint.state[..].try_into().expect("8 bytes"))
+    checkpoint.joined_items().expect("it is of a running each").0
 }
 
 struct Item {
@@ -146,7 +149,7 @@ impl Execution {
         let keepers = keepers.collect();
         let stamp = self.new_stamp(id);
         let node = &mut self.nodes[id];
-        let head = node.checkpoints.last().map_or(0, |checkpoint| head_of(checkpoint));
+        let (head, joined) = node.checkpoints.last().and_then(|last| last.joined_items()).unwrap_or_default();
         node.state = State::Each(Box::new(Each {
             body,
             width,
@@ -177,6 +180,7 @@ impl Execution {
             head_is_needed: false,
             head_failure: None,
             stamp,
+            joined,
             firm: 0,
             failed_item: None,
             links: node.step().node.output_for_items().map(|_| Box::default()),
@@ -258,7 +262,8 @@ impl Execution {
         self.nodes[id].uncaught = std::mem::take(&mut each.uncaught);
         let results = self.results(id).len();
         let end = |port: usize| if stopped && port < results { End::Short } else { ends[port] };
-        self.finish_ports(id, end, Bytes::new(), sinks);
+        let state = as_state(self.each(id).joined);
+        self.finish_ports(id, end, state, sinks);
     }
 
     pub(super) fn set_item_done(&mut self, id: NodeId, number: u64, done: Option<Checkpoint>) {
@@ -287,6 +292,12 @@ impl Execution {
         }
         self.move_front(id, number);
         self.wake(id);
+    }
+
+    /// For what the node gives, of which the part from its head item has this.
+    pub(super) fn each_provenance(&self, id: NodeId, of_head: Provenance) -> Provenance {
+        let State::Each(each) = &self.nodes[id].state else { unreachable!("it is a running each") };
+        self.provenance_of(self.body_provenance(id), &[self.items_reader(id)]).and(each.joined.and(of_head))
     }
 
     fn renew_stamp(&mut self, id: NodeId) {
@@ -388,7 +399,8 @@ impl Execution {
         {
             return;
         }
-        let (state, outs) = (Bytes::copy_from_slice(&each.head.to_le_bytes()), each.head_outs.clone());
+        let state = Bytes::from([&each.head.to_le_bytes()[..], &as_state(each.joined)].concat());
+        let outs = each.head_outs.clone();
         let (mut checkpoint, items) = (
             Checkpoint { outs, aligned: node.step().nondeterministic, ..self.checkpoint_here(id, state) },
             node.blocks_ended,

@@ -66,6 +66,8 @@ pub(super) struct Frame {
     /// The outermost frame around it on this engine, which may be itself.
     pub top: FrameId,
     pub depth: u32,
+    /// Of what it has waited for before it started.
+    pub provenance: offshoot_graph::Provenance,
     /// For its bookkeeping and its own values.
     pub charge: Charge,
     pub variables: Vec<Value>,
@@ -104,6 +106,7 @@ impl Execution {
                 (Some(outer.top), outer.depth + 1)
             }
         };
+        let provenance = self.frame_provenance(&parent);
         let id = self.frames.insert_with_key(|id| Frame {
             groups: plan.groups.iter().map(|group| GroupState::new(group, self.now)).collect(),
             plan: plan.clone(),
@@ -111,6 +114,7 @@ impl Execution {
             parent,
             top: top.unwrap_or(id),
             depth,
+            provenance,
             charge: self.budget.frames.charge(frame_bytes(&plan)),
             variables,
             streams: Vec::with_capacity(plan.wires.len()),

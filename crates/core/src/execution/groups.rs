@@ -347,7 +347,8 @@ impl Execution {
         let mut uncaught = Uncaught::default();
         let lasts = frame.nodes.iter().filter_map(|&node| self.nodes[node].checkpoints.last());
         lasts.for_each(|last| uncaught.add(&last.uncaught));
-        Some(Checkpoint { done: true, saved, inner, uncaught, ..checkpoint })
+        let state = super::provenance::as_state(self.provenance_inside(id));
+        Some(Checkpoint { done: true, state, saved, inner, uncaught, ..checkpoint })
     }
 
     /// Sends a commit on towards the root. Each engine on the way keeps it, so that none restarts below it.

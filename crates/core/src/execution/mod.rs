@@ -31,6 +31,7 @@ mod memory;
 mod named_pools;
 mod names;
 mod node;
+mod provenance;
 mod queueing;
 mod recovery;
 mod remembering;
@@ -177,6 +178,8 @@ pub(crate) struct Execution {
     saving: Option<saving::Saving>,
     /// How much more it may tell the root for `--reuse`.
     allowance_bytes: u64,
+    /// As in [`Setup`].
+    nonce: u64,
 
     /// Root only: the frame of `main`, and later of `finally`.
     main: FrameId,
@@ -238,6 +241,7 @@ impl Execution {
             winding_up_since: None,
             saving: None,
             allowance_bytes: remembering::FIRST_ALLOWANCE_BYTES,
+            nonce: setup.nonce,
             main: FrameId::default(),
             staged: BTreeMap::new(),
             unjournalled: Vec::new(),

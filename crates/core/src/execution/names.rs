@@ -121,10 +121,10 @@ impl Execution {
             path: self.body_path(id),
             name: self.node_name(id),
             items: self.item_numbers(id),
-            links: self.links_around(id),
             waits_for: self.dependencies_to_send(id),
             needs: self.needs_around(id),
             stamp: self.body_stamp(id),
+            provenance: self.body_provenance(id),
             is_revocable: self.revoker_of(self.nodes[id].frame).is_some(),
         }
     }

@@ -367,6 +367,7 @@ impl Execution {
 
     pub(super) fn finish_ports(&mut self, id: NodeId, end: impl Fn(usize) -> End, state: Bytes, sinks: Cut) {
         let stamp = self.last_stamp(id);
+        self.give_provenance(id);
         self.halt(id);
         self.release_pools(id);
         (0..self.nodes[id].outs.len()).for_each(|port| self.end_output(id, port, end(port), stamp));

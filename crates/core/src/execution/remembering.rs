@@ -6,7 +6,9 @@ use super::{Execution, NodeId};
 use crate::checkpoints::{End, without_keys};
 use crate::{Finished, Subject};
 use bytes::Bytes;
-use offshoot_graph::{CommandOption, CommandSpec, Needs, Op, Piece, StepId, StreamDigest, digest_on_this_platform};
+use offshoot_graph::{
+    CommandOption, CommandSpec, Needs, Op, Piece, Provenance, StepId, StreamDigest, digest_on_this_platform,
+};
 
 /// An output up to this size goes with the word that its command has finished.
 const SMALL_BYTES_MAX: u64 = 64 << 10;
@@ -61,9 +63,9 @@ impl SecretSearch {
 }
 
 /// Of all that the program gives a command but its inputs.
-fn identity(spec: &CommandSpec, needs: &Option<Needs>, links: u64) -> [u8; 32] {
+fn identity(spec: &CommandSpec, needs: &Option<Needs>) -> [u8; 32] {
     let read = spec.errand.as_ref().map_or(spec.read, |errand| errand.outputs);
-    blake3::hash(&postcard::to_stdvec(&(spec.keyed(), read, needs, links)).expect("it is plain data")).into()
+    blake3::hash(&postcard::to_stdvec(&(spec.keyed(), read, needs)).expect("it is plain data")).into()
 }
 
 impl Memento {
@@ -120,13 +122,12 @@ impl Execution {
         let Op::Command(command) = &self.nodes[id].step().node.op else { unreachable!("it is a command") };
         let subject = (command.is_cached() || command.may_be_reused()).then(|| Subject {
             step: self.step_id(id),
-            number: command.number,
-            identity: identity(spec, &self.needs_around(id), self.links_around(id)),
-            waits: command.may_wait,
+            identity: identity(spec, &self.needs_around(id)),
+            awaited: self.body_provenance(id),
             cached_on: command.is_cached().then(offshoot_graph::platform),
         });
         if let Some((errand, subject)) = spec.errand.as_mut().zip(subject.as_ref()) {
-            (errand.identity, errand.step) = (subject.identity, subject.step);
+            (errand.identity, errand.step, errand.awaited) = (subject.identity, subject.step, subject.awaited);
             return None;
         } else if subject.is_none() && !command.has(CommandOption::Shared) {
             return None;
@@ -151,7 +152,12 @@ impl Execution {
     }
 
     /// For a command that has exited with 0. `None` unless the whole of each input has passed by it.
-    pub(super) fn remember(&mut self, id: NodeId, mut memento: Memento) -> Option<Box<Finished>> {
+    pub(super) fn remember(
+        &mut self,
+        id: NodeId,
+        mut memento: Memento,
+        provenance: Provenance,
+    ) -> Option<Box<Finished>> {
         let (node, is_cached) = (&self.nodes[id], memento.is_cached());
         let identity = memento.subject.as_ref().filter(|_| !memento.secrets.has_found)?.identity;
         let input = |(input, &reader)| {
@@ -167,7 +173,8 @@ impl Execution {
             self.allowance_bytes = self.allowance_bytes.checked_sub(RECORD_BYTES + small_bytes as u64)?;
         }
         let outputs = memento.outputs.map(|digest| digest.unwrap_or_default().content());
-        Some(Box::new(Finished { identity, worked: node.worked, inputs, outputs, small: memento.small }))
+        let (rests_on, worked) = (self.command_rests_on(id), node.worked);
+        Some(Box::new(Finished { identity, provenance, rests_on, worked, inputs, outputs, small: memento.small }))
     }
 }
 

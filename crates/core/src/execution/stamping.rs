@@ -63,6 +63,7 @@ impl Execution {
         } else if node.step().nondeterministic {
             self.streams.mark(node.outs[0], self.stamp_of(self.frame_stamp(node.frame), &node.readers));
         }
+        self.give_provenance(id);
     }
 
     /// For the outputs of a node that has given all that it will.

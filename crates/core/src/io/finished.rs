@@ -1,7 +1,7 @@
 //! What the root learns of attempts at commands, so that the cache and `--reuse` can keep their results.
 
 use crate::{EngineId, Time};
-use offshoot_graph::{Piece, StepId};
+use offshoot_graph::{Piece, Provenance, StepId};
 use serde::{Deserialize, Serialize};
 
 /// One attempt at a command: its engine, and its id there.
@@ -12,32 +12,26 @@ pub type AttemptId = (EngineId, u64);
 pub struct Subject {
     /// As in [`offshoot_graph::CacheErrand`].
     pub step: StepId,
-    pub number: u32,
     pub identity: [u8; 32],
-    /// As [`offshoot_graph::Command::may_wait`].
-    pub waits: bool,
+    pub awaited: Provenance,
     /// Its engine's system and processor, if it has `cache: true`.
     pub cached_on: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Memo {
-    /// It `is_repeat` if a command of this name has started before under this root.
-    Started {
-        name: String,
-        subject: Subject,
-        is_repeat: bool,
-    },
-    Ended {
-        finished: Option<Box<Finished>>,
-    },
+    Started { name: String, subject: Subject },
+    Ended { finished: Option<Box<Finished>> },
 }
 
 /// An attempt's own account of what it read and gave, if it exited with 0. It is stored, so the order of its fields is
 /// part of a format.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Finished {
     pub identity: [u8; 32],
+    /// Its own, and that of all that it waited for, its inputs included.
+    pub provenance: Provenance,
+    pub rests_on: Provenance,
     /// As its `timeout` counts.
     pub worked: Time,
     /// Each as an errand for the command is given it.

@@ -14,8 +14,8 @@
 
 use super::rewrite::{Draft, node};
 use offshoot_graph::{
-    BinaryOp, CacheErrand, CacheTask, Cause, Command, CommandOption, CommandOutput, Expr, Graph, GraphId, Node,
-    OnFailure, Op, Place, Shape, Type, Value, WireId,
+    BinaryOp, CacheErrand, CacheTask, Command, CommandOption, CommandOutput, Expr, Graph, GraphId, Node, OnFailure, Op,
+    Place, Provenance, Shape, Type, Value, WireId,
 };
 use offshoot_treatment::Hidden;
 
@@ -29,29 +29,11 @@ struct Cached<'a> {
     inputs: Vec<Shape>,
     outputs: Vec<Shape>,
     read: [bool; 3],
-    /// As in [`CacheErrand`].
-    causes: Vec<Cause>,
     add_graph: &'a mut dyn FnMut(Graph) -> GraphId,
 }
 
-/// For each wire, whether it is made from a sink's result.
-pub(super) fn follow_sinks(graph: &Graph, has_sink: impl Fn(&Op) -> bool) -> Vec<bool> {
-    let mut follows = vec![false; graph.wires.len()];
-    for node in &graph.nodes {
-        let does = has_sink(&node.op) || super::reads(node).any(|wire| follows[wire as usize]);
-        node.outputs.iter().for_each(|&wire| follows[wire as usize] = does);
-    }
-    follows
-}
-
-/// A command that misses runs at `place`. `follows_sink` is as [`follow_sinks`] gives it.
-pub(super) fn expand(
-    draft: &mut Draft,
-    variables: u32,
-    place: &Place,
-    follows_sink: &[bool],
-    add_graph: &mut dyn FnMut(Graph) -> GraphId,
-) {
+/// A command that misses runs at `place`.
+pub(super) fn expand(draft: &mut Draft, variables: u32, place: &Place, add_graph: &mut dyn FnMut(Graph) -> GraphId) {
     let (counts, graph) = (draft.reader_counts(), &mut draft.graph);
     for step in std::mem::take(&mut graph.nodes) {
         let mut command = match &step.op {
@@ -78,9 +60,6 @@ pub(super) fn expand(
             inputs: shapes(&step.inputs),
             outputs: shapes(&step.outputs),
             read: [0, 1, 2].map(|port| counts[step.outputs[port] as usize] > 0),
-            causes: Vec::from_iter(
-                draft.lineages.causes(&step, super::reads(&step).any(|it| follows_sink[it as usize])),
-            ),
             add_graph,
         };
         cached.add_steps(graph, &step, args, variables, place);
@@ -180,17 +159,15 @@ impl Cached<'_> {
     fn errand(&self, task: CacheTask) -> Command {
         let (mut command, steps) = (self.command.clone(), self.command.steps.clone());
         command.options.retain(|option, _| option.row().keyed || *option == CommandOption::Timeout);
-        let (number, causes) = (self.command.number, self.causes.clone());
         let errand = CacheErrand {
             task,
             outputs: self.read,
             steps,
-            number,
-            causes,
             name: String::new(),
             needs: None,
             identity: [0; 32],
             step: [0; 16],
+            awaited: Provenance::NONE,
         };
         Command { errand: Some(errand), on_failure: OnFailure::EndRun, ..command }
     }

@@ -8,7 +8,6 @@ mod caching;
 mod contents;
 mod endless;
 mod groups;
-mod lineage;
 mod opening;
 mod rewrite;
 mod risks;
@@ -125,6 +124,8 @@ pub(crate) struct Step {
     pub nondeterministic: bool,
     /// Whether it could really give something else another time, and isn't only taken to by the graph around it.
     pub varies: bool,
+    /// Whether the planner has put it around a command that is stored or looked up. It adds nothing to a provenance.
+    pub is_relay: bool,
     /// Whether the values that it starts with could differ between attempts.
     pub nondeterministic_blocks: bool,
     pub group: Option<u32>,

@@ -8,7 +8,6 @@ pub(super) struct Draft {
     pub graph: Graph,
     /// Pairs of a step and the step whose group it waits for.
     pub gates: Vec<(usize, usize)>,
-    pub lineages: super::lineage::Lineages,
 }
 
 pub(super) fn node(label: &str, op: Op, inputs: &[WireId], outputs: &[WireId]) -> Node {

@@ -70,6 +70,7 @@ fn added(node: Node, duty: Duty, contents: Contents) -> Step {
         acknowledges: false,
         nondeterministic: true,
         varies: false,
+        is_relay: false,
         nondeterministic_blocks: false,
         group,
         after,

@@ -1,7 +1,6 @@
 //! Turns a program's graphs into plans: one for each context that a graph is used in.
 
 use super::contents::Inventory;
-use super::lineage::{Family, Heritage, Lineages};
 use super::rewrite::Draft;
 use super::setbacks::{self, Setback};
 use super::{Contents, Duty, Plan, PlanId, Step, Wire, caching, endless, groups, reads, risks, settling};
@@ -30,7 +29,6 @@ struct Context {
     is_linked: bool,
     /// Whether the nearest hand-off around it waits for a miss.
     is_deferred: bool,
-    heritage: Heritage,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,7 +50,6 @@ struct Demand {
     stays: bool,
     setback: Setback,
     nondeterministic_outside: bool,
-    follows_sink: bool,
     is_dealt_out: bool,
     /// Whether a command or a sink depends on it.
     heeded: bool,
@@ -66,7 +63,6 @@ struct Planner<'a> {
     cache_graphs: BTreeSet<GraphId>,
     release: offshoot_graph::Release,
     inventory: Inventory<'a>,
-    family: Family,
     ids: BTreeMap<(GraphId, Context), PlanId>,
     wanted: Vec<(GraphId, Context)>,
     /// By their shape, and whether they replay.
@@ -74,27 +70,15 @@ struct Planner<'a> {
 }
 
 /// Plans a whole program. The first plan is `main`'s, and the second that of `finally`, if there is one.
-pub(crate) fn plan(mut program: Program, registry: &Registry, single: bool) -> Vec<Arc<Plan>> {
-    super::lineage::describe_commands(&mut program.graphs);
+pub(crate) fn plan(program: Program, registry: &Registry, single: bool) -> Vec<Arc<Plan>> {
     let inventory = Inventory::new(&program.graphs, registry, single);
     let (first_wrapper, release) = (program.graphs.len(), program.release);
     let (ids, wanted, copiers, cache_graphs) = Default::default();
-    let family = Family::new(&program.graphs);
-    let mut planner = Planner {
-        graphs: program.graphs,
-        family,
-        first_wrapper,
-        cache_graphs,
-        release,
-        inventory,
-        ids,
-        wanted,
-        copiers,
-    };
+    let mut planner =
+        Planner { graphs: program.graphs, first_wrapper, cache_graphs, release, inventory, ids, wanted, copiers };
     planner.id(program.main, Context { args: program.parameters.len() as u32, ..Context::default() });
     if let Some(finally) = program.finally {
-        let (args, heritage) = (program.parameters.len() as u32 + 1, Heritage::of_finally());
-        planner.id(finally, Context { args, heritage, ..Context::default() });
+        planner.id(finally, Context { args: program.parameters.len() as u32 + 1, ..Context::default() });
     }
     let mut plans = Vec::new();
     while let Some((graph, context)) = planner.wanted.get(plans.len()).cloned() {
@@ -155,8 +139,18 @@ impl Planner<'_> {
             .for_each(|(wire, &nondeterministic)| wire.nondeterministic = nondeterministic);
         wires.iter_mut().zip(&context.itemised_inputs).for_each(|(wire, &itemised)| wire.itemised = itemised);
         wires.iter_mut().zip(&context.input_risks).for_each(|(wire, &risks)| wire.risks = risks);
-        let mut steps: Vec<Step> =
-            nodes.into_iter().map(|node| self.step(node, &mut wires, &demands, context, &draft.lineages)).collect();
+        let commands = self.graphs[id as usize].nodes.iter().filter(|node| matches!(node.op, Op::Command(_)));
+        let results = BTreeSet::from_iter(commands.flat_map(|node| node.outputs.clone()));
+        let step = |node: Node| {
+            let is_relay = node.outputs.iter().any(|wire| results.contains(wire))
+                || matches!(Hidden::of(&node.op), Some(Hidden::Digest | Hidden::Extent))
+                || (Hidden::of(&node.op) == Some(Hidden::Copy) && self.cache_graphs.contains(&id));
+            Step {
+                is_relay: is_relay && !matches!(node.op, Op::Command(_)),
+                ..self.step(node, &mut wires, &demands, context)
+            }
+        };
+        let mut steps: Vec<Step> = nodes.into_iter().map(step).collect();
         draft.gates.iter().for_each(|&(gate, member)| steps[gate].after = Some(member as u32));
         let variables = context.args + values.len() as u32;
         let mut plan = Plan {
@@ -220,7 +214,7 @@ impl Planner<'_> {
 
     /// Adds the steps that the context calls for.
     fn draft(&mut self, id: GraphId, context: &Context) -> Draft {
-        let mut draft = Draft { graph: self.graphs[id as usize].clone(), gates: vec![], lineages: Lineages::default() };
+        let mut draft = Draft { graph: self.graphs[id as usize].clone(), gates: vec![] };
         let variables = context.args + draft.graph.values.len() as u32;
         let mut uses = context.outputs.iter();
         draft.graph.outputs.retain(|_| uses.next().is_some_and(Option::is_some));
@@ -234,9 +228,7 @@ impl Planner<'_> {
         draft.drop_unread_guards();
         if !self.cache_graphs.contains(&id) {
             let place = if context.is_deferred { Place::Deferred } else { Place::Here };
-            let follows = caching::follow_sinks(&draft.graph, |op| self.inventory.of(op).has(Contents::SINK));
-            draft.lineages = self.family.trace(id, &draft.graph, &context.heritage);
-            caching::expand(&mut draft, variables, &place, &follows, &mut |graph| self.add_cache_graph(graph));
+            caching::expand(&mut draft, variables, &place, &mut |graph| self.add_cache_graph(graph));
         }
         draft.separate_ports();
         let (demands, counts) = (self.demands(&draft, context), draft.reader_counts());
@@ -306,8 +298,6 @@ impl Planner<'_> {
         {
             demand.setback = setback;
         }
-        let follows = caching::follow_sinks(&draft.graph, |op| self.inventory.of(op).has(Contents::SINK));
-        demands.iter_mut().zip(follows).for_each(|(demand, follows)| demand.follows_sink = follows);
         let needs_stored_values = self.needs_stored_values(draft, context);
         for (node, needs_stored_values) in draft.graph.nodes.iter().zip(needs_stored_values).rev() {
             let contents = self.inventory.of(&node.op);
@@ -349,14 +339,7 @@ impl Planner<'_> {
     }
 
     /// Works forwards: annotates a node's outputs, and asks for plans of its bodies.
-    fn step(
-        &mut self,
-        mut node: Node,
-        wires: &mut [Wire],
-        demands: &[Demand],
-        outer: &Context,
-        lineages: &Lineages,
-    ) -> Step {
+    fn step(&mut self, mut node: Node, wires: &mut [Wire], demands: &[Demand], outer: &Context) -> Step {
         let (contents, blanket) = (self.inventory.of(&node.op), outer.blanket);
         let own = contents.with(Contents::POOLED, outer.is_linked && contents.has(Contents::HAND_OFF));
         let risks = risks::of_outputs(&node, own.with(self.inventory.risks(&node), true), wires);
@@ -420,15 +403,6 @@ impl Planner<'_> {
                 is_copier: false,
                 is_linked: outer.is_linked || node.output_for_items().is_some(),
                 is_deferred: defers.unwrap_or(outer.is_deferred),
-                heritage: match contents.has(Contents::CACHED) {
-                    true => {
-                        let links_sinks =
-                            matches!(node.op, Op::Each { is_linked: true, .. }) && contents.has(Contents::SINK);
-                        let follows_sink = links_sinks || reads(&node).any(|wire| demands[wire as usize].follows_sink);
-                        lineages.inside(&self.family, &node, follows_sink)
-                    }
-                    false => Heritage::default(),
-                },
             };
             self.plan_bodies(&mut node, context, wires);
         }
@@ -442,6 +416,7 @@ impl Planner<'_> {
             acknowledges,
             nondeterministic,
             varies,
+            is_relay: false,
             nondeterministic_blocks,
             group: None,
             after: None,

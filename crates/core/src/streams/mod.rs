@@ -322,6 +322,12 @@ impl Streams {
         }
     }
 
+    /// Says which attempts all of its data rests on, with what it is about to be given.
+    pub fn set_provenance(&mut self, id: StreamId, provenance: offshoot_graph::Provenance) {
+        let stream = &mut self.streams[id];
+        (stream.marks.provenance, stream.head.provenance) = (provenance, provenance);
+    }
+
     /// Of all that has been produced.
     pub fn marks(&self, id: StreamId) -> Marks {
         self.streams[id].marks.up_to(self.streams[id].head)
@@ -404,6 +410,7 @@ impl Streams {
         }
         if stream.head == ending.pos && (ending.pieces.is_none() || self.whole(id).is_some()) {
             self.set_marks(id, ending.marks.up_to(ending.pos));
+            self.set_provenance(id, ending.pos.provenance);
             return self.end_stamped(id, ending.pos.end, ending.pos.stamp);
         }
         self.restart_at(id, Pos::START);

@@ -256,6 +256,7 @@ impl Streams {
             let before = self.streams[id].head;
             require(!before.ended(), "data after the end of its connection")?;
             self.mark(id, after.mark);
+            self.set_provenance(id, after.provenance);
             let (mut pieces, mut taken) = (batch.pieces.into_iter(), 0);
             for (after, loan) in batch.loans {
                 self.produce(id, pieces.by_ref().take((after - std::mem::replace(&mut taken, after)) as usize));

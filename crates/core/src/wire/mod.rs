@@ -310,12 +310,11 @@ pub(crate) struct Place {
     pub name: String,
     /// The numbers of the enclosing items, outermost first.
     pub items: Vec<u64>,
-    /// A digest of the names of the items that those wait for.
-    pub links: u64,
     /// What the nearest hand-off asks for, if the graph holds a command.
     pub needs: Option<Needs>,
     /// Of the blocks that the graph and those around it have waited for.
     pub stamp: crate::checkpoints::Stamp,
+    pub provenance: offshoot_graph::Provenance,
     /// Whether it is in an item that a retry upstream may yet take back.
     pub is_revocable: bool,
     /// For events: what it waited for to begin, and then what each of its inputs comes from.

@@ -99,7 +99,6 @@ impl Live {
         let patron = Patron {
             locale: launch.locale,
             umask: launch.umask,
-            program: &program,
             secrets: &secrets,
             incarnation,
             state,
@@ -110,6 +109,7 @@ impl Live {
         let setup = Setup {
             me,
             pid: std::process::id(),
+            nonce: getrandom::u64().map_err(std::io::Error::other).map_err(cannot("get random bytes"))?,
             settings,
             registry,
             archive: crate::archive::in_folder(&folder),

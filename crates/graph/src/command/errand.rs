@@ -1,7 +1,7 @@
 //! What a `cache: true` command asks of the cache. The planner makes each errand a command of its own, which the root
 //! carries out, so a hit is recovered like any other attempt.
 
-use crate::{CommandOption, Graph, GraphId, Needs, Op};
+use crate::{CommandOption, Graph, GraphId, Needs, Op, Provenance};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -10,7 +10,7 @@ pub type StepId = [u8; 16];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CacheTask {
-    /// Its inputs are the digests of the command's. On a hit it sends `Ready`, and then all that the command did. On a
+    /// Its inputs are the digests of the command's. On a hit it sends `Hit`, and then all that the command did. On a
     /// miss it gives nothing, and is accepted with [`CacheErrand::MISS`]. It is `Lost` if the entry fails it halfway.
     Fetch,
     /// Its inputs are those digests, then each output that is read, and last the status. It never fails.
@@ -26,9 +26,6 @@ pub struct CacheErrand {
     pub outputs: [bool; 3],
     /// The names of the command's steps, if it has any.
     pub steps: Vec<String>,
-    /// For `Reuse`: the command's number in the program, and the commands that must have been reused too.
-    pub number: u32,
-    pub causes: Vec<Cause>,
     /// The command's name. This and the rest are known only when it starts.
     pub name: String,
     /// What the nearest hand-off around it asks for.
@@ -36,31 +33,12 @@ pub struct CacheErrand {
     /// A digest of all that the program gives the command but its inputs.
     pub identity: [u8; 32],
     pub step: StepId,
+    /// What the command has waited for before it could start.
+    pub awaited: Provenance,
 }
 
 impl CacheErrand {
     pub const MISS: i64 = 1;
-}
-
-/// A command that another waits for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Cause {
-    pub number: u32,
-    /// Whether runs may differ in how often they have it: it is in a `try`, or in a branch or `each` that the other isn't in.
-    pub varies: bool,
-    /// Whether an item waits for it in other items of the same `each`.
-    pub is_in_other_items: bool,
-    /// Whether a step between the two decides, by its values or data, how much of it is waited for.
-    pub is_conditional: bool,
-}
-
-impl Cause {
-    /// A sink, or a command that always runs again.
-    pub const NEVER_REUSED: Self = Self::of(u32::MAX);
-
-    pub const fn of(number: u32) -> Self {
-        Self { number, varies: false, is_in_other_items: false, is_conditional: false }
-    }
 }
 
 /// The system and processor of this engine.

@@ -1,6 +1,6 @@
 //! What the runner of an engine's commands tells it.
 
-use crate::Piece;
+use crate::{Piece, Provenance};
 use bytes::Bytes;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,6 +18,8 @@ pub enum CommandOutput {
 pub enum CommandEvent {
     /// The files of a `held` command are laid out, and it waits for leave to start.
     Ready,
+    /// An errand has found a result, and will play the part of the attempt that made it.
+    Hit { provenance: Provenance, rested_on: Provenance },
     /// The last pieces fed to this input were taken, so more may follow.
     Fed { input: usize },
     /// The command will take nothing more on this input. It answers any feed that is outstanding.

@@ -4,11 +4,13 @@ mod errand;
 mod events;
 mod kinds;
 mod options;
+mod provenance;
 
-pub use errand::{CacheErrand, CacheTask, Cause, StepId, platform, waits_for_miss};
+pub use errand::{CacheErrand, CacheTask, StepId, platform, waits_for_miss};
 pub use events::{CommandEvent, CommandOutcome, CommandOutput};
 pub use kinds::{EmitWhen, OptionKind, Service, ServiceProgram};
 pub use options::{CommandOption, CommandSpec, OptionRow, SharedTree};
+pub use provenance::Provenance;
 
 use crate::{EvalError, Expr, FileForm, Value};
 use kinds::held::FromValue;
@@ -39,10 +41,6 @@ pub struct Command {
     pub errand: Option<CacheErrand>,
     /// Nor is this: see [`crate::Program::reuse`].
     pub is_reused: bool,
-    /// Its place among the program's commands, once that is planned.
-    pub number: u32,
-    /// Likewise, whether it has `after`, or is in a branch or an item that another command may start.
-    pub may_wait: bool,
 }
 
 /// What becomes of a command that fails, after its retries.
@@ -166,8 +164,6 @@ mod tests {
             kept_form: FileForm::default(),
             errand: None,
             is_reused: false,
-            number: 0,
-            may_wait: false,
         };
         command.specify(|expr| crate::eval(expr, &[], 1000))
     }

@@ -44,8 +44,6 @@ impl Checker<'_> {
             kept_form: Default::default(),
             errand: None,
             is_reused: false,
-            number: 0,
-            may_wait: false,
         };
         let node = Node { blocks, ..node(&call.name.text, Op::Command(command.into()), Vec::new(), inputs) };
         let like = self.new_parameter(&results(!steps.is_empty()), &mut std::iter::empty());

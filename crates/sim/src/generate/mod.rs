@@ -98,6 +98,8 @@ pub struct Recipe {
     pub cached_percent: u64,
     /// Whether some commands look at what those that they wait for have done to the world outside.
     pub has_followers: bool,
+    /// Whether those have an input, so that they can be reused.
+    pub feeds_followers: bool,
 }
 
 impl Default for Recipe {
@@ -110,6 +112,7 @@ impl Default for Recipe {
             steps_max: 40,
             cached_percent: 0,
             has_followers: false,
+            feeds_followers: false,
         }
     }
 }
@@ -159,6 +162,7 @@ pub fn generate(seed: u64, recipe: &Recipe) -> Generated {
         features,
         real_commands: recipe.real_commands,
         has_followers: recipe.has_followers,
+        feeds_followers: recipe.feeds_followers,
         input_bytes_max: recipe.input_bytes_max.max(8),
         steps_left: dice.magnitude(recipe.steps_max.min(3)..=recipe.steps_max),
         cut_percent: dice.one_of([15, 35, 70]),
@@ -177,6 +181,7 @@ struct Generator {
     features: BTreeSet<Feature>,
     real_commands: bool,
     has_followers: bool,
+    feeds_followers: bool,
     input_bytes_max: u64,
     steps_left: u64,
     cut_percent: u64,

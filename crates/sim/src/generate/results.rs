@@ -83,7 +83,8 @@ impl Generator {
         };
         let awaited = self.write_let(scope, &awaited);
         let script = Script { prelude: 8, follows: Some(follows), ..self.plain_script(scope) };
-        let (argv, place) = (script.argv(), self.place(scope));
+        let input = if self.feeds_followers { r#", stdin: bytes("x")"# } else { "" };
+        let (argv, place) = (script.argv() + input, self.place(scope));
         let call = match self.dice.range(0..=9) {
             0..=4 => format!("(exec({argv}, after: [{awaited}]){place}).stdout"),
             5..=7 => format!("{name}.stdout | take(1) | map(byte => 0) | each(x => (exec({argv}){place}).stdout)"),

@@ -9,7 +9,7 @@ use crate::script::Script;
 use bytes::Bytes;
 use offshoot_core::{CommandOrder, EngineId, Finished, Input, Memo, Time};
 use offshoot_graph::{
-    CacheErrand, CacheTask, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec, Piece,
+    CacheErrand, CacheTask, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec, Piece, Provenance,
     StreamDigest, Value, item,
 };
 use std::cell::RefCell;
@@ -21,17 +21,32 @@ const EVICTED_PERCENT: u64 = 25;
 /// For each piece.
 const VANISHING_PERCENT: u64 = 3;
 
-/// A command's name or identity, and the digests of its inputs.
+/// A command's name, and the digests of its inputs.
 type Key = (String, Vec<Bytes>);
 type Pieces = VecDeque<(usize, Piece)>;
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Entry {
+    Cached(Key),
+    /// For `--reuse`: the last attempt with this identity. No two simulated steps have the same.
+    Noted([u8; 32]),
+}
 
 /// What runs of one program share.
 #[derive(Clone, Default)]
 pub struct Cache(Rc<RefCell<Content>>);
 
+impl Cache {
+    /// How many have shared it so far.
+    pub fn runs(&self) -> u64 {
+        self.0.borrow().runs
+    }
+}
+
 #[derive(Default)]
 struct Content {
-    entries: BTreeMap<Key, Pieces>,
+    runs: u64,
+    entries: BTreeMap<Entry, (Finished, Pieces)>,
     /// The attempts at the commands that have had an entry, so that the oracle knows what a hit may be.
     history: History,
     /// What attempts have said of themselves.
@@ -83,6 +98,8 @@ impl Witness {
 pub struct Errand {
     about: CacheErrand,
     key: Key,
+    rests_on: Provenance,
+    is_follower: bool,
     open_inputs: usize,
     has_succeeded: bool,
     /// What it has yet to give, or is to keep.
@@ -94,17 +111,20 @@ pub struct Errand {
 
 impl Errand {
     fn new(spec: &CommandSpec, about: CacheErrand) -> Self {
-        let name = if about.task == CacheTask::Reuse {
-            format!("{:?}", about.identity)
-        } else {
-            Script::parse(&spec.argv).name
-        };
+        let (Script { name, follows, .. }, rests_on) = (Script::parse(&spec.argv), about.awaited);
         let key = (name, vec![Bytes::new(); spec.inputs().len()]);
         let kept =
             if about.task == CacheTask::Keep { about.outputs.iter().filter(|read| **read).count() + 1 } else { 0 };
         let (open_inputs, (has_succeeded, pieces, is_hit, requests, events_at)) =
             (key.1.len() + kept, Default::default());
-        Self { about, key, open_inputs, has_succeeded, pieces, is_hit, requests, events_at }
+        let is_follower = follows.is_some();
+        Self { about, key, rests_on, is_follower, open_inputs, has_succeeded, pieces, is_hit, requests, events_at }
+    }
+
+    fn inputs(&self) -> Vec<String> {
+        let text =
+            |input: &Bytes| if input.is_empty() { String::new() } else { item::take(&mut input.clone()).to_text() };
+        self.key.1.iter().map(text).collect()
     }
 
     fn take(&mut self, input: usize, pieces: Vec<Piece>) {
@@ -131,6 +151,7 @@ impl Errand {
 impl World<'_> {
     /// It starts with what earlier runs have left there.
     pub fn sharing(self, cache: &Cache) -> Self {
+        cache.0.borrow_mut().runs += 1;
         let history = cache.0.borrow().history.clone();
         Self { cache: cache.clone(), history, ..self }
     }
@@ -152,6 +173,7 @@ impl World<'_> {
                 errand.take(input, pieces);
                 events.push(CommandEvent::Fed { input });
             }
+            CommandOrder::RestsOn(provenance) => errand.rests_on = provenance,
             CommandOrder::EndInput { .. } => errand.open_inputs -= 1,
             CommandOrder::Read { output, bytes_max } => errand.requests[output as usize] = Some(bytes_max),
             CommandOrder::Stop => events.push(CommandEvent::Finished(CommandOutcome::Lost)),
@@ -177,20 +199,26 @@ impl World<'_> {
     fn fetch(&mut self, errand: &mut Errand, events: &mut Vec<CommandEvent>) -> Option<CommandOutcome> {
         let cache = self.cache.clone();
         let entries = &mut cache.0.borrow_mut().entries;
+        let is_reuse = errand.about.task == CacheTask::Reuse;
+        let entry = if is_reuse { Entry::Noted(errand.about.identity) } else { Entry::Cached(errand.key.clone()) };
         if !errand.is_hit {
             if self.dice.percent(EVICTED_PERCENT) {
-                entries.remove(&errand.key);
+                entries.remove(&entry);
             }
-            let Some(pieces) = entries.get(&errand.key) else {
+            let stands = |it: &Finished| !is_reuse || (it.rests_on == errand.rests_on && it.inputs == errand.inputs());
+            let Some((finished, pieces)) = entries.get(&entry).filter(|(finished, _)| stands(finished)) else {
                 return Some(CommandOutcome::Accepted(CacheErrand::MISS));
             };
             (errand.pieces, errand.is_hit) = (pieces.clone(), true);
-            events.push(CommandEvent::Ready);
+            events.push(CommandEvent::Hit { provenance: finished.provenance, rested_on: finished.rests_on });
             self.count("cache hits");
+            if errand.is_follower {
+                self.count("followers reused");
+            }
         }
         while let Some(event) = errand.give() {
             if !self.weather.is_calm() && self.dice.percent(VANISHING_PERCENT) {
-                entries.remove(&errand.key);
+                entries.remove(&entry);
                 self.effort.disturbed = true;
                 self.count("cache entries lost while read");
                 return Some(CommandOutcome::Lost);
@@ -206,15 +234,19 @@ impl World<'_> {
 
     /// `--reuse` can find only small outputs again here.
     pub(super) fn remember(&mut self, memo: Memo) {
-        let Memo::Ended { finished: Some(finished), .. } = memo else { return };
-        self.cache.0.borrow_mut().accounts.push((*finished).clone());
-        let Finished { identity, inputs, small, .. } = *finished;
-        let key = (format!("{identity:?}"), inputs.into_iter().map(|it| item::to_bytes(&Value::string(it))).collect());
-        let outputs: Option<Vec<_>> = small.into_iter().collect();
+        let finished = match memo {
+            Memo::Started { subject, .. } => {
+                return drop(self.cache.0.borrow_mut().entries.remove(&Entry::Noted(subject.identity)));
+            }
+            Memo::Ended { finished: None } => return,
+            Memo::Ended { finished: Some(finished) } => *finished,
+        };
+        self.cache.0.borrow_mut().accounts.push(finished.clone());
+        let outputs: Option<Vec<_>> = finished.small.iter().cloned().collect();
         if let Some(outputs) = outputs.filter(|_| self.scenario.reuses) {
             let pieces = (0..).zip(outputs).flat_map(|(output, pieces)| pieces.into_iter().map(move |it| (output, it)));
             let mut content = self.cache.0.borrow_mut();
-            content.entries.insert(key, pieces.collect());
+            content.entries.insert(Entry::Noted(finished.identity), (finished, pieces.collect()));
             content.history.extend(self.history.clone().into_iter().filter(|(name, _)| !self.once.contains(name)));
         }
     }
@@ -222,18 +254,15 @@ impl World<'_> {
     fn keep(&mut self, errand: &mut Errand) -> Result<CommandOutcome, Failure> {
         let mut outputs = <[StreamDigest; 3]>::default();
         errand.pieces.iter().for_each(|(output, piece)| outputs[*output].add(piece));
-        let (mut content, (name, inputs)) = (self.cache.0.borrow_mut(), &errand.key);
-        let text =
-            |input: &Bytes| if input.is_empty() { String::new() } else { item::take(&mut input.clone()).to_text() };
-        let (inputs, outputs) = (Vec::from_iter(inputs.iter().map(text)), outputs.map(|it| it.content()));
-        if errand.has_succeeded
-            && content.accounts.iter().any(|it| it.bears_out(&errand.about.identity, &inputs, &outputs))
-        {
+        let (mut content, name) = (self.cache.0.borrow_mut(), &errand.key.0);
+        let (inputs, outputs) = (errand.inputs(), outputs.map(|it| it.content()));
+        let account = content.accounts.iter().rfind(|it| it.bears_out(&errand.about.identity, &inputs, &outputs));
+        if let Some(account) = account.filter(|_| errand.has_succeeded).cloned() {
             let is_true =
                 content.witnessed.get(name).into_iter().flatten().any(|it| it.could_have_made(&inputs, &outputs));
             Failure::unless(is_true, Check::Outputs, "a cache entry that no one attempt made", name)?;
             content.history.insert(name.clone(), self.history[name].clone());
-            content.entries.insert(errand.key.clone(), std::mem::take(&mut errand.pieces));
+            content.entries.insert(Entry::Cached(errand.key.clone()), (account, std::mem::take(&mut errand.pieces)));
         }
         Ok(CommandOutcome::Accepted(0))
     }

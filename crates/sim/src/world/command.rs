@@ -154,6 +154,7 @@ impl Command {
             CommandOrder::Spawn(_)
             | CommandOrder::Stop
             | CommandOrder::Interrupt
+            | CommandOrder::RestsOn(_)
             | CommandOrder::Unshare
             | CommandOrder::StopWorkers => false,
         }

@@ -87,6 +87,7 @@ impl World<'_> {
         Setup {
             me: peer(id),
             pid: id as u32,
+            nonce: self.cache.runs() << 48 | id,
             settings,
             registry,
             scratch: std::env::temp_dir(),

@@ -24,6 +24,7 @@ mod remaking;
 mod repeating;
 mod resuming;
 mod retrying;
+mod reusing;
 mod room;
 mod searching;
 mod setbacks;

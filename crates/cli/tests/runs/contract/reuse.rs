@@ -73,11 +73,14 @@ fn what_may_rest_on_the_outside_or_differs_runs_again() {
         (1, same("x | CALL)")),
         (1, ("x | CALL) on engine()", "x | CALL, retries: 2) on engine()")),
         (2, ("x | CALL) on engine()", "let moved = { x | CALL, retries: 2) } on engine()")),
-        (1, same("sh('''echo same''') | CALL)")),
+        (2, same("sh('''echo same''') | CALL)")),
+        (1, same("x | sh('''cat''') | CALL)")),
+        (1, same("sh('''echo same''', cache: true) | CALL)")),
         (1, same("x | CALL, after: [x | sh('''cat''')])")),
         (1, same("let build = x | sh('''cat''') on engine()\nx | CALL, after: [build]) on engine()")),
         (1, same("if (x | sh('''cat''')).status == 0 { x | CALL) | write(\"out\") }")),
-        (1, same("x | CALL, env: { A: sh('''echo same''') | text() })")),
+        (1, same("x | CALL, env: { A: x | sh('''cat''') | text() })")),
+        (2, same("x | CALL, env: { A: sh('''echo same''') | text() })")),
         (2, same("x | CALL, env: { A: sh('''date +%N''') | text() })")),
         (2, same("let build = sh('''date +%N''') | sh('''cat''') on engine()\nx | CALL, after: [build]) on engine()")),
         (2, same("let n = range(2) | each(i => sh('''true''').status) | count()\nx | CALL, after: [n])")),
@@ -227,8 +230,6 @@ fn a_result_is_not_taken_once_a_later_run_has_started_its_step_again() {
         let state = second.state.clone();
         second.until_held("it", 1);
         if is_killed {
-            let notes = folder.path(&format!("{state}/finished-1/1"));
-            second.until("its start was noted", |_| fs::read(&notes).is_ok_and(|notes| notes.ends_with(b"sh")));
             second.crash();
         } else {
             folder.release("it");
@@ -264,4 +265,69 @@ fn another_item_takes_no_result_that_a_later_run_has_replaced() {
     ["in/a", "in/b"].iter().for_each(|name| folder.write(name, "old"));
     folder.start_body(body, &format!("--reuse {}", second.state)).succeeds();
     assert_eq!(folder.text("b"), "old");
+}
+
+/// `DEPLOY` prints the same whatever it is given.
+#[test]
+fn whatever_a_loss_would_run_again_with_a_command_is_reused_only_with_it() {
+    const AFTER: &str = "TEST, after: [gate])";
+    let ways = [
+        ("DEPLOY).stdout | lines()", "gate | each(host => TEST, env: { HOST: host }))"),
+        ("DEPLOY, keep: [\"hosts\"]).files", "gate | each(f => TEST, files: f) on pool(size: 1))"),
+        ("DEPLOY, keep: [\"hosts\"]).files", "TEST, shared: gate) on engine()"),
+        ("DEPLOY) | lines() | first()", "TEST, env: { HOST: gate })"),
+        ("range(DEPLOY).status + 1)", "gate | each(n => TEST))"),
+        ("DEPLOY) | sh(\"cat\")", AFTER),
+        ("DEPLOY, repeatable: true)", AFTER),
+        ("DEPLOY, cache: true)", AFTER),
+        ("sh(\"true\", after: [DEPLOY)], cache: true)", AFTER),
+        ("(try { DEPLOY).status }).ok", AFTER),
+        ("range(3) | each(n => DEPLOY, env: { N: n }).stdout on pool(size: 2)) | count()", AFTER),
+        (
+            "range(2) | each(n => { range(2) | each(m => { DEPLOY, env: { N: n, M: m }); m }) on engine(); n }) | count()",
+            AFTER,
+        ),
+        (
+            "range(2)",
+            r#"gate | each(n => if n == 0 { DEPLOY, keep: ["hosts"]).files } else { TEST, keep: ["hosts"]).files },
+            label: n => "{n}", after: n => if n == 0 { [] } else { ["0"] }) | count()"#,
+        ),
+    ];
+    for (gate, waiting) in ways {
+        let body = format!("let gate = {gate}\nlet tested = {waiting}")
+            .replace("DEPLOY", r#"sh("cat >/dev/null; echo web | tee hosts", stdin: read("app")"#)
+            .replace("TEST", r#"sh("cat; tally it; test -e hosts || touch hosts", stdin: bytes("x")"#);
+        let (folder, mut reuse) = (Folder::new(), String::new());
+        // With `--keep-going`, what the test waits for is stored first.
+        let runs = [
+            ("a", "--keep-going", 1),
+            ("a", "", 1),
+            ("b", "", 2),
+            ("b", "--keep-going", 2),
+            ("c", "--keep-going", 3),
+            ("c", "", 3),
+        ];
+        for (app, options, tests) in runs {
+            folder.write("app", app);
+            reuse = format!("--reuse {}", folder.start_body(&body, &format!("{options} {reuse}")).succeeds().state);
+            assert_eq!(folder.tally("it"), tests, "{app} {options}: {body}");
+        }
+    }
+}
+
+#[test]
+fn an_item_that_was_replaced_under_another_number_runs_again() {
+    let body = r#"read_files("in/*")
+        | each(f => f.data | sh('''cat >"$LC_TEST_FOLDER/$NAME"''', env: { NAME: stem(f.path) })) | write("out")"#;
+    for last_names in [&["in/b"][..], &["in/a", "in/b"]] {
+        let folder = Folder::new();
+        ["in/a", "in/b"].iter().for_each(|name| folder.write(name, "old"));
+        let first = folder.start_body(body, "").succeeds();
+        fs::remove_file(folder.path("in/a")).unwrap();
+        folder.write("in/b", "new");
+        let second = folder.start_body(body, &format!("--reuse {}", first.state)).succeeds();
+        last_names.iter().for_each(|name| folder.write(name, "old"));
+        folder.start_body(body, &format!("--reuse {}", second.state)).succeeds();
+        assert_eq!(folder.text("b"), "old");
+    }
 }

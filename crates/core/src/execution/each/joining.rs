@@ -4,7 +4,7 @@ use super::lingering::Joined;
 use super::{Item, Join};
 use crate::checkpoints::{Checkpoint, End, Pos, Stamp};
 use crate::execution::Execution;
-use crate::execution::{NodeId, Parent, State};
+use crate::execution::{NodeId, Parent, State, provenance};
 use crate::plan::Contents;
 use crate::streams::{Next, Part, ReaderId, Reading};
 use offshoot_graph::{Failure, Shape};
@@ -134,6 +134,7 @@ impl Execution {
                         self.streams.note_download(out);
                     }
                     self.streams.mark(out, self.stamp_of_head(id));
+                    self.streams.set_provenance(out, self.each_provenance(id, self.streams.pos(reader).waited_for()));
                     self.streams.forward(out, from, pieces.into_iter().filter(|_| !dropping));
                 }
             }
@@ -202,7 +203,9 @@ impl Execution {
         let each = self.each(id);
         let starts = std::mem::replace(&mut each.head_outs, head_outs);
         (each.head, each.rereads, each.head_is_needed) = (each.head + 1, 0, false);
-        self.keep_or_drop(id, Joined { item, starts });
+        let before = each.joined;
+        each.joined = before.and(provenance::of_item(&checkpoint));
+        self.keep_or_drop(id, Joined { item, starts, before });
         let each = self.each(id);
         let waiting_bytes = checkpoint.inner.len() as u64 * WAITING_SINK_BYTES;
         each.sinks.extend(checkpoint.inner);

@@ -7,6 +7,7 @@ use crate::checkpoints::{End, Pos};
 use crate::execution::{Execution, NodeId, State};
 use crate::plan::Contents;
 use crate::streams::StreamId;
+use offshoot_graph::Provenance;
 
 /// Past this many the oldest is dropped, and losing its engine would take the whole `each` back to it.
 const LINGERING_MAX: usize = 1024;
@@ -17,6 +18,8 @@ pub(super) struct Joined {
     pub item: Item,
     /// Where its outputs begin in the node's.
     pub starts: Vec<Pos>,
+    /// Of the items before it.
+    pub before: Provenance,
 }
 
 impl Execution {
@@ -90,6 +93,7 @@ impl Execution {
         self.each(id).ended_until = Some(now + LAST_ITEMS_PATIENCE);
         self.set_alarm(now + LAST_ITEMS_PATIENCE, id);
         let (ends, stamp) = (self.each(id).ends.clone(), self.last_stamp(id));
+        self.give_provenance(id);
         ends.into_iter().enumerate().for_each(|(port, end)| self.end_output(id, port, end, stamp));
         self.release_pools(id);
         true
@@ -114,9 +118,9 @@ impl Execution {
         self.renew_stamp(id);
         let each = self.each(id);
         while each.head > number {
-            let Joined { item, starts } = each.lingering.pop_back().expect("it lingers");
+            let Joined { item, starts, before } = each.lingering.pop_back().expect("it lingers");
             each.items.push_front(item);
-            (each.head, each.head_outs) = (each.head - 1, starts);
+            (each.head, each.head_outs, each.joined) = (each.head - 1, starts, before);
         }
         (each.ended_until, each.checkpointed) = (None, each.checkpointed.min(number));
         (each.head_is_needed, each.head_failure) = (false, None);

@@ -9,11 +9,11 @@
 
 use super::gathering::Gathering;
 use super::{Each, Item};
-use crate::checkpoints::{Checkpoint, End, Pos, Stamp, digest_of};
+use crate::checkpoints::{Checkpoint, End, Pos, Stamp};
 use crate::execution::{Consumer, Execution, NodeId, Parent, Producer, State};
 use crate::streams::{Next, ReaderId, Reading, StreamId};
 use crate::wire::Premises;
-use offshoot_graph::{Failure, Piece, Shape, Value};
+use offshoot_graph::{Failure, Piece, Provenance, Shape, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What an item takes with no frame, for each of its outputs and for each item that it names.
@@ -46,9 +46,6 @@ pub(super) struct Link {
     /// The items that it names, and those that name it.
     pub after: Vec<u64>,
     followers: Vec<u64>,
-    /// Digests of its name, and of the names in `after`.
-    name: u64,
-    awaited_names: u64,
     /// It skims the result, and then stays at its end to hear of a rollback.
     pub watcher: ReaderId,
     /// It keeps the result whole while some followers aren't done, and these are how many.
@@ -93,16 +90,6 @@ impl Execution {
         self.links_of(id).is_some()
     }
 
-    /// A digest of the names of the items that those around the node wait for. It is 0 if there are none.
-    pub(in crate::execution) fn links_around(&self, id: NodeId) -> u64 {
-        let of_frame = |frame| match &self.frames[frame].parent {
-            Parent::Item { node, number, .. } => Some(self.links_of(*node)?.all.get(*number as usize)?.awaited_names),
-            Parent::Guest(guest) => Some(guest.place.links),
-            Parent::Run(_) | Parent::Scope { .. } => None,
-        };
-        self.ancestry(self.nodes[id].frame).filter_map(of_frame).fold(0, u64::wrapping_add)
-    }
-
     /// The numbers and labels of the items that this one waits for.
     pub(in crate::execution) fn items_named_by(&self, id: NodeId, number: u64) -> impl Iterator<Item = (u64, String)> {
         let State::Each(each) = &self.nodes[id].state else { unreachable!("it is a running each") };
@@ -136,9 +123,6 @@ impl Execution {
                 self.streams.set_shared(self.streams.stream_of(watcher));
             }
         }
-        let arguments = Vec::from_iter(self.each(id).args.iter().chain([&value]).cloned());
-        let name = digest_of(&self.label_for(id, &arguments).unwrap_or(number.to_string()));
-        let awaited_names = after.iter().fold(0, |sum, &it| self.link(id, it).name.wrapping_add(sum));
         let read = self.streams.pos(self.items_reader(id));
         let each = self.each(id);
         each.items.push_back(Item { start, frame: None, body: None, parcel: None, joins, done: None });
@@ -151,8 +135,6 @@ impl Execution {
             read,
             after,
             followers,
-            name,
-            awaited_names,
             watcher,
             keeper,
             kept_for,
@@ -431,6 +413,12 @@ impl Execution {
 
     pub(in crate::execution) fn stamp_of_named_results(&self, id: NodeId, number: u64) -> Stamp {
         self.links_of(id).map_or(Stamp::default(), |links| links.all[number as usize].stamp)
+    }
+
+    pub(in crate::execution) fn provenance_of_named_results(&self, id: NodeId, number: u64) -> Provenance {
+        let Some(links) = self.links_of(id) else { return Provenance::NONE };
+        let named = links.all[number as usize].after.iter();
+        self.provenance_of(Provenance::NONE, &Vec::from_iter(named.map(|&it| links.all[it as usize].watcher)))
     }
 
     /// Whether the results that an item started with are settled.

@@ -3,7 +3,6 @@
 //! It is safe once the `each` is acknowledged past it, which a sink that keeps up brings about with no copy. Behind a
 //! reader that acknowledges nothing before its end, such as a command, the item is settled like any finished step.
 
-use super::head_of;
 use crate::checkpoints::{Checkpoint, Path};
 use crate::execution::scope::Site;
 use crate::execution::{Execution, FrameId, NodeId, Parent, State};
@@ -66,8 +65,7 @@ impl Execution {
             return;
         }
         // The state of any other step may look like that of an `each`, but nothing asks for it.
-        let head =
-            |path: &Path, it: &Checkpoint| (!it.done && it.state.len() == 8).then(|| (path.clone(), head_of(it)));
+        let head = |path: &Path, it: &Checkpoint| it.joined_items().map(|(head, _)| (path.clone(), head));
         let inner = checkpoint.inner.iter().filter_map(|(path, inner)| head(path, inner));
         let heads: Vec<_> = inner.chain(head(&self.node_path(id), checkpoint)).collect();
         self.acknowledge_items(id, &heads);

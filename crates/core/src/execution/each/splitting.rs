@@ -74,7 +74,7 @@ impl Execution {
         let start = self.streams.pos(reader);
         let is_opened = self.streams.is_opened(self.streams.stream_of(reader));
         let peek = if is_opened { Streams::peek } else { Streams::peek_headers };
-        let (piece, Pos { mark, .. }) = match peek(&mut self.streams, reader, has_place.into()) {
+        let (piece, Pos { mark, provenance, .. }) = match peek(&mut self.streams, reader, has_place.into()) {
             Next::Wait => return false,
             Next::Barrier => {
                 if self.streams.is_firm(reader) {
@@ -105,7 +105,7 @@ impl Execution {
             Piece::FileEnd => unreachable!("a file ends only after it starts"),
         };
         let read = start.after(&piece);
-        self.streams.advance(reader, Pos { mark, ..read });
+        self.streams.advance(reader, Pos { mark, provenance, ..read });
         match is_linked {
             true => self.add_linked_item(id, start, value, &piece),
             false => self.start_item(id, start, value, &piece),
@@ -166,7 +166,7 @@ impl Execution {
             let body = self.add_stream(Producer::Item(id, number), &plan.wires[0]);
             self.streams.set_retained(body, restarts || plan.wires[0].is_reread);
             self.streams.set_remaking(body, Remaking::Restarting);
-            self.streams.mark(body, self.streams.pos(self.items_reader(id)).mark);
+            self.mark_body(body, self.streams.pos(self.items_reader(id)));
             if parcel.is_none() {
                 self.produce_file_edge(body, piece.clone());
             }
@@ -193,6 +193,12 @@ impl Execution {
         if !waits {
             self.wake(id);
         }
+    }
+
+    /// `read` is in the stream of items.
+    fn mark_body(&mut self, body: StreamId, read: Pos) {
+        self.streams.mark(body, read.mark);
+        self.streams.set_provenance(body, read.waited_for());
     }
 
     /// An item gets its file's start and end, unless it takes only the bytes.
@@ -233,7 +239,7 @@ impl Execution {
         for (part, pos) in pieces.into_iter().take_while(|(part, _)| !part.is_parcel()) {
             let from = self.streams.pos(reader);
             self.streams.advance(reader, pos);
-            self.streams.mark(body, pos.mark);
+            self.mark_body(body, pos);
             if matches!(part, Part::Here(Piece::FileEnd)) {
                 let parcel = self.each(id).items.back_mut().and_then(|item| item.parcel.as_mut());
                 let (ended, files) =

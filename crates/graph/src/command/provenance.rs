@@ -1,0 +1,76 @@
+//! Which attempts at commands something rests on, in a form that can be compared between runs.
+
+use serde::{Deserialize, Serialize};
+
+/// A 63-bit hash of some attempts, and a bit that says whether only a part of what they gave was waited for.
+///
+/// A step that only passes data on leaves it as it is. So it is the same however a run is planned and placed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Provenance(u64);
+
+const PARTIAL: u64 = 1;
+
+impl Provenance {
+    pub const NONE: Self = Self(0);
+
+    /// Of one attempt, which no other of any run shares.
+    pub fn unique(engine_nonce: u64, number: u64) -> Self {
+        Self::hash(engine_nonce, number)
+    }
+
+    /// Of what rests on both, in this order.
+    pub fn and(self, other: Self) -> Self {
+        let whole = match (self.0 & !PARTIAL, other.0 & !PARTIAL) {
+            (0, only) | (only, 0) => only,
+            (first, second) if first == second => first,
+            (first, second) => Self::hash(first, second).0,
+        };
+        Self(whole | (self.0 | other.0) & PARTIAL)
+    }
+
+    /// Of what didn't wait for the end.
+    pub fn partial(self) -> Self {
+        if self == Self::NONE { self } else { Self(self.0 | PARTIAL) }
+    }
+
+    /// Of what waited for a value with this digest. Another value may have been cut from another part of an output.
+    pub fn by_way_of(self, digest: u64) -> Self {
+        if self == Self::NONE { self } else { Self::hash(self.0, digest) }
+    }
+
+    pub fn to_bytes(self) -> [u8; 8] {
+        self.0.to_le_bytes()
+    }
+
+    /// Anything but what [`Self::to_bytes`] gives is none.
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        Self(bytes.try_into().map_or(0, u64::from_le_bytes))
+    }
+
+    /// It is worked out for every item of an `each`, so it is only two rounds of SplitMix64's finaliser.
+    fn hash(first: u64, second: u64) -> Self {
+        let mix = |bits: u64| {
+            let bits = (bits ^ bits >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+            let bits = (bits ^ bits >> 27).wrapping_mul(0x94D0_49BB_1331_11EB);
+            bits ^ bits >> 31
+        };
+        Self((mix(mix(first) ^ second) & !PARTIAL).max(2))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeSet;
+
+    #[test]
+    fn passing_it_on_changes_nothing_and_any_other_wait_does() {
+        let (a, b, none) = (Provenance::unique(1, 2), Provenance::unique(2, 1), Provenance::NONE);
+        assert_eq!([a.and(none), none.and(a), a.and(a), Provenance::from_bytes(&a.to_bytes())], [a; 4]);
+        assert_eq!([a.and(a.partial()), a.partial().partial()], [a.partial(); 2]);
+        assert_eq!([none.partial(), none.by_way_of(1), Provenance::from_bytes(&[])], [none; 3]);
+        let values = [a.by_way_of(1), a.by_way_of(2), a.partial().by_way_of(1)];
+        let all = [&[none, a, b, a.and(b), a.and(b.partial()), a.partial()][..], &values].concat();
+        assert_eq!(BTreeSet::from_iter(&all).len(), all.len());
+    }
+}
