@@ -10,7 +10,7 @@ use std::io;
 use std::sync::Arc;
 use tokio::sync::Mutex;
 
-const LOG_BYTES_MAX: usize = 64 << 10;
+pub const LOG_BYTES_MAX: usize = 64 << 10;
 
 pub struct Output {
     pub name: CommandOutput,
@@ -55,7 +55,10 @@ impl Output {
             Record::Last(_) if *attempt.exited[self.step].wait().await => Bytes::new(),
             // It hasn't failed, and all that it printed is saved.
             Record::Last(_) if attempt.spec.live && attempt.interrupted.initialized() => Bytes::new(),
-            Record::Last(tail) => tail.into_log(&attempt.secrets),
+            Record::Last(tail) => {
+                tail.log(attempt).await;
+                Bytes::new()
+            }
         };
         if !rest.is_empty() {
             attempt.turn_to_log().await;
@@ -92,7 +95,7 @@ impl Output {
                 attempt.disk.note_log(&data);
                 attempt.log(mask.pass(data.clone()));
             }
-            Record::Last(tail) => tail.add(&data),
+            Record::Last(tail) => tail.add(&attempt.resources, &data).await,
         }
         if request.is_some() {
             attempt.emit(CommandEvent::Output { output: self.name, pieces: vec![Piece::Data(data)] });

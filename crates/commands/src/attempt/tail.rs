@@ -1,39 +1,71 @@
-//! The end of a `stdout` that isn't logged. If the command fails, its readers drop what they got, and this may be the
-//! only word of why.
+//! The start and end of a `stdout` that isn't logged. If the command fails, its readers drop what they got, and this
+//! may be the only word of why.
 
-use crate::mask::{SecretForms, masked};
-use bytes::Bytes;
+use super::Attempt;
+use super::output::LOG_BYTES_MAX;
+use super::spill::Spill;
+use crate::mask::Mask;
+use crate::resources::Resources;
+use bytes::{Buf, Bytes};
 use std::collections::VecDeque;
-use std::sync::Arc;
 
-/// Every running command may hold this much.
-const BYTES_MAX: usize = 16 << 10;
+/// Every running command may hold this much on the scratch disk, and this much in memory.
+const START_BYTES_MAX: usize = 1 << 20;
+const END_BYTES_MAX: usize = 16 << 10;
 
 #[derive(Default)]
 pub struct Tail {
-    bytes: VecDeque<u8>,
-    is_cut: bool,
+    /// What came before `end`, for as long as it was text and there was room.
+    start: Spill,
+    has_gap: bool,
+    end: VecDeque<u8>,
 }
 
 impl Tail {
-    pub fn add(&mut self, data: &[u8]) {
-        let excess = (self.bytes.len() + data.len()).saturating_sub(BYTES_MAX);
-        self.is_cut |= excess > 0;
-        self.bytes.drain(..excess.min(self.bytes.len()));
-        self.bytes.extend(&data[data.len().saturating_sub(BYTES_MAX)..]);
+    pub async fn add(&mut self, resources: &Resources, data: &Bytes) {
+        let excess = (self.end.len() + data.len()).saturating_sub(END_BYTES_MAX);
+        let older = self.end.copy_to_bytes(excess.min(self.end.len()));
+        let newer = data.slice(..excess - older.len());
+        self.end.extend(&data[newer.len()..]);
+        for piece in [older, newer] {
+            let room = if self.has_gap { 0 } else { START_BYTES_MAX - self.start.len() };
+            let kept = piece.slice(..piece.len().min(room));
+            if kept.contains(&0) || self.start.append(resources, kept.clone()).await.is_err() {
+                (self.start, self.has_gap) = (Spill::default(), true);
+            }
+            self.has_gap |= kept.len() < piece.len();
+        }
     }
 
-    /// Empty if it isn't text.
-    pub fn into_log(self, secrets: &Arc<SecretForms>) -> Bytes {
-        let mut text = Bytes::from(Vec::from(self.bytes));
-        if self.is_cut {
-            // A part of a line may be a part of a secret, which wouldn't be recognised.
-            _ = text.split_to(text.iter().position(|&byte| byte == b'\n').map_or(text.len(), |end| end + 1));
+    /// It logs nothing that isn't text.
+    pub async fn log(self, attempt: &Attempt) {
+        let log = async |text: Bytes| {
+            for piece in text.chunks(LOG_BYTES_MAX) {
+                attempt.turn_to_log().await;
+                attempt.log(text.slice_ref(piece));
+            }
+        };
+        let (mut end, mut mask) = (Bytes::from(Vec::from(self.end)), Mask::new(attempt.secrets.clone()));
+        if end.is_empty() || end.contains(&0) {
+            return;
         }
-        if text.is_empty() || text.contains(&0) {
-            return Bytes::new();
+        let (mut heading, mut logged) = ("Its stdout:\n", 0);
+        while logged < self.start.len()
+            && let Ok(piece) = self.start.read(&attempt.resources, logged, LOG_BYTES_MAX).await
+        {
+            logged += piece.len();
+            log([std::mem::take(&mut heading).as_bytes(), &mask.pass(piece)].concat().into()).await;
         }
-        let heading = if self.is_cut { "The end of its stdout:\n" } else { "Its stdout:\n" };
-        [heading.as_bytes(), &masked(text, secrets)].concat().into()
+        if self.has_gap || logged < self.start.len() {
+            // On either side of the gap there may be a part of a secret, which wouldn't be recognised.
+            mask = Mask::new(attempt.secrets.clone());
+            _ = end.split_to(end.iter().position(|&byte| byte == b'\n').map_or(end.len(), |at| at + 1));
+            heading = match logged {
+                0 if end.is_empty() => "",
+                0 => "The end of its stdout:\n",
+                _ => "\n[offshoot: the middle of its stdout is left out. With `log: true`, all of it is logged]\n",
+            };
+        }
+        log([heading.as_bytes(), &mask.pass(end), &mask.flush()].concat().into()).await;
     }
 }
