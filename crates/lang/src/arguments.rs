@@ -55,6 +55,36 @@ pub fn bind_arguments(program: &Program, arguments: &[String]) -> Result<Vec<Val
     if problems.is_empty() { Ok(values) } else { Err(problems.join("\n")) }
 }
 
+/// The parameters that these arguments leave to their defaults, each as `NAME=VALUE`, for people to read.
+pub fn default_arguments(program: &Program, arguments: &[String]) -> Result<Vec<String>, String> {
+    let is_given = |name: &str| arguments.iter().any(|it| it.split_once('=').is_some_and(|(given, _)| given == name));
+    let all = program.parameters.iter().zip(bind_arguments(program, arguments)?);
+    let left = all.filter(|(parameter, _)| !is_given(&parameter.name));
+    Ok(left.map(|(Parameter { name, ty, .. }, value)| format!("{name}={}", spell(&value, ty))).collect())
+}
+
+fn spell(value: &Value, ty: &Type) -> String {
+    let joined = |parts: &mut dyn Iterator<Item = String>| Vec::from_iter(parts).join(", ");
+    match (value, ty) {
+        (Value::Bool(value), _) => value.to_string(),
+        (Value::Int(value), _) => value.to_string(),
+        (Value::Float(value), _) => format!("{value:?}"),
+        (Value::Duration(value), _) => format!("{value:?}"),
+        (Value::String(_), _) => format!("{:?}", value.to_text()),
+        (_, Type::Option(item)) => value.as_slice().first().map_or("none".into(), |it| spell(it, item)),
+        (_, Type::List(item)) => format!("[{}]", joined(&mut value.as_slice().iter().map(|it| spell(it, item)))),
+        (_, Type::Map(key, item)) => {
+            let entry = |pair: &[Value]| format!("{}: {}", spell(&pair[0], key), spell(&pair[1], item));
+            format!("{{{}}}", joined(&mut value.as_slice().iter().map(Value::as_slice).map(entry)))
+        }
+        (_, Type::Record(fields)) => {
+            let field = |((name, ty), value): (&(String, Type), _)| format!("{name}: {}", spell(value, ty));
+            format!("{{{}}}", joined(&mut fields.iter().zip(value.as_slice()).map(field)))
+        }
+        _ => unreachable!("a value is of its parameter's type"),
+    }
+}
+
 fn from_text(text: &str, ty: &Type) -> Result<Value, String> {
     let is_json = |open: char| text.trim_start().starts_with(open);
     let parts = || text.split(',').map(str::trim).filter(|_| !text.is_empty());

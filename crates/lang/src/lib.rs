@@ -14,7 +14,7 @@ pub mod render;
 mod syntax;
 mod units;
 
-pub use arguments::bind_arguments;
+pub use arguments::{bind_arguments, default_arguments};
 pub use diagnostics::Diagnostics;
 pub use emit::fit_to_arguments;
 pub use emit::walk::expressions;

@@ -171,6 +171,8 @@ pub struct RunProgram {
     pub files: BTreeMap<String, String>,
     /// Each is `NAME=VALUE`. Only a token that may submit gets them, since a URL among them may hold a password.
     pub parameters: Option<Vec<String>>,
+    /// The same for those that were left to their defaults, if the program still compiles.
+    pub defaults: Option<Vec<String>>,
 }
 
 /// Something that one attempt at a command printed.

@@ -105,7 +105,12 @@ pub async fn program(
             (record.arguments, record.sources.main, record.sources.files)
         }
     };
-    Ok(Json(RunProgram { program, files, parameters: (holder.right == Right::Write).then_some(parameters) }))
+    if holder.right != Right::Write {
+        return Ok(Json(RunProgram { program, files, parameters: None, defaults: None }));
+    }
+    let given = parameters.clone();
+    let defaults = with_compiled(&app, &id, move |compiled| offshoot_lang::default_arguments(compiled, &given).ok());
+    Ok(Json(RunProgram { program, files, parameters: Some(parameters), defaults: defaults.await.ok().flatten() }))
 }
 
 /// A run that was started elsewhere has none.
@@ -124,9 +129,17 @@ fn record_of(run: &Run) -> Result<Record> {
 #[utoipa::path(get, path = "/v1/runs/{id}/graph", params(("id" = String, Path)),
     responses((status = 200, description = "The graph", body = Graph)))]
 pub async fn graph(State(app): Shared, Path(id): Path<String>) -> Result<Json<Graph>> {
-    let (run, _) = app.runs.find(&id).await?;
-    let submitted = match submission_of(&app, &id).await? {
-        Some(submission) => Some((submission, app.runs.queue()?.edition(&id).await?)),
+    with_compiled(&app, &id, Graph::of).await.map(Json)
+}
+
+async fn with_compiled<T: Send + 'static>(
+    app: &App,
+    id: &str,
+    look: impl FnOnce(&offshoot_graph::Program) -> T + Send + 'static,
+) -> Result<T> {
+    let (run, _) = app.runs.find(id).await?;
+    let submitted = match submission_of(app, id).await? {
+        Some(submission) => Some((submission, app.runs.queue()?.edition(id).await?)),
         None => None,
     };
     let (_turn, registry) = (app.inspections.acquire().await, app.registry.clone());
@@ -139,7 +152,7 @@ pub async fn graph(State(app): Shared, Path(id): Path<String>) -> Result<Json<Gr
             }
             None => recorded().map_err(|error| Error::Conflict(error.to_string()))?,
         };
-        Ok(Json(Graph::of(&program)))
+        Ok(look(&program))
     })
     .await
 }

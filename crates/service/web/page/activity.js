@@ -13,6 +13,12 @@ import { withoutItems } from "./format.js";
  * @property {number} unplaced Copies that wait for an engine.
  */
 
+/** The hand-offs that wait for their inputs before they get an engine. @param {Status["engines"]} engines */
+export function heldBack(engines) {
+  const parts = engines.flatMap((engine) => engine.parts).filter(({ reason }) => reason?.includes("when its inputs"));
+  return new Set(parts.map(({ name }) => name));
+}
+
 export class Activity {
   /** By engine and name. @type {Map<string, Part>} */
   #last = new Map();

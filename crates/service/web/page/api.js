@@ -7,22 +7,28 @@
  *   submitted_at: number, queued_at: number, started_at: number | null, finished_at: number | null, state: string,
  * }} Run
  * @typedef {{ runs: Run[], next: number | null }} RunPage
- * @typedef {{ name: string, bytes_in: number, bytes_out: number, waits_for: string | null, runs_on?: number }} Part
+ * @typedef {{ name: string, bytes_in: number, bytes_out: number, waits_for: string | null, reason?: string,
+ *   runs_on?: number }} Part
  * @typedef {{ path: string, acknowledged_bytes: number, complete: boolean }} Output
  * @typedef {{ engines: { engine: number, parts: Part[] }[], outputs: Output[], subgraph?: string | null }} Status
  * @typedef {{ id: number, parent: number | null, kind: string, label: string, name: string }} GraphPart
  * @typedef {{ from: number, to: number, kind: string, label: string }} GraphEdge
  * @typedef {{ parts: GraphPart[], edges: GraphEdge[] }} Graph
- * @typedef {{ program: string, files: Record<string, string>, parameters: string[] | null }} Program
+ * @typedef {{ program: string, files: Record<string, string>, parameters: string[] | null,
+ *   defaults?: string[] | null }} Program
  * @typedef {{ name: string, attempt: number, time?: number, text: string, hex?: string }} LogLine
+ * @typedef {{ name: string, items: number[], what: "value" | "files" | "stream" | "place" }} Dependency
+ * @typedef {{ items?: number[], waits_for?: Dependency[] | null }} Origin Earlier releases recorded neither.
  * @typedef {{ time: number } & (
  *   | { event: "engine_requested", subgraph: string, parent: number, attempt: number }
- *   | { event: "engine_started", subgraph: string, parent: number, attempt: number, engine: number }
+ *   | { event: "engine_started", subgraph: string, parent: number, attempt: number, engine: number } & Origin
  *   | { event: "engine_lost", engine: number, reason: string }
  *   | { event: "engine_finished", engine: number }
- *   | { event: "command_started", name: string, attempt: number, log_attempt?: number, engine: number }
+ *   | { event: "command_started", name: string, attempt: number, log_attempt?: number, engine: number,
+ *       once?: boolean } & Origin
+ *   | { event: "step_started", name: string, attempt: number, engine: number, step: string }
  *   | { event: "command_finished", name: string, attempt: number, engine: number, outcome: string,
- *       exit_code: number | null, seconds: number }
+ *       exit_code: number | null, seconds: number, reason?: string }
  *   | { event: "output_progress" | "output_acknowledged", path: string, bytes: number }
  *   | { event: "run_finished", status: string, subgraph?: string, engine_seconds: number, bytes_redone: number }
  * )} RunEvent
@@ -53,19 +59,19 @@ export function hasToken() {
   return Boolean(localStorage.getItem(TOKEN_KEY));
 }
 
-/** @param {string} path @param {AbortSignal} signal */
-export async function request(path, signal, method = "GET") {
-  const headers = { authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}` };
-  const response = await fetch(`v1/${path}`, { method, headers, signal });
+/** @param {string} path @param {AbortSignal} signal @param {object} [body] */
+export async function request(path, signal, method = "GET", body) {
+  const headers = { authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}`, "content-type": "application/json" };
+  const response = await fetch(`v1/${path}`, { method, headers, signal, body: JSON.stringify(body) });
   if (response.ok) return response;
   // A proxy's answer may not be JSON.
   const problem = await response.json().catch(() => ({}));
   throw new Refusal(response.status, problem.error ?? `the answer had status ${response.status}`);
 }
 
-/** @template T @param {string} path @param {AbortSignal} signal @returns {Promise<T>} */
-export async function call(path, signal, method = "GET") {
-  return (await request(path, signal, method)).json();
+/** @template T @param {string} path @param {AbortSignal} signal @param {object} [body] @returns {Promise<T>} */
+export async function call(path, signal, method = "GET", body) {
+  return (await request(path, signal, method, body)).json();
 }
 
 /**

@@ -1,31 +1,42 @@
-// Works out each engine's life, and the critical path, from a run's events.
+// Works out each engine's life, and each command's attempts, from a run's events.
 
-/** @import { RunEvent } from "./api.js" */
+/** @import { Dependency, RunEvent } from "./api.js" */
 import { withoutItems } from "./format.js";
 
 /**
  * @typedef {object} Life One engine, or a request that no engine has answered.
  * @property {string} subgraph The first that it took.
- * @property {number} taken How many it has taken.
+ * @property {Work[]} handOffs All that it has taken.
  * @property {number} attempt
  * @property {number} requested
  * @property {number} [started]
  * @property {number} [ended]
+ * @property {boolean} [isHeldBack] Whether the root keeps an engine from the request until its inputs are due.
  * @property {string} [loss] Why it was given up.
  * @property {string} [outcome] The status of a run that didn't succeed, on its root and on the engine at fault.
+ * @property {Work} [outer] Its parent's hand-off, in which its first one is.
  * @property {Life[]} children
  * @property {Attempt[]} commands Those that ran on it.
- * @typedef {{ life: Life, from: number, to: number }} Stretch
- * @typedef {{
- *   name: string, number: number, inLog: number, engine: number, started: number, outcome?: string,
- *   exitCode?: number | null, seconds?: number,
- * }} Attempt At a command. It has no outcome while it runs.
+ * @typedef {object} Work An attempt at a command or at a hand-off.
+ * @property {string} name
+ * @property {number[]} [items]
+ * @property {Dependency[] | null} [waitsFor]
+ * @property {Life} life
+ * @property {number} [requested] Only of a hand-off.
+ * @property {number} started
+ * @property {number} [ended]
+ * @property {number} [fed] When the last of the files that it needs before it runs were made.
+ * @property {string} [outcome] It has none while it runs.
+ * @property {boolean} [isAtFault] Whether the run's failure names it, or something in it.
+ * @property {Work} [handOff] The one that a command is in.
+ * @typedef {Work & {
+ *   number: number, inRun: number, inLog: number | null, engine: number, steps: string[], once?: boolean,
+ *   exitCode?: number | null, seconds?: number, reason?: string,
+ * }} Attempt At a command. `number` counts under its root, and `inRun` over all roots.
  */
 
 /** Each root of a run numbers its engines within a range of its own, and has the first number itself. */
 const ENGINES_PER_ROOT = 1e9;
-/** Engines that stream to each other end together, give or take this share of their parent's life. */
-const TIE_SHARE = 0.02;
 
 export class History {
   /** @type {Life[]} */
@@ -45,6 +56,8 @@ export class History {
   lastTime = 0;
   /** Of the present root. @type {Map<number, Life>} */
   #lives = new Map();
+  /** The attempt that started last under each name. @type {Map<string, Attempt>} */
+  #latest = new Map();
 
   /** @param {RunEvent} event */
   add(event) {
@@ -65,22 +78,15 @@ export class History {
       case "engine_finished":
         end(this.#lives.get(event.engine), event.time);
         break;
-      case "command_started": {
-        const { name, attempt: number, log_attempt: inLog = number, engine, time: started } = event;
-        const [attempt, attempts] = [{ name, number, inLog, engine, started }, this.commands.get(name) ?? []];
-        attempts.push(attempt);
-        this.commands.set(name, attempts);
-        this.#lives.get(engine)?.commands.push(attempt);
+      case "command_started":
+        this.#startCommand(event, root);
         break;
-      }
-      case "command_finished": {
-        const { name, attempt, engine, outcome, exit_code: exitCode, seconds } = event;
-        const begun = this.commands.get(name)?.findLast((one) => one.number === attempt && one.engine === engine);
-        if (begun) Object.assign(begun, { outcome, exitCode, seconds });
-        // Of two duplicates, the one that succeeded counts, although the other may have started later.
-        if (begun && outcome === "succeeded") this.commands.get(name)?.sort((a, b) => +(a === begun) - +(b === begun));
+      case "step_started":
+        this.#attemptOf(event)?.steps.push(event.step);
         break;
-      }
+      case "command_finished":
+        this.#finishCommand(event);
+        break;
       case "output_acknowledged":
         this.acknowledgements.push(event);
         break;
@@ -129,19 +135,62 @@ export class History {
   #finish(event, root) {
     this.totals.engineSeconds += event.engine_seconds;
     this.totals.bytesRedone += event.bytes_redone;
-    for (const life of this.#lives.values()) for (const command of life.commands) command.outcome ??= "stopped";
+    const lives = [...this.#lives.values()];
+    const commands = lives.flatMap((life) => life.commands);
+    for (const command of commands) conclude(command, event.time, "stopped");
     end(root, event.time);
     if (event.status !== "no_engine") this.requests.clear();
     if (event.status === "succeeded") return;
-    const holdsFault = (/** @type {Life} */ { subgraph }) => `${event.subgraph}/`.startsWith(`${subgraph}/`);
-    for (const life of [root, ...[...this.#lives.values()].filter(holdsFault)]) life.outcome = event.status;
+    root.outcome = event.status;
+    // Items may share the name, so a command that failed under it says which it was.
+    const named = { name: event.subgraph ?? "" };
+    const failed = commands.filter((command) => command.outcome === "failed" && isWithin(named, command));
+    const holdsFault = (/** @type {Work} */ work) =>
+      (failed.length ? failed : [named]).some((it) => isWithin(it, work));
+    for (const work of [...failed, ...lives.flatMap((life) => life.handOffs).filter(holdsFault)]) {
+      [work.isAtFault, work.life.outcome] = [true, event.status];
+    }
+  }
+
+  /** @param {RunEvent & { event: "command_started" }} event @param {Life} root */
+  #startCommand(event, root) {
+    const { name, items, waits_for: waitsFor, attempt: number, log_attempt: inLog = number, engine, once } = event;
+    const [attempts, latest] = [this.commands.get(name) ?? [], this.#latest.get(name)];
+    // Earlier releases gave the numbers of attempts that had printed nothing out again after a resume.
+    if (inLog <= (latest?.inLog ?? 0)) for (const it of attempts) if (inLog <= (it.inLog ?? 0)) it.inLog = null;
+    const life = this.#lives.get(engine) ?? root;
+    const handOff = life.handOffs.findLast((outer) => isWithin(event, outer));
+    const numbers = { number, inLog, inRun: Math.max(inLog, (latest?.inRun ?? 0) + 1) };
+    const attempt = { name, items, waitsFor, life, handOff, started: event.time, ...numbers, engine, steps: [], once };
+    attempts.push(attempt);
+    life.commands.push(attempt);
+    this.commands.set(name, attempts);
+    this.#latest.set(name, attempt);
+  }
+
+  /** @param {RunEvent & { event: "command_finished" }} event */
+  #finishCommand(event) {
+    const [attempt, attempts] = [this.#attemptOf(event), this.commands.get(event.name) ?? []];
+    if (!attempt) return;
+    const { time: ended, outcome, exit_code: exitCode, seconds, reason } = event;
+    Object.assign(attempt, { ended, outcome, exitCode, seconds, reason });
+    // Of two duplicates, the one that succeeded counts, although the other may have started later.
+    if (outcome === "succeeded") attempts.push(...attempts.splice(attempts.lastIndexOf(attempt), 1));
+  }
+
+  /** @param {{ name: string, attempt: number, engine: number }} event */
+  #attemptOf({ name, attempt, engine }) {
+    return this.commands.get(name)?.findLast((one) => one.number === attempt && one.engine === engine);
   }
 
   /** @param {RunEvent & { event: "engine_started" }} event @param {Life} root */
   #start(event, root) {
     const known = this.#lives.get(event.engine);
+    const { subgraph: name, items, waits_for: waitsFor, time: started } = event;
     if (known && known.ended === undefined) {
-      known.taken += 1;
+      // No event says that a pool's item has ended, but the next takes its place.
+      known.handOffs.slice(-1).forEach((last) => (last.ended = started));
+      known.handOffs.push({ name, items, waitsFor, life: known, requested: started, started });
       return;
     }
     // A pool asks in the name of one item, and may give the engine to another.
@@ -154,7 +203,10 @@ export class History {
       1,
     );
     const life = { ...newLife(event.subgraph, event.attempt, request?.requested ?? event.time), started: event.time };
-    (this.#lives.get(event.parent) ?? root).children.push(life);
+    life.handOffs.push({ name, items, waitsFor, life, requested: life.requested, started });
+    const parent = this.#lives.get(event.parent) ?? root;
+    life.outer = parent.handOffs.findLast((outer) => isWithin({ name, items }, outer));
+    parent.children.push(life);
     this.#lives.set(event.engine, life);
     this.engines.push(life);
   }
@@ -167,37 +219,25 @@ function placeOf({ parent, subgraph }) {
 
 /** @param {string} subgraph @param {number} attempt @param {number} requested @returns {Life} */
 function newLife(subgraph, attempt, requested) {
-  return { subgraph, attempt, requested, taken: 1, children: [], commands: [] };
+  return { subgraph, attempt, requested, handOffs: [], children: [], commands: [] };
+}
+
+/** @param {Work} work @param {number} time @param {string} outcome */
+function conclude(work, time, outcome) {
+  if (!work.outcome) [work.ended, work.outcome] = [time, outcome];
+}
+
+/** @param {{ name: string, items?: number[] }} inner @param {Work} outer */
+function isWithin({ name, items }, outer) {
+  const isNamed = [`${outer.name}/`, `${outer.name}[`].some((start) => `${name}/`.startsWith(start));
+  return isNamed && (!items || (outer.items ?? []).every((number, at) => number === items[at]));
 }
 
 /** Children share their parent's fate. @param {Life | undefined} life @param {number} time @param {string} [loss] */
 function end(life, time, loss) {
   if (!life || life.ended !== undefined) return;
   [life.ended, life.loss] = [time, loss];
-  if (loss) for (const command of life.commands) command.outcome ??= "lost";
+  for (const handOff of life.handOffs) handOff.ended ??= time;
+  if (loss) for (const command of life.commands) conclude(command, time, "lost");
   for (const child of life.children) end(child, time, loss && "its parent was lost");
-}
-
-/**
- * The chain of waits and engines that ended last, from `until` back to this life's request. Events don't say which
- * engine fed which, so it goes by time: of children that end together, it blames the one that started last.
- * @param {Life} life @param {number} until @returns {Stretch[]}
- */
-export function criticalPath(life, until) {
-  const endOf = (/** @type {Life} */ child) => Math.min(child.ended ?? until, until);
-  const tie = (until - life.requested) * TIE_SHARE;
-  const children = life.children.toSorted((a, b) => endOf(a) - endOf(b));
-  /** @type {Stretch[]} */
-  const path = [];
-  let time = until;
-  for (let last; (last = children.pop());) {
-    if (endOf(last) > time) continue;
-    const earliest = endOf(last) - tie;
-    const tied = children.splice(children.findLastIndex((child) => endOf(child) < earliest) + 1);
-    const blamed = tied.reduce((one, other) => ((other.started ?? 0) > (one.started ?? 0) ? other : one), last);
-    children.push(...[...tied, last].filter((child) => endOf(child) <= blamed.requested && child !== blamed));
-    path.push({ life, from: endOf(blamed), to: time }, ...criticalPath(blamed, endOf(blamed)));
-    time = blamed.requested;
-  }
-  return [...path, { life, from: life.requested, to: time }].filter(({ from, to }) => from < to);
 }

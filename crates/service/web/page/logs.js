@@ -7,17 +7,17 @@
  */
 import { amend, here, linkTo, queryOf } from "./address.js";
 import { readLines } from "./api.js";
+import { createPainter } from "./colours.js";
 import { action, button, html, save, searchBox, show } from "./dom.js";
 import { counted, moment } from "./format.js";
-import { earlierOutcomes, outcomeBadge, timeOf } from "./steps.js";
-import { Transcript, coloured, plain } from "./transcript.js";
-import { createAnsiSequenceParser, createColorPalette } from "./vendor/ansi.js";
+import { drawOutcome, earlierOutcomes, inOrder, timeOf, verdictOf } from "./steps.js";
+import { Transcript } from "./transcript.js";
 
 const LETTERS_HELD_MAX = 64 << 20;
-const LINES_SHOWN_MAX = 10_000;
+/** Each key of a search, and each burst of a log that grows, may replace them all. */
+const LINES_SHOWN_MAX = 1000;
 const REDRAW_MS = 200;
 const CLOCK = new Intl.DateTimeFormat(undefined, { timeStyle: "medium", hourCycle: "h23" });
-const palette = createColorPalette();
 
 export class LogView {
   #title = html("div", { class: "bar" });
@@ -29,6 +29,9 @@ export class LogView {
   #parts = new Map();
   /** @type {Map<string, Attempt[]>} */
   #commands = new Map();
+  /** Of the items that share the name, the one that is shown. @type {import("./steps.js").Step | undefined} */
+  #step;
+  #isLive = false;
   #reading = new AbortController();
   /** What the present reading is of. Empty if it must start again. */
   #subject = "";
@@ -62,7 +65,10 @@ export class LogView {
   /** @param {Run} run @param {Map<string, Attempt[]>} commands */
   update(run, commands) {
     this.#commands = commands;
-    const [attempts, isLive] = [commands.get(this.name) ?? [], run.status === "running"];
+    const isLive = (this.#isLive = run.status === "running");
+    const steps = inOrder([[this.name, commands.get(this.name) ?? []]], isLive);
+    const ofAttempt = steps.find((step) => step.attempts.some(({ inRun }) => inRun === Number(here().attempt)));
+    const { attempts, which } = (this.#step = ofAttempt ?? steps.find((it) => it.which === here().which) ?? steps[0]);
     const last = attempts.at(-1);
     const notes = [
       last && `started ${moment(last.started)}`,
@@ -70,8 +76,8 @@ export class LogView {
       attempts.length > 1 && `earlier attempts: ${earlierOutcomes(attempts)}`,
     ];
     const note = html("span", { class: "faint" }, notes.filter(Boolean).join(" · "));
-    const which = attempts.length > 1 ? "Latest attempt:" : "";
-    show(this.#title, html("h2", {}, this.name), which, outcomeBadge(attempts, isLive), note);
+    const latest = attempts.length > 1 ? "Latest attempt:" : "";
+    show(this.#title, html("h2", {}, this.name, which && `, ${which}`), latest, drawOutcome(attempts, isLive), note);
     this.#follow(`${run.started_at} ${isLive}`);
     if (isLive) this.#drawSoon();
   }
@@ -124,36 +130,56 @@ export class LogView {
     this.#draw();
   }
 
-  /** An attempt is there even if it has printed nothing. */
+  /** An attempt is there even if it has printed nothing, and the first release's are only in the log. */
   #attemptNumbers() {
+    const announced = new Set(this.#commands.get(this.name)?.map(({ inLog }) => inLog));
     const logged = [...this.#parts.values()].flatMap((attempts) => [...attempts.keys()]);
-    const started = this.#commands.get(this.name)?.map(({ inLog }) => inLog) ?? [];
-    return [...new Set([...logged, ...started])].sort((a, b) => a - b);
+    const started = this.#step?.attempts.map(({ inRun }) => inRun) ?? [];
+    return [...new Set([...logged.filter((number) => !announced.has(number)), ...started])].sort((a, b) => a - b);
   }
 
   /** By default, the one whose outcome is in the title. */
   #attempt() {
-    const latest = this.#commands.get(this.name)?.at(-1)?.inLog;
-    return Number(here().attempt) || (latest ?? Math.max(1, ...this.#attemptNumbers()));
+    return Number(here().attempt) || (this.#step?.attempts.at(-1)?.inRun ?? Math.max(1, ...this.#attemptNumbers()));
   }
 
-  /** One for each of a command's `steps` that printed in the chosen attempt. */
+  #chosen() {
+    const number = this.#attempt();
+    return this.#step?.attempts.find(({ inRun }) => inRun === number);
+  }
+
+  /** The log's number for the chosen attempt, or 0 if it has none. */
+  #inLog() {
+    const chosen = this.#chosen();
+    return chosen ? (chosen.inLog ?? 0) : this.#attempt();
+  }
+
+  /** One for each of a command's `steps` that began in the chosen attempt. */
   #sections() {
-    const attempt = this.#attempt();
-    return [...this.#parts].flatMap(([name, attempts]) => {
-      const transcript = attempts.get(attempt);
-      return transcript ? [{ name, attempt, transcript }] : [];
+    const [begun, inLog] = [this.#chosen()?.steps.map((step) => `${this.name}/${step}`) ?? [], this.#inLog()];
+    return [...new Set([...begun, ...this.#parts.keys()])].flatMap((name) => {
+      const transcript = this.#parts.get(name)?.get(inLog) ?? (begun.includes(name) && new Transcript());
+      return transcript ? [{ name, transcript, isLast: name === begun.at(-1) }] : [];
     });
   }
 
-  #lines() {
+  /** @param {string} [find] Only those that hold this, which is in lower case. */
+  #lines(find) {
     /** @type {Line[]} */
     const lines = [];
     let number = 0;
-    for (const { name, attempt, transcript } of this.#sections()) {
-      if (name !== this.name) lines.push({ number: ++number, text: `${name}, attempt ${attempt}`, heading: true });
+    for (const { name, transcript, isLast } of this.#sections()) {
+      if (name !== this.name) {
+        const ending = isLast ? [verdictOf(this.#chosen(), this.#isLive), this.#chosen()?.reason] : [];
+        const text = [`${name}, attempt ${this.#attempt()}`, ...ending].filter(Boolean).join(": ");
+        number += 1;
+        if (!find || text.toLowerCase().includes(find)) lines.push({ number, text, heading: true });
+      }
       number += transcript.dropped;
-      transcript.lines.forEach((text, at) => lines.push({ number: ++number, text, time: transcript.times[at] }));
+      transcript.lines.forEach((text, at) => {
+        number += 1;
+        if (!find || transcript.matches(at, find)) lines.push({ number, text, time: transcript.times[at] });
+      });
     }
     return lines;
   }
@@ -166,17 +192,22 @@ export class LogView {
         "aria-pressed": `${other === attempt}`,
       });
     show(this.#attempts, ...this.#attemptNumbers().map(attemptButton));
-    const lines = this.#lines().filter(({ text }) => !find || plain(text).toLowerCase().includes(find));
+    const lines = this.#lines(find);
     const [last, wanted] = [lines.length - LINES_SHOWN_MAX, lines.findIndex(({ number }) => number === marked)];
     const start = Math.max(0, Math.min(last, this.#start ?? (wanted < 0 ? last : wanted - LINES_SHOWN_MAX / 2)));
     const shown = lines.slice(start, start + LINES_SHOWN_MAX);
     this.#drawExtent(start, lines.length, find ? "matching line" : "line");
 
-    const [text, parser] = [this.#text, createAnsiSequenceParser()];
+    const text = this.#text;
     const wasAtEnd = text.scrollHeight - text.scrollTop - text.clientHeight < 8;
     const place = { run: here().run, step: this.name, attempt };
     const nothing = this.#whyEmpty(Boolean(find));
-    const rows = shown.map((line) => drawLine(line, parser, place, line.number === marked));
+    let paint = createPainter();
+    const rows = shown.map((line, at) => {
+      // A line that isn't shown may have ended a colour.
+      if (line.heading || line.number !== shown[at - 1]?.number + 1) paint = createPainter();
+      return drawLine(line, paint(line.text), place, line.number === marked);
+    });
     show(text, ...(rows.length ? rows : [html("p", { class: "empty" }, nothing)]));
     if (this.#mustReveal && wanted >= 0) {
       text.querySelector(".marked")?.scrollIntoView({ block: "center" });
@@ -189,7 +220,8 @@ export class LogView {
     const [attempts, soFar] = [this.#attemptNumbers(), this.#isComplete ? "" : " so far"];
     if (attempts.length === 0) return `No command of this name has started${soFar}.`;
     if (!attempts.includes(this.#attempt())) return `There is no such attempt${soFar}.`;
-    return isSearched ? "No line matches." : `Nothing was printed${soFar}.`;
+    const reason = this.#chosen()?.reason;
+    return isSearched ? "No line matches." : reason ? `It failed: ${reason}` : `Nothing was printed${soFar}.`;
   }
 
   /** @param {number} start @param {number} count @param {string} noun */
@@ -217,7 +249,7 @@ export class LogView {
   /** Reads it again, since the view may have dropped its start. */
   async #download() {
     /** @type {Map<string, BlobPart[]>} */
-    const texts = new Map(this.#sections().map(({ name, attempt }) => [`${attempt} ${name}`, []]));
+    const texts = new Map(this.#sections().map(({ name }) => [`${this.#inLog()} ${name}`, []]));
     await readLines(`${this.path}?${queryOf({ name: this.name })}`, this.signal, (/** @type {LogLine} */ line) =>
       texts.get(`${line.attempt} ${line.name}`)?.push(line.hex ? bytesOf(line.hex) : line.text),
     );
@@ -231,17 +263,10 @@ function bytesOf(hex) {
 }
 
 /**
- * @param {Line} line @param {ReturnType<typeof createAnsiSequenceParser>} parser
+ * @param {Line} line @param {(Node | string)[]} pieces
  * @param {import("./address.js").Place} place @param {boolean} isMarked
  */
-function drawLine({ number, text, time, heading }, parser, place, isMarked) {
-  const pieces = parser.parse(coloured(text)).map(({ value, foreground, decorations }) => {
-    if (!foreground && decorations.size === 0) return value;
-    const piece = html("span", { class: [...decorations].map((name) => `ansi-${name}`).join(" ") }, value);
-    // Lightened, since a terminal's blue and black can't be read on the log's background.
-    if (foreground) piece.style.color = `color-mix(in srgb, ${palette.value(foreground)} 60%, white)`;
-    return piece;
-  });
+function drawLine({ number, time, heading }, pieces, place, isMarked) {
   const link = { href: linkTo({ ...place, line: number }), "data-line": number, "aria-label": `Line ${number}` };
   const look = `${heading ? "heading" : ""} ${isMarked ? "marked" : ""}`;
   return html(

@@ -1,7 +1,7 @@
 // One run: its heading, and its panels or one of its logs.
 
 /** @import { About, Graph, LogLine, Program, Run, RunEvent, Status } from "./api.js" */
-import { Activity } from "./activity.js";
+import { Activity, heldBack } from "./activity.js";
 import { amend, here, linkTo } from "./address.js";
 import { Refusal, call, keepRefreshing, readLines, request } from "./api.js";
 import { action, badge, button, card, empty, html, legend, save, searchBox, show, table } from "./dom.js";
@@ -9,11 +9,14 @@ import { duration, moment, now, size, statusOf, timeTaken } from "./format.js";
 import { drawGraph } from "./graph.js";
 import { History } from "./history.js";
 import { LogView } from "./logs.js";
+import { askToRunAgain, spentCommands } from "./resuming.js";
 import { inOrder, stepRow, tally } from "./steps.js";
 import { drawTimeline } from "./timeline.js";
+import { Waits } from "./waits.js";
 
 /** How many more rows of a table each click shows. */
 const ROWS_AT_ONCE = 200;
+const LEFT_OUT_NAMES_MAX = 3;
 
 /** @param {HTMLElement} main @param {string} id @param {About} about @param {AbortSignal} signal */
 export async function showRun(main, id, about, signal) {
@@ -22,8 +25,17 @@ export async function showRun(main, id, about, signal) {
     const shown = new AbortController();
     const view = new RunView(id, about, AbortSignal.any([signal, shown.signal]), () => shown.abort());
     const { heading, facts, message, logs } = view;
-    main.replaceChildren(heading, ...(logs ? [logs.element] : [facts, message, ...view.panels()]));
-    await keepRefreshing(view.signal, () => view.refresh());
+    const content = [heading, ...(logs ? [logs.element] : [facts, message, ...view.panels()])];
+    main.replaceChildren();
+    await keepRefreshing(view.signal, async () => {
+      /** @type {Run} */
+      const run = await call(view.path, view.signal).catch((error) => {
+        if (error instanceof Refusal && error.status === 404) main.replaceChildren(empty("There is no such run."));
+        throw error;
+      });
+      if (!heading.isConnected) main.replaceChildren(...content);
+      await view.refresh(run);
+    });
   }
 }
 
@@ -31,7 +43,7 @@ class RunView {
   title = html("div", { class: "bar" });
   trouble = html("span", { class: "end trouble", role: "alert" });
   // Each order has a place of its own, so that a second click never gives the other.
-  resume = action("Resume", () => this.order("resume"), this.trouble);
+  resume = action("Resume", () => this.confirmAndResume(), this.trouble);
   cancel = action("Cancel", () => this.order("cancel"), this.trouble);
   orders = html("div", { class: "bar", hidden: "" }, this.resume, this.cancel);
   heading = html("div", { class: "bar heading" }, this.title, this.trouble, this.orders);
@@ -50,8 +62,12 @@ class RunView {
   outputs = html("div", { class: "scroll outputs" });
   source = html("div", { class: "source" });
   history = new History();
+  /** One for each root. @type {Waits[]} */
+  waits = [];
   activity = new Activity();
   eventBytes = 0;
+  /** @type {Promise<void> | undefined} */
+  readingEvents;
   /** @type {Graph | undefined} */
   program;
   /** The end of the run as it was last drawn, after which nothing changes. @type {number | null} */
@@ -79,36 +95,59 @@ class RunView {
       });
     const trouble = html("span", { class: "trouble", role: "alert" });
     const download = this.about.has_queue ? [trouble, action("Download", () => this.download(trouble), trouble)] : [];
+    const waits = { starved: "waiting for input", wait: "waiting for an engine" };
     const fates = { busy: "running", good: "finished", stopped: "stopped", bad: "lost or failed" };
     return [
       card("Steps", this.steps, this.tally, search("steps")),
       card("Outputs", this.outputs, search("outputs"), ...download),
-      card("Timeline", this.timeline, legend({ wait: "waiting for an engine", ...fates, critical: "critical path" })),
+      card("Timeline", this.timeline, legend({ ...waits, ...fates, critical: "critical path" })),
       card("Graph", this.graph, legend({ cut: "on another engine", busy: "working", wait: "waiting" })),
       card("Program", this.source),
     ];
   }
 
-  /** @param {"cancel" | "resume"} what */
-  async order(what) {
+  async confirmAndResume() {
+    /** @type {Run} */
+    const { message } = await call(this.path, this.signal);
+    await this.readEvents();
+    const spent = spentCommands(inOrder(this.history.commands, false), message);
+    const again = spent.length ? await askToRunAgain(spent) : [];
+    if (again) await this.order("resume", { again });
+  }
+
+  /** @param {"cancel" | "resume"} what @param {object} [body] */
+  async order(what, body) {
     this.isCancelUnconfirmed = what === "cancel";
     /** @type {Run} */
-    const run = await call(`${this.path}/${what}`, this.signal, "POST");
+    const run = await call(`${this.path}/${what}`, this.signal, "POST", body);
     this.isCancelUnconfirmed = false;
     this.drawHeading(run);
   }
 
   /** @param {Element} notice */
   async download(notice) {
+    /** @type {Status | undefined} */
+    const status = await this.ifSaved("status");
+    const outputs = status?.outputs ?? [];
+    const unfinished = outputs.filter(({ complete }) => !complete).map(({ path }) => path);
+    const names = [
+      ...unfinished.slice(0, LEFT_OUT_NAMES_MAX),
+      ...(unfinished.length > LEFT_OUT_NAMES_MAX ? ["…"] : []),
+    ];
+    const notes = unfinished.length
+      ? [`Left out, since a download has only finished outputs: ${names.join(", ")}.`]
+      : [];
+    if (status && unfinished.length === outputs.length)
+      return show(notice, ["Nothing to download.", ...notes].join(" "));
     const response = await request(`${this.path}/outputs`, this.signal);
     save(await response.blob(), `${this.id}.tar`);
     const elsewhere = Number(response.headers.get("offshoot-outputs-elsewhere"));
-    if (elsewhere) show(notice, `Left out, since they aren't in the run's own folder: ${elsewhere}`);
+    if (elsewhere) notes.push(`Left out, since they aren't in the run's own folder: ${elsewhere}.`);
+    show(notice, notes.join(" "));
   }
 
-  async refresh() {
-    /** @type {Run} */
-    const run = await call(this.path, this.signal);
+  /** @param {Run} run */
+  async refresh(run) {
     if ((this.submittedAt ??= run.submitted_at) !== run.submitted_at) return this.startAfresh();
     this.drawHeading(run);
     const isDrawn = run.finished_at !== null && run.finished_at === this.drawnEnd;
@@ -119,11 +158,16 @@ class RunView {
   }
 
   readEvents() {
-    const path = `${this.path}/events?offset=${this.eventBytes}`;
-    return readLines(path, this.signal, (/** @type {RunEvent} */ event, bytes) => {
+    const offset = this.eventBytes;
+    const path = `${this.path}/events?offset=${offset}`;
+    this.readingEvents ??= readLines(path, this.signal, (/** @type {RunEvent} */ event, bytes) => {
       this.eventBytes += bytes;
       this.history.add(event);
+    }).finally(() => {
+      this.readingEvents = undefined;
+      if (this.eventBytes > offset) this.waits = this.history.roots.map((root) => new Waits(root));
     });
+    return this.readingEvents;
   }
 
   /** @param {Run} run */
@@ -142,7 +186,9 @@ class RunView {
     this.drawOutputs();
     const steps = this.activity.update(this.status?.engines ?? [], performance.now() / 1000);
     const requests = history.openRequests((place) => (this.isLive ? (steps.get(place)?.unplaced ?? 0) : Infinity));
-    show(this.timeline, drawTimeline(history, run, this.isLive ? now() : run.finished_at, requests));
+    const held = heldBack(this.status?.engines ?? []);
+    for (const request of requests) request.isHeldBack = held.has(request.subgraph);
+    show(this.timeline, drawTimeline(history, this.waits, run, this.isLive ? now() : run.finished_at, requests));
     show(this.graph, this.program ? drawGraph(this.program, steps, this.graph.clientWidth) : empty("Not known yet."));
     if (!this.source.hasChildNodes()) this.drawSource(await this.ifSaved("program"));
   }
@@ -150,7 +196,7 @@ class RunView {
   /** @param {Program} [source] */
   drawSource(source) {
     if (!source) return;
-    const { program, files, parameters } = source;
+    const { program, files, parameters, defaults } = source;
     const file = (/** @type {string} */ name) =>
       html("details", {}, html("summary", {}, name), html("pre", {}, files[name] ?? ""));
     show(
@@ -158,6 +204,9 @@ class RunView {
       parameters
         ? html("pre", {}, parameters.join("\n"))
         : html("p", { class: "faint" }, "Parameters are shown only to a token that may submit."),
+      ...(defaults?.length
+        ? [html("p", { class: "faint" }, "Left to their defaults:"), html("pre", {}, defaults.join("\n"))]
+        : []),
       ...[...new Set([program, ...Object.keys(files)])].map(file),
     );
   }
@@ -226,7 +275,7 @@ class RunView {
       "steps",
       headings,
       steps,
-      ({ name }) => name,
+      ({ name, which }) => `${name} ${which}`,
       (step) => stepRow(this.id, step, this.isLive),
     );
   }

@@ -1,6 +1,10 @@
 // A run's commands with their outcomes, failures first.
 
-/** @import { Attempt } from "./history.js" */
+/**
+ * @import { Attempt } from "./history.js"
+ * @typedef {{ name: string, which: string, attempts: Attempt[], outcome: string }} Step `which` is empty unless others
+ *   share the name.
+ */
 import { linkTo } from "./address.js";
 import { badge, html } from "./dom.js";
 import { byName, duration, now } from "./format.js";
@@ -22,17 +26,30 @@ function outcomeOf(attempt, isLive) {
   return attempt ? (attempt.outcome ?? (isLive ? "running" : "lost")) : "unknown";
 }
 
-/** @param {Attempt[]} attempts @param {boolean} isLive */
-export function outcomeBadge(attempts, isLive) {
-  const [outcome, code] = [outcomeOf(attempts.at(-1), isLive), attempts.at(-1)?.exitCode];
-  return badge(code ? `${outcome}, exit ${code}` : outcome, TONES[outcome] ?? "");
+/** The status of a command that was killed for a reason would only mislead. @param {Attempt | undefined} attempt @param {boolean} isLive */
+export function verdictOf(attempt, isLive) {
+  const outcome = outcomeOf(attempt, isLive);
+  return attempt?.exitCode && !attempt.reason ? `${outcome}, exit ${attempt.exitCode}` : outcome;
+}
+
+/** With the step at fault, and the reason. @param {Attempt[]} attempts @param {boolean} isLive */
+export function drawOutcome(attempts, isLive) {
+  const last = attempts.at(-1);
+  const tone = TONES[outcomeOf(last, isLive)] ?? "";
+  const step = tone !== "good" && last?.steps.at(-1);
+  const why = [step && `in ${step}`, last?.reason].filter(Boolean).join(": ");
+  return html("span", { class: "outcome" }, badge(verdictOf(last, isLive), tone), why && ` ${why}`);
 }
 
 /** @param {Attempt[]} attempts @param {boolean} isLive */
 export function timeOf(attempts, isLive) {
   const last = attempts.at(-1);
-  if (last?.seconds !== undefined) return duration(last.seconds);
-  return last && outcomeOf(last, isLive) === "running" ? duration(now() - last.started) : "";
+  if (!last || (last.seconds === undefined && outcomeOf(last, isLive) !== "running")) return "";
+  const [seconds, waited] = [last.seconds ?? now() - last.started, (last.fed ?? 0) - last.started];
+  if (waited <= 0) return duration(seconds);
+  return waited === Infinity
+    ? "waiting for files"
+    : `${duration(seconds - waited)}, after ${duration(waited)} for files`;
 }
 
 /** @param {Attempt[]} attempts */
@@ -41,14 +58,24 @@ export function earlierOutcomes(attempts) {
   return earlier.map(([outcome, { length }]) => `${length} ${outcome}`).join(", ");
 }
 
-/** @param {Map<string, Attempt[]>} commands @param {boolean} isLive */
+/**
+ * Items may share a label. Earlier releases didn't record which item an attempt was of, so there each stands alone.
+ * @param {Attempt} attempt
+ */
+function whichOf({ name, items, inRun }) {
+  return items ? `item ${items.join(", ")}` : name.includes("[") ? `attempt ${inRun}` : "";
+}
+
+/** @param {Iterable<[string, Attempt[]]>} commands @param {boolean} isLive @returns {Step[]} */
 export function inOrder(commands, isLive) {
-  const steps = [...commands].map(([name, attempts]) => ({
-    name,
-    attempts,
-    outcome: outcomeOf(attempts.at(-1), isLive),
-  }));
-  return steps.sort((a, b) => ORDER.indexOf(a.outcome) - ORDER.indexOf(b.outcome) || byName(a.name, b.name));
+  const steps = [...commands].flatMap(([name, all]) => {
+    const groups = Map.groupBy(all, whichOf);
+    return [...(groups.size > 1 ? groups : new Map([["", all]]))].map(([which, attempts]) => {
+      return { name, which, attempts, outcome: outcomeOf(attempts.at(-1), isLive) };
+    });
+  });
+  const rank = (/** @type {Step} */ { outcome }) => ORDER.indexOf(outcome);
+  return steps.sort((a, b) => rank(a) - rank(b) || byName(a.name, b.name) || byName(a.which, b.which));
 }
 
 /** @param {{ outcome: string }[]} steps */
@@ -57,8 +84,9 @@ export function tally(steps) {
   return groups.map(([outcome, { length }]) => badge(`${length} ${outcome}`, TONES[outcome] ?? ""));
 }
 
-/** @param {string} run @param {{ name: string, attempts: Attempt[] }} step @param {boolean} isLive */
-export function stepRow(run, { name, attempts }, isLive) {
-  const link = html("a", { href: linkTo({ run, step: name }) }, name);
-  return [link, outcomeBadge(attempts, isLive), timeOf(attempts, isLive), earlierOutcomes(attempts)];
+/** @param {string} run @param {Step} step @param {boolean} isLive */
+export function stepRow(run, { name, which, attempts }, isLive) {
+  const link = html("a", { href: linkTo({ run, step: name, which }) }, name);
+  const title = html("span", {}, link, html("span", { class: "faint" }, which && ` ${which}`));
+  return [title, drawOutcome(attempts, isLive), timeOf(attempts, isLive), earlierOutcomes(attempts)];
 }

@@ -2,33 +2,46 @@
 
 /**
  * @import { Run } from "./api.js"
- * @import { History, Life, Stretch } from "./history.js"
- * @typedef {{ life: Life, depth: number }} Row
+ * @import { History, Life, Work } from "./history.js"
+ * @import { Stretch, Waits } from "./waits.js"
+ * @typedef {{ life: Life, depth: number, waits?: Waits }} Row
  */
 import { empty, html, svg } from "./dom.js";
 import { STATUS_TONES, byName, duration, size } from "./format.js";
-import { criticalPath } from "./history.js";
 
 /** Beyond these, only rows on the critical path and lost or failed engines are drawn, and only so many of them. */
 const ROWS_MAX = 300;
 const MARKS_MAX = 300;
+const PATH_NAMES_MAX = 12;
 const TICKS_MAX = 10;
 const TICK_SECONDS = [0.001, 0.005, 0.02, 0.1, 0.2, 0.5, 1, 2, 5, 10, 30, 60, 120, 300, 900, 1800, 3600, 21600, 86400];
+const NOT_RECORDED =
+  "An earlier release didn't record what steps waited for. There is no critical path, and any bar may include a wait for input.";
 
-/** @param {History} history @param {Run} run @param {number | null} end @param {Life[]} requests Those that are open. */
-export function drawTimeline(history, run, end, requests) {
+/**
+ * @param {History} history @param {Waits[]} waits One for each root. @param {Run} run @param {number | null} end
+ * @param {Life[]} requests Those that are open.
+ */
+export function drawTimeline(history, waits, run, end, requests) {
   if (history.roots.length === 0)
     return empty(run.status === "queued" ? "It waits in the queue." : "No events so far.");
   const start = Math.min(history.roots[0].requested, run.started_at ?? Infinity);
   const axis = new Axis(start, Math.max(end ?? 0, history.lastTime, start + TICK_SECONDS[0]));
   // The first root was there before its first event.
-  const roots = history.roots.with(0, { ...history.roots[0], requested: start, started: start });
+  const { roots } = history;
+  Object.assign(roots[0], { requested: start, started: start });
+  const areRecorded = waits.every((it) => it.areRecorded);
   // Which branch ends last isn't known before the end.
-  const stretches = (run.status === "running" ? [] : roots).flatMap((root) =>
-    criticalPath(root, root.ended ?? axis.end),
+  const isKnown = areRecorded && run.status !== "running";
+  const paths = isKnown ? roots.map((root, at) => waits[at].criticalPath(root.ended ?? axis.end)) : [];
+  const critical = Map.groupBy(
+    paths.flatMap(({ stretches }) => stretches),
+    ({ life }) => life,
   );
-  const critical = Map.groupBy(stretches, ({ life }) => life);
-  const rows = [...roots, ...requests].flatMap((life) => rowsOf(life, life.started ? 0 : 1));
+  const rows = [
+    ...roots.flatMap((root, at) => rowsOf(root, 0, waits[at])),
+    ...requests.flatMap((life) => rowsOf(life, 1)),
+  ];
   const matters = (/** @type {Row} */ { life }, /** @type {number} */ index) =>
     index < ROWS_MAX || critical.has(life) || fateOf(life, run)[0] === "bad";
   const shown = rows.filter(matters).slice(0, 2 * ROWS_MAX);
@@ -36,16 +49,25 @@ export function drawTimeline(history, run, end, requests) {
   return html(
     "div",
     { class: "timeline" },
+    html("p", { class: "path" }, areRecorded ? describePath(paths) : NOT_RECORDED),
     html("div", { class: "faint" }, note),
     svg(
       "svg",
       {},
       ...axis.ticks.map((time) => svg("text", { x: axis.x(time), y: 16 }, time > start ? duration(time - start) : "0")),
     ),
-    ...shown.flatMap((row) => [label(row, run), drawLife(row.life, critical.get(row.life) ?? [], axis, run)]),
+    ...shown.flatMap((row) => [label(row, run), drawLife(row, critical.get(row.life) ?? [], axis, run)]),
     html("div", { class: "faint" }, "acknowledged"),
     axis.lane(...drawAcknowledgements(history, axis)),
   );
+}
+
+/** @param {{ steps: Work[], isWhole: boolean }[]} paths One for each root. */
+function describePath(paths) {
+  const names = paths.flatMap(({ steps, isWhole }) => [...(isWhole ? [] : ["unknown"]), ...steps.map((it) => it.name)]);
+  const more = names.length - PATH_NAMES_MAX;
+  if (more > 1) names.splice(PATH_NAMES_MAX / 2, more, `${more} more`);
+  return names.length ? `Critical path: ${names.join(" → ")}` : "";
 }
 
 class Axis {
@@ -76,15 +98,18 @@ class Axis {
   }
 }
 
-/** @param {Life} life @param {number} depth @returns {Row[]} */
-function rowsOf(life, depth) {
+/** @param {Life} life @param {number} depth @param {Waits} [waits] @returns {Row[]} */
+function rowsOf(life, depth, waits) {
   const children = life.children.toSorted((a, b) => byName(a.subgraph, b.subgraph));
-  return [{ life, depth }, ...children.flatMap((child) => rowsOf(child, depth + 1))];
+  return [{ life, depth, waits }, ...children.flatMap((child) => rowsOf(child, depth + 1, waits))];
 }
 
 /** A short bar is easily missed, so the name is red too. @param {Row} row @param {Run} run */
 function label({ life, depth }, run) {
-  const { subgraph, attempt, taken } = life;
+  const { attempt, handOffs, commands } = life;
+  const failed = commands.find(({ outcome }) => outcome === (life.loss ? "lost" : "failed"));
+  const culprit = failed?.handOff ?? handOffs.findLast(({ isAtFault }) => isAtFault || life.loss);
+  const [subgraph, taken] = [culprit?.name ?? life.subgraph, handOffs.length];
   const tone = life.started !== undefined && fateOf(life, run)[0] === "bad" ? "trouble" : "";
   const notes = [taken > 1 ? ` and ${taken - 1} more` : "", attempt > 1 ? ` attempt ${attempt}` : ""];
   return html(
@@ -95,10 +120,15 @@ function label({ life, depth }, run) {
   );
 }
 
-/** @param {Life} life @param {Stretch[]} critical @param {Axis} axis @param {Run} run */
-function drawLife(life, critical, axis, run) {
-  const bars = [axis.bar(life.requested, life.started ?? axis.end, "wait", "Waiting for an engine")];
-  if (life.started !== undefined) bars.push(axis.bar(life.started, life.ended ?? axis.end, ...fateOf(life, run)));
+/** @param {Row} row @param {Stretch[]} critical @param {Axis} axis @param {Run} run */
+function drawLife({ life, waits }, critical, axis, run) {
+  const { requested, started = axis.end, ended = axis.end } = life;
+  const fed = Math.min(ended, Math.max(requested, life.isHeldBack ? ended : (waits?.starvedUntil(life) ?? 0)));
+  const bars = [];
+  if (requested < fed) bars.push(axis.bar(requested, fed, "starved", "Waiting for input"));
+  if (fed < started) bars.push(axis.bar(fed, started, "wait", "Waiting for an engine"));
+  if (life.started !== undefined && (fed < ended || life.ended))
+    bars.push(axis.bar(Math.max(fed, started), ended, ...fateOf(life, run)));
   return axis.lane(...bars, ...critical.map(({ from, to }) => axis.bar(from, to, "critical", "On the critical path")));
 }
 

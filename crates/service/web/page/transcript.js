@@ -5,12 +5,16 @@
 const CONTROLS = /\x1b(?:\][^\x07\x1b]*(?:\x07|\x1b\\)|\[[0-?]*[ -/]*[@-ln-~]|[ -/]+[0-~]|(?!\[[0-?]*m))/g;
 // eslint-disable-next-line no-control-regex
 const COLOURS = /\x1b\[[0-?]*m/g;
+/** One of a sequence's settings. A colour from the table, or of three parts, takes several numbers. */
+const SETTING = /(?<=^|;)(?:[345]8;5;\d*|[345]8;2(?:;\d*){3}|[^;]*)/g;
 /** What the log has in place of text that it left out. */
 const CUT = /^\[offshoot: .*--log-limit/m;
 
 export class Transcript {
   /** The last is still open. */
   #lines = [""];
+  /** The finished lines that have been searched, as a search sees them. @type {string[]} */
+  #searched = [];
   /** When each line began. @type {(number | undefined)[]} */
   times = [];
   /** How many lines are no longer held. */
@@ -32,8 +36,16 @@ export class Transcript {
   halve() {
     const gone = this.#lines.splice(0, Math.floor(this.#lines.length / 2));
     this.times.splice(0, gone.length);
+    this.#searched.splice(0, gone.length);
     this.dropped += gone.length;
     this.letters -= gone.reduce((sum, line) => sum + line.length + 1, 0);
+  }
+
+  /** @param {number} at A line. @param {string} wanted In lower case. */
+  matches(at, wanted) {
+    const text = this.#searched[at] ?? plain(this.#lines[at]).toLowerCase();
+    if (at < this.#lines.length - 1) this.#searched[at] = text;
+    return text.includes(wanted);
   }
 
   get lines() {
@@ -41,9 +53,24 @@ export class Transcript {
   }
 }
 
+/**
+ * A sequence for each setting, as the parser needs: it skips an empty one, which is a reset, takes resets out of order,
+ * and doesn't know colons.
+ * @param {string} sequence
+ */
+function spelledOut(sequence) {
+  const spell = (/** @type {string} */ setting) => {
+    const [code, form, ...rest] = setting.split(/[:;]/).map(Number);
+    if (code === 38 || code === 48) return [code, form, ...rest.slice(-3)].join(";");
+    return code === 4 && form === 0 ? 24 : code;
+  };
+  const settings = /^[\d:;]*$/.exec(sequence.slice(2, -1))?.[0].match(SETTING) ?? [];
+  return settings.map((setting) => `\x1b[${spell(setting)}m`).join("");
+}
+
 /** Only text and colours, with each redrawing of a progress bar on a row of its own. @param {string} line */
 export function coloured(line) {
-  return line.replace(CONTROLS, "").split("\r").filter(Boolean).join("\n");
+  return line.replace(CONTROLS, "").replace(COLOURS, spelledOut).split("\r").filter(Boolean).join("\n");
 }
 
 /** @param {string} line */

@@ -1,82 +1,28 @@
-// Drives the page in Chromium against real runs. OFFSHOOT names the binary, and SCREENSHOTS a folder to save some in.
+// Drives the page in Chromium against real runs.
 
-/** @import { Page } from "playwright-core" */
 import assert from "node:assert/strict";
-import { execFileSync, spawn, spawnSync } from "node:child_process";
-import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { execFileSync } from "node:child_process";
+import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { after, test } from "node:test";
-import { chromium } from "playwright-core";
+import { test } from "node:test";
 import { duration } from "../page/format.js";
+import {
+  binary,
+  downloadLog,
+  folder,
+  photograph,
+  runProgram,
+  see,
+  service,
+  startServer,
+  submit,
+  token,
+  withLog,
+  withPage,
+} from "./harness.js";
+import "./explanations.js";
 
-const PATIENCE_MS = 90_000;
 const MARKUP = "<img src=x onerror=alert(1)><b>é</b>";
-const binary = process.env.OFFSHOOT ?? "offshoot";
-const folder = mkdtempSync(join(tmpdir(), "offshoot-page-"));
-/** @type {import("node:child_process").ChildProcess[]} */
-const servers = [];
-
-/** Gives the address that it prints. @param {...string} words */
-async function startServer(...words) {
-  const server = spawn(binary, words, { cwd: folder, stdio: ["ignore", "pipe", "ignore"] });
-  servers.push(server);
-  return String(await once(server.stdout, "data", { signal: AbortSignal.timeout(PATIENCE_MS) })).trim();
-}
-
-const service = await startServer(
-  "serve",
-  "--listen",
-  "127.0.0.1:0",
-  "--delay",
-  "0.3..1.5",
-  "--seed",
-  "1",
-  "--warm",
-  "0",
-);
-const token = readFileSync(join(folder, ".offshoot/service/token"), "utf8").trim();
-const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-const browser = await chromium.launch({ executablePath });
-
-after(async () => {
-  await browser.close();
-  servers.forEach((server) => server.kill());
-  rmSync(folder, { recursive: true, force: true, maxRetries: 5 });
-});
-
-/** @param {...string} words */
-function submit(...words) {
-  return execFileSync(binary, ["submit", "--service", service, ...words], { cwd: folder, encoding: "utf8" }).trim();
-}
-
-/** Fails if the page throws, breaks its content policy or asks another server for anything.
- * @param {string} address @param {(page: Page) => Promise<void>} use */
-async function withPage(address, use) {
-  const context = await browser.newContext({ viewport: { width: 1280, height: 720 }, deviceScaleFactor: 1.5 });
-  const page = await context.newPage();
-  /** @type {string[]} */
-  const faults = [];
-  page.setDefaultTimeout(PATIENCE_MS);
-  page.on("pageerror", (error) => faults.push(String(error)));
-  page.on("console", (line) => /Policy|Trusted|Error: </.test(line.text()) && faults.push(line.text()));
-  page.on("request", (request) => request.url().startsWith(new URL(address).origin) || faults.push(request.url()));
-  await page.goto(address);
-  await use(page).finally(() => assert.deepEqual(faults, []));
-  await context.close();
-}
-
-/** @param {Page} page @param {string} selector @param {string | RegExp} [hasText] */
-function see(page, selector, hasText) {
-  return page.locator(selector, { hasText }).first().waitFor({ state: "attached" });
-}
-
-/** @param {Page} page @param {string} name */
-async function photograph(page, name) {
-  const { SCREENSHOTS } = process.env;
-  if (SCREENSHOTS) await page.screenshot({ path: join(SCREENSHOTS, `${name}.png`), fullPage: true });
-}
 
 /** @param {string} id @param {string} subgraph */
 function killEngineOf(id, subgraph) {
@@ -196,7 +142,7 @@ test("every failed shard is red and first, and its whole log has an address", as
     await photograph(page, "shards");
 
     await page.getByRole("link", { name: failures[1] }).click();
-    await see(page, ".extent", "Showing 2002 to 12001 of 12001 lines");
+    await see(page, ".extent", "Showing 11002 to 12001 of 12001 lines");
     await see(page, ".log span[style]", "FAILED");
     const lastLine = await page.locator(".log > div").last().boundingBox();
     assert.ok(lastLine && lastLine.y + lastLine.height < 720, "the failing line is in sight");
@@ -230,7 +176,7 @@ test("a command's steps are in one log, and a request for an engine shows while 
   const id = submit("steps.flow");
   await withPage(`${service}/#token=${token}&run=${id}`, async (page) => {
     await page.locator(".steps tr:has(.bad) a").click();
-    await see(page, ".log", /fetch, attempt 1fetched.*build, attempt 1broken/);
+    await see(page, ".log", /fetch, attempt 1fetched.*build, attempt 1: failed, exit 2broken/);
     await photograph(page, "steps");
   });
   const slow = await startServer("serve", "--listen", "127.0.0.1:0", "--data", "slow", "--delay", "600..601");
@@ -311,24 +257,6 @@ test("view shows a state folder, and offers no orders", async () => {
     await photograph(page, "view");
   });
 });
-
-/** Ends with the run, however that goes. @param {string} name @param {string} body @param {...string} words */
-function runProgram(name, body, ...words) {
-  writeFileSync(join(folder, `${name}.flow`), `treatment main(here: String) { ${body} }`);
-  spawnSync(binary, ["run", `${name}.flow`, `here=${folder}`, "--state", name, ...words], { cwd: folder });
-}
-
-/** @param {string} state @param {string} step @param {(page: Page) => Promise<void>} use */
-async function withLog(state, step, use) {
-  await withPage(`${await startServer("view", state)}&run=run&step=${encodeURIComponent(step)}`, use);
-}
-
-/** @param {Page} page */
-async function downloadLog(page) {
-  const button = page.getByRole("button", { name: "Download" });
-  const [download] = await Promise.all([page.waitForEvent("download"), button.click()]);
-  return readFileSync(await download.path());
-}
 
 test("each attempt shows its own steps and no other's", async () => {
   const fetch = `fetch: '''echo fetching >&2; if mkdir "$HERE/tried"; then exit 1; fi'''`;

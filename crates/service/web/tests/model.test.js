@@ -3,16 +3,25 @@
 import assert from "node:assert/strict";
 import test from "node:test";
 import { Activity } from "../page/activity.js";
-import { History, criticalPath } from "../page/history.js";
+import { History } from "../page/history.js";
 import { layOut, within } from "../page/layout.js";
 import { Transcript, coloured, plain } from "../page/transcript.js";
+import { Waits } from "../page/waits.js";
 
 /** @param {string} story Lines of a time, a verb, an engine, its subgraph and its parent. */
 function historyOf(story) {
   const history = new History();
   for (const line of story.trim().split("\n")) {
     const [time, verb, engine, subgraph, parent = "0"] = line.trim().split(" ");
-    const fields = { time: Number(time), engine: Number(engine), subgraph, attempt: 1, reason: "it died" };
+    const fields = {
+      time: Number(time),
+      engine: Number(engine),
+      subgraph,
+      attempt: 1,
+      reason: "it died",
+      items: [],
+      waits_for: [],
+    };
     const owner = subgraph ? { parent: Number(parent) } : {};
     history.add(JSON.parse(JSON.stringify({ event: `engine_${verb}`, ...fields, ...owner })));
   }
@@ -36,7 +45,9 @@ test("the critical path goes through a lost attempt, its successor and the slowe
     10 finished 5
     12 finished 4
     13 finished 3`);
-  const path = criticalPath(roots[0], 14).map(({ life, from, to }) => `${from}-${to} ${life.subgraph}`);
+  const path = new Waits(roots[0])
+    .criticalPath(14)
+    .stretches.map(({ life, from, to }) => `${from}-${to} ${life.subgraph}`);
   assert.deepEqual(path.reverse(), ["0-4 build", "4-7 build", "7-12 build/a", "12-13 build", "13-14 root"]);
 });
 
@@ -49,7 +60,12 @@ test("a pool's engine counts its items, and a new root ends the old one's engine
     3 started 1 t[2]
     4 finished 2
     9 requested - t[2] 1000000000`);
-  const lives = history.engines.map(({ requested, taken, ended, loss }) => [requested, taken, ended, Boolean(loss)]);
+  const lives = history.engines.map(({ requested, handOffs, ended, loss }) => [
+    requested,
+    handOffs.length,
+    ended,
+    Boolean(loss),
+  ]);
   assert.deepEqual(lives, [
     [0, 2, 9, true],
     [0, 1, 4, false],
@@ -107,4 +123,18 @@ test("a transcript joins pieces into lines, counts what it drops, and keeps only
   assert.deepEqual([transcript.dropped, transcript.letters, transcript.lines], [2, 4, ["d", "e"]]);
   const line = "\x1b]0;title\x07\x1b[2Kmake \x1b[31mred\x1b(B\x1b[0m\r";
   assert.deepEqual([coloured(line), plain(line)], ["make \x1b[31mred\x1b[0m", "make red"]);
+});
+
+test("each setting of a colour gets a sequence of its own", () => {
+  const settings = (/** @type {string} */ given) => coloured(`\x1b[${given}m`).replaceAll("\x1b[", "");
+  assert.deepEqual(["", "31;0", ";1", "1;38;5;0;48;2;1;0;3", "38:2::1:2:3", "38:5:196", "4:0", ">4;2"].map(settings), [
+    "0m",
+    "31m0m",
+    "0m1m",
+    "1m38;5;0m48;2;1;0;3m",
+    "38;2;1;2;3m",
+    "38;5;196m",
+    "24m",
+    "",
+  ]);
 });
