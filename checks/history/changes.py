@@ -3,6 +3,7 @@
 import re
 
 _COMMAND = r"\b(sh|exec|steps)\("
+_SINK = r"\b(write|append|write_files|stdout)\("
 _TWO_COMMANDS = f"{_COMMAND}.*{_COMMAND}"
 
 # By the last release that had the old meaning, oldest first: each change's name, and patterns that must all be found.
@@ -11,7 +12,7 @@ _CHANGED_AFTER = {
         "scripts": [r"\b(sh|steps)\("],
         "streams of files": [r"\b(read_files|file|chunks|content_chunks|untar)\(|\.files\b"],
         "`gzip`": [r"\bgzip\("],
-        "a sink's result": [r"(\blet \w+ =|\beach\().*\b(write|append|write_files|stdout)\("],
+        "a sink's result": [rf"(\blet \w+ =|\beach\()[^\n]*{_SINK}|{_SINK}[^\n]*\n +\}}"],
         "an `each` of commands that may be read in part": [
             r"\beach\(",
             _COMMAND,
@@ -31,6 +32,7 @@ _CHANGED_AFTER = {
         "the cache or `--reuse`": [r"\bcache(_folders)?:|--reuse"],
     },
     "c1bc4a6": {
+        "`emit`": [r"\bemit:"],
         "`parse_csv`": [r"\bparse_csv\b"],
     },
 }
@@ -45,3 +47,10 @@ def used(release: str, text: str) -> set[str]:
         for name, patterns in table.items()
         if all(re.search(pattern, text, re.DOTALL) for pattern in patterns)
     }
+
+
+def named_in(refusal: str) -> set[str]:
+    """An old `emit` no longer compiles, so the product needs no list for it."""
+    if "`emit` needs `emit_when`" in refusal:
+        return {"`emit`"}
+    return {name for names in re.findall("what has changed since: (.*)", refusal) for name in names.split("; ")}

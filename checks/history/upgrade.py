@@ -43,7 +43,7 @@ RELEASES = {"e4f34fd": _PROGRAMS, "7c2986b": _LATER_PROGRAMS, "c1bc4a6": _LATER_
 _STORES = [[], [], [], [IN_BUCKET], [STATE_IN_BUCKET], [IN_BUCKET, STATE_IN_BUCKET]]
 # One seed in this many takes any program. The others draw again until theirs must resume.
 _ANY_PROGRAM_EVERY = 4
-_DRAWS_MAX = 30
+_DRAWS_MAX = 100
 _EXIT_INVALID = 2
 _STOPS = ["kill_root", "kill_root", "power_loss", "cancel", "interrupt"]
 _CUES = [None, "output_acknowledged", "output_acknowledged", "engine_finished"]
@@ -159,8 +159,7 @@ class UpgradeSession(Session):
             return set()
         self.observer.read_events()
         said = Path(f"stderr.{len(self.history.roots) - 1}").read_text()
-        refusal = re.search(r"what has changed since: (.*)\n.*Finish it with offshoot 0\.2\.0", said)
-        return set(refusal[1].split("; ")) if refusal else set()
+        return changes.named_in(said) if "Finish it with offshoot 0.2.0" in said else set()
 
     def _stored(self) -> set[tuple[Path, int]]:
         """Each file of the state and the outputs, with a hash of its content."""
@@ -177,7 +176,7 @@ def _write_for(release: str, workload: Workload, must_resume: bool) -> str:
     workload.program = Path(workload.program.name)
     files[str(workload.program)] = text
     for name in files:
-        files[name] = re.sub(r',\s*emit_when: "\w+"', "", files[name])
+        files[name] = re.sub(r',\s*emit_when: "\w+"', "", files[name]).replace('"$OFFSHOOT_EMIT"', "/dev/null")
         if release == "e4f34fd" and must_resume:
             # It is what `sh` meant there.
             files[name] = re.sub(r"\bsh\(('''.*?''')", r'exec(["sh", "-ec", \1]', files[name], flags=re.DOTALL)

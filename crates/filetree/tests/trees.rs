@@ -53,9 +53,10 @@ fn read(root: &Path, patterns: &[&str]) -> Vec<Item> {
     read_after(root, &Glob::confined(patterns).unwrap(), FileForm::Tree, None)
 }
 
-/// What a source would find in `root`.
+/// What a source would find in `root`, if links may lead anywhere in that.
 fn found(root: &Path, patterns: &[&str]) -> String {
     let glob = Glob::new(patterns, |path| root.join(offshoot_os::path_from_bytes(path)).is_dir()).unwrap();
+    let glob = glob.with_links_to(vec![root.canonicalize().unwrap()]);
     let paths =
         glob.walk(root.join(glob.base()), None).map(|found| String::from_utf8(found.unwrap().path.into()).unwrap());
     paths.collect::<Vec<_>>().join(" ")

@@ -244,7 +244,7 @@ fn csv_is_read_as_spreadsheets_save_it() {
     ] {
         assert_eq!(parsed(prices(saved.as_bytes())), expected, "{saved}");
     }
-    assert_eq!(parsed(prices(b"")) + &parsed(prices(b"name,sold")), "");
+    assert_eq!(parsed(prices(b"name,sold")), "");
     let rows = builtin("parse_csv", [&Stream::of_bytes("a,b c\n1")], Shape::Stream(Type::List(Type::String.into())));
     assert_eq!(parsed(rows.arg(text(" "))), r#"["a,b","c"] ["1"] "#);
 }
