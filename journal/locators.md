@@ -24,6 +24,8 @@ rejected: `read_files | each(f => f.data)` would wait a round trip for each obje
 
 ## Writing
 
+[Unfinished uploads](unfinished-uploads.md) have since replaced this half.
+
 The worker doesn't know the final key: `file(item.path)` and `under` come after the hand-off. Nor does it know where
 its result starts in a joined object, or whether that is long enough to be a part. So it writes a hidden object, and the
 sink has the store copy ranges of that into its upload.

@@ -1,10 +1,12 @@
 # s3-hidden-object-never-remade
 
-Status: open
+Status: fixed
 
 - **Found by:** a model, testing files and object storage.
-- **How it shows:** If a clean-up removes the hidden `.offshoot-` objects of an interrupted run, every `resume` fails, though the
-  command that made them could run again.
-- **Cause:** A settled copy holds only a locator, and a failure to copy from it takes nothing back.
-- **Tried:** Nothing was built. The failure would have to take a settled command back, which is a new rule of recovery.
-- **Test:** `checks/open-bugs/tests/s3-hidden-object-never-remade`, which is expected to fail.
+- **How it showed:** If a clean-up removed the hidden `.offshoot-` objects of an interrupted run, every `resume` failed, though
+  the command that made them could run again.
+- **Cause:** A settled copy held only a locator.
+- **Fix:** Locators are never settled, so their producer runs again. See [unfinished uploads](../unfinished-uploads.md).
+- **Test:** `an_output_that_is_not_approved_is_in_no_object_and_is_made_again_once_it_has_expired`
+  (crates/cli/tests/runs/transfers/staging.rs), and `checks/cases/s3-hidden-object-never-remade`.
+- **Cost:** `resume` repeats such work even if its uploads are still there.

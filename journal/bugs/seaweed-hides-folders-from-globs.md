@@ -1,14 +1,13 @@
 # seaweed-hides-folders-from-globs
 
-Status: open
+Status: fixed
 
 - **Found by:** a model, testing connectors.
-- **How it shows:** On SeaweedFS 4.18, a wildcard finds nothing in a folder called `.uploads` or `NAME.versions`, and the run
-  exits with 0.
-- **Cause:** The server leaves such folders out of every listing of the folder above.
-- **Tried:** Both versions of the listing, that of versions, a delimiter, and pages of one key: none gives the name, in an entry
-  or a token. A folder that a glob names is found since [seaweed-hides-named-folder](seaweed-hides-named-folder.md). Refusing to
-  write such keys would fail sound runs, and not help with other programs' objects. Nor can a glob fail instead: a
-  folder with a `lib.versions` among its keys and one without gave the same keys, tokens and `IsTruncated`, at every page size
-  and with a prefix of the hidden name.
-- **Test:** `checks/open-bugs/tests/seaweed-hides-folders-from-globs`, which is expected to fail.
+- **How it showed:** On SeaweedFS 4.18, a wildcard found nothing in a folder called `.uploads` or `NAME.versions`, and the run
+  exited with 0.
+- **Cause:** The server leaves such folders out of every listing of the folder above. Both versions of the listing, that of
+  versions, a delimiter and pages of one key were tried: a folder with a `lib.versions` and one without gave the same answers.
+- **Fix:** A sink refuses such a key. No client can see what other programs have put there, which the manual's table of stores
+  says. A folder that a glob names is found, since [seaweed-hides-named-folder](seaweed-hides-named-folder.md).
+- **Test:** `a_key_in_a_folder_that_seaweedfs_hides_is_refused` (crates/storage/tests/remote/objects.rs), and
+  `checks/cases/seaweed-hides-folders-from-globs`.

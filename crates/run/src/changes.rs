@@ -61,6 +61,14 @@ const CHANGES: &[Change] = &[
         what: "the cache or `--reuse`",
         is_used: |run| run.options.reuse.is_some() || run.has_option(&[Cache, CacheFolders]),
     },
+    Change {
+        since: Release::V0_3,
+        what: "`s3://` paths together with `on` and a sink",
+        is_used: |run| {
+            let is_hand_off = |op: &Op| matches!(op, Op::Scope { place, .. } if *place != offshoot_graph::Place::Here);
+            run.mentions(&["s3://"]) && run.calls(&["write", "write_files"]) && run.has_op(is_hand_off)
+        },
+    },
 ];
 
 impl Record {

@@ -2,6 +2,7 @@
 
 use crate::error::{Error, ErrorKind, Result, explain};
 use crate::exchange::{Connector, exchange};
+use crate::renewal::Source;
 use crate::settings::Settings;
 use crate::signer::Signer;
 use bytes::Bytes;
@@ -27,7 +28,14 @@ pub struct Bucket {
     pub settings: Settings,
     signer: Signer,
     /// By what the first answer calls its server.
-    is_seaweed: OnceLock<bool>,
+    server: OnceLock<Option<Server>>,
+}
+
+/// The servers that can't list every key. Each is spelled as it names itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Server {
+    SeaweedFS,
+    MinIO,
 }
 
 /// A request that is made without the library.
@@ -54,22 +62,27 @@ impl Bucket {
         let settings = Settings::from_environment().map_err(|error| error.message)?;
         let signer = Signer::default();
         let builder = settings.builder.clone().with_bucket_name(name).with_http_connector(Connector(signer.clone()));
-        let client = builder.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() }).build();
+        let builder = builder.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        // Only a client gives the library's source of keys away.
+        let client = builder.clone().build().and_then(|client| match settings.has_profile {
+            true => Ok(client),
+            false => builder.with_credentials(Source::Library(client.credentials().clone()).renewing()).build(),
+        });
         let client = client.map_err(|error| explain(&error))?;
         signer.set(client.credentials().clone(), settings.region.clone());
-        Ok(Self { name: name.into(), client, settings, signer, is_seaweed: OnceLock::new() })
+        Ok(Self { name: name.into(), client, settings, signer, server: OnceLock::new() })
     }
 
     pub fn path_of(&self, key: &str) -> String {
         format!("{}/{}", self.name, utf8_percent_encode(key, IN_PATH))
     }
 
-    pub async fn is_seaweed(&self) -> bool {
-        if self.is_seaweed.get().is_none() {
+    pub async fn server(&self) -> Option<Server> {
+        if self.server.get().is_none() {
             // A refusal serves as well.
             _ = self.send(Request { query: &[("versioning", "")], ..Default::default() }).await;
         }
-        self.is_seaweed.get() == Some(&true)
+        *self.server.get()?
     }
 
     /// The error says only why.
@@ -93,7 +106,9 @@ impl Bucket {
         signer.try_authorize(&mut signed, None)?;
 
         let answer = exchange(&signed.into_parts().0, &self.signer, len, body).await.map_err(Error::other)?;
-        _ = self.is_seaweed.set(answer.headers().get(SERVER).is_some_and(|it| it.as_bytes().starts_with(b"SeaweedFS")));
+        let name = answer.headers().get(SERVER).map_or(&[][..], |name| name.as_bytes());
+        let is_named = |server: &Server| name.starts_with(format!("{server:?}").as_bytes());
+        self.server.get_or_init(|| [Server::SeaweedFS, Server::MinIO].into_iter().find(is_named));
         let kind = match answer.status() {
             status if status.is_success() => return Ok(answer),
             StatusCode::NOT_FOUND => ErrorKind::Missing,

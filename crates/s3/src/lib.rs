@@ -13,11 +13,13 @@ mod marks;
 pub mod notes;
 mod object;
 mod profile;
+mod renewal;
 mod runtime;
 mod settings;
 mod signer;
 mod upload;
 
+pub use bucket::Server;
 pub use error::{Error, ErrorKind, Result, explain};
 pub use exchange::repeated_begins;
 pub use listing::Listed;

@@ -21,13 +21,15 @@ const FINAL_SILENCE_MAX: Duration = Duration::from_secs(3);
 /// How soon a wait notices that the process is ending.
 pub(crate) const CHECK_PERIOD: Duration = Duration::from_secs(1);
 
-/// The pauses between tries. They add up to half a minute, which outlasts a server's restart or a `SlowDown`.
+/// It outlasts a server's restart or a `SlowDown`.
+pub const OUTAGE_MAX: Duration = Duration::from_secs(30);
+/// The pauses between tries.
 pub const PAUSES: ExponentialBuilder = ExponentialBuilder::new()
     .with_min_delay(Duration::from_millis(50))
     .with_max_delay(Duration::from_secs(2))
     .with_jitter()
     .without_max_times()
-    .with_total_delay(Some(Duration::from_secs(30)));
+    .with_total_delay(Some(OUTAGE_MAX));
 
 /// How many requests for small objects one step has under way.
 pub const REQUESTS_MAX: usize = 32;

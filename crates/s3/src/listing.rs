@@ -62,9 +62,8 @@ impl Object {
 
     fn list(&self, start: &str, delimiter: Option<&'static str>) -> BoxStream<'static, Result<Listed>> {
         let (folder, prefix) = (self.clone(), self.prefix() + start);
-        // SeaweedFS keeps its own data in folders of such names, and enters one only if the listing starts inside it.
-        let is_hidden = self.key.filename().is_some_and(|name| name == ".uploads" || name.ends_with(".versions"));
-        let offset = (is_hidden && start.is_empty()).then(|| format!("{prefix} "));
+        // SeaweedFS enters such a folder only if the listing starts inside it.
+        let offset = (self.has_name_that_seaweed_hides() && start.is_empty()).then(|| format!("{prefix} "));
         let first = PaginatedListOptions { delimiter: delimiter.map(Into::into), offset, ..Default::default() };
         let pages = stream::try_unfold((Some(first), Vec::new()), move |(options, held)| {
             let (folder, prefix) = (folder.clone(), prefix.clone());

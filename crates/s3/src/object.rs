@@ -1,7 +1,7 @@
 //! One object, or a prefix that stands for a folder.
 
 use crate::answers::NO_REASON;
-use crate::bucket::{Bucket, Request};
+use crate::bucket::{Bucket, Request, Server};
 use crate::error::{Error, ErrorKind, Result, unless};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -182,15 +182,14 @@ impl Object {
         marked.map(drop).map_err(|error| self.cant("write", error))
     }
 
-    /// Whether its bucket says that it keeps versions, or once did. The keys may not be allowed to ask.
-    pub async fn is_in_versioned_bucket(&self) -> bool {
-        let answer = self.bucket.send(Request { query: &[("versioning", "")], ..Default::default() }).await;
-        answer.is_ok_and(|answer| String::from_utf8_lossy(answer.body()).contains("<Status>"))
+    /// What its server calls itself.
+    pub async fn server(&self) -> Option<Server> {
+        self.bucket.server().await
     }
 
-    /// Whether its server says that it is SeaweedFS, which keeps objects in a tree of folders.
-    pub async fn is_on_seaweed(&self) -> bool {
-        self.bucket.is_seaweed().await
+    /// SeaweedFS keeps its own data in folders of such names.
+    pub fn has_name_that_seaweed_hides(&self) -> bool {
+        self.key.filename().is_some_and(|name| name == ".uploads" || name.ends_with(".versions"))
     }
 
     /// The metadata of that object, if it is there.

@@ -2,26 +2,17 @@
 
 use crate::error::{Error, Result};
 use crate::settings::variable;
-use object_store::CredentialProvider;
 use object_store::aws::AwsCredential;
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
-use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
-use tokio::sync::Mutex;
-
-/// Keys are fetched again after this long, or once half of the time that they had left has passed.
-const KEYS_AGE_MAX: Duration = Duration::from_secs(60);
+use std::time::{Duration, SystemTime};
 
 type Entries = BTreeMap<String, String>;
 
 pub struct Profile {
-    name: String,
     entries: Entries,
-    /// With when to fetch them again.
-    keys: Mutex<Option<(Instant, Arc<AwsCredential>)>>,
 }
 
 #[derive(Deserialize)]
@@ -34,9 +25,8 @@ struct PrintedKeys {
 }
 
 impl Profile {
-    pub fn open(name: String) -> Result<Self> {
-        let entries = read_entries(&name).map_err(Error::other)?;
-        Ok(Self { name, entries, keys: Mutex::default() })
+    pub fn open(name: &str) -> Result<Self> {
+        Ok(Self { entries: read_entries(name).map_err(Error::other)? })
     }
 
     pub fn setting(&self, name: &str) -> Option<String> {
@@ -44,31 +34,8 @@ impl Profile {
     }
 }
 
-impl std::fmt::Debug for Profile {
-    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(out, "profile {}", self.name)
-    }
-}
-
-#[async_trait::async_trait]
-impl CredentialProvider for Profile {
-    type Credential = AwsCredential;
-
-    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
-        let mut known = self.keys.lock().await;
-        if let Some((_, keys)) = known.as_ref().filter(|(due, _)| Instant::now() < *due) {
-            return Ok(keys.clone());
-        }
-        let name = self.name.clone();
-        let keys = tokio::task::spawn_blocking(move || fetch_keys(&name)).await?;
-        let (keys, life) = keys.map_err(|why| object_store::Error::Generic { store: "S3", source: why.into() })?;
-        let due = Instant::now() + life.map_or(KEYS_AGE_MAX, |life| KEYS_AGE_MAX.min(life / 2));
-        Ok(known.insert((due, Arc::new(keys))).1.clone())
-    }
-}
-
 /// With how long they last, if that is known.
-fn fetch_keys(name: &str) -> Result<(AwsCredential, Option<Duration>), String> {
+pub fn fetch_keys(name: &str) -> Result<(AwsCredential, Option<Duration>), String> {
     let mut entries = read_entries(name)?;
     let mut take = |name: &str| entries.remove(name);
     match (take("role_arn"), take("aws_access_key_id").zip(take("aws_secret_access_key")), take("credential_process")) {

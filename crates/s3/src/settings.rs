@@ -5,8 +5,8 @@
 
 use crate::error::{Error, Result};
 use crate::profile::Profile;
+use crate::renewal::Source;
 use object_store::aws::AmazonS3Builder;
-use std::sync::Arc;
 
 const DEFAULT_REGION: &str = "us-east-1";
 
@@ -31,6 +31,7 @@ pub struct Settings {
     pub endpoint: String,
     /// The headers of a request that makes an object.
     pub encryption: Vec<(&'static str, String)>,
+    pub has_profile: bool,
     /// It has all of the above, and the keys.
     pub builder: AmazonS3Builder,
 }
@@ -65,17 +66,17 @@ impl Settings {
         }
         let builder = pass_on(builder, ENCRYPTION.map(|(name, _)| name)).with_region(&region).with_endpoint(&endpoint);
         let encryption = ENCRYPTION.iter().filter_map(|(name, header)| Some((*header, variable(name)?))).collect();
-        Ok(Self { region, endpoint, encryption, builder })
+        Ok(Self { region, endpoint, encryption, has_profile: profile.is_some(), builder })
     }
 }
 
-fn find_keys() -> Result<(AmazonS3Builder, Option<Arc<Profile>>)> {
+fn find_keys() -> Result<(AmazonS3Builder, Option<Profile>)> {
     let builder = AmazonS3Builder::new();
     let source = KEY_SOURCES.iter().position(|(needed, _)| needed.iter().all(|name| variable(name).is_some()));
     // As in Amazon's own tools, only keys that are given outright come before a profile.
     if let Some(name) = variable("AWS_PROFILE").filter(|_| source != Some(0)) {
-        let profile = Arc::new(Profile::open(name)?);
-        return Ok((builder.with_credentials(profile.clone()), Some(profile)));
+        let profile = Profile::open(&name)?;
+        return Ok((builder.with_credentials(Source::Profile(name).renewing()), Some(profile)));
     }
     if let Some((needed, optional)) = source.map(|source| KEY_SOURCES[source]) {
         return Ok((pass_on(builder, needed.iter().chain(optional).copied()), None));

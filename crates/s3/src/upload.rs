@@ -76,15 +76,16 @@ impl Object {
 
     /// Aborts the chosen ones among the unfinished uploads below this folder, whoever began them.
     pub async fn abort_uploads(&self, is_chosen: impl Fn(&Self) -> bool) -> Result<()> {
-        self.abort_uploads_where(|upload| is_chosen(&upload.object)).await
+        self.abort_uploads_starting(&self.prefix(), |upload| is_chosen(&upload.object)).await
     }
 
-    pub async fn abort_uploads_where(&self, is_chosen: impl Fn(&Upload) -> bool) -> Result<()> {
-        let (prefix, mut page) = (self.prefix(), UploadsPage::default());
+    /// The same for those in this bucket whose keys start with `prefix`.
+    pub async fn abort_uploads_starting(&self, prefix: &str, is_chosen: impl Fn(&Upload) -> bool) -> Result<()> {
+        let mut page = UploadsPage::default();
         loop {
             let after = [("key-marker", &*page.next_key_marker), ("upload-id-marker", &page.next_upload_id_marker)];
             let after = after.into_iter().filter(|(_, marker)| !marker.is_empty());
-            let query: Vec<_> = after.chain([("prefix", &*prefix), ("uploads", "")]).collect();
+            let query: Vec<_> = after.chain([("prefix", prefix), ("uploads", "")]).collect();
             let answer = self.bucket.send(Request { query: &query, ..Default::default() }).await;
             let answer = answer.map_err(|error| self.cant("list the uploads in", error))?;
             let next: UploadsPage = quick_xml::de::from_reader(&answer.body()[..])
@@ -103,9 +104,21 @@ impl Object {
 
     /// No byte passes through this machine. `head` is this object's.
     pub async fn copy_to(&self, copy: &Self, head: &Head) -> Result<()> {
-        if head.len <= COPY_BYTES_MAX {
-            return self.bucket.client.copy(&self.key, &copy.key).await.map_err(|error| self.cant("copy", error));
+        // Not every store can copy a part, and those that can't have no small limit on a whole copy.
+        if head.len > COPY_BYTES_MAX {
+            match self.copy_in_parts(copy, head).await {
+                Err(error) if error.kind == ErrorKind::Other => return self.copy_whole(copy).await.or(Err(error)),
+                copied => return copied,
+            }
         }
+        self.copy_whole(copy).await
+    }
+
+    async fn copy_whole(&self, copy: &Self) -> Result<()> {
+        self.bucket.client.copy(&self.key, &copy.key).await.map_err(|error| self.cant("copy", error))
+    }
+
+    async fn copy_in_parts(&self, copy: &Self, head: &Head) -> Result<()> {
         let upload = copy.begin_upload(&head.metadata).await?;
         let part = |index: u64| {
             let range = index * COPY_BYTES_MAX..head.len.min((index + 1) * COPY_BYTES_MAX);
@@ -143,13 +156,7 @@ impl Upload {
     }
 
     /// The same for a range of an object in this bucket, which the store copies. With an `etag`, it must have that one.
-    pub async fn copy_part(
-        &self,
-        index: usize,
-        from: &Object,
-        range: Range<u64>,
-        etag: Option<String>,
-    ) -> Result<String> {
+    async fn copy_part(&self, index: usize, from: &Object, range: Range<u64>, etag: Option<String>) -> Result<String> {
         let range = (format!("{COPY_SOURCE}-range"), format!("bytes={}-{}", range.start, range.end - 1));
         let source = [(COPY_SOURCE.into(), from.bucket.path_of(from.key())), range];
         let headers = source.into_iter().chain(etag.map(|etag| (format!("{COPY_SOURCE}-if-match"), etag))).collect();

@@ -57,10 +57,10 @@ const SOURCES: &[(&str, Starter, Fails, &str)] = &[
         "Puts bodies in the place of their locators. It runs where a source that reads `place` would.",
     ),
     (
-        "_stage<T>(bodies: Stream<T>, folder: String, least: Int, is_away: Bool) -> Stream<T>",
+        "_stage<T>(bodies: Stream<T>, place: String, route: List<String>, has_files: Bool, is_away: Bool) -> Stream<T>",
         remote::upload::stage::start,
         Fails::Never,
-        "Puts locators in the place of bodies. In a hand-off, it stages those of `least` bytes or more in `folder`.",
+        "Puts locators in the place of bodies. In a hand-off, it uploads them to where `route` leads.",
     ),
     (
         "_missing_read<T>(path: String) -> Stream<T>",

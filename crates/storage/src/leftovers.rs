@@ -36,7 +36,7 @@ fn discard_unless(dir: &Path, is_a_copy: impl Fn(&Header) -> bool) -> Result<(),
     let (mut places, mut has_objects) = (Vec::new(), false);
     let read = journal::read_if_begun(dir, |entry| match entry {
         Entry::Area(area) => places.push(path_from_bytes(area)),
-        Entry::Remote(Fact::Folder(_)) => has_objects = true,
+        Entry::Remote(Fact::Folder(_) | Fact::Uploading(_)) => has_objects = true,
         _ => {}
     })?;
     let Some((_, summary)) = read.filter(|(header, _)| !is_a_copy(header)) else { return Ok(()) };

@@ -474,8 +474,10 @@ impl Execution {
     }
 
     fn take_result(&mut self, id: NodeId, result: Result<Stepped, Fault>) -> Result<(), Fault> {
+        let stages = || self.nodes[id].is_sink() || Hidden::of(&self.nodes[id].step().node.op) == Some(Hidden::Stage);
         let Stepped { treatment, taken, pieces, digests, unforeseen_bytes } = match result {
-            Err(Fault::StaleState) if self.nodes[id].is_sink() && self.builtin(id).started => {
+            Err(Fault::StaleState) if stages() && self.builtin(id).started => {
+                self.streams.drop_perished(self.streams.stream_of(self.nodes[id].inputs()[0]));
                 self.go_back(id, Going::ToReplay, |_| true);
                 return Ok(());
             }

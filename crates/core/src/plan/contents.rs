@@ -52,6 +52,8 @@ impl Contents {
     /// Only of a wire: it may go on for ever, with no end of an attempt or of an item on the way.
     pub const UNBROKEN: Self = Self(1 << 25);
     pub const MAY_NOT_END: Self = Self(Self::UNCHECKED.0 | Self::UNBROKEN.0);
+    /// Only of a wire: it names uploads that a store may drop. See [`super::perishing`].
+    pub const PERISHABLE: Self = Self(1 << 26);
     /// A hand-off to a pool that has a name. Of a wire: it comes from one, or from any hand-off in a linked item.
     pub const POOLED: Self = Self(1 << 27);
     /// A `cache: true` command, or an errand for one.

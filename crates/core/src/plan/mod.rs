@@ -9,6 +9,7 @@ mod contents;
 mod endless;
 mod groups;
 mod opening;
+mod perishing;
 mod rewrite;
 mod risks;
 mod setbacks;

@@ -85,6 +85,7 @@ pub(crate) fn plan(program: Program, registry: &Registry, single: bool) -> Vec<A
         plans.push(planner.specialise(graph, &context));
     }
     settling::find_needs(&mut plans);
+    super::perishing::find(&mut plans);
     super::opening::find(&mut plans, 1 + usize::from(program.finally.is_some()), registry, single);
     (0..).zip(plans).map(|(id, plan)| Arc::new(Plan { digest: plan.compute_digest(id), ..plan })).collect()
 }

@@ -120,6 +120,20 @@ impl Streams {
         self.unload_pages(id, false);
     }
 
+    /// Lets go of all that names uploads, if this stream does. Some have expired, so a replay must make them again.
+    pub fn drop_perished(&mut self, id: StreamId) {
+        if !self.streams[id].is_perishable {
+            return;
+        }
+        for id in Vec::from_iter(self.streams.iter().filter(|(_, stream)| stream.is_perishable).map(|(id, _)| id)) {
+            let stream = &mut self.streams[id];
+            stream.buffer.trim(stream.head.offset, &mut self.spool.dropped);
+            self.account(id);
+            self.touch(id);
+        }
+        self.drop_pages();
+    }
+
     /// How far ahead of a reader a page is read, and kept in memory.
     pub(super) fn reach(&self) -> u64 {
         self.limits.page_bytes * 2

@@ -61,6 +61,8 @@ pub(super) struct Stream {
     /// Whether it is made from a source whose old data is dropped.
     pub is_endless: bool,
     pub is_download: bool,
+    /// Whether it names uploads that a store may drop, so that no copy of it can stand for its producer.
+    pub is_perishable: bool,
     /// The rank up to which its data is settled.
     pub settled: u64,
     /// The highest offset that has ever been. It may be made again, but never anew.
@@ -223,6 +225,7 @@ impl Stream {
             is_from_search: false,
             is_endless: false,
             is_download: false,
+            is_perishable: false,
             settled: 0,
             ever_settled: 0,
             fixed: None,
@@ -269,6 +272,7 @@ impl Stream {
     pub fn describe(&mut self, wire: &Wire) {
         self.nondeterministic |= wire.nondeterministic;
         self.is_from_search |= wire.risks.has(Contents::SEARCH);
+        self.is_perishable |= wire.risks.has(Contents::PERISHABLE);
         self.is_endless |= wire.risks.has(Contents::ENDLESS);
         self.remaking = self.remaking.max(if wire.costly { Remaking::Costly } else { Remaking::Cheap });
         self.retained |= wire.retained;

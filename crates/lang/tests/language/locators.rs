@@ -24,16 +24,14 @@ fn outline(program: &Program, graph: u32, depth: usize) -> String {
 const LIBRARY: &str = r#"
     treatment work(data: Stream<Byte>) -> Stream<Byte> { data | exec(["cat"]) on engine() }
     treatment copy(from: String, to: String) { read(from) | work() | write(to) }
+    treatment save(files: Stream<File>, to: String) -> Block<Int> { files | under("new") | write_files(to) }
     treatment deep(data: Stream<Byte>, n: Int) -> Stream<Byte> { if n == 0 { data | work() } else { data | deep(n - 1) } }"#;
 
 #[test]
 fn bodies_are_fetched_late_and_staged_early() {
     let cases = [
         (r#"read_files("{s3}/*") | each(f => f.data | work() | file(f.path)) | write_files(s3)"#, "{[_fetch _stage]}"),
-        (
-            r#"read("{s3}/a") | chunks(1MiB) | each(f => f.data | work()) | write("{s3}/b")"#,
-            "_ranges {[_fetch _stage]}",
-        ),
+        (r#"read("{s3}/a") | chunks(1MiB) | each(f => f.data | work()) | write("{s3}/b")"#, "_ranges {[_fetch]}"),
         (r#"read_files("in/*") | each(f => f.data | work() | file(f.path)) | write_files("out")"#, "{[]}"),
         (r#"read_files("in/*") | filter(f => true) | each(f => f.data | work()) | write("o")"#, "filter _fetch {[]}"),
         (r#"read_files("{s3}/*") | map(f => f.path) | unlines() | write("{s3}/b")"#, ""),
@@ -53,7 +51,24 @@ fn bodies_are_fetched_late_and_staged_early() {
         ("let made = work(bytes(\"a\"))\nmade | write(\"{s3}/a\")\nmade | write(\"b\")", "[]"),
         (r#"concat(read_files("{s3}/*"), read_files("{s3}2/*")) | tar() on engine() | write("o")"#, "concat [_fetch]"),
         (r#"concat(read_files("{s3}/*"), read_files("in/*")) | filter(f => true) | write_files("o")"#, "concat filter"),
-        (r#"concat(bytes("a"), bytes("b") | work()) | write("{s3}/a")"#, "[_stage] _stage concat"),
+        (r#"concat(bytes("a"), bytes("b") | work()) | write("{s3}/a")"#, "[] concat"),
+        (
+            r#"concat(bytes("a") | file("a"), bytes("b") | work() | file("b")) | write_files(s3)"#,
+            "[_stage] _stage concat",
+        ),
+        // An upload needs its key when its hand-off starts.
+        (r#"range(9) | each(n => bytes("a") | work() | write("{s3}/{n}"))"#, "{[_stage]}"),
+        (r#"bytes("a") | work() | file("{count(range(3))}") | write_files(s3)"#, "[]"),
+        (r#"bytes("a") | work() | file("a") | filter(f => true) | write_files(s3)"#, "[] filter"),
+        // What may have to be settled keeps its bytes.
+        (r#"bytes("a") | work() | file("a") | save(s3)"#, "[_stage]"),
+        ("let saved = bytes(\"a\") | work() | file(\"a\") | save(s3)\nsh(\"true\", after: [saved])", "[]"),
+        ("let saved = bytes(\"a\") | work() | write(\"{s3}/a\")\nsh(\"true\", after: [saved])", "[_stage]"),
+        ("let made = sh(\"make\", keep: [\"a\"]) on engine()\nmade.files | write_files(s3)\nmade | stdout()", "[]"),
+        (
+            "let made = sh(\"make\", keep: [\"a\"]) on engine()\nmade.files | write_files(s3)\nsh(\"true\", after: [made])",
+            "[]",
+        ),
         // One graph serves every level of a recursion, so it takes and gives bytes.
         (r#"read_files("{s3}/*") | take(1) | each(f => f.data | deep(2)) | write("{s3}/b")"#, "_fetch {([]/(/))}"),
     ];

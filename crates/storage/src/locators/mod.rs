@@ -29,8 +29,8 @@ pub enum Locator {
     Object { url: String, etag: Option<String>, range: Range<u64> },
     /// Of the body of a file on the root's disk.
     File { path: Bytes, identity: u64, holes: Vec<Hole>, range: Range<u64> },
-    /// All of a hidden object in the sink's bucket.
-    Staged { key: String, content: Prefix },
+    /// A whole body, which is in an unfinished upload at its final key.
+    Staged { hash: [u8; 32], content: Prefix },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

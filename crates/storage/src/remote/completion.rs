@@ -1,8 +1,8 @@
 //! The root's half of a sink on object storage: it completes the uploads that an acknowledged state names.
 
-use super::batch::Staged;
+use super::batch::{self, Staged};
 use super::metadata::{run_of, stamp_of};
-use super::{Fact, keeping, seaweed, wait};
+use super::{Fact, keeping, offers, unlisted, wait};
 use crate::encoding::key_of;
 use crate::error::{Result, diverged, fail};
 use crate::footprint::{Paths, replaced};
@@ -10,7 +10,7 @@ use crate::prefix::Prefix;
 use crate::root::Root;
 use crate::sinks::{Publisher, SinkState};
 use crate::syncs::Syncs;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_s3::{ErrorKind, Head, Object, Upload};
 use offshoot_treatment::Fault;
@@ -45,10 +45,19 @@ impl Completion {
         work: impl AsyncFn(&Staged) -> Result<()>,
         after: impl Fn(&[Staged]) -> Result<()>,
     ) -> Result<()> {
-        to.uploads.visit(Some(root), &self.target, from.files(), |batch, _| {
-            let work = stream::iter(batch).map(|staged| work(staged));
-            wait(work.buffer_unordered(REQUESTS_MAX).try_collect()).and_then(|()| after(batch))
-        })
+        let mut seen = 0;
+        to.uploads.visit(
+            |place| batch::read(root, &place),
+            &self.target,
+            from.files(),
+            |batch| {
+                seen += batch.len() as u64;
+                let work = stream::iter(batch).map(|staged| work(staged));
+                wait(work.buffer_unordered(REQUESTS_MAX).try_collect()).and_then(|()| after(batch))
+            },
+        )?;
+        // A state leaves out what was published when it was made.
+        if from.files() + seen < to.boundaries / 2 { Err(Fault::StaleState) } else { Ok(()) }
     }
 
     /// Looks at a commit that an earlier root left unfinished. Its state is stale if the store has lost any of it.
@@ -99,7 +108,12 @@ impl Completion {
             root.identities.lock().first_seen(&root.journal, stranding(&name), key_of(&staged.content))?;
             Fact::Stranded(name).note_once(root)
         };
-        to.uploads.visit(Some(root), &self.target, from.files(), |batch, _| batch.iter().try_for_each(strand))
+        to.uploads.visit(
+            |place| batch::read(root, &place),
+            &self.target,
+            from.files(),
+            |batch| batch.iter().try_for_each(strand),
+        )
     }
 
     fn explain(&self, fault: Fault) -> Result<()> {
@@ -141,7 +155,7 @@ impl Publisher for Completion {
     fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
         let prepare = async |staged: &Staged| {
             let Some(upload) = staged.upload(&self.target)? else {
-                return seaweed::check_key(root, &self.target.with_key(&staged.key)?, true).await;
+                return unlisted::check_key(root, &self.target.with_key(&staged.key)?, true).await;
             };
             let (object, name) = (upload.object.clone(), upload.object.to_string());
             // An earlier root may have read it.
@@ -151,7 +165,7 @@ impl Publisher for Completion {
                 false => claims.write(path, owner(to, staged)),
             })?;
             self.prepare_upload(root, to, staged, upload).await?;
-            seaweed::check_key(root, &object, false).await
+            unlisted::check_key(root, &object, false).await
         };
         self.for_each(root, (from, to), prepare, |_| Ok(())).or_else(|fault| self.explain(fault))
     }
@@ -165,6 +179,7 @@ impl Publisher for Completion {
             let mut written = Paths::default();
             for staged in batch {
                 if let Some(upload) = staged.upload(&self.target)? {
+                    offers::remove(root, self.target.bucket(), staged);
                     written.push(Path::new(&upload.object.to_string()), owner(to, staged));
                 }
             }
@@ -173,12 +188,7 @@ impl Publisher for Completion {
         self.for_each(root, (from, to), publish, note).or_else(|fault| self.explain(fault))
     }
 
-    fn tidy(&mut self, _from: &SinkState, to: &SinkState) {
-        if to.complete {
-            let remove = |_: &[Staged], place: Option<&Object>| place.map_or(Ok(()), |it| wait(it.remove().map(Ok)));
-            let _ = to.uploads.visit(None, &self.target, 0, remove);
-        }
-    }
+    fn tidy(&mut self, _from: &SinkState, _to: &SinkState) {}
 
     fn discard(&mut self, _root: &Root) {}
 }

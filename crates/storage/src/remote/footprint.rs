@@ -43,6 +43,8 @@ pub enum Fact {
     GlobIn(Release, ObjectGlob),
     /// An object that has appeared in a commit which was then revoked.
     Stranded(String),
+    /// An upload to this object has begun.
+    Uploading(String),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -111,7 +113,7 @@ impl<'a> Audit<'a> {
     /// Takes over what an earlier root claimed. Fails, now or later, unless it is as that left it.
     pub fn recall(&mut self, fact: &Fact) -> Result<()> {
         match fact {
-            Fact::Folder(_) | Fact::Stranded(_) => {}
+            Fact::Folder(_) | Fact::Stranded(_) | Fact::Uploading(_) => {}
             Fact::Glob(glob) | Fact::GlobIn(_, glob) => glob.claim(self.root)?,
             Fact::Read(objects) => {
                 objects.iter().try_for_each(|(name, was)| self.add(Check::Source(name.display().to_string(), was)))?

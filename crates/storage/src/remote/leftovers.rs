@@ -1,18 +1,20 @@
-//! Removes what a successful run has left in object storage: the uploads and lists of attempts that were lost, and the
+//! Removes what a successful run has left in object storage: the uploads of attempts that were lost, and the
 //! copies of the objects that it replaced.
 //!
 //! A lost engine can't say what it had begun, and a listing of uploads doesn't say whose they are. So the root notes
-//! each object before its upload begins, and aborts only uploads to those.
+//! each object before its upload begins, and aborts only uploads to those. It asks for them by their whole keys, since
+//! MinIO lists no uploads by folder.
 
 use super::{Fact, wait};
 use crate::encoding::key_of;
 use crate::error::Result;
 use crate::journal::{self, Entry};
 use crate::root::Root;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_s3::{Listed, Object, Upload};
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
 /// As many as one request can remove.
@@ -45,9 +47,18 @@ fn hidden_start(run_id: u64) -> String {
     format!(".offshoot-{run_id:016x}-")
 }
 
-pub(super) fn note_upload(root: &Root, object: &str) -> Result<()> {
+pub(super) fn note_upload(root: &Root, object: String) -> Result<()> {
     root.leftovers.unfinished.fetch_add(1, Relaxed);
-    root.identities.lock().first_seen(&root.journal, upload_key(object), 0).map(drop)
+    let (mut identities, first) = (root.identities.lock(), upload_key(&object));
+    if identities.is_known(first)? {
+        return identities.first_seen(&root.journal, second_upload_key(&object), 0).map(drop);
+    }
+    Fact::Uploading(object).note(root)?;
+    identities.first_seen(&root.journal, first, 0).map(drop)
+}
+
+fn second_upload_key(object: &str) -> u64 {
+    key_of(&("second upload", object))
 }
 
 fn upload_key(object: &str) -> u64 {
@@ -75,27 +86,43 @@ fn sweep_where(root: &Root, key: impl Fn(&Upload) -> u64) {
     if !has_lost_some && !root.leftovers.has_copies.load(Relaxed) {
         return;
     }
-    let mut folders = BTreeSet::new();
-    _ = journal::read(&root.folder.path, |entry| {
-        if let Entry::Remote(Fact::Folder(folder)) = entry {
-            folders.insert(folder.to_string());
+    let is_known = |key| matches!(root.identities.lock().get(key), Ok(Some(_)));
+    let is_ours = |upload: &Upload| is_known(key(upload));
+    // An earlier root may have died before its last notes were durable.
+    let is_in_doubt = |name: &str| {
+        root.incarnation > 1 || is_known(second_upload_key(name)) || !root.claims.lock().is_owned(Path::new(name))
+    };
+    let sweep_object = async |object: Object| _ = object.abort_uploads_starting(object.key(), is_ours).await;
+    let (mut folders, mut objects) = (BTreeSet::new(), Vec::new());
+    _ = journal::read(&root.folder.path, |entry| match entry {
+        Entry::Remote(Fact::Folder(folder)) => _ = folders.insert(folder.to_string()),
+        Entry::Remote(Fact::Uploading(object)) if has_lost_some && is_in_doubt(object) => {
+            objects.push(object.to_string());
+            if objects.len() == REMOVALS_MAX {
+                for_each(objects.drain(..), sweep_object);
+            }
         }
+        _ => {}
     });
-    let is_ours = |upload: &Upload| matches!(root.identities.lock().get(key(upload)), Ok(Some(_)));
-    let sweep_folder = async |folder: Object| {
+    for_each(objects.into_iter(), sweep_object);
+    for_each(folders.into_iter(), async |folder: Object| {
+        // Up to 0.2.0 the journal named only the folders of uploads. The copy of a large object is an upload too.
         if has_lost_some {
-            _ = folder.abort_uploads_where(is_ours).await;
+            let copies = folder.prefix() + &hidden_start(root.run_id);
+            let is_left = |upload: &Upload| is_ours(upload) || upload.object.key().starts_with(&copies);
+            _ = folder.abort_uploads_starting(&folder.prefix(), is_left).await;
         }
         let mut pages = folder.list_tree(&hidden_start(root.run_id)).try_chunks(REMOVALS_MAX);
         while let Some(Ok(page)) = pages.next().await {
             folder.remove_all(page.into_iter().map(Listed::into_object)).await;
         }
-    };
-    if !folders.is_empty() {
-        let folders = stream::iter(folders.iter().filter_map(|folder| Object::parse(folder).ok()));
-        _ = wait(async {
-            folders.for_each_concurrent(REQUESTS_MAX, sweep_folder).await;
-            Ok(())
-        });
+    });
+}
+
+fn for_each(urls: impl ExactSizeIterator<Item = String>, work: impl AsyncFn(Object)) {
+    // A run that uses no server starts no threads for one.
+    if urls.len() > 0 {
+        let objects = stream::iter(urls.filter_map(|url| Object::parse(url).ok()));
+        _ = wait(objects.for_each_concurrent(REQUESTS_MAX, |object| work(object)).map(Ok));
     }
 }

@@ -24,6 +24,10 @@ pub fn stamp_of(metadata: &Metadata) -> Option<&str> {
     metadata.get(STAMP).map(String::as_str)
 }
 
+pub fn without_stamp(metadata: &Metadata) -> Vec<(&String, &String)> {
+    metadata.iter().filter(|(name, _)| *name != STAMP).collect()
+}
+
 /// The stamps of version 0.1 name no run.
 pub fn run_of(metadata: &Metadata) -> Option<u64> {
     u64::from_str_radix(stamp_of(metadata)?.strip_prefix(RUN_PREFIX)?.split_once('.')?.0, 16).ok()

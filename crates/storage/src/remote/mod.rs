@@ -14,12 +14,13 @@ mod lookout;
 mod looks;
 mod metadata;
 mod mirror;
+mod offers;
 mod part;
 pub mod reach;
 pub mod registrar;
 mod search;
-mod seaweed;
 pub mod series;
+mod unlisted;
 pub mod upload;
 pub mod web;
 

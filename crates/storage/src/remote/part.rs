@@ -16,9 +16,9 @@ use std::sync::Arc;
 
 /// S3's own limits. It allows parts of 5 GiB.
 pub const PARTS_MAX: usize = 10_000;
-pub const PART_BYTES_MIN: u64 = 5 << 20;
+const PART_BYTES_MIN: u64 = 5 << 20;
 const PART_BYTES_MAX: u64 = 4 << 30;
-/// Parts start at this size, and double after each thousand as far as memory allows.
+/// Parts have this size if memory allows. They are all alike, which Cloudflare R2 demands.
 const FIRST_PART_BYTES: u64 = 8 << 20;
 /// From this part on they double after each five hundred, whatever memory allows.
 const FIRST_LATE_PART: usize = 5000;
@@ -40,12 +40,7 @@ enum Content {
 
 fn capacity(index: usize, memory_bytes_max: u64) -> u64 {
     let late = index.checked_sub(FIRST_LATE_PART).map_or(0, |late| (2 * FIRST_PART_BYTES) << (late / 500));
-    (FIRST_PART_BYTES << (index / 1000)).min(memory_bytes_max).max(late).clamp(PART_BYTES_MIN, PART_BYTES_MAX)
-}
-
-/// The shortest that a part may be, if it isn't the last.
-pub fn least_bytes(index: usize) -> u64 {
-    capacity(index, 0)
+    FIRST_PART_BYTES.min(memory_bytes_max).max(late).clamp(PART_BYTES_MIN, PART_BYTES_MAX)
 }
 
 impl Part {
@@ -142,6 +137,7 @@ mod tests {
         for memory in [0, 5 << 20, 100 << 20, u64::MAX] {
             let sizes: Vec<_> = (0..PARTS_MAX).map(|index| capacity(index, memory)).collect();
             assert!(sizes.iter().all(|size| (5 << 20..=5 << 30).contains(size)));
+            assert!(sizes[..5000].iter().all(|size| *size == sizes[0]));
             assert!(sizes.iter().sum::<u64>() > 5 << 40);
         }
     }

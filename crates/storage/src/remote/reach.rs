@@ -19,6 +19,8 @@ use std::time::{Duration, Instant};
 /// A firewall may drop requests without a word.
 const FIRST_ANSWER_WAIT: Duration = Duration::from_secs(5);
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(120);
+/// A run may compute a folder for each item.
+const WRITABLE_MAX: usize = 256;
 
 #[derive(Default)]
 pub struct Reach {
@@ -53,18 +55,28 @@ pub fn object(store: &Arc<Store>, url: &str) -> Result<Object> {
     if works { Ok(object) } else { Err(Fault::OnlyOnRoot) }
 }
 
-/// Tries what staging needs, since the keys may allow only reading. The end of the run removes what that leaves.
-pub(super) fn try_writing(store: &Arc<Store>, folder: &Object) -> Result<()> {
-    if store.reach.writable.lock().contains(&folder.to_string()) {
-        return Ok(());
+/// Tries to begin an upload for a sink at `url`, since the keys may allow only reading. Gives the sink's place.
+pub(super) fn try_writing(store: &Arc<Store>, url: &str, is_tree: bool) -> Result<Object> {
+    if store.line.get().is_none() {
+        return Ok(Object::parse(url)?);
     }
-    let tried = wait(async {
-        let run_id = ask(store.clone(), Question::Stages { folder: folder.to_string() }).await?;
-        let object = folder.below(&hidden_name(run_id, fastrand::u64(..)))?;
-        object.write([]).await?;
-        Ok(object.head().await?)
-    });
-    tried.map(|_| _ = store.reach.writable.lock().insert(folder.to_string())).map_err(|it| give_up(store, folder, it))
+    let sink = Object::parse(url).map_err(|_| Fault::OnlyOnRoot)?;
+    let folder = if is_tree { sink.clone() } else { sink.parent() };
+    object(store, &folder.below(&hidden_name(0, 0))?.to_string())?;
+    if !store.reach.writable.lock().contains(&folder.to_string()) {
+        let tried = wait(async {
+            let trial = folder.below(&hidden_name(ask(store.clone(), Question::RunId).await?, 0))?;
+            super::upload::begin(store.clone(), trial, Default::default()).await?.abort().await;
+            Ok(())
+        });
+        tried.map_err(|fault| give_up(store, &sink, fault))?;
+        let mut writable = store.reach.writable.lock();
+        if writable.len() == WRITABLE_MAX {
+            writable.clear();
+        }
+        writable.insert(folder.to_string());
+    }
+    Ok(sink)
 }
 
 pub(super) fn endpoint_of(object: &Object) -> u64 {

@@ -3,6 +3,7 @@
 //! A question may be asked twice, so each is safe to repeat.
 
 use super::footprint::{Fact, ObjectGlob};
+use super::offers::{self, Offer, Token};
 use super::{keeping, reach};
 use crate::encoding::{decode, encode, key_of};
 use crate::error::{Result, fail};
@@ -15,6 +16,7 @@ use futures::channel::oneshot;
 use offshoot_s3::Object;
 use offshoot_treatment::Fault;
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::path::Path;
@@ -32,29 +34,58 @@ pub(super) enum Question {
     /// Whatever this glob could match is read.
     Globs(ObjectGlob),
     /// A URL is read. Its name leaves out any password and query.
-    Downloads { name: String, is_whole: bool },
+    Downloads {
+        name: String,
+        is_whole: bool,
+    },
     /// Gives the first value that was ever offered for the key.
-    FirstSeen { key: u64, value: u64 },
-    /// This sink stages in `folder`. Gives the run's id.
-    Stages { folder: String },
+    FirstSeen {
+        key: u64,
+        value: u64,
+    },
+    RunId,
     /// An upload to this object is about to begin.
-    Uploads { object: String },
+    Uploads {
+        object: String,
+    },
     /// Gives how many of the sink's files are acknowledged.
     Acknowledged(Box<SinkState>),
+    /// Gives how many of them the journal durably says are completed.
+    Published(Box<SinkState>),
     /// Gives a hash of the endpoint at which the root would look for this object.
-    Endpoint { object: String },
-    /// Gives 1 if bodies that are bound for `folder` are to be staged there as hidden objects.
-    MayStage { folder: String, is_away: bool },
+    Endpoint {
+        object: String,
+    },
+    /// These uploads have all their parts.
+    Offers {
+        bucket: String,
+        offers: Vec<Offer>,
+    },
+    /// Gives the upload that was last offered for this object with this token, if any.
+    Offered {
+        bucket: String,
+        key: String,
+        token: Token,
+    },
     /// A glob has these matches from `first` on. Gives 0, or the place from 1 of the first that was once another.
-    Lists { key: u64, first: u64, paths: Vec<u32> },
-    /// A batch of uploads is to go to this hidden object. Gives 1 if the root has kept it instead.
-    Batch { place: String, content: Vec<u8>, is_refused: bool },
-    /// Gives 1 if the store has lost an upload of this state, whose batches the engine can't read.
-    IsStale(Box<SinkState>),
+    Lists {
+        key: u64,
+        first: u64,
+        paths: Vec<u32>,
+    },
+    /// The root is to keep a batch of uploads under this name.
+    Batch {
+        place: String,
+        content: Vec<u8>,
+    },
+    /// Gives that batch, unless it has gone.
+    KeptBatch {
+        place: String,
+    },
 }
 
 /// A refusal says whether it is a matter of a limit.
-type Answer = Result<u64, (bool, String)>;
+type Answer = Result<Vec<u8>, (bool, String)>;
 
 /// An engine's line to its root.
 pub struct Line {
@@ -78,30 +109,34 @@ impl Store {
         }
         let (number, question) = decode::<(u64, Question)>(message)?;
         self.root()?;
-        let answer: Answer = register(self, question)
+        let answer: Answer = reply(self, question)
             .map_err(|fault| (matches!(fault, Fault::OverLimit(_)), crate::Error::from(fault).to_string()));
         Ok(Some(encode(&(number, answer))))
     }
 }
 
-/// A store that has no root at all, as in a check of a program, records nothing.
 pub(super) async fn ask(store: Arc<Store>, question: Question) -> Result<u64> {
+    ask_for(store, question).await
+}
+
+/// A store that has no root at all, as in a check of a program, records nothing.
+pub(super) async fn ask_for<T: DeserializeOwned>(store: Arc<Store>, question: Question) -> Result<T> {
     let Some(line) = store.line.get() else {
-        return match question {
+        return decode(&match question {
             // It may wait for the journal, which may wait for these threads.
-            _ if store.root().is_ok() => tokio::task::spawn_blocking(move || register(&store, question))
+            _ if store.root().is_ok() => tokio::task::spawn_blocking(move || reply(&store, question))
                 .await
-                .or_else(|error| fail(error.to_string()))?,
-            Question::FirstSeen { value, .. } => Ok(value),
-            _ => Ok(0),
-        };
+                .or_else(|error| fail(error.to_string()))??,
+            Question::FirstSeen { value, .. } => encode(&value),
+            _ => encode(&0_u64),
+        });
     };
     let (number, (sender, mut answer)) = (line.next_number.fetch_add(1, Relaxed), oneshot::channel());
     line.waiting.lock().insert(number, sender);
     loop {
         (line.send)(encode(&(number, &question)));
         match tokio::time::timeout(ASK_AGAIN_AFTER, &mut answer).await {
-            Ok(Ok(Ok(value))) => return Ok(value),
+            Ok(Ok(Ok(value))) => return decode(&value),
             Ok(Ok(Err((true, why)))) => return Err(Fault::OverLimit(why)),
             Ok(Ok(Err((false, why)))) => return fail(why),
             Ok(Err(_)) => return fail("the line to the root is closed"),
@@ -110,36 +145,38 @@ pub(super) async fn ask(store: Arc<Store>, question: Question) -> Result<u64> {
     }
 }
 
-fn register(store: &Arc<Store>, question: Question) -> Result<u64> {
-    let root = store.root()?;
-    match question {
-        Question::Reads(objects) => register_reads(root, objects)?,
-        Question::Globs(glob) => {
-            glob.claim(root).and_then(|()| Fact::GlobIn(crate::sources::pattern::GLOB_RULES, glob).note_once(root))?
+/// A question that gives nothing gets 0.
+fn reply(store: &Arc<Store>, question: Question) -> Result<Vec<u8>> {
+    let (root, done) = (store.root()?, |()| 0);
+    let number: u64 = match question {
+        Question::Reads(objects) => register_reads(root, objects).map(done)?,
+        Question::Globs(glob) => glob
+            .claim(root)
+            .and_then(|()| Fact::GlobIn(crate::sources::pattern::GLOB_RULES, glob).note_once(root))
+            .map(done)?,
+        Question::Downloads { name, is_whole } => Fact::Downloaded { name, is_whole }.note_once(root).map(done)?,
+        Question::FirstSeen { key, value } => root.identities.lock().first_seen(&root.journal, key, value)?,
+        Question::RunId => root.run_id,
+        Question::Uploads { object } => super::leftovers::note_upload(root, object).map(done)?,
+        Question::Endpoint { object } => Object::parse(object).map_or(0, |it| reach::endpoint_of(&it)),
+        Question::Offers { bucket, offers } => {
+            offers.into_iter().try_for_each(|offer| offers::add(root, &bucket, offer)).map(done)?
         }
-        Question::Downloads { name, is_whole } => Fact::Downloaded { name, is_whole }.note_once(root)?,
-        Question::FirstSeen { key, value } => return root.identities.lock().first_seen(&root.journal, key, value),
-        Question::Stages { folder } => return Fact::Folder(folder).note_once(root).map(|()| root.run_id),
-        Question::Uploads { object } => super::leftovers::note_upload(root, &object)?,
-        Question::Endpoint { object } => return Ok(Object::parse(object).map_or(0, |it| reach::endpoint_of(&it))),
-        Question::MayStage { folder, is_away } => return super::upload::stage::is_allowed(root, &folder, is_away),
+        Question::Offered { bucket, key, token } => return Ok(encode(&offers::find(root, &bucket, &key, token))),
         Question::Lists { key, first, paths } => {
             let differs = root.identities.lock().check_listed(&root.journal, key, first, paths)?;
-            return Ok(differs.map_or(0, |place| place as u64 + 1));
+            differs.map_or(0, |place| place as u64 + 1)
         }
-        Question::Batch { place, content, is_refused } => {
-            return super::batch::keep_if_need_be(root, &Object::parse(place)?, &content, is_refused).map(u64::from);
-        }
-        Question::IsStale(state) => match super::upload::check_staged(store, &Object::parse(&state.path)?, &state) {
-            Err(Fault::StaleState) => return Ok(1),
-            checked => checked?,
-        },
+        Question::Batch { place, content } => super::batch::keep(root, &Object::parse(place)?, &content).map(done)?,
+        Question::KeptBatch { place } => return Ok(encode(&super::batch::read(root, &Object::parse(place)?)?)),
         Question::Acknowledged(state) => {
-            let sink = Sinks::find(root, &state.first())?;
-            return Ok(sink.map_or(u64::MAX, |sink| sink.lock().acknowledged().files()));
+            Sinks::find(root, &state.first())?.map_or(u64::MAX, |sink| sink.lock().acknowledged().files())
         }
-    }
-    Ok(0)
+        Question::Published(state) => {
+            Sinks::find(root, &state.first())?.map_or(u64::MAX, |sink| sink.lock().published_files())
+        }
+    };
+    Ok(encode(&number))
 }
 
 fn register_reads(root: &Root, objects: Vec<(String, u64)>) -> Result<()> {

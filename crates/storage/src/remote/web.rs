@@ -19,7 +19,7 @@ use crate::store::Store;
 use backon::Retryable;
 use bytes::{Buf, Bytes};
 use offshoot_s3::explain;
-use offshoot_s3::limits::{FIRST_SILENCE_MAX, LAST_SILENCE_MAX, PAUSES, is_passing};
+use offshoot_s3::limits::{FIRST_SILENCE_MAX, LAST_SILENCE_MAX, OUTAGE_MAX, PAUSES, is_passing};
 use offshoot_treatment::{Fault, Input, Memory, Output, Start, Treatment, Want};
 use reqwest::header::{
     ACCEPT_ENCODING, CONTENT_RANGE, ETAG, HeaderName, IF_MATCH, LAST_MODIFIED, RANGE, RETRY_AFTER, TRANSFER_ENCODING,
@@ -29,9 +29,10 @@ use reqwest::{Client, Response, StatusCode, Url, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-/// In a row that bring no new byte. Fewer than for object storage, since each may download much again.
+/// In a row that bring no new byte. Fewer than for object storage, since each may download much again. An outage
+/// gets as many, and more until it has lasted for [`OUTAGE_MAX`].
 const RETRIES_MAX: usize = 6;
 const REDIRECTS_MAX: usize = 10;
 /// How long `resume` tries to learn whether a URL has changed.
@@ -181,13 +182,21 @@ async fn look(url: &str, name: &str, is_narrow: bool) -> Result<Response> {
 }
 
 async fn with_retries<T, F: Future<Output = Result<T, Trouble>>>(name: &str, once: impl FnMut() -> F) -> Result<T> {
-    let pause = |trouble: &Trouble, usual: Option<Duration>| match trouble {
-        Trouble::Passing(_, asked) => usual.map(|usual| usual.max(asked.unwrap_or_default().min(LAST_SILENCE_MAX))),
-        Trouble::Final(_) => None,
+    let (began, mut retries) = (Instant::now(), [0; 2]);
+    let pause = move |trouble: &Trouble, usual: Option<Duration>| {
+        let retries = &mut retries[usize::from(matches!(trouble, Trouble::Broken(_)))];
+        *retries += 1;
+        match trouble {
+            Trouble::Outage(_, asked) if *retries <= RETRIES_MAX || began.elapsed() < OUTAGE_MAX => {
+                usual.map(|usual| usual.max(asked.unwrap_or_default().min(LAST_SILENCE_MAX)))
+            }
+            Trouble::Broken(_) if *retries <= RETRIES_MAX => usual,
+            _ => None,
+        }
     };
-    once.retry(PAUSES.with_max_times(RETRIES_MAX)).adjust(pause).await.or_else(|trouble| match trouble {
+    once.retry(PAUSES.with_total_delay(None)).adjust(pause).await.or_else(|trouble| match trouble {
         Trouble::Final(fault) => Err(fault),
-        Trouble::Passing(why, _) => fail(format!("can't read `{name}`: {why}")),
+        Trouble::Outage(why, _) | Trouble::Broken(why) => fail(format!("can't read `{name}`: {why}")),
     })
 }
 
@@ -226,14 +235,16 @@ struct Download {
 }
 
 enum Trouble {
-    /// With the pause that the server asks for.
-    Passing(String, Option<Duration>),
+    /// The server is busy or out of reach. With the pause that it asks for.
+    Outage(String, Option<Duration>),
+    /// Its answer was cut, or of no use.
+    Broken(String),
     Final(Fault),
 }
 
 impl Trouble {
     fn of_busy(answer: &Response) -> Self {
-        Self::Passing(format!("the server answers {}", answer.status()), asked_pause(answer))
+        Self::Outage(format!("the server answers {}", answer.status()), asked_pause(answer))
     }
 }
 
@@ -245,7 +256,10 @@ impl From<Fault> for Trouble {
 
 impl From<reqwest::Error> for Trouble {
     fn from(error: reqwest::Error) -> Self {
-        Self::Passing(explain(&error.without_url()), None)
+        let is_unanswered = error.is_request();
+        let why = explain(&error.without_url());
+        // The library has no other sign of a certificate that isn't trusted.
+        if is_unanswered && !why.contains("certificate") { Self::Outage(why, None) } else { Self::Broken(why) }
     }
 }
 
@@ -289,11 +303,11 @@ impl Download {
                 let is_of_same = is_same_page(answer.url(), elsewhere.as_ref().unwrap_or(&url));
                 if !is_of_same && elsewhere.is_some() {
                     self.source = None;
-                    return Err(Trouble::Passing("it redirects to another place".into(), None));
+                    return Err(Trouble::Broken("it redirects to another place".into()));
                 }
                 let Some(len) = whole_len(&answer, from).filter(|_| is_of_same && etag.is_some()) else {
                     self.asks_for_ranges = false;
-                    return Err(Trouble::Passing("the server gives another range".into(), None));
+                    return Err(Trouble::Broken("the server gives another range".into()));
                 };
                 self.pin(Edition { etag, len: Some(len) }, Vec::new()).await?;
                 self.skip(&mut answer, 1).await?;
@@ -301,7 +315,7 @@ impl Download {
             (StatusCode::PRECONDITION_FAILED, Some(_)) => changed(&self.name)?,
             (status, _) if redirected.is_some() && !is_passing(status) => {
                 // Its signature may have run out, so the next try asks for a new one.
-                return Err(Trouble::Passing(format!("the server answers {status}"), None));
+                return Err(Trouble::Broken(format!("the server answers {status}")));
             }
             (status, _) if is_passing(status) => return Err(Trouble::of_busy(&answer)),
             (status, _) => fail(format!("can't read `{}`: the server answers {status}", self.name))?,
@@ -387,7 +401,7 @@ impl Download {
         match chunk? {
             Some(chunk) => self.hold(chunk),
             None if self.state.version.as_ref().and_then(|it| it.len).is_some_and(|len| len != self.received.len) => {
-                return Err(Trouble::Passing("the answer is too short".into(), None));
+                return Err(Trouble::Broken("the answer is too short".into()));
             }
             None => self.is_received = true,
         }

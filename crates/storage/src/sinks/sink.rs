@@ -145,6 +145,10 @@ impl Sink {
         }))
     }
 
+    pub fn published_files(&self) -> u64 {
+        self.published.files()
+    }
+
     pub fn acknowledged(&self) -> &SinkState {
         &self.acknowledged
     }

@@ -22,6 +22,7 @@ fn cloud(request: &str, body: Vec<u8>) -> Option<Reply> {
              <Expiration>2999-01-01T00:00:00Z</Expiration>\
              </Credentials></AssumeRoleWithWebIdentityResult></AssumeRoleWithWebIdentityResponse>",
         ),
+        _ if has("/brief") && has("authorization: the-identity") => reply(200, KEYS.replace("2999", "2020")),
         _ if has("/container") && has("authorization: the-identity") => reply(200, KEYS),
         _ if has("/latest/api/token") => reply(200, "pass"),
         _ if has("/security-credentials/role") => reply(200, KEYS),
@@ -83,6 +84,38 @@ fn a_profile_is_read_as_an_editor_saved_it() {
 fn a_profile_may_name_a_command_that_prints_keys() {
     let file = format!("[profile team]\ncredential_process = echo '{}'\n", KEYS.replace('\n', ""));
     assert_lent(&[("AWS_PROFILE", "team"), ("AWS_CONFIG_FILE", "FILE")], &file);
+}
+
+/// Reads the note until the source of keys has been asked a second time, and then again.
+fn assert_outlasts_a_failure(has_failed: impl Fn() -> bool) {
+    loop {
+        let is_last = has_failed();
+        assert_eq!(notes::read("s3://test/note"), Ok(Some(b"the note".into())));
+        if is_last {
+            return;
+        }
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_command_that_prints_keys_may_fail_once() {
+    let keys = KEYS.replace('\n', "").replace("2999-01-01T00:00:00Z", "'$(date -u -d +6sec +%FT%TZ)'");
+    let command = format!(r#"echo >> "$CALLS"; test $(wc -l < "$CALLS") != 2 && echo '{keys}'"#);
+    let settings = [("AWS_PROFILE", "team"), ("AWS_CONFIG_FILE", "FILE"), ("CALLS", "FILE.calls")];
+    read_note(&settings, &format!("[profile team]\ncredential_process = {command}\n"), |_| {
+        assert_outlasts_a_failure(|| fs::read(std::env::var("CALLS").unwrap()).unwrap().len() > 1);
+    });
+}
+
+#[test]
+fn a_roles_keys_are_kept_if_they_cannot_be_renewed() {
+    let address = ("AWS_CONTAINER_CREDENTIALS_FULL_URI", "SERVER/container/brief");
+    read_note(&[address, ("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", "FILE")], "the-identity", |_| {
+        fs::write(std::env::var("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE").unwrap(), "refused").unwrap();
+        assert_outlasts_a_failure(|| true);
+    });
 }
 
 #[test]

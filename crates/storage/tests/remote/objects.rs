@@ -258,3 +258,20 @@ fn a_key_that_would_hide_an_object_on_seaweedfs_is_refused() {
         assert_eq!(bytes_of(&Engine::detached().read("read_files", &["s3://test/clash/**"]).unwrap()), b"pagemore");
     });
 }
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_key_in_a_folder_that_seaweedfs_hides_is_refused() {
+    with_bucket(|| {
+        let save = |name| {
+            let base = tempdir().unwrap();
+            Engine::create(base.path()).save("write_files", 1, "s3://test/unlisted", &file(name, b"x"))
+        };
+        assert_fails(save(".uploads/a"), "out of its listings");
+        assert_fails(save("lib.versions/sub/a"), "out of its listings");
+        ["uploads/a", "lib.version/a", "file.versions", "sub/.uploads"]
+            .into_iter()
+            .for_each(|name| save(name).unwrap());
+        assert_eq!(bytes_of(&Engine::detached().read("read_files", &["s3://test/unlisted/**"]).unwrap()), b"xxxx");
+    });
+}

@@ -366,6 +366,22 @@ fn a_large_object_is_copied_in_parts_that_cover_it() {
 }
 
 #[test]
+fn a_large_object_is_copied_whole_by_a_store_that_copies_no_part() {
+    let answer = |request: &str, _| match request.split(' ').next()? {
+        "HEAD" => Some(Reply { status: 200, headers: "x-length: 600000000\r\n", ..Reply::default() }),
+        "POST" => upload_begins(),
+        "PUT" if request.contains("partNumber") => error(400, "NotImplemented"),
+        "PUT" => reply(200, "<CopyObjectResult><ETag>1</ETag></CopyObjectResult>"),
+        _ => reply(204, ""),
+    };
+    with_script(answer, || {
+        let [large, copy] = ["s3://test/large", "s3://test/copy"].map(|url| offshoot_s3::Object::parse(url).unwrap());
+        let head = offshoot_s3::wait(large.head()).unwrap().unwrap();
+        assert_eq!(offshoot_s3::wait(large.copy_to(&copy, &head)), Ok(()));
+    });
+}
+
+#[test]
 fn a_glob_asks_only_for_what_it_can_match() {
     let answer = |request: &str, _| {
         let query = request.split(' ').nth(1)?.replace("%2F", "/");

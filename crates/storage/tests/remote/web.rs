@@ -33,6 +33,8 @@ fn answer(mut stream: impl Read + Write, count: usize) -> std::io::Result<()> {
             let date = httpdate::fmt_http_date(SystemTime::now() + Duration::from_secs(3));
             format!("503 Service Unavailable\r\nretry-after: {date}")
         }
+        _ if has("deployed") && count < 4 => return Ok(()),
+        _ if has("deployed") && count < 8 => "502 Bad Gateway".into(),
         _ if has("missing") => "404 Not Found".into(),
         _ if header("referer: ").is_some() => "403 Forbidden".into(),
         _ if has("elsewhere") => "302 Found\r\nlocation: /plain".into(),
@@ -136,6 +138,11 @@ fn assert_whole(path: &str, times: usize, time_min: Duration) {
 #[test]
 fn a_busy_server_gets_the_pause_that_it_asks_for() {
     assert_whole("busy", 1, Duration::from_secs(1));
+}
+
+#[test]
+fn an_outage_is_not_given_up_after_a_few_quick_tries() {
+    assert_whole("deployed", 1, Duration::ZERO);
 }
 
 #[test]

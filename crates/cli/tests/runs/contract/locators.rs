@@ -10,9 +10,10 @@ use std::sync::atomic::Ordering::SeqCst;
 const FOR_EACH_OBJECT: &str = r#"
     treatment chosen(folder: String) -> Stream<File> { read_files("{folder}/*") | filter(f => f.path != "unwanted") }
     treatment work(data: Stream<Byte>) -> Stream<Byte> { data | sh("COMMAND") }
-    treatment save(files: Stream<File>, folder: String) -> Block<Int> { files | under("new") | write_files(folder) }
+    treatment moved(files: Stream<File>, folder: String) -> Stream<File> { files | under(folder) }
     treatment main(source: String, out: String) {
-        let saved = chosen(source) | each(f => f.data | work() on pool(size: 2) | file(f.path), width: 2) | save(out)
+        let saved = chosen(source) | each(f => f.data | work() on pool(size: 2) | file(f.path), width: 2)
+            | moved("new") | write_files(out)
         "{saved}" | bytes() | write("count")
     }"#;
 const IN_PIECES: &str = r#"treatment main(source: String, out: String) {
@@ -58,11 +59,11 @@ fn the_root_carries_no_large_body() {
             let (tap, size) = (Tap::start(usize::MAX), inputs.iter().map(|(_, content)| content.len()).sum::<usize>());
             run_through(&tap, &folder, program, &words("short", out));
             assert_copied(&format!("short/{out}"), inputs);
-            // The last piece is too short to be staged.
-            let sent_along = if program == IN_PIECES { 2 * MIB } else { 5 };
+            // Results that are joined in one object go to their sink.
+            let sent_along = if program == IN_PIECES { size } else { 5 };
             assert!(tap.root.total() < sent_along + MIB / 4, "{} bytes for {out}", tap.root.total());
             // An item that is queued on one engine and then given to another is fetched twice.
-            assert!(tap.others.down.load(SeqCst) >= size && tap.others.up.load(SeqCst) >= size - sent_along - MIB);
+            assert!(tap.others.down.load(SeqCst) >= size && tap.others.up.load(SeqCst) >= size - sent_along);
             assert!(program == IN_PIECES || folder.text("count") == size.to_string());
         }
     });
@@ -159,7 +160,9 @@ fn engines_that_the_store_refuses_go_through_the_root_from_then_on() {
                 let (tap, out) = (Tap::start(allowed_mib * MIB), format!("{name}{allowed_mib}"));
                 run_through(&tap, &folder, program, &words("refused", &out));
                 assert_copied(&format!("refused/{out}"), inputs);
-                assert!(tap.root.total() > 4 * MIB && tap.others.total() >= allowed_mib * MIB);
+                // Engines only read for a joined object.
+                let wanted_mib = if program == IN_PIECES { allowed_mib.min(20) } else { allowed_mib };
+                assert!(tap.root.total() > 4 * MIB && tap.others.total() >= wanted_mib * MIB, "{out}");
             }
         }
     });

@@ -8,6 +8,7 @@ mod objects;
 mod references;
 mod retries;
 mod rights;
+mod staging;
 mod stores;
 mod urls;
 

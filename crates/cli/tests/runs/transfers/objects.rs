@@ -86,12 +86,8 @@ fn files_of_one_length_and_crc_keep_their_own_bytes() {
         files.iter().for_each(|(n, content)| folder.write(&format!("in/{n}"), content));
         let body = r#"let build = exec(["true"], files: read_files("in/*"), keep: ["*"]) on engine()
             build.files | write_files("s3://test/sealed")"#;
-        // A run that the last release accepted knows staged bodies by their CRC first.
-        folder.write("old.json", r#"{"edition": "Third"}"#);
-        for (prefix, options) in [("sealed", ""), ("sealed-old", "--briefing old.json")] {
-            folder.start_body(&body.replace("sealed", prefix), options).succeeds();
-            files.iter().for_each(|(n, content)| assert_same(&get(&format!("{prefix}/{n}")).unwrap(), content));
-        }
+        folder.start_body(body, "").succeeds();
+        files.iter().for_each(|(n, content)| assert_same(&get(&format!("sealed/{n}")).unwrap(), content));
     });
 }
 

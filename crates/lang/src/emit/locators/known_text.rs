@@ -73,6 +73,11 @@ impl KnownTexts {
         found
     }
 
+    /// How many variables a graph has, without those of any step's blocks.
+    pub fn variables(&self, graph: usize) -> u32 {
+        self.0[graph].as_ref().map_or(0, |known| known.len() as u32)
+    }
+
     pub fn of(&self, graph: usize, text: &Expr) -> Known {
         Known::of(text, self.0[graph].as_deref().unwrap_or_default())
     }

@@ -19,8 +19,10 @@ use wiring::Wiring;
 pub fn introduce(program: &mut Program, entries: &[(GraphId, Vec<Option<Value>>)]) {
     let mut wiring = Wiring::new(&program.graphs, entries.iter().map(|(id, _)| *id));
     let texts = KnownTexts::find(&wiring.graphs, entries);
-    let local = LocalPaths::find(&wiring.graphs, entries.iter().cloned());
     let is_staged = writing::stage_early(&mut wiring, &texts);
+    // Staging gives graphs new variables.
+    let texts = if is_staged { KnownTexts::find(&wiring.graphs, entries) } else { texts };
+    let local = LocalPaths::find(&wiring.graphs, entries.iter().cloned());
     if reading::fetch_late(&mut wiring, &texts, &local) || is_staged {
         program.graphs = wiring.graphs;
     }

@@ -125,6 +125,11 @@ impl Wiring {
 
     /// Has these readers of one wire read it through a new step. Steps keep their numbers until [`Self::settle`].
     pub fn add_before(&mut self, id: usize, readers: &[Reader], builtin: Hidden, args: Vec<Value>) {
+        self.add_step(id, readers, builtin, args.into_iter().map(Expr::Const).collect());
+    }
+
+    /// The same, with arguments that are computed.
+    pub fn add_step(&mut self, id: usize, readers: &[Reader], builtin: Hidden, args: Vec<Expr>) {
         let (_, wire) = self.wire_of(id, readers[0]);
         let graph = &mut self.graphs[id];
         let (new, mut before) = (graph.wires.len() as WireId, graph.nodes.len());
@@ -136,7 +141,7 @@ impl Wiring {
                 Reader::Output(port) => graph.outputs[port] = new,
             }
         }
-        let (label, args) = (builtin.name()[1..].into(), args.into_iter().map(Expr::Const).collect());
+        let label = builtin.name()[1..].into();
         let node = Node { label, op: builtin.op(), blocks: Vec::new(), args, inputs: vec![wire], outputs: vec![new] };
         self.added.push(((id, before), node));
     }

@@ -1,110 +1,229 @@
-//! Has the hand-offs whose results are bound for object storage stage them there, and send the sink locators.
+//! Has the hand-offs whose results are bound for object storage upload them there, and send the sink locators.
+//!
+//! An upload needs its final key from the start. So a hand-off gets one more argument, its result's *route*: a list of the
+//! sink's URL, and then a name and an argument for each step that names files, from the sink backwards. Where the route
+//! isn't known when the hand-off starts, the bytes go to the sink.
 
 use super::known_text::KnownTexts;
-use super::wiring::{DISTANCE_MAX, Reader, Step, Wiring, builtin_name, is_hand_off};
+use super::wiring::{DISTANCE_MAX, Reader, Step, Wire, Wiring, builtin_name, is_hand_off};
 use crate::emit::walk;
-use offshoot_graph::{Expr, Location, Op, Value};
+use offshoot_graph::{BinaryOp, Expr, Location, Op, Value};
 use offshoot_treatment::Hidden;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// Less than this is sent along. A part of an object can't be shorter, unless it is the last.
-const PART_BYTES_MIN: i64 = 5 << 20;
-/// Staging a file takes a request more, which a small one isn't worth.
-const FILE_BYTES_MIN: i64 = 16 << 10;
+/// Stands for the route that a graph is given, until [`add_argument`] makes that its first variable.
+const GIVEN_ROUTE: u32 = u32::MAX;
+/// Writing out a graph's values may double an expression for each.
+const ROUTE_TERMS_MAX: usize = 1024;
 
 /// A graph, and a reader in it.
 type Reading = (usize, Reader);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone)]
 struct Way {
+    /// Over the variables of the graph that the way has come to.
+    route: Expr,
+    /// The routes of the graphs around that one, as far as the way has come in by their results.
+    outer_routes: Vec<Expr>,
     distance: usize,
     is_in_item: bool,
     is_away: bool,
 }
 
+enum Change {
+    /// The step gives its bodies this route.
+    Pass(Step, Expr),
+    /// Bodies become locators here. They are uploaded only if that is inside a hand-off.
+    Stage { reading: Reading, route: Expr, is_away: bool },
+}
+
 /// Says whether it changed anything.
 pub fn stage_early(wiring: &mut Wiring, texts: &KnownTexts) -> bool {
-    let mut is_changed = false;
+    let mut changes = BTreeMap::new();
     for sink in wiring.calls_of(&["write", "write_files"]) {
-        let (is_tree, known) =
-            (builtin_name(wiring.node(sink)) != "write", texts.of(sink.0, &wiring.node(sink).args[0]));
-        // Rights and notifications go by prefix, so the bytes mustn't lie above the folder that they are meant for. Any
-        // computed part may hold a `/`.
-        if !known.is_whole {
-            continue;
+        let url = &wiring.node(sink).args[0];
+        if Location::is_object(texts.of(sink.0, url).folder()) {
+            let route = Expr::List(vec![url.clone()]);
+            let way = Way { route, outer_routes: Vec::new(), distance: 0, is_in_item: false, is_away: false };
+            let input = (sink.0, Reader::Node { node: sink.1, port: 0 });
+            changes.extend(follow(wiring, texts, input, way).map(|found| (sink, found)));
         }
-        let folder = if is_tree && known.is_whole { &known.start } else { known.folder() };
-        let input = (sink.0, Reader::Node { node: sink.1, port: 0 });
-        let Some(starts) = Location::is_object(folder).then(|| starts(wiring, input, Way::default())).flatten() else {
-            continue;
-        };
-        for ((graph, reader), is_away) in starts {
-            let least = if is_tree { FILE_BYTES_MIN } else { PART_BYTES_MIN };
-            let args = vec![Value::String(folder.to_vec().into()), Value::Int(least), Value::Bool(is_away)];
-            wiring.add_before(graph, &[reader], Hidden::Stage, args);
+    }
+    let (is_changed, mut routes) = (!changes.is_empty(), Vec::new());
+    for (sink, changes) in changes {
+        wiring.node_mut(sink).args.insert(1, flag(true));
+        for change in changes {
+            match change {
+                Change::Pass(step, route) => {
+                    wiring.node_mut(step).args.insert(0, route);
+                    if let Op::Each { item_label: Some(label), .. } = &mut wiring.node_mut(step).op {
+                        make_room(label);
+                    }
+                    routes.extend(walk::bodies(&wiring.node(step).op));
+                }
+                Change::Stage { reading: (graph, reader), route, is_away } => {
+                    let url = Expr::Index(route.clone().into(), Expr::Const(Value::Int(0)).into());
+                    let has_files = wiring.is_files(wiring.wire_of(graph, reader));
+                    wiring.add_step(graph, &[reader], Hidden::Stage, vec![url, route, flag(has_files), flag(is_away)]);
+                }
+            }
         }
-        wiring.node_mut(sink).args.insert(1, Expr::Const(Value::Bool(true)));
-        is_changed = true;
     }
     wiring.settle();
+    routes.into_iter().for_each(|body| add_argument(wiring, body as usize));
     is_changed
 }
 
-/// Where the bodies that reach this reader are to become locators, and whether that is inside a hand-off. `None` if no
-/// hand-off is upstream, with only steps that pass bodies on between.
-fn starts(wiring: &Wiring, reading: Reading, way: Way) -> Option<Vec<(Reading, bool)>> {
+fn flag(value: bool) -> Expr {
+    Expr::Const(Value::Bool(value))
+}
+
+/// A step on a way has one result that is read, so no graph is given two routes.
+fn add_argument(wiring: &mut Wiring, body: usize) {
+    let graph = &mut wiring.graphs[body];
+    graph.values.iter_mut().chain(graph.nodes.iter_mut().flat_map(walk::expressions)).for_each(make_room);
+}
+
+fn make_room(expr: &mut Expr) {
+    walk::rename(expr, &mut |variable| if variable == GIVEN_ROUTE { 0 } else { variable + 1 });
+}
+
+/// What it takes for the bodies that reach this reader to come as locators. `None` if no hand-off is upstream, with only
+/// steps that pass whole bodies on between.
+fn follow(wiring: &Wiring, texts: &KnownTexts, reading: Reading, mut way: Way) -> Option<Vec<Change>> {
+    let is_known = |graph: usize, route: &Expr| {
+        walk::variables(route).into_iter().all(|variable| variable == GIVEN_ROUTE || variable < texts.variables(graph))
+    };
     let (feeders, step) = feeders(wiring, reading).filter(|_| way.distance < DISTANCE_MAX)?;
-    let is_result = |feeder: &Reading| matches!(feeder.1, Reader::Output(_));
-    // `_stage` can't carry on in the middle of a body. Nor can a command, and an item is short.
-    let enters = is_hand_off(wiring.node(step))
-        && feeders.iter().all(is_result)
-        && (way.is_in_item || has_command(wiring, feeders[0].0));
-    let is_in_item = way.is_in_item || matches!(wiring.node(step).op, Op::Each { .. });
-    let way = Way { distance: way.distance + 1, is_in_item, is_away: way.is_away || enters };
-    let further: Vec<_> = feeders.iter().map(|&feeder| starts(wiring, feeder, way)).collect();
+    is_known(reading.0, &way.route).then_some(())?;
+    let (node, mut changes) = (wiring.node(step), Vec::new());
+    let mut enters = false;
+    if step.0 != reading.0 {
+        let mut terms_left = ROUTE_TERMS_MAX;
+        let outer = way.outer_routes.pop();
+        write_out(&mut way.route, &node.args, &wiring.graphs[reading.0].values, outer.as_ref(), &mut terms_left)?;
+    } else if let Op::Builtin { name, .. } = &node.op {
+        let text = |text: &str| Expr::Const(Value::string(text));
+        let renaming = match &name[..] {
+            "file" => Some(Expr::If(node.args[1].clone().into(), text("executable").into(), text("file").into())),
+            "under" | "inside" => Some(text(name)),
+            _ => None,
+        };
+        if let Some(renaming) = renaming {
+            let added = Expr::List(vec![renaming, node.args[0].clone()]);
+            way.route = Expr::Binary(BinaryOp::Add, way.route.into(), added.into());
+        }
+    } else {
+        // `_stage` can't carry on in the middle of a body. Nor can a command, and an item is short.
+        enters = is_hand_off(node) && (way.is_in_item || has_command(wiring, feeders[0].0));
+        way.is_in_item |= matches!(node.op, Op::Each { .. });
+        way.is_away |= enters;
+        changes.push(Change::Pass(step, way.route.clone()));
+        way.outer_routes.push(std::mem::replace(&mut way.route, Expr::Var(GIVEN_ROUTE)));
+    }
+    is_known(feeders[0].0, &way.route).then_some(())?;
+    way.distance += 1;
+    let further: Vec<_> = feeders.iter().map(|&feeder| follow(wiring, texts, feeder, way.clone())).collect();
     (enters || further.iter().any(Option::is_some)).then(|| {
-        let here = |(further, feeder): (Option<_>, _)| further.unwrap_or(vec![(feeder, way.is_away)]);
-        further.into_iter().zip(feeders).flat_map(here).collect()
+        let here = |reading| vec![Change::Stage { reading, route: way.route.clone(), is_away: way.is_away }];
+        changes.extend(further.into_iter().zip(feeders).flat_map(|(further, it)| further.unwrap_or_else(|| here(it))));
+        changes
     })
 }
 
-/// The readers whose bodies are passed on unread to this reader alone, and the step that does it.
+/// Turns an expression over a graph's variables into one over those of its caller, which gives it `args` and `route`.
+fn write_out(
+    expr: &mut Expr,
+    args: &[Expr],
+    values: &[Expr],
+    route: Option<&Expr>,
+    terms_left: &mut usize,
+) -> Option<()> {
+    *terms_left = terms_left.checked_sub(1)?;
+    match *expr {
+        Expr::Var(GIVEN_ROUTE) => *expr = route?.clone(),
+        Expr::Var(variable) if (variable as usize) < args.len() => *expr = args[variable as usize].clone(),
+        Expr::Var(variable) => {
+            *expr = values.get(variable as usize - args.len())?.clone();
+            write_out(expr, args, values, route, terms_left)?;
+        }
+        _ => expr.children_mut().into_iter().try_for_each(|it| write_out(it, args, values, route, terms_left))?,
+    }
+    Some(())
+}
+
+/// The readers whose bodies are passed on whole and unread to this reader alone, and the step that does it.
+///
+/// A locator is no copy of its body, so no connection that may have to be settled can carry one. One may if its producer
+/// has a second reader, or if it enters a graph in which a sink's result is waited for.
 fn feeders(wiring: &Wiring, (graph, reader): Reading) -> Option<(Vec<Reading>, Step)> {
     let wire = wiring.wire_of(graph, reader);
     if wiring.readers(wire).len() > 1 {
         return None;
     }
     let inputs = |step: Step, ports: std::ops::Range<usize>| {
-        Some((ports.map(|port| (step.0, Reader::Node { node: step.1, port })).collect(), step))
+        (!ports.is_empty()).then(|| (ports.map(|port| (step.0, Reader::Node { node: step.1, port })).collect(), step))
     };
     if wire.1 < wiring.graphs[graph].inputs {
         let caller = wiring.only_caller(graph).filter(|&step| matches!(wiring.node(step).op, Op::Scope { .. }))?;
-        return inputs(caller, wire.1 as usize..wire.1 as usize + 1);
+        return inputs(caller, wire.1 as usize..wire.1 as usize + 1).filter(|_| !awaits_a_sink(wiring, graph));
     }
     let (step, port) = wiring.producer(wire)?;
-    let node = wiring.node(step);
+    let (node, is_files) = (wiring.node(step), wiring.is_files(wire));
     match (&node.op, builtin_name(node), Hidden::of(&node.op)) {
-        _ if node.output_for_items() == Some(wire.1) => None,
+        _ if node.output_for_items().is_some() => None,
+        _ if node.outputs.iter().any(|&other| other != wire.1 && is_used(wiring, (graph, other))) => None,
+        (Op::Each { .. }, ..) if !is_files => None,
         (Op::Each { .. } | Op::Scope { .. } | Op::If { .. }, ..) => {
             let results: Vec<_> = wiring.own_bodies(step)?.into_iter().map(|it| (it, Reader::Output(port))).collect();
             let is_alike = |&(body, result): &Reading| wiring.shape(wiring.wire_of(body, result)) == wiring.shape(wire);
             results.iter().all(is_alike).then_some((results, step))
         }
         _ if port > 0 => None,
-        (_, "filter" | "skip" | "take", _) if wiring.is_files(wire) => inputs(step, 0..1),
-        (_, "file" | "inside" | "under", _)
-        | (.., Some(Hidden::Copy | Hidden::Enter | Hidden::Item | Hidden::Until)) => inputs(step, 0..1),
-        (_, "concat", _) => inputs(step, 0..node.inputs.len()),
-        (.., Some(Hidden::Unless)) => inputs(step, 0..node.inputs.len() - 1),
+        (_, "file" | "inside" | "under", _) | (.., Some(Hidden::Copy | Hidden::Item | Hidden::Until)) => {
+            inputs(step, 0..1)
+        }
+        (_, "concat", _) if is_files => inputs(step, 0..node.inputs.len()),
         _ => None,
     }
 }
 
+/// Whether a step reads it, here or in a graph around.
+fn is_used(wiring: &Wiring, wire: Wire) -> bool {
+    let mut pending = vec![wire];
+    while let Some(wire) = pending.pop() {
+        if wiring.graphs[wire.0].nodes.iter().any(|node| node.blocks.contains(&wire.1)) {
+            return true;
+        }
+        for reader in wiring.readers(wire) {
+            let (Reader::Output(port), Some(caller)) = (reader, wiring.only_caller(wire.0)) else { return true };
+            if wiring.node(caller).output_for_items().is_some() {
+                return true;
+            }
+            pending.push((caller.0, wiring.node(caller).outputs[*port]));
+        }
+    }
+    false
+}
+
+fn awaits_a_sink(wiring: &Wiring, graph: usize) -> bool {
+    has_step(wiring, graph, |step| {
+        let node = wiring.node(step);
+        matches!(builtin_name(node), "write" | "write_files" | "append" | "stdout")
+            && is_used(wiring, (step.0, node.outputs[0]))
+    })
+}
+
 fn has_command(wiring: &Wiring, graph: usize) -> bool {
+    has_step(wiring, graph, |step| matches!(wiring.node(step).op, Op::Command(_)))
+}
+
+/// At any depth.
+fn has_step(wiring: &Wiring, graph: usize, is_wanted: impl Fn(Step) -> bool) -> bool {
     let (mut seen, mut pending) = (BTreeSet::new(), vec![graph]);
     while let Some(graph) = pending.pop() {
-        for node in &wiring.graphs[graph].nodes {
-            if matches!(node.op, Op::Command(_)) {
+        for (at, node) in wiring.graphs[graph].nodes.iter().enumerate() {
+            if is_wanted((graph, at)) {
                 return true;
             }
             pending.extend(walk::bodies(&node.op).into_iter().map(|body| body as usize).filter(|&it| seen.insert(it)));

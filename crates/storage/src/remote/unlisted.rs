@@ -1,0 +1,65 @@
+//! Keys that a store accepts, but then leaves out of its listings, or that hide other objects there. SeaweedFS and MinIO
+//! keep objects in a tree of folders.
+
+use super::metadata::stamp_of;
+use crate::error::{Result, fail};
+use crate::root::Root;
+use futures::TryStreamExt;
+use offshoot_s3::{ErrorKind, Head, Object, Server};
+use std::path::Path;
+
+/// For an object, or the marker of a folder, that is about to appear.
+pub(super) async fn check_key(root: &Root, object: &Object, is_folder: bool) -> Result<()> {
+    let Some(server) = object.server().await else { return Ok(()) };
+    let clash = |folder: &Object| {
+        fail(format!(
+            "can't write `{object}`: {server:?} can't have both an object and a folder called `{folder}`. Give one of them \
+             another name"
+        ))
+    };
+    if server == Server::SeaweedFS && object.key().contains('\\') {
+        return fail(format!("can't write `{object}`: SeaweedFS would turn its `\\` into a `/`. Give it another name"));
+    }
+    if server == Server::MinIO && !is_folder && is_a_folder(object).await? {
+        return clash(object);
+    }
+    let mut folder = if is_folder { object.clone() } else { object.parent() };
+    while !folder.key().is_empty() {
+        if server == Server::SeaweedFS && folder.has_name_that_seaweed_hides() {
+            return fail(format!(
+                "can't write `{object}`: SeaweedFS leaves the folder `{folder}` out of its listings. Give it another name"
+            ));
+        }
+        if is_an_object(root, server, &folder).await? {
+            return clash(&folder);
+        }
+        folder = folder.parent();
+    }
+    Ok(())
+}
+
+async fn is_a_folder(object: &Object) -> Result<bool> {
+    match object.list_level("").try_next().await {
+        Err(error) if error.kind == ErrorKind::Denied => Ok(false),
+        first => Ok(first?.is_some()),
+    }
+}
+
+/// It claims the name as a folder's, and asks the store only the first time.
+async fn is_an_object(root: &Root, server: Server, folder: &Object) -> Result<bool> {
+    let name = folder.to_string();
+    let (is_known, claimed) = {
+        let mut claims = root.claims.lock();
+        (claims.is_owned(Path::new(&name)), claims.write_folder(Path::new(&name)))
+    };
+    if is_known {
+        return Ok(claimed.is_err());
+    }
+    claimed?;
+    // On SeaweedFS, another program's empty object may stand for the folder.
+    let hides = |head: &Head| server == Server::MinIO || head.len > 0 || stamp_of(&head.metadata).is_some();
+    match folder.head().await {
+        Err(error) if error.kind == ErrorKind::Denied => Ok(false),
+        head => Ok(head?.is_some_and(|head| !head.is_folder && hides(&head))),
+    }
+}
