@@ -32,3 +32,15 @@ Times now only choose among true dependencies. For events without them the page 
 Each redraw built 10,000 rows. The trial typed searches while 50,000 coloured lines arrived, with both versions at once on a
 busy 32-core machine. The longest task in each of three trials took 1,311, 1,351 and 1,392 ms. With 1,000 rows, and
 each line prepared for searching only once, it took 207, 151 and 191 ms. Drawing only the rows in sight wasn't tried.
+
+## A failed command's stdout
+
+A shard's failing line came before the last 16 KiB, and so was nowhere. The start is now held too, on the scratch disk.
+Every command that prints text to a reader pays for that. These are four alternating runs of a debug build on a busy
+machine, with 400 commands that each print 1.3 MB and do nothing else.
+
+| Start held | Seconds | System seconds |
+|---|---|---|
+| None | 1.70 to 1.98 | 3.2 to 3.8 |
+| 256 KiB, chosen | 1.53 to 2.10 | 3.4 to 4.3 |
+| 1 MiB, tried first | 2.15 to 2.28 | 4.3 to 5.0 |

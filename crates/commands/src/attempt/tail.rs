@@ -10,7 +10,7 @@ use bytes::{Buf, Bytes};
 use std::collections::VecDeque;
 
 /// Every running command may hold this much on the scratch disk, and this much in memory.
-const START_BYTES_MAX: usize = 1 << 20;
+const START_BYTES_MAX: usize = 256 << 10;
 const END_BYTES_MAX: usize = 16 << 10;
 
 #[derive(Default)]
