@@ -33,6 +33,7 @@ _CHANGED_AFTER = {
     },
     "c1bc4a6": {
         "`emit`": [r"\bemit:"],
+        "`s3://` paths together with `on` and a sink": ["s3://", r"\bon \w", _SINK],
         "`parse_csv`": [r"\bparse_csv\b"],
     },
 }

@@ -66,7 +66,7 @@ fn a_links_data_is_its_content_or_a_failure_that_names_it() {
     }) | bytes() | stdout()"#;
     let read = |source: &str| folder.start_body(&format!("{source} | {each}"), "").succeeds().text().to_owned();
     assert!(
-        read(r#"read_files("in/*")"#)
+        read(r#"read_files("in/*", links_to: ["."])"#)
             .starts_with("../real: content\n: content\n: content\n`d` has no `data`: it is a link to `gone`")
     );
     let linked = r#"sh("echo secret > real; ln -s real a", keep: ["a"]).files"#;
