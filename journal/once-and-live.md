@@ -3,7 +3,7 @@
 **`once`.** It was claimed in the journal as soon as its blocks had arrived, while its `files` were still being built. So a
 failed build, or the loss of the waiting engine, ended the run for good with no deploy made. Now the runner lays the
 files out, says that it is ready, and starts the process only after the claim. The claim also waits for the first of
-`stdin` or `pipes`. Waiting for all of them would spool one input while another is made from it. In a program that reads
+`stdin` or `pipes`. Waiting for all of them would spool one input while another is made from it. If one of them depends on
 `stdin()` it doesn't wait for those, since a prompt must come before its answer.
 
 `resume --again` is a setting of one incarnation, and the journal's format is unchanged: a second claim is the same entry.

@@ -29,9 +29,16 @@ endless input, so `stop_early` asks for the old behaviour, with failures counted
 - After `resume`, a `take` waited for its readers before it chose a checkpoint. They waited for the `try`, and that for the
   search, whose question nobody answered. What reads a search now starts at once.
 
-**What is left.** A command such as `head` exits without saying how much it needed, so a failure just beyond that point counts
-only if it came first. Reading on would hang an endless input, and make a look at a large file cost all of it. `take` before the
-command, or a `try` around it, decides the matter.
+**Commands.** One such as `head` exits without saying how much it needed, so a failure just beyond that point counted only if
+it came first. It must count always or never, and [never can't be had](bugs/known-timing-decides.md). So the command's step reads
+on, and ends when its input has.
 
-Output that a caught command later takes back can also fail a step outside the `try`, which ends the run if it comes first.
-Holding that failure until the command's input has ended would hang on an endless input, and another engine can't tell when that is.
+- The price is that `head` no longer stops an endless input, so it matters which steps "could fail". The planner's existing mark was too
+  wide: it is on every `to_json` and `each`, and on all outputs of a call that holds one such step. The new one goes by types, and follows
+  each output of a call by itself. A file's `data` can fail only before its first byte, so only that is waited for.
+- Weighed: to let the command's result go on at once, and have the steps before it read on alone. The result could then be
+  acknowledged before the failure, and `resume` would never meet it.
+- A command that itself fails the run, or is retried, doesn't wait. Its failure would be hidden behind an endless input.
+
+Output that a caught command later takes back can also fail a step outside the `try`. That failure waits for the command's input to
+end. Where that input may never end and could fail, the compiler refuses the program.

@@ -51,9 +51,8 @@ def run_command(scope: Scope, script: str, stdin: Value, env: dict[str, Value], 
             scope.note_command(trace, certain=False)
         if broken.catcher.outer:
             return result([*output, broken] if scope.run.provisional else [broken], broken)
-        # The run is lost. Until it ends, readers may get what was printed, and `head` may even finish.
-        if script != HEAD or len(output) < env["N"]:
-            return result([*output, broken], broken)
+        # The run is lost. Until it ends, readers may get what was printed.
+        return result([*output, broken], broken)
     # With `check: false` it is stopped once its readers have stopped, perhaps before its trace.
     scope.note_command(trace, certain=check is not False)
     if check is False or env["X"] in ([0] if check is True else check):

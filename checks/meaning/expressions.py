@@ -137,8 +137,7 @@ def command(dice: Dice, at: Setting) -> str:
     number, options = f"{expression(INT, dice, at)} % 5", after(dice, at)
     if dice.rarely(0.4) and at.has("stdin"):
         script = HEAD if dice.rarely(0.4) and at.has("early_readers") else ADD
-        # Whether a lambda fails beyond what `head` reads is left open, so that `head` can end an endless stream.
-        stdin = lazy(dice, at, may_fail=script == ADD)
+        stdin = lazy(dice, at)
         stdin = shell(COUNT, "3", dice, at) if dice.rarely(0.4) else f"{stdin} | to_json()"
         return f"({stdin} | {shell(script, number, dice, at, options)}{hand_off(dice, at)})"
     if dice.rarely(0.25) and at.has("shared"):
@@ -272,13 +271,13 @@ def summary(dice: Dice, at: Setting) -> str:
     return f"({stream} | {dice.pick(['count()', 'fold(1, (a, x) => (a * 3 + x) % 7)', 'collect() | sum()'])})"
 
 
-def lazy(parent: Dice, at: Setting, may_fail: bool = True) -> str:
+def lazy(parent: Dice, at: Setting) -> str:
     stream, dice = expression(STREAM, parent, at), parent.child()
     if dice.pruned or dice.chance(0.6):
         return stream
     item = at.name("x")
-    body = unsafe(item, dice) if dice.rarely(3 * at.risk) and may_fail and at.has("bad_lambdas") else f"{item} + 1"
-    if dice.rarely(0.6) and may_fail and (pure := at.treatments_of(PURE)):
+    body = unsafe(item, dice) if dice.rarely(3 * at.risk) and at.has("bad_lambdas") else f"{item} + 1"
+    if dice.rarely(0.6) and (pure := at.treatments_of(PURE)):
         body = f"{dice.favourite(pure)}({item})"
     width = dice.number(1, 3)
     if dice.rarely(0.35) and at.has("stop_early"):

@@ -1,6 +1,6 @@
 # known-timing-decides
 
-Status: open
+Status: fixed
 
 - **Found by:** a model, testing others' leads. A model worked on the fix.
 - **How it showed:** With the same bytes, a pause decides whether the run succeeds: (a) a built-in fails just past what
@@ -22,5 +22,10 @@ Status: open
   - No fix of (b) behind `stdin()` is possible with today's meanings. During the pause the run has seen just what it sees in
     [endless-input-hides-failure](endless-input-hides-failure.md), so it must fail. It must then fail with no pause too, on what the
     command would have printed for the good part of its input, and knowing when it has printed that is (a) again.
-- **Test:** For (b), `nor_does_one_that_fails_on_what_a_caught_command_takes_back`
+- **Fix:** (a) It always counts. A command reads an input that could fail to its end, and its log and the status say at once to use
+  `take`. Steps that can't fail for their types stop as before. (b) The compiler refuses the shape. See [timing](../timing.md).
+- **Cost:** `head` no longer stops an endless input behind a step that could fail.
+- **Test:** `a_failure_past_what_a_command_reads_counts_however_late_it_comes` (crates/cli/tests/runs/contract/timing.rs),
+  `a_step_that_could_fail_on_what_an_endless_input_may_have_taken_back_is_refused` (crates/cli/tests/runs/meanings/checks.rs),
+  `checks/cases/known-timing-decides`, and for (b) with an input that ends, `nor_does_one_that_fails_on_what_a_caught_command_takes_back`
   (crates/cli/tests/runs/contract/caught.rs).

@@ -1,6 +1,6 @@
 # try-missing-source-unclaimed
 
-Status: open
+Status: fixed
 
 - **Found by:** a model, testing files and object storage.
 - **How it shows:** If a `try` reads a path that another step of the run writes, timing decides whether the run fails with "both
@@ -9,4 +9,11 @@ Status: open
 - **Tried:** The look was made to claim its path or glob. The case passed, but a program that writes `settings` only if `try` finds
   it missing then failed with "both reads and writes". That works in `7c2986b`, so the change was undone.
   Only the graph knows whether a write depends on the look, and claims know nothing of it.
-- **Test:** `checks/open-bugs/tests/try-missing-source-unclaimed`, which is expected to fail.
+  - Weighed, not built: to number the looks in the compiler, and give each sink the numbers that it depends on. The items of an `each`
+    share a number, so one item could write what another had looked for.
+- **Fix:** The look journals its path or glob, with its own place in the running graph. When a sink takes such a path at a commit, the root
+  traces the plans from that place to the sink's, and refuses the commit unless the sink is reached.
+- **Limit:** A sink depends on a look as a whole. A `write_files` behind an `each` depends on the looks of all items, since making
+  only the outputs that are missing needs that. If one item gives the very file that another looks for, and it appears first, the
+  run fails with "both reads and writes". Otherwise the look finds it missing.
+- **Test:** crates/cli/tests/runs/saving/looking.rs.

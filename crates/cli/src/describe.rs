@@ -32,6 +32,7 @@ pub fn wait(wait: &Wait) -> String {
         Wait::Command(name) => format!("waits for `{name}` to end. If that is meant to keep running, make it `live`"),
         Wait::Input => "waits for an input".into(),
         Wait::Reader => "waits for a reader".into(),
+        Wait::RestOfInput => Wait::REST_OF_INPUT.into(),
         Wait::Retry => "pauses before a retry".into(),
         Wait::Turn => "waits for its turn".into(),
         Wait::Credit => "waits for credit".into(),

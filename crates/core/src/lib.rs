@@ -32,5 +32,6 @@ pub use checkpoints::Digests;
 pub use engine::{Engine, Mask, Run, Secrets, Setup};
 pub use io::*;
 pub use offshoot_fleet::EngineId;
+pub use plan::PlannedSink;
 pub use wire::Message;
 pub use wire::journal::is_claim;

@@ -76,6 +76,13 @@ pub struct Graph {
     pub nodes: Vec<Node>,
 }
 
+impl Graph {
+    /// The shape of the first input of one of its nodes.
+    pub fn first_input(&self, node: &Node) -> Option<&Shape> {
+        node.inputs.first().map(|&wire| &self.wires[wire as usize])
+    }
+}
+
 /// One step. It starts once all of `blocks` have arrived. Its expressions, those in `op` too, are over the graph's
 /// variables followed by the values of `blocks`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -36,7 +36,7 @@ pub use files::{
 pub use heap::{Allocator, Heap, Thrift, tune_allocator};
 pub use host::{cover_again, cover_file, follow_program, keep_to_itself, usable_memory_bytes, user_signal};
 pub use locks::{try_lock_advisory, try_lock_apart, unlock_advisory, unlock_apart};
-pub use machine::{disk_temp_dir, host_name, is_own_file, own_process_group, total_memory_bytes};
+pub use machine::{boot_id, disk_temp_dir, host_name, is_own_file, own_process_group, total_memory_bytes};
 pub use memory::{ResidentSize, peak_rss_bytes, release_code_pages};
 pub use names::{
     HOME_VARIABLES, Locale, TEMPORARY_VARIABLES, is_of_locale, os_str_bytes, os_string_from_bytes, own_locale,
@@ -56,5 +56,7 @@ pub use staging::{
     watch_disk_of, write_at,
 };
 pub use stderr::Stderr;
-pub use stdio::{Patient, file_behind, grow_stdin_pipe, reopen_stdout};
+pub use stdio::{
+    Patient, file_behind, grow_stdin_pipe, is_stdout_piped, reopen_stdout, stdout_has_room, write_what_fits,
+};
 pub use trees::{may_have_holes, name_count, next_data, set_modified};

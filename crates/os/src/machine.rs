@@ -67,3 +67,8 @@ mod system {
         kibibytes * 1024
     }
 }
+
+/// What tells this start of the machine from every other, where the system says.
+pub fn boot_id() -> Option<String> {
+    std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
+}

@@ -6,6 +6,7 @@ use std::io::{self, Read, Write};
 use std::os::fd::AsFd as Stream;
 #[cfg(windows)]
 use std::os::windows::io::AsHandle as Stream;
+use std::time::Duration;
 
 /// Lets a pipe on standard input hold this much, where the system allows it.
 #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
@@ -26,6 +27,52 @@ pub fn file_behind(stream: impl Stream) -> Option<File> {
 /// Opens the file behind standard output for reading, where the system allows it.
 pub fn reopen_stdout() -> io::Result<File> {
     File::open("/dev/stdout")
+}
+
+/// Whether standard output leads to another program, and not to a file, a terminal or a device.
+pub fn is_stdout_piped() -> bool {
+    #[cfg(unix)]
+    {
+        use rustix::fs::FileType;
+        let kind = rustix::fs::fstat(io::stdout()).map(|stat| FileType::from_raw_mode(stat.st_mode));
+        matches!(kind, Ok(FileType::Fifo | FileType::Socket))
+    }
+    #[cfg(windows)]
+    {
+        file_behind(io::stdout()).is_none() && !io::IsTerminal::is_terminal(&io::stdout())
+    }
+}
+
+/// Whether a write to standard output would return at once, within `patience`. Windows can't tell, and says that it would.
+#[cfg_attr(windows, allow(unused_variables))]
+pub fn stdout_has_room(patience: Duration) -> io::Result<bool> {
+    #[cfg(unix)]
+    {
+        use rustix::event::{PollFd, PollFlags, poll};
+        let (stdout, patience) = (io::stdout(), patience.try_into().map_err(io::Error::other)?);
+        Ok(rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&stdout, PollFlags::OUT)], Some(&patience)))? > 0)
+    }
+    #[cfg(windows)]
+    Ok(true)
+}
+
+/// Writes to a standard output that has room until it has none, and says how much it took. An error means that it took nothing.
+pub fn write_what_fits(data: &[u8]) -> io::Result<usize> {
+    /// What a pipe with room is sure to take whole.
+    const PIECE_BYTES: usize = if cfg!(target_os = "macos") { 512 } else { 4096 };
+    #[cfg(unix)]
+    let write = |piece| io::Result::Ok(rustix::io::retry_on_intr(|| rustix::io::write(io::stdout(), piece))?);
+    #[cfg(windows)]
+    let write = |piece| File::from(io::stdout().as_handle().try_clone_to_owned()?).write(piece);
+    let mut taken = 0;
+    while taken < data.len() && (taken == 0 || stdout_has_room(Duration::ZERO).unwrap_or(false)) {
+        match write(&data[taken..data.len().min(taken + PIECE_BYTES)]) {
+            Ok(length) => taken += length,
+            Err(error) if taken > 0 || error.kind() == io::ErrorKind::WouldBlock => break,
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(taken)
 }
 
 /// A standard stream that waits until it is ready. A parent such as Node.js shares streams that don't, and changing that

@@ -69,6 +69,16 @@ const CHANGES: &[Change] = &[
             run.mentions(&["s3://"]) && run.calls(&["write", "write_files"]) && run.has_op(is_hand_off)
         },
     },
+    Change {
+        since: Release::V0_3,
+        what: "a command with an input inside a `try`, beside `stdin()` or `live`",
+        is_used: |run| {
+            let is_caught =
+                |op: &Op| matches!(op, Op::Command(it) if it.on_failure == offshoot_graph::OnFailure::Catch);
+            (run.calls(&["stdin"]) || run.has_option(&[Live]))
+                && run.nodes().any(|node| is_caught(&node.op) && !node.inputs.is_empty())
+        },
+    },
 ];
 
 impl Record {

@@ -214,11 +214,15 @@ pub fn compile_new(text: &str) -> Result<Program, Diagnostics> {
     offshoot_lang::compile("seed.flow", &|_| Ok(text.into()), &storage::registry(None))
 }
 
-/// One lint is let pass. Stored runs may save what a `try` gives and never read its `ok`, and that makes another graph.
+/// Two lints are let pass. Stored runs may save what a `try` gives and never read its `ok`, and that makes another graph.
+/// And no generated step really fails on what a caught command takes back.
 pub fn compile(text: &str) -> Result<Program, Failure> {
-    const UNHEEDED_TRY: &str = "error: what this `try` gives is saved even if it fails half-way";
+    const PASSED: [&str; 2] = [
+        "error: what this `try` gives is saved even if it fails half-way",
+        "error: a step outside this `try` could fail on output that a command inside takes back",
+    ];
     let compiled = compile_new(text).or_else(|errors| {
-        if errors.render(false).matches(UNHEEDED_TRY).count() < errors.len() {
+        if PASSED.iter().map(|lint| errors.render(false).matches(lint).count()).sum::<usize>() < errors.len() {
             return Err(errors);
         }
         offshoot_lang::compile_recorded(

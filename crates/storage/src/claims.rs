@@ -31,14 +31,35 @@ const FOLDER: u64 = 3;
 
 type GlobsByStart = HashMap<Box<[u8]>, HashMap<u64, Glob>>;
 
+/// By their base folder, their fixed start and their own keys.
+#[derive(Default)]
+pub struct Globs(HashMap<u64, GlobsByStart>);
+
+impl Globs {
+    pub fn add(&mut self, base: &Path, glob_key: u64, glob: Glob) {
+        self.0.entry(key(base)).or_default().entry(glob.fixed_start().into()).or_default().insert(glob_key, glob);
+    }
+
+    /// The keys of those that match a path.
+    pub fn matching(&self, path: &Path) -> impl Iterator<Item = u64> {
+        let from_base = move |base: &Path| {
+            let (globs, rest) = (self.0.get(&key(base))?, path.strip_prefix(base).ok()?);
+            let parts: Vec<_> = rest.iter().map(offshoot_os::os_str_bytes).collect();
+            let (first, rest) = (parts[0], parts.join(&b'/'));
+            let likely = (0..=first.len()).filter_map(move |end| globs.get(&first[..end])).flatten();
+            Some(likely.filter(move |(_, glob)| glob.matches(&rest)).map(|(key, _)| *key))
+        };
+        path.ancestors().skip(1).take_while(|_| !self.0.is_empty()).filter_map(from_base).flatten()
+    }
+}
+
 /// Paths must be canonical. A conflict with an owner is remembered, so that the owner can't publish more either.
 pub struct Claims {
     owners: Table,
     /// For paths that have no owner yet.
     contests: HashMap<u64, Contest>,
-    /// By their base folder, their fixed start and their own keys. A glob claims whatever it could match, at no cost for
-    /// each file.
-    globs: HashMap<u64, GlobsByStart>,
+    /// A glob claims whatever it could match, at no cost for each file.
+    globs: Globs,
     areas: Arc<Areas>,
     /// The last clash with an owner.
     late_clash: Option<Fault>,
@@ -99,7 +120,7 @@ impl Claims {
     }
 
     pub fn read_glob(&mut self, base: &Path, glob_key: u64, glob: Glob) {
-        self.globs.entry(key(base)).or_default().entry(glob.fixed_start().into()).or_default().insert(glob_key, glob);
+        self.globs.add(base, glob_key, glob);
     }
 
     /// Fails if the path is read, or has another owner.
@@ -207,14 +228,12 @@ impl Claims {
     }
 
     fn is_globbed(&self, path: &Path) -> bool {
-        let covered_from = |base: &Path| {
-            let (Some(globs), Ok(rest)) = (self.globs.get(&key(base)), path.strip_prefix(base)) else { return false };
-            let parts: Vec<_> = rest.iter().map(offshoot_os::os_str_bytes).collect();
-            let (first, rest) = (parts[0], parts.join(&b'/'));
-            let mut likely = (0..=first.len()).filter_map(|end| globs.get(&first[..end])).flat_map(HashMap::values);
-            likely.any(|glob| glob.matches(&rest))
-        };
-        !self.globs.is_empty() && path.ancestors().skip(1).any(covered_from)
+        self.globs.matching(path).next().is_some()
+    }
+
+    /// Whether a sink has taken the path for a file.
+    pub fn is_written(&self, path: &Path) -> Result<bool> {
+        Ok(!matches!(self.owners.get(key(path))?, None | Some(READ | FOLDER)))
     }
 
     pub fn read_and_written<T>(&self, path: &Path) -> Result<T> {

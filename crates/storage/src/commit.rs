@@ -22,6 +22,7 @@ pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]]) -> Result<()> {
             newest.insert(state.id, state);
         }
     }
+    let _committing = root.misses.committing.lock();
     *root.route.lock() = Route::default();
     // It was reported to whoever met it, and the path itself remembers it.
     _ = root.claims.lock().take_late_clash();

@@ -235,6 +235,7 @@ fn claim(root: &Root, entry: &Entry) -> Result<()> {
         Entry::Read(paths) => paths.iter().try_for_each(|(path, _)| root.claims.lock().read(&path)),
         Entry::Written(paths) => paths.iter().try_for_each(|(path, it)| root.claims.lock().write(&path, it.owner)),
         Entry::Glob(glob) => glob.claim(root),
+        Entry::Missed(miss) => miss.recall(root),
         Entry::Remote(Fact::Written(objects)) => {
             objects.iter().try_for_each(|(name, owner)| root.claims.lock().write(&name, owner))
         }

@@ -7,7 +7,7 @@ use crate::journal::{self, Entry, Journal, Summary};
 use crate::own_folder::{self, moved};
 use crate::remote::Mirror;
 use crate::root::{LostBase, Root};
-use crate::sinks::{ClosedFolders, Kind, SinkState, Sinks, printed_part};
+use crate::sinks::{ClosedFolders, Kind, Piping, SinkState, Sinks, check_stdout_offset, printed_part};
 use crate::sources::{Identities, Relinked};
 use crate::store::{Observer, Recovered, Store};
 use crate::{commit, footprint, unsaved};
@@ -36,25 +36,34 @@ impl Store {
     /// root keeps its local folder, but loses one in object storage, where nothing says whether it is alive.
     pub fn open(dir: &Path, observer: Observer) -> Result<(Arc<Self>, Recovered), Error> {
         let mut records = Vec::new();
-        let (store, run) = Self::open_if(dir, observer, &|| Ok(()), &mut |record| records.push(record.to_vec()))?;
+        let (store, run) = Self::open_if(dir, observer, None, &|| Ok(()), &mut |record| records.push(record.to_vec()))?;
         Ok((store, Recovered { run, records }))
     }
 
     /// Takes a run in object storage over only while `may_take_over` agrees, however long this process stands still.
     /// That is first asked once nothing in the record, the sources or the outputs speaks against it. The engine's
-    /// records go to `take_record` one by one, and the run's own is given back.
+    /// records go to `take_record` one by one, and the run's own is given back. `stdout_offset` is how much a pipe
+    /// has taken, if the user says.
     pub fn open_if(
         dir: &Path,
         observer: Observer,
+        stdout_offset: Option<u64>,
         may_take_over: MayTakeOver,
         take_record: TakeRecord,
     ) -> Result<(Arc<Self>, Vec<u8>), Error> {
         if Location::is_object(path_bytes(dir)) {
             let copy = Mirror::peek(dir, false)?.map_or_else(|| journal::no_run(dir), Ok)?;
-            let Recalled { root, .. } = Recalled::read(Folder::lock(copy.path())?, Arc::new(drop))?;
+            let Recalled { root, summary, .. } = Recalled::read(Folder::lock(copy.path())?, Arc::new(drop))?;
+            check_stdout_offset(&root, &summary, stdout_offset)?;
             footprint::check_outputs(&root).and_then(|()| footprint::recall(&root)).map_err(Error::Run)?;
         }
         let mut run = Recalled::read(take_folder(dir, may_take_over)?, observer)?;
+        check_stdout_offset(&run.root, &run.summary, stdout_offset)?;
+        let known = Entry::Piped(stdout_offset.unwrap_or(0), Piping::Resting);
+        run.summary.apply(&known);
+        if run.summary.sinks.values().any(|sink| sink.acknowledged.kind == Kind::Stdout) {
+            run.root.journal.append(&known)?;
+        }
         // The last root may have died before its own sync.
         run.root.journal.sync()?;
         own_folder::restore(&run.root)?;

@@ -5,6 +5,7 @@ use crate::error::{Context, Result, fail, found};
 use crate::folder::Folder;
 use crate::footprint::Footprint;
 use crate::journal::{Header, Journal};
+use crate::misses::Misses;
 use crate::own_folder::{Backup, moved};
 use crate::remote::Leftovers;
 use crate::seal::Seal;
@@ -49,6 +50,7 @@ pub struct Root {
     pub events_copy: OnceLock<PathBuf>,
     pub observer: Observer,
     pub claims: Mutex<Claims>,
+    pub misses: Misses,
     pub areas: Arc<Areas>,
     pub footprint: Footprint,
     pub route: Mutex<Route>,
@@ -95,6 +97,7 @@ impl Root {
             events_copy: OnceLock::new(),
             observer,
             claims: Mutex::new(Claims::new(&folder.path, areas.clone())),
+            misses: Misses::new(&folder.path),
             areas,
             route: Mutex::default(),
             identities: Mutex::new(Identities::new(&folder.path)),
@@ -285,7 +288,7 @@ impl Root {
 }
 
 /// The canonical name of a file that isn't there yet, to which links may lead.
-fn end_of_links(mut path: PathBuf) -> Result<PathBuf> {
+pub fn end_of_links(mut path: PathBuf) -> Result<PathBuf> {
     for _ in 0..LINKS_MAX {
         if !found(path.symlink_metadata()).cant("write", &path)?.is_some_and(|it| it.is_symlink()) {
             break;

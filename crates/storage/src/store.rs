@@ -127,10 +127,11 @@ impl Store {
         }
     }
 
-    /// For a resumed run: fails if its saved `stdin()` had ended, and this process is given another input.
-    pub fn check_input(&self) -> Result<(), Fault> {
+    /// For a resumed run: fails if its saved `stdin()` had ended, and this process is given another input. It waits
+    /// for that input, for as long as `may_wait` agrees.
+    pub fn check_input(&self, may_wait: impl Fn() -> Result<bool, Fault>) -> Result<(), Fault> {
         let root = self.root()?;
-        root.stdin.check_offer(root)
+        root.stdin.check_offer(root, may_wait)
     }
 
     /// The process has been signalled to stop. Whatever feeds `stdin()` may have been too, so its end no longer counts.
@@ -253,7 +254,6 @@ impl Store {
     /// Does all that could still fail a run that has succeeded, and leaves the store open.
     pub fn confirm_success(&self) -> Result<(), Fault> {
         let root = self.root()?;
-        root.stdin.verdict_on_offer()?;
         root.stdout.drain(root, true)?;
         self.check_outputs()?;
         root.journal.sync()
@@ -266,7 +266,7 @@ impl Store {
         let Some(root) = &self.root else { return Ok(()) };
         root.stdin.stop();
         let drained = root.stdout.drain(root, succeeded);
-        root.stdout.stop();
+        root.stdout.stop(&root.journal);
         let verdict = drained.and_then(|()| if succeeded { self.check_outputs() } else { Ok(()) });
         // After a power loss, a journal that lacked its last records would want the data again.
         let keep = |fault: &Fault| {
@@ -288,7 +288,7 @@ impl Store {
     pub fn close(&self) {
         if let Some(root) = &self.root {
             root.stdin.stop();
-            root.stdout.stop();
+            root.stdout.stop(&root.journal);
             root.journal.close();
             root.folder.close();
         }

@@ -1,7 +1,7 @@
 //! Describes built-ins to the compiler, the planner and the reference page.
 
 use crate::{Fault, Hidden, Start, Treatment};
-use offshoot_graph::{Expr, Op};
+use offshoot_graph::{Expr, Graph, Node, Op, Shape, Type};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -136,8 +136,43 @@ impl Registry {
         }
     }
 
+    /// Whether a built-in could fail on what it reads, given its first input. `to_json` fails only on text that isn't UTF-8.
+    pub fn can_reject(&self, op: &Op, input: Option<&Shape>) -> bool {
+        match (op, input) {
+            (Op::Builtin { name, .. }, Some(Shape::Stream(item) | Shape::Block(item))) if name == "to_json" => {
+                holds_text(item)
+            }
+            _ => matches!(self.fails(op), Fails::OnInput | Fails::InLambdas),
+        }
+    }
+
+    /// Whether a node could fail on its input, its arguments or a missing source. Its bodies aren't looked at.
+    pub fn can_fail(&self, graph: &Graph, node: &Node) -> bool {
+        let fails_to_start = match &node.op {
+            Op::If { condition, .. } => condition.can_fail(),
+            Op::Each { width, .. } => !matches!(width, Expr::Const(_)),
+            op => matches!(self.fails(op), Fails::OnArguments | Fails::IfMissing(_)),
+        };
+        fails_to_start || node.args.iter().any(Expr::can_fail) || self.can_reject(&node.op, graph.first_input(node))
+    }
+
+    /// Whether any of a graph's own values or nodes could.
+    pub fn can_fail_in(&self, graph: &Graph) -> bool {
+        graph.values.iter().any(Expr::can_fail) || graph.nodes.iter().any(|node| self.can_fail(graph, node))
+    }
+
     /// In the order of their names.
     pub fn iter(&self) -> impl Iterator<Item = &Builtin> {
         self.0.values()
+    }
+}
+
+fn holds_text(ty: &Type) -> bool {
+    match ty {
+        Type::Bool | Type::Int | Type::Float | Type::Byte | Type::Duration => false,
+        Type::String | Type::File | Type::Secret => true,
+        Type::List(item) | Type::Option(item) => holds_text(item),
+        Type::Record(fields) => fields.iter().any(|(_, field)| holds_text(field)),
+        Type::Map(key, value) => holds_text(key) || holds_text(value),
     }
 }

@@ -79,6 +79,6 @@ fn wind_up(state: &Path, treatments: Treatments<'_>) -> Result {
     say!("the run's root has died. Its `finally` starts after one lease, when its engines have stopped");
     let cancelled = Outcome::new(Status::Cancelled, "the run was cancelled");
     let Outcome { message, .. } =
-        resume::resume(state, Default::default(), Vec::new(), None, Some(cancelled.clone()), treatments)?;
+        resume::resume(state, Default::default(), Vec::new(), None, None, Some(cancelled.clone()), treatments)?;
     if message == cancelled.message { Ok(()) } else { Err(Error::failed(message)) }
 }

@@ -25,6 +25,9 @@ pub struct Args {
     /// Let this `once` or `live` command run another time, although it has started before. It may be repeated
     #[arg(long, value_name = "NAME")]
     again: Vec<String>,
+    /// How many bytes of `stdout` a pipe's reader has got. `resume` asks for it if the run can't know
+    #[arg(long, value_name = "BYTES")]
+    stdout_offset: Option<u64>,
     #[command(flatten)]
     options: GivenOptions,
     #[command(flatten)]
@@ -43,7 +46,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
         .briefing(state)
         .and_then(|briefing| {
             let ended = briefing.as_ref().and_then(|briefing| briefing.ended.clone());
-            resume(state, args.options, args.again, briefing, ended, treatments)
+            resume(state, args.options, args.again, args.stdout_offset, briefing, ended, treatments)
         })
         .map_err(|error| reject(events_to_end(state, events, &error).as_deref(), true, error))
         .map_err(|error| args.served.reject(state, error))
@@ -86,6 +89,7 @@ pub fn resume(
     state: &Path,
     given: GivenOptions,
     again: Vec<String>,
+    stdout_offset: Option<u64>,
     briefing: Option<Briefing>,
     ended: Option<Outcome>,
     treatments: Treatments<'_>,
@@ -94,8 +98,9 @@ pub fn resume(
         let program = record.sources.compile(&treatments.detached())?;
         record.check_unchanged(&program).map(|()| program)
     };
-    let (successor, record, program) =
+    let (mut successor, record, program) =
         Successor::new(state, given.parse()?.timeout, compile).map_err(Error::invalid)?;
+    successor.stdout_offset = stdout_offset;
     // Another root may have ended just before this one had the lock.
     let succeeded = success(state, briefing.is_some());
     if let Some(cancelled) = ended.clone().filter(|_| briefing.is_none() && !offshoot_run::is_interrupted(state)) {

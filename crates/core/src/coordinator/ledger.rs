@@ -6,7 +6,7 @@ use crate::execution::Execution;
 use crate::plan::{Contents, bodies};
 use crate::wire::journal::{Entry, decode, encode};
 use crate::wire::{Commit, FromRoot};
-use crate::{Action, JournalOrder, Outcome, Peer, Record, Status, Time};
+use crate::{Ack, Action, JournalOrder, Outcome, Peer, PlannedSink, Record, Status, Time};
 use std::collections::BTreeMap;
 
 /// Starting again from what is acknowledged settles a rare race. If it keeps being needed, something else is wrong.
@@ -159,13 +159,7 @@ impl Coordinator {
     }
 
     /// Saves entries for good, acknowledges sinks, and then sends the receipt.
-    pub(super) fn journal_durably(
-        &mut self,
-        entries: Vec<Entry>,
-        acks: Vec<bytes::Bytes>,
-        to: Peer,
-        receipt: FromRoot,
-    ) {
+    pub(super) fn journal_durably(&mut self, entries: Vec<Entry>, acks: Vec<Ack>, to: Peer, receipt: FromRoot) {
         let id = self.on_receipt(to, receipt);
         self.journal(JournalOrder::Commit { id, record: encode(entries), acks });
     }
@@ -189,7 +183,9 @@ impl Coordinator {
         }
         commit.cut.iter().filter(|(_, checkpoint)| checkpoint.done).for_each(|(path, _)| self.on_stored(path));
         let sinks = commit.cut.iter().filter(|(_, checkpoint)| checkpoint.sink.is_some());
-        let acks = sinks.map(|(_, checkpoint)| checkpoint.state.clone()).collect();
+        let acks = sinks
+            .map(|(path, it)| Ack { state: it.state.clone(), sink: PlannedSink::new(self.plans.clone(), path) })
+            .collect();
         let entries = commit.updates().map(Entry::Update).collect();
         self.note_settled(newly_settled);
         self.journal_durably(entries, acks, origin, FromRoot::Committed { id, accepted: true });

@@ -62,7 +62,7 @@ pub(crate) enum Directive {
 
 pub(crate) struct Coordinator {
     settings: Settings,
-    plans: Plans,
+    plans: std::sync::Arc<Plans>,
     now: Time,
     outbox: Outbox,
     directives: VecDeque<Directive>,
@@ -119,7 +119,7 @@ impl Coordinator {
         let mut coordinator = Self {
             stage: Stage::Main { has_finally: run.program.finally.is_some() },
             deadline: settings.timeout.and_then(|timeout| now.checked_add(timeout)),
-            plans: (0..).zip(crate::plan::plan(run.program, &setup.registry, settings.single)).collect(),
+            plans: Plans::from_iter((0..).zip(crate::plan::plan(run.program, &setup.registry, settings.single))).into(),
             settings,
             now,
             outbox: Outbox::new(me, me),

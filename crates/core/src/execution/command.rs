@@ -189,8 +189,10 @@ impl Execution {
         }
         let places: Vec<Bytes> = secret_values(command, &mut spec).map(|place| place.clone()).collect();
         let piped = (0..).zip(spec.inputs()).filter(|(_, option)| option.row().kind != OptionKind::FileStream);
-        let waits = self.nodes[id].step().contents.has(Contents::CLAIMED_ON_INPUT);
-        let piped = piped.filter(|_| waits).map(|(input, _)| input).collect();
+        let mut piped = Vec::from_iter(piped.map(|(input, _)| input));
+        // It may have a question to ask before such an input comes.
+        let is_interactive = piped.iter().any(|&input| self.input_risks(id, input).has(Contents::STDIN));
+        piped.retain(|_| spec.once && !spec.live && !is_interactive);
         let number = self.outbox.new_id();
         let run = CommandRun {
             path,
@@ -289,7 +291,7 @@ impl Execution {
     fn inputs_to_come(&self, id: NodeId) -> Vec<StreamId> {
         let node = &self.nodes[id];
         let State::Command(run) = &node.state else { unreachable!("it is a command") };
-        let risks = |input: usize| node.plan.wires[node.step().node.inputs[input] as usize].risks;
+        let risks = |input: usize| self.input_risks(id, input);
         let ends = |&&input: &&usize| !risks(input).has(Contents::UNCHECKED) && !risks(input).has(Contents::ENDLESS);
         let streams = run.piped.iter().filter(ends).map(|&input| self.streams.stream_of(node.inputs()[input]));
         streams.filter(|&it| !self.streams.head(it).ended() && !self.streams.is_out_of_room(it)).collect()
@@ -503,6 +505,7 @@ impl Execution {
         if self.command(id).stoppable && read.iter().flatten().all(|&(_, out)| self.streams.is_unwanted(out)) {
             let command = self.command(id).id;
             self.commands.remove(&command);
+            self.explain_reading_on(id);
             self.stop_command(command, None);
             self.placement.add_remnant(Remnant::Command(command), &self.node_path(id));
             self.command(id).exit = Some(Exit::Stopped);
@@ -529,16 +532,58 @@ impl Execution {
         self.nodes[id].worked += since.map_or(Time::ZERO, |since| now - since);
     }
 
+    fn input_risks(&self, id: NodeId, input: usize) -> Contents {
+        let node = &self.nodes[id];
+        node.plan.wires[node.step().node.inputs[input] as usize].risks
+    }
+
+    /// Whether an input hasn't ended, and could still fail.
+    fn has_fallible_rest(&self, id: NodeId) -> bool {
+        let node = &self.nodes[id];
+        let State::Command(run) = &node.state else { return false };
+        node.inputs().iter().enumerate().any(|(input, &reader)| {
+            run.feeds[input] != Feed::Over
+                && self.input_risks(id, input).has(Contents::FALLIBLE)
+                && !self.streams.head(self.streams.stream_of(reader)).ended()
+        })
+    }
+
+    /// Whether the command has ended, and only waits to hear whether the rest of an input fails.
+    pub(super) fn is_reading_on(&self, id: NodeId) -> bool {
+        matches!(&self.nodes[id].state, State::Command(run) if run.exit.is_some()) && self.has_fallible_rest(id)
+    }
+
+    fn explain_reading_on(&mut self, id: NodeId) {
+        if self.has_fallible_rest(id) && self.command(id).has_started() {
+            let text = format!("offshoot: the command {}\n", crate::Wait::REST_OF_INPUT).into();
+            let message = ToRoot::Log { id: self.outbox.new_id(), name: self.step_name(id), text };
+            self.outbox.tell_root(message);
+        }
+    }
+
+    /// Whether the attempt has failed in a way that makes the rest of its inputs moot: it is retried, or fails the run.
+    fn has_failed_uncaught(&mut self, id: NodeId) -> bool {
+        let (failures, run) = (self.nodes[id].failures, self.command(id));
+        match run.exit {
+            None | Some(Exit::Stopped | Exit::Own(CommandOutcome::Accepted(_))) => false,
+            Some(Exit::Own(CommandOutcome::Failed(_))) => run.on_failure != OnFailure::Catch,
+            Some(Exit::Own(_)) => run.on_failure != OnFailure::Catch || failures < run.retries,
+        }
+    }
+
     /// Whether timing would decide the result if the command stopped reading this input here, or the cache needs the rest.
     fn must_drain(&mut self, id: NodeId, input: usize) -> bool {
         if self.command(id).is_cached() {
             return true;
         }
-        let (is_caught, node) = (self.command(id).on_failure == OnFailure::Catch, &self.nodes[id]);
-        let risks = node.plan.wires[node.step().node.inputs[input] as usize].risks;
+        let (is_caught, risks) = (self.command(id).on_failure == OnFailure::Catch, self.input_risks(id, input));
+        let has_begun = self.streams.pos(self.nodes[id].inputs()[input]).offset > 0;
+        let may_fail = risks.has(Contents::FALLIBLE) || (risks.has(Contents::FALLIBLE_START) && !has_begun);
         let may_break_off = risks.has(Contents::BREAKS_OFF) && !risks.has(Contents::UNCHECKED);
-        let may_not_begin = risks.has(Contents::STILLBORN) && self.streams.pos(node.inputs()[input]).offset == 0;
-        risks.has(Contents::SEARCH) || (is_caught && (may_break_off || may_not_begin))
+        let may_not_begin = risks.has(Contents::STILLBORN) && !has_begun;
+        risks.has(Contents::SEARCH)
+            || (is_caught && (may_break_off || may_not_begin))
+            || (may_fail && !self.has_failed_uncaught(id))
     }
 
     fn drain(&mut self, id: NodeId, input: usize) {
@@ -739,6 +784,9 @@ impl Execution {
             }
             CommandEvent::Finished(outcome) => {
                 self.commands.remove(&command);
+                if matches!(outcome, CommandOutcome::Accepted(_)) || self.command(id).on_failure == OnFailure::Catch {
+                    self.explain_reading_on(id);
+                }
                 // The account of a cached command waits for the rest of its inputs.
                 if !(self.command(id).is_cached() && outcome == CommandOutcome::Accepted(0)) {
                     self.note_end(id, &outcome);

@@ -94,6 +94,7 @@ impl Execution {
             },
             State::Waiting | State::Command(_) if self.is_queued_command(id) || self.is_held(id) => Wait::Turn,
             State::Command(run) if run.is_paused(self.now) => Wait::Retry,
+            State::Command(_) if self.is_reading_on(id) => Wait::RestOfInput,
             State::Command(run) if run.is_put_off() => Wait::Input,
             State::Waiting if node.step().duty == Duty::Gate => Wait::Command(self.holder_of_gate(id)?),
             _ if self.waiters.contains(id) => Wait::Memory,

@@ -187,13 +187,20 @@ pub struct Trim {
     pub state: Bytes,
 }
 
+/// A sink's request to be acknowledged.
+#[derive(Debug)]
+pub struct Ack {
+    pub state: Bytes,
+    pub sink: crate::PlannedSink,
+}
+
 #[derive(Debug)]
 pub enum JournalOrder {
     /// It needn't be synced.
     Append { record: Vec<u8> },
     /// Sync the sinks that `acks` describe, append and sync the record, and then publish them. Commits that follow
     /// one another may be merged by joining their records end to end, and their `acks`.
-    Commit { id: u64, record: Vec<u8>, acks: Vec<Bytes> },
+    Commit { id: u64, record: Vec<u8>, acks: Vec<Ack> },
     /// Append and sync the record, and then drop what the sources no longer need.
     Trim { record: Vec<u8>, sources: Vec<Trim> },
     /// From now on, a state folder that is full may stand still for this long before the run fails.

@@ -275,4 +275,12 @@ pub enum Wait {
     Memory,
     /// It is a command that has failed, and pauses before its next attempt.
     Retry,
+    /// It is a command that has ended before an input that could still fail.
+    RestOfInput,
+}
+
+impl Wait {
+    /// What the log and the status say of [`Self::RestOfInput`].
+    pub const REST_OF_INPUT: &str = "has ended, and waits for the rest of its input, since a step before it could still \
+        fail. To read less, put `take` before the command";
 }

@@ -1,9 +1,9 @@
 //! What a step or a graph holds, at any depth.
 
-use super::risks::{self, Endless, ITSELF, Unending};
+use super::risks::{self, Causes, Hazard, ITSELF};
 use super::{Wire, bodies, setbacks};
 use offshoot_graph::CommandOption::{Duplicate, Live, Once, Repeatable, Retries, Shared};
-use offshoot_graph::{Graph, Node, OnFailure, Op, Place};
+use offshoot_graph::{Graph, Node, OnFailure, Op, Place, Shape};
 use offshoot_treatment::{Fails, Hidden, Registry, Role};
 use serde::{Deserialize, Serialize};
 
@@ -23,8 +23,8 @@ impl Contents {
     pub const EACH: Self = Self(256);
     /// A `live` command. It is also `ONCE`, but not `UNREPEATABLE`: all that comes out of its store is acknowledged.
     pub const LIVE: Self = Self(1 << 13);
-    /// A `once` command that doesn't start before some of its piped input has come.
-    pub const CLAIMED_ON_INPUT: Self = Self(1 << 14);
+    /// `stdin()`. Of a wire: it depends on that, and so may be a person's answer to what a command asks.
+    pub const STDIN: Self = Self(1 << 14);
     /// A command without `duplicate`.
     pub const EXCLUSIVE: Self = Self(1 << 15);
     /// A step that goes back on an input of its graph when another of its inputs is taken back.
@@ -37,6 +37,12 @@ impl Contents {
     pub const EFFECTS: Self = Self(Self::COMMAND.0 | Self::SINK.0 | Self::FAIL.0);
     /// A step that may fail on its input, where nothing catches that.
     pub const REJECTS: Self = Self(1 << 17);
+    /// A step that could fail on its input, its arguments or a missing source.
+    const CAN_FAIL: Self = Self(1 << 9);
+    /// Only of a wire: see [`Hazard::Fallible`].
+    pub const FALLIBLE: Self = Self(1 << 10);
+    /// A file's `data`, which may end like that only before it has begun.
+    pub const FALLIBLE_START: Self = Self(1 << 31);
     /// A step whose output may end anywhere in a failure that is caught.
     pub const BREAKS_OFF: Self = Self(1 << 18);
     /// One whose output may do so only before it has begun.
@@ -84,20 +90,15 @@ impl Contents {
 pub(super) struct Inventory<'a> {
     registry: &'a Registry,
     single: bool,
-    /// Whether an input may be a person's answer to what a command asks.
-    is_interactive: bool,
     graphs: Vec<Contents>,
     /// For each output of each of the program's own graphs.
-    unending: [Vec<Vec<Unending>>; Endless::ALL.len()],
+    causes: [Vec<Vec<Causes>>; Hazard::ALL.len()],
 }
 
 impl<'a> Inventory<'a> {
     pub fn new(graphs: &[Graph], registry: &'a Registry, single: bool) -> Self {
-        let mut ops = graphs.iter().flat_map(|graph| &graph.nodes).map(|node| &node.op);
-        let is_interactive = ops.any(|op| matches!(op, Op::Builtin { name, .. } if name == "stdin"));
-        let unending = Endless::ALL.map(|_| graphs.iter().map(|graph| vec![0; graph.outputs.len()]).collect());
-        let mut inventory =
-            Self { registry, single, is_interactive, graphs: vec![Contents::default(); graphs.len()], unending };
+        let causes = Hazard::ALL.map(|_| graphs.iter().map(|graph| vec![0; graph.outputs.len()]).collect());
+        let mut inventory = Self { registry, single, graphs: vec![Contents::default(); graphs.len()], causes };
         let mut callers = vec![Vec::new(); graphs.len()];
         for (caller, graph) in graphs.iter().enumerate() {
             graph.nodes.iter().flat_map(|node| bodies(&node.op)).for_each(|body| callers[body as usize].push(caller));
@@ -107,10 +108,13 @@ impl<'a> Inventory<'a> {
             let ops = graphs[id].nodes.iter().map(|node| inventory.of(&node.op).with(inventory.risks(node), true));
             let contents = ops.fold(Contents::default(), |all, one| all.with(one, true));
             let contents = contents.with(Contents::REREADS, setbacks::rereads_an_input(&graphs[id], &inventory));
+            let contents = contents.with(Contents::CAN_FAIL, registry.can_fail_in(&graphs[id]));
             let mut has_changed = std::mem::replace(&mut inventory.graphs[id], contents) != contents;
-            for (way, known) in Endless::ALL.into_iter().zip(&mut inventory.unending) {
-                let unending = risks::unending_outputs(way, &graphs[id], known);
-                has_changed |= std::mem::replace(&mut known[id], unending) != known[id];
+            for (at, hazard) in Hazard::ALL.into_iter().enumerate() {
+                let is_fallible = |node: &Node| inventory.is_fallible(node, graphs[id].first_input(node));
+                let causes = risks::causes_of_outputs(hazard, &graphs[id], &inventory.causes[at], is_fallible);
+                let known = &mut inventory.causes[at][id];
+                has_changed |= std::mem::replace(known, causes) != *known;
             }
             if has_changed {
                 stale.extend(&callers[id]);
@@ -148,25 +152,41 @@ impl<'a> Inventory<'a> {
                 .with(Contents::BREAKS_OFF, self.of(&node.op).has(Contents::STILLBORN)),
             _ if is_early => Contents::STILLBORN,
             _ if rejects && node.outputs.len() > 1 => Contents::BREAKS_OFF,
-            _ => Contents::default().with(Contents::REJECTS, rejects),
+            _ => Contents::default()
+                .with(Contents::REJECTS, rejects)
+                .with(Contents::FALLIBLE_START, Hidden::of(&node.op) == Some(Hidden::Content)),
         }
     }
 
-    /// The ways in which this output may never end, as risks. An `each` that `varies` marks where its items end.
-    pub fn unending(&self, node: &Node, port: usize, wires: &[Wire], varies: bool) -> Contents {
-        Endless::ALL.into_iter().zip(&self.unending).fold(Contents::default(), |all, (way, known)| {
-            let inputs = node.inputs.iter().map(|&wire| Unending::from(wires[wire as usize].risks.has(way.risk())));
+    /// Whether the node itself makes its output [`Hazard::Fallible`], given its first input. An `each` with effects runs
+    /// every item, whoever reads it.
+    fn is_fallible(&self, node: &Node, input: Option<&Shape>) -> bool {
+        match &node.op {
+            op @ Op::Each { .. } => self.of(op).has(Contents::CAN_FAIL) && !self.of(op).has(Contents::EFFECTS),
+            op if Hidden::of(op) == Some(Hidden::Content) => false,
+            op => node.outputs.len() == 1 && self.registry.can_reject(op, input),
+        }
+    }
+
+    /// The hazards of this output, as risks. An `each` that `varies` marks where its items end.
+    pub fn hazards(&self, node: &Node, port: usize, wires: &[Wire], varies: bool) -> Contents {
+        let is_stream = matches!(*wires[node.outputs[port] as usize].shape, Shape::Stream(_));
+        let is_fallible = self.is_fallible(node, node.inputs.first().map(|&wire| &*wires[wire as usize].shape));
+        Hazard::ALL.into_iter().zip(&self.causes).fold(Contents::default(), |all, (hazard, known)| {
+            let inputs = node.inputs.iter().map(|&wire| Causes::from(wires[wire as usize].risks.has(hazard.risk())));
             // The planner has wrapped such a source by now.
-            let is_source = way == Endless::Source
+            let is_source = hazard == Hazard::Endless
                 && self.of(&node.op).has(Contents::ENDLESS)
                 && node.inputs.is_empty()
                 && matches!(node.op, Op::Scope { place: Place::Root, .. });
             let mut inputs = Vec::from_iter(inputs);
-            if way == Endless::Source && varies && matches!(node.op, Op::Each { .. }) {
+            if hazard == Hazard::Endless && varies && matches!(node.op, Op::Each { .. }) {
                 inputs[0] = 0;
             }
-            let unending = risks::unending(way, node, port, &inputs, known);
-            all.with(way.risk(), is_source || unending & ITSELF != 0)
+            let causes = risks::causes(hazard, node, port, &inputs, known, is_fallible);
+            // A block that could fail is always computed.
+            let applies = is_stream || hazard != Hazard::Fallible;
+            all.with(hazard.risk(), applies && (is_source || causes & ITSELF != 0))
         })
     }
 
@@ -184,7 +204,6 @@ impl<'a> Inventory<'a> {
                 // A hit may be followed by a miss.
                 .with(Contents::UNREPEATABLE.with(Contents::CACHED, true), command.is_cached() || command.is_reused)
                 .with(Contents::ONCE, command.has(Once))
-                .with(Contents::CLAIMED_ON_INPUT, command.has(Once) && !self.is_interactive)
                 .with(Contents::KEEPS_GOING, command.on_failure == OnFailure::KeepGoing)
                 .with(Contents::EXCLUSIVE, !command.has(Duplicate))
                 .with(Contents::UNCHECKED, command.may_be_unchecked())
@@ -207,6 +226,7 @@ impl<'a> Inventory<'a> {
         let is_stdin = matches!(op, Op::Builtin { name, .. } if name == "stdin");
         contents
             .with(Contents::ENDLESS, is_stdin || Hidden::of(op) == Some(Hidden::Follow))
+            .with(Contents::STDIN, is_stdin)
             .with(Contents::SHARED, shares)
     }
 }

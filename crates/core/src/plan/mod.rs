@@ -6,6 +6,7 @@
 
 mod caching;
 mod contents;
+mod dependence;
 mod endless;
 mod groups;
 mod opening;
@@ -17,6 +18,7 @@ mod settling;
 mod specialise;
 
 pub(crate) use contents::Contents;
+pub use dependence::PlannedSink;
 pub(crate) use rewrite::is_remote_path;
 pub(crate) use specialise::plan;
 

@@ -15,7 +15,7 @@ pub(super) fn of_outputs(node: &Node, own: Contents, wires: &[Wire]) -> Contents
     let is_endless = own.has(C::LIVE.with(C::ENDLESS, true)) || inputs.has(C::ENDLESS);
     let is_revocable = own.has(C::RETRIES.with(C::TAKES_BACK, true)) || inputs.has(C::REVOCABLE);
     // A command sees to its own inputs.
-    let passed = caught.with(C::REJECTS, true).with(C::SEARCH, true);
+    let passed = caught.with(C::REJECTS, true).with(C::SEARCH, true).with(C::FALLIBLE_START, true);
     let inputs = inputs.only(if matches!(node.op, Op::Command(_)) { caught } else { passed });
     let joins = matches!(node.op, Op::Builtin { .. }) && node.inputs.len() > 1 && Hidden::of(&node.op).is_none();
     // A caught command's outputs may come by way of the root's store, whose readers know nothing of it.
@@ -23,6 +23,8 @@ pub(super) fn of_outputs(node: &Node, own: Contents, wires: &[Wire]) -> Contents
     own.only(passed)
         .with(inputs, true)
         .with(C::POOLED, is_pooled)
+        .with(C::STDIN, [own, blocks, inputs].iter().any(|it| it.has(C::STDIN)))
+        .with(C::FALLIBLE, joins && inputs.has(C::FALLIBLE_START))
         .with(C::ENDLESS, is_endless)
         .with(C::REVOCABLE, is_revocable)
         .with(C::BREAKS_OFF, guards)
@@ -30,67 +32,83 @@ pub(super) fn of_outputs(node: &Node, own: Contents, wires: &[Wire]) -> Contents
         .with(C::BREAKS_OFF, joins && inputs.has(C::STILLBORN))
 }
 
-/// A way in which a stream may never end.
+/// A risk that is followed through each output of a graph by itself, since a reader that feared it in vain might hang.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Endless {
-    /// It comes from an unchecked command, with nothing between that is known to end.
-    Command,
+pub(super) enum Hazard {
+    /// The stream comes from an unchecked command, with nothing between that is known to end.
+    Unchecked,
     /// It comes from `stdin()` or a `live` command.
-    Source,
+    Endless,
+    /// It may end anywhere in a failure that counts only if a reader comes to it.
+    Fallible,
 }
 
-impl Endless {
-    pub const ALL: [Self; 2] = [Self::Command, Self::Source];
+impl Hazard {
+    pub const ALL: [Self; 3] = [Self::Unchecked, Self::Endless, Self::Fallible];
 
     pub fn risk(self) -> Contents {
-        if self == Self::Command { Contents::UNCHECKED } else { Contents::UNBROKEN }
+        match self {
+            Self::Unchecked => Contents::UNCHECKED,
+            Self::Endless => Contents::UNBROKEN,
+            Self::Fallible => Contents::FALLIBLE,
+        }
     }
 }
 
-/// What may keep a stream from ending: a step of its graph, in the lowest bit, or any of that graph's inputs.
-pub(super) type Unending = u64;
-pub(super) const ITSELF: Unending = 1;
+/// What may give a stream a hazard: a step of its graph, in the lowest bit, or any of that graph's inputs.
+pub(super) type Causes = u64;
+pub(super) const ITSELF: Causes = 1;
 
-fn input_bit(input: usize) -> Unending {
+fn input_bit(input: usize) -> Causes {
     2 << input.min(62)
 }
 
 /// For each output of a graph, given what is known so far for those of every graph.
-pub(super) fn unending_outputs(way: Endless, graph: &Graph, graphs: &[Vec<Unending>]) -> Vec<Unending> {
-    let mut wires: Vec<Unending> = (0..graph.inputs as usize).map(input_bit).collect();
+pub(super) fn causes_of_outputs(
+    hazard: Hazard,
+    graph: &Graph,
+    graphs: &[Vec<Causes>],
+    is_fallible: impl Fn(&Node) -> bool,
+) -> Vec<Causes> {
+    let mut wires: Vec<Causes> = (0..graph.inputs as usize).map(input_bit).collect();
     wires.resize(graph.wires.len(), 0);
     for node in &graph.nodes {
-        let inputs: Vec<Unending> = node.inputs.iter().map(|&wire| wires[wire as usize]).collect();
+        let inputs: Vec<Causes> = node.inputs.iter().map(|&wire| wires[wire as usize]).collect();
         for (port, &wire) in node.outputs.iter().enumerate() {
             let is_stream = matches!(graph.wires[wire as usize], Shape::Stream(_));
-            wires[wire as usize] = if is_stream { unending(way, node, port, &inputs, graphs) } else { 0 };
+            wires[wire as usize] =
+                if is_stream { causes(hazard, node, port, &inputs, graphs, is_fallible(node)) } else { 0 };
         }
     }
     graph.outputs.iter().map(|&wire| wires[wire as usize]).collect()
 }
 
 /// For one output of a node, given the same for its inputs. What runs to its end anyway is known to end.
-pub(super) fn unending(
-    way: Endless,
+pub(super) fn causes(
+    hazard: Hazard,
     node: &Node,
     port: usize,
-    inputs: &[Unending],
-    graphs: &[Vec<Unending>],
-) -> Unending {
-    let of_inputs = |which: Unending| {
+    inputs: &[Causes],
+    graphs: &[Vec<Causes>],
+    is_fallible: bool,
+) -> Causes {
+    let of_inputs = |which: Causes| {
         inputs.iter().enumerate().filter(|&(at, _)| which & input_bit(at) != 0).fold(0, |all, (_, one)| all | one)
     };
     // The planner's own graphs hold one built-in.
     let of_body = |body: u32| graphs.get(body as usize).map_or(!ITSELF, |outputs| outputs[port]);
     let inside = bodies(&node.op).fold(0, |all, body| all | of_body(body));
     match &node.op {
-        Op::Command(command) if way == Endless::Source => {
-            Unending::from(command.has(CommandOption::Live)) | of_inputs(Unending::MAX)
+        // A command sees to its own inputs.
+        Op::Command(_) if hazard == Hazard::Fallible => 0,
+        _ if hazard == Hazard::Fallible && is_fallible => ITSELF,
+        Op::Command(command) if hazard == Hazard::Endless => {
+            Causes::from(command.has(CommandOption::Live)) | of_inputs(Causes::MAX)
         }
-        Op::Builtin { name, .. } if way == Endless::Source && name == "stdin" => ITSELF,
-        Op::Command(command) => Unending::from(command.may_be_unchecked()),
-        Op::Builtin { .. } if way == Endless::Command && node.outputs.len() > 1 => 0,
+        Op::Builtin { name, .. } if hazard == Hazard::Endless && name == "stdin" => ITSELF,
+        Op::Command(command) => Causes::from(command.may_be_unchecked()),
+        Op::Builtin { .. } if hazard == Hazard::Unchecked && node.outputs.len() > 1 => 0,
         Op::Scope { .. } | Op::If { .. } => (inside & ITSELF) | of_inputs(inside),
-        Op::Value | Op::Builtin { .. } | Op::Each { .. } => (inside & ITSELF) | of_inputs(Unending::MAX),
+        Op::Value | Op::Builtin { .. } | Op::Each { .. } => (inside & ITSELF) | of_inputs(Causes::MAX),
     }
 }

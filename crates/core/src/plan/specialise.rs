@@ -142,17 +142,24 @@ impl Planner<'_> {
         wires.iter_mut().zip(&context.input_risks).for_each(|(wire, &risks)| wire.risks = risks);
         let commands = self.graphs[id as usize].nodes.iter().filter(|node| matches!(node.op, Op::Command(_)));
         let results = BTreeSet::from_iter(commands.flat_map(|node| node.outputs.clone()));
-        let step = |node: Node| {
+        let (gates, mut steps) = (BTreeMap::from_iter(draft.gates), Vec::<Step>::new());
+        for node in nodes {
             let is_relay = node.outputs.iter().any(|wire| results.contains(wire))
                 || matches!(Hidden::of(&node.op), Some(Hidden::Digest | Hidden::Extent))
                 || (Hidden::of(&node.op) == Some(Hidden::Copy) && self.cache_graphs.contains(&id));
-            Step {
+            let mut step = Step {
                 is_relay: is_relay && !matches!(node.op, Op::Command(_)),
                 ..self.step(node, &mut wires, &demands, context)
+            };
+            if let Some(&member) = gates.get(&steps.len()) {
+                step.after = Some(member as u32);
+                // No connection leads from a stored command to its readers.
+                let from_stdin = wires[steps[member].node.outputs[0] as usize].risks.has(Contents::STDIN);
+                let risks = &mut wires[step.node.outputs[0] as usize].risks;
+                *risks = risks.with(Contents::STDIN, from_stdin);
             }
-        };
-        let mut steps: Vec<Step> = nodes.into_iter().map(step).collect();
-        draft.gates.iter().for_each(|&(gate, member)| steps[gate].after = Some(member as u32));
+            steps.push(step);
+        }
         let variables = context.args + values.len() as u32;
         let mut plan = Plan {
             release: self.release,
@@ -361,7 +368,7 @@ impl Planner<'_> {
         let itemised = contents.has(Contents::EACH) || node.inputs.iter().any(|&wire| wires[wire as usize].itemised);
         let mut uses = Vec::new();
         for (port, &id) in node.outputs.iter().enumerate() {
-            let risks = risks.with(self.inventory.unending(&node, port, wires, varies), true);
+            let risks = risks.with(self.inventory.hazards(&node, port, wires, varies), true);
             let (wire, demand) = (&mut wires[id as usize], demands[id as usize]);
             wire.nondeterministic = wire.read && (varies || demand.nondeterministic_outside);
             (wire.itemised, wire.risks) = (wire.nondeterministic && itemised, risks);

@@ -1,8 +1,7 @@
 //! Carries out the core's journal orders in order, on a thread of its own.
 
-use bytes::Bytes;
-use offshoot_core::{Input, JournalOrder, Record};
-use offshoot_storage::Store;
+use offshoot_core::{Ack, Input, JournalOrder, Record};
+use offshoot_storage::{Dependence, Store};
 use offshoot_treatment::Fault;
 use std::sync::mpsc::Receiver;
 
@@ -17,7 +16,7 @@ struct Group {
     /// Those among them that end `stdout`, and so are answered only when it has been printed.
     printing: Vec<u64>,
     record: Vec<u8>,
-    acks: Vec<Bytes>,
+    acks: Vec<Ack>,
     has_claim: bool,
 }
 
@@ -59,7 +58,8 @@ pub fn write(
             }
             commit @ JournalOrder::Commit { .. } => {
                 next = group.gather([commit].into_iter().chain(queue.try_iter()));
-                let acks: Vec<_> = group.acks.iter().map(|ack| &ack[..]).collect();
+                let acks: Vec<_> = group.acks.iter().map(|ack| &ack.state[..]).collect();
+                store.set_dependence(group.acks.iter().map(dependence));
                 let is_revocable = acks.iter().any(|ack| Store::may_be_revoked(ack));
                 if health.is_ok() {
                     let ready = if group.has_claim { store.outdate_copies() } else { Ok(()) };
@@ -88,11 +88,16 @@ pub fn write(
     }
 }
 
+fn dependence(ack: &Ack) -> (Vec<u64>, Dependence) {
+    let sink = ack.sink.clone();
+    (sink.path.clone(), Box::new(move |step| sink.depends_on(step)))
+}
+
 impl Group {
     /// Takes commits until it is full, and gives back any other order that it meets. Those of stored streams stay apart,
     /// so that they don't fail with an output.
     fn gather(&mut self, orders: impl Iterator<Item = JournalOrder>) -> Option<JournalOrder> {
-        let is_stored = |acks: &[Bytes]| acks.iter().all(|ack| Store::is_stored_stream(ack));
+        let is_stored = |acks: &[Ack]| acks.iter().all(|ack| Store::is_stored_stream(&ack.state));
         let mut holds_stored = None;
         for order in orders {
             if let JournalOrder::Commit { acks, .. } = &order
@@ -103,7 +108,7 @@ impl Group {
             }
             let JournalOrder::Commit { id, record, acks } = order else { return Some(order) };
             self.ids.push(id);
-            self.printing.extend(acks.iter().any(|ack| Store::ends_stdout(ack)).then_some(id));
+            self.printing.extend(acks.iter().any(|ack| Store::ends_stdout(&ack.state)).then_some(id));
             self.has_claim |= acks.is_empty() && offshoot_core::is_claim(&record);
             self.record.extend(record);
             self.acks.extend(acks);
@@ -153,7 +158,11 @@ mod tests {
     fn nothing_is_saved_after_a_failure() {
         let state = tempfile::tempdir().unwrap();
         let store = Store::create(state.path(), b"", state.path(), Arc::new(drop)).unwrap();
-        let wrong = JournalOrder::Commit { id: 1, record: "a".into(), acks: vec!["not a sink's state".into()] };
+        let wrong = JournalOrder::Commit {
+            id: 1,
+            record: "a".into(),
+            acks: vec![Ack { state: "not a sink's state".into(), sink: Default::default() }],
+        };
         let orders = vec![wrong, JournalOrder::Append { record: "b".into() }, commit(2, "c")];
         assert_eq!(answers(&store, orders), [vec![(1, false)], vec![], vec![(2, false)]]);
         drop(store);

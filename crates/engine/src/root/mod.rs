@@ -131,6 +131,8 @@ pub struct Successor {
     reception: Reception,
     state: PathBuf,
     run_id: String,
+    /// How much of `stdout` a pipe has taken, if the user says.
+    pub stdout_offset: Option<u64>,
 }
 
 impl Successor {
@@ -147,7 +149,11 @@ impl Successor {
         let accepted = accept(&record).inspect_err(|_| stop_waiting()).map_err(|error| error.to_string())?;
         make_local_folder(state)?;
         let presence = Presence::new(state, &process, &reception)?;
-        Ok((Self { presence, process, reception, state: state.into(), run_id: record.id.clone() }, record, accepted))
+        Ok((
+            Self { presence, process, reception, state: state.into(), run_id: record.id.clone(), stdout_offset: None },
+            record,
+            accepted,
+        ))
     }
 
     pub fn is_cancelled(&self) -> bool {
@@ -159,13 +165,13 @@ impl Successor {
     /// The error is a success if the store knows of one.
     pub fn take_over(self, turn: Option<&Turn>, only_ends: bool, timeout: Option<Duration>) -> Result<Root, Outcome> {
         within(if self.reception.is_cancelled() { Some(Duration::ZERO) } else { timeout }, || {
-            self.open(turn, only_ends)
+            self.open(turn, only_ends, timeout)
         })
         .inspect_err(|_| stop_waiting())
     }
 
-    fn open(self, turn: Option<&Turn>, only_ends: bool) -> Result<Root, Outcome> {
-        let (Self { presence, process, reception, state, run_id }, events) = (self, Events::default());
+    fn open(self, turn: Option<&Turn>, only_ends: bool, timeout: Option<Duration>) -> Result<Root, Outcome> {
+        let (Self { presence, process, reception, state, run_id, stdout_offset }, events) = (self, Events::default());
         let invalid = |message: String| Outcome::new(Status::Invalid, message);
         let url = state.to_str().filter(|url| Location::is_object(url.as_bytes())).map(|url| url.trim_end_matches('/'));
         let unreadable = |error: offshoot_s3::Error| invalid(error.to_string());
@@ -185,11 +191,20 @@ impl Successor {
             if is_ours { Ok(()) } else { Err(Fault::Failed(turn::TAKEN_OVER.into())) }
         };
         let mut records = Records::new(&folder::local(&state));
-        let open = if only_ends { Store::open_to_end } else { Store::open_if };
-        let opened = open(&state, observer(events.clone()), &is_our_turn, &mut |record| records.add(record));
+        let (observer, take_record) = (observer(events.clone()), &mut |record: &[u8]| records.add(record));
+        let started = Instant::now();
+        let opened = match only_ends {
+            true => Store::open_to_end(&state, observer, &is_our_turn, take_record),
+            false => Store::open_if(&state, observer, stdout_offset, &is_our_turn, take_record),
+        };
+        // A run that is cancelled by now starts only its `finally`.
+        let may_wait = || match timeout.is_some_and(|timeout| started.elapsed() > timeout) {
+            true => Err(Fault::OverLimit("the run reached its --timeout while it waited for standard input".into())),
+            false => Ok(!reception.is_cancelled()),
+        };
         let opened = opened.and_then(|(store, _)| match only_ends {
             true => Ok(store),
-            false => store.check_input().map(|()| store).map_err(offshoot_storage::Error::Run),
+            false => store.check_input(may_wait).map(|()| store).map_err(offshoot_storage::Error::Run),
         });
         let store = opened.map_err(|error| match error {
             offshoot_storage::Error::Folder(message) => invalid(message),

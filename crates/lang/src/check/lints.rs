@@ -5,7 +5,7 @@ use super::assertions::grounds_of;
 use super::operand::Operand;
 use super::types::Ty;
 use crate::diagnostics::{Diagnostic, Span};
-use crate::emit::{Owner, is_sink, runs_once, unheeded_tries};
+use crate::emit::{Owner, is_sink, racing_tries, runs_once, unheeded_tries};
 use crate::syntax::ast::{self, ExprKind, Operator};
 use offshoot_graph::{BinaryOp, Expr, Function, Node, Op};
 use offshoot_treatment::Hidden;
@@ -118,6 +118,15 @@ impl Checker<'_> {
                 self.tries[&body],
                 "what this `try` gives is saved even if it fails half-way, and nothing reads its `ok` or `failures`",
                 "save it under `if result.ok { ... }`, or report the failure; `if result.ok {}` says that any part will do",
+            );
+        }
+        for body in racing_tries(&self.builder, self.registry) {
+            self.lint(
+                true,
+                self.tries[&body],
+                "a step outside this `try` could fail on output that a command inside takes back if its input fails. \
+                 That input may never end, so timing would decide which failure counts",
+                "move that step inside the `try`, or move what could fail on `stdin()` or `live` output in front of the `try`",
             );
         }
     }

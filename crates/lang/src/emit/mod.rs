@@ -12,6 +12,7 @@ mod guards;
 mod local_paths;
 mod locators;
 mod plain_bodies;
+mod provisional;
 mod survey;
 mod unheeded;
 mod verify;
@@ -21,6 +22,7 @@ pub use file_forms::fit_to_arguments;
 pub use finish::finish;
 pub use guards::{is_sink, runs_once};
 use offshoot_graph::{Expr, Graph, GraphId, Node, Op, Shape, WireId};
+pub use provisional::racing_tries;
 use std::collections::{BTreeSet, HashMap, HashSet};
 pub use unheeded::unheeded_tries;
 

@@ -336,6 +336,8 @@ impl Interpreter<'_> {
 
     fn command(&mut self, command: &Command, variables: &[Value], inputs: &[Stream], certain: bool) -> Outputs {
         if let Some(level) = inputs.iter().filter_map(|input| input.caught).max() {
+            // It meets the failure, however little it reads.
+            self.reference.refused |= level == UNCAUGHT && certain;
             let takes_back = command.on_failure == OnFailure::Catch;
             (self.reference.takes_back, self.retried) =
                 (self.reference.takes_back || takes_back, self.retried || takes_back);

@@ -79,7 +79,9 @@ impl World<'_> {
                 JournalOrder::Commit { id, record, acks } => {
                     commit.ids.push(id);
                     commit.record.get_or_insert_default().extend(record);
-                    commit.states.extend(acks.iter().map(|ack| SinkState::decode(ack)).collect::<Result<Vec<_>, _>>()?);
+                    commit
+                        .states
+                        .extend(acks.iter().map(|ack| SinkState::decode(&ack.state)).collect::<Result<Vec<_>, _>>()?);
                     if self.dice.percent(20) {
                         break;
                     }

@@ -120,3 +120,17 @@ fn the_next_item_is_needed_by_an_each_that_has_stopped_reading_its_file() {
         assert_eq!(run.acknowledged("magic"), 4);
     });
 }
+
+#[test]
+fn a_failure_past_what_a_command_reads_counts_whatever_is_lost() {
+    let numbers = r#"range(500) | map(n => to_int(if n < 499 { "{n}" } else { "unneeded, refused by the program" }))"#;
+    for loses_reader in [false, true] {
+        story(&format!(r#"{numbers} on engine() | to_json() | exec(["head", "head=20"]) on engine()"#)).tell(|run| {
+            if loses_reader {
+                let reader = run.host("exec");
+                run.kill(reader);
+            }
+            assert!(run.await_ending(offshoot_core::Status::Failed).message.contains("unneeded"));
+        });
+    }
+}

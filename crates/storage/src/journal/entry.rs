@@ -2,7 +2,7 @@
 
 use crate::footprint::{self, Paths};
 use crate::seal::Seal;
-use crate::sinks::{PrintedFile, SinkState};
+use crate::sinks::{Piping, PrintedFile, SinkState};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -85,6 +85,10 @@ pub enum Entry<'a> {
     BackedUp(crate::own_folder::Changes),
     /// The run has succeeded, so the sinks that have nothing acknowledged belonged to attempts that were given up.
     Succeeded,
+    /// At least this much has been written to standard output, and how far that count can be trusted.
+    Piped(u64, Piping),
+    /// A `try` has found a source missing. Kept in the ledger.
+    Missed(crate::misses::Miss),
 }
 
 impl Entry<'_> {
@@ -101,6 +105,7 @@ impl Entry<'_> {
                 | Self::Remote(_)
                 | Self::Folders(_)
                 | Self::Glob(_)
+                | Self::Missed(_)
                 | Self::GlobBase { .. }
                 | Self::Uploaded(_)
                 | Self::BackedUp(_)
@@ -131,6 +136,7 @@ pub struct Summary {
     pub is_completing: bool,
     pub has_succeeded: bool,
     pub printed: u64,
+    pub piping: Option<Piping>,
     pub printed_file: Option<PrintedFile>,
     pub seal: Option<Seal>,
     pub sinks: BTreeMap<u64, OpenSink>,
@@ -170,9 +176,10 @@ impl Summary {
             Entry::PrintingTo(file) => self.printed_file = Some(*file),
             Entry::Sealed(seal) => self.seal = Some(*seal),
             Entry::Printed(offset) => self.printed = *offset,
+            Entry::Piped(offset, piping) => (self.printed, self.piping) = (self.printed.max(*offset), Some(*piping)),
             Entry::Revoked => self.sinks.values_mut().for_each(|sink| sink.acknowledged = sink.published.clone()),
             Entry::Record(_) | Entry::Source { .. } | Entry::Listed { .. } | Entry::Folders(_) => {}
-            Entry::WrittenSince(_) | Entry::BackedUp(_) => {}
+            Entry::WrittenSince(_) | Entry::BackedUp(_) | Entry::Missed(_) => {}
             Entry::Glob(_) | Entry::GlobBase { .. } | Entry::Uploaded(_) | Entry::Relinked { .. } => {}
             Entry::Area(_) | Entry::Read(_) | Entry::Written(_) | Entry::Remote(_) | Entry::Placed { .. } => {}
         }
@@ -195,6 +202,7 @@ impl Summary {
             .into_iter()
             .chain(totals)
             .chain(self.printed_file.map(Entry::PrintingTo))
+            .chain(self.piping.map(|piping| Entry::Piped(0, piping)))
             .chain(self.seal.map(Entry::Sealed))
             .chain(sinks)
             .chain(self.has_succeeded.then_some(Entry::Succeeded))

@@ -164,6 +164,7 @@ impl Publisher for Completion {
                 true => claims.read_and_written(path),
                 false => claims.write(path, owner(to, staged)),
             })?;
+            root.misses.check_write(Path::new(&name), to.id)?;
             self.prepare_upload(root, to, staged, upload).await?;
             unlisted::check_key(root, &object, false).await
         };

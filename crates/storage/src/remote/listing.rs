@@ -17,6 +17,7 @@ use crate::locators::{extra_argument, record_of_bytes};
 use crate::sources::Matches;
 use crate::sources::files::{self, Listing, Match, Position};
 use crate::sources::pattern::{Pattern, escaped, is_optional};
+use crate::sources::tree::NotedGlob;
 use crate::store::Store;
 use bytes::Bytes;
 use futures::stream::{BoxStream, Fuse};
@@ -39,12 +40,12 @@ const REGISTERED_KEYS_MAX: usize = 512;
 const TINY_BYTES_MAX: u64 = 16 << 10;
 
 pub fn read_files(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Result<Box<dyn Treatment>> {
-    files::start(&start, |position| list(store, url, start, position))
+    files::start(&start, |position| list(store, url, start, position, None))
 }
 
 /// Whether `read_files` would find nothing.
-pub fn matches_nothing(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Result<bool> {
-    let mut listing = list(store, url, start, &Position::default())?;
+pub fn matches_nothing(store: &Arc<Store>, url: &ObjectUrl, start: Start, claim: Claim) -> Result<bool> {
+    let mut listing = list(store, url, start, &Position::default(), Some(claim))?;
     wait(async {
         loop {
             listing.fill_window().await?;
@@ -61,7 +62,16 @@ pub fn matches_nothing(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Res
     })
 }
 
-fn list(store: &Arc<Store>, url: &ObjectUrl, start: Start, position: &Position) -> Result<ObjectListing> {
+/// Takes the place of a source's claim on all that a glob could match.
+type Claim<'a> = &'a dyn Fn(NotedGlob) -> Result<()>;
+
+fn list(
+    store: &Arc<Store>,
+    url: &ObjectUrl,
+    start: Start,
+    position: &Position,
+    claim: Option<Claim>,
+) -> Result<ObjectListing> {
     let text = if url.key.is_empty() { "**" } else { &url.key };
     let bucket = format!("s3://{}/", url.bucket);
     let excluded = start.args.get(1).into_iter().flat_map(Value::as_slice).map(|text| text.as_bytes());
@@ -91,7 +101,10 @@ fn list(store: &Arc<Store>, url: &ObjectUrl, start: Start, position: &Position) 
     let base = Object::parse(format!("{bucket}{base}"))?;
     let claimed = ObjectGlob { base: base.to_string(), glob: text.to_owned().into(), excluded };
     let matches = Matches::new(key_of(&claimed), position.files);
-    wait(ask(store.clone(), Question::Globs(claimed)))?;
+    match claim {
+        Some(claim) => claim(NotedGlob::new(claimed.base.trim_end_matches('/').as_ref(), pattern.clone()))?,
+        None => _ = wait(ask(store.clone(), Question::Globs(claimed)))?,
+    }
     reach::trust(store, &base);
     Ok(ObjectListing {
         located_above: extra_argument(start.args, 4).map(|keeps_tiny| if keeps_tiny { TINY_BYTES_MAX } else { 0 }),

@@ -4,6 +4,7 @@ use super::registrar::{Question, ask};
 use super::{listing, wait, web};
 use crate::encoding::key_of;
 use crate::error::Result;
+use crate::misses::{Miss, Sought};
 use crate::sources::pattern::{is_optional, no_match};
 use crate::store::Store;
 use offshoot_graph::Location;
@@ -13,12 +14,22 @@ use std::sync::Arc;
 
 /// Gives the failure's message, only if the server says that nothing is there. Every attempt gets the first answer.
 pub fn look_out(store: &Arc<Store>, location: Location, is_glob: bool, start: Start) -> Result<Option<String>> {
+    let key = key_of(&(start.path, start.args[0].as_bytes()));
+    let claim = |sought| {
+        wait(ask(store.clone(), Question::Misses { key, miss: Miss { look: start.path.into(), sought } })).map(drop)
+    };
     let (is_missing, message) = match location {
-        Location::Object(url) if is_glob => {
-            (!is_optional(start.args) && listing::matches_nothing(store, &url, start)?, no_match(&url.to_string()))
-        }
+        Location::Object(url) if is_glob => (
+            !is_optional(start.args)
+                && listing::matches_nothing(store, &url, start, &|glob| claim(Sought::Glob(glob)))?,
+            no_match(&url.to_string()),
+        ),
         Location::Object(url) => {
-            let head = offshoot_s3::wait(Object::exactly_at(&url)?.head_or_reason())?;
+            let object = Object::exactly_at(&url)?;
+            let head = offshoot_s3::wait(object.head_or_reason())?;
+            if head.is_none() {
+                claim(Sought::Path(object.to_string().into()))?;
+            }
             (head.is_none(), format!("can't read `{url}`: there is no such object or bucket"))
         }
         Location::Web(url) if !is_glob => (
@@ -27,7 +38,6 @@ pub fn look_out(store: &Arc<Store>, location: Location, is_glob: bool, start: St
         ),
         Location::Web(_) | Location::Path(_) => return Ok(None),
     };
-    let key = key_of(&(start.path, start.args[0].as_bytes()));
     let was_missing = wait(ask(store.clone(), Question::FirstSeen { key, value: is_missing.into() }))? != 0;
     Ok(was_missing.then_some(message))
 }

@@ -8,6 +8,7 @@ use super::{keeping, reach};
 use crate::encoding::{decode, encode, key_of};
 use crate::error::{Result, fail};
 use crate::footprint::Paths;
+use crate::misses::Miss;
 use crate::root::Root;
 use crate::sinks::{SinkState, Sinks};
 use crate::sources::changed;
@@ -33,6 +34,11 @@ pub(super) enum Question {
     Reads(Vec<(String, u64)>),
     /// Whatever this glob could match is read.
     Globs(ObjectGlob),
+    /// A `try` has found nothing there. It has no effect once that look's answer has been given for `key`.
+    Misses {
+        key: u64,
+        miss: Miss,
+    },
     /// A URL is read. Its name leaves out any password and query.
     Downloads {
         name: String,
@@ -163,6 +169,8 @@ fn reply(store: &Arc<Store>, question: Question) -> Result<Vec<u8>> {
             offers.into_iter().try_for_each(|offer| offers::add(root, &bucket, offer)).map(done)?
         }
         Question::Offered { bucket, key, token } => return Ok(encode(&offers::find(root, &bucket, &key, token))),
+        Question::Misses { key, .. } if root.identities.lock().is_known(key)? => 0,
+        Question::Misses { miss, .. } => miss.claim(root).map(done)?,
         Question::Lists { key, first, paths } => {
             let differs = root.identities.lock().check_listed(&root.journal, key, first, paths)?;
             differs.map_or(0, |place| place as u64 + 1)

@@ -123,7 +123,8 @@ impl Layout {
             root.identities.lock().first_seen(&root.journal, self.unpacked_key(archive, &header.path), 0)?;
         }
         root.check_outside_record(&path)?;
-        root.claims.lock().write(&path, self.owner(index))
+        root.claims.lock().write(&path, self.owner(index))?;
+        root.misses.check_write(&path, self.sink)
     }
 
     fn prepare(&self, root: &Root, index: u64, record: &Record, syncs: &mut Syncs) -> Result<()> {

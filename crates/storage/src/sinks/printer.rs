@@ -1,6 +1,7 @@
 //! The thread that writes acknowledged bytes to standard output, so that a slow reader never holds up the journal.
 
 use super::own_stdout::{FILE_WRITE_BYTES_MAX, OWN_STDOUT_VARIABLE, check_no_gap, continue_at, own_series};
+use super::piped::{self, Pipe, Piping, REST_AFTER};
 use super::printed_file::{Earlier, cut};
 use super::{Kind, PrintedFile, SinkState};
 use crate::error::{Context, Result, diverged, fail};
@@ -20,7 +21,7 @@ use std::time::Duration;
 
 /// The sink waits while this much is acknowledged and not printed.
 const BACKLOG_BYTES_MAX: u64 = 8 << 20;
-/// The most that a resumed run prints twice after the root was killed, unless standard output is a file.
+/// What a pipe holds, and the most that a terminal shows twice after the root was killed.
 const WRITE_BYTES_MAX: u64 = 64 << 10;
 /// How often a waiting step checks whether it has been replaced.
 const FENCE_INTERVAL: Duration = Duration::from_millis(200);
@@ -36,6 +37,8 @@ pub fn printed_part<'a>(state_folder: &Path, summary: &'a Summary) -> Result<Opt
 }
 
 enum Destination {
+    /// With what the journal says between two writes.
+    Pipe(Piping),
     Stream(Box<dyn Write + Send>),
     /// The staged copy goes once it is printed, so a file must have it durably by then.
     File(File),
@@ -43,16 +46,19 @@ enum Destination {
 }
 
 impl Destination {
-    fn stdout(printed: u64, is_resumed: bool) -> io::Result<Self> {
+    fn stdout(root: &Root, printed: u64) -> io::Result<Self> {
         if let Some(series) = own_series(printed)? {
             return Ok(Self::Series(series));
+        }
+        if offshoot_os::is_stdout_piped() {
+            return Ok(Self::Pipe(piped::paused(root)));
         }
         let Some(file) = offshoot_os::file_behind(io::stdout()) else {
             return Ok(Self::Stream(Box::new(offshoot_os::Patient(io::stdout()))));
         };
         if let Some(path) = std::env::var_os(OWN_STDOUT_VARIABLE) {
             continue_at(path.as_ref(), &file, printed)?;
-            if is_resumed {
+            if root.incarnation > 1 {
                 // Its reader learns from there at which offset the file starts.
                 offshoot_os::file_behind(io::stderr()).map_or(Ok(()), |notices| notices.sync_data())?;
             }
@@ -62,23 +68,25 @@ impl Destination {
 
     fn write_bytes_max(&self) -> u64 {
         match self {
-            Self::Stream(_) => WRITE_BYTES_MAX,
+            Self::Pipe(_) | Self::Stream(_) => WRITE_BYTES_MAX,
             Self::File(_) | Self::Series(_) => FILE_WRITE_BYTES_MAX,
         }
     }
 
-    fn write(&mut self, block: &[u8]) -> io::Result<()> {
-        match self {
+    /// Says how much it took of the block at `offset`.
+    fn write(&mut self, pipe: &Pipe, journal: &Journal, offset: u64, block: &[u8]) -> Result<io::Result<usize>> {
+        let written = match self {
+            Self::Pipe(paused) => return pipe.write(journal, *paused, offset, block),
             Self::Stream(stream) => stream.write_all(block).and_then(|()| stream.flush()),
             Self::Series(series) => offshoot_s3::wait(series.write(block)).map_err(io::Error::other),
             Self::File(file) => {
-                file.write_all(block)?;
                 // The cache would go on showing what the disk lacks.
                 let take_back =
                     |_: &_| _ = (&*file).stream_position().map(|end| cut(file, end.saturating_sub(block.len() as u64)));
-                file.sync_data().inspect_err(take_back)
+                (&*file).write_all(block).and_then(|()| file.sync_data().inspect_err(take_back))
             }
-        }
+        };
+        Ok(written.map(|()| block.len()))
     }
 }
 
@@ -129,6 +137,7 @@ type Waiter = Box<dyn FnOnce(Result<()>) + Send>;
 pub struct Printer {
     state: Mutex<State>,
     changed: Condvar,
+    pipe: Pipe,
 }
 
 #[derive(Default)]
@@ -247,8 +256,9 @@ impl Printer {
         if is_patient && state.printed < state.printed_before { diverged("stdout") } else { Ok(()) }
     }
 
-    pub fn stop(&self) {
+    pub fn stop(&self, journal: &Journal) {
         self.fail(Fault::Failed("the run has ended".into()));
+        self.pipe.close(journal, STALL_MAX);
     }
 
     fn ensure_running(self: &Arc<Self>, root: &Root, state: &mut MutexGuard<State>) -> Result<()> {
@@ -259,7 +269,7 @@ impl Printer {
         let folder = root.folder.clone();
         let output = match state.output.take() {
             Some(stream) => Destination::Stream(stream),
-            None => Destination::stdout(state.printed, root.incarnation > 1).cant("write to", Path::new("stdout"))?,
+            None => Destination::stdout(root, state.printed).cant("write to", Path::new("stdout"))?,
         };
         let is_users = matches!(output, Destination::File(_)) && std::env::var_os(OWN_STDOUT_VARIABLE).is_none();
         let users_file = offshoot_os::file_behind(io::stdout()).filter(|_| is_users).map(|file| {
@@ -289,7 +299,11 @@ impl Printer {
     ) -> Result<()> {
         loop {
             let mut state = self.state.lock();
-            self.changed.wait_while(&mut state, |state| state.printed == state.acknowledged && state.fault.is_none());
+            let is_idle = |state: &mut State| state.printed == state.acknowledged && state.fault.is_none();
+            if self.changed.wait_while_for(&mut state, is_idle, REST_AFTER).timed_out() {
+                MutexGuard::unlocked(&mut state, || self.pipe.rest(journal))?;
+            }
+            self.changed.wait_while(&mut state, is_idle);
             state.fault.clone().map_or(Ok(()), Err)?;
             let (from, length) = (state.printed, output.write_bytes_max().min(state.acknowledged - state.printed));
             drop(state);
@@ -298,13 +312,21 @@ impl Printer {
                 return fail("acknowledged bytes of `stdout` are missing from the state folder");
             }
             let known = users_file.as_mut().map_or(Ok(0), |file| file.prepare(journal, from, &block))?;
-            match quota.while_freeing(|| output.write(&block[known..])) {
+            let write_some = || loop {
+                match output.write(&self.pipe, journal, from, &block[known..])? {
+                    Ok(0) if known < block.len() => self.check()?,
+                    written => return Ok::<_, Fault>(written),
+                }
+            };
+            let length = match quota.while_freeing(write_some)? {
                 Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
                     return fail(format!("`stdout` was closed by its reader, after offset {from}"));
                 }
-                written => written.cant("write to", Path::new("stdout"))?,
+                written => (known + written.cant("write to", Path::new("stdout"))?) as u64,
+            };
+            if !matches!(output, Destination::Pipe(_)) {
+                journal.append(&Entry::Printed(from + length))?;
             }
-            journal.append(&Entry::Printed(from + length))?;
             segments.trim(from..from + length);
             let mut state = self.state.lock();
             state.printed = from + length;

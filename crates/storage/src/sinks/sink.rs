@@ -374,5 +374,7 @@ fn is_in_use(staging: &Path) -> bool {
 }
 
 fn claim(root: &Root, destination: &dyn Publisher, sink: u64) -> Result<()> {
-    destination.target().map_or(Ok(()), |path| root.claims.lock().write(path, sink))
+    let Some(path) = destination.target() else { return Ok(()) };
+    root.claims.lock().write(path, sink)?;
+    root.misses.check_write(path, sink)
 }

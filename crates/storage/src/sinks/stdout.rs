@@ -1,8 +1,9 @@
 //! `stdout`: stages in the state folder, and lets the printer have what is acknowledged.
 
-use super::{Publisher, SinkState, Stager, bytes_of, not_staged};
+use super::{Piping, Publisher, SinkState, Stager, bytes_of, not_staged};
 use crate::claims::STDOUT;
 use crate::error::Result;
+use crate::journal::Entry;
 use crate::root::Root;
 use crate::staging::Segmented;
 use crate::syncs::Syncs;
@@ -52,6 +53,10 @@ impl Publisher for Stdout {
 
     fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
         root.stdout.check()?;
+        if from.is_first() {
+            // This sets the run apart from those of releases that didn't say whether they printed to a pipe.
+            root.journal.append(&Entry::Piped(0, Piping::Resting))?;
+        }
         if self.segmented.prepare(from.received, to.received, syncs)? { Ok(()) } else { not_staged(to, self.staging()) }
     }
 

@@ -10,6 +10,7 @@ use crate::folder::{DATA, Folder};
 use crate::journal::{Journal, frames};
 use crate::quota::Writing;
 use crate::root::Root;
+use crate::store::OutputEvent;
 use blake3::Hasher;
 use bytes::{Buf, Bytes};
 use offshoot_os::create_private_dir;
@@ -17,7 +18,7 @@ use offshoot_treatment::Fault;
 use parking_lot::{Condvar, Mutex};
 use std::io::{self, IsTerminal, Read};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 type Input = Box<dyn Read + Send>;
@@ -34,8 +35,8 @@ const READ_AHEAD_BYTES_MAX: u64 = 8 << 20;
 const WAIT_MAX: Duration = Duration::from_millis(200);
 /// A signal to a whole pipeline ends its producer too. This is how long after the pipe's end that signal may be heard.
 const SIGNAL_DELAY_MAX: Duration = Duration::from_millis(250);
-/// How long `resume` waits for the first byte of an input that it doesn't need. An inherited pipe may never give one.
-const OFFER_PATIENCE: Duration = Duration::from_secs(5);
+const WAITING: &str = "waiting for standard input, to compare it with the input that the run has saved. To go on with \
+    the saved input alone, give `resume` none, as with `< /dev/null`";
 
 #[derive(Default)]
 pub struct Intake {
@@ -49,19 +50,11 @@ struct State {
     log: Option<Arc<Tape>>,
     /// An earlier root's log, and its last tag, until a reader starts.
     opened: Option<(Arc<Tape>, Option<u8>)>,
-    offer: Option<Offer>,
     /// The furthest offset in the log that a reader has asked for.
     wanted: u64,
     fault: Option<Fault>,
     /// Whether the process has been signalled, so that an end of the input may be its producer's death.
     is_signalled: bool,
-}
-
-/// What a resumed run was given, although its input had ended.
-enum Offer {
-    Silent,
-    Comparing,
-    Judged(Result<()>),
 }
 
 pub enum Arrival {
@@ -138,38 +131,25 @@ impl Intake {
         Copier { intake: self.clone(), log: log.clone(), folder, journal, input, hasher: Hasher::new(), had_ended }
     }
 
-    /// Fails if an earlier root saved an input to its end, and this one is given another.
-    pub fn check_offer(self: &Arc<Self>, root: &Root) -> Result<()> {
+    /// Fails if an earlier root saved an input to its end, and this one is given another. Only an input's end says that
+    /// there is none, so it waits for that while `may_wait` agrees.
+    pub fn check_offer(self: &Arc<Self>, root: &Root, may_wait: impl Fn() -> Result<bool>) -> Result<()> {
         if io::stdin().is_terminal() || !Tape::exists(&root.folder)? {
             return Ok(());
         }
-        let mut state = self.state.lock();
-        if let (log, Some(END)) = state.opened.insert(open(root)?).clone() {
-            let (copier, intake) = (self.copier(root, &log, state.input.take(), true), self.clone());
-            state.offer = Some(Offer::Silent);
-            let compare = move || intake.note_offer(Offer::Judged(copier.compare_whole()));
-            std::thread::Builder::new().name("stdin".into()).spawn(compare).cant("read", Path::new("stdin"))?;
-            self.changed.wait_while_for(&mut state, |state| matches!(state.offer, Some(Offer::Silent)), OFFER_PATIENCE);
+        let (log, Some(END)) = self.state.lock().opened.insert(open(root)?).clone() else { return Ok(()) };
+        let (copier, (judge, verdict)) =
+            (self.copier(root, &log, self.state.lock().input.take(), true), mpsc::channel());
+        let compare = move || judge.send(copier.compare_whole());
+        std::thread::Builder::new().name("stdin".into()).spawn(compare).cant("read", Path::new("stdin"))?;
+        let mut notice = Some(OutputEvent::Notice(WAITING.into()));
+        while may_wait()? {
+            match verdict.recv_timeout(WAIT_MAX) {
+                Ok(verdict) => return verdict,
+                Err(_) => notice.take().into_iter().for_each(&*root.observer),
+            }
         }
-        drop(state);
-        self.verdict_on_offer()
-    }
-
-    /// It waits for the end of an offer that has begun.
-    pub fn verdict_on_offer(&self) -> Result<()> {
-        let mut state = self.state.lock();
-        self.changed
-            .wait_while(&mut state, |state| matches!(state.offer, Some(Offer::Comparing)) && !state.is_signalled);
-        match &state.offer {
-            Some(Offer::Judged(verdict)) => verdict.clone(),
-            Some(Offer::Comparing) => fail("it was stopped while `stdin` was compared with the saved input"),
-            Some(Offer::Silent) | None => Ok(()),
-        }
-    }
-
-    fn note_offer(&self, offer: Offer) {
-        self.state.lock().offer = Some(offer);
-        self.changed.notify_all();
+        Ok(())
     }
 
     /// The frame at `offset`, once it is durable.
@@ -257,7 +237,6 @@ impl Copier {
         if self.input.read_exact(&mut byte).is_err() {
             return Ok(());
         }
-        self.intake.note_offer(Offer::Comparing);
         self.input = Box::new(Read::chain(io::Cursor::new(byte), self.input));
         let length = self.skip_saved()?;
         match self.input.read_exact(&mut byte) {

@@ -1,11 +1,12 @@
 //! Looks at a source's path before it starts, so that a `try` can catch that there is nothing to read.
 
 use super::pattern::{is_optional, no_match};
-use super::tree::LocalGlob;
+use super::tree::{LocalGlob, canonical_so_far};
 use crate::encoding::key_of;
 use crate::error::Result;
+use crate::misses::{Miss, Sought};
 use crate::remote::web;
-use crate::root::Root;
+use crate::root::{Root, end_of_links};
 use crate::store::Store;
 use offshoot_graph::{Failure, Location};
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
@@ -81,7 +82,7 @@ fn look(
     start: Start,
     is_glob: bool,
     messages: [String; 2],
-    find: impl FnOnce(&Root) -> Result<Finding>,
+    find: impl Fn(&Root) -> Result<Finding>,
 ) -> Result<Box<dyn Treatment>> {
     let given = start.args[0].as_bytes();
     let location = match Location::parse(given) {
@@ -97,11 +98,25 @@ fn look(
         // A glob that is malformed.
         Err(Fault::Failed(why)) => Some(why),
         found => {
-            let first = root.identities.lock().first_seen(&root.journal, key, found? as u64)?;
+            let mut found = found?;
+            if found != Finding::Readable && !root.identities.lock().is_known(key)? {
+                Miss { look: start.path.into(), sought: sought(root, &start, is_glob)? }.claim(root)?;
+                found = find(root)?;
+            }
+            let first = root.identities.lock().first_seen(&root.journal, key, found as u64)?;
             first.checked_sub(1).and_then(|index| messages.into_iter().nth(index as usize))
         }
     };
     Ok(Box::new(Report(message.map(|message| Failure::new(start.name, &message, None)))))
+}
+
+fn sought(root: &Root, start: &Start, is_glob: bool) -> Result<Sought> {
+    if is_glob {
+        return Ok(Sought::Glob(LocalGlob::new(root, start)?.noted()));
+    }
+    // A sink writes through a link whose file doesn't exist yet, unless that leads nowhere.
+    let path = canonical_so_far(&root.locate(start.args[0].as_bytes()));
+    Ok(Sought::Path(offshoot_os::path_bytes(&end_of_links(path.clone()).unwrap_or(path)).into()))
 }
 
 struct Report(Option<Failure>);

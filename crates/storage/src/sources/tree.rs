@@ -5,7 +5,7 @@ use super::files::{self, Listing, Match};
 use super::identities::{Matches, changed, listing_changed};
 use super::missing::is_absent;
 use super::pattern::{Pattern, is_optional};
-use crate::claims::Claims;
+use crate::claims::{Claims, Globs};
 use crate::encoding::key_of;
 use crate::error::{Context, Result};
 use crate::footprint::{self, Paths};
@@ -71,6 +71,10 @@ impl LocalGlob {
         if self.given_base == self.base { Ok(()) } else { note_link(root, &self.given_base, &self.base) }
     }
 
+    pub fn noted(&self) -> NotedGlob {
+        NotedGlob::new(&self.base, self.pattern.clone())
+    }
+
     pub fn walk(&self, after: Option<&[u8]>) -> Walk {
         self.glob.walk(&self.base, after)
     }
@@ -84,7 +88,7 @@ fn linked_folder(root: &Root, name: &[u8]) -> Result<PathBuf> {
     Ok(canonical_so_far(&root.locate_for_reading(name)?))
 }
 
-fn canonical_so_far(path: &Path) -> PathBuf {
+pub fn canonical_so_far(path: &Path) -> PathBuf {
     let through =
         |above: &Path| Some(above.canonicalize().ok()?.iter().chain(path.strip_prefix(above).ok()?).collect());
     path.ancestors().find_map(through).unwrap_or_else(|| path.into())
@@ -99,7 +103,7 @@ fn note_link(root: &Root, folder: &Path, target: &Path) -> Result<()> {
 }
 
 /// A glob as the journal has it, since a call that has finished never starts again.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct NotedGlob {
     /// Canonical.
     base: Vec<u8>,
@@ -108,6 +112,17 @@ pub struct NotedGlob {
 }
 
 impl NotedGlob {
+    /// `base` is canonical, or the URL of a folder of objects.
+    pub fn new(base: &Path, pattern: Pattern) -> Self {
+        Self { base: path_bytes(base).into(), key: key_of(&(path_bytes(base), &pattern)), pattern }
+    }
+
+    /// Gives its key there.
+    pub fn add_to(&self, globs: &mut Globs) -> Result<u64> {
+        globs.add(&crate::own_folder::moved(&self.base), self.key, self.pattern.to_glob()?);
+        Ok(self.key)
+    }
+
     pub fn claim(&self, root: &Root) -> Result<()> {
         root.claims.lock().read_glob(&crate::own_folder::moved(&self.base), self.key, self.pattern.to_glob()?);
         Ok(())

@@ -69,6 +69,10 @@ fn part(Part { name, wait, bytes_in, bytes_out }: &Part) -> Value {
             "command".into()
         }
         Wait::Reader => "reader".into(),
+        Wait::RestOfInput => {
+            part["reason"] = Wait::REST_OF_INPUT.into();
+            "rest_of_input".into()
+        }
         Wait::Retry => "retry".into(),
         Wait::Turn => "turn".into(),
         Wait::Credit => "credit".into(),

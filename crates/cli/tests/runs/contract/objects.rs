@@ -187,6 +187,30 @@ fn a_try_catches_a_missing_object_and_a_glob_without_a_match() {
     });
 }
 
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn an_object_that_a_try_finds_missing_is_written_only_by_a_step_that_depends_on_that() {
+    with_bucket(|| {
+        for (name, look) in [("one", r#"read("{url}")"#), ("glob", r#"read_files("{url}*")"#)] {
+            let late = r#"sh("hold data") | write(url) on engine()"#;
+            for (write, status) in [(late.into(), "failed"), (format!("if !t.ok {{ {late} }}"), "succeeded")] {
+                let body = format!(
+                    r#"let url = "s3://test/sought/{name}"
+                    let t = try {{ {look} | count() }} on engine()
+                    "{{t.ok}}" | bytes() | write("found")
+                    {write}"#
+                );
+                let folder = Folder::new();
+                let mut run = folder.start_body(&body, "");
+                run.until("it had looked", |_| folder.has("found"));
+                folder.release("data");
+                assert_eq!(run.ends(status).stderr.contains("both reads and writes"), status == "failed");
+                assert_eq!(folder.text("found"), "false");
+            }
+        }
+    });
+}
+
 fn main_of(body: &str) -> String {
     format!("treatment main() {{\n{body}\n}}\n")
 }

@@ -258,3 +258,47 @@ fn a_joined_stream_ends_in_its_first_failure_although_one_from_outside_follows()
         "{outer.shown ?? []} {outer.verdict == none}" | bytes() | stdout()"#;
     assert_eq!(printed(body), "[6] true");
 }
+
+const NUMBERS: &str = r#"lines() | map(line => "{to_int(line)}") | unlines()"#;
+
+#[test]
+fn a_failure_past_what_a_command_reads_counts_however_late_it_comes() {
+    for pipeline in [
+        format!("{NUMBERS} | sh('''head -1''')"),
+        format!("{NUMBERS} on engine() | sh('''head -1''', retries: 1) on engine()"),
+        format!("{NUMBERS} | sh('''cat''', check: false) | take(2)"),
+        "lines() | each(line => to_int(line)) | to_json() | sh('''head -1''')".into(),
+    ] {
+        for (rest, status) in [("2\n", "succeeded"), ("bad\n", "failed")] {
+            let folder = Folder::new();
+            let mut run = folder.start_body(&format!("stdin() | {pipeline} | write(\"out\")"), "");
+            run.feed(b"1\n");
+            assert!(run.part_waiting_for("rest_of_input")["reason"].as_str().unwrap().contains("`take`"));
+            let logs = format!("logs {}", run.state);
+            run.until("the log advised `take`", |_| folder.ask(&logs).contains("put `take` before the command"));
+            run.feed(rest.as_bytes());
+            run.ends(status);
+        }
+    }
+}
+
+#[test]
+fn a_command_still_stops_an_endless_input_that_cannot_fail() {
+    let checked = r#"{ range(3) | map(n => 6 / (3 - n)) | to_json() | sh("cat >&2; seq 0 inf", check: false) }"#;
+    for input in [
+        "range(1_000_000_000_000) | to_json()",
+        "range(1_000_000_000_000) | each(n => \"{n}\") | unlines()",
+        "range(1_000_000_000_000) | map(n => n * 1) | take(5) | to_json()",
+        &format!("{checked} on engine()"),
+    ] {
+        assert_eq!(printed(&format!("let input = {input}\ninput | sh(\"head -2\") | stdout()")), "0\n1\n", "{input}");
+    }
+}
+
+#[test]
+fn a_command_that_fails_does_not_wait_for_the_rest_of_its_input() {
+    let folder = Folder::new();
+    let mut run = folder.start_body(&format!("stdin() | {NUMBERS} | sh('''exit 3''', retries: 1)"), "");
+    let _open = run.take_input();
+    run.ends("failed").assert_says("status 3");
+}

@@ -159,3 +159,61 @@ fn input_that_was_dropped_is_not_asked_for_before_a_nested_reader_has_its_engine
     resumed.succeeds();
     assert_eq!(folder.text("sizes"), "524288\n".repeat(40));
 }
+
+#[test]
+fn resume_waits_for_an_input_that_is_slow_to_begin_until_it_is_stopped() {
+    let folder = Folder::new();
+    let mut run = folder.start_body(r#"stdin() | sh("cat; hold reader") | write("out")"#, "");
+    offer(&mut run, b"first ");
+    run.until_held("reader", 1);
+    let (state, _) = run.crash();
+    folder.release("reader");
+    let waiting = |options| {
+        let mut resumed = folder.resume(&state, options);
+        resumed.until_it_says("waiting for standard input");
+        (resumed.take_input(), resumed)
+    };
+    let (mut input, refused) = waiting("");
+    input.write_all(b"first second").unwrap();
+    refused.ends("failed").assert_says("goes on after 6 bytes");
+    let (_open, interrupted) = waiting("");
+    folder.signal(interrupted.pid(), Signal::INT);
+    interrupted.ends("cancelled");
+    let mut late = folder.resume(&state, "--timeout 1s");
+    let _open = late.take_input();
+    late.ends("over_limit").assert_says("waited for standard input");
+    assert!(!folder.has("out"));
+    let (input, resumed) = waiting("");
+    drop(input);
+    resumed.succeeds();
+    assert_eq!(folder.text("out"), "first ");
+}
+
+#[test]
+fn a_once_command_leaves_the_last_place_to_its_input_beside_an_unrelated_stdin() {
+    let body = r#"
+        sh("hold source; echo x", repeatable: true) | lines() | each(line => bytes(line) | gzip() on engine())
+            | sh("gunzip", once: true) on engine() | write("out")
+        stdin() | write("notes")"#;
+    let folder = Folder::new();
+    let mut run = folder.start_body(body, "--capacity 1");
+    run.engine_at(1);
+    folder.release("source");
+    run.succeeds();
+    assert_eq!(folder.text("out"), "x");
+}
+
+#[test]
+fn a_once_command_asks_its_question_before_the_answer_comes() {
+    for answer in ["stdin()", "stdin() | sh('''head -1''')", "bytes(stdin() | lines() | first())"] {
+        let folder = Folder::new();
+        let body = format!(
+            "let answer = {answer}\nanswer | sh('''hold question; head -c 3''', once: true) on engine() | stdout()"
+        );
+        let mut run = folder.start_body(&body, "");
+        run.until_held("question", 1);
+        folder.release("question");
+        run.feed(b"yes\n");
+        assert_eq!(run.succeeds().text(), "yes");
+    }
+}

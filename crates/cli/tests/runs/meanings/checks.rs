@@ -232,3 +232,29 @@ fn a_status_tells_of_a_stream_only_through_steps_that_cannot_fail() {
         assert_eq!(through(step), "", "{step}");
     }
 }
+
+#[test]
+fn a_step_that_could_fail_on_what_an_endless_input_may_have_taken_back_is_refused() {
+    let with = |source: &str, outside: &str| {
+        format!("let t = try {{ {source} | to_json() | exec([\"cat\"]) }}\nif t.ok {{}}\n{outside} | stdout()")
+    };
+    let (endless, parsed) = ("stdin() | parse_json<Int>()", "t.stdout | parse_json<Int>() | to_json()");
+    let refused = [
+        with(endless, parsed),
+        with(r#"sh("tail -F log", live: true) | lines() | map(line => len(line))"#, parsed),
+        with(endless, "let late = t.stdout | lines() | each(line => to_int(line)) on engine()\nlate | to_json()"),
+        with(endless, r#"t.stdout | sh("grep x")"#),
+        with(endless, "to_int(t.stdout | take(1) | text()) | to_json()"),
+    ];
+    let accepted = [
+        with(endless, "t.stdout | lines() | map(line => len(line)) | to_json()"),
+        with(endless, "to_int(t.stdout | text()) | to_json()"),
+        with(endless, &format!("let second = try {{ {parsed} }}\nif second.ok {{}}\nsecond.value")),
+        with(endless, &format!("(if t.ok {{ {parsed} }} else {{ bytes(\"\") }})")),
+        with("stdin() | lines() | map(line => len(line))", parsed),
+        with("read(text) | parse_json<Int>()", parsed),
+        format!("let numbers = {endless}\n{}", with("numbers", parsed)),
+    ];
+    let words = "timing would decide which failure counts";
+    assert_refuses("", &refused.each_ref().map(String::as_str), words, &accepted.each_ref().map(String::as_str));
+}

@@ -3,7 +3,9 @@
 mod disks;
 mod links;
 mod locks;
+mod looking;
 mod naming;
+mod piping;
 mod places;
 mod printing;
 mod redirecting;

@@ -49,6 +49,8 @@ pub struct Folder {
     directory: TempDir,
     names: Cell<u32>,
     stories: RefCell<Vec<Story>>,
+    /// By state: what the pipe of a root that was killed had got in all, which `resume` may have to be told.
+    pub(super) printed_at_crash: RefCell<std::collections::HashMap<String, usize>>,
 }
 
 impl Folder {
@@ -56,7 +58,7 @@ impl Folder {
         // The system's temporary folder may be in memory.
         let parent = crate::places::disk().canonicalize().unwrap();
         let directory = tempfile::Builder::new().prefix("a rün ").tempdir_in(parent).unwrap();
-        Self { directory, names: Cell::new(0), stories: RefCell::default() }
+        Self { directory, names: Cell::new(0), stories: RefCell::default(), printed_at_crash: RefCell::default() }
     }
 
     pub fn root(&self) -> &Path {
@@ -159,7 +161,8 @@ impl Folder {
     }
 
     pub fn resume(&self, state: &str, options: &str) -> Run<'_> {
-        Run::start(self, state, &format!("resume {state} {options}"))
+        let offset = self.printed_at_crash.borrow_mut().remove(state).map(|it| format!("--stdout-offset {it}"));
+        Run::start(self, state, &format!("resume {state} {options} {}", offset.unwrap_or_default()))
     }
 
     /// A program that starts in this folder, and counts among its processes. The folder's `bin` leads its `PATH`.

@@ -117,6 +117,12 @@ impl<'a> Run<'a> {
         self.wait_for(what, |events| holds(events).then_some(()));
     }
 
+    #[track_caller]
+    pub fn until_it_says(&mut self, words: &str) {
+        let (folder, name) = (self.folder, self.stderr_name.clone());
+        self.until(&format!("it said {words:?}"), |_| String::from_utf8_lossy(&folder.read(&name)).contains(words));
+    }
+
     /// Waits until commands have run `hold NAME` this often.
     #[track_caller]
     pub fn until_held(&mut self, name: &str, times: usize) {
@@ -195,6 +201,15 @@ impl<'a> Run<'a> {
     pub fn crash(mut self) -> (String, Vec<u8>) {
         self.folder.try_signal(self.pid(), Signal::KILL);
         self.collect();
+        if !self.stdout.is_empty() {
+            let said = self.stderr();
+            let start =
+                said.split_once("from offset ").and_then(|(_, rest)| rest.split_whitespace().next()?.parse().ok());
+            self.folder
+                .printed_at_crash
+                .borrow_mut()
+                .insert(self.state.clone(), start.unwrap_or(0) + self.stdout.len());
+        }
         (self.state, self.stdout)
     }
 

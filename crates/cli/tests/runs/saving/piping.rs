@@ -1,0 +1,36 @@
+//! `stdout()` into a pipe, which a resumed run neither repeats nor leaves a gap in.
+
+use super::{shell, write_main};
+use crate::support::*;
+
+fn counting() -> Folder {
+    let folder = Folder::new();
+    write_main(&folder, "main.flow", "range(300000) | to_json() | stdout()");
+    shell(&folder, "seq 0 299999 > want; mkfifo pipe");
+    folder
+}
+
+#[test]
+fn a_run_that_stops_while_its_pipe_is_full_knows_what_that_took() {
+    let script = r#"
+        "$OFFSHOOT" run main.flow --state state > pipe & exec 3< pipe
+        head -c 100000 <&3 > got; kill -TERM $!; wait $! || echo $?
+        cat <&3 >> got; offshoot resume state | cat >> got; cmp want got"#;
+    assert_eq!(shell(&counting(), script), "130");
+}
+
+#[test]
+#[ignore = "needs strace"]
+fn resume_asks_for_the_offset_if_the_root_died_in_a_write() {
+    let folder = counting();
+    let script = r#"
+        cat pipe > got &
+        strace -f -b execve -qq -o calls -P "$PWD/pipe" -e trace=write -e inject=write:error=EIO:signal=KILL:when=3 \
+            "$OFFSHOOT" run main.flow --state state > pipe || true
+        wait; had=$(wc -c < got); [ $had -gt 0 ]
+        offshoot resume state 2> said || echo $?
+        offshoot resume state --stdout-offset 99999999 || echo $?
+        offshoot resume state --stdout-offset $had | cat >> got; cmp want got"#;
+    assert_eq!(shell(&folder, script), "2\n2");
+    assert!(folder.text("said").contains("`--stdout-offset BYTES`"));
+}

@@ -1,0 +1,113 @@
+//! A standard output that is a pipe or a socket, in which a resumed root can't see what earlier ones printed.
+//!
+//! No write waits for the reader, so the journal has the exact count however long the pipe stays full. It is in doubt only
+//! if the root died during a write, or if the journal may have lost its end. `resume` then asks, and doesn't guess.
+
+use crate::error::{Context, Result, fail};
+use crate::journal::{Entry, Journal, Summary};
+use crate::root::Root;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+/// The count is made durable once nothing has been printed for this long.
+pub const REST_AFTER: Duration = Duration::from_millis(200);
+
+/// How far the journal's count of printed bytes can be trusted. The order of variants is part of the journal's format.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Piping {
+    /// Nothing more goes to a pipe before the journal durably says so.
+    Resting,
+    /// Between two writes. Only the kernel of this boot is sure to have what was journalled later.
+    Paused {
+        boot: Option<u64>,
+    },
+    Writing,
+}
+
+#[derive(Default)]
+pub struct Pipe(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    is_active: bool,
+    is_closed: bool,
+}
+
+/// What [`Piping::Paused`] is for this root. A state in object storage has only what was synced.
+pub fn paused(root: &Root) -> Piping {
+    let boot = offshoot_os::boot_id().filter(|_| !root.folder.is_mirrored());
+    Piping::Paused { boot: boot.map(|id| crate::encoding::key_of(&id)) }
+}
+
+impl Pipe {
+    /// Prints as much of the block at `offset` as there is room for soon, and says how much that was.
+    pub fn write(&self, journal: &Journal, paused: Piping, offset: u64, block: &[u8]) -> Result<io::Result<usize>> {
+        if !offshoot_os::stdout_has_room(REST_AFTER).cant("write to", Path::new("stdout"))? {
+            return self.rest(journal).map(|()| Ok(0));
+        }
+        let mut state = self.0.lock();
+        if state.is_closed {
+            return Ok(Ok(0));
+        }
+        if !std::mem::replace(&mut state.is_active, true) {
+            journal.append(&Entry::Piped(offset, paused))?;
+            journal.sync()?;
+        }
+        journal.append(&Entry::Piped(offset, Piping::Writing))?;
+        let written = offshoot_os::write_what_fits(block);
+        journal.append(&Entry::Piped(offset + *written.as_ref().unwrap_or(&0) as u64, paused))?;
+        Ok(written)
+    }
+
+    pub fn rest(&self, journal: &Journal) -> Result<()> {
+        self.0.lock().rest(journal)
+    }
+
+    /// Nothing is printed afterwards. A write that takes longer than `patience` stays in doubt.
+    pub fn close(&self, journal: &Journal, patience: Duration) {
+        if let Some(mut state) = self.0.try_lock_for(patience) {
+            state.is_closed = true;
+            _ = state.rest(journal);
+        }
+    }
+}
+
+impl State {
+    fn rest(&mut self, journal: &Journal) -> Result<()> {
+        if !std::mem::take(&mut self.is_active) {
+            return Ok(());
+        }
+        journal.append(&Entry::Piped(0, Piping::Resting)).and_then(|()| journal.sync())
+    }
+}
+
+/// Fails unless the offset that `stdout` continues from is known, or has been `given` and is possible.
+pub fn check_offset(root: &Root, summary: &Summary, given: Option<u64>) -> Result<()> {
+    let part = super::printed_part(&root.folder.path, summary)?;
+    let (least, acknowledged) = part.map_or((0, 0), |(sink, printed)| (printed, sink.received.len));
+    let is_known = match summary.piping {
+        Some(Piping::Resting) => true,
+        Some(last @ Piping::Paused { boot }) => boot.is_some() && last == paused(root),
+        Some(Piping::Writing) => false,
+        // Earlier releases named only a user's file, and a service's own needs no name.
+        None => summary.printed_file.is_some() || std::env::var_os(super::OWN_STDOUT_VARIABLE).is_some(),
+    };
+    let most = if is_known { least } else { acknowledged };
+    match given {
+        Some(offset) if (least..=most).contains(&offset) => Ok(()),
+        None if least == most => Ok(()),
+        Some(offset) if least == most => {
+            fail(format!("--stdout-offset can't be {offset}: the run has printed {least} bytes"))
+        }
+        Some(offset) => {
+            fail(format!("--stdout-offset can't be {offset}: the run has printed between {least} and {most} bytes"))
+        }
+        None => fail(format!(
+            "the run stopped while it printed to a pipe, which has taken between {least} and {most} bytes. Count what the \
+             reader has got from this run in all, and give that to `resume` as `--stdout-offset BYTES`"
+        )),
+    }
+}
