@@ -56,3 +56,7 @@ as it did for keys that may only write. A sink drops what is published from its 
 MinIO lists uploads only by a whole key. So the journal names each key before its first upload, and the end of a run asks
 about those that were begun twice or never written. A load with killed roots left two uploads under that rule. Those notes aren't
 synced, so a resumed run asks about every key.
+
+## Measured
+
+After 60 segments of a live run on SeaweedFS, the folder held 68 hidden objects with 0.2.0, and holds none now. No time was measured.
