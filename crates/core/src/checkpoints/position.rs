@@ -229,6 +229,17 @@ mod tests {
     }
 
     #[test]
+    fn a_provenance_is_stored_but_a_position_of_an_earlier_release_agrees_without_it() {
+        let stored = [5, 9, 6, 1, 3, 4];
+        let old = Pos { mark: Stamp(3), ..Pos::at(5, 9) }.ending(End::Full, Stamp(4));
+        let new = Pos { provenance: Provenance::unique(1, 2), ..old };
+        let (encode, decode) =
+            (|pos| postcard::to_stdvec(&pos).unwrap(), |it: &[u8]| postcard::from_bytes::<Pos>(it).unwrap());
+        assert_eq!((decode(&stored), encode(old)), (new, stored.into()));
+        assert_eq!(decode(&encode(new)).provenance, new.provenance);
+    }
+
+    #[test]
     fn a_time_moves_neither_offset_nor_digest() {
         let mut dated = FileHeader::plain("a");
         dated.notes.time = Some(1 << 60);
