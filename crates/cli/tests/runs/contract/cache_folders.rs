@@ -280,7 +280,7 @@ fn they_come_back_from_object_storage_which_holds_only_the_latest() {
         let folder = sources();
         let run = || {
             _ = fs::remove_dir_all(folder.path("near"));
-            (build(&folder, &script, "--cache s3://test/cache").0, keys("cache/results-1").len())
+            (build(&folder, &script, "--cache s3://test/folders").0, keys("folders/results-1").len())
         };
         let (count, objects) = run();
         assert_eq!([count, run().0], ["1", "2"]);
