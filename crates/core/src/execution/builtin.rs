@@ -353,7 +353,7 @@ impl Execution {
 
     pub(super) fn halt_builtin(&mut self, run: &BuiltinRun) {
         run.idle_ticket.into_iter().for_each(|ticket| self.waiters.remove_idle(ticket));
-        run.masking.inspect(|request| _ = self.masking.remove(request));
+        run.masking.inspect(|request| _ = self.commands.end_masking(*request));
     }
 
     /// `None` until the root has answered.
@@ -361,7 +361,7 @@ impl Execution {
         if self.builtin(id).masking.is_none() {
             let request = self.outbox.new_id();
             self.builtin(id).masking = Some(request);
-            self.masking.insert(request, id);
+            self.commands.begin_masking(request, id);
             self.outbox.tell_root(ToRoot::Mask { id: request, text: message.into() });
         }
         self.builtin(id).masked.take()

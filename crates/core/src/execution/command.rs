@@ -220,7 +220,7 @@ impl Execution {
             working_since: None,
             exit: None,
         };
-        self.commands.insert(run.id, id);
+        self.commands.add(run.id, id);
         self.nodes[id].state = State::Command(Box::new(run));
         if places.is_empty() {
             self.spawn(id);
@@ -232,7 +232,7 @@ impl Execution {
     }
 
     pub(super) fn on_secrets(&mut self, command: u64, values: Option<Vec<Bytes>>) {
-        let Some(&id) = self.commands.get(&command) else { return };
+        let Some(id) = self.commands.node_of(command) else { return };
         let Some(values) = values else {
             return self.check(id, Err(Fault::Failed("it uses a secret that the run wasn't given".into())));
         };
@@ -260,7 +260,7 @@ impl Execution {
     }
 
     pub(super) fn wake_unstarted_commands(&mut self) {
-        for id in Vec::from_iter(self.commands.values().copied()) {
+        for id in Vec::from_iter(self.commands.nodes()) {
             if matches!(self.command(id).stage, Stage::AwaitingInput) {
                 self.wake(id);
             }
@@ -326,7 +326,7 @@ impl Execution {
             self.note_start(id);
         }
         self.report_milestone(id, Milestone::Began);
-        self.has_workers |= spec.worker;
+        self.commands.note_spawn(spec.worker);
         self.order(id, CommandOrder::Spawn(spec));
         self.wake(id);
     }
@@ -403,13 +403,13 @@ impl Execution {
     }
 
     fn claiming(&mut self, command: u64) -> Option<NodeId> {
-        self.commands.get(&command).copied().filter(|&id| matches!(self.command(id).stage, Stage::Claiming))
+        self.commands.node_of(command).filter(|&id| matches!(self.command(id).stage, Stage::Claiming))
     }
 
     pub(super) fn on_logged(&mut self, command: u64) {
-        let running = self.commands.get(&command).copied();
+        let running = self.commands.node_of(command);
         let awaited = running.is_some_and(|id| std::mem::take(&mut self.command(id).logging));
-        if awaited || self.stopped_commands.contains_key(&command) {
+        if awaited || self.commands.stopped(command).is_some() {
             self.outbox.act(Action::Command { id: command, order: CommandOrder::LogSaved });
         }
     }
@@ -419,8 +419,8 @@ impl Execution {
     }
 
     pub(super) fn halt_command(&mut self, run: &CommandRun) {
-        self.masking.remove(&run.id);
-        if self.commands.remove(&run.id).is_some() && run.is_spawned() {
+        self.commands.end_masking(run.id);
+        if self.commands.remove(run.id) && run.is_spawned() {
             self.stop_command(run.id, None);
             if run.has_started() && run.errand.is_none() {
                 self.placement.add_remnant(Remnant::Command(run.id), &run.path);
@@ -433,15 +433,15 @@ impl Execution {
     /// Stops every command, but goes on carrying what they print until they are gone.
     pub fn stop_commands(&mut self) {
         self.stop_commands_but(&[]);
-        if std::mem::take(&mut self.has_workers) {
+        if self.commands.take_workers() {
             let id = self.outbox.new_id();
-            self.stopped_commands.insert(id, None);
+            self.commands.note_stopped(id, None);
             self.outbox.act(Action::Command { id, order: CommandOrder::StopWorkers });
         }
     }
 
     pub(super) fn stop_commands_but(&mut self, spared: &[NodeId]) {
-        for (command, id) in Vec::from_iter(self.commands.extract_if(.., |_, id| !spared.contains(id))) {
+        for (command, id) in self.commands.remove_all_but(spared) {
             if self.command(id).is_spawned() {
                 let name = self.step_name(id);
                 self.stop_command(command, Some(name));
@@ -450,7 +450,7 @@ impl Execution {
     }
 
     pub(super) fn has_process(&self, id: NodeId) -> bool {
-        matches!(&self.nodes[id].state, State::Command(run) if run.has_started() && self.commands.contains_key(&run.id))
+        matches!(&self.nodes[id].state, State::Command(run) if run.has_started() && self.commands.node_of(run.id).is_some())
     }
 
     pub(super) fn interrupt(&mut self, id: NodeId) {
@@ -460,7 +460,7 @@ impl Execution {
 
     /// It is remembered until it is gone, since `finally` waits for that. Without a name, what it prints is dropped.
     fn stop_command(&mut self, id: u64, name: Option<String>) {
-        self.stopped_commands.insert(id, name);
+        self.commands.note_stopped(id, name);
         self.announce_stop(id);
         self.outbox.act(Action::Command { id, order: CommandOrder::Stop });
     }
@@ -471,21 +471,21 @@ impl Execution {
     }
 
     pub fn has_stopped_commands(&self) -> bool {
-        !self.stopped_commands.is_empty()
+        self.commands.has_stopped()
     }
 
     pub fn abandon_stopped_commands(&mut self) {
-        self.stopped_commands.clear();
+        self.commands.abandon_stopped();
     }
 
     /// Gives the event back, unless it is of a stopped command.
     pub fn on_stopped_command_event(&mut self, id: u64, event: CommandEvent) -> Option<CommandEvent> {
-        let Some(name) = self.stopped_commands.get(&id).cloned() else { return Some(event) };
+        let Some(name) = self.commands.stopped(id).cloned() else { return Some(event) };
         match (event, name) {
             (CommandEvent::Log(text), Some(name)) => self.outbox.tell_root(ToRoot::Log { id, name, text }),
             (CommandEvent::Log(_), None) => self.outbox.act(Action::Command { id, order: CommandOrder::LogSaved }),
             (CommandEvent::Finished(_), _) => {
-                self.stopped_commands.remove(&id);
+                self.commands.note_gone(id);
                 self.placement.remove_remnant(Remnant::Command(id));
             }
             _ => {}
@@ -504,7 +504,7 @@ impl Execution {
             STREAMS.map(|output| self.is_read(id, output).then_some((output, self.nodes[id].outs[output as usize])));
         if self.command(id).stoppable && read.iter().flatten().all(|&(_, out)| self.streams.is_unwanted(out)) {
             let command = self.command(id).id;
-            self.commands.remove(&command);
+            self.commands.remove(command);
             self.explain_reading_on(id);
             self.stop_command(command, None);
             self.placement.add_remnant(Remnant::Command(command), &self.node_path(id));
@@ -724,9 +724,9 @@ impl Execution {
 
     pub fn on_command_event(&mut self, command: u64, event: CommandEvent) {
         // A rollback that came meanwhile stops the attempt, and this may be the last that is heard of it.
-        self.commands.get(&command).copied().into_iter().for_each(|id| self.follow_rollbacks(id));
+        self.commands.node_of(command).into_iter().for_each(|id| self.follow_rollbacks(id));
         let Some(event) = self.on_stopped_command_event(command, event) else { return };
-        let Some(&id) = self.commands.get(&command) else { return };
+        let Some(id) = self.commands.node_of(command) else { return };
         match event {
             CommandEvent::Hit { provenance, rested_on } => {
                 // The cache goes by its key alone, but what waits for a hit also waits for all that the hit has.
@@ -783,7 +783,7 @@ impl Execution {
                 self.begin_log(id, None);
             }
             CommandEvent::Finished(outcome) => {
-                self.commands.remove(&command);
+                self.commands.remove(command);
                 if matches!(outcome, CommandOutcome::Accepted(_)) || self.command(id).on_failure == OnFailure::Catch {
                     self.explain_reading_on(id);
                 }
@@ -814,13 +814,13 @@ impl Execution {
         if !run.last_logged.is_empty() {
             run.is_masking = true;
             let (command, text) = (run.id, std::mem::take(&mut run.last_logged).into());
-            self.masking.insert(command, id);
+            self.commands.begin_masking(command, id);
             self.outbox.tell_root(ToRoot::Mask { id: command, text });
         }
     }
 
     pub(super) fn on_masked(&mut self, command: u64, text: &[u8]) {
-        let Some(id) = self.masking.remove(&command) else { return };
+        let Some(id) = self.commands.end_masking(command) else { return };
         match &mut self.nodes[id].state {
             State::Command(run) => (run.is_masking, run.last_logged) = (false, text.into()),
             State::Builtin(run) => run.masked = Some(String::from_utf8_lossy(text).into()),

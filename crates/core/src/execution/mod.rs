@@ -11,6 +11,7 @@ mod agenda;
 mod arguments;
 mod builtin;
 mod command;
+mod commands;
 mod contests;
 mod copies;
 mod deferral;
@@ -149,14 +150,7 @@ pub(crate) struct Execution {
     guests: SecondaryMap<GuestId, FrameId>,
     /// The guests that have each lane's turn or wait for it, in order.
     lanes: BTreeMap<u64, Vec<FrameId>>,
-    /// The node that each running command belongs to.
-    commands: BTreeMap<u64, NodeId>,
-    /// The failed commands whose last lines are with the root.
-    masking: BTreeMap<u64, NodeId>,
-    /// Commands that were told to stop and aren't gone yet. Those of a run that has ended still log, under their names.
-    stopped_commands: BTreeMap<u64, Option<String>>,
-    /// Whether a `worker` may have outlived its attempt here.
-    has_workers: bool,
+    commands: commands::Commands,
     commits: BTreeMap<u64, groups::Committing>,
     freezes: BTreeMap<NodeId, freezing::Freeze>,
     /// Frames in which a command has finished, and when to see whether it is worth settling.
@@ -176,8 +170,6 @@ pub(crate) struct Execution {
     /// Root only: when `main` failed, after which only copies go on.
     winding_up_since: Option<Time>,
     saving: Option<saving::Saving>,
-    /// How much more it may tell the root for `--reuse`.
-    allowance_bytes: u64,
     /// As in [`Setup`].
     nonce: u64,
 
@@ -223,10 +215,7 @@ impl Execution {
             duplicates: BTreeMap::new(),
             guests: SecondaryMap::new(),
             lanes: BTreeMap::new(),
-            commands: BTreeMap::new(),
-            masking: BTreeMap::new(),
-            stopped_commands: BTreeMap::new(),
-            has_workers: false,
+            commands: commands::Commands::new(),
             commits: BTreeMap::new(),
             freezes: BTreeMap::new(),
             copies_due: VecDeque::new(),
@@ -240,7 +229,6 @@ impl Execution {
             has_worked: false,
             winding_up_since: None,
             saving: None,
-            allowance_bytes: remembering::FIRST_ALLOWANCE_BYTES,
             nonce: setup.nonce,
             main: FrameId::default(),
             staged: BTreeMap::new(),
@@ -288,10 +276,10 @@ impl Execution {
     fn assert_no_leftovers(&self) {
         if cfg!(debug_assertions) && self.frames.is_empty() {
             let maps = [self.nodes.len(), self.producers.len(), self.consumers.len(), self.hand_offs.len()];
-            let work = [self.guests.len(), self.lanes.len(), self.commands.len(), self.commits.len()];
+            let work = [self.guests.len(), self.lanes.len(), self.commands.nodes().len(), self.commits.len()];
             assert_eq!((maps, work, self.budget.frames.bytes()), ([0; 4], [0; 4], 0));
             assert!(self.outbox.is_root() || self.checkpoints.is_empty());
-            assert!(self.lingering_eaches.is_empty() && self.freezes.is_empty() && self.masking.is_empty());
+            assert!(self.lingering_eaches.is_empty() && self.freezes.is_empty() && !self.commands.is_masking());
             self.streams.assert_no_leftovers();
         }
     }

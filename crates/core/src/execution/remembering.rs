@@ -12,9 +12,6 @@ use offshoot_graph::{
 
 /// An output up to this size goes with the word that its command has finished.
 const SMALL_BYTES_MAX: u64 = 64 << 10;
-/// What an engine may send so at first, and for each second that a command works. A flood of quick ones sends no more.
-pub(super) const FIRST_ALLOWANCE_BYTES: u64 = 2 << 20;
-const ALLOWANCE_BYTES_A_SECOND: f64 = 65536.0;
 /// About what the rest of a record takes.
 const RECORD_BYTES: u64 = 200;
 
@@ -169,8 +166,7 @@ impl Execution {
         let inputs = node.inputs().iter().enumerate().map(input).collect::<Option<_>>()?;
         if !is_cached {
             let small_bytes: usize = memento.small.iter().flatten().flatten().map(Piece::size).sum();
-            self.allowance_bytes += (node.worked.as_secs_f64() * ALLOWANCE_BYTES_A_SECOND) as u64;
-            self.allowance_bytes = self.allowance_bytes.checked_sub(RECORD_BYTES + small_bytes as u64)?;
+            self.commands.spend_allowance(node.worked, RECORD_BYTES + small_bytes as u64)?;
         }
         let outputs = memento.outputs.map(|digest| digest.unwrap_or_default().content());
         let (rests_on, worked) = (self.command_rests_on(id), node.worked);

@@ -19,8 +19,8 @@ impl Execution {
     pub fn has_working_command(&self) -> bool {
         // A held command's wait ends by itself, as a pause does.
         self.commands
-            .values()
-            .any(|&id| self.is_held(id) || matches!(self.wait_of(id), Some(Wait::Nothing | Wait::Retry)))
+            .nodes()
+            .any(|id| self.is_held(id) || matches!(self.wait_of(id), Some(Wait::Nothing | Wait::Retry)))
     }
 
     pub(super) fn parts(&self) -> Vec<Part> {
