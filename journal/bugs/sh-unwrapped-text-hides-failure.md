@@ -1,6 +1,6 @@
 # sh-unwrapped-text-hides-failure
 
-Status: open
+Status: fixed
 
 - **Found by** a model, as what remains after the fix of
   [sh-bash-source-mention-unwatched](sh-bash-source-mention-unwatched.md).
@@ -11,6 +11,12 @@ Status: open
   [sh-wrapped-file-has-other-name](sh-wrapped-file-has-other-name.md). With `BASH_ENV` in `env` it still isn't, and there
   another wrapped file goes by a descriptor's name. A function in place of `source` would reach the other forms, but makes
   `declare` local.
-- **Test.** `attempts::scripts::what_a_file_sources_from_its_own_folder_is_strict`, in `crates/cli/tests/runs`, covers the
-  part that is mended. The rest is `checks/open-bugs/tests/sh-unwrapped-text-hides-failure`, which is expected to fail.
-- **Cost.** None.
+- **Fix.** Text that the scanner can't read is refused if it has `<(` or `>(`. The `DEBUG` trap that watched such text for
+  SIGPIPE now also refuses a file, a command or an `eval`'s variable with a substitution, and is set beside `expand_aliases` too.
+  It reads whole files since bash shows it no redirection of a loop, as in `done < <(tool)`. Text from `/dev/stdin` or a named pipe
+  is now wrapped. So is what a variable runs, if the script or `env` gives `eval`, `source` or `.` as a value. The trap isn't set for
+  every `$CC`: it needs `set -T`, which changes what a `RETURN` trap means. So a name that is put together at run time
+  is still not seen.
+- **Test.** `attempts::scripts::text_that_cannot_be_wrapped_fails_by_name_if_it_has_a_substitution` and
+  `included_text_is_strict_however_it_is_included`, in `crates/cli/tests/runs`.
+- **Cost.** A script with both `coproc` and a substitution is refused.

@@ -59,7 +59,7 @@ pub struct Launched {
 pub fn prepare(spec: &CommandSpec) -> Result<Vec<Vec<Bytes>>, String> {
     let steps = std::iter::once(&spec.argv).chain(&spec.later_steps).enumerate();
     let argvs = steps.map(|(step, argv)| match spec.scripts.contains(&step) {
-        true => script::argv(script::Author::Command, &argv[0]),
+        true => script::argv(script::Author::Command, &argv[0], &spec.env),
         false => Ok(argv.clone()),
     });
     let argvs: Vec<_> = argvs.collect::<Result<_, _>>()?;

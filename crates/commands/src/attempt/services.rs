@@ -74,7 +74,11 @@ async fn check_substitutions(attempt: &Attempt, folder: &Folder) -> Step<()> {
 async fn start(attempt: &Attempt, folder: &Folder, service: &Service, author: Author) -> Step<Launched> {
     let program = if author == Author::Probe { &service.ready } else { &service.run };
     let failed = |why: &str| CommandOutcome::Failed(format!("its service `{}`: {why}", service.name));
-    let argv = if program.is_script { script::argv(author, &program.argv[0]) } else { Ok(program.argv.clone()) };
+    let argv = if program.is_script {
+        script::argv(author, &program.argv[0], &attempt.spec.env)
+    } else {
+        Ok(program.argv.clone())
+    };
     let argv = argv.map_err(|why| failed(&why))?;
     if argv.first().is_none_or(Bytes::is_empty) {
         return Err(failed("it names no program"));

@@ -5,7 +5,7 @@
 
 use super::own_name;
 use super::scan::Inclusion;
-use super::{Edit, Part, Rules, WATCH, wrapped};
+use super::{Edit, Part, Rules, unwrapped, wrapped};
 use offshoot_os::{path_bytes, path_from_bytes};
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
@@ -17,8 +17,11 @@ const HOOK: &[u8] = b"); { ${_sh_hook:-:} && :; } 2>&-; ";
 const RUN: &[u8] = b"\"${_sh_words[@]}\"; } ";
 /// Where the pipe of a `source <(...)` is put, since an array's would be closed before it is read.
 const PIPED: &[u8] = b"/dev/fd/61";
-/// Set for this program if the script has that one of the [`Rules`].
+/// Where this program finds the script's `stdin`.
+const STDIN: &str = "/dev/fd/60";
+/// These are set for this program if the script has those [`Rules`].
 const SIGNALS_JOBS: &str = "_sh_signals_jobs";
+const INCLUDES_BY_VARIABLE: &str = "_sh_by_variable";
 
 pub fn edits(prefix_text: &[u8], Inclusion { prefix, end, is_piped, .. }: &Inclusion) -> [Edit; 2] {
     let (word, redirection) = if *is_piped { (PIPED, &b"61< "[..]) } else { Default::default() };
@@ -28,26 +31,32 @@ pub fn edits(prefix_text: &[u8], Inclusion { prefix, end, is_piped, .. }: &Inclu
 
 /// Defines the function. Text that can hold neither a pipeline nor another inclusion costs no process.
 pub(super) fn hook(rules: Rules) -> Vec<u8> {
-    let settings = if rules.signals_jobs { format!("{SIGNALS_JOBS}=1 ") } else { String::new() };
-    // The guard is the shell's parent, and that name holds even if the file has been replaced.
-    let program = match cfg!(target_os = "linux") {
-        true => b"/proc/$PPID/exe".to_vec(),
-        false => quoted(path_bytes(&std::env::current_exe().unwrap_or_default())),
-    };
-    let start = "_sh_hook=_sh_wrap; _sh_wrap() { local _sh_code; case \"${_sh_words[0]}:${_sh_words[*]:1}\" in \
+    let flags = [(SIGNALS_JOBS, rules.signals_jobs), (INCLUDES_BY_VARIABLE, rules.includes_by_variable)];
+    let settings = String::from_iter(flags.iter().filter(|flag| flag.1).map(|(name, _)| format!("{name}=1 ")));
+    let start = "_sh_hook=_sh_wrap; _sh_wrap() { local _sh_code; \
+        case ${_sh_words[0]-} in eval | trap | source | .) ;; *) return $_sh_status;; esac; \
+        case \"${_sh_words[0]}:${_sh_words[*]:1}\" in \
         [et]*:*[\\|.]* | [et]*:*[\\<\\>]\\(* | [et]*:*eval* | *source* | .:*) \
-        _sh_code=$(builtin printf '%s\\0' \"${_sh_words[@]}\" | ";
+        _sh_code=$(exec 60<&0; builtin printf '%s\\0' \"${_sh_words[@]}\" | ";
     let end = b" script 2>/dev/null) || _sh_code=";
     [
         start.as_bytes(),
         settings.as_bytes(),
         own_name::SETTING.as_bytes(),
-        &program,
+        &program(),
         end,
-        &quoted(WATCH.as_bytes()),
+        &quoted(&unwrapped::watch()),
         b"; builtin eval \"$_sh_code\";; esac; return $_sh_status; }; ",
     ]
     .concat()
+}
+
+/// How a script calls this program. The guard is the shell's parent, and that name holds even if the file has been replaced.
+pub(super) fn program() -> Vec<u8> {
+    match cfg!(target_os = "linux") {
+        true => b"/proc/$PPID/exe".to_vec(),
+        false => quoted(path_bytes(&std::env::current_exe().unwrap_or_default())),
+    }
 }
 
 /// Prints the code for the words on its input, and exits. It fails if their pipelines can't be reached.
@@ -63,11 +72,15 @@ pub fn script_main() -> ! {
 
 fn replacement(words: &[&[u8]]) -> Option<Vec<u8>> {
     let refusal = |why: String| [b"echo ", &quoted(why.as_bytes())[..], b" >&2; exit 2"].concat();
-    let rules = Rules { signals_jobs: std::env::var_os(SIGNALS_JOBS).is_some() };
+    let is_set = |name| std::env::var_os(name).is_some();
+    let rules = Rules { signals_jobs: is_set(SIGNALS_JOBS), includes_by_variable: is_set(INCLUDES_BY_VARIABLE) };
     let if_changed =
         |text: &[u8]| Some(wrapped(text, Part::Included, rules).unwrap_or_else(refusal)).filter(|new| new != text);
     let all_quoted = |words: &[&[u8]]| Vec::from_iter(words.iter().map(|word| quoted(word))).join(&b' ');
     let new_words = match words {
+        [name, command, file, values @ ..] if *name == unwrapped::CHECK.as_bytes() => {
+            return unwrapped::may_run(command, file, values).then(Vec::new);
+        }
         [b"eval", b"--", parts @ ..] | [b"eval", parts @ ..] => {
             if_changed(&parts.join(&b' ')).map(|new| all_quoted(&[b"eval", &new]))
         }
@@ -75,37 +88,39 @@ fn replacement(words: &[&[u8]]) -> Option<Vec<u8>> {
             if_changed(text).map(|new| all_quoted(&[&[b"trap", &new[..]], signals].concat()))
         }
         [_, b"--", name, arguments @ ..] | [_, name, arguments @ ..] => {
-            let ((file, text), is_piped) = (sourced(name)?, *name == PIPED);
+            let (file, is_piped) = sourced(name)?;
+            let text = Vec::from_iter(std::fs::read(&file).ok()?.into_iter().filter(|&byte| byte != 0));
+            let file = quoted(path_bytes(&file));
             let (read, evaluated) = match if_changed(&text) {
                 new if is_piped => (new.unwrap_or(text), Vec::new()),
                 None => return Some(Vec::new()),
-                Some(new) if own_name::can_be_given() => own_name::loader(&quoted(path_bytes(&file)), &new),
+                Some(new) if own_name::can_be_given() => own_name::loader(&file, &new),
                 Some(_) if own_name::is_used_in(&text) => return None,
                 Some(new) => (new, Vec::new()),
             };
             // In an array it is neither traced by `set -x` nor exported by `set -a`.
             let text = all_quoted(&[&[&read[..], &evaluated], arguments].concat());
             let command = br#"_sh_words=(eval '. /dev/fd/62 "${_sh_text[@]:2}" 62<<<"${_sh_text[0]}"')"#;
-            return Some([b"_sh_text=(", &text[..], b"); ", command].concat());
+            return Some([&unwrapped::exempt(&file)[..], b"_sh_text=(", &text, b"); ", command].concat());
         }
         _ => return None,
     };
     Some(new_words.map_or_else(Vec::new, |words| [b"_sh_words=(", &words[..], b")"].concat()))
 }
 
-/// The file that `source` would read, and its text, unless reading it here would take that away.
-fn sourced(name: &[u8]) -> Option<(PathBuf, Vec<u8>)> {
-    if name == PIPED {
-        let text = std::fs::read(path_from_bytes(name)).ok()?;
-        return Some((path_from_bytes(name), text.into_iter().filter(|&byte| byte != 0).collect()));
+/// The file that `source` would read, and whether reading it here may take its text away.
+fn sourced(name: &[u8]) -> Option<(PathBuf, bool)> {
+    if matches!(name, b"/dev/stdin" | b"/dev/fd/0" | b"/proc/self/fd/0") {
+        return Some((STDIN.into(), true));
     }
     let (path, search) = (path_from_bytes(name), std::env::var_os("PATH").unwrap_or_default());
-    let on_path = std::env::split_paths(&search).filter(|_| !name.contains(&b'/')).map(|folder| folder.join(&path));
-    let file = on_path.chain([path.clone()]).find(|file| file.is_file())?;
-    let is_descriptor = file.starts_with("/dev") || file.starts_with("/proc");
-    std::fs::read(&file).ok().filter(|text| !is_descriptor && !text.contains(&0)).map(|text| (file, text))
+    let mut on_path = std::env::split_paths(&search).filter(|_| !name.contains(&b'/')).map(|folder| folder.join(&path));
+    let file = on_path.find(|file| file.is_file()).unwrap_or(path.clone());
+    let is_piped =
+        file.starts_with("/dev") && !file.starts_with("/dev/shm") || file.starts_with("/proc") || !file.is_file();
+    Some((file, is_piped))
 }
 
-fn quoted(text: &[u8]) -> Vec<u8> {
+pub(super) fn quoted(text: &[u8]) -> Vec<u8> {
     [b"'", &Vec::from_iter(text.split(|&byte| byte == b'\'')).join(&br"'\''"[..])[..], b"'"].concat()
 }

@@ -8,6 +8,7 @@ mod inclusions;
 mod own_name;
 mod scan;
 mod substitutions;
+mod unwrapped;
 
 pub use inclusions::script_main;
 pub use own_name::opening_variable;
@@ -34,22 +35,17 @@ const STAGE_EXIT: &str = "; then builtin exit 0; fi; builtin exit $_sh_status; }
 struct Rules {
     /// The script may signal its jobs.
     signals_jobs: bool,
+    /// A variable that names a command may hold `eval` or `source`.
+    includes_by_variable: bool,
 }
 
 /// A wrapper's test of whether its body has only lost its reader. Any program may exit with 141, or meet another broken
 /// pipe. But the writing end of a pipe counts as readable only once it has no reader, and `read -t 0` just looks.
 const LOST_READER: &str = "[[ $_sh_status = 141 && -p /dev/stdout ]] && builtin read -t 0 <&1";
 
-/// For pipelines that couldn't be wrapped. It ends the script once one has failed only by SIGPIPE, since that may have
-/// made a condition false. The trap on returns only makes the other one run. What follows sees the `$?` that
-/// it would have.
-const WATCH: &str = "{ _sh_before=$?; } 2>&-; set -T; trap : RETURN; trap '{ [[ ! -o pipefail || \" ${PIPESTATUS[*]-}\" != *\" 141 \"*0 ]]; } 2>&- \
-    || { trap - DEBUG; echo \"SIGPIPE in a pipeline that sh could not look into: run that text with bash, or set +o pipefail\" \
-    >&2 || :; kill -PIPE $$; exit 141; }' DEBUG; \
-    { ((!_sh_before)) || (builtin exit $_sh_before) && ((1)); } 2>&-; ";
-
-pub fn argv(author: Author, script: &[u8]) -> Result<Vec<Bytes>, String> {
-    let text = wrapped(script, Part::Whole(author), Rules::default())?;
+pub fn argv(author: Author, script: &[u8], env: &[(String, Bytes)]) -> Result<Vec<Bytes>, String> {
+    let includes_by_variable = env.iter().any(|(_, value)| scan::starts_with_inclusion(value));
+    let text = wrapped(script, Part::Whole(author), Rules { includes_by_variable, ..Rules::default() })?;
     Ok(["bash", "-e", "-o", "pipefail", "-c"].map(Bytes::from).into_iter().chain([text.into()]).collect())
 }
 
@@ -72,6 +68,12 @@ fn signals_jobs(script: &[u8]) -> bool {
         || commands.any(|it| has_word(it, "kill") && it.contains(&b'%') || has_word(it, "pkill") && has(it, "-P") > 0)
 }
 
+/// As `load=source` and `${load:-.}` do.
+fn assigns_inclusion(script: &[u8]) -> bool {
+    let starts_value = |&at: &usize| script[..at].ends_with(b"=") || script[..at].ends_with(b":-");
+    (0..script.len()).filter(starts_value).any(|at| scan::starts_with_inclusion(&script[at..]))
+}
+
 fn has(text: &[u8], word: &str) -> usize {
     text.windows(word.len()).filter(|it| *it == word.as_bytes()).count()
 }
@@ -79,6 +81,7 @@ fn has(text: &[u8], word: &str) -> usize {
 fn wrapped(script: &[u8], part: Part, rules: Rules) -> Result<Vec<u8>, String> {
     let outline = match scan::outline(script) {
         Ok(outline) => outline,
+        Err(Stop::Unknown) if unwrapped::mentions_substitution(script) => return Ok(unwrapped::refusal(script)),
         Err(Stop::Unknown) => Outline { is_partial: true, ..Outline::default() },
         Err(Stop::Unended(last_line)) => {
             let last_line = String::from_utf8_lossy(&last_line);
@@ -87,9 +90,16 @@ fn wrapped(script: &[u8], part: Part, rules: Rules) -> Result<Vec<u8>, String> {
             ));
         }
     };
-    let Outline { early_stages, inclusions, substitutions, tested_sources, is_partial } = outline;
-    // A signal to a job would hit its wrappers, and not its programs.
-    let rules = Rules { signals_jobs: rules.signals_jobs || signals_jobs(script) };
+    let Outline { early_stages, mut inclusions, substitutions, tested_sources, .. } = outline;
+    let rules = Rules {
+        // A signal to a job would hit its wrappers, and not its programs.
+        signals_jobs: rules.signals_jobs || signals_jobs(script),
+        includes_by_variable: rules.includes_by_variable || outline.passes_inclusion || assigns_inclusion(script),
+    };
+    inclusions.retain(|it| !it.is_by_variable || rules.includes_by_variable);
+    let is_partial = outline.is_partial
+        || rules.includes_by_variable && outline.has_unreachable_variable
+        || has(script, "expand_aliases") > 0;
     let mut edits: Vec<Edit> = Vec::new();
     let mut replace = |place, order, parts: &[&str]| edits.push((place, order, parts.concat().into()));
     for stage in early_stages.iter().filter(|stage| !(stage.is_job && rules.signals_jobs)) {
@@ -113,7 +123,7 @@ fn wrapped(script: &[u8], part: Part, rules: Rules) -> Result<Vec<u8>, String> {
     edits.extend(inclusions.iter().flat_map(|it| inclusions::edits(&script[it.prefix.clone()], it)));
     let mut text = Vec::new();
     if let Part::Whole(author) = part {
-        let may_substitute = !substitutions.is_empty() || !inclusions.is_empty();
+        let may_substitute = !substitutions.is_empty() || !inclusions.is_empty() || is_partial;
         text.extend(if may_substitute { author.prelude() } else { String::new() }.bytes());
         text.extend(STRICT_SUBSTITUTIONS.bytes());
         if !inclusions.is_empty() {
@@ -121,7 +131,7 @@ fn wrapped(script: &[u8], part: Part, rules: Rules) -> Result<Vec<u8>, String> {
             text.extend(inclusions::hook(rules));
         }
     }
-    text.extend(if is_partial { WATCH } else { "" }.bytes());
+    text.extend(if is_partial { unwrapped::watch() } else { Vec::new() });
     text.extend(edited(script, edits));
     Ok(text)
 }

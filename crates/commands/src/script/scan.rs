@@ -17,11 +17,19 @@ pub struct Outline {
     pub tested_sources: Vec<usize>,
     /// Whether it may run pipelines that none of those leads to.
     pub is_partial: bool,
+    /// Whether a command's first argument is `eval` or `source`, which a function may then run.
+    pub passes_inclusion: bool,
+    /// Whether a variable names a command that can't be treated as an inclusion.
+    pub has_unreachable_variable: bool,
 }
 
 impl Outline {
-    fn count(&self) -> usize {
-        self.early_stages.len() + self.inclusions.len() + self.substitutions.len()
+    /// Whether the last of anything that needs a wrapper lies after this place.
+    fn has_any_from(&self, start: usize) -> bool {
+        let mut inclusions = self.inclusions.iter().rev().take_while(|it| it.prefix.start >= start);
+        self.early_stages.last().is_some_and(|it| it.text.start >= start)
+            || self.substitutions.last().is_some_and(|it| it.start >= start)
+            || inclusions.any(|it| !it.is_by_variable)
     }
 }
 
@@ -44,6 +52,8 @@ pub struct Inclusion {
     pub end: usize,
     /// What follows that is the `<(...)` that it reads.
     pub is_piped: bool,
+    /// A variable names it, so it may be any command.
+    pub is_by_variable: bool,
 }
 
 pub enum Stop {
@@ -88,6 +98,15 @@ pub fn is_lone_input(text: &[u8]) -> bool {
     matches!(scanner.text, [b'<', next, ..] if !b"(<&>".contains(next))
         && scanner.redirection().is_ok()
         && scanner.rest().is_empty()
+}
+
+/// Whether the first word of a value is `eval`, `source` or `.`.
+pub fn starts_with_inclusion(value: &[u8]) -> bool {
+    let start = value.iter().take_while(|byte| b"(\"'\\".contains(byte)).count();
+    matches!(
+        value[start..].split(|byte| ends_word(byte) || b"\"'}".contains(byte)).next(),
+        Some(b"eval" | b"source" | b".")
+    )
 }
 
 fn unquoted(word: &[u8]) -> Vec<u8> {
@@ -274,19 +293,22 @@ impl<'t> Scanner<'t> {
     }
 
     fn simple_command(&mut self) -> Scanned {
-        let (start, found_before) = (self.at, self.outline.count());
+        let start = self.at;
         self.prefix()?;
         // It is to be moved behind the words, and so behind the search for a file.
         let (prefix, is_movable) =
-            (start..self.at, self.outline.count() == found_before && has(&self.text[start..self.at], "PATH") == 0);
+            (start..self.at, !self.outline.has_any_from(start) && has(&self.text[start..self.at], "PATH") == 0);
         let name = self.keyword().replace(['\\', '\'', '"'], "");
         let arguments = self.text.len() - self.rest()[self.keyword().len()..].trim_ascii_start().len();
         let words_end = self.words(false)?;
         let words = &self.text[prefix.end..words_end.unwrap_or(self.at)];
+        let is_by_variable = name.starts_with('$') && name != "$";
+        let passed = self.text.get(arguments..words_end.unwrap_or(self.at)).unwrap_or_default();
+        self.outline.passes_inclusion |= starts_with_inclusion(passed) && passed != b"." && !passed.starts_with(b". -");
         let may_hold_code = match &name[..] {
             "eval" | "source" | "." => true,
             "trap" => words.iter().any(|byte| b"|$`(.".contains(byte)) || has(words, "eval") + has(words, "source") > 0,
-            _ => false,
+            _ => is_by_variable,
         };
         if !may_hold_code {
             return Ok(());
@@ -304,11 +326,20 @@ impl<'t> Scanner<'t> {
             self.redirected.push((self.text.len() - file.len() + 2, true));
         }
         match words_end.filter(|_| is_movable && fits) {
-            Some(end) => self.outline.inclusions.push(Inclusion {
-                prefix,
-                end: if is_piped { arguments } else { end },
-                is_piped,
-            }),
+            // `$!` must stay the program's.
+            end if is_by_variable && (end.is_none() || self.sees("&") && !self.sees("&&")) => {
+                self.outline.has_unreachable_variable = true;
+            }
+            Some(end) => {
+                // The prefix is moved as it is written.
+                self.outline.inclusions.retain(|inner| !prefix.contains(&inner.prefix.start));
+                self.outline.inclusions.push(Inclusion {
+                    prefix,
+                    end: if is_piped { arguments } else { end },
+                    is_piped,
+                    is_by_variable,
+                });
+            }
             None => self.outline.is_partial = true,
         }
         Ok(())

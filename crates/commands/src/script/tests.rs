@@ -1,7 +1,7 @@
 use std::process::{Command, Output, Stdio};
 
 fn argv(script: &[u8]) -> Result<Vec<bytes::Bytes>, String> {
-    super::argv(super::Author::Command, script)
+    super::argv(super::Author::Command, script, &[])
 }
 
 fn bash(arguments: impl IntoIterator<Item = String>) -> Output {
@@ -136,6 +136,7 @@ fn all_else_is_as_in_plain_bash() {
         "f() { eval 'echo a'; }; export -f f; bash -ec f; eval a=(1 2); . <(echo 'echo ${a[1]}')",
         "echo before\necho 'unclosed | cat",
         "mkdir b; printf '#!/bin/sh\\necho timed; cat' > b/time; chmod +x b/time; PATH=b:$PATH; echo a | time | cat",
+        "set -u; d=. e=echo none=; $none; $none $e a.b | cat; false || $e $?; A=$($e b) eval 'echo $A'; A=c $e $($e d)",
         "touch e; eval \"$(grep x e)\"; echo on",
         "seq 3 > f; while read -u $fd n; do echo $n; done {fd}<f | sort -r",
         "echo a > f; sort <(< f) <(< f cat)",

@@ -20,10 +20,46 @@ fn included_text_is_strict_however_it_is_included() {
         "2>&1 builtin source lib",
         "trap \"$(cat lib)\" EXIT",
         ". <(cat lib)",
+        "load=source; $load ./lib",
+        "${load:-.} ./lib",
+        "how=(eval); \"${how[@]}\" \"$(cat lib)\"",
+        "quietly() { \"$@\" 2> /dev/null; }; quietly . ./lib",
+        "source /dev/stdin < lib",
+        "cat lib | . /dev/stdin",
+        "mkfifo pipe; cat lib > pipe & . ./pipe",
     ] {
         assert_eq!(run(script, &format!("{SEARCH}\n"), "succeeded").text(), "found\n", "{script}");
         assert_eq!(run(script, &format!("{UNPACK}\n"), "failed").outcome["exit_code"], 3, "{script}");
     }
+}
+
+#[test]
+fn text_that_cannot_be_wrapped_fails_by_name_if_it_has_a_substitution() {
+    for script in [
+        "shopt -s expand_aliases; alias load=source\nload ./lib",
+        "shopt -s expand_aliases; alias run=eval; text=$(cat lib)\nrun \"$text\"",
+        "PATH=$PATH . ./lib",
+        "(PATH=$PATH . ./lib) || true",
+        "coproc :; . ./lib",
+        "coproc :; text=$(cat lib); eval \"${text}\"",
+        "eval \"coproc :; $(cat lib)\"",
+        "load=source; $load ./lib & wait",
+    ] {
+        for library in [UNPACK, "while read line; do :; done < <(exit 3)", "echo > >(cat; exit 3)"] {
+            let ended = run(script, library, "failed");
+            assert!(ended.stderr.contains("is in text that sh could not look into"), "{script}: {}", ended.stderr);
+        }
+        let library = "[[ ab =~ (b) ]]; mkdir d; echo $_ ${BASH_REMATCH[1]}";
+        assert_eq!(run(script, library, "succeeded").text(), "d b\n", "{script}");
+    }
+}
+
+#[test]
+fn wrapped_text_and_quotations_may_have_substitutions_beside_text_that_cannot_be_wrapped() {
+    let script =
+        "set -u; eval a=(1); cat <(echo a); . ./lib; f; : word; echo '<(d)' $_; text='cat <(echo e)'; eval \"$text\"";
+    let library = "cat <(echo b); f() { while read line; do echo $line; done < <(echo c); }";
+    assert_eq!(run(script, library, "succeeded").text(), "a\nb\nc\n<(d) word\ne\n");
 }
 
 #[test]
