@@ -132,6 +132,7 @@ impl Site {
         let mut command = Command::new(program);
         command.args(["host", url, "--token-file", "token"]).args(line.split_whitespace()).current_dir(&self.0);
         let mut host = command
+            .envs([("LD_LIBRARY_PATH", "/driver"), ("LICENCE_SERVER", "here"), ("UNLISTED", "private")])
             .env("OFFSHOOT_TOKEN", "a token in a variable")
             .stderr(Stdio::piped())
             .kill_on_drop(true)
@@ -165,6 +166,14 @@ async fn a_large_step_gets_the_only_host_for_it_from_its_own_parent() {
     let _large = site.host(places::binary().as_ref(), &url, "--name large --cpus 6 --scratch a").await;
     let _small = site.host(places::binary().as_ref(), &url, "--name small --cpus 2 --scratch b").await;
     assert_eq!(site.printed(&url).await, "ok\n");
+}
+
+#[tokio::test]
+async fn commands_inherit_the_library_path_and_what_their_host_names() {
+    let step = r#"sh('''echo $LD_LIBRARY_PATH $LICENCE_SERVER ${UNLISTED-unset}''') on engine()"#;
+    let (site, _orchestrator, url) = fleet(step).await;
+    let _host = site.host(places::binary().as_ref(), &url, "--pass-env OTHER,LICENCE_SERVER --scratch a").await;
+    assert_eq!(site.printed(&url).await, "/driver here unset\n");
 }
 
 #[tokio::test]

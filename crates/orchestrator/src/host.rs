@@ -8,6 +8,7 @@ use crate::tls::HOSTS_NAME;
 use crate::transport::{self, Dialer, Reader, STEP_TIME_MAX, Writer, within};
 use offshoot_graph::Needs;
 use offshoot_lang::parse_size;
+use offshoot_os::supervise::PASS_ENV_VARIABLE;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
@@ -45,6 +46,9 @@ pub struct HostOptions {
     /// The GPUs to hand out, as CUDA_VISIBLE_DEVICES names them, such as 0,1
     #[arg(long, value_name = "DEVICE,...", value_delimiter = ',', value_parser = trimmed)]
     pub gpu_devices: Vec<String>,
+    /// More variables of this environment that commands inherit
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = variable_name, env = PASS_ENV_VARIABLE)]
+    pub pass_env: Vec<String>,
     /// The most engines at once [default: one for each 256 MiB of memory]
     #[arg(long, value_name = "N")]
     pub engines: Option<u64>,
@@ -64,6 +68,13 @@ pub struct HostOptions {
 
 fn trimmed(item: &str) -> Result<String, Infallible> {
     Ok(item.trim().to_owned())
+}
+
+fn variable_name(item: &str) -> Result<String, &'static str> {
+    match item.trim() {
+        name if name.contains(['=', '*', ' ']) => Err("give whole names with commas between, and no values"),
+        name => Ok(name.to_owned()),
+    }
 }
 
 /// How a host leaves. Either way it takes no more engines.
@@ -247,6 +258,6 @@ impl Agent {
         self.engines.insert(key, (launch.needs.clone(), devices.clone()));
         // On a host that hands GPUs out, an engine that asked for none must see none.
         let devices = (!self.options.gpu_devices.is_empty()).then_some(devices);
-        self.processes.launch(launch, Place { listen, devices });
+        self.processes.launch(launch, Place { listen, devices, pass_env: self.options.pass_env.clone() });
     }
 }

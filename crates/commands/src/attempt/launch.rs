@@ -12,7 +12,9 @@ use crate::script;
 use crate::shortage::Shortage;
 use bytes::Bytes;
 use offshoot_graph::{CommandOutcome, CommandOutput, CommandSpec, EmitWhen};
-use offshoot_os::supervise::{MESSAGE_ENDS_MAX, NamedPipe, PipeEnd, PipeReader, PipeWriter, is_shortage};
+use offshoot_os::supervise::{
+    MESSAGE_ENDS_MAX, NamedPipe, PASS_ENV_VARIABLE, PipeEnd, PipeReader, PipeWriter, is_shortage,
+};
 use offshoot_os::{os_str_bytes, path_bytes, path_from_bytes};
 use std::io;
 use std::sync::Arc;
@@ -22,9 +24,10 @@ const _: () = assert!(NAMED_PIPES_MAX + 4 <= MESSAGE_ENDS_MAX);
 /// More than any system accepts. It keeps what the guard is sent small.
 const ARGUMENT_BYTES_MAX: usize = 8 << 20;
 
-/// All that a command inherits from its engine, in either case.
+/// What every command inherits from its engine, in either case.
 const INHERITED: &[&str] = &[
     "PATH",
+    "LD_LIBRARY_PATH",
     "USER",
     "LOGNAME",
     "CUDA_VISIBLE_DEVICES",
@@ -184,9 +187,11 @@ impl Pipes {
 }
 
 fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> Launch {
+    let passed = std::env::var(PASS_ENV_VARIABLE).unwrap_or_default();
     let inherited = std::env::vars_os().filter_map(|(name, value)| {
         let name = name.into_string().ok()?;
-        let passes = INHERITED.iter().any(|known| known.eq_ignore_ascii_case(&name));
+        let passes = INHERITED.iter().any(|known| known.eq_ignore_ascii_case(&name))
+            || passed.split(',').any(|listed| listed.trim() == name);
         passes.then(|| (name.into(), Bytes::copy_from_slice(os_str_bytes(&value))))
     });
     let locale = attempt.resources.locale.get_or_init(offshoot_os::own_locale).clone();

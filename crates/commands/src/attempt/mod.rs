@@ -92,7 +92,8 @@ pub struct Attempt {
     /// Some step has ended with a status other than 0, even if that was accepted.
     is_flawed: SetOnce<()>,
     has_cut_service: SetOnce<()>,
-    disk: disk::DiskSigns,
+    /// What its scratch disk had, when that was first seen to be too little.
+    disk_lack: SetOnce<String>,
 }
 
 impl Controls {
@@ -166,7 +167,7 @@ impl Attempt {
             exited,
             is_flawed,
             has_cut_service,
-            disk: disk::DiskSigns::default(),
+            disk_lack: SetOnce::new(),
         });
         let controls = Controls { attempt: attempt.clone(), feeds: feeders, reads: vec![stdout.0, stderr.0, files.0] };
         let inbox = Inbox {
@@ -239,8 +240,7 @@ impl Attempt {
         }
         if self.spec.worker {
             let asked = self.ask_worker(folder, &argvs[0], files, feeds.pop(), [stdout_reads, stderr_reads]);
-            let result = self.blame_disk(folder.base(), Box::pin(asked).await).await;
-            return self.blame_disk_by_log(folder.base(), result).await;
+            return self.blame_disk(folder, self.watch_disk(folder, Box::pin(asked)).await).await;
         }
         let reads = [stdout_reads, stderr_reads].map(|reads| Arc::new(Mutex::new(reads)));
         let (unwanted, has_succeeded) = (SetOnce::new(), SetOnce::new());
@@ -279,8 +279,11 @@ impl Attempt {
         }
         self.abandon_if_unwanted(&result);
         let moved = steps::drain(tasks).await;
-        let status = self.blame_disk_by_log(&folder.root, result.and_then(|status| moved.map(|()| status))).await?;
-        if was_cut_short { Err(KILLED) } else { Ok(status) }
+        match result.and_then(|status| moved.map(|()| status)) {
+            Ok(_) if was_cut_short => Err(KILLED),
+            Ok(status) => Ok(status),
+            failed => self.blame_disk(folder, failed).await,
+        }
     }
 
     /// A status that is accepted only because none is checked is no success.

@@ -1,4 +1,6 @@
 //! Carries `stdout` or `stderr` to its reader and to the log. Bytes stay in the pipe until both can take them.
+//!
+//! The reader of `stderr` gets what the log does, with secrets masked.
 
 use super::tail::Tail;
 use super::{Attempt, Reads, Step, broken_pipe};
@@ -62,7 +64,8 @@ impl Output {
         };
         if !rest.is_empty() {
             attempt.turn_to_log().await;
-            attempt.log(rest);
+            attempt.log(rest.clone());
+            self.give_masked(attempt, reads, rest).await;
         }
         Ok(())
     }
@@ -70,17 +73,7 @@ impl Output {
     /// Call it only when the pipe holds bytes. They are taken even if nobody wants them, so that a command that is
     /// being stopped can print while it cleans up.
     async fn carry_some(&self, attempt: &Attempt, reads: &mut Reads, record: &mut Record) -> io::Result<usize> {
-        let request = match attempt.spec.read[self.name as usize] {
-            false => None,
-            true => {
-                let _blocked = attempt.resources.activity.waiting.one();
-                tokio::select! {
-                    biased;
-                    _ = attempt.abandoned.wait() => None,
-                    request = reads.recv() => request,
-                }
-            }
-        };
+        let request = if self.is_masked(attempt) { None } else { self.next_request(attempt, reads).await };
         if self.logged {
             attempt.turn_to_log().await;
         }
@@ -92,8 +85,9 @@ impl Output {
         }
         match record {
             Record::All(mask) => {
-                attempt.disk.note_log(&data);
-                attempt.log(mask.pass(data.clone()));
+                let masked = mask.pass(data.clone());
+                attempt.log(masked.clone());
+                self.give_masked(attempt, reads, masked).await;
             }
             Record::Last(tail) => tail.add(&attempt.resources, &data).await,
         }
@@ -101,5 +95,33 @@ impl Output {
             attempt.emit(CommandEvent::Output { output: self.name, pieces: vec![Piece::Data(data)] });
         }
         Ok(length)
+    }
+
+    fn is_masked(&self, attempt: &Attempt) -> bool {
+        self.name == CommandOutput::Stderr && !attempt.spec.secrets.is_empty()
+    }
+
+    /// Masking holds some bytes back and frees others, so its text is known before a request is taken for it.
+    async fn give_masked(&self, attempt: &Attempt, reads: &mut Reads, mut text: Bytes) {
+        while self.is_masked(attempt)
+            && !text.is_empty()
+            && let Some(bytes_max) = self.next_request(attempt, reads).await
+        {
+            let pieces = vec![Piece::Data(text.split_to(text.len().min(bytes_max)))];
+            attempt.emit(CommandEvent::Output { output: self.name, pieces });
+        }
+    }
+
+    /// `None` if nobody wants any more.
+    async fn next_request(&self, attempt: &Attempt, reads: &mut Reads) -> Option<usize> {
+        if !attempt.spec.read[self.name as usize] {
+            return None;
+        }
+        let _blocked = attempt.resources.activity.waiting.one();
+        tokio::select! {
+            biased;
+            _ = attempt.abandoned.wait() => None,
+            request = reads.recv() => request,
+        }
     }
 }

@@ -172,7 +172,6 @@ async fn log(attempt: &Attempt, name: &str, pipe: &PipeReader, gone: &SetOnce<()
         let named = Vec::from_iter(named).concat();
         text.drain(..due);
         if !named.is_empty() {
-            attempt.disk.note_log(&named);
             attempt.turn_to_log().await;
             attempt.log(named.into());
         }

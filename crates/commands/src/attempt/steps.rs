@@ -41,12 +41,8 @@ impl Attempt {
                 (_, Err(outcome)) => Err(outcome),
             }
         };
-        let watch = self.watch_disk(&folder.root).await;
-        let result = tokio::select! {
-            result = run => result,
-            never = watch => match never {},
-        };
-        (if result.is_ok() { result } else { self.blame_disk(&folder.root, result).await }, tasks)
+        let result = self.watch_disk(folder, Box::pin(run)).await;
+        (if result.is_ok() { result } else { self.blame_disk(folder, result).await }, tasks)
     }
 
     async fn run_steps(
@@ -97,11 +93,7 @@ impl Attempt {
                 result = self.judge(Exit { status, ..Exit::default() });
             }
         }
-        if result.is_ok() && self.abandoned.initialized() {
-            result
-        } else {
-            self.blame_disk(&folder.root, result).await
-        }
+        if result.is_ok() && self.abandoned.initialized() { result } else { self.blame_disk(folder, result).await }
     }
 
     /// The one verdict that the step's output, `emit`, `keep` and `cache_folders` go by.

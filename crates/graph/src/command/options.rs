@@ -59,7 +59,7 @@ macro_rules! options {
             pub later_steps: Vec<Vec<Bytes>>,
             /// Which of these, counted from 0, are no list of arguments but one text for the shell.
             pub scripts: Vec<usize>,
-            /// The values that must not reach the log.
+            /// The values that must not reach the log or `stderr`.
             pub secrets: Vec<Bytes>,
             /// Whether the graph reads `stdout`, `stderr` and `files`. An output that isn't read is never asked for.
             pub read: [bool; 3],
@@ -75,6 +75,8 @@ macro_rules! options {
             pub shared_tree: Option<SharedTree>,
             /// Its name and what it asks of its engine, if it has `cache_folders` or `same_path`.
             pub step: Option<Box<(String, Option<crate::Needs>)>>,
+            /// The bytes of scratch disk that it asks of its engine.
+            pub disk: Option<u64>,
             /// If so, nothing is run: it is for the root's cache.
             pub errand: Option<Box<crate::CacheErrand>>,
             $(#[doc = $doc] pub $field: held::$kind,)*

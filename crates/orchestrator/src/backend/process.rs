@@ -4,6 +4,7 @@ use super::folder::{self, Orphan, Record};
 use super::{Backend, Key, Launch, Placement, Report, Reports, Wish};
 use crate::{HOST_TOKEN_VARIABLE, TOKEN_VARIABLE, Ticket};
 use offshoot_graph::Needs;
+use offshoot_os::supervise::PASS_ENV_VARIABLE;
 use std::collections::HashMap;
 use std::ffi::OsString;
 use std::fs::File;
@@ -55,6 +56,8 @@ pub(crate) struct Place {
     pub listen: Option<IpAddr>,
     /// Its GPUs. None leaves it those of this process.
     pub devices: Option<Vec<String>>,
+    /// More variables that its commands inherit.
+    pub pass_env: Vec<String>,
 }
 
 impl Processes {
@@ -156,7 +159,7 @@ impl Processes {
     async fn run(&self, launch: Launch, place: Place, mut wish: watch::Receiver<Wish>) -> io::Result<String> {
         let (key, shared) = (launch.key, self.0.clone());
         let line = launch.ticket(shared.folder(key), place.listen).to_line()?;
-        let (mut child, _supervised) = self.chore(move || shared.spawn(key, launch.needs, place.devices)).await?;
+        let (mut child, _supervised) = self.chore(move || shared.spawn(key, launch.needs, place)).await?;
         self.set_pid(key, child.id());
         // It outlives `life`, or an engine that is about to be killed would complain of an empty ticket.
         let mut input = child.stdin.take();
@@ -237,7 +240,8 @@ impl Shared {
         offshoot_os::signer(&self.folder(key).join(Ticket::SIGNATURE_FILE))
     }
 
-    fn spawn(&self, key: Key, needs: Needs, devices: Option<Vec<String>>) -> io::Result<(Child, Option<File>)> {
+    fn spawn(&self, key: Key, needs: Needs, place: Place) -> io::Result<(Child, Option<File>)> {
+        let Place { devices, pass_env, .. } = place;
         let about =
             |path: &Path, error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
         let folder = self.folder(key);
@@ -250,6 +254,7 @@ impl Shared {
         command.args(&words[1..]).stdin(Stdio::piped()).stdout(lock);
         command.env_remove(Ticket::FILE_VARIABLE).env_remove(TOKEN_VARIABLE).env_remove(HOST_TOKEN_VARIABLE);
         command.envs(devices.as_ref().map(|devices| ("CUDA_VISIBLE_DEVICES", devices.join(","))));
+        command.envs((!pass_env.is_empty()).then(|| (PASS_ENV_VARIABLE, pass_env.join(","))));
         offshoot_os::own_process_group(&mut command);
         let child = tokio::process::Command::from(command).spawn().map_err(|error| about(words[0].as_ref(), error))?;
         // Without its record the engine runs just as well, but can't be taken over.
@@ -265,7 +270,10 @@ pub(crate) struct LocalBackend(pub Processes);
 
 impl Backend for LocalBackend {
     fn start(&mut self, launch: &Launch, _passed_over: &[Needs]) -> Placement {
-        self.0.launch(launch.clone(), Place { listen: Some(Ipv4Addr::LOCALHOST.into()), devices: None });
+        self.0.launch(
+            launch.clone(),
+            Place { listen: Some(Ipv4Addr::LOCALHOST.into()), devices: None, pass_env: Vec::new() },
+        );
         Placement::Started
     }
 

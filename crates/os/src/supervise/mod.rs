@@ -26,6 +26,9 @@ pub use system::{create_new_private_dir, is_mount_point, is_shortage};
 /// The most pipe ends that one message can carry. Unix systems refuse at about 250.
 pub const MESSAGE_ENDS_MAX: usize = 128;
 
+/// In an engine's environment, it names more variables for commands to inherit, with commas between.
+pub const PASS_ENV_VARIABLE: &str = "OFFSHOOT_PASS_ENV";
+
 /// What an engine sent to its guard.
 pub struct Message {
     pub bytes: Vec<u8>,

@@ -107,6 +107,9 @@ fn a_scratch_disk_that_was_filling_up_is_blamed_though_the_command_says_nothing(
         // Its last write is one that no look can see, since it takes no room.
         let fill = "trap 'rm work.*' EXIT; fallocate -l 30M work.1; sleep 2; fallocate -l 30M work.2 2> /dev/null";
         check(fill).ends("over_limit").assert_says("scratch disk");
+        check("fallocate -l 60M work 2> /dev/null").ends("over_limit").assert_says("less than the reserve of 1 GiB");
+        assert_eq!(check("fallocate -l 30M work").succeeds().text(), "true");
+        namespace.resize_disk(folder, "disk", 1024 + 32);
         for own_failure in [
             "fallocate -l 30M work; sleep 0.5; false",
             "fallocate -l 2M work; sleep 0.5; rm work; false",
@@ -114,6 +117,17 @@ fn a_scratch_disk_that_was_filling_up_is_blamed_though_the_command_says_nothing(
         ] {
             assert_eq!(check(own_failure).succeeds().text(), "false");
         }
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_failure_counts_only_on_a_disk_with_the_room_that_its_step_asks_for() {
+    isolated(|namespace, folder| {
+        namespace.mount_small_disk(folder, "disk", 2048 + 16);
+        let failing = |disk| format!("sh('''fallocate -l 32M own; false''') on engine(disk: {disk})");
+        try_on_disk(folder, &failing("3GiB")).ends("over_limit").assert_says("less than its `disk` of 3072 MiB");
+        assert_eq!(try_on_disk(folder, &failing("2GiB")).succeeds().text(), "false");
     });
 }
 
@@ -138,6 +152,7 @@ fn a_full_scratch_disk_is_blamed_when_a_worker_or_a_service_names_it() {
         ] {
             try_on_disk(folder, &call).ends("over_limit").assert_says("scratch disk");
         }
+        namespace.resize_disk(folder, "disk", 1024 + 32);
         let own_failure = r#""1" | bytes() | sh('''read line; exit 1''', worker: true)"#;
         assert_eq!(try_on_disk(folder, own_failure).succeeds().text(), "false");
     });

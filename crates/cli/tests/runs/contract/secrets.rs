@@ -96,6 +96,24 @@ fn a_secret_is_hidden_when_it_is_encoded_and_in_a_later_commands_log() {
 }
 
 #[test]
+fn stderr_is_masked_for_its_reader_and_stdout_is_not() {
+    let program = r#"treatment main(word: Secret) {
+        let plain = sh('''
+            (set -x; : "$WORD"); printf %s "${WORD:0:6}" >&2; sleep 0.1; echo "${WORD:6}" >&2; printf q7 >&2; echo "$WORD"
+        ''', env: { WORD: word }) on engine()
+        let worker = items([0]) | to_json() | sh('''
+            read -r line; printf "$WORD q7" >&2; echo "${line%%,*}, \"result\": 1}"; read -r line
+        ''', env: { WORD: word }, worker: true)
+        plain.stderr | write("stderr"); plain.stdout | write("stdout"); worker.stderr | write("worker")
+    }"#;
+    let folder = Folder::new();
+    folder.write("word", "q7Zr0wXk3n4J");
+    folder.start(program, "word=file:word").succeeds();
+    let saved = ["stderr", "worker", "stdout"].map(|name| folder.text(name));
+    assert_eq!(saved, ["+ : ***\n***\nq7", "*** q7", "q7Zr0wXk3n4J\n"]);
+}
+
+#[test]
 fn no_process_shows_a_secret_or_a_token_in_its_environment() {
     let folder = Folder::new();
     folder.write(

@@ -115,10 +115,7 @@ impl<'a> Hearing<'a> {
     async fn take_printed(&mut self, worker: &Worker) -> Step<()> {
         let read = |pipe: &PipeReader| pipe.read(TEXT_BYTES_MAX).map(Bytes::from).map_err(broken_pipe);
         let (stdout, stderr, resources) = (read(&worker.stdout)?, read(&worker.stderr)?, &self.attempt.resources);
-        self.note(CommandOutput::Stderr, stderr.clone()).await?;
-        if self.attempt.spec.read[1] {
-            self.stderr.append(resources, stderr).await?;
-        }
+        self.note(CommandOutput::Stderr, stderr).await?;
         for part in stdout.split_inclusive(|&byte| byte == b'\n') {
             self.line.append(resources, stdout.slice_ref(part)).await?;
             if part.ends_with(b"\n") {
@@ -194,18 +191,26 @@ impl<'a> Hearing<'a> {
             self.note_all(&result).await?;
             self.result = result;
         }
-        let rests = self.masks.each_mut().map(Mask::flush);
-        self.log.append(&self.attempt.resources, rests.concat().into()).await?;
+        for output in [CommandOutput::Stdout, CommandOutput::Stderr] {
+            let rest = self.masks[output as usize].flush();
+            self.keep_masked(output, rest).await?;
+        }
         self.save_log(&SetOnce::new()).await
     }
 
     async fn note(&mut self, output: CommandOutput, mut text: Bytes) -> Step<()> {
-        self.attempt.disk.note_log(&text);
         while !text.is_empty() {
             let masked = self.masks[output as usize].pass(text.split_to(text.len().min(PIECE_BYTES_MAX)));
-            self.log.append(&self.attempt.resources, masked).await?;
+            self.keep_masked(output, masked).await?;
         }
         Ok(())
+    }
+
+    async fn keep_masked(&mut self, output: CommandOutput, masked: Bytes) -> Step<()> {
+        if output == CommandOutput::Stderr && self.attempt.spec.read[output as usize] {
+            self.stderr.append(&self.attempt.resources, masked.clone()).await?;
+        }
+        self.log.append(&self.attempt.resources, masked).await
     }
 
     async fn note_all(&mut self, stdout: &Spill) -> Step<()> {

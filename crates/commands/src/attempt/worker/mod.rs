@@ -48,7 +48,7 @@ impl Attempt {
             let idle = self.resources.workers.take(kind);
             let is_new = idle.is_none();
             let worker = if let Some(worker) = idle { worker } else { self.start_worker(folder, argv, kind).await? };
-            let heard = self.watch_disk_during(folder.base(), hearing.ask(&worker, &line, is_new)).await;
+            let heard = hearing.ask(&worker, &line, is_new).await;
             let is_untouched = !is_new && worker.exit.initialized() && heard == Ok(false);
             let status = hearing.conclude(&worker, heard).await;
             let is_wanted = hearing.has_answer() && !self.abandoned.initialized();
