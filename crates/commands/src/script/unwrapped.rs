@@ -20,21 +20,25 @@ const REFUSAL: &str = "trap - DEBUG; echo \"a <(...) or >(...) is in text that s
 const IS_PLAIN: &str = r"( $BASH_COMMAND = *_sh_* || $BASH_COMMAND != *[\<\>]\(* && $BASH_COMMAND != *eval\ * )";
 const IS_FILE_KNOWN: &str = r#"( ${BASH_SOURCE:-/dev/} = /dev/* || ${_sh_files-} = *":$BASH_SOURCE:"* )"#;
 
-/// Adds to the command the text of its file, if that is new, and the values of the variables that it names.
-const GATHER: &str = "[[ ! -f ${BASH_SOURCE-} || $BASH_SOURCE = /dev/* || ${_sh_files-} = *\":$BASH_SOURCE:\"* ]] \
+/// Drops a command that has wrappers. Adds the text of its file, if that is new, and the values of the variables that it names.
+const GATHER: &str = "[[ ${_sh_asked[1]} != *_sh_* ]] || _sh_asked[1]=; \
+    [[ ! -f ${BASH_SOURCE-} || $BASH_SOURCE = /dev/* || ${_sh_files-} = *\":$BASH_SOURCE:\"* ]] \
     || _sh_asked[2]=$(<\"$BASH_SOURCE\"); _sh_rest=${_sh_asked[1]}; \
     while [[ $_sh_rest =~ [$][{]?([A-Za-z_][A-Za-z0-9_]*|[0-9])(.*) ]]; \
     do _sh_name=${BASH_REMATCH[1]} _sh_rest=${BASH_REMATCH[2]}; _sh_asked+=(\"${!_sh_name-}\"); done";
 
 /// Sets a trap that looks at each command before it runs, and asks [`may_run`] about a doubtful one. The trap on returns
-/// only makes the other one run. What follows sees the `$?` and `$_` that it would have.
+/// only makes the other one run. What follows sees the `$?` and `$_` that it would have. The trap's own subshell inherits
+/// it, and must not ask again.
 pub(super) fn watch() -> Vec<u8> {
     let question = format!(
-        "{PIPELINE_CHECK}; {{ [[ {IS_PLAIN} && {IS_FILE_KNOWN} ]] || {{ _sh_asked=(\"$_\" \"$BASH_COMMAND\" ''); \
+        "{PIPELINE_CHECK}; {{ [[ ${{_sh_asking-}} || {IS_PLAIN} && {IS_FILE_KNOWN} ]] \
+         || {{ _sh_asked=(\"$_\" \"$BASH_COMMAND\" '') _sh_asking=1; \
          ( {GATHER}; [[ ${{_sh_asked[*]:1}} != *[\\<\\>]\\(* ]] || builtin printf '%s\\0' {CHECK} \"${{_sh_asked[@]:1}}\" | "
     );
     let answer = format!(
-        " script ) 2>/dev/null && _sh_files+=:${{BASH_SOURCE-}}: && : \"$_sh_asked\"; }}; }} 2>&- || {{ {REFUSAL}; }}"
+        " script ) 2>/dev/null && _sh_asking= _sh_files+=:${{BASH_SOURCE-}}: \
+         && : \"$_sh_asked\"; }}; }} 2>&- || {{ {REFUSAL}; }}"
     );
     [
         b"{ _sh_before=$?; } 2>&-; set -T; trap : RETURN; { trap ",
@@ -67,6 +71,5 @@ pub(super) fn may_run(command: &[u8], file: &[u8], values: &[&[u8]]) -> bool {
     let is_eval =
         scan::outline(command).is_ok_and(|it| it.is_partial || it.inclusions.iter().any(|it| !it.is_by_variable));
     let evaluates_one = is_eval && (mentions_substitution(command) || values.iter().any(|text| substitutes(text)));
-    let is_wrapped = has(command, "_sh_") > 0;
-    (is_wrapped || !substitutes(command) && !evaluates_one) && !substitutes(file)
+    !substitutes(command) && !evaluates_one && !substitutes(file)
 }
