@@ -166,6 +166,7 @@ fn a_scratch_disk_that_ran_out_of_inodes_is_blamed() {
         shell(folder, "mount -o remount,nr_inodes=500 disk");
         let fill = "sh('''trap 'rm *' EXIT; LC_ALL=C touch {1..600}''')";
         try_on_disk(folder, fill).ends("over_limit").assert_says("scratch disk");
+        shell(folder, "mount -o remount,nr_inodes=33268 disk");
         assert_eq!(try_on_disk(folder, "sh('''touch {1..100}; false''')").succeeds().text(), "false");
     });
 }
