@@ -79,6 +79,16 @@ const CHANGES: &[Change] = &[
                 && run.nodes().any(|node| is_caught(&node.op) && !node.inputs.is_empty())
         },
     },
+    Change {
+        since: Release::V0_3,
+        what: "`stderr` beside a command that has secrets",
+        is_used: |run| run.mentions(&[".stderr"]) && run.commands().any(|it| !it.secrets.is_empty()),
+    },
+    Change {
+        since: Release::V0_3,
+        what: "`<(...)` or `>(...)` beside `coproc` or aliases",
+        is_used: |run| run.mentions(&["<(", ">("]) && run.mentions(&["coproc", "expand_aliases"]),
+    },
 ];
 
 impl Record {

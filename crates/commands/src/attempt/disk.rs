@@ -80,7 +80,9 @@ fn lack_of_room(base: &Path, asked_bytes: Option<u64>) -> Option<String> {
         return Some(format!("{} inodes free, less than the reserve of {RESERVE_INODES}", inodes.free));
     }
     let asked = asked_bytes.filter(|&asked| free < asked)?;
-    let files = Glob::confined(["**"]).expect("it is a glob").walk(base, None).map_while(Result::ok);
+    let all = Glob::confined(["**"]).expect("it is a glob");
+    // A walk of `base` itself would pass it over, as one of Offshoot's own folders.
+    let files = base.read_dir().ok()?.flatten().flat_map(|it| all.walk(it.path(), None).map_while(Result::ok));
     let room = files.fold(free, |room, file| room.saturating_add(file.metadata.len()));
     (room < asked).then(|| format!("room for {} MiB, less than its `disk` of {} MiB", room >> 20, asked >> 20))
 }

@@ -179,6 +179,7 @@ impl Execution {
         let is_held = spec.errand.is_none() && self.placement.is_held(&path);
         spec.held = spec.once || spec.live || paused_until.is_some() || is_held || !self.has_turn(id);
         spec.shared_tree = self.shared_tree(id);
+        spec.disk = self.needs_around(id).and_then(|needs| needs.disk);
         spec.reports_exit = self.is_in_lane(id) || self.is_contested(self.top_of(id));
         if let Some(errand) = &mut spec.errand {
             (errand.name, errand.needs) = (self.node_name(id), self.needs_around(id));
