@@ -182,12 +182,20 @@ impl Write for Parts {
 pub(crate) struct Joined<I> {
     parts: I,
     current: Bytes,
+    /// Until the archive's closing block has been read, an end means that it was cut off.
+    may_end: bool,
 }
 
 impl<I: Iterator<Item = io::Result<Bytes>>> Read for Joined<I> {
     fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
         while self.current.is_empty() {
-            let Some(part) = self.parts.next() else { return Ok(0) };
+            let Some(part) = self.parts.next() else {
+                return if self.may_end {
+                    Ok(0)
+                } else {
+                    Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the archive is cut off"))
+                };
+            };
             self.current = part?;
         }
         (&self.current.split_to(out.len().min(self.current.len()))[..]).read(out)
@@ -229,14 +237,14 @@ pub(crate) fn read<I: Iterator<Item = io::Result<Bytes>>>(
     parts: I,
     take: impl FnOnce(&mut tar::Archive<Joined<I>>) -> io::Result<()>,
 ) -> io::Result<()> {
-    let mut archive = tar::Archive::new(Joined { parts, current: Bytes::new() });
+    let mut archive = tar::Archive::new(Joined { parts, current: Bytes::new(), may_end: false });
     take(&mut archive).map_err(|error| {
         // The library's own message leaves out the cause.
         let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
         io::Error::new(error.kind(), causes.map(ToString::to_string).collect::<Vec<_>>().join(": "))
     })?;
     // An error may follow what looks like the end.
-    io::copy(&mut archive.into_inner(), &mut io::sink()).map(drop)
+    io::copy(&mut Joined { may_end: true, ..archive.into_inner() }, &mut io::sink()).map(drop)
 }
 
 /// Makes all that is in a folder durable.

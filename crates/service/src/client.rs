@@ -37,6 +37,8 @@ pub(crate) const LENGTH_HEADER: &str = "offshoot-file-bytes";
 pub(crate) const START_HEADER: &str = "offshoot-first-offset";
 /// How much a run that has succeeded has printed, on all machines.
 pub(crate) const PRINTED_HEADER: &str = "offshoot-printed-bytes";
+/// A submission's `umask`, in octal. Earlier releases would refuse the field.
+pub(crate) const UMASK_HEADER: &str = "offshoot-umask";
 
 /// A file that a run's roots write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -152,6 +154,7 @@ impl Client {
                     chunk.transpose()
                 };
                 let delivered = delivery.deliver(std::iter::from_fn(&mut next));
+                is_cut |= delivered.as_ref().is_err_and(|error| error.kind() == std::io::ErrorKind::UnexpectedEof);
                 Ok((delivery, delivered, is_cut.then_some(bytes)))
             });
             let (delivered, cut_at);
@@ -194,9 +197,7 @@ impl Client {
         for (length, file) in
             lengths.iter_mut().zip([RunFile::Stdout, RunFile::Stderr]).filter(|_| run.status.is_over())
         {
-            let response =
-                self.send(|| self.request(Method::HEAD, &["runs", id, file.name()]), FIRST_OUTAGE_MAX).await?;
-            *length = response.headers().get(LENGTH_HEADER).and_then(|it| it.to_str().ok()?.parse().ok()).unwrap_or(0);
+            *length = self.length(id, file, FIRST_OUTAGE_MAX).await?;
         }
         Ok(lengths)
     }
@@ -229,7 +230,12 @@ impl Client {
             let request = || self.request_with(Method::GET, &["runs", id, file.name()], Some(&query));
             let mut response = self.send(request, OUTAGE_MAX).await?;
             while let Ok(chunk) = response.chunk().await {
-                let Some(chunk) = chunk else { return Ok(()) };
+                let Some(chunk) = chunk else {
+                    if self.has_ended_at(id, file, offset).await? {
+                        return Ok(());
+                    }
+                    break;
+                };
                 offset += chunk.len();
                 match out.write_all(&chunk).and_then(|()| out.flush()) {
                     Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => {}
@@ -240,9 +246,24 @@ impl Client {
         }
     }
 
+    /// A proxy can make a broken answer look whole, so only the run's status and the file's length tell.
+    async fn has_ended_at(&self, id: &str, file: RunFile, offset: usize) -> Result<bool> {
+        Ok(self.run(id).await?.status.is_over() && offset >= self.length(id, file, OUTAGE_MAX).await?)
+    }
+
+    async fn length(&self, id: &str, file: RunFile, outage_max: Duration) -> Result<usize> {
+        let response = self.send(|| self.request(Method::HEAD, &["runs", id, file.name()]), outage_max).await?;
+        let length = response.headers().get(LENGTH_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+        length.ok_or_else(|| Error::Failed(format!("the service's answer lacks the header `{LENGTH_HEADER}`")))
+    }
+
     async fn create(&self, path: &str, body: &impl serde::Serialize, key: Option<String>) -> Result<Run> {
         let key = key.map_or_else(|| random_hex(KEY_BYTES), Ok)?;
-        let request = || self.request(Method::POST, &[path]).header("idempotency-key", &key).json(body);
+        let umask = offshoot_os::own_umask();
+        let request = || {
+            let request = self.request(Method::POST, &[path]).header("idempotency-key", &key).json(body);
+            umask.iter().fold(request, |request, umask| request.header(UMASK_HEADER, format!("{umask:o}")))
+        };
         self.json_from(request, FIRST_OUTAGE_MAX).await
     }
 

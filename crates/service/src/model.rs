@@ -34,6 +34,9 @@ pub struct Submission {
     /// service's machine. They are kept until the run succeeds or expires.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub secrets: BTreeMap<String, String>,
+    /// The run's umask, of which the owner's bits are ignored. By default, the service's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub umask: Option<u32>,
 }
 
 /// A part of an upload.
@@ -50,7 +53,7 @@ impl Submission {
     /// Tells a repeat from another use of its key. An upload differs with its files' times, and with what an earlier
     /// download has added.
     pub(crate) fn digest(&self) -> String {
-        let request = Self { secrets: BTreeMap::new(), upload: Vec::new(), ..self.clone() };
+        let request = Self { secrets: BTreeMap::new(), upload: Vec::new(), umask: None, ..self.clone() };
         blake3::hash(&serde_json::to_vec(&request).expect("a submission is plain data")).to_string()
     }
 

@@ -55,7 +55,8 @@ fn prepare(args: &Args, options: Options, id: String, state: &Path, treatments: 
     let working_directory = std::env::current_dir()
         .map_err(|error| Error::invalid(format!("cannot find the working directory: {error}")))?;
     let arguments = briefing.as_ref().map_or(&args.arguments, |briefing| &briefing.arguments).clone();
-    let (locale, umask) = (Some(offshoot_os::own_locale()), offshoot_os::own_umask());
+    let umask = briefing.as_ref().and_then(|briefing| briefing.umask).or_else(offshoot_os::own_umask);
+    let locale = Some(offshoot_os::own_locale());
     let sent_secrets = briefing.iter().flat_map(|briefing| briefing.secrets.keys().cloned()).collect();
     let record = Record {
         id,

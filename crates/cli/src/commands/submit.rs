@@ -184,6 +184,7 @@ fn submission(path: &str, args: &Args, treatments: Treatments<'_>) -> Result<Sub
     let rename = relative_names(&here, sources.files.keys());
     let parameters = args.arguments.iter().filter_map(|argument| argument.split_once('='));
     Ok(Submission {
+        umask: None,
         program: rename(&sources.main),
         files: sources.files.iter().map(|(name, text)| (rename(name), text.clone())).collect(),
         parameters: parameters.map(|(name, value)| (name.into(), value.into())).collect(),

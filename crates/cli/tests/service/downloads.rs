@@ -183,3 +183,52 @@ fn an_archive_has_an_entry_for_its_top_only_on_request() {
         assert_eq!(service.shell("tar tf got.tar | tr -d /"), names);
     }
 }
+
+#[test]
+fn a_run_has_its_submitters_umask() {
+    let service = with_program(r#"treatment main() { sh("umask") | stdout() }"#);
+    for umask in ["0027", "0002"] {
+        let submit =
+            format!("umask {umask}; '{}' submit p.flow --wait --service {}", crate::places::binary(), service.url);
+        assert_eq!(service.shell(&submit).trim(), umask);
+    }
+}
+
+/// It speaks HTTP/1.0, where an answer ends with its connection, and cuts the first answer to a request with this word.
+fn old_proxy(url: &str, word: &'static str, body_bytes: usize) -> String {
+    use std::io::{Read, Write};
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (own, server) = (format!("http://{}", listener.local_addr().unwrap()), url.replace("http://", ""));
+    let cuts = std::sync::Arc::new(AtomicUsize::new(0));
+    std::thread::spawn(move || {
+        for mut near in listener.incoming().flatten() {
+            let (mut far, cuts) = (std::net::TcpStream::connect(&server).unwrap(), cuts.clone());
+            std::thread::spawn(move || {
+                let (mut requests, mut line) = (std::io::BufReader::new(near.try_clone()?), String::new());
+                std::io::BufRead::read_line(&mut requests, &mut line)?;
+                let (mut onward, mut answer) = (far.try_clone()?, Vec::new());
+                onward.write_all(line.replace("HTTP/1.1", "HTTP/1.0").as_bytes())?;
+                std::thread::spawn(move || std::io::copy(&mut requests, &mut onward));
+                far.read_to_end(&mut answer)?;
+                if line.contains(word) && cuts.fetch_add(1, SeqCst) == 0 {
+                    answer.truncate(answer.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4 + body_bytes);
+                }
+                near.write_all(&answer).and_then(|()| near.shutdown(std::net::Shutdown::Write))
+            });
+        }
+    });
+    own
+}
+
+#[test]
+fn an_answer_that_a_proxy_ends_early_is_not_taken_for_the_whole() {
+    let service = with_program(
+        r#"treatment main() { bytes("printed") | stdout(); bytes("1") | write("a"); bytes("2") | write("b") }"#,
+    );
+    // The second cut is between two files.
+    for (word, body_bytes) in [("stdout?follow", 3), ("outputs", 1024)] {
+        let url = old_proxy(&service.url, word, body_bytes);
+        assert_eq!(service.command(&["submit", "p.flow", "--download=got", "--service", &url], 0).0, "printed");
+        assert_eq!(service.shell("cat got/a got/b; rm -r got"), "12");
+    }
+}

@@ -1,6 +1,7 @@
 //! The requests that change something.
 
 use super::{App, Shared};
+use crate::client::UMASK_HEADER;
 use crate::model::{Problem, Resumption, Run, Submission, TakeOver};
 use crate::queue::{Key, Owner, Request};
 use crate::tokens::Holder;
@@ -29,8 +30,14 @@ pub async fn submit(
     State(app): Shared,
     Extension(holder): Extension<Holder>,
     headers: HeaderMap,
-    Json(submission): Json<Submission>,
+    Json(mut submission): Json<Submission>,
 ) -> Accepted {
+    if let Some(given) = headers.get(UMASK_HEADER) {
+        let umask = given.to_str().ok().and_then(|digits| u32::from_str_radix(digits, 8).ok());
+        submission.umask =
+            Some(umask.ok_or_else(|| Error::Invalid(format!("`{UMASK_HEADER}` takes an octal number")))?);
+    }
+    submission.umask = submission.umask.map(|umask| umask & 0o077);
     accept(&app, holder, &headers, Request::Submit(submission)).await
 }
 

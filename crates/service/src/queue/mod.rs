@@ -112,7 +112,7 @@ impl Queue {
             keys,
             supervisors: Supervisors::default(),
             engines: Engines::start(&options).await?,
-            uploads: Uploads::open(&options.data)?,
+            uploads: Uploads::open(&options)?,
             webhook: Webhook::of(&options)?,
             room: Room::new(&options.data),
             options,

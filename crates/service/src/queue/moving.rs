@@ -104,6 +104,7 @@ async fn move_files(queue: Arc<Queue>, Moving { row, mut records }: Moving, home
         let turn = row.turn_in_store().unwrap_or_else(|| Turn { state: own_url(), name: row.turn.clone() });
         let folder = queue.folder(&row.run.id);
         for belongings in belongings {
+            queue.uploads.share(&from_json::<Vec<String>>(&belongings.get::<String>("parts")?)?)?;
             // Other replicas lack this folder's key.
             if let Some(secrets) = queue.keys.decrypt(&row.run.id, &belongings.get::<String>("secrets")?) {
                 belongings.set("secrets", queue.keys.encrypt(&row.run.id, &secrets)?);

@@ -104,6 +104,7 @@ impl Root {
                     .arg(state)
                     .args(submission.given_options()?.words());
                 (briefing.arguments, briefing.edition) = (submission.arguments(), Some(row.edition));
+                briefing.umask = submission.umask;
                 let seal = seal::path(&queue.options.data, &run.id);
                 briefing.may_have_begun = briefing.turn.is_none()
                     && (is_copied_since(queue, run.submitted_at)

@@ -227,7 +227,9 @@ impl Session for Postgres {
 }
 
 pub fn cause(error: &tokio_postgres::Error) -> String {
-    std::error::Error::source(error).map_or_else(|| error.to_string(), ToString::to_string)
+    // The server's details may repeat a statement's values.
+    let source = || std::error::Error::source(error).map_or_else(|| error.to_string(), ToString::to_string);
+    error.as_db_error().map_or_else(source, |error| error.message().into())
 }
 
 fn unavailable(why: &str) -> Error {
