@@ -1,0 +1,28 @@
+//! Pulls OCI images, and keeps their checked and unpacked layers in a machine's store.
+//!
+//! [`pin`] turns a tag into a digest. All that [`Store::get`] then takes from a registry is checked against that digest,
+//! directly or through a manifest, before it is used.
+
+mod digest;
+#[cfg(target_os = "linux")]
+mod layer;
+mod login;
+mod manifest;
+mod registry;
+mod store;
+
+pub use registry::pin;
+pub use store::{Store, Unpacked};
+
+#[cfg(not(target_os = "linux"))]
+mod layer {
+    use std::{io, path::Path};
+
+    pub fn unpack(_archive: impl io::Read, _folder: &Path) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    pub fn hides_all_below(_folder: &Path) -> bool {
+        false
+    }
+}

@@ -1,0 +1,134 @@
+//! Asks a registry for manifests and blobs.
+
+use crate::digest::Digest;
+use crate::login::Login;
+use crate::manifest::Descriptor;
+use backon::{ExponentialBuilder, Retryable};
+use futures::TryStreamExt;
+use oci_client::client::{ClientConfig, ClientProtocol};
+use oci_client::errors::{OciDistributionError as Error, OciErrorCode};
+use oci_client::{Client, Reference, manifest};
+use sha2::{Digest as _, Sha256};
+use std::fs::File;
+use std::io::{self, Seek};
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::time::Duration;
+use tokio::io::AsyncWriteExt;
+
+const SILENCE_MAX: Duration = Duration::from_secs(20);
+/// Their pauses add up to about eight seconds.
+const RETRIES: ExponentialBuilder =
+    ExponentialBuilder::new().with_min_delay(Duration::from_millis(500)).with_max_times(4);
+const MANIFEST_TYPES: &[&str] = &[
+    manifest::OCI_IMAGE_INDEX_MEDIA_TYPE,
+    manifest::OCI_IMAGE_MEDIA_TYPE,
+    manifest::IMAGE_MANIFEST_LIST_MEDIA_TYPE,
+    manifest::IMAGE_MANIFEST_MEDIA_TYPE,
+];
+
+/// Gives `NAME@DIGEST`. The digest is that of the index, if there is one, so it holds for every kind of machine. No registry
+/// is asked about a name that has one already.
+pub async fn pin(name: &str) -> io::Result<String> {
+    let reference = parse(name)?;
+    if reference.digest().is_some() {
+        return Ok(name.into());
+    }
+    let manifest = Registry::new(reference.clone())?.manifest_at(&reference).await?;
+    Ok(format!("{name}@{}", Digest::of(&manifest)))
+}
+
+pub fn parse(name: &str) -> io::Result<Reference> {
+    name.parse().map_err(|error| io::Error::other(format!("that isn't the name of an image: {error}")))
+}
+
+/// One repository in a registry.
+pub struct Registry {
+    client: Client,
+    reference: Reference,
+    login: Login,
+}
+
+impl Registry {
+    pub fn new(reference: Reference) -> io::Result<Self> {
+        let host = reference.registry().split(':').next().unwrap_or_default();
+        let is_local = host == "localhost" || host.parse().is_ok_and(|address: Ipv4Addr| address.is_loopback());
+        let config = ClientConfig {
+            protocol: if is_local { ClientProtocol::Http } else { ClientProtocol::Https },
+            read_timeout: Some(SILENCE_MAX),
+            connect_timeout: Some(SILENCE_MAX),
+            user_agent: concat!("offshoot/", env!("CARGO_PKG_VERSION")),
+            ..ClientConfig::default()
+        };
+        let login = Login::find(reference.registry())?;
+        Ok(Self { client: config.try_into().map_err(io::Error::other)?, reference, login })
+    }
+
+    pub async fn manifest(&self, digest: &Digest) -> io::Result<Vec<u8>> {
+        let text = self.manifest_at(&self.reference.clone_with_digest(digest.to_string())).await?;
+        digest.require(&Digest::of(&text)).map(|()| text)
+    }
+
+    async fn manifest_at(&self, reference: &Reference) -> io::Result<Vec<u8>> {
+        let (text, _) = self.ask(|| self.client.pull_manifest_raw(reference, &self.login.auth, MANIFEST_TYPES)).await?;
+        Ok(text.into())
+    }
+
+    /// Gives a file with no name in `folder`, once all of it has been checked.
+    pub async fn blob(&self, blob: &Descriptor, folder: &Path) -> io::Result<File> {
+        self.client.store_auth_if_needed(self.reference.resolve_registry(), &self.login.auth).await;
+        self.ask(|| self.download(blob, folder)).await
+    }
+
+    async fn download(&self, blob: &Descriptor, folder: &Path) -> Result<File, Error> {
+        let mut file = tokio::fs::File::from_std(tempfile::tempfile_in(folder)?);
+        let (name, mut hasher, mut room) = (blob.digest.to_string(), Sha256::new(), blob.size);
+        let mut body = self.client.pull_blob_stream(&self.reference, name.as_str()).await?;
+        while let Some(bytes) = body.try_next().await? {
+            let left = room.checked_sub(bytes.len() as u64);
+            room = left.ok_or_else(|| io::Error::other("more was sent than its manifest says that it has"))?;
+            hasher.update(&bytes);
+            file.write_all(&bytes).await?;
+        }
+        file.flush().await?;
+        blob.digest.require(&hasher.into())?;
+        let mut file = file.into_std().await;
+        file.rewind()?;
+        Ok(file)
+    }
+
+    async fn ask<T, F: Future<Output = Result<T, Error>>>(&self, request: impl FnMut() -> F) -> io::Result<T> {
+        request.retry(RETRIES).when(may_pass).await.map_err(|error| self.explain(error))
+    }
+
+    fn explain(&self, error: Error) -> io::Error {
+        let registry = self.reference.registry();
+        io::Error::other(match error {
+            Error::IoError(error) => return error,
+            Error::UnauthorizedError { .. } | Error::AuthenticationFailure(_) => {
+                format!("{registry} refused access, or has no such image. {}", self.login.advice)
+            }
+            Error::RegistryError { envelope, .. } => {
+                let messages = Vec::from_iter(envelope.errors.into_iter().map(|error| error.message));
+                format!("{registry} answered: {:.300}", messages.join(", "))
+            }
+            Error::RequestError(error) => {
+                let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
+                format!("a request to {registry} failed: {}", causes.last().unwrap_or(&error))
+            }
+            other => format!("{:.300}", other.to_string()),
+        })
+    }
+}
+
+fn may_pass(error: &Error) -> bool {
+    let is_passing = |status: u16| status >= 500 || status == 429;
+    match error {
+        Error::RequestError(error) => error.status().is_none_or(|status| is_passing(status.as_u16())),
+        Error::ServerError { code, .. } => is_passing(*code),
+        Error::RegistryError { envelope, .. } => envelope.errors.iter().any(|it| it.code == OciErrorCode::Toomanyrequests),
+        // A body that was cut off or spoilt, rather than the disk's error.
+        Error::IoError(error) => error.raw_os_error().is_none(),
+        _ => false,
+    }
+}

@@ -1,0 +1,186 @@
+//! A machine's images, which all of one user's engines share.
+//!
+//! - `documents/HEX` is a manifest or a configuration. It is checked whenever it is read.
+//! - `layers/HEX` is an unpacked layer. It gets that name only once it is whole and synced.
+//! - `layers/HEX.part` is one that is being unpacked or removed, or was when its process died.
+//! - `layers/HEX.lock` is locked, shared, by all who use the layer or wait for it. Its time is that of the last use.
+//! - `layers/HEX.pull` is locked by the one who pulls it.
+
+use crate::digest::Digest;
+use crate::layer;
+use crate::manifest::{Config, Descriptor, Manifest};
+use crate::registry::{self, Registry};
+use futures::{StreamExt, TryStreamExt};
+use offshoot_filetree::remove_tree;
+use serde::de::DeserializeOwned;
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::time::{Duration, SystemTime};
+
+const FOLDER_VARIABLE: &str = "OFFSHOOT_IMAGE_STORE";
+const CONFIG_BYTES_MAX: u64 = 4 << 20;
+const PULLS_AT_ONCE: usize = 4;
+const LOCK_LOOK_EVERY: Duration = Duration::from_millis(25);
+const UNUSED_TIME_MAX: Duration = Duration::from_hours(14 * 24);
+
+pub struct Store {
+    folder: PathBuf,
+}
+
+/// An image whose layers stay in the store for as long as this lives.
+pub struct Unpacked {
+    /// From the top down, in the form that overlayfs takes with `userxattr`.
+    pub layers: Vec<PathBuf>,
+    pub env: Vec<(String, String)>,
+    _locks: Vec<File>,
+}
+
+/// An image's registry, which isn't looked at unless the store lacks something.
+struct Source<'a> {
+    reference: oci_client::Reference,
+    registry: OnceLock<Registry>,
+    on_pull: &'a (dyn Fn() + Sync),
+}
+
+impl Source<'_> {
+    fn registry(&self) -> io::Result<&Registry> {
+        if let Some(registry) = self.registry.get() {
+            return Ok(registry);
+        }
+        (self.on_pull)();
+        Registry::new(self.reference.clone()).map(|registry| self.registry.get_or_init(|| registry))
+    }
+}
+
+impl Store {
+    /// This user's. It isn't among temporary files, where a cleaner would take single files out of a layer.
+    pub fn open() -> io::Result<Self> {
+        let variable = |name| std::env::var_os(name).filter(|it| !it.is_empty()).map(PathBuf::from);
+        let caches = variable("XDG_CACHE_HOME").unwrap_or_else(|| std::env::home_dir().unwrap_or("/".into()).join(".cache"));
+        let folder = std::path::absolute(variable(FOLDER_VARIABLE).unwrap_or(caches.join("offshoot/images")))?;
+        for part in ["documents", "layers"].map(|name| folder.join(name)) {
+            let why = match offshoot_os::create_private_dir(&part).and_then(|()| part.metadata()) {
+                Ok(metadata) if offshoot_os::is_own_file(&metadata) => continue,
+                Ok(_) => "it belongs to another user".into(),
+                Err(error) => error.to_string(),
+            };
+            let folder = folder.display();
+            return Err(io::Error::other(format!("`{folder}` can't hold images: {why}. Set {FOLDER_VARIABLE}")));
+        }
+        Ok(Self { folder })
+    }
+
+    /// Takes what [`crate::pin`] gave. `on_pull` is called before the first request to the registry, if there is one.
+    pub async fn get(&self, pinned: &str, on_pull: &(dyn Fn() + Sync)) -> io::Result<Unpacked> {
+        let reference = registry::parse(pinned)?;
+        let digest = Digest::try_from(reference.digest().unwrap_or_default().to_owned())?;
+        let source = Source { reference, registry: OnceLock::new(), on_pull };
+        let mut manifest = self.manifest(&source, &digest).await?;
+        if let Some(choice) = manifest.choice()? {
+            manifest = self.manifest(&source, &choice).await?;
+        }
+        let (config, layers) = manifest.into_parts()?;
+        let env = self.config(&source, &config).await?.into_env()?;
+        let pulls = Vec::from_iter(layers.iter().map(|layer| self.layer(&source, layer)));
+        let held = futures::stream::iter(pulls).buffered(PULLS_AT_ONCE);
+        let (mut layers, _locks): (Vec<_>, Vec<_>) = held.try_collect().await?;
+        if let Some(last) = layers.iter().position(|layer| layer::hides_all_below(layer)) {
+            layers.truncate(last + 1);
+        }
+        if source.registry.get().is_some() {
+            let all = self.folder.join("layers");
+            tokio::task::spawn_blocking(move || remove_unused(&all)).await?;
+        }
+        Ok(Unpacked { layers, env, _locks })
+    }
+
+    async fn manifest(&self, source: &Source<'_>, digest: &Digest) -> io::Result<Manifest> {
+        self.document(digest, async { source.registry()?.manifest(digest).await }).await
+    }
+
+    async fn config(&self, source: &Source<'_>, config: &Descriptor) -> io::Result<Config> {
+        if config.size > CONFIG_BYTES_MAX {
+            return Err(io::Error::other(format!("its configuration is over {} MiB", CONFIG_BYTES_MAX >> 20)));
+        }
+        let fetch = async {
+            let mut text = Vec::new();
+            source.registry()?.blob(config, &self.folder).await?.read_to_end(&mut text).map(|_| text)
+        };
+        self.document(&config.digest, fetch).await
+    }
+
+    async fn document<T: DeserializeOwned>(
+        &self,
+        digest: &Digest,
+        fetch: impl Future<Output = io::Result<Vec<u8>>>,
+    ) -> io::Result<T> {
+        let path = self.folder.join("documents").join(digest.hex());
+        let text = match fs::read(&path) {
+            Ok(text) if Digest::of(&text) == *digest => text,
+            _ => fetch.await.and_then(|text| fs::write(&path, &text).map(|()| text))?,
+        };
+        serde_json::from_slice(&text).map_err(|error| io::Error::other(format!("{digest} can't be read: {error}")))
+    }
+
+    async fn layer(&self, source: &Source<'_>, layer: &Descriptor) -> io::Result<(PathBuf, File)> {
+        let folder = self.folder.join("layers").join(layer.digest.hex());
+        let hold = async {
+            let in_use = lock(&folder.with_extension("lock"), File::try_lock_shared).await?;
+            in_use.set_modified(SystemTime::now())?;
+            if !folder.exists() {
+                self.pull(source, layer.clone(), folder.clone()).await?;
+            }
+            io::Result::Ok(in_use)
+        };
+        match hold.await {
+            Ok(in_use) => Ok((folder, in_use)),
+            Err(error) => Err(io::Error::new(error.kind(), format!("its layer {}: {error}", layer.digest))),
+        }
+    }
+
+    async fn pull(&self, source: &Source<'_>, layer: Descriptor, folder: PathBuf) -> io::Result<()> {
+        let turn = lock(&folder.with_extension("pull"), File::try_lock).await?;
+        if folder.exists() {
+            return Ok(());
+        }
+        let blob = source.registry()?.blob(&layer, &self.folder).await?;
+        let unpack = move || {
+            let (_turn, part) = (turn, folder.with_extension("part"));
+            remove_tree(&part)?;
+            fs::create_dir(&part)?;
+            let unpacked = layer.decompress(blob).and_then(|archive| layer::unpack(archive, &part));
+            unpacked.and_then(|()| fs::rename(&part, &folder)).inspect_err(|_| _ = remove_tree(&part))
+        };
+        tokio::task::spawn_blocking(unpack).await?
+    }
+}
+
+async fn lock(path: &Path, try_lock: fn(&File) -> Result<(), TryLockError>) -> io::Result<File> {
+    let file = File::options().read(true).append(true).create(true).open(path)?;
+    loop {
+        match try_lock(&file) {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::WouldBlock) => tokio::time::sleep(LOCK_LOOK_EVERY).await,
+            Err(TryLockError::Error(error)) => return Err(error),
+        }
+    }
+}
+
+/// What can't be removed now is tried again after the next pull. Lock files stay, since others may have them open.
+fn remove_unused(layers: &Path) {
+    let remove = |lock: PathBuf| -> io::Result<()> {
+        let (in_use, part) = (File::open(&lock)?, lock.with_extension("part"));
+        if in_use.metadata()?.modified()?.elapsed().is_ok_and(|unused| unused > UNUSED_TIME_MAX) {
+            in_use.try_lock()?;
+            remove_tree(&part)?;
+            fs::rename(lock.with_extension(""), &part)?;
+            offshoot_os::sync_dir(layers)?;
+            remove_tree(&part)?;
+        }
+        Ok(())
+    };
+    let paths = layers.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+    paths.filter(|path| path.extension().is_some_and(|it| it == "lock")).for_each(|lock| _ = remove(lock));
+}
