@@ -183,6 +183,7 @@ impl Ready {
             base: record.working_directory,
             locale: record.locale.unwrap_or_else(offshoot_os::own_locale),
             umask,
+            ignores_images: options.ignore_images,
             settings: options.settings(),
             memory_bytes: options.memory,
             log_bytes_max: options.log_limit,

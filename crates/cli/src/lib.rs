@@ -96,6 +96,7 @@ fn parse_command() -> std::result::Result<commands::Command, clap::Error> {
     match &Vec::from_iter(std::env::args_os().skip(1))[..] {
         [role] if role == "engine" => Ok(commands::Command::Engine(Default::default())),
         [role] if role == "guard" => Ok(commands::Command::Guard),
+        [role] if role == "container" => offshoot_commands::keeper_main(),
         [role] if role == "script" => offshoot_commands::script_main(),
         _ => Cli::try_parse().map(|cli| cli.command),
     }

@@ -4,6 +4,7 @@
 //! children of the guard, a second process that kills them if the engine dies or its lease runs out.
 
 mod attempt;
+mod container;
 mod guard;
 mod mask;
 mod resources;
@@ -13,6 +14,7 @@ mod shortage;
 mod workplace;
 
 pub use attempt::FolderLine;
+pub use container::keeper_main;
 pub use guard::guard_main;
 pub use mask::{Mask, SecretForms, masked};
 pub use runner::Runner;

@@ -259,6 +259,7 @@ impl Driver {
             Action::Finish(outcome) => return Some(Ending::Finish(outcome)),
             Action::Exit { orphaned, last_word } => return Some(Ending::Exit { orphaned, last_word }),
             Action::Order(order) => wiring.root().order(order),
+            Action::FindImage { name, pinned } => wiring.root().find_image(self.clone(), name, pinned),
             Action::Journal(order) => wiring.root().journal(order),
             Action::Remember(attempt, memo) => wiring.root().cache.remember(attempt, memo),
             Action::Event(event) => wiring.root().event(event),

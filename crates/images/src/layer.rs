@@ -105,7 +105,13 @@ impl Layer {
                 });
             }
             EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse => {
-                if entry.pax_extensions()?.into_iter().flatten().flatten().any(|it| it.key_bytes().starts_with(b"GNU.sparse.")) {
+                if entry
+                    .pax_extensions()?
+                    .into_iter()
+                    .flatten()
+                    .flatten()
+                    .any(|it| it.key_bytes().starts_with(b"GNU.sparse."))
+                {
                     return Err(io::Error::other("sparse files in the pax format aren't supported"));
                 }
                 let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
@@ -180,7 +186,9 @@ fn kind_of(parent: &File, name: &OsStr) -> io::Result<Option<FileType>> {
 fn remove(parent: &File, name: &OsStr) -> io::Result<()> {
     match kind_of(parent, name)? {
         None => Ok(()),
-        Some(FileType::Directory) => std::fs::remove_dir_all(Path::new(&format!("/proc/self/fd/{}", parent.as_raw_fd())).join(name)),
+        Some(FileType::Directory) => {
+            std::fs::remove_dir_all(Path::new(&format!("/proc/self/fd/{}", parent.as_raw_fd())).join(name))
+        }
         Some(_) => Ok(fs::unlinkat(parent, name, AtFlags::empty())?),
     }
 }

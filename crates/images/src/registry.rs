@@ -126,7 +126,9 @@ fn may_pass(error: &Error) -> bool {
     match error {
         Error::RequestError(error) => error.status().is_none_or(|status| is_passing(status.as_u16())),
         Error::ServerError { code, .. } => is_passing(*code),
-        Error::RegistryError { envelope, .. } => envelope.errors.iter().any(|it| it.code == OciErrorCode::Toomanyrequests),
+        Error::RegistryError { envelope, .. } => {
+            envelope.errors.iter().any(|it| it.code == OciErrorCode::Toomanyrequests)
+        }
         // A body that was cut off or spoilt, rather than the disk's error.
         Error::IoError(error) => error.raw_os_error().is_none(),
         _ => false,

@@ -58,7 +58,8 @@ impl Store {
     /// This user's. It isn't among temporary files, where a cleaner would take single files out of a layer.
     pub fn open() -> io::Result<Self> {
         let variable = |name| std::env::var_os(name).filter(|it| !it.is_empty()).map(PathBuf::from);
-        let caches = variable("XDG_CACHE_HOME").unwrap_or_else(|| std::env::home_dir().unwrap_or("/".into()).join(".cache"));
+        let caches =
+            variable("XDG_CACHE_HOME").unwrap_or_else(|| std::env::home_dir().unwrap_or("/".into()).join(".cache"));
         let folder = std::path::absolute(variable(FOLDER_VARIABLE).unwrap_or(caches.join("offshoot/images")))?;
         for part in ["documents", "layers"].map(|name| folder.join(name)) {
             let why = match offshoot_os::create_private_dir(&part).and_then(|()| part.metadata()) {

@@ -1,6 +1,6 @@
 //! A run's connection to its orchestrator.
 
-use crate::protocol::{Claim, Hello, Reply, Request, Session, VERSION};
+use crate::protocol::{Claim, Hello, ImageUse, Reply, Request, Session, VERSION};
 use crate::tls::RUNS_NAME;
 use crate::transport::{self, Dialer, PING_PERIOD, Reader, SILENCE_MAX, STEP_TIME_MAX, Writer, within};
 use offshoot_fleet::{EngineId, Notice, Order};
@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
 /// How long a released engine has to exit, after its commands' grace.
@@ -29,6 +29,8 @@ pub struct Client {
     grace: Duration,
     /// Raised when the orchestrator says anything after `Close`.
     heard_closing: Arc<Notify>,
+    /// From its welcome, or why there has been none, and whether there never will be.
+    images: watch::Receiver<Result<ImageUse, (String, bool)>>,
 }
 
 impl Client {
@@ -59,7 +61,9 @@ impl Client {
         };
         let (orders, receiver) = mpsc::unbounded_channel();
         let heard_closing = Arc::new(Notify::new());
+        let (told_images, images) = watch::channel(Err(("the orchestrator hasn't answered".into(), false)));
         let task = Task {
+            images: told_images,
             heard_closing: heard_closing.clone(),
             url: url.to_owned(),
             dialer: Dialer::new(url, token, RUNS_NAME)?,
@@ -72,12 +76,24 @@ impl Client {
             wants_news: false,
         };
         runtime.spawn(task.run());
-        Ok(Self { orders, grace, heard_closing })
+        Ok(Self { orders, grace, heard_closing, images })
     }
 
     /// Never blocks.
     pub fn order(&self, order: Order) {
         _ = self.orders.send(Some(order));
+    }
+
+    /// Connects, if it never has.
+    pub fn image_use(&self, patience: Duration) -> impl Future<Output = Result<ImageUse, String>> + use<> {
+        let mut images = self.images.clone();
+        if images.borrow().is_err() {
+            self.order(Order::Unmet { engines: Vec::new() });
+        }
+        async move {
+            _ = timeout(patience, images.wait_for(|heard| !matches!(heard, Err((_, false))))).await;
+            images.borrow().clone().map_err(|(why, _)| why)
+        }
     }
 
     /// Releases everything, and waits until a local orchestrator's engines and their folders are gone.
@@ -106,6 +122,7 @@ struct Task {
     engines: BTreeMap<EngineId, Claim>,
     welcomed: bool,
     wants_news: bool,
+    images: watch::Sender<Result<ImageUse, (String, bool)>>,
     heard_closing: Arc<Notify>,
 }
 
@@ -142,7 +159,9 @@ impl Task {
         let engines = self.engines.values().cloned().collect();
         let age_ms = self.born.elapsed().as_millis() as u64;
         writer.send(&[Hello { engines, age_ms, ..self.hello.clone() }]).await?;
-        self.wants_news = reader.welcome().await?;
+        let images;
+        (self.wants_news, images) = reader.welcome().await?;
+        _ = self.images.send(Ok(images));
         self.welcomed = true;
         Ok((reader, writer))
     }
@@ -152,6 +171,9 @@ impl Task {
         // An orchestrator that has served this run may be back with the right settings soon.
         let permanent = error.kind() == io::ErrorKind::PermissionDenied && !self.welcomed;
         let reason = format!("cannot use the orchestrator at {}: {error}", self.url);
+        if !self.welcomed {
+            _ = self.images.send(Err((reason.clone(), permanent)));
+        }
         for order in orders {
             match order {
                 Some(Order::Start { engine, .. }) if self.engines.contains_key(&engine) => {}

@@ -86,7 +86,7 @@ pub(crate) async fn serve(
     mut writer: Writer,
     mut posting: oneshot::Receiver<Posting>,
 ) -> io::Result<()> {
-    writer.send(&[Reply::Welcome { wants_news: false }]).await?;
+    writer.send(&[Reply::PLAIN_WELCOME]).await?;
     let posting = loop {
         tokio::select! {
             posting = &mut posting => break posting.map_err(|_| io::Error::from(UNWANTED))?,

@@ -33,6 +33,7 @@ pub use desk::{Desk, Pass, Posting};
 pub use host::{Departure, HostOptions, run_host};
 pub use local::Local;
 pub use options::{LocalOptions, Quota};
+pub use protocol::ImageUse;
 pub use scheduler::Usage;
 pub use service::{Service, ServiceOptions, StockOptions};
 pub use ticket::Ticket;

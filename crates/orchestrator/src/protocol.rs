@@ -111,6 +111,19 @@ pub enum Request {
     Ping,
 }
 
+/// What an orchestrator does with the `image` that an engine is asked for with.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ImageUse {
+    /// Nothing: the engine runs each command in it.
+    Commands,
+    /// It starts the engine in that OCI image.
+    Engines,
+    /// It alone knows what the name means.
+    #[default]
+    Opaque,
+}
+
 /// To a run. Those that name an engine, or engines, and `Reclaim`, mean what the same [`offshoot_fleet::Notice`] does.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
@@ -118,6 +131,8 @@ pub enum Reply {
     Welcome {
         #[serde(default)]
         wants_news: bool,
+        #[serde(default)]
+        images: ImageUse,
     },
     Denied {
         reason: String,
@@ -159,6 +174,9 @@ pub enum Reply {
 }
 
 impl Reply {
+    /// For all but a run.
+    pub(crate) const PLAIN_WELCOME: Self = Self::Welcome { wants_news: false, images: ImageUse::Opaque };
+
     pub fn into_notice(self) -> Option<offshoot_fleet::Notice> {
         use offshoot_fleet::Notice;
         Some(match self {

@@ -143,6 +143,11 @@ impl Service {
             scheduler.keep_stock(share, desk);
         }
         let mut server = Server::new(scheduler, options.backend == BackendKind::Local);
+        server.images = match options.backend {
+            BackendKind::Hosts | BackendKind::Local => crate::ImageUse::Commands,
+            BackendKind::Kubernetes => crate::ImageUse::Engines,
+            BackendKind::Command => crate::ImageUse::Opaque,
+        };
         (server.roaming_desk, server.usage) = (stock, usage);
         server.monitor = monitor.map(|listener| Monitor { listener, token: options.monitor_token });
         service.tasks.spawn(server.run(listener, reports, gate));

@@ -40,10 +40,10 @@ pub(crate) fn split(stream: impl Stream + 'static) -> (Reader, Writer) {
 }
 
 impl Reader {
-    /// Reads the answer to a greeting, and says whether it asks for `arrived` and `unmet`. A denial is `PermissionDenied`.
-    pub async fn welcome(&mut self) -> io::Result<bool> {
+    /// Reads the answer to a greeting, and gives the fields of [`Reply::Welcome`]. A denial is `PermissionDenied`.
+    pub async fn welcome(&mut self) -> io::Result<(bool, crate::ImageUse)> {
         match self.receive().await? {
-            Reply::Welcome { wants_news } => Ok(wants_news),
+            Reply::Welcome { wants_news, images } => Ok((wants_news, images)),
             Reply::Denied { reason } => Err(io::Error::new(io::ErrorKind::PermissionDenied, reason)),
             _ => Err(io::Error::other("its first message is neither `welcome` nor `denied`")),
         }

@@ -28,9 +28,12 @@ const SUBMITTABLE: &str = "submittable";
 #[derive(Debug, Parser)]
 #[command(no_binary_name = true, about = None, long_about = None, group = ArgGroup::new(SUBMITTABLE).multiple(true))]
 pub struct Options {
-    /// Run everything on one engine: ignore every `on`
+    /// Run everything on one engine: ignore all of `on` but its `image`
     #[arg(long, switch(), group = SUBMITTABLE)]
     pub single: bool,
+    /// Run commands with the machine's own programs, whatever `image` their `on` names
+    #[arg(long, switch(), group = SUBMITTABLE)]
+    pub ignore_images: bool,
     /// When a command fails, finish everything that doesn't depend on it. `resume` can't change this
     #[arg(long, switch(), group = SUBMITTABLE)]
     pub keep_going: bool,

@@ -4,6 +4,7 @@ use super::lasting::Lasting;
 use super::untying::Untying;
 use super::worker::{FilesHash, Kind};
 use super::{Attempt, Feed, Feeds, Step, failure, trouble};
+use crate::container::Container;
 use crate::shortage::Shortage;
 use offshoot_filetree::TreeWriter;
 use offshoot_graph::Piece;
@@ -12,11 +13,14 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use tokio::sync::OnceCell;
 
 pub struct Folder {
     pub root: PathBuf,
     /// If it is one that outlasts the engine.
     pub lasting: Option<Lasting>,
+    /// Once it has started, if the attempt runs in one.
+    pub container: OnceCell<Arc<Container>>,
     is_given_away: AtomicBool,
 }
 
@@ -30,7 +34,8 @@ impl Folder {
             let create = move || {
                 let root = own.resources.workplace(&own.guard)?.join(NEXT.fetch_add(1, Ordering::Relaxed).to_string());
                 let root = lasting.as_ref().map_or(root, |lasting| lasting.root.clone());
-                let folder = Self { root, is_given_away: AtomicBool::new(lasting.is_some()), lasting };
+                let is_given_away = AtomicBool::new(lasting.is_some());
+                let folder = Self { root, is_given_away, lasting, container: OnceCell::new() };
                 let parts = [folder.work(), folder.home(), folder.temporary()];
                 parts.iter().try_for_each(|part| offshoot_os::create_private_dir(part)).map(|()| folder)
             };

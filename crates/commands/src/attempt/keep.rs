@@ -5,6 +5,7 @@ use super::{Attempt, KILLED, Reads, Step, failure};
 use bytes::Bytes;
 use offshoot_filetree::{Body, Entry, Found, Glob, TreeReader, braced_folder, locate, refuse_braces};
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader, FileKind, Piece};
+use offshoot_os::supervise::open_beneath;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -22,6 +23,8 @@ pub struct Keep {
 
 struct Kept {
     reader: TreeReader,
+    /// The attempt's folder, if its files were made in a container.
+    beneath: Option<PathBuf>,
     left_out: Option<Glob>,
     modes: std::sync::Arc<super::modes::Modes>,
     /// How its one file must stay until it has been read.
@@ -63,6 +66,9 @@ impl Keep {
         let (spec, Self { all, required, emitted }) = (&attempt.spec, self);
         let has_succeeded = attempt.has_succeeded(result);
         let mut matched = Ok(());
+        if attempt.own_image().is_some() && work.is_symlink() {
+            return Err(CommandOutcome::Failed("it has put a link in the place of its working folder".into()));
+        }
         if has_succeeded && !required.is_empty() && !attempt.abandoned.initialized() {
             let (work, kept, mut required) = (work.clone(), spec.keep.clone(), required);
             let missing = attempt
@@ -83,7 +89,7 @@ impl Keep {
             return matched;
         }
         let reader = TreeReader::new(all.walk(&work, None), spec.kept_form, attempt.origin);
-        send(attempt, reader.leaving(work), Some(emitted), None, reads).await.and(matched)
+        send(attempt, reader, work, Some(emitted), None, reads).await.and(matched)
     }
 }
 
@@ -128,11 +134,14 @@ fn satisfies(found: &Found, glob: &[u8]) -> bool {
 pub async fn send(
     attempt: &Attempt,
     reader: TreeReader,
+    work: PathBuf,
     left_out: Option<Glob>,
     version: Option<Version>,
     reads: &mut Reads,
 ) -> Step<()> {
-    let mut kept = Kept { reader, left_out, version, modes: attempt.modes.clone(), current: None };
+    let beneath = attempt.own_image().and(work.parent()).map(PathBuf::from);
+    let reader = reader.leaving(attempt.as_seen(work));
+    let mut kept = Kept { reader, beneath, left_out, version, modes: attempt.modes.clone(), current: None };
     kept = attempt.resources.on_disk(move || kept.find_next().map(|()| kept)).await.map_err(uncollected)?;
     while kept.current.is_some() {
         let bytes_max = reads.recv().await.ok_or(KILLED)?;
@@ -159,7 +168,9 @@ impl Kept {
         match entry.body {
             Body::Empty => {}
             Body::OnDisk(path, metadata) => {
-                current.file = Some(File::open(path).map_err(|error| current.about(error))?);
+                let file =
+                    self.beneath.as_ref().map_or_else(|| File::open(&path), |folder| open_beneath(folder, &path));
+                current.file = Some(file.map_err(|error| current.about(error))?);
                 current.length = metadata.len() - current.header.layout.hole_bytes();
             }
         }

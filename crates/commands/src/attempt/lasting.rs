@@ -39,7 +39,9 @@ impl Attempt {
             .expect("plain data");
         let wish = Wish::new(&self.spec.cache_folders, self.spec.same_path, blake3::hash(&command).into())
             .map_err(CommandOutcome::Failed)?;
-        let about = postcard::to_stdvec(&(about, offshoot_graph::platform(), wish.folders())).expect("plain data");
+        let mut about = postcard::to_stdvec(&(about, offshoot_graph::platform(), wish.folders())).expect("plain data");
+        // What one image's tools have built may look up to date to another's.
+        about.extend(spec.image.iter().flat_map(|image| image.reference.bytes()));
         let (step, mut has_waited) = (blake3::hash(&about).into(), false);
         if self.spec.same_path && self.spec.held && !self.spec.once && !self.spec.live {
             self.await_leave_without_path(feeds).await?;

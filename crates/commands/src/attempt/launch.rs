@@ -13,7 +13,7 @@ use crate::shortage::Shortage;
 use bytes::Bytes;
 use offshoot_graph::{CommandOutcome, CommandOutput, CommandSpec, EmitWhen};
 use offshoot_os::supervise::{
-    MESSAGE_ENDS_MAX, NamedPipe, PASS_ENV_VARIABLE, PipeEnd, PipeReader, PipeWriter, is_shortage,
+    ADDED_ENV_VARIABLE, MESSAGE_ENDS_MAX, NamedPipe, PASS_ENV_VARIABLE, PipeEnd, PipeReader, PipeWriter, is_shortage,
 };
 use offshoot_os::{os_str_bytes, path_bytes, path_from_bytes};
 use std::io;
@@ -26,22 +26,25 @@ const ARGUMENT_BYTES_MAX: usize = 8 << 20;
 
 /// What every command inherits from its engine, in either case.
 const INHERITED: &[&str] = &[
-    "PATH",
-    "LD_LIBRARY_PATH",
-    "USER",
-    "LOGNAME",
     "CUDA_VISIBLE_DEVICES",
     "ROCR_VISIBLE_DEVICES",
-    "SSL_CERT_FILE",
-    "SSL_CERT_DIR",
-    "CURL_CA_BUNDLE",
-    "REQUESTS_CA_BUNDLE",
-    "NODE_EXTRA_CA_CERTS",
     "HTTP_PROXY",
     "HTTPS_PROXY",
     "FTP_PROXY",
     "ALL_PROXY",
     "NO_PROXY",
+];
+/// And these, unless it has a container. They speak of the machine's files and users.
+const INHERITED_OUTSIDE: &[&str] = &[
+    "PATH",
+    "LD_LIBRARY_PATH",
+    "USER",
+    "LOGNAME",
+    "SSL_CERT_FILE",
+    "SSL_CERT_DIR",
+    "CURL_CA_BUNDLE",
+    "REQUESTS_CA_BUNDLE",
+    "NODE_EXTRA_CA_CERTS",
     // Few programs start on Windows without these.
     "SYSTEMROOT",
     "SYSTEMDRIVE",
@@ -92,7 +95,8 @@ pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
     let not_started = |cause: &str| {
         CommandOutcome::Failed(format!("`{}`{needed} could not be started: {cause}", String::from_utf8_lossy(&argv[0])))
     };
-    if argv[0].contains(&b'/') {
+    let is_in_image = attempt.own_image().is_some() && argv[0].starts_with(b"/");
+    if argv[0].contains(&b'/') && !is_in_image {
         let path = work.join(path_from_bytes(&argv[0]));
         attempt
             .resources
@@ -112,6 +116,17 @@ pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
                 shortage.wait(&error).await?;
             }
             Err(error) if !folder.root.exists() => return Err(trouble("its folder has been removed", error)),
+            Err(error) if folder.container.get().is_some_and(|it| !it.stands()) => {
+                return Err(trouble("the process that keeps its container was killed", error));
+            }
+            Err(error)
+                if let Some(image) = &spec.image
+                    && error.kind() == io::ErrorKind::NotFound =>
+            {
+                let advice = if argv[0] == "bash" { r#". Use `exec(["sh", "-c", ...])` there"# } else { "" };
+                let image = &image.reference;
+                return Err(not_started(&format!("it, or its interpreter, isn't in the image `{image}`{advice}")));
+            }
             Err(error) => {
                 let program = argv[0].clone();
                 return Err(not_started(&attempt.resources.on_disk(move || explain(&program, &work, &error)).await));
@@ -188,25 +203,36 @@ impl Pipes {
 
 fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> Launch {
     let passed = std::env::var(PASS_ENV_VARIABLE).unwrap_or_default();
+    let container = folder.container.get();
+    let added = std::env::var(ADDED_ENV_VARIABLE).ok();
+    let is_of_image = |name: &str| added.as_ref().is_some_and(|added| added.split(',').all(|it| it != name));
+    let known = [INHERITED, if container.is_some() { &[] } else { INHERITED_OUTSIDE }].concat();
     let inherited = std::env::vars_os().filter_map(|(name, value)| {
         let name = name.into_string().ok()?;
-        let passes = INHERITED.iter().any(|known| known.eq_ignore_ascii_case(&name))
+        let passes = known.iter().any(|known| known.eq_ignore_ascii_case(&name))
+            || is_of_image(&name)
             || passed.split(',').any(|listed| listed.trim() == name);
         passes.then(|| (name.into(), Bytes::copy_from_slice(os_str_bytes(&value))))
     });
     let locale = attempt.resources.locale.get_or_init(offshoot_os::own_locale).clone();
-    let inherited = inherited.chain(locale.into_iter().map(|(name, value)| (name.into(), value.into())));
+    let locale = locale
+        .into_iter()
+        .filter(|_| container.is_none() && added.is_none())
+        .map(|(name, value)| (name.into(), value.into()));
+    let of_image = container.into_iter().flat_map(|container| container.variables());
+    let of_image = of_image.map(|(name, value)| (name.to_owned().into(), value.to_owned().into()));
+    let inherited = of_image.chain(inherited).chain(locale);
     let own = offshoot_os::HOME_VARIABLES.iter().map(|name| (name, folder.home()));
     let is_named = attempt.spec.emit_when == Some(EmitWhen::Named);
     let own = own
         .chain(is_named.then(|| (&emit::PIPE_VARIABLE, emit::pipe_path(folder))))
         .chain(offshoot_os::TEMPORARY_VARIABLES.iter().map(|name| (name, folder.temporary())))
-        .map(|(&name, path)| (name.into(), Bytes::copy_from_slice(path_bytes(&path))));
+        .map(|(&name, path)| (name.into(), Bytes::copy_from_slice(path_bytes(&attempt.as_seen(path)))));
     let given = attempt.spec.env.iter().map(|(name, value)| (name.clone().into(), value.clone()));
     let opening = script::opening_variable(argv, &attempt.spec.env).map(|name| (name.into(), Bytes::new()));
     // Systems differ on which folder a relative path to a program starts from.
     let program = match argv[0].contains(&b'/') {
-        true => Bytes::copy_from_slice(path_bytes(&folder.work().join(path_from_bytes(&argv[0])))),
+        true => Bytes::copy_from_slice(path_bytes(&attempt.as_seen(folder.work()).join(path_from_bytes(&argv[0])))),
         false => argv[0].clone(),
     };
     let (arguments, env) = (argv[1..].to_vec(), inherited.chain(own).chain(opening).chain(given).collect());
@@ -217,5 +243,6 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
         true => ([&spec.keep[..], &spec.keep_optional].concat(), spec.emit.clone()),
         false => Default::default(),
     };
-    Launch { program, arguments, env, folder, has_stdin, grace: attempt.resources.grace, kept, emitted }
+    let container = container.map(|container| container.keeper);
+    Launch { program, arguments, env, folder, container, has_stdin, grace: attempt.resources.grace, kept, emitted }
 }

@@ -8,6 +8,7 @@ mod disk;
 mod emit;
 mod feeds;
 mod folder;
+mod image;
 mod input;
 mod keep;
 mod lasting;
@@ -230,6 +231,10 @@ impl Attempt {
             files = folder.lay_out(self, feeds.remove(self.spec.stdin.into())).await?;
         }
         self.bring_back(folder.lasting.as_ref()).await?;
+        // An idle worker has its container.
+        if !self.spec.worker {
+            self.start_container(folder).await?;
+        }
         let mut emitter = emit::Emitter::start(self, folder, emitted).await?;
         if self.spec.held && !self.allowed.initialized() {
             self.emit(CommandEvent::Ready);

@@ -45,6 +45,8 @@ pub struct Launch {
     pub arguments: Vec<Bytes>,
     pub env: Vec<(Bytes, Bytes)>,
     pub folder: Vec<u8>,
+    /// The process that keeps the container which it runs in, and in which `folder` has another path.
+    pub container: Option<u32>,
     /// If not, it gets the null device in place of that pipe.
     pub has_stdin: bool,
     /// How long its processes have to end, once they are asked to or its own has.

@@ -3,7 +3,8 @@
 use super::leftovers::{Leftovers, Verdict};
 use super::protocol::{CutOff, Exit, Launch, Report, Request, Standing, decode, encode};
 use super::writing_jobs::WritingJobs;
-use offshoot_os::supervise::{EngineLine, PipeEnd, ProcessTrees};
+use crate::container::WORK_FOLDER;
+use offshoot_os::supervise::{EngineLine, PipeEnd, ProcessTrees, enter_container};
 use offshoot_os::{now, os_string_from_bytes, path_from_bytes};
 use std::collections::{BTreeSet, HashMap};
 use std::io;
@@ -183,9 +184,11 @@ impl Server {
             .stdin(Some(next_end()?).filter(|_| launch.has_stdin).map_or_else(Stdio::null, Stdio::from))
             .stdout(next_end()?)
             .stderr(next_end()?);
+        launch.container.map(|keeper| enter_container(&mut command, keeper, WORK_FOLDER)).transpose()?;
         let pid = self.trees.spawn(tag, command)?;
         let input_writers = ends.map(Some).collect();
-        let writing_jobs = WritingJobs::new(path_from_bytes(&launch.folder), launch.kept, launch.emitted);
+        let seen_at = launch.container.map(|_| WORK_FOLDER.into());
+        let writing_jobs = WritingJobs::new(path_from_bytes(&launch.folder), seen_at, launch.kept, launch.emitted);
         self.commands
             .insert(tag, Running { input_writers, pipes, writing_jobs, grace: launch.grace, ..Running::default() });
         Ok(pid)

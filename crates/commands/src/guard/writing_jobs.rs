@@ -15,6 +15,8 @@ use std::path::PathBuf;
 #[derive(Default)]
 pub struct WritingJobs {
     work: PathBuf,
+    /// Its path in the command's container.
+    seen_at: Option<PathBuf>,
     kept: Vec<Bytes>,
     emitted: Vec<Bytes>,
     /// The processes that have been seen with such a file open, and those that wait for them, each with its latest file.
@@ -22,8 +24,8 @@ pub struct WritingJobs {
 }
 
 impl WritingJobs {
-    pub fn new(work: PathBuf, kept: Vec<Bytes>, emitted: Vec<Bytes>) -> Self {
-        Self { work, kept, emitted, awaited: BTreeMap::new() }
+    pub fn new(work: PathBuf, seen_at: Option<PathBuf>, kept: Vec<Bytes>, emitted: Vec<Bytes>) -> Self {
+        Self { work, seen_at, kept, emitted, awaited: BTreeMap::new() }
     }
 
     /// `None` if no job is awaited.
@@ -48,10 +50,10 @@ impl WritingJobs {
 
     /// As a path in the working folder.
     fn result_among(&self, files: &[PathBuf]) -> Option<PathBuf> {
-        let work = self.work.canonicalize().ok()?;
+        let work = self.seen_at.clone().or_else(|| self.work.canonicalize().ok())?;
         let globs = [Glob::kept(&self.kept).ok()?, Glob::confined(&self.emitted).ok()?];
         let inside = files.iter().filter_map(|file| file.strip_prefix(&work).ok());
         let mut matches = inside.filter(|path| globs.iter().any(|glob| glob.matches(path_bytes(path))));
-        matches.find(|path| work.join(path).exists()).map(PathBuf::from)
+        matches.find(|path| self.work.join(path).exists()).map(PathBuf::from)
     }
 }

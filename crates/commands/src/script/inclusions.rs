@@ -52,9 +52,10 @@ pub(super) fn hook(rules: Rules) -> Vec<u8> {
 }
 
 /// How a script calls this program. The guard is the shell's parent, and that name holds even if the file has been replaced.
+/// In a container, variables say where it is.
 pub(super) fn program() -> Vec<u8> {
     match cfg!(target_os = "linux") {
-        true => b"/proc/$PPID/exe".to_vec(),
+        true => br#"${_sh_loader+"$_sh_loader"} ${_sh_loader+"--library-path"} ${_sh_loader+"${_sh_loader%/*}"} "${_sh_program-/proc/$PPID/exe}""#.to_vec(),
         false => quoted(path_bytes(&std::env::current_exe().unwrap_or_default())),
     }
 }

@@ -105,6 +105,7 @@ impl Live {
             scratch: folder.clone(),
         };
         let cache = open_cache(launch.cache, patron, &driver, root);
+        let images = super::images::ImageFinder::new(runtime, &settings, launch.ignores_images);
         let tenure = Watch::new(root.store(), driver.clone(), settings.lease);
         let setup = Setup {
             me,
@@ -149,7 +150,7 @@ impl Live {
         }
         offshoot_run::residence::note_root(&root.place, &launch.id, root.store.incarnation(), launch.is_served)
             .map_err(cannot("write in the state folder"))?;
-        let ports = Ports::new(cache, client, root.events.clone(), journal, log, numbering);
+        let ports = Ports::new(cache, client, images, root.events.clone(), journal, log, numbering);
         Ok((
             Self {
                 driver,

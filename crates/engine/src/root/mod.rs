@@ -2,6 +2,7 @@
 
 pub mod control;
 pub mod events;
+mod images;
 mod interruption;
 mod journal;
 mod live;
@@ -93,6 +94,7 @@ pub struct Launch {
     pub locale: offshoot_os::Locale,
     /// This process's, for the other engines.
     pub umask: Option<u32>,
+    pub ignores_images: bool,
     pub settings: Settings,
     pub memory_bytes: u64,
     pub log_bytes_max: u64,

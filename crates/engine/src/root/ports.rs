@@ -1,7 +1,9 @@
 //! Where the actions go that only the root has. None of these waits.
 
 use super::events::{Events, Line};
+use super::images::ImageFinder;
 use super::logs::{LogInput, Numbering, Printed};
+use crate::driver::Driver;
 use bytes::Bytes;
 use offshoot_cache::Desk;
 use offshoot_core::{AttemptId, CommandEnding, Event, JournalOrder, Reply};
@@ -17,6 +19,7 @@ use tokio::sync::oneshot;
 pub struct Ports {
     pub cache: Desk,
     client: Client,
+    images: ImageFinder,
     events: Events,
     journal: Sender<JournalOrder>,
     log: Sender<LogInput>,
@@ -29,16 +32,21 @@ impl Ports {
     pub fn new(
         cache: Desk,
         client: Client,
+        images: ImageFinder,
         events: Events,
         journal: Sender<JournalOrder>,
         log: Sender<LogInput>,
         numbering: Arc<Mutex<Numbering>>,
     ) -> Self {
-        Self { cache, client, events, journal, log, numbering, askers: HashMap::new(), requests: 0 }
+        Self { cache, client, images, events, journal, log, numbering, askers: HashMap::new(), requests: 0 }
     }
 
     pub fn order(&self, order: Order) {
         self.client.order(order);
+    }
+
+    pub fn find_image(&self, driver: Driver, name: String, pinned: Option<String>) {
+        self.images.find(driver, &self.client, name, pinned);
     }
 
     pub fn journal(&self, order: JournalOrder) {

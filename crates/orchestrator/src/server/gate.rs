@@ -128,7 +128,7 @@ impl Gate {
 
 /// Refuses each engine, but not for good. So the run waits, and its service has time to replace its root.
 async fn put_off(mut reader: Reader, mut writer: Writer, reason: String) -> io::Result<()> {
-    writer.send(&[Reply::Welcome { wants_news: false }]).await?;
+    writer.send(&[Reply::PLAIN_WELCOME]).await?;
     loop {
         let reply = match within(SILENCE_MAX, reader.receive()).await? {
             Request::Start { engine, .. } => Reply::Refused { engine, reason: reason.clone(), permanent: false },

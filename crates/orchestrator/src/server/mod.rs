@@ -53,6 +53,7 @@ pub(crate) struct Server<B> {
     /// The stock's share, and a desk that is at whatever address the latest run reached.
     pub roaming_desk: Option<(f64, Desk)>,
     pub monitor: Option<monitor::Monitor>,
+    pub images: crate::ImageUse,
     pub usage: watch::Sender<Usage>,
 }
 
@@ -67,6 +68,7 @@ impl<B: Backend> Server<B> {
             at_desk,
             roaming_desk,
             monitor,
+            images: crate::ImageUse::Commands,
             usage,
         }
     }
@@ -146,7 +148,7 @@ impl<B: Backend> Server<B> {
                 self.deliver(now);
                 let [age, grace] = [hello.age_ms, hello.grace_ms].map(Duration::from_millis);
                 if self.scheduler.connect(now, hello.session, age, grace, hello.bootstrap, hello.engines) {
-                    _ = replies.try_send(Reply::Welcome { wants_news: true });
+                    _ = replies.try_send(Reply::Welcome { wants_news: true, images: self.images });
                     self.connections.insert(hello.session, replies);
                 } else {
                     _ = replies.try_send(Reply::Denied { reason: "the session is another run's".to_owned() });

@@ -24,7 +24,6 @@ async fn engines_go_to_hosts_that_fit_and_have_their_gpus_to_themselves() {
     let (stage, orchestrator) = (Stage::new(), Orchestrator::start(words("--autoscaled", &[])).await);
     let mut run = orchestrator.run();
     assert_refused(run.start(9, Needs::default()).await, "no host has joined", false);
-    assert_refused(run.start(8, Needs { image: Some("a".into()), ..Needs::default() }).await, "images", true);
     let _plain = join(&orchestrator, &stage, "--name plain --os other --disk 1GiB --dial-out");
     let _gpu = join(&orchestrator, &stage, "--name gpu --tags a,b --gpu-devices 0,1,2");
 

@@ -43,7 +43,10 @@ async fn engines_are_pods() {
     let requests = json!({"cpu": "2", "memory": "1073741824", "ephemeral-storage": "5G", "nvidia.com/gpu": "1"});
     assert_eq!(container["resources"], json!({"requests": requests, "limits": {"nvidia.com/gpu": "1"}}));
     assert_eq!([&container["image"], &container["imagePullPolicy"]], ["special", "Always"]);
-    assert_eq!(container["command"], json!(["offshoot", "engine"]));
+    assert_eq!(container["command"], json!(["/.offshoot/offshoot", "engine"]));
+    let init = &pod["spec"]["initContainers"][0];
+    assert_eq!(init["image"], "usual");
+    assert!(container["volumeMounts"].as_array().unwrap().contains(&init["volumeMounts"][0]));
     assert_eq!(pod["spec"]["priorityClassName"], "system-node-critical");
     assert!(!pod.to_string().contains("a2V5cw"), "the run's keys are in the pod");
     let secret = cluster.admin.get(SECRETS).await.unwrap()["items"][0].take();
@@ -68,6 +71,8 @@ async fn engines_are_pods() {
     stage.started(4).await;
     let pod = pods(&cluster, 1).await.remove(0);
     assert_eq!(pod["spec"]["containers"][0]["image"], "usual");
+    assert_eq!(pod["spec"]["containers"][0]["command"], json!(["offshoot", "engine"]));
+    assert!(pod["spec"]["initContainers"].is_null());
     let path = format!("{PODS}/{}", pod["metadata"]["name"].as_str().unwrap());
     cluster.admin.try_call(Method::DELETE, &path, "application/json", String::new()).await.unwrap();
     run.expect_exit(4).await;

@@ -1,6 +1,7 @@
 //! What it takes to run commands under a guard process: pipes, the line between an engine and its guard, and whole
 //! process trees.
 
+mod container;
 mod frame;
 mod init;
 mod privacy;
@@ -15,6 +16,7 @@ use unix as system;
 #[cfg(windows)]
 use windows as system;
 
+pub use container::{ContainerPlan, Libraries, become_container, enter_container, loaded_libraries, open_beneath};
 pub use init::leave_an_init_behind;
 pub use privacy::{Exposure, conceal_memory, conceal_variables};
 pub use renames::RenameWatch;
@@ -22,6 +24,9 @@ pub use system::line::{EngineLine, GuardLine};
 pub use system::pipe::{NamedPipe, PipeEnd, PipeReader, PipeWriter};
 pub use system::trees::{ProcessTrees, kill_tagged, tree_cpu_time};
 pub use system::{create_new_private_dir, is_mount_point, is_shortage};
+
+/// Set for an engine that is started in its commands' image. It lists the variables that aren't the image's own.
+pub const ADDED_ENV_VARIABLE: &str = "OFFSHOOT_ADDED_ENV";
 
 /// The most pipe ends that one message can carry. Unix systems refuse at about 250.
 pub const MESSAGE_ENDS_MAX: usize = 128;

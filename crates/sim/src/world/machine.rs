@@ -274,6 +274,11 @@ impl World<'_> {
             Action::Order(order) => self.send_order(order),
             Action::Journal(order) => self.order_journal(order),
             Action::Remember(_, memo) => self.remember(memo),
+            Action::FindImage { name, pinned } => {
+                let reference = Ok(Some(pinned.unwrap_or(format!("{name}@{}", self.root))));
+                let answer = offshoot_core::ImageAnswer { reference, is_provided: false };
+                self.later(self.scenario.timing.disk, self.root, Task::Input(Input::Image { name, answer }))
+            }
             Action::Event(event) => self.take_event(event),
             Action::Log { id, .. } => {
                 self.later(self.scenario.timing.disk, self.root, Task::Input(Input::Logged { id }))

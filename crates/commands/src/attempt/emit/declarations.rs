@@ -22,6 +22,8 @@ pub struct Declarations {
     source: Source,
     patterns: Patterns,
     work: PathBuf,
+    /// The command's path for that.
+    seen_at: PathBuf,
 }
 
 enum Source {
@@ -36,7 +38,7 @@ enum Source {
 
 impl Declarations {
     /// It blocks.
-    pub fn open(when: EmitWhen, patterns: Patterns, work: PathBuf, pipe: &Path) -> io::Result<Self> {
+    pub fn open(when: EmitWhen, patterns: Patterns, work: PathBuf, seen_at: PathBuf, pipe: &Path) -> io::Result<Self> {
         let source = match when {
             EmitWhen::Named => {
                 let (pipe, _writer) = PipeReader::named(pipe)?;
@@ -44,7 +46,7 @@ impl Declarations {
             }
             EmitWhen::Renamed => Source::Renamed(make_and_watch(&work, &patterns.fixed_folders()?)?),
         };
-        Ok(Self { source, patterns, work })
+        Ok(Self { source, patterns, work, seen_at })
     }
 
     /// Returns when there may be more to take.
@@ -81,7 +83,7 @@ impl Declarations {
     fn path_named(&self, line: &[u8]) -> io::Result<Vec<u8>> {
         let named = path_from_bytes(line);
         let relative = match named.is_absolute() {
-            true => named.strip_prefix(&self.work).or(named.strip_prefix(self.work.canonicalize()?)).ok(),
+            true => named.strip_prefix(&self.seen_at).or(named.strip_prefix(self.work.canonicalize()?)).ok(),
             false => Some(&*named),
         };
         let path = relative.map(|path| Vec::from_iter(names(path_bytes(path))).join(&b'/'));

@@ -35,8 +35,9 @@ impl Emitter {
     pub async fn start(attempt: &Attempt, folder: &Folder, patterns: Patterns) -> Step<Option<Self>> {
         let Some(when) = attempt.spec.emit_when else { return Ok(None) };
         let snapshots = Snapshots::new(patterns.glob.clone(), folder.work(), folder.root.join("emitted"));
-        let (work, pipe) = (folder.work(), pipe_path(folder));
-        let declarations = attempt.resources.on_disk(move || Declarations::open(when, patterns, work, &pipe)).await;
+        let (work, seen_at, pipe) = (folder.work(), attempt.as_seen(folder.work()), pipe_path(folder));
+        let declarations =
+            attempt.resources.on_disk(move || Declarations::open(when, patterns, work, seen_at, &pipe)).await;
         Ok(Some(Self {
             declarations: declarations.map_err(|error| failure("its `emit` could not be set up", error))?,
             snapshots: Arc::new(snapshots.into()),
@@ -128,8 +129,8 @@ async fn stop_signals(attempt: &Attempt) -> Step<u32> {
 async fn send(attempt: &Attempt, snapshot: Snapshot, work: PathBuf, reads: &mut Reads) -> Step<()> {
     if attempt.spec.read[CommandOutput::Files as usize] {
         let walk = Glob::confined(["**"]).expect("it is a glob").walk(&snapshot.folder, None);
-        let reader = TreeReader::new(walk, attempt.spec.kept_form, attempt.origin).leaving(work);
-        keep::send(attempt, reader, None, Some(snapshot.version), reads).await?;
+        let reader = TreeReader::new(walk, attempt.spec.kept_form, attempt.origin);
+        keep::send(attempt, reader, work, None, Some(snapshot.version), reads).await?;
     }
     attempt.resources.remove(snapshot.folder).await;
     Ok(())

@@ -80,6 +80,9 @@ impl Snapshots {
     }
 
     pub fn link(&mut self, path: &[u8]) -> io::Result<Snapshot> {
+        if self.work.is_symlink() {
+            return Err(misuse(path, "is in a working folder that has become a link"));
+        }
         let (folders, relative) = (self.folders_around(path)?, path_from_bytes(path));
         if self.work.join(&relative).symlink_metadata().map(|file| !file.is_file() && !file.is_symlink())? {
             return Err(misuse(path, "was declared, but is no file. Declare each file of a folder"));

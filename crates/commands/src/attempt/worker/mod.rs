@@ -39,8 +39,14 @@ impl Attempt {
     ) -> Step<i64> {
         let (request, line) = self.read_request(feeds).await?;
         let kind = *blake3::hash(
-            &postcard::to_stdvec(&(argv, &self.spec.env, files, self.spec.shared_tree.map(|tree| tree.id)))
-                .expect("plain data"),
+            &postcard::to_stdvec(&(
+                argv,
+                &self.spec.env,
+                files,
+                &self.spec.image,
+                self.spec.shared_tree.map(|tree| tree.id),
+            ))
+            .expect("plain data"),
         )
         .as_bytes();
         let mut hearing = Hearing::new(self, &request);
@@ -94,6 +100,7 @@ impl Attempt {
     }
 
     async fn start_worker(&self, folder: &Folder, argv: &[Bytes], kind: Kind) -> Step<Worker> {
+        self.start_container(folder).await?;
         let launch::Launched { process, mut inputs, mut outputs, timer, .. } =
             launch::launch(self, folder, 0, argv).await?;
         let (stdin, stdout, stderr) = (inputs.remove(0).pipe, outputs.remove(0).pipe, outputs.remove(0).pipe);
@@ -102,6 +109,7 @@ impl Attempt {
             kind,
             folder: folder.give_away(),
             noted_beside,
+            _container: folder.container.get().cloned(),
             process,
             stdin,
             stdout,

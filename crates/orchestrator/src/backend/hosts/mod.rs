@@ -132,7 +132,7 @@ impl Hosts {
             }
         };
         let write = async {
-            writer.send(&[Reply::Welcome { wants_news: false }]).await?;
+            writer.send(&[Reply::PLAIN_WELCOME]).await?;
             writer.forward(&mut orders).await
         };
         let outcome = tokio::select! {
@@ -256,9 +256,6 @@ impl Table {
 impl Backend for Hosts {
     fn start(&mut self, launch: &Launch, passed_over: &[Needs]) -> Placement {
         let table = &mut *self.0.lock().unwrap();
-        if launch.needs.image.is_some() {
-            return Placement::Refused { reason: "hosts don't run images".to_owned(), permanent: true };
-        }
         let fleet = table.fleet();
         let id = match fleet.place(launch.key.session, &launch.needs, passed_over) {
             Choice::Host(id) => id,

@@ -33,8 +33,12 @@ pub(super) fn fate(pod: &Value, deleted: bool) -> Fate {
     let is_over = status["phase"] == "Failed" || status["phase"] == "Succeeded";
     let mut states = items(&status["initContainerStatuses"]).map(|container| &container["state"]).chain([engine]);
     let obstacle = states.find(|state| OBSTACLES.iter().any(|reason| state["waiting"]["reason"] == *reason));
+    let mut inits = items(&status["initContainerStatuses"]).map(|container| &container["state"]["terminated"]);
+    let failed_init = inits.find(|end| is_over && end["exitCode"].as_i64().is_some_and(|code| code != 0));
     if let Some(code) = engine["terminated"]["exitCode"].as_i64() {
         Fate::Ended(format!("its pod ended with status {code} ({})", why(&engine["terminated"])))
+    } else if let Some(end) = failed_init.filter(|_| engine["running"].is_null()) {
+        Fate::Ended(format!("an init container of its pod failed ({})", why(end)))
     } else if is_over && status["reason"].is_string() && engine["running"].is_null() {
         // The kubelet gives a reason when it turns a pod away or evicts it.
         Fate::Ended(format!("its pod ended ({})", why(status)))
@@ -82,6 +86,13 @@ mod tests {
         let ended = |name| json!({"containerStatuses": [{"name": name, "state": {"terminated": {"exitCode": 1}}}]});
         assert!(matches!(fate_of(ended("proxy")), Fate::Alive));
         assert!(matches!(fate_of(ended("engine")), Fate::Ended(_)));
+    }
+
+    #[test]
+    fn a_failed_init_container_gives_its_last_words() {
+        let init = json!({"name": "offshoot", "state": {"terminated": {"exitCode": 1, "message": "not static"}}});
+        let status = json!({"phase": "Failed", "initContainerStatuses": [init]});
+        assert!(matches!(fate_of(status), Fate::Ended(why) if why.contains("not static")));
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use crate::Ticket;
 use crate::backend::Launch;
 use offshoot_graph::Needs;
+use offshoot_os::supervise::ADDED_ENV_VARIABLE;
 use serde_json::{Value, json};
 use std::io;
 use std::net::IpAddr;
@@ -11,6 +12,14 @@ pub(super) const SELECTOR: &str = "app.kubernetes.io/name=offshoot-engine";
 const NEEDS_ANNOTATION: &str = "offshoot/needs";
 const TICKET_FOLDER: &str = "/run/offshoot";
 const SCRATCH_FOLDER: &str = "/scratch";
+/// Where an init container puts `offshoot`, for an engine in the image that its `on` names.
+const PROGRAM_FOLDER: &str = "/.offshoot";
+const COPY_PROGRAM: &str = r#"program=$(command -v offshoot)
+if ldd "$program" 2>&1 | grep -q '=>'; then
+    echo "an engine in another image needs a static offshoot in --image, as deploy/Dockerfile builds" >&2
+    exit 1
+fi
+cp "$program" "$0/offshoot""#;
 
 /// The request and the limit of an engine that says nothing. The first is an engine's own default memory.
 const DEFAULTS: [(&str, &str, &str); 2] = [("memory", "256Mi", "2Gi"), ("cpu", "100m", "1")];
@@ -43,7 +52,9 @@ pub(super) fn pod(template: &Value, launch: &Launch, default_image: &str, sizing
     let mut engine = json!({"name": "engine"});
     merge(&mut engine, containers[0].take());
     merge(&mut engine, container(needs, default_image));
-    if engine["command"].is_null() {
+    if needs.image.is_some() {
+        merge(&mut pod, bring_program(&mut engine, default_image, sizing));
+    } else if engine["command"].is_null() {
         merge(&mut engine, json!({"command": ["offshoot", "engine"]}));
     }
     size(&mut engine, sizing);
@@ -66,6 +77,26 @@ pub(super) fn pod(template: &Value, launch: &Launch, default_image: &str, sizing
     });
     merge(&mut pod, own);
     pod
+}
+
+/// Has an image that knows nothing of Offshoot run an engine. Gives what the pod needs for that.
+fn bring_program(engine: &mut Value, default_image: &str, sizing: Sizing) -> Value {
+    let mounts = json!([{"name": "offshoot", "mountPath": PROGRAM_FOLDER}]);
+    let mut init = json!({
+        "name": "offshoot",
+        "image": default_image,
+        "command": ["sh", "-ec", COPY_PROGRAM, PROGRAM_FOLDER],
+        "volumeMounts": mounts,
+        "resources": engine["resources"],
+        "securityContext": engine["securityContext"],
+        "terminationMessagePolicy": "FallbackToLogsOnError",
+    });
+    size(&mut init, sizing);
+    let added = engine["env"].as_array().into_iter().flatten().filter_map(|variable| variable["name"].as_str());
+    let added = Vec::from_iter(added.chain([ADDED_ENV_VARIABLE])).join(",");
+    merge(engine, json!({"volumeMounts": mounts, "env": [{"name": ADDED_ENV_VARIABLE, "value": added}]}));
+    engine["command"] = json!([format!("{PROGRAM_FOLDER}/offshoot"), "engine"]);
+    json!({"spec": {"initContainers": [init], "volumes": [{"name": "offshoot", "emptyDir": {}}]}})
 }
 
 fn size(engine: &mut Value, Sizing { defaults, limits }: Sizing) {

@@ -1,3 +1,5 @@
+#[cfg(target_os = "linux")]
+pub mod container;
 pub mod line;
 pub mod pipe;
 pub mod trees;

@@ -1,0 +1,50 @@
+//! The process that makes a container and keeps it in being. An engine has threads, so it can't make namespaces itself.
+//!
+//! It reads a plan, and answers with one line, which is empty unless it has failed. It exits when its input ends.
+
+use super::{ATTEMPT_FOLDER, own_program};
+use offshoot_os::path_from_bytes;
+use offshoot_os::supervise::{ContainerPlan, become_container};
+use serde::{Deserialize, Serialize};
+use std::io::{self, Read};
+
+/// Its paths are absolute.
+#[derive(Serialize, Deserialize)]
+pub struct Plan {
+    pub layers: Vec<Vec<u8>>,
+    pub scratch: Vec<u8>,
+    pub attempt_folder: Vec<u8>,
+}
+
+impl Plan {
+    pub fn encode(&self) -> Vec<u8> {
+        let encoded = postcard::to_stdvec(self).expect("it is plain data");
+        [&encoded.len().to_ne_bytes()[..], &encoded].concat()
+    }
+
+    fn read(mut input: impl Read) -> io::Result<Self> {
+        let mut length = [0; size_of::<usize>()];
+        input.read_exact(&mut length)?;
+        let mut encoded = Vec::new();
+        input.take(usize::from_ne_bytes(length) as u64).read_to_end(&mut encoded)?;
+        postcard::from_bytes(&encoded).map_err(io::Error::other)
+    }
+}
+
+pub fn keeper_main() -> ! {
+    if let Err(error) = make() {
+        println!("{error}");
+        std::process::exit(1)
+    }
+    println!();
+    _ = io::copy(&mut io::stdin(), &mut io::sink());
+    std::process::exit(0)
+}
+
+fn make() -> io::Result<()> {
+    let Plan { layers, scratch, attempt_folder } = Plan::read(io::stdin())?;
+    let mut binds = own_program::binds()?;
+    binds.push((path_from_bytes(&attempt_folder), ATTEMPT_FOLDER.into()));
+    let layers = layers.iter().map(|layer| path_from_bytes(layer)).collect();
+    become_container(&ContainerPlan { layers, scratch: path_from_bytes(&scratch), binds })
+}

@@ -1,0 +1,164 @@
+//! Linux's namespaces and overlayfs, for [`crate::supervise::ContainerPlan`].
+
+use crate::supervise::{ContainerPlan, Libraries};
+use rustix::fs::{Mode, OFlags, ResolveFlags};
+use rustix::io::Errno;
+use rustix::mount::{self, MountFlags, MountPropagationFlags, UnmountFlags};
+use rustix::process::{self, Pid, PidfdFlags};
+use rustix::thread::{self, CapabilitySet, ThreadNameSpaceType, UnshareFlags};
+use std::ffi::{CStr, CString};
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+
+const SYSTEM_FOLDERS: [&str; 3] = ["/proc", "/sys", "/dev"];
+/// The network is the machine's, so its names are too.
+const NETWORK_FILES: [&str; 2] = ["/etc/hosts", "/etc/resolv.conf"];
+/// What images expect of their root. It can't mount, or change the machine's clock, network or kernel modules.
+const CAPABILITIES: CapabilitySet = CapabilitySet::AUDIT_WRITE
+    .union(CapabilitySet::CHOWN)
+    .union(CapabilitySet::DAC_OVERRIDE)
+    .union(CapabilitySet::FOWNER)
+    .union(CapabilitySet::FSETID)
+    .union(CapabilitySet::KILL)
+    .union(CapabilitySet::NET_BIND_SERVICE)
+    .union(CapabilitySet::NET_RAW)
+    .union(CapabilitySet::SETFCAP)
+    .union(CapabilitySet::SETGID)
+    .union(CapabilitySet::SETPCAP)
+    .union(CapabilitySet::SETUID)
+    .union(CapabilitySet::SYS_CHROOT);
+
+/// Moves this process, which must have one thread, into a new container. From then on only SIGKILL ends it.
+pub fn become_container(plan: &ContainerPlan) -> io::Result<()> {
+    // SAFETY: the set is filled before it is read.
+    unsafe {
+        let mut all = std::mem::zeroed();
+        libc::sigfillset(&mut all);
+        libc::sigprocmask(libc::SIG_BLOCK, &all, std::ptr::null_mut());
+    }
+    process::umask(Mode::from_raw_mode(0o022));
+    leave_namespaces().map_err(about("this machine doesn't let this user make namespaces"))?;
+    let system = SYSTEM_FOLDERS.map(|folder| (folder.into(), folder.into()));
+    let binds = || system.iter().chain(&plan.binds);
+    // Mount points are in a layer above the image's, so that no link of the image's can lead a mount elsewhere.
+    let [top, root] = ["top", "root"].map(|name| plan.scratch.join(name));
+    fs::create_dir(&top)?;
+    mount::mount("tmpfs", &top, "tmpfs", MountFlags::empty(), c"mode=755")?;
+    for (source, target) in binds() {
+        let point = below(&top, target);
+        point.parent().map_or(Ok(()), fs::create_dir_all)?;
+        if source.is_dir() { fs::create_dir(point)? } else { drop(File::create(point)?) }
+    }
+    fs::create_dir(top.join("etc"))?;
+    for file in NETWORK_FILES.map(Path::new) {
+        fs::write(below(&top, file), fs::read(file).unwrap_or_default())?;
+    }
+    stack(plan, &top, &root).map_err(about(&format!("overlayfs can't be mounted in `{}`", plan.scratch.display())))?;
+    for (source, target) in binds() {
+        bind(source, &below(&root, target)).map_err(about(&format!("`{}` can't be mounted", source.display())))?;
+    }
+    process::chdir(&root)?;
+    process::pivot_root(".", ".")?;
+    Ok(mount::unmount(".", UnmountFlags::DETACH)?)
+}
+
+fn about(context: &str) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{context}: {error}"))
+}
+
+fn below(root: &Path, absolute: &Path) -> std::path::PathBuf {
+    root.join(absolute.strip_prefix("/").unwrap_or(absolute))
+}
+
+fn leave_namespaces() -> io::Result<()> {
+    let (user, group) = (process::geteuid(), process::getegid());
+    let users = if user.is_root() { UnshareFlags::empty() } else { UnshareFlags::NEWUSER };
+    // SAFETY: the table of descriptors isn't among what is unshared.
+    unsafe { thread::unshare_unsafe(users | UnshareFlags::NEWNS)? };
+    if !user.is_root() {
+        fs::write("/proc/self/setgroups", "deny")?;
+        fs::write("/proc/self/uid_map", format!("0 {} 1", user.as_raw()))?;
+        fs::write("/proc/self/gid_map", format!("0 {} 1", group.as_raw()))?;
+    }
+    Ok(mount::mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?)
+}
+
+/// Folders are named by their descriptors, since the options must fit in a page and can't quote every path.
+fn stack(plan: &ContainerPlan, top: &Path, root: &Path) -> io::Result<()> {
+    let [upper, work] = ["upper", "work"].map(|name| plan.scratch.join(name));
+    [&upper, &work, root].into_iter().try_for_each(fs::create_dir)?;
+    let folders = [&upper, &work, top].into_iter().chain(plan.layers.iter().map(AsRef::as_ref));
+    let folders = folders.map(File::open::<&Path>).collect::<io::Result<Vec<_>>>()?;
+    let names = Vec::from_iter(folders.iter().map(|folder| folder.as_raw_fd().to_string()));
+    let (upper, work, lower) = (&names[0], &names[1], names[2..].join(":"));
+    // Unless it is `volatile`, unmounting it syncs the whole disk.
+    let options = CString::new(format!("upperdir={upper},workdir={work},lowerdir={lower},userxattr,volatile"))?;
+    process::chdir("/proc/self/fd")?;
+    Ok(mount::mount("overlay", root, "overlay", MountFlags::NODEV, &*options)?)
+}
+
+fn bind(source: &Path, point: &Path) -> io::Result<()> {
+    mount::mount_bind_recursive(source, point)?;
+    if source.is_dir() {
+        return Ok(());
+    }
+    let point = CString::new(crate::path_bytes(point))?;
+    let change = libc::mount_attr { attr_set: libc::MOUNT_ATTR_RDONLY, attr_clr: 0, propagation: 0, userns_fd: 0 };
+    // SAFETY: the path and the record outlive the call, which only reads them.
+    match unsafe {
+        libc::syscall(libc::SYS_mount_setattr, libc::AT_FDCWD, point.as_ptr(), 0, &change, size_of_val(&change))
+    } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// Has the command start in `folder`, in the container that the process `keeper` has become. Its program is looked for there.
+pub fn enter_container(command: &mut Command, keeper: u32, folder: &str) -> io::Result<()> {
+    let keeper = process::pidfd_open(Pid::from_raw(keeper as i32).ok_or(Errno::SRCH)?, PidfdFlags::empty())?;
+    let users = if process::geteuid().is_root() { ThreadNameSpaceType::empty() } else { ThreadNameSpaceType::USER };
+    let folder = CString::new(folder)?;
+    let enter = move || {
+        thread::move_into_thread_name_spaces(keeper.as_fd(), users | ThreadNameSpaceType::MOUNT)?;
+        let all = (0..u64::BITS).map(|number| CapabilitySet::from_bits_retain(1 << number));
+        match all.filter(|&it| !CAPABILITIES.contains(it)).try_for_each(thread::remove_capability_from_bounding_set) {
+            // That is past the last one that this kernel has.
+            Ok(()) | Err(Errno::INVAL) => Ok(process::chdir(&*folder)?),
+            Err(error) => Err(error.into()),
+        }
+    };
+    // SAFETY: the closure only makes system calls, and allocates nothing.
+    unsafe { command.pre_exec(enter) };
+    Ok(())
+}
+
+/// Opens a file whose path starts with `folder`, through no link below that. A link that was made in a container leads
+/// elsewhere when it is followed from outside.
+pub fn open_beneath(folder: &Path, file: &Path) -> io::Result<File> {
+    let relative = file.strip_prefix(folder).map_err(io::Error::other)?;
+    let (flags, rules) = (OFlags::NONBLOCK | OFlags::CLOEXEC, ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS);
+    Ok(rustix::fs::openat2(File::open(folder)?, relative, flags, Mode::empty(), rules)?.into())
+}
+
+pub fn loaded_libraries() -> Libraries {
+    unsafe extern "C" fn note(object: *mut libc::dl_phdr_info, _: usize, libraries: *mut libc::c_void) -> libc::c_int {
+        // SAFETY: the system passes a valid record, and the pointer that it was given below.
+        let (object, libraries) = unsafe { (&*object, &mut *libraries.cast::<Libraries>()) };
+        // SAFETY: a name ends in a zero, and the second call takes only a number.
+        let (name, loader_address) = unsafe { (CStr::from_ptr(object.dlpi_name), libc::getauxval(libc::AT_BASE)) };
+        match crate::path_from_bytes(name.to_bytes()) {
+            path if !path.is_absolute() || loader_address == 0 => {}
+            path if object.dlpi_addr == loader_address => libraries.loader = Some(path),
+            path => libraries.others.push(path),
+        }
+        0
+    }
+    let mut libraries = Libraries::default();
+    // SAFETY: `note` is called only during this call.
+    unsafe { libc::dl_iterate_phdr(Some(note), (&raw mut libraries).cast()) };
+    libraries
+}
