@@ -147,6 +147,7 @@ impl Engine {
             Input::Request { id, request } => self.coordinator().on_request(id, request),
             _ if is_shutting_down => {}
             Input::Tick => self.tick(),
+            Input::Image { name, answer } => self.coordinator().on_image(name, answer),
             Input::JobDone(done) => self.execution.on_job_done(done),
             Input::PageWritten { page, saved } => self.execution.streams_mut().on_page_written(page, saved),
             Input::PageRead { page, pieces } => self.execution.streams_mut().on_page_read(page, pieces),

@@ -64,6 +64,7 @@ impl Coordinator {
                         checkpoints.apply(update);
                     }
                     Entry::Orphans(lease) => self.orphans.journalled = lease,
+                    Entry::Image { name, pinned } => _ = self.images.pinned.insert(name, pinned),
                     Entry::Claim(path) => _ = self.once.started.insert(path),
                     Entry::Unfinished(path, Some(name)) => _ = self.once.unfinished.insert(path, name),
                     Entry::Unfinished(path, None) => _ = self.once.unfinished.remove(&path),
@@ -116,6 +117,7 @@ impl Coordinator {
             let names =
                 self.once.unfinished.iter().map(|(path, name)| Entry::Unfinished(path.clone(), Some(name.clone())));
             let head = [Entry::Layout(self.layout()), Entry::Orphans(self.orphans.journalled)].into_iter().chain(names);
+            let head = head.chain(self.images.entries());
             let record = encode(head.chain(self.once.started.iter().cloned().map(Entry::Claim)));
             let records = [vec![Record::in_memory(record)], execution.checkpoints().records()].concat();
             (self.ledger.compacted_bytes, self.ledger.added_bytes) = (records.iter().map(Record::len).sum(), 0);

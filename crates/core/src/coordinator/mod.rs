@@ -5,6 +5,7 @@
 
 mod commands;
 mod ending;
+mod images;
 mod ledger;
 mod once;
 mod orphans;
@@ -100,6 +101,7 @@ pub(crate) struct Coordinator {
     /// Until when engines that were given up may still run commands, if `finally` has to wait for that.
     orphans_until: Option<Time>,
     orphans: orphans::Orphans,
+    images: images::Images,
     ledger: Ledger,
     once: OnceCommands,
     /// Whom to tell what, once the journal or the log has saved something.
@@ -143,6 +145,7 @@ impl Coordinator {
             orphans_until: None,
             failure: None,
             orphans: orphans::Orphans::default(),
+            images: images::Images::default(),
             ledger: Ledger::default(),
             once: OnceCommands::default(),
             receipts: BTreeMap::new(),
@@ -254,6 +257,7 @@ impl Coordinator {
             ToRoot::Claim { id, path, name, .. } => self.on_claim(from, id, path, &name),
             ToRoot::Freeze { id, path } => self.on_freeze(from, id, path),
             ToRoot::Unfreeze { id } => self.unfreeze(|engine, freeze| (engine, freeze) == (from.id, id)),
+            ToRoot::Image { id, name } => self.on_image_question(from, id, name),
             ToRoot::Secrets { id, places } => {
                 let values = places.iter().map(|place| self.secrets.get(place).cloned()).collect();
                 self.tell(from, FromRoot::Secrets { id, values });

@@ -126,7 +126,7 @@ impl Coordinator {
                 } else if let Order::Start { .. } = order {
                     self.journal_lease();
                 }
-                self.outbox.act(Action::Order(order));
+                self.send_order(order);
             }
             Decision::Assign { want, engine } => self.assign(want, engine),
             Decision::Evict { engine } => self.evict(engine),
@@ -379,7 +379,7 @@ impl Coordinator {
         self.broker.release_all(self.now);
         while let Some(decision) = self.broker.poll() {
             if let Decision::Order(order @ Order::Release { .. }) = decision {
-                self.outbox.act(Action::Order(order));
+                self.send_order(order);
             }
         }
     }

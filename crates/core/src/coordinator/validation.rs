@@ -45,6 +45,7 @@ impl Coordinator {
             | ToRoot::Reached { .. }
             | ToRoot::Unfreeze { .. }
             | ToRoot::Secrets { .. }
+            | ToRoot::Image { .. }
             | ToRoot::CommandStarted { .. }
             | ToRoot::CommandFinished { .. }
             | ToRoot::Log { .. }

@@ -42,7 +42,7 @@ enum Feed {
 
 /// A `once` command is claimed at the last moment, since it can never start again afterwards.
 enum Stage {
-    /// The runner doesn't know of it yet.
+    /// Or its image. The runner doesn't know of it yet.
     AwaitingSecrets(Box<CommandSpec>),
     LayingOut,
     /// It has its files, and waits for its turn, or would only wait for its other inputs.
@@ -224,7 +224,7 @@ impl Execution {
         self.commands.add(run.id, id);
         self.nodes[id].state = State::Command(Box::new(run));
         if places.is_empty() {
-            self.spawn(id);
+            self.ask_for_image(id);
         } else {
             let id = self.command(id).id;
             self.outbox.tell_root(ToRoot::Secrets { id, places });
@@ -242,7 +242,30 @@ impl Execution {
         let Stage::AwaitingSecrets(spec) = &mut self.command(id).stage else { return };
         secret_values(command, spec).zip(&values).for_each(|(place, value)| *place = value.clone());
         spec.secrets = values;
-        self.spawn(id);
+        self.ask_for_image(id);
+    }
+
+    fn ask_for_image(&mut self, id: NodeId) {
+        let Some(name) = self.needs_around(id).and_then(|needs| needs.image) else { return self.spawn(id) };
+        let id = self.command(id).id;
+        self.outbox.tell_root(ToRoot::Image { id, name });
+    }
+
+    pub(super) fn on_image(&mut self, command: u64, image: Result<Option<offshoot_graph::Image>, String>) {
+        let Some(id) = self.commands.node_of(command) else { return };
+        let has_gpus = self.needs_around(id).and_then(|needs| needs.gpus) > Some(0);
+        let Stage::AwaitingSecrets(spec) = &mut self.command(id).stage else { return };
+        match image {
+            Err(why) => self.check(id, Err(Fault::Trouble(why))),
+            Ok(Some(image)) if has_gpus && !image.is_provided => {
+                let why = "`gpus` and `image` go together only on Kubernetes: here an image gets no GPU driver";
+                self.check(id, Err(Fault::Trouble(why.into())));
+            }
+            Ok(image) => {
+                spec.image = image;
+                self.spawn(id);
+            }
+        }
     }
 
     fn start_if_due(&mut self, id: NodeId) {

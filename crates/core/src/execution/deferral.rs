@@ -34,16 +34,19 @@ impl Execution {
         })
     }
 
-    /// What the nearest hand-off asks for, if the node holds a command, whose result may depend on that.
+    /// What the nearest hand-off asks for, if the node holds a command, whose result may depend on that. With one engine,
+    /// that counts only if it names an image.
     pub(super) fn needs_around(&self, id: NodeId) -> Option<Needs> {
-        if self.single || !self.nodes[id].step().contents.has(Contents::COMMAND) {
+        if !self.nodes[id].step().contents.has(Contents::COMMAND) {
             return None;
         }
         for node in self.enclosing(id) {
             if let Op::Scope { place: Place::Engine(needs) | Place::Pool { needs, .. }, .. } =
                 &self.nodes[node].step().node.op
             {
-                return Some(self.evaluator(node).needs(needs).expect("they were evaluated when it began"));
+                let needs = Some(needs).filter(|needs| !self.single || needs.image.is_some())?;
+                let needs = self.evaluator(node).needs(needs).expect("they were evaluated when it began");
+                return Some(needs).filter(|needs| !self.single || needs.image.is_some());
             }
         }
         match &self.frames[self.frames[self.nodes[id].frame].top].parent {

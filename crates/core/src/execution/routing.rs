@@ -221,6 +221,7 @@ impl Execution {
             FromRoot::ClaimAgain { id } => self.on_claim_again(id),
             FromRoot::ClaimLater { id } => self.on_claim_later(id),
             FromRoot::Logged { id } => self.on_logged(id),
+            FromRoot::Image { id, image } => self.on_image(id, image),
             FromRoot::Secrets { id, values } => self.on_secrets(id, values),
             FromRoot::Committed { id, accepted } => self.on_committed(id, accepted),
             FromRoot::Masked { id, text } => self.on_masked(id, &text),

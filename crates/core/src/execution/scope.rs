@@ -83,6 +83,11 @@ impl Execution {
     pub(super) fn home_of(&mut self, id: NodeId, values: &Evaluator) -> Result<Option<Home>, Fault> {
         let plan = self.nodes[id].plan.clone();
         Ok(match &plan.steps[self.nodes[id].index].node.op {
+            Op::Scope { place: Place::Engine(needs) | Place::Pool { needs, .. }, .. }
+                if self.single && needs.image.is_some() =>
+            {
+                values.needs(needs).map(|_| None)?
+            }
             _ if self.single => None,
             Op::Scope { place: Place::Engine(needs), .. } => Some(Home::Engine(values.needs(needs)?)),
             Op::Scope { place: Place::Pool { needs, size, slots, .. }, .. } => {

@@ -115,6 +115,7 @@ impl Execution {
             FromRoot::Claimed { id }
             | FromRoot::Logged { id }
             | FromRoot::Secrets { id, .. }
+            | FromRoot::Image { id, .. }
             | FromRoot::Masked { id, .. }
             | FromRoot::ClaimAgain { id }
             | FromRoot::ClaimLater { id }

@@ -74,6 +74,11 @@ pub enum Input {
         id: u64,
         result: Result<(), Fault>,
     },
+    /// Root only: answers an [`Action::FindImage`].
+    Image {
+        name: String,
+        answer: ImageAnswer,
+    },
     /// Root only: answers an [`Action::Log`].
     Logged {
         id: u64,
@@ -118,6 +123,11 @@ pub enum Action {
     },
     /// Root only: for the orchestrator.
     Order(Order),
+    /// Root only: find what this name stands for. `pinned` is what an earlier root found.
+    FindImage {
+        name: String,
+        pinned: Option<String>,
+    },
     /// Root only: carry these out in order.
     Journal(JournalOrder),
     /// Root only.
@@ -177,6 +187,14 @@ pub enum CommandOrder {
     Unshare,
     /// Comes with a new id, for which `Finished` follows once the idle workers are gone.
     StopWorkers,
+}
+
+/// As in [`offshoot_graph::Image`].
+#[derive(Debug)]
+pub struct ImageAnswer {
+    /// `None` if the run ignores images.
+    pub reference: Result<Option<String>, String>,
+    pub is_provided: bool,
 }
 
 /// A source that will never start from an earlier state than this.

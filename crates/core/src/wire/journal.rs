@@ -15,6 +15,11 @@ pub(crate) enum Entry {
     Unfinished(Path, Option<String>),
     /// How long the commands of other engines may outlive the root, if there may be any.
     Orphans(Option<crate::Time>),
+    /// An image's name in the program, and the same with its digest.
+    Image {
+        name: String,
+        pinned: String,
+    },
 }
 
 /// Whether the record of a commit lets a `once` or `live` command start.

@@ -526,6 +526,11 @@ pub(crate) enum ToRoot {
         id: u64,
         places: Vec<Bytes>,
     },
+    /// Asks what such a command runs in.
+    Image {
+        id: u64,
+        name: String,
+    },
     /// An attempt at a command, or at one of its steps, begins.
     CommandStarted {
         name: String,
@@ -620,6 +625,11 @@ pub(crate) enum FromRoot {
     Secrets {
         id: u64,
         values: Option<Vec<Bytes>>,
+    },
+    /// `None` if the run ignores images.
+    Image {
+        id: u64,
+        image: Result<Option<offshoot_graph::Image>, String>,
     },
     /// The claim came during a move: make it again if the command is still there.
     ClaimAgain {

@@ -77,6 +77,8 @@ macro_rules! options {
             pub step: Option<Box<(String, Option<crate::Needs>)>>,
             /// The bytes of scratch disk that it asks of its engine.
             pub disk: Option<u64>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            pub image: Option<crate::Image>,
             /// If so, nothing is run: it is for the root's cache.
             pub errand: Option<Box<crate::CacheErrand>>,
             $(#[doc = $doc] pub $field: held::$kind,)*
@@ -101,7 +103,7 @@ macro_rules! options {
             /// All that decides its result apart from its inputs and its machine. `env` may hold secrets' values.
             pub fn keyed(&self) -> Self {
                 let mut key = Self { argv: self.argv.clone(), later_steps: self.later_steps.clone(), ..Self::default() };
-                (key.scripts, key.kept_form) = (self.scripts.clone(), self.kept_form);
+                (key.scripts, key.kept_form, key.image) = (self.scripts.clone(), self.kept_form, self.image.clone());
                 $(if $keyed {
                     key.$field.clone_from(&self.$field);
                 })*
