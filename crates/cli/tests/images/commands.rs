@@ -1,0 +1,135 @@
+//! What commands can do in an image.
+
+use crate::registry::Layer;
+use crate::site::*;
+
+/// For root and for an ordinary user, with an image that has bash.
+fn for_each_user(test: impl Fn(&Site)) {
+    for site in [ROOT, ORDINARY_USER].map(Site::new) {
+        site.push(&[Layer::busybox(), Layer::bash(), Layer::default().file("version", "one\n")]);
+        test(&site);
+    }
+}
+
+#[test]
+#[ignore = "needs root, docker-registry and a static busybox"]
+fn a_command_has_its_image_and_leaves_it_unchanged() {
+    let step = r#"sh('''
+        cat /version
+        echo "$PWD $HOME $PATH $FROM $GIVEN $(id -u)"
+        test ! -e /usr/bin/setpriv
+        if touch /.offshoot/offshoot || mount -t tmpfs tmpfs /tmp; then exit 9; fi
+        echo changed > /version
+    ''', env: { GIVEN: "given" }).stdout on engine(image: image)"#;
+    for_each_user(|site| {
+        for options in ["", "--single"] {
+            assert_eq!(site.output(step, options), "one\n/offshoot/work /offshoot/home /bin image given 0\n");
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs root, docker-registry and a static busybox"]
+fn only_the_nearest_hand_off_counts() {
+    let step = r#"{
+        let inner = sh('''echo ${FROM-machine}''').stdout on engine()
+        concat(inner, sh('''echo ${FROM-machine}''').stdout)
+    } on engine(image: image)"#;
+    for_each_user(|site| assert_eq!(["", "--single"].map(|it| site.output(step, it)), ["machine\nimage\n"; 2]));
+}
+
+#[test]
+#[ignore = "needs root, docker-registry and a static busybox"]
+fn steps_and_services_share_one_container() {
+    let body = r#"let job = steps((
+        first: '''echo installed > /bin/tool''',
+        second: '''cat /bin/tool /tmp/served > result''',
+    ), keep: ["result"], services: (
+        server: (run: '''cp /version /tmp/served; exec sleep 1000''', ready: '''test -s /tmp/served'''),
+    )).files on engine(image: image)
+    job | write_files("kept")"#;
+    for_each_user(|site| {
+        site.start(body, "").ends_with(0);
+        assert_eq!(site.text("kept/result"), "installed\none\n");
+    });
+}
+
+#[test]
+#[ignore = "needs root, docker-registry and a static busybox"]
+fn files_go_in_and_come_out() {
+    let body = r#"let made = sh('''
+        cat own common piped /version > early
+        echo "$PWD/early" > "$OFFSHOOT_EMIT"
+        ln -s "$PWD/early" link
+        exec 3> late
+        { sleep 0.3; echo whole >&3; } &
+    ''', files: "a" | bytes() | file("own"), shared: "b" | bytes() | file("common"), pipes: { piped: "c" | bytes() },
+        emit: ["early"], emit_when: "named", keep: ["link", "late"]).files on engine(image: image)
+    made | write_files("kept")"#;
+    for_each_user(|site| {
+        site.start(body, "--grace 5m").ends_with(0);
+        assert_eq!(site.shell("cd kept; cat early late; readlink link"), "abcone\nwhole\nearly\n");
+    });
+}
+
+#[test]
+#[ignore = "needs root, docker-registry and a static busybox"]
+fn nothing_is_collected_through_a_link_to_the_machine() {
+    for_each_user(|site| {
+        site.shell("mkdir private; echo hidden > private/file");
+        let private = site.path("private").display().to_string();
+        let swap = format!("cd ..; mv work old; ln -s \"{private}\" work");
+        for (script, options) in [
+            (format!("ln -s \"{private}\" out"), r#"keep: ["out/file"]"#),
+            (swap.clone(), r#"keep: ["file"]"#),
+            (format!("{swap}; echo file > $OFFSHOOT_EMIT"), r#"emit: ["file"], emit_when: "named""#),
+        ] {
+            let body = format!("(sh('''{script}''', {options}).files on engine(image: image)) | write_files(\"kept\")");
+            site.assert_fails(&body, "", "link");
+            assert_eq!(site.shell("grep -rs hidden kept || :"), "");
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs root, docker-registry and a static busybox"]
+fn a_script_reaches_the_pipelines_in_text_that_it_evaluates() {
+    let step = r#"sh('''text="yes | head -1"; eval "$text"; echo after''').stdout on engine(image: image)"#;
+    for_each_user(|site| assert_eq!(site.output(step, ""), "y\nafter\n"));
+}
+
+#[test]
+#[ignore = "needs root, docker-registry and a static busybox"]
+fn a_worker_keeps_its_container() {
+    let step = r#"range(3) | each(n => items([n]) | to_json() | sh('''
+        while read -r line; do
+            echo >> /tmp/seen
+            [[ $line =~ [0-9]+ ]]
+            echo "{\"id\": $BASH_REMATCH, \"result\": $(wc -l < /tmp/seen)}"
+        done
+    ''', worker: true) on pool(size: 1, image: image), width: 1)"#;
+    for_each_user(|site| assert_eq!(site.output(step, "").replace('\n', ""), "123"));
+}
+
+#[test]
+#[ignore = "needs root, docker-registry and a static busybox"]
+fn cache_folders_last_as_long_as_the_image_is_the_same() {
+    let step = r#"exec(["sh", "-c", "mkdir -p built; echo -n x >> built/runs; cat built/runs"], cache_folders: ["built"]).stdout
+        on engine(image: image)"#;
+    for_each_user(|site| {
+        assert_eq!([(); 2].map(|()| site.output(step, "--scratch scratch")), ["x", "xx"]);
+        site.push_version("two");
+        assert_eq!(site.output(step, "--scratch scratch"), "x");
+    });
+}
+
+#[test]
+#[ignore = "needs root, docker-registry and a static busybox"]
+fn what_an_image_lacks_is_named() {
+    let site = Site::new(ROOT);
+    site.push_version("one");
+    site.assert_fails("sh('''true''') on engine(image: image)", "", "`bash`, which `sh` needs, could not be started: it, or");
+    for options in ["", "--single"] {
+        site.assert_fails(r#"exec(["true"]) on engine(image: image, gpus: 1)"#, options, "no GPU driver");
+    }
+}

@@ -1,0 +1,15 @@
+//! Runs in images that the tests build and push to a real registry on loopback.
+#![cfg(target_os = "linux")]
+
+#[path = "../../../orchestrator/tests/orchestrator/cluster.rs"]
+#[allow(dead_code)]
+mod cluster;
+mod commands;
+mod fleets;
+mod layers;
+#[path = "../places/mod.rs"]
+#[allow(dead_code)]
+mod places;
+mod pulling;
+mod registry;
+mod site;
