@@ -32,8 +32,6 @@ pub struct Resources {
     pub activity: Activity,
     pub workers: IdleWorkers,
     pub images: crate::container::Images,
-    /// For containers.
-    pub own_program: OnceLock<PathBuf>,
     /// For `cache_folders`.
     pub folders: OnceLock<(offshoot_folders::Host, FolderLine)>,
     pub locale: OnceLock<offshoot_os::Locale>,
@@ -52,7 +50,7 @@ impl Resources {
     pub fn new(scratch: PathBuf, grace: Duration) -> Self {
         let [disk_jobs, removals, grown_pipes] = [DISK_JOBS_MAX, REMOVALS_MAX, GROWN_PIPES_MAX].map(Semaphore::new);
         let [folder_lists, large_text, unremoved] = [1, 1, FINISHED_UNREMOVED_MAX].map(Semaphore::new);
-        let (workplace, activity, workers, images, own_program, folders, locale) = Default::default();
+        let (workplace, activity, workers, images, folders, locale) = Default::default();
         Self {
             scratch,
             workplace,
@@ -60,7 +58,6 @@ impl Resources {
             activity,
             workers,
             images,
-            own_program,
             folders,
             locale,
             folder_lists,

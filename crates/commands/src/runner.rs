@@ -66,11 +66,6 @@ impl Runner {
         _ = self.resources.folders.set((host, line));
     }
 
-    /// Without this, no image can be run. Given the argument `container`, the program must call [`crate::keeper_main`].
-    pub fn make_containers_with(&self, program: PathBuf) {
-        _ = self.resources.own_program.set(program);
-    }
-
     /// Without this, commands get this process's own.
     pub fn set_locale(&self, locale: offshoot_os::Locale) {
         _ = self.resources.locale.set(locale);

@@ -12,17 +12,14 @@ use tokio::runtime::Handle;
 
 /// Its guard is this same program, started with `guard`.
 pub fn runner(runtime: &Handle, driver: &Driver, scratch: &Path, grace: Duration) -> io::Result<Runner> {
-    let program = std::env::current_exe()?;
-    let (driver, guard) = (driver.clone(), vec![program.clone().into(), "guard".into()]);
+    let (driver, guard) = (driver.clone(), vec![std::env::current_exe()?.into(), "guard".into()]);
     let events = Arc::new(move |id, event| driver.hand_in([Input::Command { id, event }]));
     // A host's engines have their folders there by default, and a path below one would be too long for sockets.
     let shared = scratch.parent().filter(|parent| *parent == offshoot_os::disk_temp_dir());
     if let Some(shared) = shared.map(Path::to_owned) {
         runtime.spawn_blocking(move || offshoot_commands::clear_abandoned(&shared));
     }
-    let runner = Runner::new(runtime.clone(), shared.unwrap_or(scratch).into(), guard, events).with_grace(grace);
-    runner.make_containers_with(program);
-    Ok(runner)
+    Ok(Runner::new(runtime.clone(), shared.unwrap_or(scratch).into(), guard, events).with_grace(grace))
 }
 
 /// Errands go to the root's cache. An error is the last event of one that couldn't begin.

@@ -89,6 +89,7 @@ const CHANGES: &[Change] = &[
         what: "`<(...)` or `>(...)` beside `coproc` or aliases",
         is_used: |run| run.mentions(&["<(", ">("]) && run.mentions(&["coproc", "expand_aliases"]),
     },
+    Change { since: Release::V0_3, what: "`image`", is_used: may_name_an_image },
 ];
 
 impl Record {
@@ -151,6 +152,13 @@ impl Usage<'_> {
 
 fn is_call(op: &Op, builtins: &[&str]) -> bool {
     matches!(op, Op::Builtin { name, .. } if builtins.contains(&name.as_str()))
+}
+
+fn may_name_an_image(run: &Usage) -> bool {
+    use offshoot_graph::Place::{Engine, Pool};
+    let has_one =
+        |op: &Op| matches!(op, Op::Scope { place: Engine(needs) | Pool { needs, .. }, .. } if needs.image.is_some());
+    run.mentions(&["image"]) && run.has_op(has_one)
 }
 
 fn reads_files(graph: &Graph) -> bool {

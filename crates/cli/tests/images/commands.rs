@@ -40,6 +40,19 @@ fn only_the_nearest_hand_off_counts() {
 
 #[test]
 #[ignore = "needs root, docker-registry and a static busybox"]
+fn a_named_pool_has_its_image() {
+    let body = r#"let tools = pool(size: 2, slots: 2, image: image)
+    range(9) | each(n => exec(["cat", "/version"]).stdout on tools) | write("out")"#;
+    for_each_user(|site| {
+        for options in ["", "--single"] {
+            site.start(body, options).ends_with(0);
+            assert_eq!(site.text("out"), "one\n".repeat(9));
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs root, docker-registry and a static busybox"]
 fn steps_and_services_share_one_container() {
     let body = r#"let job = steps((
         first: '''echo installed > /bin/tool''',
@@ -63,7 +76,7 @@ fn files_go_in_and_come_out() {
         ln -s "$PWD/early" link
         exec 3> late
         { sleep 0.3; echo whole >&3; } &
-    ''', files: "a" | bytes() | file("own"), shared: "b" | bytes() | file("common"), pipes: { piped: "c" | bytes() },
+    ''', files: "a" | bytes() | file("own"), shared: "b" | bytes() | file("common"), pipes: (piped: "c" | bytes()),
         emit: ["early"], emit_when: "named", keep: ["link", "late"]).files on engine(image: image)
     made | write_files("kept")"#;
     for_each_user(|site| {
@@ -79,13 +92,13 @@ fn nothing_is_collected_through_a_link_to_the_machine() {
         site.shell("mkdir private; echo hidden > private/file");
         let private = site.path("private").display().to_string();
         let swap = format!("cd ..; mv work old; ln -s \"{private}\" work");
-        for (script, options) in [
-            (format!("ln -s \"{private}\" out"), r#"keep: ["out/file"]"#),
-            (swap.clone(), r#"keep: ["file"]"#),
-            (format!("{swap}; echo file > $OFFSHOOT_EMIT"), r#"emit: ["file"], emit_when: "named""#),
+        for (script, options, words) in [
+            (format!("ln -s \"{private}\" out"), r#"keep: ["out/file"]"#, "left no file"),
+            (swap.clone(), r#"keep: ["file"]"#, "a link"),
+            (format!("{swap}; echo file > $OFFSHOOT_EMIT"), r#"emit: ["file"], emit_when: "named""#, "a link"),
         ] {
             let body = format!("(sh('''{script}''', {options}).files on engine(image: image)) | write_files(\"kept\")");
-            site.assert_fails(&body, "", "link");
+            site.assert_fails(&body, "", words);
             assert_eq!(site.shell("grep -rs hidden kept || :"), "");
         }
     });
@@ -128,7 +141,11 @@ fn cache_folders_last_as_long_as_the_image_is_the_same() {
 fn what_an_image_lacks_is_named() {
     let site = Site::new(ROOT);
     site.push_version("one");
-    site.assert_fails("sh('''true''') on engine(image: image)", "", "`bash`, which `sh` needs, could not be started: it, or");
+    site.assert_fails(
+        "sh('''true''') on engine(image: image)",
+        "",
+        "`bash`, which `sh` needs, could not be started: it, or",
+    );
     for options in ["", "--single"] {
         site.assert_fails(r#"exec(["true"]) on engine(image: image, gpus: 1)"#, options, "no GPU driver");
     }

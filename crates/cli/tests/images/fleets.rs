@@ -13,12 +13,14 @@ fn orchestrator(site: &Site, options: &str) -> (Server, String) {
 
 #[test]
 #[ignore = "needs root, docker-registry and a static busybox"]
-fn a_host_runs_it() {
+fn a_host_runs_it_even_when_its_program_has_been_replaced() {
     for site in [ROOT, ORDINARY_USER].map(Site::new) {
         site.push_version("one");
         let (_orchestrator, url) = orchestrator(&site, "");
         let host = site.offshoot(&format!("host {url} --scratch scratch"));
         wait_for(|| host.log().find("joined"));
+        assert_eq!(site.output(VERSION, &format!("--orchestrator {url}")), "one");
+        site.shell("cp offshoot newer; mv newer offshoot");
         assert_eq!(site.output(VERSION, &format!("--orchestrator {url}")), "one");
     }
 }

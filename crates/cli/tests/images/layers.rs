@@ -27,7 +27,10 @@ fn higher_layers_replace_and_delete() {
         let twice = Layer::default().folder("t");
         site.push(&[hidden, twice.clone(), all, lower.clone(), twice, upper.clone()]);
         assert_eq!(
-            site.output(r#"exec(["sh", "-c", "cd /t; grep -r . * | sort | xargs"]).stdout on engine(image: image)"#, ""),
+            site.output(
+                r#"exec(["sh", "-c", "cd /t; grep -r . * | sort | xargs"]).stdout on engine(image: image)"#,
+                ""
+            ),
             "file/new:upper folder:upper kept:lower late/new:upper opaque/new:upper remade/new:upper\n"
         );
     }
@@ -51,7 +54,8 @@ fn a_hostile_layer_reaches_nothing_outside_its_folder() {
         (layer().file(&file, "theirs").link("a", &file).file("a", "theirs").link("b", &outside).folder("b"), None),
     ] {
         site.push(&[Layer::busybox(), hostile]);
-        let said = site.start(r#"exec(["true"]) on engine(image: image)"#, "--single").ends_with(refusal.is_some().into());
+        let said =
+            site.start(r#"exec(["true"]) on engine(image: image)"#, "--single").ends_with(refusal.is_some().into());
         assert!(said.contains(refusal.unwrap_or_default()), "{said}");
         assert_eq!(look(), before);
     }
@@ -65,7 +69,10 @@ fn a_pull_removes_the_layers_that_have_long_been_unused() {
     for version in ["one", "two"] {
         site.push_version(version);
         assert_eq!(site.output(crate::pulling::VERSION, ""), version);
-        assert_eq!(site.shell("cd .cache/offshoot/images/layers; touch -d '15 days ago' *.lock; cat */version"), version);
+        assert_eq!(
+            site.shell("cd .cache/offshoot/images/layers; touch -d '15 days ago' *.lock; cat */version"),
+            version
+        );
     }
     assert_eq!(site.registry.downloads(&Layer::busybox()), 1);
 }

@@ -8,7 +8,6 @@ mod commands;
 mod fleets;
 mod layers;
 #[path = "../places/mod.rs"]
-#[allow(dead_code)]
 mod places;
 mod pulling;
 mod registry;

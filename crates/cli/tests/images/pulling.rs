@@ -11,9 +11,12 @@ const NOTHING: &str = r#"exec(["true"]) on engine(image: image)"#;
 #[ignore = "needs root, docker-registry and a static busybox"]
 fn the_cache_and_reuse_go_by_the_digest() {
     let site = Site::new(ROOT);
-    for (number, (cache, options)) in [(true, ""), (true, "--single"), (false, ""), (false, "--single")].iter().enumerate() {
+    for (number, (cache, options)) in
+        [(true, ""), (true, "--single"), (false, ""), (false, "--single")].iter().enumerate()
+    {
         let step = format!(
-            r#"exec(["cat", "/version", "/proc/sys/kernel/random/uuid"], cache: {cache}).stdout on engine(image: image)"#
+            r#"exec(["cat", "/version", "/proc/sys/kernel/random/uuid"], stdin: "in" | bytes(), cache: {cache}).stdout
+            on engine(image: image)"#
         );
         let later = if *cache { options.to_string() } else { format!("{options} --reuse state{number}") };
         site.push_version(&format!("old{number}"));
@@ -75,7 +78,11 @@ fn an_image_that_cannot_be_had_is_ignored_only_on_request() {
     let site = Site::new(ROOT);
     for options in ["", "--single"] {
         site.assert_fails(NOTHING, options, "/tools:1` can't be had");
-        site.assert_fails(r#"exec(["true"], check: false) on engine(image: "{registry}/a b")"#, options, "isn't the name");
+        site.assert_fails(
+            r#"exec(["true"], check: false) on engine(image: "{registry}/a b")"#,
+            options,
+            "isn't the name",
+        );
         let step = r#"exec(["echo", "ran"]).stdout on engine(image: image)"#;
         assert_eq!(site.output(step, &format!("{options} --ignore-images")), "ran\n");
     }

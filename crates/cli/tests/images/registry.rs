@@ -22,7 +22,10 @@ impl Layer {
     pub fn busybox() -> Self {
         let base = Self::default().file("bin/busybox", std::fs::read("/bin/busybox").unwrap()).folder("tmp");
         let names = shell(Path::new("/"), "/bin/busybox --list");
-        names.lines().filter(|&name| name != "busybox").fold(base, |layer, name| layer.link(&format!("bin/{name}"), "busybox"))
+        names
+            .lines()
+            .filter(|&name| name != "busybox")
+            .fold(base, |layer, name| layer.link(&format!("bin/{name}"), "busybox"))
     }
 
     /// With only the libraries that it needs, which are fewer than `offshoot` does.
@@ -104,9 +107,11 @@ impl Registry {
             };
             self.push_blob(&format!("application/vnd.oci.image.layer.v1.tar{ending}"), blob)
         });
-        let config = json!({"os": "linux", "architecture": architecture, "config": {"Env": ["PATH=/bin", "FROM=image"]}});
+        let config =
+            json!({"os": "linux", "architecture": architecture, "config": {"Env": ["PATH=/bin", "FROM=image"]}});
         let config = self.push_blob("application/vnd.oci.image.config.v1+json", config.to_string().into());
-        let manifest = json!({"schemaVersion": 2, "mediaType": MANIFEST, "config": config, "layers": Vec::from_iter(layers)});
+        let manifest =
+            json!({"schemaVersion": 2, "mediaType": MANIFEST, "config": config, "layers": Vec::from_iter(layers)});
         let mut descriptor = self.push_manifest(tag, MANIFEST, &manifest);
         descriptor["platform"] = json!({"os": "linux", "architecture": architecture});
         descriptor

@@ -31,6 +31,7 @@ impl Plan {
     }
 }
 
+/// A program that runs images must call this when its one argument is `container`.
 pub fn keeper_main() -> ! {
     if let Err(error) = make() {
         println!("{error}");
@@ -43,8 +44,9 @@ pub fn keeper_main() -> ! {
 
 fn make() -> io::Result<()> {
     let Plan { layers, scratch, attempt_folder } = Plan::read(io::stdin())?;
-    let mut binds = own_program::binds()?;
+    let scratch = path_from_bytes(&scratch);
+    let mut binds = own_program::binds(&scratch)?;
     binds.push((path_from_bytes(&attempt_folder), ATTEMPT_FOLDER.into()));
     let layers = layers.iter().map(|layer| path_from_bytes(layer)).collect();
-    become_container(&ContainerPlan { layers, scratch: path_from_bytes(&scratch), binds })
+    become_container(&ContainerPlan { layers, scratch, binds })
 }

@@ -63,7 +63,7 @@ impl Container {
         let layers = image.layers.iter().map(|layer| path_bytes(layer).into()).collect();
         let plan =
             Plan { layers, scratch: path_bytes(&scratch).into(), attempt_folder: path_bytes(attempt_folder).into() };
-        let mut command = Command::new(resources.own_program.get().ok_or(io::ErrorKind::Unsupported)?);
+        let mut command = Command::new(own_program::RUNNING);
         let mut child = command.arg("container").env_clear().stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         let (Some(keeper), Some(mut input), Some(output)) = (child.id(), child.stdin.take(), child.stdout.take())
         else {

@@ -85,7 +85,8 @@ impl Provider for Kubernetes {
 
     fn forbids(&self, needs: &Needs) -> Option<String> {
         if needs.image.is_some() && !self.template["spec"]["containers"][0]["envFrom"].is_null() {
-            let why = "commands in an `image` would get all of the pod template's `envFrom`: name its variables in `env`";
+            let why =
+                "commands in an `image` would get all of the pod template's `envFrom`: name its variables in `env`";
             return Some(why.into());
         }
         labels::fault(needs)

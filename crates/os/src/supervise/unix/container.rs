@@ -101,16 +101,24 @@ fn stack(plan: &ContainerPlan, top: &Path, root: &Path) -> io::Result<()> {
     Ok(mount::mount("overlay", root, "overlay", MountFlags::NODEV, &*options)?)
 }
 
+/// Files are read-only, and so is `/sys`, which holds the limits of cgroups.
 fn bind(source: &Path, point: &Path) -> io::Result<()> {
     mount::mount_bind_recursive(source, point)?;
-    if source.is_dir() {
+    if source.is_dir() && source != "/sys" {
         return Ok(());
     }
     let point = CString::new(crate::path_bytes(point))?;
     let change = libc::mount_attr { attr_set: libc::MOUNT_ATTR_RDONLY, attr_clr: 0, propagation: 0, userns_fd: 0 };
     // SAFETY: the path and the record outlive the call, which only reads them.
     match unsafe {
-        libc::syscall(libc::SYS_mount_setattr, libc::AT_FDCWD, point.as_ptr(), 0, &change, size_of_val(&change))
+        libc::syscall(
+            libc::SYS_mount_setattr,
+            libc::AT_FDCWD,
+            point.as_ptr(),
+            libc::AT_RECURSIVE,
+            &change,
+            size_of_val(&change),
+        )
     } {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
