@@ -150,3 +150,17 @@ fn what_an_image_lacks_is_named() {
         site.assert_fails(r#"exec(["true"]) on engine(image: image, gpus: 1)"#, options, "no GPU driver");
     }
 }
+
+#[test]
+#[ignore = "needs root, docker-registry and a static busybox"]
+fn an_image_may_be_optional() {
+    let site = Site::new(ROOT);
+    site.push_version("one");
+    let step = r#"items([some(image), none]) | each(it => {
+        let tools = pool(size: 1, image: it)
+        let on_engine = exec(["sh", "-c", "echo -n $FROM,"]).stdout on engine(image: it)
+        let on_pool = exec(["sh", "-c", "echo -n $FROM,"]).stdout on tools
+        concat(on_engine, on_pool)
+    })"#;
+    assert_eq!(["", "--single"].map(|it| site.output(step, it)), ["image,image,,,"; 2]);
+}

@@ -5,6 +5,7 @@
 #[allow(dead_code)]
 mod cluster;
 mod commands;
+mod faults;
 mod fleets;
 mod layers;
 #[path = "../places/mod.rs"]

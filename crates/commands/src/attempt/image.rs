@@ -45,9 +45,15 @@ impl Attempt {
                 Err(error) if is_shortage(&error) => shortage.wait(&error).await?,
                 // A guard that fails removes its engine's folders.
                 Err(_) if !self.guard.is_alive() => return Err(CommandOutcome::Lost),
+                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Err(self.lose_container().await),
                 Err(error) => return Err(cannot_run(&error)),
             }
         }
+    }
+
+    pub(super) async fn lose_container(&self) -> CommandOutcome {
+        self.say("[image: the process that keeps its container was killed]").await;
+        CommandOutcome::Lost
     }
 
     async fn try_container(&self, image: Arc<Unpacked>, folder: &Folder) -> io::Result<Container> {

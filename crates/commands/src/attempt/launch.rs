@@ -95,8 +95,9 @@ pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
     let not_started = |cause: &str| {
         CommandOutcome::Failed(format!("`{}`{needed} could not be started: {cause}", String::from_utf8_lossy(&argv[0])))
     };
-    let is_in_image = attempt.own_image().is_some() && argv[0].starts_with(b"/");
-    if argv[0].contains(&b'/') && !is_in_image {
+    let is_absolute = argv[0].starts_with(b"/");
+    let is_in_folder = argv[0].contains(&b'/') && !is_absolute;
+    if is_in_folder || is_absolute && attempt.own_image().is_none() {
         let path = work.join(path_from_bytes(&argv[0]));
         attempt
             .resources
@@ -116,12 +117,13 @@ pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
                 shortage.wait(&error).await?;
             }
             Err(error) if !folder.root.exists() => return Err(trouble("its folder has been removed", error)),
-            Err(error) if folder.container.get().is_some_and(|it| !it.stands()) => {
-                return Err(trouble("the process that keeps its container was killed", error));
+            Err(_) if folder.container.get().is_some_and(|it| !it.stands()) => {
+                return Err(attempt.lose_container().await);
             }
             Err(error)
                 if let Some(image) = &spec.image
-                    && error.kind() == io::ErrorKind::NotFound =>
+                    && error.kind() == io::ErrorKind::NotFound
+                    && !is_in_folder =>
             {
                 let advice = if argv[0] == "bash" { r#". Use `exec(["sh", "-c", ...])` there"# } else { "" };
                 let image = &image.reference;

@@ -53,7 +53,7 @@ pub struct Container {
 }
 
 impl Container {
-    /// `scratch` is an empty folder, which is removed after the container.
+    /// `scratch` is an empty folder, which is removed after the container. `BrokenPipe` means that the keeper has died.
     pub async fn start(
         resources: Arc<Resources>,
         image: Arc<Unpacked>,
@@ -76,7 +76,8 @@ impl Container {
         input.write_all(&plan.encode()).await?;
         match BufReader::new(output).lines().next_line().await? {
             Some(failure) if failure.is_empty() => Ok(Self { keeper, image, _keeper_input: input }),
-            failure => Err(io::Error::other(failure.unwrap_or("the process that makes its container died".into()))),
+            Some(failure) => Err(io::Error::other(failure)),
+            None => Err(io::ErrorKind::BrokenPipe.into()),
         }
     }
 

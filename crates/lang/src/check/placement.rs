@@ -34,14 +34,14 @@ impl Checker<'_> {
             self.require_names(call)?;
             let needs =
                 self.assign_fixed(call, None, ["tags", "os", "cpus", "memory", "disk", "gpus", "image"], 0, 0)?;
-            return Some(Place::Engine(self.needs(needs)?.into()));
+            return Some(Place::Engine(with_plain_image(self.needs(needs)?)));
         }
         if !self.context.in_each {
             let help = "other steps share a pool by its name: `let workers = pool(...)`, and then `on workers`";
             return self.fail(Diagnostic::at(call.name.span, "`on pool` works only inside `each`").help(help));
         }
         let (needs, size, slots) = self.pool_settings(call)?;
-        Some(Place::Pool { needs: needs.into(), size, slots, named: None })
+        Some(Place::Pool { needs: with_plain_image(needs), size, slots, named: None })
     }
 
     /// Its needs, size and slots.
@@ -56,7 +56,7 @@ impl Checker<'_> {
 
     fn needs(&mut self, [tags, os, cpus, memory, disk, gpus, image]: [Option<Given>; 7]) -> Option<NeedsExpr> {
         let tags = self.setting(tags, &Ty::list(Ty::String));
-        let [os, image] = [os, image].map(|text| self.setting(text, &Ty::String));
+        let (os, image) = (self.setting(os, &Ty::String), self.setting(image, &Ty::Option(Ty::String.into())));
         let [cpus, memory, disk, gpus] = [cpus, memory, disk, gpus].map(|amount| self.setting(amount, &Ty::Int));
         Some(NeedsExpr { tags: tags?, os: os?, cpus: cpus?, memory: memory?, disk: disk?, gpus: gpus?, image: image? })
     }
@@ -98,4 +98,14 @@ impl Checker<'_> {
             like,
         )
     }
+}
+
+/// Takes an image that is surely given out of its option, so that it is shown as it was written.
+fn with_plain_image(mut needs: NeedsExpr) -> Box<NeedsExpr> {
+    needs.image = needs.image.and_then(|image| match image {
+        Expr::List(mut given) => given.pop(),
+        Expr::Const(given) => given.as_slice().first().cloned().map(Expr::Const),
+        optional => Some(optional),
+    });
+    needs.into()
 }

@@ -32,7 +32,8 @@ impl Checker<'_> {
 
     fn declare_pool(&mut self, call: &ast::Call) -> Option<Operand> {
         let (NeedsExpr { tags, os, cpus, memory, disk, gpus, image }, size, slots) = self.pool_settings(call)?;
-        let optional = [cpus, disk, gpus, image, memory, os].map(|given| Expr::List(Vec::from_iter(given)));
+        let [cpus, disk, gpus, memory, os] = [cpus, disk, gpus, memory, os].map(|it| Expr::List(Vec::from_iter(it)));
+        let optional = [cpus, disk, gpus, image.unwrap_or(Expr::List(Vec::new())), memory, os];
         let settings = optional.into_iter().chain([size, slots, tags.unwrap_or(Expr::List(Vec::new()))]);
         let name = self.builder.symbol(None);
         self.draft.values.push((name, Expr::Const(Value::Int(name.into()))));
