@@ -54,11 +54,11 @@ impl Store {
         if Location::is_object(path_bytes(dir)) {
             let copy = Mirror::peek(dir, false)?.map_or_else(|| journal::no_run(dir), Ok)?;
             let Recalled { root, summary, .. } = Recalled::read(Folder::lock(copy.path())?, Arc::new(drop))?;
-            check_stdout_offset(&root, &summary, stdout_offset)?;
+            check_stdout_offset(&root, &summary, stdout_offset, false)?;
             footprint::check_outputs(&root).and_then(|()| footprint::recall(&root)).map_err(Error::Run)?;
         }
         let mut run = Recalled::read(take_folder(dir, may_take_over)?, observer)?;
-        check_stdout_offset(&run.root, &run.summary, stdout_offset)?;
+        check_stdout_offset(&run.root, &run.summary, stdout_offset, true)?;
         let known = Entry::Piped(stdout_offset.unwrap_or(0), Piping::Resting);
         run.summary.apply(&known);
         if run.summary.sinks.values().any(|sink| sink.acknowledged.kind == Kind::Stdout) {

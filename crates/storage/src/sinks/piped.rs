@@ -84,10 +84,12 @@ impl State {
     }
 }
 
-/// Fails unless the offset that `stdout` continues from is known, or has been `given` and is possible.
-pub fn check_offset(root: &Root, summary: &Summary, given: Option<u64>) -> Result<()> {
+/// Fails unless the offset that `stdout` continues from is known, or has been `given` and is possible. Only in a folder that
+/// `has_data` does a missing segment say that it was printed.
+pub fn check_offset(root: &Root, summary: &Summary, given: Option<u64>, has_data: bool) -> Result<()> {
     let part = super::printed_part(&root.folder.path, summary)?;
-    let (least, acknowledged) = part.map_or((0, 0), |(sink, printed)| (printed, sink.received.len));
+    let (least, acknowledged) =
+        part.map_or((0, 0), |(sink, printed)| (if has_data { printed } else { summary.printed }, sink.received.len));
     let is_known = match summary.piping {
         Some(Piping::Resting) => true,
         Some(last @ Piping::Paused { boot }) => boot.is_some() && last == paused(root),

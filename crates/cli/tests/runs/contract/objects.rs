@@ -211,6 +211,22 @@ fn an_object_that_a_try_finds_missing_is_written_only_by_a_step_that_depends_on_
     });
 }
 
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_pipe_that_is_far_behind_goes_on_from_its_offset_with_the_state_in_a_bucket() {
+    with_bucket(|| {
+        let (folder, state) = (Folder::new(), "s3://test/piped-state");
+        let numbers = String::from_iter((0..1_000_000).map(|n| format!("{n}\n")));
+        folder.write("in", &numbers);
+        let mut run = folder.start_in(state, &main_of(r#"read("in") | stdout()"#), "");
+        run.read_to(1000);
+        run.until("all was acknowledged", |events| events.acknowledged("stdout") == numbers.len());
+        let (_, printed) = run.crash();
+        let resumed = folder.resume(state, "").succeeds();
+        assert!([printed, resumed.stdout].concat() == numbers.as_bytes());
+    });
+}
+
 fn main_of(body: &str) -> String {
     format!("treatment main() {{\n{body}\n}}\n")
 }
