@@ -12,6 +12,7 @@ pub(super) fn of_outputs(node: &Node, own: Contents, wires: &[Wire]) -> Contents
     let caught = C::BREAKS_OFF.with(C::STILLBORN, true);
     let (blocks, inputs) = (all(&node.blocks), all(&node.inputs));
     let is_pooled = [own, blocks, inputs].iter().any(|it| it.has(C::POOLED));
+    let is_from_stdin = [own, blocks, inputs].iter().any(|it| it.has(C::STDIN));
     let is_endless = own.has(C::LIVE.with(C::ENDLESS, true)) || inputs.has(C::ENDLESS);
     let is_revocable = own.has(C::RETRIES.with(C::TAKES_BACK, true)) || inputs.has(C::REVOCABLE);
     // A command sees to its own inputs.
@@ -23,7 +24,7 @@ pub(super) fn of_outputs(node: &Node, own: Contents, wires: &[Wire]) -> Contents
     own.only(passed)
         .with(inputs, true)
         .with(C::POOLED, is_pooled)
-        .with(C::STDIN, [own, blocks, inputs].iter().any(|it| it.has(C::STDIN)))
+        .with(C::STDIN, is_from_stdin)
         .with(C::FALLIBLE, joins && inputs.has(C::FALLIBLE_START))
         .with(C::ENDLESS, is_endless)
         .with(C::REVOCABLE, is_revocable)

@@ -205,11 +205,15 @@ fn a_once_command_leaves_the_last_place_to_its_input_beside_an_unrelated_stdin()
 
 #[test]
 fn a_once_command_asks_its_question_before_the_answer_comes() {
-    for answer in ["stdin()", "stdin() | sh('''head -1''')", "bytes(stdin() | lines() | first())"] {
+    let answers = [
+        "stdin()",
+        "stdin() | sh('''head -1''')",
+        "bytes(stdin() | lines() | first())",
+        "stdin() | lines() | unlines() on engine()",
+    ];
+    for answer in answers.into_iter().flat_map(|it| [it.into(), format!("let answer = {it}\nanswer")]) {
         let folder = Folder::new();
-        let body = format!(
-            "let answer = {answer}\nanswer | sh('''hold question; head -c 3''', once: true) on engine() | stdout()"
-        );
+        let body = format!("{answer} | sh('''hold question; head -c 3''', once: true) on engine() | stdout()");
         let mut run = folder.start_body(&body, "");
         run.until_held("question", 1);
         folder.release("question");
