@@ -4,7 +4,7 @@ use crate::{EvalError, Expr, Value, eval};
 use serde::{Deserialize, Serialize};
 
 /// Room for trying a literal argument on empty text.
-const TRIAL_BYTES_MAX: usize = 1 << 10;
+pub(crate) const TRIAL_BYTES_MAX: usize = 1 << 10;
 
 /// Which arguments can make a function fail, other than by their size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -142,23 +142,26 @@ impl Registry {
             (Op::Builtin { name, .. }, Some(Shape::Stream(item) | Shape::Block(item))) if name == "to_json" => {
                 holds_text(item)
             }
-            _ => matches!(self.fails(op), Fails::OnInput | Fails::InLambdas),
+            (Op::Builtin { lambdas, .. }, _) if self.fails(op) == Fails::InLambdas => {
+                lambdas.iter().any(Expr::can_reject)
+            }
+            _ => self.fails(op) == Fails::OnInput,
         }
     }
 
     /// Whether a node could fail on its input, its arguments or a missing source. Its bodies aren't looked at.
     pub fn can_fail(&self, graph: &Graph, node: &Node) -> bool {
         let fails_to_start = match &node.op {
-            Op::If { condition, .. } => condition.can_fail(),
+            Op::If { condition, .. } => condition.can_reject(),
             Op::Each { width, .. } => !matches!(width, Expr::Const(_)),
             op => matches!(self.fails(op), Fails::OnArguments | Fails::IfMissing(_)),
         };
-        fails_to_start || node.args.iter().any(Expr::can_fail) || self.can_reject(&node.op, graph.first_input(node))
+        fails_to_start || node.args.iter().any(Expr::can_reject) || self.can_reject(&node.op, graph.first_input(node))
     }
 
     /// Whether any of a graph's own values or nodes could.
     pub fn can_fail_in(&self, graph: &Graph) -> bool {
-        graph.values.iter().any(Expr::can_fail) || graph.nodes.iter().any(|node| self.can_fail(graph, node))
+        graph.values.iter().any(Expr::can_reject) || graph.nodes.iter().any(|node| self.can_fail(graph, node))
     }
 
     /// In the order of their names.

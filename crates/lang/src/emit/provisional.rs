@@ -182,7 +182,8 @@ impl Tracer<'_> {
             let bodies = Vec::from_iter(
                 bodies.filter(|&body| seen.insert(body)).map(|body| &self.builder.graphs[body as usize].0),
             );
-            if self.can_fail(graph, node) || bodies.iter().flat_map(|body| &body.values).any(|value| value.can_fail()) {
+            if self.can_fail(graph, node) || bodies.iter().flat_map(|body| &body.values).any(|value| value.can_reject())
+            {
                 return true;
             }
             pending.extend(bodies.into_iter().flat_map(|body| body.nodes.iter().map(move |node| (body, node))));

@@ -289,9 +289,21 @@ fn a_command_still_stops_an_endless_input_that_cannot_fail() {
         "range(1_000_000_000_000) | to_json()",
         "range(1_000_000_000_000) | each(n => \"{n}\") | unlines()",
         "range(1_000_000_000_000) | map(n => n * 1) | take(5) | to_json()",
+        "range(1_000_000_000_000) | map(n => n % 2) | to_json()",
+        "range(1_000_000_000_000) | filter(n => n / (60 * 60) > -1) | each(n => n % 10) | to_json()",
+        r#"range(1_000_000_000_000) | map(n => "{n}") | map(n => n + "" + slice(n, 0, 0)) | unlines()"#,
         &format!("{checked} on engine()"),
     ] {
         assert_eq!(printed(&format!("let input = {input}\ninput | sh(\"head -2\") | stdout()")), "0\n1\n", "{input}");
+    }
+}
+
+#[test]
+fn arithmetic_that_fails_far_past_what_a_command_reads_counts() {
+    let least = "(if n < 2_000_000 { 0 } else { -9223372036854775807 - 1 })";
+    for sum in ["1 % (2_000_000 - n)", "if n < 2_000_000 { n } else { n / (1 - 1) }", &format!("{least} / -1")] {
+        let body = format!("range(2_000_001) | map(n => {sum}) | to_json() | sh(\"head -1\")");
+        Folder::new().start_body(&body, "").ends("failed");
     }
 }
 

@@ -248,6 +248,7 @@ fn a_step_that_could_fail_on_what_an_endless_input_may_have_taken_back_is_refuse
     ];
     let accepted = [
         with(endless, "t.stdout | lines() | map(line => len(line)) | to_json()"),
+        with(endless, "t.stdout | lines() | map(line => len(line) % 2) | to_json()"),
         with(endless, "to_int(t.stdout | text()) | to_json()"),
         with(endless, &format!("let second = try {{ {parsed} }}\nif second.ok {{}}\nsecond.value")),
         with(endless, &format!("(if t.ok {{ {parsed} }} else {{ bytes(\"\") }})")),
