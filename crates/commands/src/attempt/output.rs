@@ -35,8 +35,11 @@ impl Output {
     }
 
     async fn carry_all(&self, attempt: &Attempt, reads: &mut Reads) -> io::Result<()> {
-        let mut record =
-            if self.logged { Record::All(Mask::new(attempt.secrets.clone())) } else { Record::Last(Tail::default()) };
+        let mut record = if self.logged {
+            Record::All(Mask::new(attempt.secrets.clone()))
+        } else {
+            Record::Last(Tail::new(&attempt.spec.secrets))
+        };
         let mut growth = attempt.resources.pipe_growth();
         loop {
             tokio::select! {

@@ -19,11 +19,17 @@ pub struct Tail {
     start: Spill,
     has_gap: bool,
     end: VecDeque<u8>,
+    /// After a gap, only the mask sees this much of `end`. So it knows a secret's base64 that began some lines earlier.
+    lead_bytes: usize,
 }
 
 impl Tail {
+    pub fn new(secrets: &[Bytes]) -> Self {
+        Self { lead_bytes: 2 * secrets.iter().map(Bytes::len).max().unwrap_or(0), ..Self::default() }
+    }
+
     pub async fn add(&mut self, resources: &Resources, data: &Bytes) {
-        let excess = (self.end.len() + data.len()).saturating_sub(END_BYTES_MAX);
+        let excess = (self.end.len() + data.len()).saturating_sub(self.lead_bytes + END_BYTES_MAX);
         let older = self.end.copy_to_bytes(excess.min(self.end.len()));
         let newer = data.slice(..excess - older.len());
         self.end.extend(&data[newer.len()..]);
@@ -49,23 +55,30 @@ impl Tail {
         if end.is_empty() || end.contains(&0) {
             return;
         }
-        let (mut heading, mut logged) = ("Its stdout:\n", 0);
+        let (mut heading, mut logged, mut unended_line) = ("Its stdout:\n", 0, Vec::new());
         while logged < self.start.len()
             && let Ok(piece) = self.start.read(&attempt.resources, logged, LOG_BYTES_MAX).await
         {
             logged += piece.len();
-            log([std::mem::take(&mut heading).as_bytes(), &mask.pass(piece)].concat().into()).await;
+            let mut lines = [std::mem::take(&mut heading).as_bytes(), &unended_line, &mask.pass(piece)].concat();
+            unended_line = lines.split_off(lines.iter().rposition(|&byte| byte == b'\n').map_or(0, |at| at + 1));
+            log(lines.into()).await;
         }
         if self.has_gap || logged < self.start.len() {
-            // On either side of the gap there may be a part of a secret, which wouldn't be recognised.
+            // A line that the gap cuts may have a part of any of the run's secrets, which the root wouldn't recognise.
+            unended_line.clear();
             mask = Mask::new(attempt.secrets.clone());
+            mask.pass(end.split_to(end.len().saturating_sub(END_BYTES_MAX)));
+            end = [mask.pass(end), mask.flush()].concat().into();
             _ = end.split_to(end.iter().position(|&byte| byte == b'\n').map_or(end.len(), |at| at + 1));
             heading = match logged {
                 0 if end.is_empty() => "",
                 0 => "The end of its stdout:\n",
-                _ => "\n[offshoot: the middle of its stdout is left out. With `log: true`, all of it is logged]\n",
+                _ => "[offshoot: the middle of its stdout is left out. With `log: true`, all of it is logged]\n",
             };
+        } else {
+            end = [mask.pass(end), mask.flush()].concat().into();
         }
-        log([heading.as_bytes(), &mask.pass(end), &mask.flush()].concat().into()).await;
+        log([heading.as_bytes(), &unended_line, &end].concat().into()).await;
     }
 }
