@@ -88,10 +88,16 @@ fn a_wrong_declaration_fails_the_command_at_any_speed() {
         (Named, "*", "echo 1.ts", "`1.ts` was declared, but was never made"),
         (Named, "*", "mkdir o;; echo o", "`o` was declared, but is no file"),
         (Named, "*", "touch a; echo a;; echo a", "`a` was declared twice"),
-        (Named, "*", "head -c 5000 /dev/zero", "too long for a path"),
+        (Named, "*", "printf %5000s", "too long for a path"),
         (Renamed, "*.ts", "for n in 1 2 1; do touch t; mv t $n.ts;; done", "`1.ts` was declared twice"),
         (Renamed, "a/b/*.ts", "mv a c;; mkdir -p a/b", "the folder `a` was removed or moved"),
         (Renamed, "o/*.ts", "rmdir o;; mkdir o", "the folder `o` was removed or moved"),
+        (Named, "*", "touch a; printf a;; rm a", "`a` was named with no line end"),
+        (Named, "*", "touch a; find a -print0;; rm a", "was given a zero byte"),
+        (Named, "*", r#"touch a; echo a > list; mv list "$OFFSHOOT_EMIT";; rm a"#, "was removed or replaced"),
+        (Named, "*", r#"rm "$OFFSHOOT_EMIT"; sleep 600"#, "was removed or replaced"),
+        (Renamed, "o", "mkdir o; touch t; mv t o/1;; rm o/1", "`o` is a folder"),
+        (Renamed, "o/**", "true", "`o/**` has no fixed folder"),
         (Renamed, "o/*/*.ts", "true", "`o/*/*.ts` has no fixed folder"),
     ] {
         for spec in at_both_speeds(&format!("exec > ${{OFFSHOOT_EMIT-/dev/null}}; {script}")) {

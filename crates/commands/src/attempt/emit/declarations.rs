@@ -5,7 +5,7 @@ use super::patterns::{Patterns, names};
 use crate::attempt::folder::Folder;
 use offshoot_graph::EmitWhen;
 use offshoot_os::supervise::{PipeEnd, PipeReader, RenameWatch};
-use offshoot_os::{path_bytes, path_from_bytes};
+use offshoot_os::{file_identity, path_bytes, path_from_bytes};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -13,6 +13,8 @@ pub const PIPE_VARIABLE: &str = "OFFSHOOT_EMIT";
 /// No system takes a longer path.
 const LINE_BYTES_MAX: usize = 4096;
 const READ_BYTES_MAX: usize = 4096;
+const REPLACED: &str = "was removed or replaced. Print each path to that pipe. `ffmpeg` does so only with a flat \
+    `-segment_list` and no `-segment_list_size`";
 
 pub fn pipe_path(folder: &Folder) -> PathBuf {
     folder.root.join("emit")
@@ -31,6 +33,8 @@ enum Source {
     Named {
         pipe: PipeReader,
         _writer: PipeEnd,
+        path: PathBuf,
+        inode: u64,
         unended_line: Vec<u8>,
     },
     Renamed(RenameWatch),
@@ -41,8 +45,8 @@ impl Declarations {
     pub fn open(when: EmitWhen, patterns: Patterns, work: PathBuf, seen_at: PathBuf, pipe: &Path) -> io::Result<Self> {
         let source = match when {
             EmitWhen::Named => {
-                let (pipe, _writer) = PipeReader::named(pipe)?;
-                Source::Named { pipe, _writer, unended_line: Vec::new() }
+                let (path, (pipe, _writer)) = (pipe.to_owned(), PipeReader::named(pipe)?);
+                Source::Named { pipe, _writer, inode: inode_at(&path)?, path, unended_line: Vec::new() }
             }
             EmitWhen::Renamed => Source::Renamed(make_and_watch(&work, &patterns.fixed_folders()?)?),
         };
@@ -66,6 +70,8 @@ impl Declarations {
                 let mut lines = text.split(|&byte| byte == b'\n');
                 if lines.clone().any(|line| line.len() > LINE_BYTES_MAX) {
                     return Err(misuse(b"$OFFSHOOT_EMIT", "was given a line that is too long for a path"));
+                } else if text.contains(&0) {
+                    return Err(misuse(b"$OFFSHOOT_EMIT", "was given a zero byte. Print each path as a line"));
                 }
                 *unended_line = lines.next_back().unwrap_or_default().into();
                 let lines = lines.map(|line| line.strip_suffix(b"\r").unwrap_or(line));
@@ -80,6 +86,26 @@ impl Declarations {
         Ok(Some(paths))
     }
 
+    /// Fails if the command may be declaring files where nothing hears of it.
+    pub fn check_heard(&self, has_succeeded: bool) -> io::Result<()> {
+        match &self.source {
+            Source::Named { path, inode, .. } if inode_at(path).ok() != Some(*inode) => {
+                Err(misuse(b"$OFFSHOOT_EMIT", REPLACED))
+            }
+            // A failure may have cut the line short.
+            Source::Named { unended_line, .. } if has_succeeded && !unended_line.is_empty() => {
+                Err(misuse(unended_line, "was named with no line end. Print each path as a line"))
+            }
+            Source::Named { .. } => Ok(()),
+            Source::Renamed(_) => self.patterns.inclusions.iter().try_for_each(|glob| {
+                match self.work.join(path_from_bytes(glob)).symlink_metadata().is_ok_and(|it| it.is_dir()) {
+                    true => Err(misuse(glob, "is a folder. With \"renamed\", match the files in it, as `out/*` does")),
+                    false => Ok(()),
+                }
+            }),
+        }
+    }
+
     fn path_named(&self, line: &[u8]) -> io::Result<Vec<u8>> {
         let named = path_from_bytes(line);
         let relative = match named.is_absolute() {
@@ -90,6 +116,10 @@ impl Declarations {
         path.filter(|path| names(path).all(|name| name != b"..") && self.patterns.without_exclusions.matches(path))
             .ok_or_else(|| misuse(line, "was named, but matches no glob. Print its path from the working folder"))
     }
+}
+
+fn inode_at(path: &Path) -> io::Result<u64> {
+    Ok(file_identity(&path.symlink_metadata()?).inode)
 }
 
 /// The folders on the way are watched too, since moving one moves those in it.

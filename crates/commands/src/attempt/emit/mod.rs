@@ -19,7 +19,11 @@ use snapshots::{Snapshot, Snapshots};
 use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 use tokio::sync::{SetOnce, mpsc};
+
+/// A `live` command whose declarations go astray may never come to its end.
+const CHECK_EVERY: Duration = Duration::from_secs(1);
 
 /// Keep it until the command is gone, which could not open its pipe otherwise.
 pub struct Emitter {
@@ -101,10 +105,14 @@ impl Emitter {
                     }
                     snapshots.into_iter().for_each(|snapshot| _ = declared.send(snapshot));
                 }
-                None if had_ended => return self.with_snapshots(Snapshots::verify).await,
+                None if had_ended => {
+                    self.declarations.check_heard(*has_succeeded.wait().await).map_err(not_given)?;
+                    return self.with_snapshots(Snapshots::verify).await;
+                }
                 None => tokio::select! {
                     readable = self.declarations.readable() => readable.map_err(not_given)?,
                     _ = has_succeeded.wait() => {}
+                    () = tokio::time::sleep(CHECK_EVERY) => self.declarations.check_heard(false).map_err(not_given)?,
                 },
             }
         }

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 pub struct Patterns {
     pub glob: Glob,
     pub(super) without_exclusions: Glob,
-    inclusions: Vec<Bytes>,
+    pub(super) inclusions: Vec<Bytes>,
 }
 
 impl Patterns {
@@ -24,7 +24,7 @@ impl Patterns {
     pub(super) fn fixed_folders(&self) -> io::Result<Vec<PathBuf>> {
         let folder_of = |glob: &Bytes| {
             let folder = &glob[..glob.iter().rposition(|&byte| byte == b'/').unwrap_or(0)];
-            if folder.iter().any(|byte| b"*?[\\".contains(byte)) {
+            if folder.iter().any(|byte| b"*?[\\".contains(byte)) || names(glob).any(|name| name == b"**") {
                 let why =
                     "has no fixed folder, which `emit_when: \"renamed\"` needs. List each folder, or use \"named\"";
                 return Err(misuse(glob, why));
