@@ -17,11 +17,12 @@ const REFUSAL: &str = "trap - DEBUG; echo \"a <(...) or >(...) is in text that s
     echo 2 >> \"${_sh_note:-/dev/null}\"; kill -URG $$; exit 2";
 
 /// Most commands need no process: they have no substitution or `eval` of their own, and aren't the first of their file.
-const IS_PLAIN: &str = r"( $BASH_COMMAND = *_sh_* || $BASH_COMMAND != *[\<\>]\(* && $BASH_COMMAND != *eval\ * )";
+const IS_PLAIN: &str =
+    r"( :$BASH_COMMAND = *[!A-Za-z0-9_]_sh_* || $BASH_COMMAND != *[\<\>]\(* && $BASH_COMMAND != *eval\ * )";
 const IS_FILE_KNOWN: &str = r#"( ${BASH_SOURCE:-/dev/} = /dev/* || ${_sh_files-} = *":$BASH_SOURCE:"* )"#;
 
 /// Drops a command that has wrappers. Adds the text of its file, if that is new, and the values of the variables that it names.
-const GATHER: &str = "[[ ${_sh_asked[1]} != *_sh_* ]] || _sh_asked[1]=; \
+const GATHER: &str = "[[ :${_sh_asked[1]} != *[!A-Za-z0-9_]_sh_* ]] || _sh_asked[1]=; \
     [[ ! -f ${BASH_SOURCE-} || $BASH_SOURCE = /dev/* || ${_sh_files-} = *\":$BASH_SOURCE:\"* ]] \
     || _sh_asked[2]=$(<\"$BASH_SOURCE\"); _sh_rest=${_sh_asked[1]}; \
     while [[ $_sh_rest =~ [$][{]?([A-Za-z_][A-Za-z0-9_]*|[0-9])(.*) ]]; \

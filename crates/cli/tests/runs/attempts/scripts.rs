@@ -38,6 +38,7 @@ fn text_that_cannot_be_wrapped_fails_by_name_if_it_has_a_substitution() {
     for script in [
         "shopt -s expand_aliases; alias load=source\nload ./lib",
         "shopt -s expand_aliases; alias run=eval; text=$(cat lib)\nrun \"$text\"",
+        "shopt -s expand_aliases; alias run=eval; lib_sh_text=$(cat lib)\nrun \"$lib_sh_text\"",
         "PATH=$PATH . ./lib",
         "(PATH=$PATH . ./lib) || true",
         "coproc :; . ./lib",
