@@ -13,7 +13,5 @@ Status: fixed
     share a number, so one item could write what another had looked for.
 - **Fix:** The look journals its path or glob, with its own place in the running graph. When a sink takes such a path at a commit, the root
   traces the plans from that place to the sink's, and refuses the commit unless the sink is reached.
-- **Limit:** A sink depends on a look as a whole. A `write_files` behind an `each` depends on the looks of all items, since making
-  only the outputs that are missing needs that. If one item gives the very file that another looks for, and it appears first, the
-  run fails with "both reads and writes". Otherwise the look finds it missing.
+- **Limit:** [item-gives-what-another-seeks](item-gives-what-another-seeks.md).
 - **Test:** crates/cli/tests/runs/saving/looking.rs.
