@@ -116,8 +116,9 @@ impl Folder {
     /// Makes the last range of a file outlast this machine, if the folder is meant to.
     pub fn mirror(&self, path: &Path, range: Range<u64>) -> Result<()> {
         let Some((mirror, name)) = self.mirror_of(path) else { return Ok(()) };
-        let data = File::open(path).and_then(|file| read_at(&file, range.start, (range.end - range.start) as usize));
-        mirror.save(&name, range.start, data.cant("read", path)?)
+        let start = mirror.start_for(&name, &range);
+        let data = File::open(path).and_then(|file| read_at(&file, start, (range.end - start) as usize));
+        mirror.save(&name, start, data.cant("read", path)?)
     }
 
     /// Removes a file that counts against the quota, if it can.

@@ -4,6 +4,9 @@
 //! A number is taken with a put that fails if the object exists. A new root starts by taking the next one with a
 //! *fence*, so the old root's next sync fails before it can acknowledge anything. For that to hold, a fence and the
 //! newest object are never removed.
+//!
+//! A sync sometimes repeats the end of its file, in place of many small objects. So the number of objects follows the size
+//! of the folder, and not its age.
 
 use super::wait;
 use crate::encoding::{decode, encode};
@@ -17,11 +20,13 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use offshoot_graph::Location;
 use offshoot_os::{create_private_dir, path_bytes, write_at};
-use offshoot_s3::Object;
+use offshoot_s3::limits::REQUESTS_MAX;
+use offshoot_s3::{Listed, Object};
 use offshoot_treatment::Fault;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::future::ready;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
@@ -46,7 +51,14 @@ const FENCES_AT_ONCE: u64 = 16;
 const FENCE_ASKS_MAX: u32 = 3;
 /// A replaced root that is running finds that out in a quarter of its lease.
 const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(30);
-const DOWNLOADS_MAX: usize = 4;
+/// Objects are downloaded together until they hold this much and are this many.
+const DOWNLOADED_BYTES: u64 = 8 << 20;
+const DOWNLOADS_MIN: usize = 4;
+/// This many objects at the end of a file become one, if it would be no larger than this. A sync waits for that put.
+const MERGED_OBJECTS_MIN: usize = 32;
+const MERGED_BYTES_MAX: u64 = 512 << 10;
+/// Reading an object that is no larger takes no longer than reading its header.
+const SMALL_BYTES_MAX: u64 = 16 << 10;
 
 /// The bytes that follow it replace a file's from `offset` to its end.
 #[derive(Serialize, Deserialize)]
@@ -84,8 +96,21 @@ pub struct Mirror {
 
 #[derive(Default)]
 struct State {
-    /// The number and the file of each object that may be removed one day.
-    objects: Vec<(u64, String)>,
+    /// Those that may be removed one day, in their order.
+    objects: Vec<Saved>,
+}
+
+struct Saved {
+    number: u64,
+    file: String,
+    offset: u64,
+}
+
+/// An object in a listing of the series.
+#[derive(Clone, Copy)]
+struct Numbered {
+    number: u64,
+    len: u64,
 }
 
 /// Where this machine keeps a run's events, logs and control endpoint: `state` itself, unless that is a URL.
@@ -141,7 +166,7 @@ impl Mirror {
     /// Starts empty, in `folder`, after whatever an earlier try has saved. There must be no root.
     pub fn overwriting(url: &Path, folder: &Path) -> Result<Self> {
         let mirror = Self::new(series_of(url)?, folder)?;
-        let fence = wait(list(&mirror.series))?.pop().map_or(0, |newest| newest + 1);
+        let fence = wait(list(&mirror.series))?.pop().map_or(0, |newest| newest.number + 1);
         mirror.next.store(fence + 1, SeqCst);
         if wait(mirror.put(fence, "", 0, Bytes::new()))? { Ok(mirror) } else { already_a_run(url) }
     }
@@ -153,7 +178,7 @@ impl Mirror {
     }
 
     fn fence(url: &Path, may_fence: &dyn Fn() -> Result<()>, asks_after_any_write: bool) -> Result<Self> {
-        let mut newest = wait(list(&series_of(url)?))?.pop().map_or_else(|| no_run(url), Ok)?;
+        let mut newest = wait(list(&series_of(url)?))?.pop().map_or_else(|| no_run(url), |it| Ok(it.number))?;
         let (mirror, mut must_ask) = (Self::for_root(url)?, true);
         let mut refusals = 0;
         for _ in 0..TRIES_MAX {
@@ -172,28 +197,39 @@ impl Mirror {
                 continue;
             }
             // The number may have been free only because its object had been removed.
-            let numbers = wait(list(&mirror.series))?;
-            if numbers.last() == Some(&newest) && wait(mirror.fetch(&numbers, true))? {
+            let listed = wait(list(&mirror.series))?;
+            let last = listed.last().map(|it| it.number);
+            if last == Some(newest) && wait(mirror.fetch(&listed, true))? {
                 mirror.next.store(newest + 1, SeqCst);
                 return Ok(Self { taken_at: Some(Instant::now()), ..mirror });
             }
-            newest = numbers.last().copied().unwrap_or(newest);
+            newest = last.unwrap_or(newest);
         }
         fail(format!("can't take over the run in `{}`: another root keeps writing there", url.display()))
     }
 
     /// Fetches the journal and the ledger, or the whole folder, and changes nothing.
     pub fn peek(url: &Path, with_data: bool) -> Result<Option<TempDir>> {
+        let (mirror, mut unfetched) = (Self::new(series_of(url)?, &std::env::temp_dir())?, 0);
         for _ in 0..TRIES_MAX {
-            let mirror = Self::new(series_of(url)?, &std::env::temp_dir())?;
-            let numbers = wait(list(&mirror.series))?;
-            if numbers.is_empty() {
-                return Ok(None);
-            } else if wait(mirror.fetch(&numbers, with_data))? {
+            let listed = wait(list(&mirror.series))?;
+            let Some(newest) = listed.last() else { return Ok(None) };
+            let new = &listed[listed.partition_point(|it| it.number < unfetched)..];
+            if wait(mirror.fetch(new, with_data))? {
                 return Ok(Some(mirror.copy));
             }
+            // Whatever is still needed of an object that has gone is in a later one.
+            unfetched = newest.number + 1;
         }
         fail(format!("can't read the run in `{}`: it changes too fast", url.display()))
+    }
+
+    /// Where the save of this last range of a file should start.
+    pub fn start_for(&self, name: &str, range: &Range<u64>) -> u64 {
+        let state = self.state.lock();
+        let starts = state.objects.iter().rev().filter(|it| it.file == name).map(|it| it.offset.min(range.start));
+        let merged = Vec::from_iter(starts.take_while(|start| range.end - start <= MERGED_BYTES_MAX));
+        merged.last().copied().filter(|_| merged.len() >= MERGED_OBJECTS_MIN).unwrap_or(range.start)
     }
 
     /// Keeps the bytes that a file of the folder has from `offset` on.
@@ -204,11 +240,9 @@ impl Mirror {
             return fail(format!("another root has taken over the run in `{}`", self.series));
         }
         self.next.store(number + 1, SeqCst);
-        state.objects.push((number, name.into()));
+        state.objects.push(Saved { number, file: name.into(), offset });
         drop(state);
-        if offset == 0 {
-            self.remove_where(|other, file| other < number && file == name);
-        }
+        self.remove_where(|it| it.number < number && it.offset >= offset && it.file == name);
         Ok(())
     }
 
@@ -245,14 +279,14 @@ impl Mirror {
 
     /// Removes a file, or all that is in a folder.
     pub fn forget(&self, name: &str) {
-        self.remove_where(|_, file| Path::new(file).starts_with(name));
+        self.remove_where(|it| Path::new(&it.file).starts_with(name));
     }
 
-    fn remove_where(&self, is_unwanted: impl Fn(u64, &str) -> bool) {
+    fn remove_where(&self, is_unwanted: impl Fn(&Saved) -> bool) {
         let mut state = self.state.lock();
         let newest = self.next.load(SeqCst) - 1;
-        let unwanted = state.objects.extract_if(.., |(number, file)| *number < newest && is_unwanted(*number, file));
-        let unwanted: Vec<_> = unwanted.filter_map(|(number, _)| self.object(number).ok()).collect();
+        let unwanted = state.objects.extract_if(.., |it| it.number < newest && is_unwanted(it));
+        let unwanted: Vec<_> = unwanted.filter_map(|it| self.object(it.number).ok()).collect();
         drop(state);
         _ = wait(self.series.remove_all(unwanted).map(Ok));
     }
@@ -279,10 +313,11 @@ impl Mirror {
     }
 
     /// Replays objects into the local copy. Returns false if one has been removed meanwhile.
-    async fn fetch(&self, numbers: &[u64], with_data: bool) -> Result<bool> {
-        let download = async |number: &u64| {
+    async fn fetch(&self, mut listed: &[Numbered], with_data: bool) -> Result<bool> {
+        let download = async |Numbered { number, len }: &Numbered| {
             let object = self.object(*number)?;
             if !with_data
+                && *len > SMALL_BYTES_MAX
                 && let Some(start) = object.read_start(HEADER_BYTES_MAX).await?
                 && decode::<Header>(&start)?.name.starts_with(DATA)
             {
@@ -290,16 +325,24 @@ impl Mirror {
             }
             Result::<_>::Ok((*number, object.read().await?))
         };
-        let mut downloads = stream::iter(numbers).map(download).buffered(DOWNLOADS_MAX);
+        let is_unwanted = |content: &[u8]| !with_data && header_of(content).is_some_and(|it| it.name.starts_with(DATA));
+        let mut is_whole = true;
         self.state.lock().objects.clear();
-        while let Some((number, content)) = downloads.try_next().await? {
-            match content {
-                None => return Ok(false),
-                Some(content) if content.is_empty() => {}
-                Some(content) => self.apply(number, &content)?,
+        while !listed.is_empty() {
+            let totals = listed.iter().scan(0, |total, it| Some(std::mem::replace(total, *total + it.len)));
+            let count = totals.take_while(|&before| before < DOWNLOADED_BYTES).count().max(DOWNLOADS_MIN);
+            let (together, rest) = listed.split_at(count.min(listed.len()));
+            let mut downloads = stream::iter(together).map(&download).buffered(REQUESTS_MAX);
+            while let Some((number, content)) = downloads.try_next().await? {
+                match content {
+                    None => is_whole = false,
+                    Some(content) if content.is_empty() || is_unwanted(&content) => {}
+                    Some(content) => self.apply(number, &content)?,
+                }
             }
+            listed = rest;
         }
-        Ok(true)
+        Ok(is_whole)
     }
 
     fn apply(&self, number: u64, content: &[u8]) -> Result<()> {
@@ -318,7 +361,7 @@ impl Mirror {
             path.parent().map_or(Ok(()), create_private_dir).cant("write", &path)?;
             let file = open_private(&path)?;
             file.set_len(offset).and_then(|()| write_at(&file, offset, data)).cant("write", &path)?;
-            self.state.lock().objects.push((number, name));
+            self.state.lock().objects.push(Saved { number, file: name, offset });
         }
         Ok(())
     }
@@ -369,10 +412,13 @@ fn series_of(url: &Path) -> Result<Object> {
     Ok(Object::parse(path_bytes(url))?.below(SERIES_NAME)?)
 }
 
-async fn list(series: &Object) -> Result<Vec<u64>> {
+async fn list(series: &Object) -> Result<Vec<Numbered>> {
     let number = |object: Object| object.key().strip_prefix(&series.prefix())?.parse::<u64>().ok();
-    let numbers = series.list_tree("").try_filter_map(async |listed| Ok(number(listed.into_object())));
-    let mut numbers: Vec<u64> = numbers.try_collect().await?;
-    numbers.sort_unstable();
-    Ok(numbers)
+    let listed = series.list_tree("").try_filter_map(async |listed| {
+        let len = if let Listed::Object { len, .. } = listed { len } else { 0 };
+        Ok(number(listed.into_object()).map(|number| Numbered { number, len }))
+    });
+    let mut listed: Vec<_> = listed.try_collect().await?;
+    listed.sort_unstable_by_key(|it| it.number);
+    Ok(listed)
 }

@@ -96,3 +96,24 @@ fn racing_roots_lose_no_confirmed_record() {
         assert_eq!(records, confirmed);
     });
 }
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_record_has_few_objects_at_any_age_and_can_be_read_meanwhile() {
+    with_bucket(|| {
+        let (base, url) = (tempdir().unwrap(), Path::new("s3://test/aged"));
+        let old = Engine::create_at(url, base.path());
+        old.save("write", 1, "s3://test/out-of-aged", &data(b"a")).unwrap();
+        let (store, records) = (&old.store, Vec::from_iter((0..400).map(|seed| random(seed, 3000).to_vec())));
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| records.iter().for_each(|record| store.append(record, true).unwrap()));
+            while !writer.is_finished() {
+                assert_eq!(outputs(url).unwrap()[0].path, "s3://test/out-of-aged");
+            }
+        });
+        assert!(keys("aged").len() < 50, "{} objects", keys("aged").len());
+        // The first is that of the commit.
+        assert!(Engine::resume_at(url).unwrap().1.records[1..] == records);
+        assert_fails(store.append(b"zombie", true), "taken over");
+    });
+}
