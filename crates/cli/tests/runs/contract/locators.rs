@@ -16,6 +16,12 @@ const FOR_EACH_OBJECT: &str = r#"
             | moved("new") | write_files(out)
         "{saved}" | bytes() | write("count")
     }"#;
+const SAVED_IN_A_CALL: &str = r#"
+    treatment save(files: Stream<File>, folder: String) -> Block<Int> { files | under("new") | write_files(folder) }
+    treatment main(source: String, out: String) {
+        read_files("{source}/*") | filter(f => f.path != "unwanted")
+            | each(f => f.data | sh("COMMAND") on pool(size: 2) | file(f.path), width: 2) | save(out)
+    }"#;
 const IN_PIECES: &str = r#"treatment main(source: String, out: String) {
     read("{source}/large") | chunks(6MiB) | each(piece => piece.data | sh("COMMAND") on pool(size: 2), width: 2)
         | write("{out}/new/large")
@@ -55,16 +61,23 @@ fn run_through(tap: &Tap, folder: &Folder, program: &str, words: &str) {
 fn the_root_carries_no_large_body() {
     with_bucket(|| {
         let (folder, inputs) = (Folder::new(), put_inputs("short"));
-        for (program, out, inputs) in [(FOR_EACH_OBJECT, "a", &inputs[..]), (IN_PIECES, "b", &inputs[1..2])] {
+        let joined_away = IN_PIECES.replace(r#"/new/large")"#, r#"/new/large") on engine()"#);
+        for (program, out, inputs) in [
+            (FOR_EACH_OBJECT, "a", &inputs[..]),
+            (IN_PIECES, "b", &inputs[1..2]),
+            (&joined_away, "c", &inputs[1..2]),
+            (SAVED_IN_A_CALL, "d", &inputs[..]),
+        ] {
             let (tap, size) = (Tap::start(usize::MAX), inputs.iter().map(|(_, content)| content.len()).sum::<usize>());
             run_through(&tap, &folder, program, &words("short", out));
             assert_copied(&format!("short/{out}"), inputs);
             // Results that are joined in one object go to their sink.
             let sent_along = if program == IN_PIECES { size } else { 5 };
             assert!(tap.root.total() < sent_along + MIB / 4, "{} bytes for {out}", tap.root.total());
+            assert!(tap.root.down.load(SeqCst) < MIB / 4, "{out}");
             // An item that is queued on one engine and then given to another is fetched twice.
             assert!(tap.others.down.load(SeqCst) >= size && tap.others.up.load(SeqCst) >= size - sent_along);
-            assert!(program == IN_PIECES || folder.text("count") == size.to_string());
+            assert!(program != FOR_EACH_OBJECT || folder.text("count") == size.to_string());
         }
     });
 }
