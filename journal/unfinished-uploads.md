@@ -34,6 +34,7 @@ This is what had kept the design from being built. Only the last option was buil
 The planner marks the wires from `_stage` to the sink as *perishable*. They behave as streams that are too large to copy, which
 recovery already handles. A small stream also lives on in its producer's last checkpoint and in memory, so those copies
 had to go too. A sink that finds an upload lost drops its engine's perishable data, and the usual rewind makes it again.
+That wasn't enough, since [the engines before it had copies too](bugs/expired-upload-given-again.md).
 
 Some copies are needed, since a sink's result waits for them. The compiler stages nothing where one could be: behind a
 step with a second result in use, or into a call whose sink's result is used. Its first version counted a wire's readers

@@ -123,8 +123,9 @@ impl Streams {
             in_file: (stream.head.offset == 0).then_some(false),
             round_trip: Time::MAX,
         });
-        let pos = stream.head;
-        self.outbox.send(producer, Body::Upstream(Upstream::Seek { sender, token, channel, pos, credit, is_guess }));
+        let (pos, has_perished) = (stream.head, std::mem::take(&mut stream.has_perished));
+        let seek = Upstream::Seek { sender, token, channel, pos, credit, is_guess, has_perished };
+        self.outbox.send(producer, Body::Upstream(seek));
     }
 
     pub(super) fn wants_only_the_end(&self, id: StreamId) -> bool {

@@ -86,7 +86,7 @@ impl Streams {
             Upstream::Seek { channel, pos, is_guess: true, .. } if pos.offset < floor.offset => {
                 return self.outbox.send(from, Body::Downstream { channel, news: Downstream::StartAt(floor) });
             }
-            Upstream::Seek { token, channel, pos, credit, is_guess, .. } if token >= sender.token => {
+            Upstream::Seek { token, channel, pos, credit, is_guess, has_perished, .. } if token >= sender.token => {
                 sender.token = token;
                 sender.channel = Some(Channel {
                     consumer: from,
@@ -99,6 +99,9 @@ impl Streams {
                     settled: 0,
                     is_guess,
                 });
+                if has_perished {
+                    self.drop_perished(self.readers[id].stream);
+                }
                 self.seek(id, pos);
                 credit
             }

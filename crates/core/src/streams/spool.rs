@@ -128,6 +128,7 @@ impl Streams {
         for id in Vec::from_iter(self.streams.iter().filter(|(_, stream)| stream.is_perishable).map(|(id, _)| id)) {
             let stream = &mut self.streams[id];
             stream.buffer.trim(stream.head.offset, &mut self.spool.dropped);
+            stream.has_perished = stream.inbound.is_some();
             self.account(id);
             self.touch(id);
         }

@@ -63,6 +63,8 @@ pub(super) struct Stream {
     pub is_download: bool,
     /// Whether it names uploads that a store may drop, so that no copy of it can stand for its producer.
     pub is_perishable: bool,
+    /// Whether some have expired, which its next seek must say.
+    pub has_perished: bool,
     /// The rank up to which its data is settled.
     pub settled: u64,
     /// The highest offset that has ever been. It may be made again, but never anew.
@@ -226,6 +228,7 @@ impl Stream {
             is_endless: false,
             is_download: false,
             is_perishable: false,
+            has_perished: false,
             settled: 0,
             ever_settled: 0,
             fixed: None,

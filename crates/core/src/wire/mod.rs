@@ -84,6 +84,8 @@ pub(crate) enum Upstream {
         credit: Credit,
         /// Whether its reader has yet to say where it starts.
         is_guess: bool,
+        /// Whether uploads that the stream names have expired, so that nothing kept of it may be sent.
+        has_perished: bool,
     },
     Credit {
         sender: u64,

@@ -34,7 +34,7 @@ use std::time::{Duration, Instant};
 /// At the end of a file, it waits for all requests and so has a state again, if either of these has been reached.
 const UNSAVED_FILES_MAX: usize = 512;
 const UNSAVED_TIME_MAX: Duration = Duration::from_millis(500);
-/// How often one engine makes a step's uploads again.
+/// How often one engine makes a step's uploads again, unless the step gets further.
 const LOSSES_MAX: u32 = 3;
 
 pub fn start(store: &Arc<Store>, place: &ObjectUrl, kind: Kind, start: Start) -> Result<Box<dyn Treatment>> {
@@ -177,7 +177,7 @@ impl Uploader {
     }
 
     fn try_again(&self, fault: Fault) -> Result<()> {
-        Err(try_again(self.state.id, &self.target, fault))
+        Err(try_again(self.state.id, self.state.boundaries, &self.target, fault))
     }
 
     fn take(&mut self, piece: Piece) -> Result<()> {
@@ -212,10 +212,16 @@ impl Uploader {
     }
 }
 
-/// Passes on a lost upload as a stale state, unless the store keeps losing this step's uploads.
-fn try_again(step: u64, target: &Object, fault: Fault) -> Fault {
-    static LOSSES: Mutex<BTreeMap<u64, u32>> = Mutex::new(BTreeMap::new());
-    let is_once_too_often = || *LOSSES.lock().entry(step).and_modify(|n| *n += 1).or_insert(1) > LOSSES_MAX;
+/// Passes on a lost upload as a stale state, unless the store keeps losing this step's uploads. `progress` is how far
+/// into its input the step has come.
+fn try_again(step: u64, progress: u64, target: &Object, fault: Fault) -> Fault {
+    static LOSSES: Mutex<BTreeMap<u64, (u64, u32)>> = Mutex::new(BTreeMap::new());
+    let is_once_too_often = || {
+        let mut losses = LOSSES.lock();
+        let (furthest, count) = losses.entry(step).or_default();
+        (*furthest, *count) = if progress > *furthest { (progress, 1) } else { (*furthest, *count + 1) };
+        *count > LOSSES_MAX
+    };
     if fault == Fault::StaleState && is_once_too_often() {
         return Fault::Failed(format!("can't write `{target}`: its uploads have expired or been aborted each time"));
     }

@@ -253,3 +253,58 @@ fn a_key_that_minio_would_not_list_or_that_would_hide_others_is_refused() {
         assert_eq!(rig.keys().contains(&format!("out/{new}")), code == 0);
     }
 }
+
+/// Each of these uploads expires as soon as it has its part, the first time that it is made.
+fn losing_once(body: &str, names: &[u32]) -> Rig {
+    let doomed = Mutex::new(Vec::from_iter(names.iter().map(|name| format!("PUT /test/out/{name}?"))));
+    Rig::with(body, move |bucket, request, body| {
+        let answer = bucket.answer(request, body);
+        if doomed.lock().unwrap().extract_if(.., |start| request.starts_with(&*start)).count() > 0 {
+            bucket.uploads.remove(query(request, "uploadId").unwrap());
+        }
+        answer
+    })
+}
+
+#[track_caller]
+fn assert_has_counts(rig: &Rig, objects: u32) {
+    assert_eq!((rig.keys().len(), rig.bucket.lock().unwrap().uploads.len()), (objects as usize, 0));
+    for first in 0..objects {
+        let counted = String::from_iter((first..=9000).map(|number| format!("{number}\n")));
+        assert_same(&rig.object(&format!("out/{first}")), counted.as_bytes());
+    }
+}
+
+#[test]
+fn no_engine_on_the_way_gives_the_sink_an_expired_upload_again() {
+    let made = r#"range(4) | each(n => exec(["seq", "{n}", "9000"]) on pool(size: 2) | file("{n}"), width: 4)"#;
+    for way in [
+        "MADE | SINK on engine()",
+        "{ MADE } on engine() | SINK",
+        "{ { MADE } on engine() } on engine() | SINK on engine()",
+    ] {
+        for line in ["run p.flow", "run p.flow --relay"] {
+            let body = way.replace("MADE", made).replace("SINK", r#"write_files("s3://test/out")"#);
+            let rig = losing_once(&body, &[0, 2]);
+            rig.assert_exits(line, 0);
+            assert_has_counts(&rig, 4);
+        }
+    }
+}
+
+#[test]
+fn a_sink_that_gets_further_bears_any_number_of_losses() {
+    // Each item waits for the object before its own.
+    let body = r#"range(6) | each(n => {
+            sh('''until test -e "$LC_TEST_FOLDER/go-$N"; do sleep 0.05; done; seq $N 9000''', env: { N: n }) on pool(size: 1)
+                | file("{n}")
+        }) | write_files("s3://test/out")"#;
+    let rig = losing_once(body, &[0, 1, 2, 3, 4, 5]);
+    let mut run = rig.start("run p.flow");
+    for next in 0..6 {
+        wait_until("the last is saved", || rig.keys().len() == next || run.try_wait().unwrap().is_some());
+        rig.folder.write(&format!("go-{next}"), "");
+    }
+    assert_ends(run, 0);
+    assert_has_counts(&rig, 6);
+}

@@ -202,7 +202,7 @@ impl Stager {
 
     fn give_up(&self, fault: Fault) -> Fault {
         let Some((sink, _)) = &self.sender else { return fault };
-        match super::try_again(self.step, sink, fault) {
+        match super::try_again(self.step, 0, sink, fault) {
             Fault::StaleState => Fault::StaleState,
             fault => reach::give_up(&self.store, sink, fault),
         }
