@@ -47,8 +47,8 @@ fn a_stored_program_is_not_refused() {
 }
 
 #[test]
-fn nothing_is_staged_above_a_computed_folder() {
-    for (url, stays) in [("s3://bucket/{name}/x", false), ("s3://bucket/{name}.ts", false), ("s3://bucket/x", true)] {
+fn a_result_is_staged_at_a_computed_key_but_not_in_a_computed_bucket() {
+    for (url, stays) in [("s3://bucket/{name}/x", true), ("s3://bucket/{name}.ts", true), ("s3://{name}/x", false)] {
         let body = format!(r#"items(["a"]) | each(name => exec(["make"]) on engine() | write("{url}"))"#);
         let mut program = recorded(&body);
         offshoot_lang::fit_to_arguments(&mut program, &[]);
