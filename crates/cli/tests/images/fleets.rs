@@ -43,10 +43,20 @@ fn a_pod_has_the_digest() {
     let (api, account) = (&cluster.admin.url, cluster.account().display().to_string());
     let (_orchestrator, url) =
         orchestrator(&site, &format!("--backend kubernetes --image own --kube-url {api} --kube-account {account}"));
-    let run = site.start(r#"exec(["true"]) on engine(image: image)"#, &format!("--orchestrator {url}"));
+    // The engine inherits this test's variables, which stand for its image's.
+    let body = r#"sh('''test "$CARGO_PKG_NAME,$OFFSHOOT_ADDED_ENV" = offshoot,''') on engine(image: image)"#;
+    let run = site.start(body, &format!("--orchestrator {url}"));
     let pod = wait_for(|| runtime.block_on(cluster.admin.pods()).pop());
     assert_eq!(pod["spec"]["containers"][0]["image"], format!("{}/tools:1@{digest}", site.registry.address));
     runtime.spawn(cluster.kubelet(vec![crate::places::binary(), "engine".into()]));
     run.ends_with(0);
     assert!(!site.path(".cache").exists(), "only the pod's node pulls the image");
+
+    let script = pod["spec"]["initContainers"][0]["command"][2].as_str().unwrap();
+    std::fs::write(site.path("init"), script).unwrap();
+    let copy = |program| {
+        site.shell(&format!("mkdir -p bin pod; cp {program} bin/offshoot; PATH=bin:$PATH sh -ec '. ./init' pod || :"))
+    };
+    assert!(copy("/bin/bash").contains("needs a static offshoot"));
+    assert_eq!(copy("/bin/busybox") + &site.shell("cmp /bin/busybox pod/offshoot"), "");
 }

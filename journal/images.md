@@ -1,0 +1,52 @@
+# Running commands in images
+
+## The problem
+
+Hosts refused `image`, a local run ignored it, and on Kubernetes the image had to hold `offshoot`. The cache's key had only
+the tag's text, so a tag that moved gave old results. The aim was a start in at most half of `runc run`'s time, with no daemon,
+also for an ordinary user.
+
+## The runtime
+
+Milliseconds for each `true` in a busybox image of one layer, one after another. The four were timed in turn, three times: 40
+starts from a shell loop for runc and bubblewrap, and for Offshoot a `--single` run of 121 items less one of 1. It was a debug
+build, on 32 cores with a load of about 200, so only the ratios mean much.
+
+| | Root | Ordinary user |
+|---|---|---|
+| Offshoot, with `--ignore-images` | 10.2, 11.1, 9.4 | 9.7, 11.4, 10.1 |
+| Offshoot, in the image | 29.5, 32.0, 33.2 | 29.0, 28.1, 32.9 |
+| `runc run` 1.1.5, with the machine's network and no overlay | 122.2, 95.4, 89.7 | 73.9, 77.5, 78.7 |
+| bubblewrap 0.12.0, with an overlay in memory | 19.8, 19.4, 21.3 | 19.9, 21.6, 21.0 |
+
+A whole command, with all of the engine's work, takes 0.24 to 0.42 of runc's time. The image adds about 20 ms, which is what
+bubblewrap takes. So our own namespaces are no faster than bubblewrap, and they were chosen for other reasons: no second
+program must be installed, and an attempt's steps and services must enter one overlay, for which bubblewrap has no call.
+In an earlier trial crun refused this machine's hybrid cgroups, and libcontainer wanted a group at the top of the hierarchy.
+
+A *keeper* process makes the namespaces, and each command enters them between fork and exec.
+
+- The guard doesn't mount, because a slow disk would then delay the kills that leases rest on.
+- The engine can't: it has threads, and it hides its memory, after which a fork of it may not write its own `uid_map`.
+- There is no PID namespace yet. So tags, leftovers and signals work as for any command, and an image isolates nothing.
+
+`sh` calls `offshoot` for `eval` and `source`, by `/proc/$PPID/exe`. That needs the machine's C library, so the program, its
+loader and its libraries are mounted at `/.offshoot`. Only Kubernetes needs a static build.
+
+## Layers
+
+Each layer is unpacked once, and overlayfs stacks them, so images share their bases. One flattened tree for each image would
+need no whiteout marks, but would store a base once for each image. It wasn't built. Root and ordinary users both mount with
+`userxattr`, so there is one format.
+
+## Digests
+
+Cached results are looked up on the root before any engine starts, so the root pins tags. The core asks its driver, journals the
+answer, and holds commands and requests for engines until then. Only the orchestrator knows whether a name is an OCI image at
+all, since a script may take it for a cloud's disk image. So its `welcome` says that.
+
+## Left open
+
+- `oci-client` reads a whole manifest into memory, with no limit.
+- Each host pulls for itself, and GPUs get no driver.
+- After an upgrade has replaced a running host's program, each container gets a copy of it, until the host restarts.
