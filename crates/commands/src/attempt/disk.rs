@@ -52,7 +52,7 @@ impl Attempt {
         )))
     }
 
-    async fn look_at_disk(&self, folder: &Folder, asked_bytes: Option<u64>) {
+    pub(super) async fn look_at_disk(&self, folder: &Folder, asked_bytes: Option<u64>) {
         let base = folder.base().to_owned();
         if let Some(lack) = self.resources.on_disk(move || lack_of_room(&base, asked_bytes)).await {
             _ = self.disk_lack.set(lack);

@@ -110,6 +110,8 @@ fn a_scratch_disk_that_was_filling_up_is_blamed_though_the_command_says_nothing(
         check("fallocate -l 60M work 2> /dev/null").ends("over_limit").assert_says("less than the reserve of 1 GiB");
         assert_eq!(check("fallocate -l 30M work").succeeds().text(), "true");
         namespace.resize_disk(folder, "disk", 1024 + 32);
+        // Only a look while it runs sees that the reserve is used.
+        check("fallocate -l 60M work; sleep 2; rm work; false").ends("over_limit").assert_says("scratch disk");
         for own_failure in [
             "fallocate -l 30M work; sleep 0.5; false",
             "fallocate -l 2M work; sleep 0.5; rm work; false",
@@ -150,9 +152,11 @@ fn a_full_scratch_disk_is_blamed_when_a_worker_or_a_service_names_it() {
             ),
             format!("sh(''':''', services: (db: (run: '''{fill}''', ready: '''false''')))"),
         ] {
-            try_on_disk(folder, &call).ends("over_limit").assert_says("scratch disk");
+            for size in [32, 1024 + 32] {
+                namespace.resize_disk(folder, "disk", size);
+                try_on_disk(folder, &call).ends("over_limit").assert_says("scratch disk");
+            }
         }
-        namespace.resize_disk(folder, "disk", 1024 + 32);
         let own_failure = r#""1" | bytes() | sh('''read line; exit 1''', worker: true)"#;
         assert_eq!(try_on_disk(folder, own_failure).succeeds().text(), "false");
     });
@@ -167,6 +171,8 @@ fn a_scratch_disk_that_ran_out_of_inodes_is_blamed() {
         let fill = "sh('''trap 'rm *' EXIT; LC_ALL=C touch {1..600}''')";
         try_on_disk(folder, fill).ends("over_limit").assert_says("scratch disk");
         shell(folder, "mount -o remount,nr_inodes=33268 disk");
+        let dip = "sh('''touch {1..600}; sleep 2; rm *; false''')";
+        try_on_disk(folder, dip).ends("over_limit").assert_says("inodes free");
         assert_eq!(try_on_disk(folder, "sh('''touch {1..100}; false''')").succeeds().text(), "false");
     });
 }

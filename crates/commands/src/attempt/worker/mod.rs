@@ -59,6 +59,10 @@ impl Attempt {
             let status = hearing.conclude(&worker, heard).await;
             let is_wanted = hearing.has_answer() && !self.abandoned.initialized();
             let unwanted = if is_wanted { self.resources.workers.keep(worker) } else { vec![worker] };
+            if status != Ok(0) {
+                // What it has filled the disk with goes when it is retired.
+                self.look_at_disk(folder, None).await;
+            }
             for worker in unwanted {
                 worker.retire(&self.resources).await;
             }
