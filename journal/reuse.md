@@ -44,7 +44,7 @@ step that is renamed and then renamed back. It also rests on a note of the start
 notes each result that it takes, as if it had made it, and only the run that `--reuse` names is asked.
 
 Within one run, a start takes its step's note back. A root that is killed just as a finished command starts a second time may not have
-heard of it, and the first attempt's note then stands. `resume` has the same window.
+noted it, so results stand only [if every root since has ended its notes](bugs/reuse-trusts-killed-root.md).
 
 ## What it costs
 

@@ -7,7 +7,7 @@ use offshoot_core::{AttemptId, Finished, Subject};
 use offshoot_graph::{CacheErrand, Provenance, StepId};
 use offshoot_os::Locale;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -42,6 +42,8 @@ enum Note {
     Finished(Attempt, Box<Finished>),
     /// There was no room to note a start.
     Gap,
+    /// The root has ended, and has noted all that it heard.
+    End,
 }
 
 /// What the notes of all of a run's roots come to.
@@ -61,20 +63,19 @@ pub struct Noted {
 }
 
 impl Noted {
-    /// `state` is a local folder.
-    pub fn load(state: &Path) -> Self {
-        let numbered = |file: fs::DirEntry| Some((file.file_name().to_str()?.parse::<u64>().ok()?, file.path()));
-        let files = fs::read_dir(state.join(FOLDER)).into_iter().flatten().flatten().filter_map(numbered);
+    /// Those of the run's first `roots`. `state` is a local folder.
+    pub fn load(state: &Path, roots: u64) -> Self {
         let mut noted = Self::default();
-        for file in BTreeMap::from_iter(files).into_values() {
-            let content = fs::read(file).unwrap_or_default();
+        for incarnation in 1..=roots {
+            let content = fs::read(state.join(FOLDER).join(incarnation.to_string())).unwrap_or_default();
             noted.bytes += content.len();
-            let mut rest = &content[..];
+            let (mut rest, mut is_whole) = (&content[..], false);
             while let Some(note) = take_note(&mut rest) {
+                is_whole = matches!(note, Note::End);
                 noted.add(note);
             }
-            // What can't be read may have withdrawn any result.
-            if content.is_empty() || !rest.is_empty() {
+            // A root that died, or ran on another machine, may have started any step again.
+            if !is_whole {
                 noted.finished.clear();
                 noted.has_gap = true;
             }
@@ -97,6 +98,7 @@ impl Noted {
                 self.finished.insert(attempt.step, (attempt, finished));
             }
             Note::Gap => self.has_gap = true,
+            Note::End => {}
         }
     }
 }
@@ -135,7 +137,7 @@ pub struct Notebook {
 
 impl Notebook {
     pub fn new(state: &Path, incarnation: u64, locale: Locale, reuses: Option<PathBuf>) -> Self {
-        let noted = Noted::load(state);
+        let noted = Noted::load(state, incarnation.saturating_sub(1));
         let mut notebook = Self {
             folder: state.join(FOLDER),
             incarnation,
@@ -198,8 +200,7 @@ impl Notebook {
     fn note(&mut self, note: &Note) {
         if self.writer.is_none() {
             let (folder, incarnation, (sender, notes)) = (self.folder.clone(), self.incarnation, mpsc::channel());
-            // A result that can't be withdrawn mustn't stay.
-            let work = move || _ = write(&folder, incarnation, notes).or_else(|_| fs::remove_dir_all(&folder));
+            let work = move || _ = write(&folder, incarnation, notes);
             self.writer = std::thread::Builder::new().spawn(work).ok().map(|thread| (sender, thread));
             self.send(&Note::Locale(self.locale.clone()));
         }
@@ -215,6 +216,9 @@ impl Notebook {
 
     /// Without `keeps`, what all of the run's roots wrote is removed.
     pub fn close(&mut self, keeps: bool) {
+        if self.bytes > 0 {
+            self.note(&Note::End);
+        }
         if let Some((sender, thread)) = self.writer.take() {
             drop(sender);
             _ = thread.join();
@@ -265,7 +269,22 @@ mod tests {
             [1, 3, 4].into_iter().for_each(|attempt| notebook.end((0, attempt), Some(result(attempt))));
         });
         as_root(state.path(), 2, |notebook| start(notebook, 2, 5));
-        assert_eq!(Vec::from_iter(Noted::load(state.path()).finished.into_keys()), [[3; 16]]);
+        assert_eq!(Vec::from_iter(Noted::load(state.path(), 2).finished.into_keys()), [[3; 16]]);
+    }
+
+    #[test]
+    fn a_result_stands_only_if_every_root_since_has_left_whole_notes() {
+        let state = tempfile::tempdir().unwrap();
+        as_root(state.path(), 1, |notebook| assert!(takes(notebook, 1, 1)));
+        as_root(state.path(), 2, |_| {});
+        let results = |roots| Noted::load(state.path(), roots).finished.len();
+        assert_eq!([results(2), results(3)], [1, 0]);
+        let path = state.path().join(FOLDER).join("2");
+        let whole = fs::read(&path).unwrap();
+        for length in 0..whole.len() {
+            fs::write(&path, &whole[..length]).unwrap();
+            assert_eq!(results(2), 0);
+        }
     }
 
     #[test]

@@ -7,7 +7,7 @@ use crate::entry::{Outputs, times_of};
 use crate::notes::{Attempt, Notebook, Noted};
 use offshoot_core::Finished;
 use offshoot_graph::{CacheErrand, FileTime, Piece, Provenance, StreamDigest};
-use offshoot_storage::{StoredStream, local_folder};
+use offshoot_storage::{StoredStream, last_root, local_folder};
 use parking_lot::Mutex;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
@@ -39,8 +39,9 @@ pub struct Earlier {
 
 impl Earlier {
     pub fn load(state: &Path, locale: &offshoot_os::Locale) -> Self {
+        let roots = last_root(state).ok().flatten().map_or(0, |(_, roots)| roots);
         let state = local_folder(state);
-        let noted = Noted::load(&state);
+        let noted = Noted::load(&state, roots.into());
         let unfinished = noted.unfinished.into_values().map(|attempt| (attempt.identity, attempt.name));
         let mut earlier = Self { state, unfinished: (!noted.has_gap).then(|| unfinished.collect()), ..Self::default() };
         for (attempt, finished) in noted.finished.into_values().filter(|_| noted.locale == *locale) {
@@ -121,7 +122,7 @@ impl Earlier {
             }
             (digest.content(), (stream, times))
         };
-        let before = |state: &PathBuf| Some(local_folder(&Noted::load(state).reuses?));
+        let before = |state: &PathBuf| Some(local_folder(&Noted::load(state, 1).reuses?));
         let states = std::iter::successors(Some(self.state.clone()), before).take(EARLIER_RUNS_MAX);
         states.flat_map(|state| StoredStream::all_in(&state)).map(measure).collect()
     }

@@ -331,3 +331,31 @@ fn an_item_that_was_replaced_under_another_number_runs_again() {
         assert_eq!(folder.text("b"), "old");
     }
 }
+
+#[test]
+fn a_killed_root_may_not_have_noted_that_a_finished_command_began_again() {
+    let body = r#"let both = {
+        let install = bytes("x") | sh('''
+            cat; cd "$LC_TEST_FOLDER"; echo half >app; [ $(tally it) != 2 ] || hold again; echo whole >app; seq 10000
+        ''', repeatable: true)
+        install | sh("cat; hold reader")
+    } on engine()
+    both | write("out")"#;
+    let folder = Folder::new();
+    let mut first = folder.start_body(body, "");
+    let (state, notes) = (first.state.clone(), folder.path(&format!("{}/finished-1/1", first.state)));
+    first.until_held("reader", 1);
+    let input_digest = |bytes: &[u8]| bytes.iter().all(u8::is_ascii_hexdigit);
+    first.until("its result was noted", |_| fs::read(&notes).is_ok_and(|it| it.windows(64).any(input_digest)));
+    // No later note reaches the file, as when the disk is slow.
+    let written = fs::read(&notes).unwrap();
+    fs::remove_file(&notes).unwrap();
+    fs::write(&notes, written).unwrap();
+    let engine = first.engine("both", 1);
+    first.lose(&engine);
+    first.until_held("again", 1);
+    first.crash();
+    folder.release("reader");
+    folder.start_body(body, &format!("--reuse {state}")).succeeds();
+    assert_eq!(folder.text("app"), "whole\n");
+}
