@@ -33,6 +33,8 @@ struct Need {
     is_laid_out: bool,
     times: Times,
     modes: Modes,
+    /// Whether they reach `write_files` or `tar`, whose work may outlast a failure.
+    is_saved: bool,
 }
 
 /// What becomes of the modes of the files' folders.
@@ -54,7 +56,7 @@ enum Times {
 
 impl Need {
     fn of(form: FileForm) -> Self {
-        Self { form, is_laid_out: false, times: Times::Unseen, modes: Modes::Unused }
+        Self { form, is_laid_out: false, times: Times::Unseen, modes: Modes::Unused, is_saved: false }
     }
 
     /// The same before a step that may part the files.
@@ -69,6 +71,7 @@ impl Need {
             is_laid_out: self.is_laid_out || other.is_laid_out,
             times: self.times.max(other.times),
             modes: self.modes.max(other.modes),
+            is_saved: self.is_saved || other.is_saved,
         }
     }
 }
@@ -143,8 +146,9 @@ fn settle(graphs: &mut [Graph], entries: &[(GraphId, usize)], arguments: &[Value
         for node in &mut graph.nodes {
             let form = node.outputs.iter().map(|&wire| needs[wire as usize].form).max();
             if is_one_of(node, &["untar"]) {
-                let loses_late_modes = needs[node.outputs[0] as usize].modes == Modes::AppliedAfterParting;
-                node.args = vec![Expr::Const(Value::Bool(loses_late_modes))];
+                let Need { modes, is_saved, .. } = needs[node.outputs[0] as usize];
+                node.args =
+                    [modes == Modes::AppliedAfterParting, is_saved].map(|it| Expr::Const(Value::Bool(it))).into();
             }
             tell(node, form.unwrap_or(FileForm::Tree));
         }
@@ -201,7 +205,7 @@ fn own_need(node: &Node, is_local: impl Fn(&Expr) -> bool) -> Option<Need> {
         _ => return None,
     };
     let modes = if is_one_of(node, &["tar", "write_files"]) { Modes::Applied } else { Modes::Unused };
-    Some(Need { times, modes, ..Need::of(form) })
+    Some(Need { times, modes, is_saved: modes == Modes::Applied, ..Need::of(form) })
 }
 
 /// Passes needs upstream in one graph, and into and out of its bodies. Says whether any grew.

@@ -1,5 +1,6 @@
 //! The folders that an archive has listed on the way to its latest entry.
 
+use crate::files::USUAL_FOLDER_MODE;
 use offshoot_graph::{FileHeader, FileTime};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +10,8 @@ const WAITING_BYTES_MAX: usize = 2 << 20;
 const FOLDER_BYTES: usize = 96;
 /// Past this, any folder may be one of them.
 const UNLISTED_FOLDERS_MAX: usize = 256 << 10;
-const UNLISTED_FOLDER_BYTES: usize = 16;
+const PRIVATE_FOLDERS_MAX: usize = 256 << 10;
+const HASHED_FOLDER_BYTES: usize = 16;
 
 /// Outermost first, each with its path, mode and time.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -177,14 +179,21 @@ fn short_hash(path: &[u8]) -> [u8; 8] {
     *blake3::hash(path).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
+/// Each with its depth.
+fn folders_without_modes(header: &FileHeader) -> Vec<(usize, [u8; 8])> {
+    let slashes = memchr::memchr_iter(b'/', &header.path).enumerate();
+    let lacking = slashes.filter(|&(depth, _)| header.layout.folder_modes.get(depth).is_none_or(Option::is_none));
+    lacking.map(|(depth, slash)| (depth, short_hash(&header.path[..slash]))).collect()
+}
+
 impl UnlistedFolders {
-    /// Notes those above an entry that is being given.
-    pub fn note(&mut self, header: &FileHeader) {
-        for (depth, slash) in memchr::memchr_iter(b'/', &header.path).enumerate() {
-            if header.layout.folder_modes.get(depth).is_none_or(Option::is_none) && !self.is_full() {
-                self.0.insert(short_hash(&header.path[..slash]));
-            }
+    /// Notes those above an entry that is being given, and says whether there are any.
+    pub fn note(&mut self, header: &FileHeader) -> bool {
+        let folders = folders_without_modes(header);
+        if !self.is_full() {
+            self.0.extend(folders.iter().map(|&(_, folder)| folder));
         }
+        !folders.is_empty()
     }
 
     pub fn may_have(&self, folder: &[u8]) -> bool {
@@ -196,6 +205,44 @@ impl UnlistedFolders {
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.len() * UNLISTED_FOLDER_BYTES
+        self.0.len() * HASHED_FOLDER_BYTES
+    }
+}
+
+pub fn is_private(mode: u32) -> bool {
+    USUAL_FOLDER_MODE & !mode != 0
+}
+
+/// The modes of the folders that were listed as narrower than usual, for files that come long after them.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct PrivateFolders(BTreeMap<[u8; 8], u32>);
+
+impl PrivateFolders {
+    pub fn note(&mut self, folder: &[u8], mode: u32) {
+        let folder = short_hash(folder);
+        let has_room = !self.is_full() && is_private(mode);
+        if has_room || self.0.contains_key(&folder) {
+            self.0.insert(folder, mode);
+        }
+    }
+
+    /// Gives a header those of the folders above it.
+    pub fn describe(&self, header: &mut FileHeader) {
+        for (depth, folder) in folders_without_modes(header) {
+            if let Some(&mode) = self.0.get(&folder) {
+                let modes = &mut header.layout.folder_modes;
+                modes.resize(modes.len().max(depth + 1), None);
+                modes[depth] = Some(mode);
+            }
+        }
+    }
+
+    /// Then it may lack some.
+    pub fn is_full(&self) -> bool {
+        self.0.len() >= PRIVATE_FOLDERS_MAX
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.len() * HASHED_FOLDER_BYTES
     }
 }

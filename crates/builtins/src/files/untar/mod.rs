@@ -6,23 +6,26 @@ mod attributes;
 mod folders;
 mod sparse;
 mod versions;
+mod withheld;
 
 use super::paths::{self, refuse};
-use super::{BLOCK_BYTES, USUAL_FOLDER_MODE, padding};
+use super::{BLOCK_BYTES, padding};
 use crate::Entry;
 use crate::support::state::Added;
 use crate::support::{Limit, Stage, detached, drive, state, zeros};
 use attributes::{Details, Extras, Names};
 use bytes::Bytes;
-use folders::{ListedFolders, OpenFolders, UnlistedFolders, WaitingFolders, is_inside};
+use folders::{ListedFolders, OpenFolders, PrivateFolders, UnlistedFolders, WaitingFolders, is_inside, is_private};
 use offshoot_graph::file::MODE_BITS;
 use offshoot_graph::{FileHeader, FileKind, FileNotes, FileTime, Piece, Value};
 use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Start, Takes};
 use serde::{Deserialize, Serialize};
 use sparse::{Pending, Run};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::path::Path;
 use tar::{GnuExtSparseHeader, Header};
 use versions::Versions;
+use withheld::Withheld;
 
 /// The most that a long name, or the extended attributes of one entry, may take.
 const EXTENSION_BYTES_MAX: u64 = 1 << 20;
@@ -36,16 +39,34 @@ pub const UNTAR: Entry = Entry {
           is damaged or cut short, if a path has a `..` or lies under a link, or if an entry is a device or a pipe. Unless\n\
           the archive is from `tar()`, an empty folder comes after the rest of the folder that it is in. A folder that\n\
           is listed after its files, with a mode narrower than 755, fails the run if they pass a step such as `filter` on their\n\
-          way to `write_files`, `tar` or a command.",
+          way to `write_files`, `tar` or a command. For the first two, files in a folder that isn't listed yet therefore wait on\n\
+          the engine's disk for the archive's end.",
     cost: Cost::Heavy,
     fails: Fails::OnInput,
     takes: Takes::Declared,
     reads: Reads::All,
     start: |start| {
-        let (at, more, waiting, versions, recent) = Default::default();
+        let (at, more, waiting, versions, recent, private, in_doubt) = Default::default();
         let origin = FileNotes::origin_of_archive(start.path);
         let unlisted = (start.args.first() == Some(&Value::Bool(true))).then(UnlistedFolders::default);
-        drive(start, Untar { limit: Limit::of(start), origin, at, more, waiting, versions, recent, unlisted })
+        let withheld =
+            (unlisted.is_some() && start.args.get(1) == Some(&Value::Bool(true))).then(|| Withheld::new(start.scratch));
+        drive(
+            start,
+            Untar {
+                limit: Limit::of(start),
+                origin,
+                at,
+                more,
+                waiting,
+                versions,
+                recent,
+                unlisted,
+                private,
+                in_doubt,
+                withheld,
+            },
+        )
     },
 };
 
@@ -59,6 +80,12 @@ struct Untar {
     recent: Recent,
     /// Only if the compiler says that its files may be saved without its folders, which would lose a mode that came late.
     unlisted: Option<UnlistedFolders>,
+    /// Empty without `unlisted`.
+    private: PrivateFolders,
+    /// The path of the entry that has just been given, if it added to `unlisted`.
+    in_doubt: Option<Bytes>,
+    /// Only if what is saved of its files could outlast its failure.
+    withheld: Option<Withheld>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -156,6 +183,25 @@ fn inside_path(name: &[u8]) -> Result<Vec<u8>, Fault> {
 }
 
 impl Untar {
+    /// Takes back the pieces from `first` on, if the mode of a folder above them or above an earlier entry is unknown.
+    fn withhold(&mut self, first: usize, out: &mut Output) -> Result<(), Fault> {
+        let in_doubt = self.in_doubt.take();
+        if let Some(path) = in_doubt.as_ref().filter(|_| self.private.is_full()) {
+            return Err(refuse(
+                path,
+                "doesn't follow its folder, among too many private ones. Unpack the archive with a command",
+            ));
+        }
+        let Some(withheld) = &mut self.withheld else { return Ok(()) };
+        if in_doubt.is_some() || !withheld.pile.is_empty() {
+            out.pieces.drain(first..).try_for_each(|piece| withheld.add(&piece))?;
+            if self.at.at_end {
+                withheld.release();
+            }
+        }
+        Ok(())
+    }
+
     fn advance(&mut self, data: &mut Bytes, chunk_bytes: usize, out: &mut Output) -> Result<(), Fault> {
         let mut take = |length_max: u64| data.split_to(length_max.min(data.len() as u64) as usize);
         self.at.padding_left -= take(self.at.padding_left as u64).len();
@@ -298,7 +344,7 @@ impl Untar {
         file.notes.time = details.time.or(self.more.global_time).or_else(own_time);
         // The oldest form marks a folder by its name alone.
         if matches!(kind, b'5' | b'D') || matches!(kind, b'0' | 0) && name.ends_with(b"/") && size == 0 {
-            self.check_is_in_time(&path, mode)?;
+            self.note_folder_mode(&path, mode)?;
             // An incremental archive lists a folder's names as its body.
             self.at.padding_left = if kind == b'D' { (size as usize).saturating_add(padding(size)) } else { 0 };
             let is_incremental = kind == b'D' || extras.is_incremental;
@@ -321,8 +367,11 @@ impl Untar {
         }
     }
 
-    fn check_is_in_time(&self, folder: &[u8], mode: u32) -> Result<(), Fault> {
-        if USUAL_FOLDER_MODE & !mode == 0 || !self.unlisted.as_ref().is_some_and(|it| it.may_have(folder)) {
+    /// Fails if it comes too late.
+    fn note_folder_mode(&mut self, folder: &[u8], mode: u32) -> Result<(), Fault> {
+        let Some(unlisted) = &self.unlisted else { return Ok(()) };
+        self.private.note(folder, mode);
+        if !is_private(mode) || !unlisted.may_have(folder) {
             return Ok(());
         }
         let advice = "Pack folders before their files, or unpack the archive with a command";
@@ -388,7 +437,12 @@ impl Untar {
     fn start_entry(&mut self, mut header: FileHeader, body_bytes: u64, out: &mut Output) {
         self.more.folders.describe(&mut header);
         self.recent.listed.describe(&mut header);
-        self.unlisted.iter_mut().for_each(|unlisted| unlisted.note(&header));
+        if let Some(unlisted) = &mut self.unlisted {
+            self.private.describe(&mut header);
+            if unlisted.note(&header) {
+                self.in_doubt = Some(header.path.clone());
+            }
+        }
         self.recent.targets.remove(&header.path[..]);
         if header.kind == FileKind::Symlink && self.recent.targets_bytes < TARGETS_BYTES_MAX {
             self.recent.targets_bytes += size_of::<(Vec<u8>, Bytes)>() + header.path.len() + header.layout.target.len();
@@ -432,31 +486,45 @@ impl Untar {
             + self.recent.listed.bytes()
             + self.recent.targets_bytes
             + self.unlisted.as_ref().map_or(0, UnlistedFolders::bytes)
+            + self.private.bytes()
     }
 }
 
 impl Stage for Untar {
-    type State = (Place, Added<More>, Added<WaitingFolders>, Added<Versions>, Added<Recent>, Added<UnlistedFolders>);
+    type State = (
+        Place,
+        Added<More>,
+        Added<WaitingFolders>,
+        Added<Versions>,
+        Added<Recent>,
+        Added<(UnlistedFolders, PrivateFolders)>,
+    );
     const MAY_HOLD_MUCH: bool = true;
 
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
         let chunk_bytes = data.len();
         while !data.is_empty() && !self.has_backlog() {
+            let first = out.pieces.len();
             self.advance(data, chunk_bytes, out)?;
+            self.withhold(first, out)?;
         }
         Ok(())
     }
 
     fn has_backlog(&self) -> bool {
-        self.more.runs.front().is_some_and(|run| run.zeros > 0)
+        self.more.runs.front().is_some_and(|run| run.zeros > 0) || self.withheld.as_ref().is_some_and(Withheld::is_due)
     }
 
     fn flush(&mut self, out: &mut Output) -> Result<(), Fault> {
+        if let Some(withheld) = self.withheld.as_mut().filter(|it| it.is_due()) {
+            return withheld.give_some(out);
+        }
+        let first = out.pieces.len();
         if let Some(run) = self.more.runs.front_mut() {
             run.zeros -= zeros(run.zeros, out);
         }
         self.continue_sparse_body(out);
-        Ok(())
+        self.withhold(first, out)
     }
 
     fn finish(&mut self, _: &mut Output) -> Result<(), Fault> {
@@ -470,10 +538,16 @@ impl Stage for Untar {
 
     fn memory(&self, input_bytes: usize) -> Memory {
         Memory { held: self.held_bytes() + self.versions.bytes(), working: input_bytes, ..Memory::default() }
+            + self.withheld.as_ref().map(|it| it.pile.memory(input_bytes)).unwrap_or_default()
+    }
+
+    fn shed(&mut self, scratch: &Path) -> Result<(), Fault> {
+        self.withheld.as_mut().map_or(Ok(()), |it| it.pile.shed(scratch))
     }
 
     fn save(&self) -> Option<Self::State> {
-        let is_small = self.held_bytes() <= state::HELD_BYTES_MAX;
+        let is_small =
+            self.held_bytes() <= state::HELD_BYTES_MAX && self.withheld.as_ref().is_none_or(|it| it.pile.is_empty());
         is_small.then(|| {
             (
                 self.at.clone(),
@@ -481,13 +555,14 @@ impl Stage for Untar {
                 Added(self.waiting.clone()),
                 Added(self.versions.clone()),
                 Added(self.recent.clone()),
-                Added(self.unlisted.clone().unwrap_or_default()),
+                Added((self.unlisted.clone().unwrap_or_default(), self.private.clone())),
             )
         })
     }
 
     fn restore(&mut self, state: Self::State) {
-        let (at, Added(more), Added(waiting), Added(versions), Added(recent), Added(unlisted)) = state;
+        let (at, Added(more), Added(waiting), Added(versions), Added(recent), Added((unlisted, private))) = state;
+        self.private = private;
         self.unlisted = self.unlisted.take().and(Some(unlisted));
         (self.at, self.more, self.waiting, self.versions, self.recent) = (at, more, waiting, versions, recent);
     }

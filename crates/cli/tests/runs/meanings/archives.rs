@@ -166,3 +166,35 @@ fn a_folder_that_is_listed_after_its_files_gets_its_mode_or_fails_the_run() {
     }
     start("open", &format!(r#"{only_files} | write_files("open.out")"#)).succeeds();
 }
+
+#[test]
+fn nothing_is_saved_in_a_folder_whose_mode_may_yet_come() {
+    let folder = made_by(
+        "umask 022; mkdir -p d/keys; echo k > d/keys/id; head -c 30000000 /dev/urandom > d/keys/large; chmod 700 d/keys
+         tar -cf late --no-recursion d/keys/{id,large,}; tar -cf never d/keys/{id,large}; cat never never > twice",
+    );
+    let start = |archive: &str, rest: &str| {
+        folder.start_body(&format!(r#"read("{archive}") | untar() | {rest} | write_files("{archive}.out")"#), "")
+    };
+    // With `take`, the run could be over before the folder's entry is read.
+    for rest in ["take(1)", r#"filter(f => f.kind == "file")"#] {
+        start("late", rest).ends("failed").assert_says("`d/keys`");
+        assert!(!folder.has("late.out/d/keys"));
+    }
+    start("never", "take(2)").succeeds();
+    start("twice", "skip(2)").succeeds();
+    assert_eq!(
+        shell(&folder, "diff -r d never.out/d && diff -r d twice.out/d && stat -c %a never.out/d"),
+        shell(&folder, "stat -c %a never.out")
+    );
+}
+
+#[test]
+fn files_that_come_long_after_their_folder_get_its_mode() {
+    let folder = made_by(
+        "umask 022; mkdir -p d/{keys/old,open}; echo k > d/keys/id; chmod 700 d/keys
+         tar -cf in --no-recursion d d/keys d/keys/old d/open d/keys/id",
+    );
+    folder.start_body(r#"read("in") | untar() | filter(f => f.kind == "file") | write_files("out")"#, "").succeeds();
+    assert_eq!(shell(&folder, "stat -c %a out/d/keys").trim(), "700");
+}
