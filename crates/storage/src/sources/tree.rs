@@ -48,7 +48,8 @@ impl LocalGlob {
                 pattern.exclude_literally(path_bytes(folder.unwrap_or(below)));
             }
         }
-        let links_to = args.get(3).into_iter().flat_map(Value::as_slice).map(|it| linked_folder(root, it.as_bytes()));
+        let links_to =
+            args.get(3).into_iter().flat_map(Value::as_slice).map(|it| linked_folder(root, &base, it.as_bytes()));
         let glob = pattern.to_glob()?.with_links_to(links_to.collect::<Result<_>>()?);
         let only = pattern.is_literal().then(|| root.locate(args[0].as_bytes()));
         Ok(Self { pattern, glob, given_base: given, base, only })
@@ -81,11 +82,23 @@ impl LocalGlob {
 }
 
 /// Where a folder of `links_to` is. An empty name, as from a parameter that was left out, mustn't open up `.`.
-fn linked_folder(root: &Root, name: &[u8]) -> Result<PathBuf> {
+fn linked_folder(root: &Root, base: &Path, name: &[u8]) -> Result<PathBuf> {
     if name.is_empty() {
         return crate::error::fail("`links_to` has an empty name. For the working directory, write `.`");
     }
-    Ok(canonical_so_far(&root.locate_for_reading(name)?))
+    let path = root.locate_for_reading(name)?;
+    // Whoever wrote the tree would choose what the name opens up.
+    let is_trees_link = |part: &Path| {
+        part.components().as_path().is_symlink()
+            && part.parent().is_some_and(|it| canonical_so_far(it).starts_with(base))
+    };
+    if path.ancestors().any(is_trees_link) {
+        let name = String::from_utf8_lossy(name);
+        return crate::error::fail(format!(
+            "`links_to` names `{name}`, which goes through a link in the glob's own folders. Name the folder that the link leads to"
+        ));
+    }
+    Ok(canonical_so_far(&path))
 }
 
 pub fn canonical_so_far(path: &Path) -> PathBuf {

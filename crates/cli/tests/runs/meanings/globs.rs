@@ -113,6 +113,9 @@ fn a_link_gives_content_only_from_the_globs_folders_and_those_that_are_named() {
         ("in/*/id", r#""real""#, "`links/id`"),
         ("in/l*/onward", r#""real""#, "`links/onward`"),
         ("in/f*/onward", r#""real""#, "`folder/onward`"),
+        ("in/*/a", r#""in/folder""#, "goes through a link"),
+        ("in/*/a", r#""in/folder/""#, "goes through a link"),
+        ("in/*/id", r#""in/folder/..""#, "goes through a link"),
         ("in/*/id", r#""""#, "empty name"),
     ] {
         assert_eq!(print(glob, named).ends("failed").assert_says(said).assert_says("`links_to`").text(), "");
