@@ -146,6 +146,8 @@ fn a_script_is_strict_and_has_no_pipe_for_a_missing_input() {
     ] {
         let bench =
             || Bench::with(&std::env::temp_dir(), std::time::Duration::from_secs(3), this_binary("support::guard"));
+        let plain = format!("true | ({script})");
+        assert_eq!(bench().run(exec(&["bash", "-c", &plain]), vec![]).0, Accepted(0), "{script}");
         let outcome = bench().run(CommandSpec { scripts: vec![0], ..exec(&[script]) }, vec![]).0;
         assert_ne!(outcome, Accepted(0), "{script}");
     }

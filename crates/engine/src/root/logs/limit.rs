@@ -207,6 +207,25 @@ mod tests {
     }
 
     #[test]
+    fn a_small_limit_holds_and_leaves_room_for_a_last_short_log() {
+        const SMALL_LIMIT: u64 = 1 << 20;
+        for seed in 0..40 {
+            let mut random = fastrand::Rng::with_seed(seed);
+            let (mut limit, mut kept) = (Limit::new(SMALL_LIMIT, 0), Vec::new());
+            let (commands, length_max) = (1 << random.u32(..10), 1 << random.u32(8..17));
+            for _ in 0..600 {
+                let text = vec![b'#'; random.usize(..length_max)];
+                limit.admit(&part(&format!("step[{}]", random.u32(..commands)), text), &mut kept);
+            }
+            limit.admit(&part("last", "the cause"), &mut kept);
+            kept.extend(limit.finish());
+            let cost: u64 = kept.iter().filter(|part| !part.text.is_empty()).map(Part::cost).sum();
+            assert!(cost <= SMALL_LIMIT, "{seed}: {cost}");
+            assert_eq!(by_name(&kept)["last"], "the cause", "{seed}");
+        }
+    }
+
+    #[test]
     fn every_failure_keeps_its_end_however_many_run_and_fail() {
         let (mut limit, mut kept) = (Limit::new(LIMIT, 0), Vec::new());
         let commands = Vec::from_iter((0..3000).map(|shard| format!("tests[{shard}]/steps")));
