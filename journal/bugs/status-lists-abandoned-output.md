@@ -8,7 +8,11 @@ Status: fixed
 - **Cause:** A success removed what the sink had staged, and left it open in the journal.
 - **Fix:** If such a sink is open, the journal records the success, after which sinks with nothing acknowledged aren't
   outputs. For an earlier release's journal, `status` goes by the recorded ending.
-- **Weighed:** Dropping the sink when its attempt is lost. Until the run has succeeded a later attempt may carry on from
-  what it staged, and after a root's death nothing says which sinks will come back. So a run that is under way or has
-  failed still lists it, with its staging file.
-- **Test:** `a_success_lists_no_output_of_an_attempt_that_was_given_up` in crates/cli/tests/runs/limits/status.rs.
+- **While the run goes on, or after it fails:** When the root takes back a branch or an item, or drops a sink that it ran for
+  another engine, the journal marks that sink as abandoned until it starts again. A new root does so for all. What it staged
+  stays, since a later attempt may carry on from it. Marking a sink whenever its writer is dropped was rejected: that also
+  happens when it has staged everything, and when the run fails.
+- **Tests:** `a_success_lists_no_output_of_an_attempt_that_was_given_up` and `an_output_leaves_the_list_with_its_attempt` in
+  crates/cli/tests/runs/limits/status.rs.
+- **Still open:** The root isn't told when another engine takes back a branch whose sink has staged everything. See
+  `checks/open-bugs/tests/status-lists-finished-far-sink`.

@@ -124,7 +124,8 @@ pub fn outputs(dir: &Path) -> Result<Vec<OutputStatus>, Error> {
     // Until the store has completed its uploads, the last commit may be revoked. An earlier release may have reported it.
     let is_in_doubt = summary.is_completing
         && summary.sinks.values().any(|sink| sink.acknowledged.kind == Kind::Uploads && !sink.is_published());
-    for sink in summary.sinks.values().filter(|sink| !(summary.has_succeeded && sink.acknowledged.is_first())) {
+    let is_abandoned = |sink: &OpenSink| sink.acknowledged.is_first() && (sink.is_abandoned || summary.has_succeeded);
+    for sink in summary.sinks.values().filter(|sink| !is_abandoned(sink)) {
         let staging = Some(path_from_bytes(&sink.staging)).filter(|staging| staging.exists());
         let state =
             if is_in_doubt { sink.published.clone() } else { shown(sink, header.run_id, &base, staging.as_deref()) };

@@ -77,11 +77,19 @@ pub trait Treatment: Send {
         Ok(())
     }
 
+    /// For a sink: what to call if the branch or item that it is in is taken back, which may be after it has finished.
+    fn on_abandoned(&self) -> Option<OnAbandoned> {
+        None
+    }
+
     /// Once it has finished: whether its output ends in a failure.
     fn failing(&self) -> Option<Failing> {
         None
     }
 }
+
+/// It mustn't block.
+pub type OnAbandoned = Box<dyn FnOnce() + Send>;
 
 /// What a treatment does with data that it needn't see.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -462,14 +462,18 @@ impl Execution {
         if self.nodes.contains_key(id) {
             self.follow_rollbacks(id);
         }
-        let Some(State::Builtin(run)) = self.nodes.get_mut(id).map(|node| &mut node.state) else { return };
-        if run.job.take_if(|&mut job| job == done.id).is_some() {
+        if let Some(State::Builtin(run)) = self.nodes.get_mut(id).map(|node| &mut node.state)
+            && run.job.take_if(|&mut job| job == done.id).is_some()
+        {
             if matches!(done.result, Err(Fault::OnlyOnRoot)) && self.send_to_root(id) {
                 return;
             }
             let result = self.take_result(id, done.result);
             self.check(id, result);
             self.wake(id);
+        } else if let (Ok(stepped), true) = (done.result, self.has_main()) {
+            // It may have been taken back while it started.
+            stepped.treatment.on_abandoned().into_iter().for_each(|tell| tell());
         }
     }
 
@@ -607,7 +611,8 @@ impl Execution {
             // Its other reader waits for the digest, so there is no need to find that out from a stall.
             self.streams.set_eager(self.streams.stream_of(self.nodes[id].inputs()[0]), true);
         }
-        if self.nodes[id].is_sink() && self.on_sink_started(id) {
+        let on_abandoned = self.builtin(id).treatment.as_ref().and_then(|it| it.on_abandoned());
+        if self.nodes[id].is_sink() && self.on_sink_started(id, on_abandoned) {
             // The sink has checked its staged data against its last checkpoint alone.
             let checkpoints = &mut self.nodes[id].checkpoints;
             checkpoints.iter_mut().rev().skip(1).for_each(|checkpoint| Arc::make_mut(checkpoint).aligned = false);

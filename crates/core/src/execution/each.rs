@@ -468,6 +468,7 @@ impl Execution {
 
     /// Drops the items from this one on, to read and run them again.
     fn redo_items(&mut self, id: NodeId, number: u64) {
+        self.abandon_sinks_in(id, number);
         self.renew_stamp(id);
         self.flush_checkpoints();
         let reader = self.items_reader(id);

@@ -126,6 +126,7 @@ impl Execution {
     /// Stops the node, to start again from its last checkpoint.
     pub(super) fn reset(&mut self, id: NodeId) {
         self.set_done(id, false);
+        self.abandon_sinks_in(id, 0);
         self.halt(id);
         self.await_blocks(id);
         for at in 0..self.nodes[id].inputs().len() {

@@ -3,14 +3,22 @@
 use super::{Execution, NodeId, Parent};
 use crate::checkpoints::{Checkpoint, Path, Staging, without_keys};
 use crate::wire::{Commit, ToOwner};
+use offshoot_treatment::OnAbandoned;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub(super) enum Staged {
     /// Once `checked`, it holds what the node's aligned checkpoints say.
-    Running { node: NodeId, checked: bool },
+    Running { node: NodeId, checked: bool, on_abandoned: Option<OnAbandoned> },
     /// With its aligned checkpoints, since a cut at an earlier one than its last may still be on its way.
-    Complete(Vec<Arc<Checkpoint>>),
+    Complete(Vec<Arc<Checkpoint>>, Option<OnAbandoned>),
+}
+
+impl Staged {
+    fn abandon(&mut self) {
+        let (Self::Running { on_abandoned, .. } | Self::Complete(_, on_abandoned)) = self;
+        on_abandoned.take().into_iter().for_each(|tell| tell());
+    }
 }
 
 impl Execution {
@@ -36,7 +44,7 @@ impl Execution {
             let place = without_keys(path);
             if checkpoint.sink.is_some()
                 && checkpoint.done
-                && matches!(self.staged.get(&place), Some(Staged::Complete(_)))
+                && matches!(self.staged.get(&place), Some(Staged::Complete(..)))
             {
                 self.staged.remove(&place);
             }
@@ -53,10 +61,10 @@ impl Execution {
                 committed.ins[0] == pos && (checkpoint.done || !committed.done)
             }
             _ => match self.staged.get(&without_keys(path)) {
-                Some(&Staged::Running { node, checked }) => {
+                Some(&Staged::Running { node, checked, .. }) => {
                     checked && self.nodes[node].checkpoints.iter().any(|own| own.aligned && own.ins[0] == pos)
                 }
-                Some(Staged::Complete(aligned)) => aligned.iter().any(|own| own.ins[0] == pos),
+                Some(Staged::Complete(aligned, _)) => aligned.iter().any(|own| own.ins[0] == pos),
                 None => false,
             },
         }
@@ -66,7 +74,7 @@ impl Execution {
     fn own_checkpoint(&self, path: &Path, checkpoint: &Checkpoint) -> Option<Arc<Checkpoint>> {
         let staged = match self.staged.get(&without_keys(path)) {
             Some(Staged::Running { node, .. }) => &self.nodes[*node].checkpoints[..],
-            Some(Staged::Complete(aligned)) => aligned,
+            Some(Staged::Complete(aligned, _)) => aligned,
             None => &[],
         };
         let is_same = |own: &&Arc<Checkpoint>| {
@@ -86,7 +94,9 @@ impl Execution {
         if matches!(staged.get(&path), Some(&Staged::Running { node, .. }) if node == id) {
             return;
         }
-        if let Some(Staged::Running { node, .. }) = staged.insert(path, Staged::Running { node: id, checked: false }) {
+        if let Some(Staged::Running { node, .. }) =
+            staged.insert(path, Staged::Running { node: id, checked: false, on_abandoned: None })
+        {
             let top = self.frames[self.nodes[node].frame].top;
             if matches!(self.frames[top].parent, Parent::Guest(_)) {
                 self.tell_owner(top, ToOwner::Displaced);
@@ -98,12 +108,24 @@ impl Execution {
     }
 
     /// Says whether this was the first start of this node.
-    pub(super) fn on_sink_started(&mut self, id: NodeId) -> bool {
+    pub(super) fn on_sink_started(&mut self, id: NodeId, on_abandoned: Option<OnAbandoned>) -> bool {
         let Some((staged, path)) = self.staged(id) else { return false };
         matches!(
-            staged.insert(path, Staged::Running { node: id, checked: true }),
+            staged.insert(path, Staged::Running { node: id, checked: true, on_abandoned }),
             Some(Staged::Running { checked: false, .. })
         )
+    }
+
+    /// The sinks inside a node, from its item `first` on, may never start again.
+    pub(super) fn abandon_sinks_in(&mut self, id: NodeId, first: u64) {
+        let Some((staged, path)) = self.staged(id) else { return };
+        let inside = staged.range_mut([&path[..], &[first]].concat()..).take_while(|(it, _)| it.starts_with(&path));
+        inside.for_each(|(_, sink)| sink.abandon());
+    }
+
+    /// The sinks that go with the end of the run aren't abandoned: `resume` starts them again.
+    pub(super) fn has_main(&self) -> bool {
+        self.frames.contains_key(self.main)
     }
 
     pub(super) fn on_sink_dropped(&mut self, id: NodeId) {
@@ -111,12 +133,19 @@ impl Execution {
         let checkpoints = &self.nodes[id].checkpoints;
         let is_complete = checkpoints.last().is_some_and(|last| last.done && last.sink.is_some() && !acknowledged);
         let aligned = is_complete.then(|| checkpoints.iter().filter(|it| it.aligned).cloned().collect());
+        let is_guest = matches!(self.frames[self.frames[self.nodes[id].frame].top].parent, Parent::Guest(_));
+        let is_given_up = is_guest && !acknowledged && self.has_main();
         let Some((staged, path)) = self.staged(id) else { return };
-        if matches!(staged.get(&path), Some(&Staged::Running { node, .. }) if node == id) {
-            match aligned {
-                Some(aligned) => staged.insert(path, Staged::Complete(aligned)),
-                None => staged.remove(&path),
-            };
+        if let Some(Staged::Running { node, on_abandoned, .. }) = staged.get_mut(&path)
+            && *node == id
+        {
+            let on_abandoned = on_abandoned.take();
+            if let Some(aligned) = aligned {
+                staged.insert(path, Staged::Complete(aligned, on_abandoned));
+            } else {
+                staged.remove(&path);
+                on_abandoned.filter(|_| is_given_up).into_iter().for_each(|tell| tell());
+            }
         }
     }
 }

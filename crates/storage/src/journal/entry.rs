@@ -89,6 +89,11 @@ pub enum Entry<'a> {
     Piped(u64, Piping),
     /// A `try` has found a source missing. Kept in the ledger.
     Missed(crate::misses::Miss),
+    /// Whether a sink that has nothing acknowledged belongs to an attempt that was given up.
+    Abandoned {
+        sink: u64,
+        is_abandoned: bool,
+    },
 }
 
 impl Entry<'_> {
@@ -147,9 +152,15 @@ pub struct OpenSink {
     pub staging: Vec<u8>,
     pub acknowledged: SinkState,
     pub published: SinkState,
+    /// Whether its last attempt was given up, or was an earlier root's.
+    pub is_abandoned: bool,
 }
 
 impl OpenSink {
+    fn new(staging: Vec<u8>, state: SinkState) -> Self {
+        Self { staging, acknowledged: state.clone(), published: state, is_abandoned: false }
+    }
+
     pub fn is_published(&self) -> bool {
         self.published.position() == self.acknowledged.position()
     }
@@ -159,7 +170,14 @@ impl Summary {
     pub fn apply(&mut self, entry: &Entry) {
         match entry {
             Entry::Begin(header) => (self.header, self.incarnation) = (Some(header.clone()), 1),
-            Entry::Incarnation(incarnation) => self.incarnation = *incarnation,
+            Entry::Incarnation(incarnation) => {
+                if std::mem::replace(&mut self.incarnation, *incarnation) < *incarnation {
+                    self.sinks.values_mut().for_each(|sink| sink.is_abandoned = true);
+                }
+            }
+            Entry::Abandoned { sink, is_abandoned } => {
+                self.sinks.get_mut(sink).into_iter().for_each(|sink| sink.is_abandoned = *is_abandoned);
+            }
             Entry::Commit { record, acks } => {
                 self.is_completing &= record.is_empty();
                 acks.iter().for_each(|ack| self.sink(ack).acknowledged = ack.clone());
@@ -167,7 +185,7 @@ impl Summary {
             Entry::Completing => self.is_completing = true,
             Entry::Succeeded => self.has_succeeded = true,
             Entry::Opened { state, staging } => {
-                let sink = OpenSink { staging: staging.clone(), acknowledged: state.clone(), published: state.clone() };
+                let sink = OpenSink::new(staging.clone(), state.clone());
                 self.sinks.insert(state.id, sink);
             }
             Entry::Acknowledged(state) => self.sink(state).acknowledged = state.clone(),
@@ -186,15 +204,16 @@ impl Summary {
     }
 
     fn sink(&mut self, state: &SinkState) -> &mut OpenSink {
-        let empty = || OpenSink { staging: Vec::new(), acknowledged: state.first(), published: state.first() };
+        let empty = || OpenSink::new(Vec::new(), state.first());
         self.sinks.entry(state.id).or_insert_with(empty)
     }
 
     /// Entries that add up to the same.
     pub fn into_entries(self) -> impl Iterator<Item = Entry<'static>> {
-        let sinks = self.sinks.into_values().flat_map(|OpenSink { staging, acknowledged, published }| {
+        let sinks = self.sinks.into_values().flat_map(|OpenSink { staging, acknowledged, published, is_abandoned }| {
+            let abandoned = is_abandoned.then_some(Entry::Abandoned { sink: acknowledged.id, is_abandoned });
             let opened = Entry::Opened { state: acknowledged.first(), staging };
-            [opened, Entry::Acknowledged(acknowledged), Entry::Published(published)]
+            [opened, Entry::Acknowledged(acknowledged), Entry::Published(published)].into_iter().chain(abandoned)
         });
         let totals = [Entry::Incarnation(self.incarnation), Entry::Printed(self.printed)];
         self.header

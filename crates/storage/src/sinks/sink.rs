@@ -6,13 +6,13 @@ use crate::error::{Error, Result, diverged, fail, found};
 use crate::journal::{Entry, OpenSink};
 use crate::root::Root;
 use crate::staging::{Label, LockedFile, Purpose};
-use crate::store::OutputEvent;
+use crate::store::{OutputEvent, Store};
 use crate::syncs::Syncs;
 use crate::table::Table;
 use offshoot_graph::Piece;
 use offshoot_os::{path_bytes, path_from_bytes};
 use offshoot_treatment::Fault;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -26,13 +26,15 @@ pub struct Sinks {
     settled: Table,
     /// The length of each stored stream that has settled.
     stored: Table,
+    /// The ids and generations of attempts that were given up, until the journal is told.
+    abandoned: Vec<(u64, u64)>,
     is_closed: bool,
 }
 
 impl Sinks {
     pub fn new(state_folder: &Path) -> Self {
         let (settled, stored) = (Table::new(state_folder), Table::new(state_folder));
-        Self { open: HashMap::new(), settled, stored, is_closed: false }
+        Self { open: HashMap::new(), settled, stored, abandoned: Vec::new(), is_closed: false }
     }
 
     /// The sink that `state` belongs to, unless it has settled.
@@ -71,9 +73,35 @@ impl Sinks {
         let shared = Sink::shared(open.published);
         let mut sink = shared.lock();
         (sink.acknowledged, sink.staging) = (open.acknowledged, Some(path_from_bytes(&open.staging)));
+        sink.is_abandoned = true;
         self.open.insert(sink.acknowledged.id, shared.clone());
         drop(sink);
         shared
+    }
+
+    /// Takes a sink off the list of outputs until it starts again. Another thread does that, since it may wait for a commit.
+    pub fn abandon(store: Arc<Store>, id: u64, generation: u64) -> Result<()> {
+        let mut sinks = store.root()?.sinks.lock();
+        sinks.abandoned.push((id, generation));
+        let has_thread = sinks.abandoned.len() > 1;
+        drop(sinks);
+        if !has_thread {
+            _ = std::thread::Builder::new().spawn(move || store.root().map(Self::record_abandoned));
+        }
+        Ok(())
+    }
+
+    /// Each stays in the list until it is recorded, so that one thread serves them all.
+    fn record_abandoned(root: &Root) {
+        let mut sinks = root.sinks.lock();
+        while let Some(&(id, generation)) = sinks.abandoned.first() {
+            if let Some(sink) = sinks.open.get(&id).cloned() {
+                _ = MutexGuard::unlocked(&mut sinks, || sink.lock().set_abandoned(root, generation, true));
+            }
+            if sinks.abandoned.first() == Some(&(id, generation)) {
+                sinks.abandoned.swap_remove(0);
+            }
+        }
     }
 
     /// For a success: takes the sinks of abandoned attempts off the list of outputs.
@@ -87,6 +115,7 @@ impl Sinks {
     /// Stops every sink. After a success it removes what abandoned attempts have staged, and otherwise only staging
     /// files that hold nothing for `resume`.
     pub fn close(root: &Root, succeeded: bool) {
+        Self::record_abandoned(root);
         let mut sinks = root.sinks.lock();
         sinks.is_closed = true;
         let open: Vec<_> = sinks.open.values().cloned().collect();
@@ -124,6 +153,8 @@ pub struct Sink {
     destination: Option<Box<dyn Publisher>>,
     /// As the journal has it.
     staging: Option<PathBuf>,
+    /// As the journal has it.
+    is_abandoned: bool,
     /// The failed sync that has stopped it.
     fault: Option<Fault>,
 }
@@ -141,6 +172,7 @@ impl Sink {
             published,
             destination: None,
             staging: None,
+            is_abandoned: false,
             fault: None,
         }))
     }
@@ -158,6 +190,14 @@ impl Sink {
         if generation < self.generation { fail("a newer attempt has taken this sink over") } else { Ok(()) }
     }
 
+    fn set_abandoned(&mut self, root: &Root, generation: u64, is_abandoned: bool) -> Result<()> {
+        if generation == self.generation && self.acknowledged.is_first() && is_abandoned != self.is_abandoned {
+            root.journal.append(&Entry::Abandoned { sink: self.acknowledged.id, is_abandoned })?;
+            self.is_abandoned = is_abandoned;
+        }
+        Ok(())
+    }
+
     /// Hands the sink to a new instance, which must withdraw the bid when it ends. One that `waits_for_others` makes
     /// none for a path through a link, which those may yet turn.
     pub fn take_over(
@@ -169,6 +209,7 @@ impl Sink {
     ) -> Result<Option<Bid>> {
         self.check_generation(generation)?;
         self.generation = generation;
+        self.set_abandoned(root, generation, false)?;
         self.follow_path(root, state)?;
         if !self.acknowledged.is_first() {
             return Ok(None);

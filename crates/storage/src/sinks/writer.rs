@@ -10,7 +10,7 @@ use crate::root::Root;
 use crate::store::Store;
 use bytes::Bytes;
 use offshoot_graph::{Piece, Release, Value};
-use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
+use offshoot_treatment::{Fault, Input, OnAbandoned, Output, Start, Treatment, Want};
 use std::cell::Cell;
 use std::sync::Arc;
 
@@ -198,6 +198,11 @@ impl Treatment for Writer {
         out.value(&Value::Int(self.tally.map_or(self.state.received.len, |tally| tally.bytes) as i64));
         self.is_done = true;
         Ok(())
+    }
+
+    fn on_abandoned(&self) -> Option<OnAbandoned> {
+        let (store, id, generation) = (self.store.clone(), self.state.id, self.generation);
+        (self.state.kind != Kind::Stored).then(|| Box::new(move || _ = Sinks::abandon(store, id, generation)) as _)
     }
 
     fn saves_between_items(&self) -> bool {

@@ -73,3 +73,44 @@ fn a_success_lists_no_output_of_an_attempt_that_was_given_up() {
         assert!(!folder.has("warnings"));
     }
 }
+
+#[test]
+fn an_output_leaves_the_list_with_its_attempt() {
+    const BRANCH: &str = r#"if (build | lines() | first()) == "1" { build | write("warnings") }"#;
+    let nested = format!("{{ {BRANCH} }} on engine()");
+    let cases = [
+        (BRANCH, true),
+        (BRANCH, false),
+        (&nested, false),
+        (r#"if (build | lines() | first()) == "1" { bytes("x") | write("warnings") }"#, false),
+        (r#"build | lines() | filter(it => it == "1") | each(it => bytes(it) | write("warnings"))"#, false),
+    ];
+    let lists_only_app = |status: &serde_json::Value| {
+        status["outputs"].as_array().is_some_and(|all| all.len() == 1 && all[0]["path"] == "app")
+    };
+    for (branch, loses_root) in cases {
+        let program = format!(
+            r#"treatment main() {{
+                let build = sh("tally builds; hold go; exit 1") on engine()
+                {branch}
+                if (build | lines() | first()) != "" {{ build | write("app") }}
+            }}"#
+        );
+        let folder = Folder::new();
+        let mut run = folder.start_in("state", &program, "");
+        run.until("both began to write", |events| events.received("warnings") > 0 && events.received("app") > 0);
+        run.until_held("go", 1);
+        if loses_root {
+            run.crash();
+            run = folder.resume("state", "");
+        } else {
+            let engine = run.engine("build/sh", 1);
+            run.lose(&engine);
+        }
+        run.until("it ran again", |_| folder.tally("builds") == 2);
+        run.status_where(branch, lists_only_app);
+        folder.release("go");
+        run.ends("failed");
+        assert!(lists_only_app(&folder.status("state")), "{branch}");
+    }
+}
