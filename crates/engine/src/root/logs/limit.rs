@@ -152,7 +152,11 @@ impl Limit {
         let lengths = std::iter::successors(Some(late.end.len()), |length| Some(length / 2));
         let mut endings = lengths.take_while(|&length| length > length_min).map(|length| late.ending(length));
         let ending = endings.find(|ending| self.fits(ending, share));
-        self.keep(ending.unwrap_or_else(|| late.ending(length_min.min(late.end.len()))), kept);
+        // A short end takes less room than the note that would replace it.
+        let least = || {
+            std::cmp::min_by_key(late.ending(late.end.len()), late.ending(length_min.min(late.end.len())), Part::cost)
+        };
+        self.keep(ending.unwrap_or_else(least), kept);
     }
 
     fn fits(&self, part: &Part, share: u64) -> bool {
