@@ -159,3 +159,12 @@ fn any_other_run_goes_on_as_it_began() {
         assert_eq!(place.command(&["resume", "run/state"], 0).0, place.read("run/rest"), "{name}");
     }
 }
+
+#[test]
+fn a_half_printed_gzip_stream_goes_on_as_it_began() {
+    let place = Service::stopped();
+    restore("runs-3/gzip", &place.path("run"));
+    let output = place.offshoot(&["resume", "run/state"]).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert!(output.stdout == std::fs::read(place.path("run/rest")).unwrap());
+}
