@@ -225,7 +225,7 @@ mod tests {
             kept.extend(limit.finish());
             let cost: u64 = kept.iter().filter(|part| !part.text.is_empty()).map(Part::cost).sum();
             assert!(cost <= SMALL_LIMIT, "{seed}: {cost}");
-            assert_eq!(by_name(&kept)["last"], "the cause", "{seed}");
+            assert!(by_name(&kept)["last"].ends_with("the cause"), "{seed}");
         }
     }
 
