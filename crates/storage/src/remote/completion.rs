@@ -12,7 +12,7 @@ use crate::sinks::{Publisher, SinkState};
 use crate::syncs::Syncs;
 use futures::{StreamExt, TryStreamExt, stream};
 use offshoot_s3::limits::REQUESTS_MAX;
-use offshoot_s3::{ErrorKind, Head, Object, Upload};
+use offshoot_s3::{ErrorKind, Head, Object, Server, Upload};
 use offshoot_treatment::Fault;
 use parking_lot::Mutex;
 use std::path::Path;
@@ -320,6 +320,13 @@ async fn publish_upload(root: &Root, staged: &Staged, upload: Upload) -> Result<
         (_, Ok(Some(head))) if has_stamp(&head, staged) => Ok(()),
         (Ok(etag), Ok(Some(head))) if !head.has_etag(etag.as_deref()) => {
             fail(format!("can't write `{object}`: something else wrote it at the same time, and the store kept that"))
+        }
+        // A part that arrives as its upload is aborted brings that back, with no metadata.
+        (Ok(_), Ok(Some(head))) if head.metadata.is_empty() && object.server().await == Some(Server::SeaweedFS) => {
+            fail(format!(
+                "`{object}` lacks its mode, time and content type, since its upload was aborted while it was sent. \
+                 `resume` writes it again"
+            ))
         }
         (Ok(_), looked) => looked.map(drop),
         (Err(error), _) if error.kind == ErrorKind::UploadLost => {

@@ -308,3 +308,26 @@ fn a_sink_that_gets_further_bears_any_number_of_losses() {
     assert_ends(run, 0);
     assert_has_counts(&rig, 6);
 }
+
+#[test]
+fn an_object_whose_metadata_seaweed_has_dropped_fails_the_run_and_is_written_again() {
+    let body = r#"exec(["seq", "0", "9000"]) | file("0", executable: true) | write_files("s3://test/out")"#;
+    // An object gets its stamp only as it is completed, and not from the first upload.
+    let withheld = Mutex::default();
+    let rig = Rig::with(body, move |bucket, request, body| {
+        if request.contains("x-amz-copy-source") {
+            return ("200 OK".into(), b"<CopyObjectResult><ETag>1</ETag></CopyObjectResult>".into());
+        } else if request.starts_with("PUT") {
+            *withheld.lock().unwrap() = std::mem::take(&mut bucket.stamps);
+        } else if request.starts_with("POST") && query(request, "uploadId").is_some_and(|id| id != "1") {
+            bucket.stamps = std::mem::take(&mut *withheld.lock().unwrap());
+        }
+        let (status, body) = bucket.answer(request, body);
+        (format!("{status}\r\nserver: SeaweedFS"), body)
+    });
+    rig.assert_exits("run p.flow --state state", 1);
+    assert_has_counts(&rig, 1);
+    rig.assert_exits("resume state", 0);
+    assert_eq!(rig.count(|it| it.starts_with("POST /test/out/0?") && query(it, "uploadId").is_some()), 2);
+    assert!(rig.bucket.lock().unwrap().stamps.contains_key("out/0"));
+}

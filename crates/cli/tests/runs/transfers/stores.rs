@@ -14,9 +14,9 @@ use std::sync::{Arc, Mutex};
 pub struct Bucket {
     pub objects: BTreeMap<String, Vec<u8>>,
     pub uploads: BTreeMap<String, (String, BTreeMap<usize, Vec<u8>>)>,
-    uploads_begun: usize,
+    pub uploads_begun: usize,
     /// By key, the header that names the last upload that was begun.
-    stamps: BTreeMap<String, String>,
+    pub stamps: BTreeMap<String, String>,
 }
 
 pub type Answer = (String, Vec<u8>);
