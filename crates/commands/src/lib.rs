@@ -20,3 +20,7 @@ pub use mask::{Mask, SecretForms, masked};
 pub use runner::Runner;
 pub use script::script_main;
 pub use workplace::clear_abandoned;
+
+fn mebibytes(bytes: u64) -> String {
+    if bytes.is_multiple_of(1 << 20) { format!("{} MiB", bytes >> 20) } else { format!("{bytes} bytes") }
+}

@@ -1,6 +1,6 @@
 //! What the commands of one engine share, each with its limit.
 
-use crate::attempt::{FolderLine, IdleWorkers};
+use crate::attempt::{FolderLine, IdleWorkers, Meters};
 use crate::guard::Guard;
 use crate::runner::lock;
 use crate::shortage::Activity;
@@ -31,6 +31,9 @@ pub struct Resources {
     pub grace: Duration,
     pub activity: Activity,
     pub workers: IdleWorkers,
+    pub meters: Meters,
+    /// Ends the engine, if its work could go to another machine.
+    pub leave_host: OnceLock<fn(offshoot_graph::Lack, &str)>,
     pub images: crate::container::Images,
     /// For `cache_folders`.
     pub folders: OnceLock<(offshoot_folders::Host, FolderLine)>,
@@ -57,6 +60,8 @@ impl Resources {
             grace,
             activity,
             workers,
+            meters: Meters::default(),
+            leave_host: OnceLock::new(),
             images,
             folders,
             locale,

@@ -71,6 +71,12 @@ impl Runner {
         _ = self.resources.locale.set(locale);
     }
 
+    /// `leave` is called, with the details, when the machine's shortage has ended a command. Without this, the outcome is
+    /// `OverLimit`.
+    pub fn on_shortage(&self, leave: fn(offshoot_graph::Lack, &str)) {
+        _ = self.resources.leave_host.set(leave);
+    }
+
     pub fn spawn(&self, id: u64, spec: CommandSpec) {
         let mut state = lock(&self.state);
         if state.shut_down {

@@ -7,11 +7,12 @@ use crate::process::Process;
 use crate::{commands, folders};
 use offshoot_core::{Engine, Input, Setup};
 use offshoot_folders::Host;
+use offshoot_graph::Lack;
 use offshoot_orchestrator::Ticket;
 use offshoot_storage::Store;
 use offshoot_treatment::Registry;
 use std::fs::{File, TryLockError};
-use std::io;
+use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -60,6 +61,13 @@ fn serve(
         membership.settings.grace,
     )?;
     runner.set_locale(locale);
+    if std::env::var_os(Lack::MOVES_VARIABLE).is_some() {
+        // To its run this is a crash like any other. The guard kills its commands, and the host removes its folder.
+        runner.on_shortage(|lack, why| {
+            _ = writeln!(io::stderr(), "an engine leaves this host, since a command's result was void: {why}");
+            std::process::exit(lack.exit_code())
+        });
+    }
     let above = ticket.scratch.parent().filter(|above| above.parent().is_some()).map(Path::to_owned);
     let bases = slots.or(above).into_iter().chain([ticket.scratch.clone()]).collect();
     runner.keep_folders(Host { bases, memory_bytes: membership.memory_bytes }, folders::line(&driver, Some(root)));

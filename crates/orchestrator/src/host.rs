@@ -6,19 +6,22 @@ use crate::backend::{Key, Launch, Report};
 use crate::protocol::VERSION;
 use crate::tls::HOSTS_NAME;
 use crate::transport::{self, Dialer, Reader, STEP_TIME_MAX, Writer, within};
-use offshoot_graph::Needs;
+use offshoot_graph::{Lack, Needs};
 use offshoot_lang::parse_size;
-use offshoot_os::supervise::PASS_ENV_VARIABLE;
+use offshoot_os::supervise::{PASS_ENV_VARIABLE, prepare_cgroups, remove_abandoned_cgroups};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 /// An engine's default memory limit.
 const MEMORY_PER_ENGINE: u64 = 256 << 20;
+/// After a shortage no engine starts for this long, so that work with nowhere else to go doesn't spend its attempts at once.
+const SHORTAGE_PAUSE: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct HostOptions {
@@ -147,11 +150,19 @@ struct Agent {
     /// Each with its GPUs.
     engines: BTreeMap<Key, (Needs, Vec<String>)>,
     leaving: bool,
+    starts_from: Instant,
 }
 
 impl Agent {
     fn new(mut options: HostOptions, token: String, address: &str) -> io::Result<Self> {
         let name = options.name.clone().unwrap_or_else(offshoot_os::host_name);
+        remove_abandoned_cgroups();
+        let lacking = prepare_cgroups().join(", ");
+        if !lacking.is_empty() {
+            log!(
+                "commands here aren't held to limits on: {lacking}. That takes Linux, and a cgroup that is delegated to this host"
+            );
+        }
         let (sender, reports) = mpsc::unbounded_channel();
         let owner = Some(format!("host {name} of {}", transport::without_key(&options.url)));
         let processes = Processes::new(options.engine_command.clone(), options.scratch.clone(), owner, sender)?;
@@ -175,7 +186,16 @@ impl Agent {
         let join = Join { version: VERSION.to_owned(), token, agent: transport::random()?, offer, engines: Vec::new() };
         let engines =
             processes.adopt().into_iter().map(|(key, record)| (key, (record.needs, record.devices))).collect();
-        Ok(Self { options, address: address.to_owned(), join, processes, reports, engines, leaving: false })
+        Ok(Self {
+            options,
+            address: address.to_owned(),
+            join,
+            processes,
+            reports,
+            engines,
+            leaving: false,
+            starts_from: Instant::now(),
+        })
     }
 
     fn join_message(&self) -> Join {
@@ -199,8 +219,12 @@ impl Agent {
     }
 
     fn note(&mut self, report: &Report) {
-        if let Report::Gone { key } = report {
-            self.engines.remove(key);
+        match report {
+            Report::Gone { key } => _ = self.engines.remove(key),
+            Report::Exited { reason, .. } if Lack::is_given_in(reason) => {
+                self.starts_from = Instant::now() + SHORTAGE_PAUSE
+            }
+            _ => {}
         }
     }
 
@@ -256,8 +280,10 @@ impl Agent {
             return self.processes.report(Report::Gone { key });
         }
         self.engines.insert(key, (launch.needs.clone(), devices.clone()));
+        launch.delay = launch.delay.max(self.starts_from.saturating_duration_since(Instant::now()));
         // On a host that hands GPUs out, an engine that asked for none must see none.
         let devices = (!self.options.gpu_devices.is_empty()).then_some(devices);
-        self.processes.launch(launch, Place { listen, devices, pass_env: self.options.pass_env.clone() });
+        self.processes
+            .launch(launch, Place { listen, devices, pass_env: self.options.pass_env.clone(), is_on_host: true });
     }
 }

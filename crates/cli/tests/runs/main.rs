@@ -84,6 +84,7 @@ mod meanings;
 
 /// Too little memory, disk or capacity.
 mod limits {
+    mod commands;
     mod deadlock;
     mod disk;
     mod endless;

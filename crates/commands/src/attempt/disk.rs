@@ -18,9 +18,10 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 const PROBE_BYTES: usize = 256 << 10;
 
 impl Attempt {
-    /// Looks at the disk before and during some work.
-    pub(super) async fn watch_disk<T>(&self, folder: &Folder, work: impl Future<Output = T>) -> T {
-        self.look_at_disk(folder, self.spec.disk).await;
+    /// Looks at the disk before and during some work, and stops that if it takes more than its `disk`.
+    pub(super) async fn watch_disk(&self, folder: &Folder, work: impl Future<Output = Step<i64>>) -> Step<i64> {
+        self.look_at_disk(folder, self.spec.limits.disk).await;
+        let work = self.metered(folder, work);
         let watch = async {
             loop {
                 tokio::time::sleep(LOOK_EVERY).await;
@@ -34,8 +35,12 @@ impl Attempt {
         }
     }
 
-    /// Gives the disk's trouble in place of any result but status 0, if there has been some.
+    /// Gives the disk's trouble in place of any result but status 0, if there has been some. No result stands
+    /// if the command has passed its `disk`.
     pub(super) async fn blame_disk(&self, folder: &Folder, result: Step<i64>) -> Step<i64> {
+        if !matches!(result, Err(Lost | OverLimit(_) | Trouble(_))) {
+            self.check_disk_use(result == Ok(0)).await?;
+        }
         let how = match &result {
             Ok(0) | Err(Lost | OverLimit(_) | Trouble(_)) => return result,
             Ok(status) | Err(Rejected(status)) => format!("status {status}"),
@@ -43,7 +48,7 @@ impl Attempt {
             Err(_) => "timeout".into(),
         };
         self.probe_disk(folder).await?;
-        self.look_at_disk(folder, self.spec.disk).await;
+        self.look_at_disk(folder, self.spec.limits.disk).await;
         let Some(lack) = self.disk_lack.get() else { return result };
         Err(OverLimit(format!(
             "it failed ({how}) when its scratch disk, at {}, had {lack}. That may be the cause, so the failure doesn't \
@@ -72,7 +77,7 @@ impl Attempt {
 }
 
 /// What the engine's commands have in `base` is part of the room that was asked for.
-fn lack_of_room(base: &Path, asked_bytes: Option<u64>) -> Option<String> {
+pub(super) fn lack_of_room(base: &Path, asked_bytes: Option<u64>) -> Option<String> {
     let free = offshoot_os::free_disk_bytes(base).ok()?;
     if free < RESERVE_BYTES {
         return Some(format!("{} MiB free, less than the reserve of {} GiB", free >> 20, RESERVE_BYTES >> 30));

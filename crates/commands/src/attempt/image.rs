@@ -59,6 +59,7 @@ impl Attempt {
     async fn try_container(&self, image: Arc<Unpacked>, folder: &Folder) -> io::Result<Container> {
         let (resources, guard) = (self.resources.clone(), self.guard.clone());
         let scratch = self.resources.on_disk(move || tempfile::tempdir_in(resources.workplace(&guard)?)).await?;
+        self.meter().cover(scratch.path().to_owned());
         Container::start(self.resources.clone(), image, &folder.root, scratch.keep()).await
     }
 

@@ -246,5 +246,17 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
         false => Default::default(),
     };
     let container = container.map(|container| container.keeper);
-    Launch { program, arguments, env, folder, container, has_stdin, grace: attempt.resources.grace, kept, emitted }
+    let account = attempt.account.id();
+    Launch {
+        account,
+        program,
+        arguments,
+        env,
+        folder,
+        container,
+        has_stdin,
+        grace: attempt.resources.grace,
+        kept,
+        emitted,
+    }
 }

@@ -13,7 +13,9 @@ mod input;
 mod keep;
 mod lasting;
 mod launch;
+mod meter;
 mod modes;
+mod moving;
 mod output;
 mod records;
 mod services;
@@ -27,10 +29,11 @@ mod worker;
 
 pub use feeds::Feed;
 pub use lasting::FolderLine;
+pub use meter::Meters;
 pub use shared::SharedTree;
 pub use worker::IdleWorkers;
 
-use crate::guard::Guard;
+use crate::guard::{Guard, OpenAccount};
 use crate::mask::{SecretForms, masked};
 use crate::resources::Resources;
 use bytes::Bytes;
@@ -71,6 +74,7 @@ type Reads = mpsc::UnboundedReceiver<usize>;
 pub struct Attempt {
     id: u64,
     spec: CommandSpec,
+    account: OpenAccount,
     guard: Arc<Guard>,
     resources: Arc<Resources>,
     events: Events,
@@ -84,6 +88,8 @@ pub struct Attempt {
     log_is_free: Notify,
     /// Its process is to be stopped, but what that prints is still wanted.
     interrupted: SetOnce<()>,
+    /// The caller has stopped it, so its outcome means nothing.
+    is_unwanted: SetOnce<()>,
     /// The caller wants no more events.
     killed: SetOnce<()>,
     /// It can no longer be accepted, so what it prints goes only to the log.
@@ -95,6 +101,10 @@ pub struct Attempt {
     has_cut_service: SetOnce<()>,
     /// What its scratch disk had, when that was first seen to be too little.
     disk_lack: SetOnce<String>,
+    /// Of the folders that its processes work in.
+    meter: std::sync::Mutex<Arc<meter::Meter>>,
+    /// What its engine's commands had on the disk, when that was first seen to be more than their `disk`.
+    disk_excess: SetOnce<u64>,
 }
 
 impl Controls {
@@ -115,6 +125,7 @@ impl Controls {
     }
 
     pub fn stop(&mut self) {
+        self.attempt.is_unwanted.set(()).ok();
         self.attempt.abandoned.set(()).ok();
         self.feeds.clear();
         self.reads.clear();
@@ -152,6 +163,7 @@ impl Attempt {
         let log_is_free = Notify::new();
         log_is_free.notify_one();
         let attempt = Arc::new(Self {
+            account: guard.open_account(spec.limits),
             id,
             spec,
             guard,
@@ -169,6 +181,9 @@ impl Attempt {
             is_flawed,
             has_cut_service,
             disk_lack: SetOnce::new(),
+            meter: Default::default(),
+            is_unwanted: SetOnce::new(),
+            disk_excess: SetOnce::new(),
         });
         let controls = Controls { attempt: attempt.clone(), feeds: feeders, reads: vec![stdout.0, stderr.0, files.0] };
         let inbox = Inbox {
@@ -205,6 +220,10 @@ impl Attempt {
         {
             *why = String::from_utf8_lossy(&masked(std::mem::take(why).into(), &self.secrets)).into();
         }
+        if let CommandOutcome::OverLimit(why) = &outcome {
+            self.move_if_host_is_short(why).await;
+        }
+        self.account.usage().await.into_iter().for_each(|usage| self.emit(CommandEvent::Used(usage)));
         let _place = self.resources.unremoved.acquire().await;
         self.emit(CommandEvent::Finished(outcome));
         if let Some(root) = folder.ok().and_then(Folder::into_own) {

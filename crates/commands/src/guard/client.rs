@@ -1,10 +1,10 @@
 //! The engine's handle on one guard process, and on the commands that it runs.
 
-use super::protocol::{Exit, Launch, Report, Request, Standing, decode, encode};
+use super::protocol::{Account, Breach, Exit, Launch, Report, Request, Standing, decode, encode};
 use crate::resources::on_thread;
 use crate::runner::lock;
 use crate::shortage::{Activity, Shortage};
-use offshoot_graph::CommandOutcome;
+use offshoot_graph::{CommandOutcome, Limits, Usage};
 use offshoot_os::path_bytes;
 use offshoot_os::supervise::{GuardLine, PipeEnd, is_shortage, kill_tagged};
 use std::collections::HashMap;
@@ -36,6 +36,7 @@ pub struct Guard {
     starts: Semaphore,
     dismissed: Notify,
     alive: AtomicBool,
+    last_breach: Mutex<Option<Breach>>,
     /// Set once the guard and all that it ran are gone: the outcome of the commands that it didn't report.
     outcome: SetOnce<CommandOutcome>,
 }
@@ -45,6 +46,34 @@ pub struct Process {
     guard: Arc<Guard>,
     tag: u64,
     reports: tokio::sync::Mutex<mpsc::UnboundedReceiver<Report>>,
+}
+
+/// One attempt at the guard. Its cgroup is removed once this is dropped and its commands have ended.
+pub struct OpenAccount {
+    listener: Process,
+    limits: Limits,
+}
+
+impl OpenAccount {
+    pub fn id(&self) -> Account {
+        Account { tag: self.listener.tag, limits: self.limits }
+    }
+
+    /// As of the end of its last command.
+    pub async fn usage(&self) -> Option<Usage> {
+        let mut reports = self.listener.reports.lock().await;
+        if let Report::Used(usage) = std::iter::from_fn(|| reports.try_recv().ok()).last()? {
+            Some(usage)
+        } else {
+            None
+        }
+    }
+}
+
+impl Drop for OpenAccount {
+    fn drop(&mut self) {
+        self.listener.guard.send(Request::CloseAccount { tag: self.listener.tag }, Vec::new());
+    }
 }
 
 /// All of a guard's tags, if this could be its first.
@@ -63,6 +92,7 @@ impl Guard {
             starts: Semaphore::new(STARTS_IN_FLIGHT_MAX),
             dismissed: Notify::new(),
             alive: AtomicBool::new(true),
+            last_breach: Mutex::default(),
             outcome: SetOnce::new(),
         });
         let (this, command) = (guard.clone(), command.to_vec());
@@ -114,6 +144,14 @@ impl Guard {
         self.ask(|tag| Request::Start { tag, launch }, ends)
     }
 
+    pub fn open_account(self: &Arc<Self>, limits: Limits) -> OpenAccount {
+        OpenAccount { listener: self.listen(), limits }
+    }
+
+    pub fn last_breach(&self) -> Option<Breach> {
+        *lock(&self.last_breach)
+    }
+
     /// How often it has been signalled to stop, at some time after this call.
     pub async fn stop_signals(self: &Arc<Self>) -> Result<u32, CommandOutcome> {
         match self.ask(|tag| Request::CountStopSignals { tag }, Vec::new()).next_report().await? {
@@ -124,10 +162,15 @@ impl Guard {
 
     /// Sends a request under a new tag, and listens for that.
     fn ask(self: &Arc<Self>, request: impl FnOnce(u64) -> Request, ends: Vec<PipeEnd>) -> Process {
+        let process = self.listen();
+        self.send(request(process.tag), ends);
+        process
+    }
+
+    fn listen(self: &Arc<Self>) -> Process {
         let tag = self.tags.start() + u64::from(self.started.fetch_add(1, Ordering::Relaxed));
         let (listener, reports) = mpsc::unbounded_channel();
         lock(&self.listeners).insert(tag, listener);
-        self.send(request(tag), ends);
         Process { guard: self.clone(), tag, reports: reports.into() }
     }
 
@@ -220,6 +263,7 @@ impl Process {
     pub async fn started(&self) -> Result<io::Result<u32>, CommandOutcome> {
         match self.next_report().await? {
             Report::Started { pid } => Ok(Ok(pid)),
+            Report::Trouble(why) => Err(CommandOutcome::Trouble(why)),
             Report::NotStarted { os_error, message } => {
                 Ok(Err(os_error.map_or_else(|| io::Error::other(message), io::Error::from_raw_os_error)))
             }
@@ -253,7 +297,13 @@ impl Process {
         let mut reports = self.reports.lock().await;
         tokio::select! {
             biased;
-            Some(report) = reports.recv() => Ok(report),
+            Some(report) = reports.recv() => match report {
+                Report::Killed(breach) => {
+                    *lock(&self.guard.last_breach) = Some(breach);
+                    Err(CommandOutcome::OverLimit(breach.to_string()))
+                }
+                report => Ok(report),
+            },
             outcome = self.guard.ended() => Err(outcome),
         }
     }

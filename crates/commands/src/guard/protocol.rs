@@ -1,6 +1,7 @@
 //! What an engine and its guard tell each other. Both are the same program, so there is no version.
 
 use bytes::Bytes;
+use offshoot_graph::{Limits, Usage};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io;
 use std::time::Duration;
@@ -33,14 +34,26 @@ pub enum Request {
         tag: u64,
         question: u64,
     },
+    /// The attempt will start no more commands.
+    CloseAccount {
+        tag: u64,
+    },
     /// The answer is [`Report::StopSignals`].
     CountStopSignals {
         tag: u64,
     },
 }
 
+/// The attempt that a command belongs to.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Account {
+    pub tag: u64,
+    pub limits: Limits,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Launch {
+    pub account: Account,
     pub program: Bytes,
     pub arguments: Vec<Bytes>,
     pub env: Vec<(Bytes, Bytes)>,
@@ -59,12 +72,48 @@ pub struct Launch {
 /// Sent with a command's tag. Each but `Started` is the last for that command, and means that its whole tree is gone.
 #[derive(Serialize, Deserialize)]
 pub enum Report {
-    Started { pid: u32 },
-    NotStarted { os_error: Option<i32>, message: String },
+    Started {
+        pid: u32,
+    },
+    NotStarted {
+        os_error: Option<i32>,
+        message: String,
+    },
     Exited(Exit),
+    Killed(Breach),
+    /// It wasn't started, through no fault of its own.
+    Trouble(String),
+    /// Sent with an account's tag, before the last report of each of its commands.
+    Used(Usage),
     Lost,
     Looked(Standing),
     StopSignals(u32),
+}
+
+/// Why the guard has killed a whole attempt.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Breach {
+    OverMemory(u64),
+    OverProcesses(u64),
+    HostOutOfMemory,
+}
+
+impl std::fmt::Display for Breach {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match *self {
+            Self::OverMemory(bytes) => {
+                write!(
+                    f,
+                    "it passed its engine's `memory` of {}, and was killed. Ask for more",
+                    crate::mebibytes(bytes)
+                )
+            }
+            Self::OverProcesses(most) => {
+                write!(f, "it passed the limit of {most} processes and threads, and was killed")
+            }
+            Self::HostOutOfMemory => write!(f, "its machine ran out of memory, and the system killed it"),
+        }
+    }
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]

@@ -1,10 +1,11 @@
 //! The guard process: one thread that starts commands, and sees to it that all they started is gone when they are over.
 
+use super::accounts::Accounts;
 use super::leftovers::{Leftovers, Verdict};
 use super::protocol::{CutOff, Exit, Launch, Report, Request, Standing, decode, encode};
 use super::writing_jobs::WritingJobs;
 use crate::container::WORK_FOLDER;
-use offshoot_os::supervise::{EngineLine, PipeEnd, ProcessTrees, enter_container};
+use offshoot_os::supervise::{CgroupError, EngineLine, PipeEnd, ProcessTrees, enter_container};
 use offshoot_os::{now, os_string_from_bytes, path_from_bytes};
 use std::collections::{BTreeSet, HashMap};
 use std::io;
@@ -16,6 +17,8 @@ use std::time::Duration;
 const LEASE_CHECK_PERIOD: Duration = Duration::from_millis(100);
 /// How often a tree that is ending is looked at, besides whenever a child exits.
 const SWEEP_PERIOD: Duration = Duration::from_millis(20);
+/// How often the kernel is asked whether it has refused a running command something.
+const LIMITS_PERIOD: Duration = Duration::from_millis(250);
 const LAST_SWEEP_PERIOD: Duration = Duration::from_millis(1);
 /// A process that is stuck in the kernel, or belongs to another user, may outlast SIGKILL.
 const KILL_PATIENCE: Duration = Duration::from_secs(3);
@@ -40,9 +43,22 @@ pub fn guard_main() -> ! {
 fn serve() -> io::Result<()> {
     let line = EngineLine::accept()?;
     offshoot_os::raise_open_file_limit()?;
-    let (commands, lease, folder, slots, signals_seen, starts_from, postponed) = Default::default();
+    let (commands, lease, folder, slots, signals_seen, starts_from, postponed, accounts, limits_due) =
+        Default::default();
     let trees = ProcessTrees::new()?;
-    let mut server = Server { line, trees, commands, lease, folder, slots, signals_seen, starts_from, postponed };
+    let mut server = Server {
+        line,
+        trees,
+        commands,
+        lease,
+        folder,
+        slots,
+        signals_seen,
+        starts_from,
+        postponed,
+        accounts,
+        limits_due,
+    };
     let reason = loop {
         if let Err(error) = server.step() {
             break error;
@@ -53,6 +69,9 @@ fn serve() -> io::Result<()> {
 }
 
 struct Server {
+    /// It is dropped first, so that the cgroups are gone when the line closes.
+    accounts: Accounts,
+    limits_due: Duration,
     line: EngineLine,
     trees: ProcessTrees,
     commands: HashMap<u64, Running>,
@@ -67,6 +86,7 @@ struct Server {
 
 #[derive(Default)]
 struct Running {
+    account: u64,
     input_writers: Vec<Option<PipeEnd>>,
     /// The identities of the pipes that the engine gave it.
     pipes: Vec<u64>,
@@ -105,14 +125,26 @@ impl Server {
         if self.lease_is_over() {
             self.lose_all();
         }
+        if now() >= self.limits_due {
+            self.limits_due = now() + LIMITS_PERIOD;
+            Vec::from_iter(self.commands.keys().copied()).into_iter().for_each(|tag| self.end_if_refused(tag));
+        }
         self.sweep();
         Ok(())
     }
 
+    fn end_if_refused(&mut self, tag: u64) {
+        if let Some(command) = self.commands.get_mut(&tag)
+            && self.accounts.judge(command.account).is_some()
+        {
+            command.kill_at = Some(command.kill_at.unwrap_or(Duration::MAX).min(now()));
+        }
+    }
+
     fn longest_wait(&self) -> Option<Duration> {
         let lease = self.lease.map(|until| until.saturating_sub(now()).min(LEASE_CHECK_PERIOD));
-        let waits =
-            self.commands.values().filter_map(|command| if command.is_ending() { Some(SWEEP_PERIOD) } else { lease });
+        let running = lease.unwrap_or(LIMITS_PERIOD);
+        let waits = self.commands.values().map(|command| if command.is_ending() { SWEEP_PERIOD } else { running });
         waits.chain((!self.postponed.is_empty()).then_some(SWEEP_PERIOD)).min()
     }
 
@@ -139,8 +171,14 @@ impl Server {
             Request::Start { tag, .. } if self.lease_is_over() => self.report(tag, Report::Lost),
             Request::Start { .. } if now() < self.starts_from => self.postponed.push((request, ends)),
             Request::Start { tag, launch } => {
+                if let Some(breach) = self.accounts.judge(launch.account.tag) {
+                    return self.report(tag, Report::Killed(breach));
+                }
                 let report = match self.start(tag, launch, ends) {
                     Ok(pid) => Report::Started { pid },
+                    Err(error) if error.get_ref().is_some_and(|it| it.is::<CgroupError>()) => {
+                        Report::Trouble(error.to_string())
+                    }
                     Err(error) => Report::NotStarted { os_error: error.raw_os_error(), message: error.to_string() },
                 };
                 self.report(tag, report);
@@ -160,6 +198,7 @@ impl Server {
             }
             Request::Look { tag, question } => {
                 self.note_exits();
+                self.end_if_refused(tag);
                 let standing = match self.commands.get(&tag) {
                     Some(command) if command.lost => Standing::Lost,
                     Some(command) if !command.is_ending() => Standing::Undisturbed,
@@ -167,6 +206,7 @@ impl Server {
                 };
                 self.report(question, Report::Looked(standing));
             }
+            Request::CloseAccount { tag } => self.accounts.close(tag),
             Request::CountStopSignals { tag } => self.report(tag, Report::StopSignals(self.signals_seen)),
         }
     }
@@ -185,12 +225,15 @@ impl Server {
             .stdout(next_end()?)
             .stderr(next_end()?);
         launch.container.map(|keeper| enter_container(&mut command, keeper, WORK_FOLDER)).transpose()?;
-        let pid = self.trees.spawn(tag, command)?;
+        let pid = self.accounts.start(launch.account, |cgroup| self.trees.spawn(tag, command, cgroup))?;
+        let account = launch.account.tag;
         let input_writers = ends.map(Some).collect();
         let seen_at = launch.container.map(|_| WORK_FOLDER.into());
         let writing_jobs = WritingJobs::new(path_from_bytes(&launch.folder), seen_at, launch.kept, launch.emitted);
-        self.commands
-            .insert(tag, Running { input_writers, pipes, writing_jobs, grace: launch.grace, ..Running::default() });
+        self.commands.insert(
+            tag,
+            Running { account, input_writers, pipes, writing_jobs, grace: launch.grace, ..Running::default() },
+        );
         Ok(pid)
     }
 
@@ -230,9 +273,11 @@ impl Server {
         // A process that has shed its tag could be any command's, so it goes with the last.
         let all_due = ending.len() == self.commands.len() && ending.iter().all(|&(_, kill_at)| kill_at <= now);
         let strays_remain = all_due && self.trees.kill_strays();
+        let occupied = self.empty_cgroups(now);
         for (tag, kill_at) in ending {
             let gone = self.trees.is_gone(tag);
             let command = self.commands.get_mut(&tag).expect("it is ending");
+            let strays_remain = strays_remain || occupied.contains(&command.account);
             if !gone && kill_at <= now {
                 command.outlasted_grace = command.is_stopped;
                 self.trees.kill(tag);
@@ -241,6 +286,18 @@ impl Server {
                 self.finish(tag);
             }
         }
+    }
+
+    /// Kills all that is in the cgroups of the attempts whose commands are all due. Gives those that weren't empty.
+    fn empty_cgroups(&self, now: Duration) -> BTreeSet<u64> {
+        let mut due = HashMap::new();
+        for command in self.commands.values().filter(|command| command.kill_at.is_some_and(|at| at <= now)) {
+            *due.entry(command.account).or_default() += 1;
+        }
+        due.into_iter()
+            .filter(|&(account, commands)| self.accounts.kill_with(account, commands))
+            .map(|it| it.0)
+            .collect()
     }
 
     /// Those of a command that is being stopped keep their grace: a shell dies at once, and its program still cleans up.
@@ -260,13 +317,12 @@ impl Server {
     fn finish(&mut self, tag: u64) {
         self.heed_signals();
         self.trees.forget(tag);
-        match self.commands.remove(&tag) {
-            Some(Running { lost: false, status, cut_off, is_stopped: was_stopped, outlasted_grace, .. }) => {
-                let status = status.unwrap_or(KILLED_STATUS);
-                self.report(tag, Report::Exited(Exit { status, cut_off, was_stopped, outlasted_grace }));
-            }
-            _ => self.report(tag, Report::Lost),
-        }
+        let Running { account, lost, status, cut_off, is_stopped: was_stopped, outlasted_grace, .. } =
+            self.commands.remove(&tag).expect("it is ending");
+        let (breach, usage) = (self.accounts.judge(account), self.accounts.note_end(account));
+        self.report(account, Report::Used(usage));
+        let exit = Exit { status: status.unwrap_or(KILLED_STATUS), cut_off, was_stopped, outlasted_grace };
+        self.report(tag, if lost { Report::Lost } else { breach.map_or(Report::Exited(exit), Report::Killed) });
     }
 
     fn report(&mut self, tag: u64, report: Report) {

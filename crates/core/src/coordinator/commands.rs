@@ -17,7 +17,7 @@ impl Coordinator {
         *self.log_attempt(log) += 1;
         let attempt = *self.log_attempt(log);
         let Some(Begun { id, origin, once, name, subject }) = begun else { return };
-        self.on_command_finished(engine, id, CommandEnding::Stopped, None, None, None);
+        self.on_command_finished(engine, id, CommandEnding::Stopped, None, Default::default(), None);
         self.outbox.act(Action::Event(Event::CommandStarted {
             name: name.clone(),
             attempt,
@@ -52,7 +52,7 @@ impl Coordinator {
         id: u64,
         outcome: CommandEnding,
         reason: Option<String>,
-        exit_code: Option<i64>,
+        (exit_code, usage): (Option<i64>, offshoot_graph::Usage),
         finished: Option<Box<Finished>>,
     ) {
         let Some(RunningCommand { name, attempt, since, is_remembered }) = self.commands.remove(&(engine, id)) else {
@@ -66,7 +66,7 @@ impl Coordinator {
         }
         let seconds = (self.now - since).as_micros() as f64 / 1e6;
         let reason = reason.map(|reason| String::from_utf8_lossy(&(self.mask)(reason.into())).into());
-        let event = Event::CommandFinished { name, attempt, engine, outcome, reason, exit_code, seconds };
+        let event = Event::CommandFinished { name, attempt, engine, outcome, reason, exit_code, seconds, usage };
         self.outbox.act(Action::Event(event));
     }
 
@@ -77,7 +77,7 @@ impl Coordinator {
     /// Nothing more will be heard from this engine.
     pub(super) fn finish_commands_on(&mut self, engine: EngineId, outcome: CommandEnding) {
         let ids = Vec::from_iter(self.commands.range((engine, 0)..=(engine, u64::MAX)).map(|(&(_, id), _)| id));
-        ids.into_iter().for_each(|id| self.on_command_finished(engine, id, outcome, None, None, None));
+        ids.into_iter().for_each(|id| self.on_command_finished(engine, id, outcome, None, Default::default(), None));
         self.last_words.extract_if((engine, 0)..=(engine, u64::MAX), |_, _| true).for_each(drop);
     }
 

@@ -266,8 +266,8 @@ impl Coordinator {
                 self.on_command_started(from.id, &name, begun);
                 step_of.into_iter().for_each(|id| self.on_step_started(from.id, id, &name));
             }
-            ToRoot::CommandFinished { id, outcome, reason, exit_code, finished } => {
-                self.on_command_finished(from.id, id, outcome, reason, exit_code, finished)
+            ToRoot::CommandFinished { id, outcome, reason, exit_code, finished, usage } => {
+                self.on_command_finished(from.id, id, outcome, reason, (exit_code, *usage), finished)
             }
             ToRoot::Log { id, name, text } => self.on_log(from, id, name, text),
             ToRoot::Mask { id, text } => self.tell(from, FromRoot::Masked { id, text: (self.mask)(text) }),

@@ -334,7 +334,8 @@ impl Coordinator {
             if *losses >= most {
                 let message =
                     format!("it lost {most} engines, which is all that --attempts allows; the last: {reason}");
-                return self.end_run(Outcome::of(&subgraph, Status::Failed, &message));
+                let status = if offshoot_graph::Lack::is_given_in(reason) { Status::OverLimit } else { Status::Failed };
+                return self.end_run(Outcome::of(&subgraph, status, &message));
             }
         }
     }

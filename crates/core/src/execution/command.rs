@@ -67,6 +67,7 @@ pub(crate) struct CommandRun {
     path: Path,
     stage: Stage,
     feeds: Vec<Feed>,
+    usage: offshoot_graph::Usage,
     /// The inputs of which one must have begun before it is claimed.
     piped: Vec<usize>,
     /// If the root has put its claim off until those have ended: when it looks next.
@@ -179,7 +180,8 @@ impl Execution {
         let is_held = spec.errand.is_none() && self.placement.is_held(&path);
         spec.held = spec.once || spec.live || paused_until.is_some() || is_held || !self.has_turn(id);
         spec.shared_tree = self.shared_tree(id);
-        spec.disk = self.needs_around(id).and_then(|needs| needs.disk);
+        spec.limits =
+            self.needs_around(id).filter(|_| !self.single).map(offshoot_graph::Limits::of).unwrap_or_default();
         spec.reports_exit = self.is_in_lane(id) || self.is_contested(self.top_of(id));
         if let Some(errand) = &mut spec.errand {
             (errand.name, errand.needs) = (self.node_name(id), self.needs_around(id));
@@ -207,6 +209,7 @@ impl Execution {
             provenance: if spec.errand.is_some() { Provenance::NONE } else { Provenance::unique(self.nonce, number) },
             feeds: vec![Feed::Ready; self.nodes[id].inputs().len()],
             reading: [false; 3],
+            usage: Default::default(),
             stoppable: spec.check.is_none() && !status_read && spec.read.contains(&true),
             retries,
             paused_until,
@@ -390,9 +393,9 @@ impl Execution {
             let is_success = outcome == CommandEnding::Succeeded && exit_code == Some(0);
             let memento =
                 run.memento.take().filter(|_| is_success && run.statuses.iter().all(|it| *it == Value::Int(0)));
-            let provenance = run.provenance;
+            let (provenance, usage) = (run.provenance, Box::new(run.usage));
             let (id, finished) = (run.id, memento.and_then(|memento| self.remember(id, *memento, provenance)));
-            self.outbox.tell_root(ToRoot::CommandFinished { id, outcome, reason, exit_code, finished });
+            self.outbox.tell_root(ToRoot::CommandFinished { id, outcome, reason, exit_code, finished, usage });
         }
     }
 
@@ -490,8 +493,8 @@ impl Execution {
     }
 
     fn announce_stop(&mut self, id: u64) {
-        let (outcome, exit_code, finished) = (CommandEnding::Stopped, None, None);
-        self.outbox.tell_root(ToRoot::CommandFinished { id, outcome, reason: None, exit_code, finished });
+        let (outcome, exit_code, finished, usage) = (CommandEnding::Stopped, None, None, Box::default());
+        self.outbox.tell_root(ToRoot::CommandFinished { id, outcome, reason: None, exit_code, finished, usage });
     }
 
     pub fn has_stopped_commands(&self) -> bool {
@@ -801,6 +804,7 @@ impl Execution {
                 }
                 return self.log(id, text);
             }
+            CommandEvent::Used(usage) => self.command(id).usage = usage,
             CommandEvent::NextStep(status) => {
                 self.command(id).statuses.push(Value::Int(status));
                 self.command(id).last_logged.clear();

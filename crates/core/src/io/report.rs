@@ -56,6 +56,7 @@ pub enum Event {
         reason: Option<String>,
         exit_code: Option<i64>,
         seconds: f64,
+        usage: offshoot_graph::Usage,
     },
 }
 

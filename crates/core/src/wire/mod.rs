@@ -547,6 +547,7 @@ pub(crate) enum ToRoot {
         reason: Option<String>,
         exit_code: Option<i64>,
         finished: Option<Box<crate::Finished>>,
+        usage: Box<offshoot_graph::Usage>,
     },
     Log {
         id: u64,

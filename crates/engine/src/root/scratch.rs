@@ -34,6 +34,7 @@ impl Scratch {
     pub fn remove(&self) {
         let engines = self.folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
         engines.chain(self.commands.clone()).for_each(|parent| clear_abandoned(&parent));
+        offshoot_os::supervise::remove_abandoned_cgroups();
         if let Err(error) = remove_tree(&self.folder) {
             crate::warn(format!("can't remove `{}`: {error}", self.folder.display()));
         }

@@ -32,6 +32,8 @@ pub enum CommandEvent {
     NextStep(i64),
     /// Its last step was accepted, and its processes are gone. Output and log may follow.
     Exited,
+    /// What its processes have used. It comes just before `Finished`.
+    Used(crate::Usage),
     /// Always last, and after all of the log. If accepted or salvaged, it is after all of every output that is read, too.
     Finished(CommandOutcome),
 }
@@ -44,7 +46,7 @@ pub enum CommandOutcome {
     TimedOut(i64),
     /// It could not be started, or its files could not be laid out or collected.
     Failed(String),
-    /// The engine ran out of disk, descriptors, processes or memory. This is no fault of the command.
+    /// It passed a limit, or the engine ran out of disk, descriptors, processes or memory. This is no result of the command.
     OverLimit(String),
     /// Nor is this: the engine's disk or guard failed.
     Trouble(String),

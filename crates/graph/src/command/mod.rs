@@ -3,12 +3,14 @@
 mod errand;
 mod events;
 mod kinds;
+mod limits;
 mod options;
 mod provenance;
 
 pub use errand::{CacheErrand, CacheTask, StepId, platform, waits_for_miss};
 pub use events::{CommandEvent, CommandOutcome, CommandOutput};
 pub use kinds::{EmitWhen, OptionKind, Service, ServiceProgram};
+pub use limits::{Lack, Limits, Usage};
 pub use options::{CommandOption, CommandSpec, OptionRow, SharedTree};
 pub use provenance::Provenance;
 

@@ -75,8 +75,9 @@ macro_rules! options {
             pub shared_tree: Option<SharedTree>,
             /// Its name and what it asks of its engine, if it has `cache_folders` or `same_path`.
             pub step: Option<Box<(String, Option<crate::Needs>)>>,
-            /// The bytes of scratch disk that it asks of its engine.
-            pub disk: Option<u64>,
+            /// What it asks of its engine, and is held to.
+            #[serde(serialize_with = "crate::Limits::leave_out")]
+            pub limits: crate::Limits,
             #[serde(skip_serializing_if = "Option::is_none")]
             pub image: Option<crate::Image>,
             /// If so, nothing is run: it is for the root's cache.

@@ -3,7 +3,7 @@
 use super::folder::{self, Orphan, Record};
 use super::{Backend, Key, Launch, Placement, Report, Reports, Wish};
 use crate::{HOST_TOKEN_VARIABLE, TOKEN_VARIABLE, Ticket};
-use offshoot_graph::Needs;
+use offshoot_graph::{Lack, Needs};
 use offshoot_os::supervise::PASS_ENV_VARIABLE;
 use std::collections::HashMap;
 use std::ffi::OsString;
@@ -58,6 +58,8 @@ pub(crate) struct Place {
     pub devices: Option<Vec<String>>,
     /// More variables that its commands inherit.
     pub pass_env: Vec<String>,
+    /// Other machines could take its work.
+    pub is_on_host: bool,
 }
 
 impl Processes {
@@ -157,7 +159,7 @@ impl Processes {
 
     /// Says how the engine ended.
     async fn run(&self, launch: Launch, place: Place, mut wish: watch::Receiver<Wish>) -> io::Result<String> {
-        let (key, shared) = (launch.key, self.0.clone());
+        let (key, shared, is_on_host) = (launch.key, self.0.clone(), place.is_on_host);
         let line = launch.ticket(shared.folder(key), place.listen).to_line()?;
         let (mut child, _supervised) = self.chore(move || shared.spawn(key, launch.needs, place)).await?;
         self.set_pid(key, child.id());
@@ -184,7 +186,9 @@ impl Processes {
         if has_died {
             _ = tokio::time::timeout(GUARD_PATIENCE, self.outwait_guard(key)).await;
         }
-        Ok(format!("its process ended ({})", child.wait().await?))
+        let status = child.wait().await?;
+        let lack = status.code().and_then(Lack::from_exit_code).filter(|_| is_on_host);
+        Ok(lack.map_or_else(|| format!("its process ended ({status})"), |lack| lack.reason().to_owned()))
     }
 
     /// A run takes an engine's end to mean that its commands are gone, and starts them again.
@@ -241,7 +245,7 @@ impl Shared {
     }
 
     fn spawn(&self, key: Key, needs: Needs, place: Place) -> io::Result<(Child, Option<File>)> {
-        let Place { devices, pass_env, .. } = place;
+        let Place { devices, pass_env, is_on_host, .. } = place;
         let about =
             |path: &Path, error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
         let folder = self.folder(key);
@@ -255,6 +259,7 @@ impl Shared {
         command.env_remove(Ticket::FILE_VARIABLE).env_remove(TOKEN_VARIABLE).env_remove(HOST_TOKEN_VARIABLE);
         command.envs(devices.as_ref().map(|devices| ("CUDA_VISIBLE_DEVICES", devices.join(","))));
         command.envs((!pass_env.is_empty()).then(|| (PASS_ENV_VARIABLE, pass_env.join(","))));
+        command.envs(is_on_host.then_some((Lack::MOVES_VARIABLE, "1")));
         offshoot_os::own_process_group(&mut command);
         let child = tokio::process::Command::from(command).spawn().map_err(|error| about(words[0].as_ref(), error))?;
         // Without its record the engine runs just as well, but can't be taken over.
@@ -272,7 +277,7 @@ impl Backend for LocalBackend {
     fn start(&mut self, launch: &Launch, _passed_over: &[Needs]) -> Placement {
         self.0.launch(
             launch.clone(),
-            Place { listen: Some(Ipv4Addr::LOCALHOST.into()), devices: None, pass_env: Vec::new() },
+            Place { listen: Some(Ipv4Addr::LOCALHOST.into()), devices: None, pass_env: Vec::new(), is_on_host: false },
         );
         Placement::Started
     }

@@ -1,7 +1,9 @@
 //! What it takes to run commands under a guard process: pipes, the line between an engine and its guard, and whole
 //! process trees.
 
+mod cgroup;
 mod container;
+mod disk_use;
 mod frame;
 mod init;
 mod privacy;
@@ -16,7 +18,9 @@ use unix as system;
 #[cfg(windows)]
 use windows as system;
 
+pub use cgroup::{Allotment, Cgroup, CgroupError, Refusal, prepare_cgroups, remove_abandoned_cgroups};
 pub use container::{ContainerPlan, Libraries, become_container, enter_container, loaded_libraries, open_beneath};
+pub use disk_use::tree_disk_bytes;
 pub use init::leave_an_init_behind;
 pub use privacy::{Exposure, conceal_memory, conceal_variables};
 pub use renames::RenameWatch;

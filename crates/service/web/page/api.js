@@ -28,7 +28,7 @@
  *       once?: boolean } & Origin
  *   | { event: "step_started", name: string, attempt: number, engine: number, step: string }
  *   | { event: "command_finished", name: string, attempt: number, engine: number, outcome: string,
- *       exit_code: number | null, seconds: number, reason?: string }
+ *       exit_code: number | null, seconds: number, reason?: string, cpu_seconds?: number, peak_memory_bytes?: number }
  *   | { event: "output_progress" | "output_acknowledged", path: string, bytes: number }
  *   | { event: "run_finished", status: string, subgraph?: string, engine_seconds: number, bytes_redone: number }
  * )} RunEvent

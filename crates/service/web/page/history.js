@@ -31,7 +31,7 @@ import { withoutItems } from "./format.js";
  * @property {Work} [handOff] The one that a command is in.
  * @typedef {Work & {
  *   number: number, inRun: number, inLog: number | null, engine: number, steps: string[], once?: boolean,
- *   exitCode?: number | null, seconds?: number, reason?: string,
+ *   exitCode?: number | null, seconds?: number, reason?: string, cpuSeconds?: number, peakBytes?: number,
  * }} Attempt At a command. `number` counts under its root, and `inRun` over all roots.
  */
 
@@ -174,6 +174,7 @@ export class History {
     if (!attempt) return;
     const { time: ended, outcome, exit_code: exitCode, seconds, reason } = event;
     Object.assign(attempt, { ended, outcome, exitCode, seconds, reason });
+    Object.assign(attempt, { cpuSeconds: event.cpu_seconds, peakBytes: event.peak_memory_bytes });
     // Of two duplicates, the one that succeeded counts, although the other may have started later.
     if (outcome === "succeeded") attempts.push(...attempts.splice(attempts.lastIndexOf(attempt), 1));
   }

@@ -10,7 +10,7 @@ import { readLines } from "./api.js";
 import { createPainter } from "./colours.js";
 import { action, button, html, save, searchBox, show } from "./dom.js";
 import { counted, moment } from "./format.js";
-import { drawOutcome, earlierOutcomes, inOrder, timeOf, verdictOf } from "./steps.js";
+import { drawOutcome, earlierOutcomes, inOrder, timeOf, usageOf, verdictOf } from "./steps.js";
 import { Transcript } from "./transcript.js";
 
 const LETTERS_HELD_MAX = 64 << 20;
@@ -73,6 +73,7 @@ export class LogView {
     const notes = [
       last && `started ${moment(last.started)}`,
       timeOf(attempts, isLive),
+      usageOf(attempts),
       attempts.length > 1 && `earlier attempts: ${earlierOutcomes(attempts)}`,
     ];
     const note = html("span", { class: "faint" }, notes.filter(Boolean).join(" · "));

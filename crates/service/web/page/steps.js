@@ -7,7 +7,7 @@
  */
 import { linkTo } from "./address.js";
 import { badge, html } from "./dom.js";
-import { byName, duration, now } from "./format.js";
+import { byName, duration, now, size } from "./format.js";
 
 /** In the order of the list. @type {Record<string, string>} */
 const TONES = {
@@ -50,6 +50,16 @@ export function timeOf(attempts, isLive) {
   return waited === Infinity
     ? "waiting for files"
     : `${duration(seconds - waited)}, after ${duration(waited)} for files`;
+}
+
+/** @param {Attempt[]} attempts */
+export function usageOf(attempts) {
+  const { cpuSeconds, peakBytes } = attempts.at(-1) ?? {};
+  const parts = [
+    cpuSeconds !== undefined && `${duration(cpuSeconds)} of processor time`,
+    peakBytes !== undefined && `${size(peakBytes)} of memory at its peak`,
+  ];
+  return parts.filter(Boolean).join(" · ");
 }
 
 /** @param {Attempt[]} attempts */

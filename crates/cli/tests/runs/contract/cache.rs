@@ -150,8 +150,8 @@ fn the_key_has_all_that_the_program_gives_and_nothing_of_its_place() {
         r#"exec(["echo", "a b"], keep_optional: ["*"], cache: true)"#,
         r#"exec(["echo", "a b"], cache: true) on engine()"#,
         r#"exec(["echo", "a b"], cache: true) on engine(cpus: 1)"#,
-        r#"{ sh("true").status; exec(["echo", "a b"], cache: true) } on engine(memory: 1MiB)"#,
-        r#"{ sh("true").status; exec(["echo", "a b"], cache: true) } on engine(memory: 2MiB)"#,
+        r#"{ sh("true").status; exec(["echo", "a b"], cache: true) } on engine(memory: 100MiB)"#,
+        r#"{ sh("true").status; exec(["echo", "a b"], cache: true) } on engine(memory: 200MiB)"#,
     ];
     let hits = |body: String, words| outcomes(&run(&folder, &format!("{inputs}{body}"), words)).contains(&"cached");
     for call in calls.map(|call| call.replace("sh(\"true\").status;", "let other = sh(\"true\")\n")) {

@@ -43,6 +43,7 @@ impl Attempt {
                 argv,
                 &self.spec.env,
                 files,
+                self.spec.limits,
                 &self.spec.image,
                 self.spec.shared_tree.map(|tree| tree.id),
             ))
@@ -54,9 +55,11 @@ impl Attempt {
             let idle = self.resources.workers.take(kind);
             let is_new = idle.is_none();
             let worker = if let Some(worker) = idle { worker } else { self.start_worker(folder, argv, kind).await? };
+            self.use_meter(worker.meter.clone());
             let heard = hearing.ask(&worker, &line, is_new).await;
             let is_untouched = !is_new && worker.exit.initialized() && heard == Ok(false);
             let status = hearing.conclude(&worker, heard).await;
+            let status = self.check_disk_use(status == Ok(0)).await.and(status);
             let is_wanted = hearing.has_answer() && !self.abandoned.initialized();
             let unwanted = if is_wanted { self.resources.workers.keep(worker) } else { vec![worker] };
             if status != Ok(0) {
@@ -113,6 +116,7 @@ impl Attempt {
             kind,
             folder: folder.give_away(),
             noted_beside,
+            meter: self.meter(),
             _container: folder.container.get().cloned(),
             process,
             stdin,

@@ -46,6 +46,7 @@ pub struct Worker {
     pub folder: PathBuf,
     /// Its working folder, if it is a script that may leave a note of a failed substitution.
     pub noted_beside: Option<PathBuf>,
+    pub meter: Arc<crate::attempt::meter::Meter>,
     pub _container: Option<Arc<crate::container::Container>>,
     pub process: Arc<Process>,
     pub stdin: Arc<PipeWriter>,

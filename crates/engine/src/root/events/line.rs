@@ -62,6 +62,10 @@ pub enum Line {
         exit_code: Option<i64>,
         seconds: f64,
         #[serde(skip_serializing_if = "Option::is_none")]
+        cpu_seconds: Option<f64>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        peak_memory_bytes: Option<u64>,
+        #[serde(skip_serializing_if = "Option::is_none")]
         reason: Option<String>,
     },
     CacheMissed {
@@ -103,8 +107,20 @@ impl From<Event> for Line {
                 Self::CommandStarted { name, attempt, engine, log_attempt: None, origin: Some(origin), once }
             }
             Event::StepStarted { name, attempt, engine, step } => Self::StepStarted { name, attempt, engine, step },
-            Event::CommandFinished { name, attempt, engine, outcome, exit_code, seconds, reason } => {
-                Self::CommandFinished { name, attempt, engine, outcome, exit_code, seconds, reason }
+            Event::CommandFinished { name, attempt, engine, outcome, exit_code, seconds, reason, usage } => {
+                let (cpu_seconds, peak_memory_bytes) =
+                    (usage.cpu_time.map(|time| time.as_micros() as f64 / 1e6), usage.peak_memory_bytes);
+                Self::CommandFinished {
+                    name,
+                    attempt,
+                    engine,
+                    outcome,
+                    exit_code,
+                    seconds,
+                    cpu_seconds,
+                    peak_memory_bytes,
+                    reason,
+                }
             }
         }
     }

@@ -60,7 +60,8 @@ pub fn tag(pid: Pid) -> Option<u64> {
     limits.lines().find_map(|line| line.strip_prefix("Max file locks"))?.split_whitespace().next()?.parse().ok()
 }
 
-/// Kills every process on the machine that has one of these tags. It is for when their guard has died, and blocks.
+/// Kills every process on the machine that has one of these tags, and removes their cgroups.
+/// It is for when their guard has died, and blocks.
 pub fn kill_tagged(tags: RangeInclusive<u64>) {
     for _ in 0..SWEEPS_MAX {
         let all = fs::read_dir("/proc").into_iter().flatten().flatten();
@@ -71,10 +72,11 @@ pub fn kill_tagged(tags: RangeInclusive<u64>) {
             .filter(|&pid| statistics(pid).is_some_and(|fields| !fields.starts_with('Z')))
             .count();
         if killed == 0 {
-            return;
+            break;
         }
         std::thread::sleep(SWEEP_PAUSE);
     }
+    crate::supervise::cgroup::remove_cgroups_of(&tags);
 }
 
 pub fn children(pid: Pid) -> Vec<Pid> {

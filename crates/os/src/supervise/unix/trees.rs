@@ -4,7 +4,7 @@
 //! and on Linux afterwards too, because this process adopts it.
 
 use super::kernel;
-use crate::supervise::Survivor;
+use crate::supervise::{Cgroup, Survivor};
 use rustix::process::{self, Pid, Signal, WaitOptions};
 use std::collections::HashMap;
 use std::io;
@@ -39,7 +39,7 @@ impl ProcessTrees {
 
     /// Gives the process id. The tag must be below 2^63, and unlikely to be in use elsewhere on the machine. All
     /// tags must have the same high half.
-    pub fn spawn(&mut self, tag: u64, mut command: Command) -> io::Result<u32> {
+    pub fn spawn(&mut self, tag: u64, mut command: Command, cgroup: &Cgroup) -> io::Result<u32> {
         let low_half = u64::from(u32::MAX);
         self.sweeper = self.sweeper.or_else(|| kernel::start_sweeper(tag & !low_half..=tag | low_half));
         let tripwire = kernel::Tripwire::new()?;
@@ -53,11 +53,10 @@ impl ProcessTrees {
                 Ok(())
             })
         };
-        let child = command.spawn()?;
-        let leader = Pid::from_child(&child);
+        let leader = cgroup.spawn(command)?;
         self.trees.insert(tag, Tree { leader, leader_runs: true, has_group: true, _tripwire: tripwire });
         self.tags_by_leader.insert(leader, tag);
-        Ok(child.id())
+        Ok(leader.as_raw_pid() as u32)
     }
 
     /// The trees whose first process has exited since the last call, with its status: 128 + N after signal N.

@@ -1,0 +1,127 @@
+//! Holds an engine's commands to its `disk`, by measuring their folders.
+
+use super::folder::Folder;
+use super::{Attempt, Step};
+use crate::runner::lock;
+use offshoot_graph::{CommandOutcome, Limits};
+use offshoot_os::supervise::tree_disk_bytes;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+use tokio::time::Instant;
+
+const PAUSE_MIN: Duration = Duration::from_millis(250);
+/// After a walk comes a pause this many times as long, so that a large tree costs little of a core.
+const PAUSE_PER_WALK: u32 = 10;
+
+/// What one attempt, or one worker, has on the disk. That counts until it is dropped.
+#[derive(Default)]
+pub struct Meter {
+    folders: Mutex<Vec<PathBuf>>,
+    /// The bytes, and when to measure again.
+    reading: Mutex<Option<(u64, Instant)>>,
+}
+
+impl Meter {
+    pub fn cover(&self, folder: PathBuf) {
+        lock(&self.folders).push(folder);
+    }
+
+    fn is_due(&self) -> bool {
+        lock(&self.reading).is_none_or(|(_, due)| Instant::now() >= due)
+    }
+
+    /// It blocks.
+    fn measure(&self) {
+        let (began, folders) = (Instant::now(), lock(&self.folders).clone());
+        let bytes = folders.iter().map(|folder| tree_disk_bytes(folder)).sum();
+        *lock(&self.reading) = Some((bytes, began + PAUSE_MIN.max(began.elapsed() * PAUSE_PER_WALK)));
+    }
+}
+
+#[derive(Default)]
+pub struct Meters(Mutex<Vec<(Limits, Weak<Meter>)>>);
+
+impl Meters {
+    fn add(&self, limits: Limits, meter: &Arc<Meter>) {
+        let mut all = lock(&self.0);
+        all.retain(|(_, meter)| meter.strong_count() > 0);
+        all.push((limits, Arc::downgrade(meter)));
+    }
+
+    fn sharing(&self, limits: Limits) -> Vec<Arc<Meter>> {
+        lock(&self.0).iter().filter(|(own, _)| *own == limits).filter_map(|(_, meter)| meter.upgrade()).collect()
+    }
+}
+
+fn total(meters: &[Arc<Meter>]) -> u64 {
+    meters.iter().filter_map(|meter| *lock(&meter.reading)).map(|(bytes, _)| bytes).sum()
+}
+
+impl Attempt {
+    pub(super) fn meter(&self) -> Arc<Meter> {
+        lock(&self.meter).clone()
+    }
+
+    pub(super) fn use_meter(&self, meter: Arc<Meter>) {
+        *lock(&self.meter) = meter;
+    }
+
+    /// Its folder counts only during the work, so not while it waits for its turn or its files are collected.
+    pub(super) async fn metered(&self, folder: &Folder, work: impl Future<Output = Step<i64>>) -> Step<i64> {
+        if self.spec.limits.disk.is_none() {
+            return work.await;
+        }
+        self.meter().cover(folder.root.clone());
+        self.resources.meters.add(self.spec.limits, &self.meter());
+        let watch = async {
+            loop {
+                tokio::time::sleep(PAUSE_MIN).await;
+                if self.meter().is_due() {
+                    self.measure().await;
+                }
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            result = work => result,
+            never = watch => never,
+        };
+        self.use_meter(Arc::default());
+        self.disk_verdict().and(result)
+    }
+
+    /// For the end of a step. A worker's items may be too short for a walk after each that succeeds.
+    pub(super) async fn check_disk_use(&self, has_succeeded: bool) -> Step<()> {
+        if !(self.spec.worker && has_succeeded) || self.meter().is_due() {
+            self.measure().await;
+        }
+        self.disk_verdict()
+    }
+
+    async fn measure(&self) {
+        let Some(limit) = self.spec.limits.disk else { return };
+        let (own, all) = (self.meter(), self.resources.meters.sharing(self.spec.limits));
+        let measure = move || {
+            own.measure();
+            if total(&all) > limit {
+                // They may have shrunk since.
+                all.iter().filter(|other| !Arc::ptr_eq(other, &own)).for_each(|other| other.measure());
+            }
+            total(&all)
+        };
+        let bytes = self.resources.on_disk(measure).await;
+        if bytes > limit && self.disk_excess.set(bytes).is_ok() {
+            self.abandoned.set(()).ok();
+        }
+    }
+
+    fn disk_verdict(&self) -> Step<()> {
+        let Some((bytes, limit)) = self.disk_excess.get().zip(self.spec.limits.disk) else { return Ok(()) };
+        Err(CommandOutcome::OverLimit(format!(
+            "it passed its engine's `disk` of {}: the commands there had {} MiB. Ask for more",
+            crate::mebibytes(limit),
+            bytes.div_ceil(1 << 20)
+        )))
+    }
+}

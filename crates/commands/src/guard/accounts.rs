@@ -1,0 +1,81 @@
+//! The cgroups of a guard's attempts. An attempt's steps, services and probes share one.
+
+use super::protocol::{Account, Breach};
+use offshoot_graph::{Limits, Usage};
+use offshoot_os::supervise::{Allotment, Cgroup, Refusal};
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::io;
+
+#[derive(Default)]
+pub struct Accounts {
+    open: HashMap<u64, Open>,
+    /// The commands that asked for the same share it.
+    allotments: HashMap<Limits, Allotment>,
+}
+
+struct Open {
+    cgroup: Cgroup,
+    limits: Limits,
+    /// How many of its commands have yet to be reported. A worker outlasts its attempt.
+    commands: usize,
+    is_closed: bool,
+    /// Once it has one, all of it has been killed.
+    breach: Option<Breach>,
+}
+
+impl Accounts {
+    /// Starts one of the attempt's commands. [`Self::note_end`] must follow if it succeeds.
+    pub fn start(&mut self, account: Account, start: impl FnOnce(&Cgroup) -> io::Result<u32>) -> io::Result<u32> {
+        let Account { tag, limits } = account;
+        let allotment = match self.allotments.entry(limits) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => new.insert(Allotment::create(tag, limits.cpus, limits.memory)?),
+        };
+        let open = match self.open.entry(tag) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => {
+                let cgroup = allotment.add(tag, limits.processes())?;
+                new.insert(Open { cgroup, limits, commands: 0, is_closed: false, breach: None })
+            }
+        };
+        start(&open.cgroup).inspect(|_| open.commands += 1)
+    }
+
+    /// If the kernel has refused the attempt something, all of it is killed.
+    pub fn judge(&mut self, tag: u64) -> Option<Breach> {
+        let open = self.open.get_mut(&tag)?;
+        if open.breach.is_none() {
+            open.breach = Some(match open.cgroup.refusal(self.allotments.get_mut(&open.limits)?)? {
+                Refusal::Memory => Breach::OverMemory(open.limits.memory.unwrap_or_default()),
+                Refusal::Processes => Breach::OverProcesses(open.limits.processes()),
+                Refusal::HostMemory => Breach::HostOutOfMemory,
+            });
+            open.cgroup.kill_for_good();
+        }
+        open.breach
+    }
+
+    /// Kills whatever is in the cgroup, if these are all of its commands. Gives whether there was anything.
+    pub fn kill_with(&self, tag: u64, commands: usize) -> bool {
+        self.open.get(&tag).is_some_and(|open| open.commands == commands && open.cgroup.kill_members())
+    }
+
+    /// Gives what the attempt has used so far.
+    pub fn note_end(&mut self, tag: u64) -> Usage {
+        let open = self.open.get_mut(&tag).expect("it has a command");
+        open.commands -= 1;
+        let usage = Usage { peak_memory_bytes: open.cgroup.peak_memory_bytes(), cpu_time: open.cgroup.cpu_time() };
+        if open.is_closed {
+            self.close(tag);
+        }
+        usage
+    }
+
+    pub fn close(&mut self, tag: u64) {
+        match self.open.get_mut(&tag) {
+            Some(open) if open.commands > 0 => open.is_closed = true,
+            _ => _ = self.open.remove(&tag),
+        }
+    }
+}

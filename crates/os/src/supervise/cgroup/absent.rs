@@ -1,0 +1,49 @@
+//! Only Linux has cgroups.
+
+use super::Refusal;
+use std::io;
+use std::time::Duration;
+
+pub struct Allotment;
+pub struct Cgroup;
+
+impl Allotment {
+    pub fn create(_tag: u64, _cpus: Option<u64>, _memory_bytes: Option<u64>) -> io::Result<Self> {
+        Ok(Self)
+    }
+
+    pub fn add(&self, _tag: u64, _processes_max: u64) -> io::Result<Cgroup> {
+        Ok(Cgroup)
+    }
+}
+
+impl Cgroup {
+    #[cfg(unix)]
+    pub(in crate::supervise) fn spawn(&self, mut command: std::process::Command) -> io::Result<rustix::process::Pid> {
+        command.spawn().map(|child| rustix::process::Pid::from_child(&child))
+    }
+
+    pub fn refusal(&self, _allotment: &mut Allotment) -> Option<Refusal> {
+        None
+    }
+
+    pub fn peak_memory_bytes(&self) -> Option<u64> {
+        None
+    }
+
+    pub fn cpu_time(&self) -> Option<Duration> {
+        None
+    }
+
+    pub fn kill_members(&self) -> bool {
+        false
+    }
+
+    pub fn kill_for_good(&self) {}
+}
+
+pub fn prepare_cgroups() -> Vec<&'static str> {
+    vec!["cpu", "memory", "pids"]
+}
+
+pub fn remove_abandoned_cgroups() {}

@@ -1,0 +1,138 @@
+//! The memory and cores that some commands share.
+
+use super::hierarchy::{Hierarchy, LIMITING, pass_down};
+use super::removal::OwnGroup;
+use super::{Cgroup, about, number, set};
+use rustix::event::{EventfdFlags, eventfd};
+use std::fs::File;
+use std::io::{self, ErrorKind, Read};
+use std::os::fd::AsRawFd;
+use std::path::Path;
+
+const CPU_PERIOD_MICROS: u64 = 100_000;
+/// More than any machine has, and few enough for the kernel to take as a quota.
+const CPUS_MAX: u64 = 1 << 16;
+/// A core weighs as much as a group that asks for none.
+const WEIGHT_PER_CPU: u64 = 100;
+pub const WEIGHT_MAX: u64 = 10_000;
+const V1_SHARES_PER_CPU: u64 = 1024;
+
+/// Dropping it kills and removes all that is in it.
+pub struct Allotment {
+    groups: Vec<(Hierarchy, OwnGroup)>,
+    v1_alarms: Option<MemoryAlarms>,
+    has_reserved_memory: bool,
+}
+
+impl Allotment {
+    /// The tag names it, and is as for [`crate::supervise::ProcessTrees::spawn`].
+    pub fn create(tag: u64, cpus: Option<u64>, memory_bytes: Option<u64>) -> io::Result<Self> {
+        use ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem};
+        let mut allotment = Self { groups: Vec::new(), v1_alarms: None, has_reserved_memory: memory_bytes.is_some() };
+        for hierarchy in Hierarchy::all()? {
+            let has_unified = allotment.groups.iter().any(|(it, _)| it.is_unified);
+            if has_unified && !LIMITING.iter().any(|name| hierarchy.has(name)) {
+                continue;
+            }
+            match allotment.make_group(&hierarchy, tag, cpus, memory_bytes) {
+                Ok(group) => allotment.groups.push((hierarchy, group)),
+                Err(error) if matches!(error.kind(), NotFound | PermissionDenied | ReadOnlyFilesystem) => {}
+                Err(error) => return Err(about(&hierarchy.base, error)),
+            }
+        }
+        Ok(allotment)
+    }
+
+    fn make_group(&mut self, at: &Hierarchy, tag: u64, cpus: Option<u64>, memory: Option<u64>) -> io::Result<OwnGroup> {
+        let group = OwnGroup::create(&at.base, tag, "")?;
+        let path = &group.path;
+        if at.is_unified {
+            // Linux 5.14 brought the last of what is needed. A group below a threaded one can hold no process.
+            path.join("cgroup.kill").metadata()?;
+            if std::fs::read_to_string(path.join("cgroup.type"))?.trim() != "domain" {
+                return Err(ErrorKind::PermissionDenied.into());
+            }
+            pass_down(path, &Vec::from_iter(at.controllers.iter().copied().filter(|&name| name != "cpu")))?;
+        }
+        if let Some(cpus) = cpus.filter(|_| at.has("cpu")) {
+            limit_cpus(path, at.is_unified, cpus.min(CPUS_MAX))?;
+        }
+        match memory.filter(|_| at.has("memory")) {
+            Some(bytes) if at.is_unified => {
+                set(path, "memory.max", bytes)?;
+                unless(ErrorKind::NotFound, set(path, "memory.swap.max", 0))?;
+            }
+            Some(bytes) => {
+                set(path, "memory.limit_in_bytes", bytes)?;
+                unless(ErrorKind::NotFound, set(path, "memory.memsw.limit_in_bytes", bytes))?;
+                self.v1_alarms = Some(MemoryAlarms::new(path, OwnGroup::create(&at.base, tag, "-witness")?)?);
+            }
+            None => {}
+        }
+        Ok(group)
+    }
+
+    /// Makes the group of one attempt. Threads count as processes.
+    pub fn add(&self, tag: u64, processes_max: u64) -> io::Result<Cgroup> {
+        let mut cgroup = Cgroup { groups: Vec::new(), is_killed_first: !self.has_reserved_memory };
+        for (hierarchy, group) in &self.groups {
+            cgroup.extend(hierarchy, &group.path, tag, processes_max).map_err(|error| about(&group.path, error))?;
+        }
+        Ok(cgroup)
+    }
+
+    pub(super) fn has(&self, controller: &str) -> bool {
+        self.groups.iter().any(|(hierarchy, _)| hierarchy.has(controller))
+    }
+
+    /// Whether it has ever been at its own limit with nothing left to reclaim.
+    pub(super) fn has_run_out_of_memory(&mut self) -> bool {
+        match &mut self.v1_alarms {
+            Some(alarms) => alarms.has_own(),
+            None => self.groups.iter().any(|(_, group)| number(&group.path, "memory.events.local", "oom ") > Some(0)),
+        }
+    }
+}
+
+fn limit_cpus(group: &Path, is_unified: bool, cpus: u64) -> io::Result<()> {
+    let quota = cpus * CPU_PERIOD_MICROS;
+    if is_unified {
+        set(group, "cpu.weight", (cpus * WEIGHT_PER_CPU).min(WEIGHT_MAX))?;
+        set(group, "cpu.max", format!("{quota} {CPU_PERIOD_MICROS}"))
+    } else {
+        set(group, "cpu.shares", cpus * V1_SHARES_PER_CPU)?;
+        // It is refused if a group above has a lower one, which then holds.
+        unless(ErrorKind::InvalidInput, set(group, "cpu.cfs_quota_us", quota))
+    }
+}
+
+fn unless(harmless: ErrorKind, result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == harmless { Ok(()) } else { Err(error) })
+}
+
+/// Version 1 alerts a group when it or any above it runs out of memory. An empty sibling hears only of those above.
+struct MemoryAlarms {
+    /// The group's and the sibling's, each with its count so far.
+    counters: [(File, u64); 2],
+    _witness: OwnGroup,
+}
+
+impl MemoryAlarms {
+    fn new(group: &Path, witness: OwnGroup) -> io::Result<Self> {
+        let subscribe = |group: &Path| {
+            let counter = File::from(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
+            let subject = File::open(group.join("memory.oom_control"))?;
+            set(group, "cgroup.event_control", format!("{} {}", counter.as_raw_fd(), subject.as_raw_fd()))?;
+            io::Result::Ok((counter, 0))
+        };
+        Ok(Self { counters: [subscribe(group)?, subscribe(&witness.path)?], _witness: witness })
+    }
+
+    fn has_own(&mut self) -> bool {
+        for (counter, count) in &mut self.counters {
+            let mut more = [0; 8];
+            *count += counter.read_exact(&mut more).map_or(0, |()| u64::from_ne_bytes(more));
+        }
+        self.counters[0].1 > self.counters[1].1
+    }
+}

@@ -1,0 +1,85 @@
+//! The processes of one attempt.
+
+use super::hierarchy::Hierarchy;
+use super::removal::{kill_members, remove};
+use super::{Allotment, number, set};
+use crate::supervise::Refusal;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+/// It has a group that can be frozen: the unified one, or else one of version 1's `freezer`. Dropping it removes its
+/// groups if they are empty. If not, they go with the allotment.
+pub struct Cgroup {
+    pub(super) groups: Vec<(Hierarchy, PathBuf)>,
+    /// When the machine runs out of memory, its processes are killed before those that have reserved theirs.
+    pub(super) is_killed_first: bool,
+}
+
+/// With nothing to count or limit for one attempt, it goes straight into the allotment's group.
+fn is_shared(hierarchy: &Hierarchy) -> bool {
+    !hierarchy.is_unified && hierarchy.controllers == ["cpu"]
+}
+
+impl Cgroup {
+    pub(super) fn extend(&mut self, at: &Hierarchy, parent: &Path, tag: u64, processes_max: u64) -> io::Result<()> {
+        if is_shared(at) {
+            self.groups.push((at.clone(), parent.to_owned()));
+            return Ok(());
+        }
+        let path = parent.join((tag as u32).to_string());
+        fs::create_dir(&path)?;
+        self.groups.push((at.clone(), path.clone()));
+        if at.has("pids") { set(&path, "pids.max", processes_max) } else { Ok(()) }
+    }
+
+    pub(super) fn unified(&self) -> Option<&Path> {
+        self.groups.iter().find(|(hierarchy, _)| hierarchy.is_unified).map(|(_, path)| &**path)
+    }
+
+    /// `files` has the name in version 1, and that in version 2.
+    fn read(&self, controller: &str, files: [&str; 2], key: &str) -> Option<u64> {
+        let (hierarchy, path) = self.groups.iter().find(|(hierarchy, _)| hierarchy.has(controller))?;
+        number(path, files[usize::from(hierarchy.is_unified)], key)
+    }
+
+    /// No status tells of this: a shell whose child was killed may well exit with 0.
+    pub fn refusal(&self, allotment: &mut Allotment) -> Option<Refusal> {
+        if self.read("memory", ["memory.oom_control", "memory.events"], "oom_kill ") > Some(0) {
+            return Some(if allotment.has_run_out_of_memory() { Refusal::Memory } else { Refusal::HostMemory });
+        }
+        (self.read("pids", ["pids.events"; 2], "max ") > Some(0)).then_some(Refusal::Processes)
+    }
+
+    /// With the files that the system has cached for it.
+    pub fn peak_memory_bytes(&self) -> Option<u64> {
+        self.read("memory", ["memory.max_usage_in_bytes", "memory.peak"], "")
+    }
+
+    pub fn cpu_time(&self) -> Option<Duration> {
+        match self.unified() {
+            Some(group) => number(group, "cpu.stat", "usage_usec ").map(Duration::from_micros),
+            None => self.read("cpuacct", ["cpuacct.usage"; 2], "").map(Duration::from_nanos),
+        }
+    }
+
+    /// Gives whether there were any. A process may start another as it dies, so repeat it until there are none.
+    pub fn kill_members(&self) -> bool {
+        self.groups.iter().find(|(hierarchy, _)| !is_shared(hierarchy)).is_some_and(|(_, path)| kill_members(path))
+    }
+
+    /// No fork outruns this. Nothing can be started in it afterwards, and [`Self::refusal`] means nothing.
+    pub fn kill_for_good(&self) {
+        for (hierarchy, path) in &self.groups {
+            _ = hierarchy.is_unified.then(|| set(path, "cgroup.kill", 1));
+            _ = hierarchy.has("pids").then(|| set(path, "pids.max", 0));
+        }
+        self.kill_members();
+    }
+}
+
+impl Drop for Cgroup {
+    fn drop(&mut self) {
+        self.groups.iter().filter(|(hierarchy, _)| !is_shared(hierarchy)).for_each(|(_, path)| _ = remove(path));
+    }
+}

@@ -1,0 +1,37 @@
+mod allotment;
+mod attempt;
+mod hierarchy;
+mod removal;
+mod spawn;
+
+pub use allotment::Allotment;
+pub use attempt::Cgroup;
+pub use hierarchy::prepare_cgroups;
+pub use removal::{remove_abandoned_cgroups, remove_cgroups_of};
+
+use super::CgroupError;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+fn set(group: &Path, file: &str, value: impl ToString) -> io::Result<()> {
+    File::options().write(true).open(group.join(file))?.write_all(value.to_string().as_bytes())
+}
+
+/// Empty if there is no such file.
+fn text(group: &Path, file: &str) -> String {
+    fs::read_to_string(group.join(file)).unwrap_or_default()
+}
+
+/// The number after `key` on a line of the file. A file that is one number has the empty key.
+fn number(group: &Path, file: &str, key: &str) -> Option<u64> {
+    text(group, file).lines().find_map(|line| line.strip_prefix(key)?.trim().parse().ok())
+}
+
+/// A shortage stays as it is, to be waited out.
+fn about(group: &Path, error: io::Error) -> io::Error {
+    match crate::supervise::is_shortage(&error) {
+        true => error,
+        false => io::Error::other(CgroupError(format!("{}: {error}", group.display()))),
+    }
+}

@@ -1,0 +1,84 @@
+//! Starts a process inside its cgroups.
+//!
+//! Moving a whole process takes a lock of the kernel's that costs tens of milliseconds. Neither way here does: it is born in
+//! its unified group, and its only thread moves itself into those of version 1.
+
+use super::{Cgroup, about, set};
+use rustix::process::{Pid, WaitOptions, waitpid};
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+const CLONE_INTO_CGROUP: u64 = 1 << 33;
+/// In place of a group's index, in what a child that failed tells its parent.
+const PROGRAM: u8 = u8::MAX;
+
+/// The kernel's `clone_args`.
+#[repr(C)]
+#[derive(Default)]
+struct CloneArguments {
+    flags: u64,
+    ids: [u64; 3],
+    exit_signal: u64,
+    stack_and_thread: [u64; 5],
+    cgroup: u64,
+}
+
+impl Cgroup {
+    /// The caller's other threads, if it has any, must hold no lock.
+    pub(in crate::supervise) fn spawn(&self, mut command: Command) -> io::Result<Pid> {
+        if self.groups.is_empty() {
+            return command.spawn().map(|child| Pid::from_child(&child));
+        }
+        let (mut failures, mut failure) = io::pipe()?;
+        let (child, is_born_inside) = self.fork()?;
+        let Some(child) = child else {
+            let (culprit, error) = self.enter(is_born_inside).err().unwrap_or_else(|| (PROGRAM, command.exec()));
+            _ = failure.write_all(&[culprit, error.raw_os_error().unwrap_or(libc::EINVAL) as u8]);
+            // SAFETY: it ends the copy, without running what its parent has yet to.
+            unsafe { libc::_exit(127) }
+        };
+        drop(failure);
+        let mut said = [0; 2];
+        if failures.read_exact(&mut said).is_err() {
+            return Ok(child);
+        }
+        _ = waitpid(Some(child), WaitOptions::empty());
+        let error = io::Error::from_raw_os_error(said[1].into());
+        Err(match self.groups.get(usize::from(said[0])) {
+            Some((_, group)) => about(group, error),
+            None => error,
+        })
+    }
+
+    /// Gives the child, or `None` in the child, and whether that is in the unified group.
+    fn fork(&self) -> io::Result<(Option<Pid>, bool)> {
+        let forked = |pid: i32| if pid < 0 { Err(io::Error::last_os_error()) } else { Ok(Pid::from_raw(pid)) };
+        if let Some(path) = self.unified() {
+            let group = File::open(path).map_err(|error| about(path, error))?;
+            let (exit_signal, cgroup) = (libc::SIGCHLD as u64, group.as_raw_fd() as u64);
+            let arguments = CloneArguments { flags: CLONE_INTO_CGROUP, exit_signal, cgroup, ..Default::default() };
+            // SAFETY: with no stack of its own this is `fork`, and the record is the kernel's.
+            match forked(unsafe { libc::syscall(libc::SYS_clone3, &arguments, size_of_val(&arguments)) } as i32) {
+                // The system call filters of containers answer so, for callers to use the older call.
+                Err(error) if error.raw_os_error() == Some(libc::ENOSYS) => {}
+                child => return Ok((child.map_err(|error| about(path, error))?, true)),
+            }
+        }
+        // SAFETY: no other thread holds a lock.
+        Ok((forked(unsafe { libc::fork() })?, false))
+    }
+
+    fn enter(&self, is_born_inside: bool) -> Result<(), (u8, io::Error)> {
+        if self.is_killed_first {
+            _ = set("/proc/self".as_ref(), "oom_score_adj", 1000);
+        }
+        self.groups.iter().zip(0..).try_for_each(|((hierarchy, group), index)| match hierarchy.is_unified {
+            true if is_born_inside => Ok(()),
+            true => set(group, "cgroup.procs", 0).map_err(|error| (index, error)),
+            false => set(group, "tasks", 0).map_err(|error| (index, error)),
+        })
+    }
+}

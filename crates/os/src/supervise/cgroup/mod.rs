@@ -1,0 +1,39 @@
+//! Control groups, which hold commands to their limits, count what they use, and find all their processes.
+//!
+//! An [`Allotment`] is a group below this process's own, with the memory and cores that some commands share. Each attempt
+//! has a [`Cgroup`] in it. A hierarchy that this user may not write in is left out, so either may hold nothing at all.
+
+#[cfg(not(target_os = "linux"))]
+mod absent;
+#[cfg(target_os = "linux")]
+mod linux;
+
+#[cfg(not(target_os = "linux"))]
+use absent as system;
+#[cfg(target_os = "linux")]
+use linux as system;
+#[cfg(target_os = "linux")]
+pub(super) use linux::remove_cgroups_of;
+pub use system::{Allotment, Cgroup, prepare_cgroups, remove_abandoned_cgroups};
+
+/// What the kernel has refused an attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// A process was killed at the allotment's limit.
+    Memory,
+    /// A process was killed because the machine, or a group above the allotment, had no more.
+    HostMemory,
+    Processes,
+}
+
+/// Inside an [`std::io::Error`], it says that a cgroup failed, and not the program that was to start in it.
+#[derive(Debug)]
+pub struct CgroupError(pub String);
+
+impl std::fmt::Display for CgroupError {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "its cgroup could not be used: {}", self.0)
+    }
+}
+
+impl std::error::Error for CgroupError {}
