@@ -7,8 +7,7 @@ use std::process::Command;
 #[ignore = "needs root and cgroups"]
 fn commands_are_held_to_what_they_asked_for() {
     isolated(|_, _| {
-        let scenarios = concat!(env!("CARGO_MANIFEST_DIR"), "/../../checks/limits/scenarios");
-        let output = Command::new(scenarios).arg(crate::places::binary()).output().unwrap();
+        let output = Command::new("../../checks/limits/scenarios").arg(crate::places::binary()).output().unwrap();
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
     });
 }

@@ -10,12 +10,14 @@ const LATE: Duration = Duration::from_secs(5);
 /// How long a host gets no engine after one has failed. It doubles.
 const REST_MIN: Duration = Duration::from_secs(2);
 const REST_MAX: Duration = Duration::from_secs(300);
+/// How long a host that has run short of memory or disk comes after the others.
+const SHORTAGE_TIME: Duration = Duration::from_secs(60);
 
 /// The least goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Trust {
     Sound,
-    /// An engine there is late, so it gets more only if the others are full.
+    /// An engine there is late, or has just left for a shortage, so it gets more only if the others are full.
     Slow,
     /// It gets none, unless no other host would do.
     Failing,
@@ -26,6 +28,7 @@ pub(super) struct Health {
     /// Those that have yet to be heard from, and when each was to begin.
     starting: BTreeMap<Key, Duration>,
     trouble: Option<Trouble>,
+    short_until: Duration,
 }
 
 struct Trouble {
@@ -65,6 +68,10 @@ impl Health {
         self.trouble.replace(Trouble { rest, until: now + rest, session: key.session }).is_none()
     }
 
+    pub fn ran_short(&mut self, now: Duration) {
+        self.short_until = now + SHORTAGE_TIME;
+    }
+
     pub fn is_troubled(&self) -> bool {
         self.trouble.is_some()
     }
@@ -74,6 +81,7 @@ impl Health {
         match &self.trouble {
             Some(trouble) if now < trouble.until || !self.starting.is_empty() => Trust::Failing,
             _ if self.starting.values().any(|&begins_at| now >= begins_at + LATE) => Trust::Slow,
+            _ if now < self.short_until => Trust::Slow,
             _ => Trust::Sound,
         }
     }

@@ -207,6 +207,9 @@ impl Table {
                         host.machine.offer.name
                     );
                 }
+                if matches!(&report, Report::Exited { reason, .. } if offshoot_graph::Lack::is_given_in(reason)) {
+                    host.machine.health.ran_short(self.born.elapsed());
+                }
                 if report == (Report::Gone { key }) {
                     host.machine.health.stopped(self.born.elapsed(), key);
                     host.machine.remove(key);
