@@ -141,7 +141,7 @@ impl Guard {
 
     /// `ends` are as [`Request::Start`] says.
     pub fn launch(self: &Arc<Self>, launch: Launch, ends: Vec<PipeEnd>) -> Process {
-        self.ask(|tag| Request::Start { tag, launch }, ends)
+        self.ask(|tag| Request::Start { tag, launch: launch.into() }, ends)
     }
 
     pub fn open_account(self: &Arc<Self>, limits: Limits) -> OpenAccount {

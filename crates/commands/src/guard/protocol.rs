@@ -20,7 +20,7 @@ pub enum Request {
     /// those open, so that the engine's death never looks like the end of an input.
     Start {
         tag: u64,
-        launch: Launch,
+        launch: Box<Launch>,
     },
     EndInput {
         tag: u64,

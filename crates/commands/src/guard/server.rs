@@ -174,7 +174,7 @@ impl Server {
                 if let Some(breach) = self.accounts.judge(launch.account.tag) {
                     return self.report(tag, Report::Killed(breach));
                 }
-                let report = match self.start(tag, launch, ends) {
+                let report = match self.start(tag, *launch, ends) {
                     Ok(pid) => Report::Started { pid },
                     Err(error) if error.get_ref().is_some_and(|it| it.is::<CgroupError>()) => {
                         Report::Trouble(error.to_string())
