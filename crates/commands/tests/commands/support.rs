@@ -89,7 +89,11 @@ impl Bench {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let scratch = tempfile::Builder::new().prefix("scratch é ").tempdir_in(parent).unwrap();
         let (sender, events) = mpsc::channel();
-        let deliver = Arc::new(move |id, event| drop(sender.send((id, event))));
+        let deliver = Arc::new(move |id, event| {
+            if !matches!(event, CommandEvent::Used(_)) {
+                _ = sender.send((id, event));
+            }
+        });
         let runner = Runner::new(runtime.handle().clone(), scratch.path().into(), guard, deliver).with_grace(grace);
         Self { runner, runtime, events, scratch }
     }
