@@ -8,7 +8,7 @@ use crate::tls::HOSTS_NAME;
 use crate::transport::{self, Dialer, Reader, STEP_TIME_MAX, Writer, within};
 use offshoot_graph::{Lack, Needs};
 use offshoot_lang::parse_size;
-use offshoot_os::supervise::{PASS_ENV_VARIABLE, prepare_cgroups, remove_abandoned_cgroups};
+use offshoot_os::supervise::{PASS_ENV_VARIABLE, own_cores, prepare_cgroups, remove_abandoned_cgroups};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
@@ -149,6 +149,8 @@ struct Agent {
     reports: mpsc::UnboundedReceiver<Report>,
     /// Each with its GPUs.
     engines: BTreeMap<Key, (Needs, Vec<String>)>,
+    /// Of the engines that this agent started.
+    cores: BTreeMap<Key, Vec<usize>>,
     leaving: bool,
     starts_from: Instant,
 }
@@ -193,6 +195,7 @@ impl Agent {
             processes,
             reports,
             engines,
+            cores: BTreeMap::new(),
             leaving: false,
             starts_from: Instant::now(),
         })
@@ -220,7 +223,7 @@ impl Agent {
 
     fn note(&mut self, report: &Report) {
         match report {
-            Report::Gone { key } => _ = self.engines.remove(key),
+            Report::Gone { key } => _ = (self.engines.remove(key), self.cores.remove(key)),
             Report::Exited { reason, .. } if Lack::is_given_in(reason) => {
                 self.starts_from = Instant::now() + SHORTAGE_PAUSE
             }
@@ -267,6 +270,21 @@ impl Agent {
         Ok(())
     }
 
+    /// None, unless this host offers exactly the cores that it has, and knows who has each.
+    fn free_cores(&self, wanted: usize) -> Vec<usize> {
+        let mut cores = own_cores();
+        let is_known =
+            self.engines.iter().all(|(key, (needs, _))| needs.cpus.is_none() || self.cores.contains_key(key));
+        if cores.is_empty() || cores.len() as u64 != self.join.offer.amounts[1] || !is_known {
+            return Vec::new();
+        }
+        // Hosts that share a machine shouldn't all begin with the same core.
+        let first = std::process::id() as usize % cores.len();
+        cores.rotate_left(first);
+        cores.retain(|core| self.cores.values().all(|taken| !taken.contains(core)));
+        cores.get(..wanted).unwrap_or_default().to_vec()
+    }
+
     fn launch(&mut self, mut launch: Launch, listen: Option<IpAddr>) {
         launch.desk.iter_mut().for_each(|pass| pass.address.clone_from(&self.address));
         let (key, wanted) = (launch.key, self.join.offer.gpus_for(&launch.needs) as usize);
@@ -279,11 +297,15 @@ impl Agent {
             });
             return self.processes.report(Report::Gone { key });
         }
+        let cores = self.free_cores(launch.needs.cpus.unwrap_or_default() as usize);
+        self.cores.insert(key, cores.clone());
         self.engines.insert(key, (launch.needs.clone(), devices.clone()));
         launch.delay = launch.delay.max(self.starts_from.saturating_duration_since(Instant::now()));
         // On a host that hands GPUs out, an engine that asked for none must see none.
         let devices = (!self.options.gpu_devices.is_empty()).then_some(devices);
-        self.processes
-            .launch(launch, Place { listen, devices, pass_env: self.options.pass_env.clone(), is_on_host: true });
+        self.processes.launch(
+            launch,
+            Place { listen, devices, pass_env: self.options.pass_env.clone(), is_on_host: true, cores },
+        );
     }
 }

@@ -162,7 +162,8 @@ async fn try_launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
         Err(error) => return Err(trouble("its pipes could not be made", error)),
     };
     let process = Arc::new(attempt.guard.launch(describe(attempt, step, argv, folder), ends));
-    Ok(process.started().await?.map(|pid| Launched { process, inputs, outputs, timer: timer.for_process(pid) }))
+    let started = process.started().await?.inspect(|&pid| attempt.meter().follow(pid));
+    Ok(started.map(|pid| Launched { process, inputs, outputs, timer: timer.for_process(pid) }))
 }
 
 struct Pipes {

@@ -4,7 +4,7 @@ use super::folder::Folder;
 use super::{Attempt, Step};
 use crate::runner::lock;
 use offshoot_graph::{CommandOutcome, Limits};
-use offshoot_os::supervise::tree_disk_bytes;
+use offshoot_os::supervise::{tree_disk_bytes, unnamed_disk_bytes};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
@@ -18,6 +18,7 @@ const PAUSE_PER_WALK: u32 = 10;
 #[derive(Default)]
 pub struct Meter {
     folders: Mutex<Vec<PathBuf>>,
+    pids: Mutex<Vec<u32>>,
     /// The bytes, and when to measure again.
     reading: Mutex<Option<(u64, Instant)>>,
 }
@@ -27,6 +28,10 @@ impl Meter {
         lock(&self.folders).push(folder);
     }
 
+    pub fn follow(&self, pid: u32) {
+        lock(&self.pids).push(pid);
+    }
+
     fn is_due(&self) -> bool {
         lock(&self.reading).is_none_or(|(_, due)| Instant::now() >= due)
     }
@@ -34,7 +39,9 @@ impl Meter {
     /// It blocks.
     fn measure(&self) {
         let (began, folders) = (Instant::now(), lock(&self.folders).clone());
-        let bytes = folders.iter().map(|folder| tree_disk_bytes(folder)).sum();
+        let pids = lock(&self.pids).clone();
+        // In this order, a file that is deleted meanwhile doesn't count twice.
+        let bytes = folders.iter().map(|folder| unnamed_disk_bytes(folder, &pids) + tree_disk_bytes(folder)).sum();
         *lock(&self.reading) = Some((bytes, began + PAUSE_MIN.max(began.elapsed() * PAUSE_PER_WALK)));
     }
 }
@@ -87,6 +94,10 @@ impl Attempt {
             result = work => result,
             never = watch => never,
         };
+        // They may have written as they stopped.
+        if !self.spec.services.is_empty() {
+            self.measure().await;
+        }
         self.use_meter(Arc::default());
         self.disk_verdict().and(result)
     }

@@ -99,6 +99,8 @@ pub struct Attempt {
     /// Some step has ended with a status other than 0, even if that was accepted.
     is_flawed: SetOnce<()>,
     has_cut_service: SetOnce<()>,
+    /// Why some of its output was dropped.
+    voided: SetOnce<CommandOutcome>,
     /// What its scratch disk had, when that was first seen to be too little.
     disk_lack: SetOnce<String>,
     /// Of the folders that its processes work in.
@@ -183,6 +185,7 @@ impl Attempt {
             disk_lack: SetOnce::new(),
             meter: Default::default(),
             is_unwanted: SetOnce::new(),
+            voided: SetOnce::new(),
             disk_excess: SetOnce::new(),
         });
         let controls = Controls { attempt: attempt.clone(), feeds: feeders, reads: vec![stdout.0, stderr.0, files.0] };
@@ -337,6 +340,17 @@ impl Attempt {
             self.abandoned.set(()).ok();
         }
         !is_wanted
+    }
+
+    /// Asked between taking output and passing it on. That of a `repeatable` or `live` command may be acknowledged at once, so
+    /// it must not be what a shell made of a child that the kernel had killed.
+    async fn may_give_output(&self) -> Step<()> {
+        if (self.spec.repeatable || self.spec.live)
+            && let Err(outcome) = Box::pin(self.account.check()).await
+        {
+            _ = (self.voided.set(outcome), self.abandoned.set(()));
+        }
+        self.voided.get().cloned().map_or(Ok(()), Err)
     }
 
     /// Waits until the last piece of the log is confirmed. [`Self::log`] must follow.

@@ -31,7 +31,8 @@ impl Output {
     pub async fn run(self, attempt: Arc<Attempt>, reads: Arc<Mutex<Reads>>) -> Step<()> {
         self.carry_all(&attempt, &mut *reads.lock().await).await.map_err(broken_pipe).inspect_err(|_| {
             attempt.abandoned.set(()).ok();
-        })
+        })?;
+        attempt.voided.get().cloned().map_or(Ok(()), Err)
     }
 
     async fn carry_all(&self, attempt: &Attempt, reads: &mut Reads) -> io::Result<()> {
@@ -94,7 +95,7 @@ impl Output {
             }
             Record::Last(tail) => tail.add(&attempt.resources, &data).await,
         }
-        if request.is_some() {
+        if request.is_some() && attempt.may_give_output().await.is_ok() {
             attempt.emit(CommandEvent::Output { output: self.name, pieces: vec![Piece::Data(data)] });
         }
         Ok(length)
@@ -109,6 +110,7 @@ impl Output {
         while self.is_masked(attempt)
             && !text.is_empty()
             && let Some(bytes_max) = self.next_request(attempt, reads).await
+            && attempt.may_give_output().await.is_ok()
         {
             let pieces = vec![Piece::Data(text.split_to(text.len().min(bytes_max)))];
             attempt.emit(CommandEvent::Output { output: self.name, pieces });

@@ -56,6 +56,11 @@ impl Accounts {
         open.breach
     }
 
+    pub fn refusal_counters(&self, tag: u64) -> Vec<Vec<u8>> {
+        let files = self.open.get(&tag).into_iter().flat_map(|open| open.cgroup.refusal_counters());
+        files.map(|file| offshoot_os::path_bytes(&file).to_vec()).collect()
+    }
+
     /// Kills whatever is in the cgroup, if these are all of its commands. Gives whether there was anything.
     pub fn kill_with(&self, tag: u64, commands: usize) -> bool {
         self.open.get(&tag).is_some_and(|open| open.commands == commands && open.cgroup.kill_members())

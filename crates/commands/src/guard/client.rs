@@ -6,7 +6,7 @@ use crate::runner::lock;
 use crate::shortage::{Activity, Shortage};
 use offshoot_graph::{CommandOutcome, Limits, Usage};
 use offshoot_os::path_bytes;
-use offshoot_os::supervise::{GuardLine, PipeEnd, is_shortage, kill_tagged};
+use offshoot_os::supervise::{GuardLine, PipeEnd, is_shortage, kill_tagged, shows_no_refusal};
 use std::collections::HashMap;
 use std::ffi::OsString;
 use std::io;
@@ -52,11 +52,24 @@ pub struct Process {
 pub struct OpenAccount {
     listener: Process,
     limits: Limits,
+    refusal_counters: SetOnce<Vec<std::path::PathBuf>>,
 }
 
 impl OpenAccount {
     pub fn id(&self) -> Account {
         Account { tag: self.listener.tag, limits: self.limits }
+    }
+
+    /// Fails if the kernel has refused it something by now. A command of its must have started.
+    pub async fn check(&self) -> Result<(), CommandOutcome> {
+        if self.refusal_counters.get().is_some_and(|files| files.iter().all(|file| shows_no_refusal(file))) {
+            return Ok(());
+        }
+        let (guard, account) = (&self.listener.guard, self.listener.tag);
+        let question = guard.ask(|question| Request::Judge { account, question }, Vec::new());
+        let Report::Unrefused(files) = question.next_report().await? else { return Err(CommandOutcome::Lost) };
+        _ = self.refusal_counters.set(files.iter().map(|file| offshoot_os::path_from_bytes(file)).collect());
+        Ok(())
     }
 
     /// As of the end of its last command.
@@ -145,7 +158,7 @@ impl Guard {
     }
 
     pub fn open_account(self: &Arc<Self>, limits: Limits) -> OpenAccount {
-        OpenAccount { listener: self.listen(), limits }
+        OpenAccount { listener: self.listen(), limits, refusal_counters: SetOnce::new() }
     }
 
     pub fn last_breach(&self) -> Option<Breach> {

@@ -34,6 +34,11 @@ pub enum Request {
         tag: u64,
         question: u64,
     },
+    /// The answer, sent with `question` for its tag, is [`Report::Killed`] or [`Report::Unrefused`].
+    Judge {
+        account: u64,
+        question: u64,
+    },
     /// The attempt will start no more commands.
     CloseAccount {
         tag: u64,
@@ -81,6 +86,8 @@ pub enum Report {
     },
     Exited(Exit),
     Killed(Breach),
+    /// With the files in which the kernel would count a refusal.
+    Unrefused(Vec<Vec<u8>>),
     /// It wasn't started, through no fault of its own.
     Trouble(String),
     /// Sent with an account's tag, before the last report of each of its commands.

@@ -206,6 +206,11 @@ impl Server {
                 };
                 self.report(question, Report::Looked(standing));
             }
+            Request::Judge { account, question } => {
+                let unrefused = Report::Unrefused(self.accounts.refusal_counters(account));
+                let report = self.accounts.judge(account).map_or(unrefused, Report::Killed);
+                self.report(question, report);
+            }
             Request::CloseAccount { tag } => self.accounts.close(tag),
             Request::CountStopSignals { tag } => self.report(tag, Report::StopSignals(self.signals_seen)),
         }

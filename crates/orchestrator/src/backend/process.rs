@@ -4,7 +4,7 @@ use super::folder::{self, Orphan, Record};
 use super::{Backend, Key, Launch, Placement, Report, Reports, Wish};
 use crate::{HOST_TOKEN_VARIABLE, TOKEN_VARIABLE, Ticket};
 use offshoot_graph::{Lack, Needs};
-use offshoot_os::supervise::PASS_ENV_VARIABLE;
+use offshoot_os::supervise::{CORES_VARIABLE, PASS_ENV_VARIABLE};
 use std::collections::HashMap;
 use std::ffi::OsString;
 use std::fs::File;
@@ -58,6 +58,8 @@ pub(crate) struct Place {
     pub devices: Option<Vec<String>>,
     /// More variables that its commands inherit.
     pub pass_env: Vec<String>,
+    /// For its commands alone. With none, they use any.
+    pub cores: Vec<usize>,
     /// Other machines could take its work.
     pub is_on_host: bool,
 }
@@ -245,7 +247,7 @@ impl Shared {
     }
 
     fn spawn(&self, key: Key, needs: Needs, place: Place) -> io::Result<(Child, Option<File>)> {
-        let Place { devices, pass_env, is_on_host, .. } = place;
+        let Place { devices, pass_env, is_on_host, cores, .. } = place;
         let about =
             |path: &Path, error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
         let folder = self.folder(key);
@@ -260,6 +262,7 @@ impl Shared {
         command.envs(devices.as_ref().map(|devices| ("CUDA_VISIBLE_DEVICES", devices.join(","))));
         command.envs((!pass_env.is_empty()).then(|| (PASS_ENV_VARIABLE, pass_env.join(","))));
         command.envs(is_on_host.then_some((Lack::MOVES_VARIABLE, "1")));
+        command.env(CORES_VARIABLE, Vec::from_iter(cores.iter().map(usize::to_string)).join(","));
         offshoot_os::own_process_group(&mut command);
         let child = tokio::process::Command::from(command).spawn().map_err(|error| about(words[0].as_ref(), error))?;
         // Without its record the engine runs just as well, but can't be taken over.
@@ -277,7 +280,13 @@ impl Backend for LocalBackend {
     fn start(&mut self, launch: &Launch, _passed_over: &[Needs]) -> Placement {
         self.0.launch(
             launch.clone(),
-            Place { listen: Some(Ipv4Addr::LOCALHOST.into()), devices: None, pass_env: Vec::new(), is_on_host: false },
+            Place {
+                listen: Some(Ipv4Addr::LOCALHOST.into()),
+                devices: None,
+                pass_env: Vec::new(),
+                is_on_host: false,
+                cores: Vec::new(),
+            },
         );
         Placement::Started
     }

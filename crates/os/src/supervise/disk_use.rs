@@ -20,6 +20,18 @@ pub fn tree_disk_bytes(root: &Path) -> u64 {
     bytes
 }
 
+/// Of the files below `root` that these processes, or those below them, have deleted and still hold open.
+pub fn unnamed_disk_bytes(_root: &Path, _pids: &[u32]) -> u64 {
+    #[cfg(target_os = "linux")]
+    if let Ok(root) = _root.canonicalize() {
+        use super::unix::{kernel, trees};
+        let pids = _pids.iter().filter_map(|&pid| rustix::process::Pid::from_raw(pid as i32)).collect();
+        let files = trees::with_descendants(pids).into_iter().flat_map(|pid| kernel::unnamed_files(pid, &root));
+        return std::collections::BTreeMap::from_iter(files).values().sum();
+    }
+    0
+}
+
 #[cfg(unix)]
 fn share_of(file: &Metadata) -> u64 {
     use std::os::unix::fs::MetadataExt;

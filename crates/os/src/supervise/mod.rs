@@ -18,9 +18,11 @@ use unix as system;
 #[cfg(windows)]
 use windows as system;
 
-pub use cgroup::{Allotment, Cgroup, CgroupError, Refusal, prepare_cgroups, remove_abandoned_cgroups};
+pub use cgroup::{
+    Allotment, Cgroup, CgroupError, Refusal, own_cores, prepare_cgroups, remove_abandoned_cgroups, shows_no_refusal,
+};
 pub use container::{ContainerPlan, Libraries, become_container, enter_container, loaded_libraries, open_beneath};
-pub use disk_use::tree_disk_bytes;
+pub use disk_use::{tree_disk_bytes, unnamed_disk_bytes};
 pub use init::leave_an_init_behind;
 pub use privacy::{Exposure, conceal_memory, conceal_variables};
 pub use renames::RenameWatch;
@@ -37,6 +39,9 @@ pub const MESSAGE_ENDS_MAX: usize = 128;
 
 /// In an engine's environment, it names more variables for commands to inherit, with commas between.
 pub const PASS_ENV_VARIABLE: &str = "OFFSHOOT_PASS_ENV";
+
+/// In an engine's environment, it numbers the cores for commands that ask for `cpus`, with commas between.
+pub const CORES_VARIABLE: &str = "OFFSHOOT_CORES";
 
 /// What an engine sent to its guard.
 pub struct Message {

@@ -103,6 +103,9 @@ impl Emitter {
                     if stop_signals(attempt).await? != self.stop_signals {
                         return Err(CommandOutcome::Lost);
                     }
+                    if !snapshots.is_empty() {
+                        attempt.may_give_output().await?;
+                    }
                     snapshots.into_iter().for_each(|snapshot| _ = declared.send(snapshot));
                 }
                 None if had_ended => {

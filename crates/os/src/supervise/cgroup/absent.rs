@@ -27,6 +27,10 @@ impl Cgroup {
         None
     }
 
+    pub fn refusal_counters(&self) -> Vec<std::path::PathBuf> {
+        Vec::new()
+    }
+
     pub fn peak_memory_bytes(&self) -> Option<u64> {
         None
     }
@@ -40,6 +44,10 @@ impl Cgroup {
     }
 
     pub fn kill_for_good(&self) {}
+}
+
+pub fn own_cores() -> Vec<usize> {
+    Vec::new()
 }
 
 pub fn prepare_cgroups() -> Vec<&'static str> {

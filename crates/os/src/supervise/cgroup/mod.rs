@@ -14,7 +14,7 @@ use absent as system;
 use linux as system;
 #[cfg(target_os = "linux")]
 pub(super) use linux::remove_cgroups_of;
-pub use system::{Allotment, Cgroup, prepare_cgroups, remove_abandoned_cgroups};
+pub use system::{Allotment, Cgroup, own_cores, prepare_cgroups, remove_abandoned_cgroups};
 
 /// What the kernel has refused an attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +24,17 @@ pub enum Refusal {
     /// A process was killed because the machine, or a group above the allotment, had no more.
     HostMemory,
     Processes,
+}
+
+/// A quick look, for any process. It is false if the file can't be read.
+pub fn shows_no_refusal(counters: &std::path::Path) -> bool {
+    let is_refusal =
+        |line: &str| matches!(line.split_once(' '), Some((key, count)) if count != "0" && key == key_in(counters));
+    std::fs::read_to_string(counters).is_ok_and(|text| !text.lines().any(is_refusal))
+}
+
+fn key_in(counters: &std::path::Path) -> &'static str {
+    if counters.ends_with("pids.events") { "max" } else { "oom_kill" }
 }
 
 /// Inside an [`std::io::Error`], it says that a cgroup failed, and not the program that was to start in it.

@@ -120,6 +120,13 @@ pub fn survivor(pid: Pid, engines_pipes: &[u64]) -> Option<Survivor> {
     Some(survivor)
 }
 
+/// The inode and the bytes on disk of each deleted file below `root` that it has open.
+pub fn unnamed_files(pid: Pid, root: &Path) -> impl Iterator<Item = (u64, u64)> {
+    let inside = open_files(pid).filter(move |file| fs::read_link(&file.link).is_ok_and(|path| path.starts_with(root)));
+    let unnamed = inside.filter_map(|file| file.link.metadata().ok()).filter(|file| file.nlink() == 0);
+    unnamed.map(|file| (file.ino(), file.blocks() * 512))
+}
+
 struct OpenFile {
     link: PathBuf,
     kind: FileType,

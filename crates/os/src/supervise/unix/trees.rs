@@ -152,7 +152,7 @@ pub fn tree_cpu_time(pid: u32) -> Duration {
     with_descendants(Pid::from_raw(pid as i32).into_iter().collect()).into_iter().filter_map(kernel::cpu_time).sum()
 }
 
-fn with_descendants(mut pids: Vec<Pid>) -> Vec<Pid> {
+pub fn with_descendants(mut pids: Vec<Pid>) -> Vec<Pid> {
     let mut next = 0;
     while let Some(&pid) = pids.get(next) {
         pids.extend(kernel::children(pid));

@@ -22,13 +22,19 @@ pub struct Allotment {
     groups: Vec<(Hierarchy, OwnGroup)>,
     v1_alarms: Option<MemoryAlarms>,
     has_reserved_memory: bool,
+    cores: Option<rustix::thread::CpuSet>,
 }
 
 impl Allotment {
     /// The tag names it, and is as for [`crate::supervise::ProcessTrees::spawn`].
     pub fn create(tag: u64, cpus: Option<u64>, memory_bytes: Option<u64>) -> io::Result<Self> {
         use ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem};
-        let mut allotment = Self { groups: Vec::new(), v1_alarms: None, has_reserved_memory: memory_bytes.is_some() };
+        let mut allotment = Self {
+            groups: Vec::new(),
+            v1_alarms: None,
+            has_reserved_memory: memory_bytes.is_some(),
+            cores: cpus.and_then(super::cores::given_cores),
+        };
         for hierarchy in Hierarchy::all()? {
             let has_unified = allotment.groups.iter().any(|(it, _)| it.is_unified);
             if has_unified && !LIMITING.iter().any(|name| hierarchy.has(name)) {
@@ -74,7 +80,7 @@ impl Allotment {
 
     /// Makes the group of one attempt. Threads count as processes.
     pub fn add(&self, tag: u64, processes_max: u64) -> io::Result<Cgroup> {
-        let mut cgroup = Cgroup { groups: Vec::new(), is_killed_first: !self.has_reserved_memory };
+        let mut cgroup = Cgroup { groups: Vec::new(), cores: self.cores, is_killed_first: !self.has_reserved_memory };
         for (hierarchy, group) in &self.groups {
             cgroup.extend(hierarchy, &group.path, tag, processes_max).map_err(|error| about(&group.path, error))?;
         }

@@ -12,6 +12,7 @@ use std::{fs, io};
 /// groups if they are empty. If not, they go with the allotment.
 pub struct Cgroup {
     pub(super) groups: Vec<(Hierarchy, PathBuf)>,
+    pub(super) cores: Option<rustix::thread::CpuSet>,
     /// When the machine runs out of memory, its processes are killed before those that have reserved theirs.
     pub(super) is_killed_first: bool,
 }
@@ -49,6 +50,17 @@ impl Cgroup {
             return Some(if allotment.has_run_out_of_memory() { Refusal::Memory } else { Refusal::HostMemory });
         }
         (self.read("pids", ["pids.events"; 2], "max ") > Some(0)).then_some(Refusal::Processes)
+    }
+
+    /// The files that [`Self::refusal`] goes by, for [`crate::supervise::shows_no_refusal`].
+    pub fn refusal_counters(&self) -> Vec<PathBuf> {
+        let mut files = Vec::new();
+        for (at, group) in &self.groups {
+            let memory = if at.is_unified { "memory.events" } else { "memory.oom_control" };
+            files.extend(at.has("memory").then(|| group.join(memory)));
+            files.extend(at.has("pids").then(|| group.join("pids.events")));
+        }
+        files
     }
 
     /// With the files that the system has cached for it.

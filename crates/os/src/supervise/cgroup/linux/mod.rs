@@ -1,11 +1,13 @@
 mod allotment;
 mod attempt;
+mod cores;
 mod hierarchy;
 mod removal;
 mod spawn;
 
 pub use allotment::Allotment;
 pub use attempt::Cgroup;
+pub use cores::own_cores;
 pub use hierarchy::prepare_cgroups;
 pub use removal::{remove_abandoned_cgroups, remove_cgroups_of};
 

@@ -72,6 +72,7 @@ impl Cgroup {
     }
 
     fn enter(&self, is_born_inside: bool) -> Result<(), (u8, io::Error)> {
+        _ = self.cores.map(|cores| rustix::thread::sched_setaffinity(None, &cores));
         if self.is_killed_first {
             _ = set("/proc/self".as_ref(), "oom_score_adj", 1000);
         }
