@@ -92,6 +92,12 @@ impl Engine {
         engine
     }
 
+    /// For a child whose commands go through a [`crate::Recorder`].
+    pub fn with_recorder(mut self) -> Self {
+        self.execution.use_recorder();
+        self
+    }
+
     fn new(setup: Setup, root: Peer, plans: Plans, checkpoints: CheckpointStore, now: Time) -> Self {
         Self {
             me: setup.me,
@@ -148,6 +154,7 @@ impl Engine {
             _ if is_shutting_down => {}
             Input::Tick => self.tick(),
             Input::Image { name, answer } => self.coordinator().on_image(name, answer),
+            Input::Tape(news) => self.execution.on_tape_news(news),
             Input::JobDone(done) => self.execution.on_job_done(done),
             Input::PageWritten { page, saved } => self.execution.streams_mut().on_page_written(page, saved),
             Input::PageRead { page, pieces } => self.execution.streams_mut().on_page_read(page, pieces),
@@ -246,6 +253,7 @@ impl Engine {
             self.execution.report_full_spool();
             if let Some(coordinator) = &mut self.coordinator {
                 coordinator.review_shortage();
+                coordinator.review_tokens();
                 coordinator.review_patience(self.execution.has_working_command());
             }
         }
@@ -329,6 +337,7 @@ impl Engine {
             (execution::Event::Commit(commit), Some(coordinator)) => {
                 coordinator.on_commit(&mut self.execution, commit);
             }
+            (execution::Event::Token(token), Some(coordinator)) => coordinator.on_token(token),
             (execution::Event::Contradicted { sink }, Some(coordinator)) => {
                 coordinator.on_acknowledged_contradicted(&sink);
             }
@@ -342,6 +351,7 @@ impl Engine {
             Directive::Forget(engine) => self.execution.forget(engine),
             Directive::DropGuests(engine) => self.execution.drop_guests_of(engine),
             Directive::StartMain { plan, path, arguments } => self.execution.start_main(plan, path, arguments),
+            Directive::InheritTokens(tokens) => self.execution.inherit_tokens(tokens),
             Directive::FlushCheckpoints => self.execution.flush_checkpoints(),
             Directive::WindUp => {
                 if !self.execution.wind_up() && self.coordinator().may_finish_winding_up() {

@@ -13,6 +13,7 @@
 //! | `checkpoints` | The points from which steps start again | Buffers, or engines |
 //! | `budget` | What takes how much memory, and who may have more | What that memory is for |
 //! | `plan` | Graphs, annotated with what could differ between attempts | Anything that runs |
+//! | `recorder` | Beside the engine, and for longer: the tapes of attempts that may lie dormant | Graphs, or other engines |
 //! | `wire` | The formats of messages and of the journal | |
 
 mod budget;
@@ -24,6 +25,7 @@ mod io;
 mod outbox;
 mod placement;
 mod plan;
+mod recorder;
 mod streams;
 mod validation;
 mod wire;
@@ -33,5 +35,6 @@ pub use engine::{Engine, Mask, Run, Secrets, Setup};
 pub use io::*;
 pub use offshoot_fleet::EngineId;
 pub use plan::PlannedSink;
+pub use recorder::{Clip, DORMANCY_MAX, Recorder, RecorderAction, TapeLimits};
 pub use wire::Message;
-pub use wire::journal::is_claim;
+pub use wire::journal::{is_claim, is_spending};

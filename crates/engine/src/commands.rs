@@ -47,6 +47,7 @@ fn run(runner: &Runner, id: u64, order: CommandOrder) {
         CommandOrder::Unshare => runner.unshare(id),
         CommandOrder::Interrupt => runner.interrupt(id),
         CommandOrder::Stop => runner.stop(id),
+        CommandOrder::Tape(_) => unreachable!("the core has no recorder"),
         // Its errand has ended.
         CommandOrder::RestsOn(_) => {}
     }

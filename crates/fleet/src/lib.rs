@@ -11,6 +11,8 @@ mod policy;
 
 pub use broker::Broker;
 pub use forecast::{Forecast, forecast};
-pub use messages::{Backlog, Decision, EngineId, Milestone, Notice, Order, Priority, Want, is_among};
+pub use messages::{
+    Backlog, Decision, DormancyOrder, EngineId, Milestone, Notice, Order, Priority, RunnerId, Want, is_among,
+};
 pub use past::{Past, blank_items};
 pub use policy::Policy;

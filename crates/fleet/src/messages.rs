@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 /// Unique within a run. The broker counts up from the root's.
 pub type EngineId = u64;
 
+/// A process whose commands can outlast its engine. It is the id of the first engine that the process was.
+pub type RunnerId = EngineId;
+
 /// A parent's need for one engine.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Want {
@@ -29,6 +32,8 @@ pub struct Want {
     pub followers: Option<u32>,
     /// An engine that has gone silent, whose place it will take.
     pub replaces: Option<EngineId>,
+    /// Where its parent believes its subgraph's commands to lie dormant.
+    pub dormant: Option<RunnerId>,
 }
 
 /// How far a command has got.
@@ -66,6 +71,18 @@ pub enum Order {
     Arrived { engine: EngineId },
     /// The wants of each kind that have no engine on its way, since only a few are kept in the queue.
     Unmet { engines: Vec<(Needs, u32)> },
+    /// Only a run whose engines offer tokens gives these.
+    Dormancy(DormancyOrder),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum DormancyOrder {
+    /// The release that follows isn't to end the engine's process, which may lie dormant.
+    Spare { engine: EngineId },
+    /// As a start, but only this runner will do, once it is dormant. It is refused if that is known to be gone.
+    Wake { engine: EngineId, runner: RunnerId },
+    /// Ends the process, with all that is frozen there.
+    Discard { runner: RunnerId },
 }
 
 /// From an orchestrator to a run.

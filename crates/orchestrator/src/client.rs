@@ -181,7 +181,7 @@ impl Task {
                     (self.on_notice)(Notice::Refused { engine, reason: reason.clone(), permanent });
                 }
                 Some(Order::Release { engine, .. }) => _ = self.engines.remove(&engine),
-                Some(Order::Arrived { .. } | Order::Unmet { .. }) => {}
+                Some(Order::Arrived { .. } | Order::Unmet { .. } | Order::Dormancy(_)) => {}
                 None => return false,
             }
         }
@@ -250,6 +250,7 @@ impl Task {
             }
             Some(Order::Arrived { engine }) => Request::Arrived { engine },
             Some(Order::Unmet { engines }) => Request::Unmet { engines },
+            Some(Order::Dormancy(_)) => unreachable!("no engine offers tokens"),
             None => Request::Close,
         }
     }

@@ -8,12 +8,14 @@
 //! |---|---|
 //! | [`generate`] | Writes programs |
 //! | `scenario` | Draws everything else that a seed decides |
+//! | `ambush` | Aims faults at dormant attempts, and at their recovery |
 //! | `world` | Stands in for the network, disks, commands and orchestrator |
 //! | `mangle` | Alters a message between two engines |
 //! | `oracle` | Says what the outputs should be, without using the core |
 //! | `check` | One checker for each promise |
 //! | `story` | Runs a written program, with faults that a script aims |
 
+mod ambush;
 mod check;
 mod dice;
 pub mod generate;

@@ -51,6 +51,9 @@ struct Arguments {
     /// Add commands that look at what those that they wait for have done to the world outside
     #[arg(long)]
     followers: bool,
+    /// Let commands take longer, and outlast their engines as dormant attempts
+    #[arg(long)]
+    dormancy: bool,
     /// Plant a bug, to see it caught
     #[arg(long)]
     plant: Option<Plant>,
@@ -87,6 +90,7 @@ impl Arguments {
         (options.recipe.steps_max, options.program) = (self.size, self.program.clone());
         (options.recipe.cached_percent, options.reuses) = (self.cached, self.reuse);
         options.recipe.feeds_followers = self.reuse;
+        options.dormancy = self.dormancy;
         options.recipe.has_followers = self.followers;
         options.recipe.features.retain(|feature| allowed(feature, self.features.as_ref(), &self.no_features));
         options.hazards.retain(|hazard| allowed(hazard, self.faults.as_ref(), &self.no_faults));

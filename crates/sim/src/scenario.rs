@@ -1,12 +1,13 @@
 //! Everything that a seed decides before a run starts.
 
+use crate::ambush::{self, Ambush};
 use crate::check::{Check, Failure};
 use crate::dice::Dice;
 use crate::generate::{Generated, Recipe, generate};
 use crate::{Tracer, storage};
 use bytes::Bytes;
 use clap::ValueEnum;
-use offshoot_core::{Limits, Settings};
+use offshoot_core::{DORMANCY_MAX, Limits, Settings, TapeLimits};
 use offshoot_fleet::Policy;
 use offshoot_graph::{Program, Value};
 use offshoot_lang::Diagnostics;
@@ -86,6 +87,14 @@ pub enum Plant {
     StretchedLease,
     /// Every command is lost just before it ends, so the run stays busy for ever.
     EndlessLosses,
+    /// Commands that should be frozen are left as they are.
+    UnfrozenOrphans,
+    /// The journal drops the word that a token is spent.
+    UnspentTokens,
+    /// A recorder matches an attempt by its bytes alone.
+    IgnoredStamps,
+    /// A thaw replays the tape of one attempt, and carries on with another.
+    RestartUnderTape,
 }
 
 #[derive(Clone, Debug)]
@@ -103,6 +112,8 @@ pub struct Options {
     pub overtaking: bool,
     /// How often the stormy run is repeated with one of its messages mangled.
     pub mangled_runs: u32,
+    /// Whether commands may outlast their engines, as dormant attempts.
+    pub dormancy: bool,
 }
 
 impl Default for Options {
@@ -115,6 +126,7 @@ impl Default for Options {
             reuses: false,
             overtaking: false,
             mangled_runs: 0,
+            dormancy: false,
         }
     }
 }
@@ -151,6 +163,11 @@ pub struct Scenario {
     pub reuses: bool,
     /// Whether it is a written program with `duplicate`, whose scripts needn't say so.
     pub has_unmarked_races: bool,
+    /// If engines have recorders, and the share of them that have none all the same.
+    pub tapes: Option<TapeLimits>,
+    pub unfreezable_percent: u64,
+    /// The longest that a command works beyond what its script says.
+    pub extra_work_max: Duration,
 }
 
 impl Scenario {
@@ -193,7 +210,18 @@ impl Scenario {
         if options.reuses {
             program.reuse();
         }
+        let mut dice = Dice::new(seed, "dormancy");
+        let tapes = options.dormancy.then(|| draw_tape_limits(&mut dice, lease));
+        let is_slowed = options.dormancy && options.program.is_none();
+        let extra_work_max =
+            if is_slowed { dice.one_of([Duration::ZERO, lease / 10, lease, lease * 4]) } else { Duration::ZERO };
+        tracer
+            .zip(tapes.as_ref())
+            .inspect(|(trace, tapes)| trace(format_args!("{tapes:?}, extra work {extra_work_max:?}")));
         Ok(Self {
+            tapes,
+            unfreezable_percent: dice.one_of([0, 0, 0, 30]),
+            extra_work_max,
             seed,
             program,
             arguments,
@@ -206,6 +234,28 @@ impl Scenario {
             plant: options.plant,
             reuses: options.reuses,
         })
+    }
+
+    /// Generated commands are quick, and would seldom be running when a lease ends.
+    pub(crate) fn extra_work(&self, command: &str) -> Duration {
+        let mut dice = Dice::new(self.seed, command);
+        if self.extra_work_max.is_zero() || dice.percent(40) {
+            Duration::ZERO
+        } else {
+            dice.within(self.extra_work_max)
+        }
+    }
+}
+
+fn draw_tape_limits(dice: &mut Dice, lease: Duration) -> TapeLimits {
+    let mut size = || if dice.percent(15) { dice.magnitude(16..=16 << 10) } else { 1 << 30 };
+    TapeLimits {
+        allowance_bytes: size(),
+        bytes_max: size(),
+        bytes_a_second: dice.one_of([0, 100, 5_000_000]),
+        offer_after: dice.one_of([Duration::ZERO, Duration::ZERO, lease / 1000, lease / 4]),
+        result_time: dice.one_of([lease / 100, lease * 2, lease * 2]),
+        dormancy: dice.one_of([lease / 2, lease * 3, DORMANCY_MAX, DORMANCY_MAX]),
     }
 }
 
@@ -292,6 +342,7 @@ fn draw_pace(dice: &mut Dice, lease: Duration) -> Duration {
 pub struct Weather {
     /// Each with the step that it follows, in order.
     pub strikes: VecDeque<(u64, Hazard)>,
+    pub ambushes: VecDeque<Ambush>,
     pub refusal_percent: u64,
     pub page_loss_percent: u64,
     pub disk_full_percent: u64,
@@ -324,6 +375,7 @@ impl Weather {
         let short_of_engines = capacity.is_some() || strikes.iter().any(|(_, hazard)| *hazard == Hazard::Starve);
         Self {
             strikes,
+            ambushes: scenario.tapes.iter().flat_map(|_| ambush::draw(scenario.seed, allowed, lease)).collect(),
             refusal_percent: lasts(Hazard::Refusals, 10..=40).unwrap_or(0),
             page_loss_percent: lasts(Hazard::PageLoss, 1..=30).unwrap_or(0),
             disk_full_percent: lasts(Hazard::DiskFull, 1..=100).unwrap_or(0),

@@ -94,7 +94,7 @@ pub fn reading_order(spec: &CommandSpec) -> Vec<usize> {
 #[derive(Debug)]
 pub struct Process {
     pub script: Script,
-    nonce: u64,
+    pub nonce: u64,
     /// Everything that it has printed so far.
     pub stdout: Vec<u8>,
     pub stderr: Vec<u8>,

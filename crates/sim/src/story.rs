@@ -7,12 +7,21 @@ use crate::generate::Generated;
 use crate::scenario::{Hazard, Options, Scenario, Timing, Weather};
 use crate::world::{Scene, World};
 use crate::{Tally, Tracer};
-use offshoot_core::{Limits, Settings};
+use offshoot_core::{DORMANCY_MAX, Limits, Settings, TapeLimits};
 use offshoot_fleet::Policy;
 use std::time::Duration;
 
 /// A script is told this often, with other delays each time, so that it can't depend on one lucky order.
 const TELLINGS: u64 = 12;
+
+const PLAIN_TAPES: TapeLimits = TapeLimits {
+    offer_after: Duration::from_secs(2),
+    allowance_bytes: 4096,
+    bytes_a_second: 0,
+    bytes_max: 1 << 20,
+    result_time: Duration::from_secs(20),
+    dormancy: DORMANCY_MAX,
+};
 
 /// What a story may set, besides its program.
 pub struct Conditions<'a> {
@@ -31,6 +40,11 @@ impl Story {
     pub fn new(program: &str) -> Self {
         let options = Options { program: Some(Generated::written(program)), ..Options::default() };
         Self { options, adjust: Box::new(|_| {}) }
+    }
+
+    /// Its commands may outlast their engines, as dormant attempts.
+    pub fn with_dormancy(self) -> Self {
+        Self { options: Options { dormancy: true, ..self.options }, ..self }
     }
 
     pub fn with(self, adjust: impl Fn(Conditions<'_>) + 'static) -> Self {
@@ -85,6 +99,7 @@ impl Story {
                 let mut storm = Weather::stormy(scenario, &hazards.iter().copied().collect(), steps);
                 if !lasting.is_calm() {
                     lasting.strikes = std::mem::take(&mut storm.strikes);
+                    lasting.ambushes = std::mem::take(&mut storm.ambushes);
                     storm = lasting;
                 }
                 run(storm).unwrap_or_else(|failure| panic!("{failure}"));
@@ -104,9 +119,11 @@ impl Story {
     fn prepare(&self, seed: u64, is_plain: bool, run: impl FnOnce(&Scenario, Weather, Tracer<'_>)) {
         let _named_on_panic = Telling(seed);
         let mut scenario = Scenario::new(seed, &self.options, None).unwrap_or_else(|failure| panic!("{failure}"));
-        let Scenario { settings, timing, .. } = &mut scenario;
+        let Scenario { settings, timing, tapes, unfreezable_percent, .. } = &mut scenario;
         if is_plain {
             make_plain(settings, timing);
+            tapes.iter_mut().for_each(|tapes| *tapes = PLAIN_TAPES);
+            *unfreezable_percent = 0;
         }
         let mut weather = Weather::calm();
         (self.adjust)(Conditions { settings, timing, weather: &mut weather });

@@ -104,11 +104,17 @@ fn a_seed_replays_exactly() {
 
 /// Some seed that passes without the bug must fail this check with it.
 fn assert_caught(plant: Plant, hazards: &[Hazard], check: Check) {
-    let mut sound = Options { hazards: hazards.iter().copied().collect(), ..Options::default() };
+    assert_caught_with(Options::default(), plant, hazards, check, "");
+}
+
+fn assert_caught_with(options: Options, plant: Plant, hazards: &[Hazard], check: Check, summary: &str) {
+    let mut sound = Options { hazards: hazards.iter().copied().collect(), ..options };
     sound.recipe.steps_max = 6;
     let planted = Options { plant: Some(plant), ..sound.clone() };
     let caught = |seed| {
-        simulate(seed, &planted, None).failure.is_some_and(|failure| failure.check == check)
+        simulate(seed, &planted, None)
+            .failure
+            .is_some_and(|failure| failure.check == check && failure.summary.contains(summary))
             && simulate(seed, &sound, None).failure.is_none()
     };
     assert!((0..PLANTED_SEEDS).any(caught), "{plant:?} was never caught");
@@ -137,6 +143,109 @@ fn a_hidden_deadline_breaks_promise_4() {
 #[test]
 fn a_stretched_lease_breaks_promise_5() {
     assert_caught(Plant::StretchedLease, &[Hazard::Partition], Check::Lease);
+}
+
+fn dormancy() -> Options {
+    let mut options = Options { dormancy: true, ..Options::default() };
+    (options.recipe.steps_max, options.recipe.has_followers) = (8, true);
+    options
+}
+
+#[test]
+fn every_promise_holds_while_commands_lie_dormant() {
+    let (options, mut tally) = (dormancy(), Tally::new());
+    for seed in 0..SEEDS {
+        let verdict = simulate(seed, &options, None);
+        assert_eq!(verdict.failure, None, "replay with --seed {seed} --size 8 --followers --dormancy");
+        tally.extend(verdict.tally);
+    }
+    for event in [
+        "commands thawed",
+        "results of dormant commands given",
+        "clips replayed",
+        "dormancies ran out",
+        "dormant runners gave way",
+    ] {
+        assert!(tally.contains_key(event), "no seed reached `{event}`");
+    }
+}
+
+/// Long commands of each kind below a middle parent, so that most seeds thaw some.
+fn dormancy_below_a_parent() -> Options {
+    let program = r#"treatment main(dir: String, out: String) {
+  let parent = {
+    let a = exec(["a", "prelude=60", "differs_from=0", "works_ms=9000"]) on engine()
+    let m = exec(["m", "prelude=20", "works_ms=3000", "failures=1"], retries: 1) on engine()
+    let t = exec(["t", "follows=m", "works_ms=15000", "prelude=5", "differs_from=0"], after: [m]) on engine()
+    let p = a.stdout | exec(["p", "differs_from=20", "works_ms=20000"]) on engine()
+    let j = range(5) | each(n => random_bytes(40) | exec(["job{n}", "differs_from=0", "works_ms=12000"]) on pool(size: 2), width: 4)
+    concat(p.stdout, j, t.stdout, m.stdout)
+  } on engine()
+  parent | append("{out}/a")
+}
+"#;
+    Options { program: Some(Generated::written(program)), ..dormancy() }
+}
+
+#[test]
+fn they_hold_when_most_commands_are_thawed() {
+    let options = dormancy_below_a_parent();
+    for seed in 0..SEEDS / 5 {
+        assert_eq!(simulate(seed, &options, None).failure, None, "seed {seed}");
+    }
+}
+
+#[test]
+fn an_engine_that_is_given_back_is_not_woken_into_the_same_place() {
+    let mut options = Options { dormancy: true, overtaking: true, ..Options::default() };
+    (options.recipe.steps_max, options.recipe.cached_percent) = (10, 50);
+    assert_eq!(simulate(110_280, &options, None).failure, None);
+}
+
+#[test]
+fn an_orphan_that_is_not_frozen_is_caught() {
+    assert_caught_with(
+        dormancy_below_a_parent(),
+        Plant::UnfrozenOrphans,
+        &[Hazard::RootCrash],
+        Check::Lease,
+        "ran without a lease",
+    );
+}
+
+#[test]
+fn a_thaw_after_a_later_start_is_caught() {
+    let hazards = [Hazard::RootCrash, Hazard::Partition];
+    assert_caught_with(dormancy_below_a_parent(), Plant::UnspentTokens, &hazards, Check::Thaw, "a later start");
+}
+
+#[test]
+fn a_thaw_after_a_cancel_is_caught() {
+    let hazards = [Hazard::RootCrash, Hazard::Cancel];
+    assert_caught_with(dormancy_below_a_parent(), Plant::UnspentTokens, &hazards, Check::Thaw, "a cancel");
+}
+
+#[test]
+fn output_that_mixes_attempts_is_caught() {
+    assert_caught_with(
+        dormancy_below_a_parent(),
+        Plant::RestartUnderTape,
+        &[Hazard::RootCrash],
+        Check::Outputs,
+        "wrong bytes",
+    );
+}
+
+#[test]
+fn a_thaw_on_equal_bytes_from_another_attempt_is_caught() {
+    let program = r#"treatment main(dir: String, out: String) {
+  let migrate = exec(["migrate", "prelude=600", "differs_from=0"])
+  let test = exec(["test", "follows=migrate", "works_ms=15000"], after: [migrate]) on engine()
+  concat(test.stdout, migrate.stdout) | write("{out}/a")
+}
+"#;
+    let options = Options { program: Some(Generated::written(program)), ..dormancy() };
+    assert_caught_with(options, Plant::IgnoredStamps, &[Hazard::RootCrash], Check::Outputs, "never passed");
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod marks;
 mod position;
 mod span;
 mod store;
+mod tokens;
 mod uncaught;
 mod validation;
 
@@ -21,6 +22,7 @@ pub(crate) use marks::{Marks, Variation};
 pub(crate) use position::{End, OFFSET_MAX, Pos, Stamp, digest_of};
 pub(crate) use span::Span;
 pub(crate) use store::{CheckpointStore, Update};
+pub(crate) use tokens::{Token, Tokens};
 pub(crate) use uncaught::Uncaught;
 pub(crate) use validation::{Territory, validate_ending, validate_files};
 

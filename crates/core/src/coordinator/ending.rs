@@ -109,6 +109,7 @@ impl Coordinator {
         let at_work = self.members.values().filter(|member| member.parent.is_some()).map(|member| member.peer);
         Vec::from_iter(at_work).into_iter().for_each(|to| self.tell(to, FromRoot::SaveLastOutput));
         self.journal(JournalOrder::SaveLastOutput);
+        self.spend_all_tokens();
         self.direct(Directive::SaveLastOutput);
         self.direct(Directive::WindUp);
     }
@@ -222,6 +223,7 @@ impl Coordinator {
 
     fn shut_down(&mut self, outcome: Outcome) {
         self.stage = Stage::Over;
+        self.spend_all_tokens();
         self.direct(Directive::FlushCheckpoints);
         // The log is kept whole: the commands that are stopped are heard until they are gone.
         let patience = self.settings.lease.min(self.settings.grace + LOG_DELIVERY_MAX);
@@ -246,6 +248,7 @@ impl Coordinator {
 
     fn stop_for_finally(&mut self, main: Outcome, was_cancelled: bool) {
         (self.stage, self.deadline) = (Stage::Stopping { main, concluding: None, was_cancelled }, None);
+        self.spend_all_tokens();
         self.direct(Directive::StopCommands);
         self.stop_main();
     }
@@ -254,6 +257,7 @@ impl Coordinator {
     pub(super) fn start_ended(&mut self, main: Outcome) {
         if self.awaits_finally() {
             (self.stage, self.deadline) = (Stage::Stopping { main, concluding: None, was_cancelled: false }, None);
+            self.spend_all_tokens();
             self.expect_orphans();
         } else {
             self.shut_down(main);

@@ -65,6 +65,8 @@ impl Coordinator {
                     }
                     Entry::Orphans(lease) => self.orphans.journalled = lease,
                     Entry::Image { name, pinned } => _ = self.images.pinned.insert(name, pinned),
+                    Entry::Token(token) => self.dormancy.add(self.now, token, vec![self.outbox.me.id]),
+                    Entry::Spent(token) => _ = self.dormancy.remove(token),
                     Entry::Claim(path) => _ = self.once.started.insert(path),
                     Entry::Unfinished(path, Some(name)) => _ = self.once.unfinished.insert(path, name),
                     Entry::Unfinished(path, None) => _ = self.once.unfinished.remove(&path),
@@ -118,6 +120,7 @@ impl Coordinator {
                 self.once.unfinished.iter().map(|(path, name)| Entry::Unfinished(path.clone(), Some(name.clone())));
             let head = [Entry::Layout(self.layout()), Entry::Orphans(self.orphans.journalled)].into_iter().chain(names);
             let head = head.chain(self.images.entries());
+            let head = head.chain(self.dormancy.tokens().map(Entry::Token));
             let record = encode(head.chain(self.once.started.iter().cloned().map(Entry::Claim)));
             let records = [vec![Record::in_memory(record)], execution.checkpoints().records()].concat();
             (self.ledger.compacted_bytes, self.ledger.added_bytes) = (records.iter().map(Record::len).sum(), 0);

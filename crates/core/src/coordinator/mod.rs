@@ -4,6 +4,7 @@
 //! still does, it can't reach a sink, the journal or a `once` command.
 
 mod commands;
+mod dormancy;
 mod ending;
 mod images;
 mod ledger;
@@ -18,7 +19,7 @@ use crate::execution::Plans;
 use crate::outbox::Outbox;
 use crate::plan::PlanId;
 use crate::wire::{Body, FromRoot, ToRoot};
-use crate::{Action, Event, Outcome, Peer, Run, Secrets, Settings, Setup, Time};
+use crate::{Action, Event, MoveReason, Outcome, Peer, Run, Secrets, Settings, Setup, Time};
 use bytes::Bytes;
 pub(crate) use ending::LOG_DELIVERY_MAX;
 use ending::Stage;
@@ -44,6 +45,7 @@ pub(crate) enum Directive {
         path: Path,
         arguments: Vec<Value>,
     },
+    InheritTokens(crate::checkpoints::Tokens),
     FlushCheckpoints,
     /// Do nothing more but settle the costly work that has finished.
     WindUp,
@@ -102,6 +104,7 @@ pub(crate) struct Coordinator {
     orphans_until: Option<Time>,
     orphans: orphans::Orphans,
     images: images::Images,
+    dormancy: dormancy::Dormancy,
     ledger: Ledger,
     once: OnceCommands,
     /// Whom to tell what, once the journal or the log has saved something.
@@ -146,6 +149,7 @@ impl Coordinator {
             failure: None,
             orphans: orphans::Orphans::default(),
             images: images::Images::default(),
+            dormancy: dormancy::Dormancy::default(),
             ledger: Ledger::default(),
             once: OnceCommands::default(),
             receipts: BTreeMap::new(),
@@ -155,6 +159,7 @@ impl Coordinator {
         let checkpoints =
             coordinator.replay(run.records, CheckpointStore::new(&setup.settings.limits, setup.archive.clone()))?;
         coordinator.outwait_earlier_root();
+        coordinator.inherit_tokens();
         while coordinator.follow_broker() {}
         coordinator.review_patience(false);
         match run.ended {
@@ -245,6 +250,8 @@ impl Coordinator {
                 // Leaving its parent, it has yet to make its first attempt on an engine of its own.
                 if engine != from.id {
                     self.note_restart(&subgraph);
+                    let is_vacated = matches!(reason, MoveReason::Drain | MoveReason::HandOff);
+                    self.members.entry(engine).and_modify(|member| member.is_vacated |= is_vacated);
                 }
                 self.outbox.act(Action::Event(Event::SubgraphMoved { subgraph, engine, reason }));
             }
@@ -255,6 +262,8 @@ impl Coordinator {
                 self.tell(from, FromRoot::ClaimLater { id });
             }
             ToRoot::Claim { id, path, name, .. } => self.on_claim(from, id, path, &name),
+            ToRoot::Spend { id, token } => self.on_spend(from, id, token),
+            ToRoot::Withdraw(token) => _ = self.retire_token(token),
             ToRoot::Freeze { id, path } => self.on_freeze(from, id, path),
             ToRoot::Unfreeze { id } => self.unfreeze(|engine, freeze| (engine, freeze) == (from.id, id)),
             ToRoot::Image { id, name } => self.on_image_question(from, id, name),
@@ -297,6 +306,7 @@ impl Coordinator {
 
     pub fn on_saved(&mut self, id: u64) {
         self.admit_if_saved(id);
+        self.announce_if_spent(id);
         if let Some((to, receipt)) = self.receipts.remove(&id)
             && (self.members.contains_key(&to.id) || self.departing.contains_key(&to.id))
         {

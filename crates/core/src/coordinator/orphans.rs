@@ -30,6 +30,12 @@ impl Orphans {
         self.earlier_until.is_some()
     }
 
+    /// How much longer the commands of an engine that isn't on the roster may run.
+    pub fn time_left(&self, engine: EngineId, now: Time) -> Time {
+        let until = self.engines.get(&engine).map(|orphan| orphan.until).max(self.earlier_until);
+        until.map_or(Time::ZERO, |until| until.saturating_sub(now))
+    }
+
     pub fn poll_timeout(&self) -> Option<Time> {
         self.engines.values().map(|orphan| orphan.until).chain(self.earlier_until).min()
     }

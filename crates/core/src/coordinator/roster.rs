@@ -28,6 +28,8 @@ pub(super) struct Member {
     has_had_others: bool,
     /// Whether its parent has been told to take its work back.
     is_given_back: bool,
+    /// Whether its work has been moved elsewhere on purpose.
+    pub is_vacated: bool,
 }
 
 impl Member {
@@ -43,6 +45,7 @@ impl Member {
             subgraph: None,
             has_had_others: false,
             is_given_back: false,
+            is_vacated: false,
         }
     }
 }
@@ -68,6 +71,7 @@ impl Coordinator {
     pub fn on_notice(&mut self, notice: Notice) {
         // An engine that exits by itself has first seen its messages taken.
         if let Notice::Exited { engine, .. } = notice {
+            self.dormancy.retire_engine(engine);
             self.on_commands_stopped(engine);
             self.forget_orphan(engine);
         }
@@ -90,6 +94,7 @@ impl Coordinator {
         } else if self.broker.arrived(self.now, peer.id) {
             self.members.insert(peer.id, Member::new(peer, pid));
             self.direct(Directive::KeepIdle(peer));
+            self.note_if_woken(peer.id);
             if self.has_enough_copies() {
                 self.tell(peer, FromRoot::EnoughCopies);
             }
@@ -106,7 +111,7 @@ impl Coordinator {
         self.outbox.act(Action::Event(event));
         self.wants.insert((want.parent, want.id), id);
         self.wanters.insert(id, (want.parent, want.id, want.subgraph.clone()));
-        self.broker.want(self.now, Want { id, ..want });
+        self.ask_broker(Want { id, ..want });
     }
 
     pub(super) fn on_unwant(&mut self, parent: EngineId, want: u64) {
@@ -123,7 +128,8 @@ impl Coordinator {
             Decision::Order(order) => {
                 if let Order::Release { engine, .. } = order {
                     self.dismiss(engine, None);
-                } else if let Order::Start { .. } = order {
+                    self.spare_if_dormant(engine);
+                } else if let Order::Start { .. } | Order::Dormancy(_) = order {
                     self.journal_lease();
                 }
                 self.send_order(order);
@@ -173,7 +179,7 @@ impl Coordinator {
         if self.saving.is_some() {
             self.tell(engine, FromRoot::SaveLastOutput);
         }
-        self.tell(to, FromRoot::Assigned { want, engine });
+        self.tell(to, FromRoot::Assigned { want, engine, is_woken: self.dormancy.is_woken(engine.id) });
     }
 
     pub(super) fn on_started_on(
@@ -234,12 +240,27 @@ impl Coordinator {
     pub(super) fn release_engine(&mut self, engine: EngineId, is_awaited: bool) {
         for engine in self.subtree(engine).into_iter().rev() {
             if is_awaited {
-                self.departing.insert(engine, self.now + self.settings.lease);
                 self.follow_orphan(engine, self.now + self.settings.lease);
             }
-            self.dismiss(engine, None);
+            if is_awaited && self.dormancy.has_tokens_on(engine) && self.is_below_vacated(engine) {
+                // As an orphan it freezes its commands, where it would stop them.
+                self.expect_orphans();
+                self.dismiss(engine, Some("an engine above it has moved".into()));
+            } else {
+                self.departing.extend(is_awaited.then_some((engine, self.now + self.settings.lease)));
+                self.dismiss(engine, None);
+            }
             self.broker.finished(self.now, engine);
         }
+    }
+
+    fn is_below_vacated(&self, engine: EngineId) -> bool {
+        self.lineage(engine).skip(1).any(|member| member.is_vacated)
+    }
+
+    /// The engine, and then all above it.
+    pub(super) fn lineage(&self, engine: EngineId) -> impl Iterator<Item = &Member> {
+        std::iter::successors(self.members.get(&engine), |member| self.members.get(&member.parent?))
     }
 
     /// If what finished items have made went with the engine, they would need its place again, and so on for ever.
@@ -249,14 +270,17 @@ impl Coordinator {
                 member.is_given_back = true;
                 self.tell_parent(engine, FromRoot::GiveBack { engine });
             }
-            None => self.revoke(engine, "it was given back for more urgent work".into(), false),
+            None => {
+                // If it were woken it would have its place back, ahead of the want that it is freed for.
+                self.dormancy.retire_engine(engine);
+                self.revoke(engine, "it was given back for more urgent work".into(), false);
+            }
         }
     }
 
     /// Whether all work on the engine is about to be stopped.
     pub(super) fn is_given_back(&self, engine: EngineId) -> bool {
-        let above = |member: &&Member| self.members.get(&member.parent?);
-        std::iter::successors(self.members.get(&engine), above).any(|member| member.is_given_back)
+        self.lineage(engine).any(|member| member.is_given_back)
     }
 
     /// The engine ends as if it had finished, and its parent asks for another.
@@ -354,6 +378,9 @@ impl Coordinator {
         wants.into_iter().for_each(|want| self.on_unwant(engine, want));
         self.direct(Directive::StopKeeping(engine));
         self.unfreeze(|owner, _| owner == engine);
+        if lost.is_none() {
+            self.dormancy.retire_engine(engine);
+        }
         if let (None, Some(parent)) = (&lost, member.parent) {
             self.expect_departure(engine, parent);
         }

@@ -44,6 +44,8 @@ impl Coordinator {
             | ToRoot::Working(_)
             | ToRoot::Reached { .. }
             | ToRoot::Unfreeze { .. }
+            | ToRoot::Spend { .. }
+            | ToRoot::Withdraw(_)
             | ToRoot::Secrets { .. }
             | ToRoot::Image { .. }
             | ToRoot::CommandStarted { .. }

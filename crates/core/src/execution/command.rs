@@ -1,5 +1,7 @@
 //! Connects one attempt at a command to its streams. A command has no checkpoint but its end.
 
+mod thawing;
+
 use super::evaluator::Evaluator;
 use super::recovery::Going;
 use super::remembering::{InputDigests, Memento};
@@ -48,6 +50,8 @@ enum Stage {
     /// It has its files, and waits for its turn, or would only wait for its other inputs.
     AwaitingInput,
     Claiming,
+    /// The root is spending the token of the last attempt at its place.
+    Spending,
     Started,
     /// It has been accepted, and its output is still being collected.
     Exited,
@@ -100,6 +104,7 @@ pub(crate) struct CommandRun {
     /// Whether the root has heard that it started, and not yet how it ended.
     is_announced: bool,
     memento: Option<Box<Memento>>,
+    thawing: thawing::Thawing,
 }
 
 impl CommandRun {
@@ -179,6 +184,8 @@ impl Execution {
         let path = self.node_path(id);
         let is_held = spec.errand.is_none() && self.placement.is_held(&path);
         spec.held = spec.once || spec.live || paused_until.is_some() || is_held || !self.has_turn(id);
+        let thawing = self.plan_thawing(id, &spec);
+        spec.held |= thawing.must_spend();
         spec.shared_tree = self.shared_tree(id);
         spec.limits =
             self.needs_around(id).filter(|_| !self.single).map(offshoot_graph::Limits::of).unwrap_or_default();
@@ -204,6 +211,7 @@ impl Execution {
             errand: spec.errand.as_ref().map(|errand| errand.task),
             is_announced: false,
             memento: None,
+            thawing,
             id: number,
             stamp: self.new_stamp(id),
             provenance: if spec.errand.is_some() { Provenance::NONE } else { Provenance::unique(self.nonce, number) },
@@ -275,7 +283,12 @@ impl Execution {
         let State::Command(run) = &self.nodes[id].state else { return };
         let has_input = run.piped.iter().any(|&input| run.feeds[input] != Feed::Ready);
         let is_ready = matches!(run.stage, Stage::AwaitingInput) && !run.is_paused(self.now);
-        if is_ready && !self.is_held(id) && (has_input || run.piped.is_empty()) && self.await_turn(id) {
+        if is_ready
+            && !self.is_held(id)
+            && (has_input || run.piped.is_empty())
+            && self.await_turn(id)
+            && !self.spend_token(id)
+        {
             if self.nodes[id].step().contents.has(Contents::ONCE) { self.claim(id) } else { self.let_start(id) }
         }
     }
@@ -354,6 +367,7 @@ impl Execution {
         }
         self.report_milestone(id, Milestone::Began);
         self.commands.note_spawn(spec.worker);
+        self.begin_tape(id, &spec);
         self.order(id, CommandOrder::Spawn(spec));
         self.wake(id);
     }
@@ -371,7 +385,7 @@ impl Execution {
 
     fn note_end(&mut self, id: NodeId, outcome: &CommandOutcome) {
         self.count_work(id, false);
-        let run = self.command(id);
+        let (predates_blocks, run) = (self.predates_blocks(id), self.command(id));
         let reason = match outcome {
             CommandOutcome::TimedOut(_) => Some(TIMED_OUT.into()),
             CommandOutcome::Failed(why) | CommandOutcome::OverLimit(why) | CommandOutcome::Trouble(why) => {
@@ -394,6 +408,7 @@ impl Execution {
             let memento =
                 run.memento.take().filter(|_| is_success && run.statuses.iter().all(|it| *it == Value::Int(0)));
             let (provenance, usage) = (run.provenance, Box::new(run.usage));
+            let memento = memento.filter(|_| !predates_blocks);
             let (id, finished) = (run.id, memento.and_then(|memento| self.remember(id, *memento, provenance)));
             self.outbox.tell_root(ToRoot::CommandFinished { id, outcome, reason, exit_code, finished, usage });
         }
@@ -723,7 +738,8 @@ impl Execution {
                 Next::Wait => return,
                 Next::Barrier => continue,
                 Next::End => (Feed::Over, CommandOrder::EndInput { input }),
-                Next::Pieces(pieces) => {
+                Next::Pieces(mut pieces) => {
+                    self.cut_at_stamp(id, &mut pieces);
                     self.note_input(id, input, &pieces);
                     self.streams.advance_pinned(reader, pieces[pieces.len() - 1].1);
                     (
@@ -741,6 +757,7 @@ impl Execution {
             if run.errand == Some(CacheTask::Reuse) && run.feeds.iter().all(|&feed| feed == Feed::Over) {
                 self.order(id, CommandOrder::RestsOn(self.command_rests_on(id)));
             }
+            self.stamp_feed(id, input);
             self.order(id, order);
             if feed == Feed::Over {
                 let digests = self.close_input(id, input);

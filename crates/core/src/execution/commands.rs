@@ -20,12 +20,29 @@ pub(super) struct Commands {
     has_workers: bool,
     /// How much more it may tell the root for `--reuse`.
     allowance_bytes: u64,
+    /// Whether a [`crate::Recorder`] stands before the runner.
+    has_recorder: bool,
 }
 
 impl Commands {
     pub fn new() -> Self {
         let (running, masking, stopped) = Default::default();
-        Self { running, masking, stopped, has_workers: false, allowance_bytes: FIRST_ALLOWANCE_BYTES }
+        Self {
+            running,
+            masking,
+            stopped,
+            has_workers: false,
+            has_recorder: false,
+            allowance_bytes: FIRST_ALLOWANCE_BYTES,
+        }
+    }
+
+    pub fn use_recorder(&mut self) {
+        self.has_recorder = true;
+    }
+
+    pub fn has_recorder(&self) -> bool {
+        self.has_recorder
     }
 
     pub fn add(&mut self, command: u64, node: NodeId) {

@@ -51,6 +51,7 @@ pub(super) struct Guest {
     /// As in [`crate::wire::Start`].
     pub failures: Option<i64>,
     pub earlier_failures: super::retries::Failures,
+    pub tokens: crate::checkpoints::Tokens,
     pub premises: Premises,
     /// For each input, the command to name if a replay of it differs.
     pub suspects: Vec<Option<String>>,

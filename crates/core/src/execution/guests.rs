@@ -86,6 +86,7 @@ impl Execution {
             contest,
             failures: start.failures,
             earlier_failures: start.earlier_failures,
+            tokens: start.tokens.into_iter().collect(),
             premises: start.premises,
             suspects: start.suspects,
             senders: senders.clone(),

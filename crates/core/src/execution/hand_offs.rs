@@ -55,6 +55,7 @@ impl Execution {
             has_unending_supply: self.has_unending_supply(id),
             is_unending: self.is_unending_user(id),
             leaders: self.leaders_of(id),
+            dormant: self.dormant_runner(id),
             may_queue: self.may_queue(id),
             may_race: self.may_race(id),
             kind: (self.frames[self.nodes[id].frame].plan_id, self.nodes[id].index),
@@ -167,6 +168,7 @@ impl Execution {
             pooled,
             failures,
             earlier_failures: self.failures_in(id),
+            tokens: self.tokens_in(id),
         };
         start.digest = start.compute_digest(attempt);
         self.placement.tell_delegate(hand_off, ToDelegate::Start(Box::new(start)));
@@ -262,7 +264,7 @@ impl Execution {
         }
         let Some(hand_off) = self.placement.hand_off_of(attempt) else { return };
         let id = self.hand_offs[self.placement.first_of(hand_off)];
-        if let ToOwner::Checkpoints { .. } | ToOwner::Aligned { .. } | ToOwner::Commit(_) = news {
+        if let ToOwner::Checkpoints { .. } | ToOwner::Aligned { .. } | ToOwner::Commit(_) | ToOwner::Token(_) = news {
             self.placement.note_advance(hand_off, !matches!(news, ToOwner::Checkpoints { .. }));
         }
         let node = &self.nodes[id];
@@ -282,6 +284,10 @@ impl Execution {
             }
             ToOwner::Aligned { checkpoint, .. } => self.checkpoint_scope(id, Arc::unwrap_or_clone(checkpoint)),
             ToOwner::Commit(commit) => self.pass_commit(node.frame, Some(id), commit),
+            ToOwner::Token(token) => {
+                self.placement.note_token(hand_off, &token);
+                self.pass_token(id, *token);
+            }
             ToOwner::Failures { path, count } => self.pass_failures(id, path, count),
             ToOwner::Failed(outcome) => self.fail_frame(node.frame, *outcome),
             ToOwner::Retry => self.placement.retry_elsewhere(hand_off),

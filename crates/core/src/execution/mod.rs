@@ -47,6 +47,7 @@ mod staging;
 mod stalls;
 mod stamping;
 mod status;
+mod tokens;
 mod trimming;
 mod turns;
 mod understudies;
@@ -55,7 +56,7 @@ mod values;
 mod winding_up;
 
 use crate::budget::Budget;
-use crate::checkpoints::{CheckpointStore, Path, Update};
+use crate::checkpoints::{CheckpointStore, Path, Token, Tokens, Update};
 use crate::outbox::Outbox;
 use crate::placement::{GuestId, HandOffId, Placement};
 use crate::plan::{Plan, PlanId, Wire};
@@ -88,6 +89,8 @@ pub(crate) enum Event {
     Refused(Peer, &'static str),
     /// Root only: a cut to acknowledge.
     Commit(Commit),
+    /// Root only: for the journal.
+    Token(Token),
     /// Root only: a rollback has reached below what this sink has acknowledged.
     Contradicted {
         sink: String,
@@ -179,6 +182,8 @@ pub(crate) struct Execution {
     staged: BTreeMap<Path, Staged>,
     /// Root only: updates that are in `checkpoints`, but not yet in the journal.
     unjournalled: Vec<Update>,
+    /// Root only: those that aren't known to be spent for good. A guest has its own.
+    tokens: Tokens,
     /// Root only: the running sources whose data is in the state folder, and may go on for ever.
     stored_sources: BTreeSet<NodeId>,
 }
@@ -233,6 +238,7 @@ impl Execution {
             main: FrameId::default(),
             staged: BTreeMap::new(),
             unjournalled: Vec::new(),
+            tokens: Tokens::default(),
             stored_sources: BTreeSet::new(),
         }
     }

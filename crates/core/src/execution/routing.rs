@@ -204,7 +204,7 @@ impl Execution {
     /// Takes all that the root says, except that this engine is to end.
     pub fn on_root_message(&mut self, message: FromRoot) {
         match message {
-            FromRoot::Assigned { want, engine } => self.placement.on_assigned(want, engine),
+            FromRoot::Assigned { want, engine, is_woken } => self.placement.on_assigned(want, engine, is_woken),
             FromRoot::Revoked { engine, reason, charged } => self.placement.lose_child(engine, reason, charged),
             FromRoot::Vacate { engine } => self.placement.vacate(engine),
             FromRoot::Frozen { id } if super::freezing::is_for_rewind(id) => self.on_frozen(id),
@@ -220,6 +220,8 @@ impl Execution {
             FromRoot::Claimed { id } => self.on_claimed(id),
             FromRoot::ClaimAgain { id } => self.on_claim_again(id),
             FromRoot::ClaimLater { id } => self.on_claim_later(id),
+            FromRoot::Spent { id, may_thaw } => self.on_spent(id, may_thaw),
+            FromRoot::ForgetTokens(spent) => self.forget_tokens(&spent),
             FromRoot::Logged { id } => self.on_logged(id),
             FromRoot::Image { id, image } => self.on_image(id, image),
             FromRoot::Secrets { id, values } => self.on_secrets(id, values),

@@ -7,7 +7,7 @@ use crate::plan::PlanId;
 use crate::streams::StreamId;
 use crate::validation::{Validity, require};
 use crate::wire::{FromRoot, Role, Source, Start, ToDelegate, ToOwner};
-use offshoot_graph::Shape;
+use offshoot_graph::{Op, Shape};
 use std::collections::BTreeSet;
 
 const NO_SUCH_PORT: &str = "a connection that the subgraph doesn't have";
@@ -101,6 +101,10 @@ impl Execution {
             ToOwner::Failures { path, count } => {
                 territory().step(path).and(require((0..i64::MAX).contains(count), "an impossible count"))
             }
+            ToOwner::Token(token) => {
+                let (_, step) = territory().step(&token.place)?;
+                require(matches!(step.node.op, Op::Command(_)), "a token of a step that is no command")
+            }
             ToOwner::Failed(outcome) => require(outcome.status == crate::Status::Failed, "a failure that isn't one"),
             ToOwner::Displaced | ToOwner::Retry | ToOwner::TurnOver { .. } | ToOwner::GivenBack => Ok(()),
             ToOwner::Succeeded | ToOwner::Stalled | ToOwner::Withdrawn | ToOwner::Stopped => Ok(()),
@@ -119,6 +123,7 @@ impl Execution {
             | FromRoot::Masked { id, .. }
             | FromRoot::ClaimAgain { id }
             | FromRoot::ClaimLater { id }
+            | FromRoot::Spent { id, .. }
             | FromRoot::Committed { id, .. } => self.outbox.validate_id(*id),
             _ => Ok(()),
         }

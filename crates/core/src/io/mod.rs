@@ -5,6 +5,7 @@ mod finished;
 mod job;
 mod report;
 mod settings;
+mod tapes;
 
 pub use archive::{Archive, Record};
 pub use finished::{AttemptId, Finished, Memo, Subject};
@@ -15,6 +16,7 @@ pub use report::{
     Wait,
 };
 pub use settings::{Limits, Settings};
+pub use tapes::{InputStamp, TapeNews, TapeOrder, TokenId};
 
 use crate::Message;
 use bytes::Bytes;
@@ -49,6 +51,7 @@ pub enum Input {
         id: u64,
         event: CommandEvent,
     },
+    Tape(TapeNews),
     /// `saved` is false if the disk is full or failing.
     PageWritten {
         page: u64,
@@ -187,6 +190,8 @@ pub enum CommandOrder {
     Unshare,
     /// Comes with a new id, for which `Finished` follows once the idle workers are gone.
     StopWorkers,
+    /// Only for a [`crate::Recorder`], which passes none on.
+    Tape(TapeOrder),
 }
 
 /// As in [`offshoot_graph::Image`].

@@ -9,7 +9,7 @@ use crate::checkpoints::Path;
 use crate::plan::PlanId;
 use crate::wire::{Body, Lease, ToDelegate, ToRoot};
 use crate::{EngineId, MoveReason, Origin, Peer, Time};
-use offshoot_fleet::Want;
+use offshoot_fleet::{RunnerId, Want};
 use offshoot_graph::Needs;
 use std::sync::Arc;
 
@@ -43,6 +43,8 @@ pub(crate) struct Subgraph {
     pub kind: Kind,
     /// Whether it may ask for engines itself.
     pub nests: bool,
+    /// Where its own commands may lie dormant.
+    pub dormant: Option<RunnerId>,
 }
 
 /// Where a subgraph is meant to run.
@@ -79,6 +81,8 @@ pub(super) struct HandOff {
     pub site: Site,
     /// Its own request for an engine.
     pub want: Option<u64>,
+    /// The runner that it waits for, in place of any engine.
+    pub awaited: Option<RunnerId>,
     pub moving: Option<Move>,
     /// For its next move.
     pub move_reason: MoveReason,
@@ -117,6 +121,7 @@ impl Placement {
     /// Starts looking for a delegate.
     pub fn hand_off(&mut self, subgraph: Subgraph, home: Home) -> HandOffId {
         let id = self.add_hand_off(subgraph, home, Site::Nowhere);
+        self.await_runner(id);
         self.find_delegate(id);
         id
     }
@@ -129,6 +134,7 @@ impl Placement {
             home,
             site,
             want: None,
+            awaited: None,
             moving: None,
             move_reason,
             ran_short: false,
@@ -177,6 +183,7 @@ impl Placement {
     /// Gives up all that a hand-off has, or has asked for.
     pub fn withdraw(&mut self, id: HandOffId) {
         self.drop_requests(id);
+        self.stop_awaiting_runner(id);
         if let HandOff { home: Home::Pool(pool), site: Site::Nowhere, .. } = self.hand_offs[id] {
             self.stop_waiting_in_pool(pool, id);
         }
@@ -203,7 +210,9 @@ impl Placement {
         let followers = followers.filter(|_| self.hand_offs[hand_off].losses == 0 && !optional);
         let is_silent = |engine: &EngineId| self.children.get(engine).is_some_and(|child| child.is_silent);
         let replaces = self.delegate_of(self.first_of(hand_off)).filter(is_silent);
-        let want = Want { id, parent, followers, subgraph, items, path, needs, optional, moves, nests, replaces };
+        let dormant = self.runner_to_ask_for(hand_off);
+        let want =
+            Want { id, parent, followers, subgraph, items, path, needs, optional, moves, nests, replaces, dormant };
         self.outbox.tell_root(ToRoot::Want(Box::new(want)));
         id
     }
@@ -214,14 +223,14 @@ impl Placement {
         }
     }
 
-    pub fn on_assigned(&mut self, want: u64, engine: Peer) {
+    pub fn on_assigned(&mut self, want: u64, engine: Peer, is_woken: bool) {
         let Some(purpose) = self.wants.remove(&want) else {
             return self.outbox.tell_root(ToRoot::Release { engine: engine.id, is_awaited: false });
         };
         self.add_child(engine, purpose);
         self.outbox.send(engine, Body::Lease(Lease::Adopt));
         match purpose {
-            Purpose::Pool(pool) => self.join_pool(pool, want, engine.id),
+            Purpose::Pool(pool) => self.join_pool(pool, want, engine.id, is_woken),
             Purpose::HandOff(id) => {
                 self.hand_offs[id].want = None;
                 match self.hand_offs[id].site {
@@ -235,6 +244,7 @@ impl Placement {
 
     pub(super) fn start_attempt(&mut self, id: HandOffId, delegate: Peer) {
         assert!(matches!(self.hand_offs[id].site, Site::Nowhere), "a hand-off has one attempt at a time");
+        self.stop_awaiting_runner(id);
         let attempt = self.outbox.new_id();
         self.attempts.insert(attempt, id);
         self.hand_offs[id].site = Site::On { delegate, attempt, stage: Stage::Unshipped };
@@ -375,6 +385,7 @@ impl Placement {
                 self.end_attempt(id);
                 self.events.push_back(Event::Returned(id));
             } else if !self.promote(id) {
+                self.await_runner(id);
                 self.replace_delegate(id);
             }
             want.into_iter().chain(early_want).for_each(|want| self.unwant(want));

@@ -200,6 +200,7 @@ impl Placement {
             || !self.shares_lane(id)
             || !hand_off.subgraph.may_queue
             || !hand_off.failed_on.is_empty()
+            || hand_off.awaited.is_some()
         {
             return None;
         }

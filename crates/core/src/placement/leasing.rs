@@ -39,6 +39,7 @@ impl Placement {
         self.next_beat = self.now + self.beat_interval();
         self.relieve_still_pools();
         self.preempt_pools();
+        self.end_long_waits_for_runners();
         let working = self.children.iter_mut().filter(|(_, child)| child.working).map(|(&engine, child)| {
             child.working = false;
             engine

@@ -20,6 +20,7 @@ mod silence;
 mod stragglers;
 mod understudies;
 mod validation;
+mod waking;
 
 pub(crate) use admission::Supply;
 pub(crate) use hand_offs::{Home, Subgraph};

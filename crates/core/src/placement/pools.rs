@@ -6,6 +6,7 @@ use crate::checkpoints::Path;
 use crate::plan::PlanId;
 use crate::wire::ToRoot;
 use crate::{EngineId, MoveReason, Time};
+use offshoot_fleet::RunnerId;
 use offshoot_graph::Needs;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -49,6 +50,8 @@ pub(super) struct Member {
     pub is_silent: bool,
     /// The silent member whose place it is ready to take.
     pub reserve_for: Option<EngineId>,
+    /// The dormant runner that it is.
+    pub woken: Option<RunnerId>,
 }
 
 impl Member {
@@ -61,7 +64,8 @@ impl Member {
 #[derive(Debug)]
 pub(super) struct Request {
     pub want: u64,
-    optional: bool,
+    pub optional: bool,
+    pub dormant: Option<RunnerId>,
     needs: Needs,
     /// Those of the user that it was made for, by which the root ranks it.
     items: Vec<u64>,
@@ -98,6 +102,8 @@ pub(super) struct Pool {
     pub waiting: BTreeSet<(Vec<u64>, HandOffId)>,
     /// Those that wait for their inputs first. See [`super::admission`].
     pub early: BTreeSet<(Vec<u64>, HandOffId)>,
+    /// Those of both that wait for a dormant runner, and until when. See [`super::waking`].
+    pub awaiting: BTreeMap<HandOffId, Time>,
     pub wants: Vec<Request>,
     /// Each with the silent member that it is for.
     pub reserve_wants: Vec<(EngineId, Request)>,
@@ -156,7 +162,7 @@ impl Pool {
         let is_picky =
             !item.failed_on.is_empty() && self.members_for(&item.pool_needs).any(|(engine, _)| is_new(engine));
         let members = self.members_for(&item.pool_needs).filter(|(engine, _)| !is_picky || is_new(engine));
-        let free = members.filter(|(_, member)| self.free_slots_of(member) > 0);
+        let free = members.filter(|(_, member)| self.free_slots_of(member) > 0 && member.suits(item));
         free.min_by_key(|(_, member)| (member.lanes.len(), member.used)).map(|(&engine, _)| engine)
     }
 
@@ -179,6 +185,7 @@ impl Placement {
             members,
             waiting,
             early: BTreeSet::new(),
+            awaiting: BTreeMap::new(),
             wants,
             is_mixed,
             items: 1,
@@ -300,12 +307,14 @@ impl Placement {
         self.review_pool(id);
     }
 
-    pub(super) fn join_pool(&mut self, id: PoolId, want: u64, engine: EngineId) {
+    pub(super) fn join_pool(&mut self, id: PoolId, want: u64, engine: EngineId, is_woken: bool) {
         let pool = &mut self.pools[id];
         let (reserve_for, reserve) = pool.reserve_wants.extract_if(.., |(_, it)| it.want == want).next().unzip();
         let request = reserve.or_else(|| pool.wants.extract_if(.., |request| request.want == want).next());
+        let Request { needs, dormant, .. } = request.expect("it asked");
         pool.members
-            .insert(engine, Member { needs: request.expect("it asked").needs, reserve_for, ..Member::default() });
+            .insert(engine, Member { needs, reserve_for, woken: dormant.filter(|_| is_woken), ..Member::default() });
+        dormant.filter(|_| !is_woken).into_iter().for_each(|runner| self.give_up_runner(id, runner));
         self.review_pool(id);
     }
 
@@ -344,6 +353,7 @@ impl Placement {
         let Some(pool) = self.pools.get_mut(id) else { return };
         pool.is_due = false;
         self.review_reserves(id);
+        self.ask_for_runners(id);
         // An engine takes long to come, so one is asked for with each new item, even if that finds a free slot.
         self.grow_pool(id);
         self.place_understudies(id);
@@ -369,6 +379,9 @@ impl Placement {
     /// The most urgent item that has a free slot. None passes one that waits for room for an engine of its kind.
     fn next_placement(&self, id: PoolId) -> Option<(HandOffId, EngineId)> {
         let pool = Some(&self.pools[id]).filter(|pool| pool.spare_width() > 0)?;
+        if let Some(reunion) = self.next_reunion(pool) {
+            return Some(reunion);
+        }
         let is_provided_for = |(_, hand_off): &&(Vec<u64>, HandOffId)| {
             let needs = &self.hand_offs[*hand_off].pool_needs;
             pool.members_for(needs).next().is_some() || pool.wants.iter().any(|request| request.needs == *needs)
@@ -383,7 +396,7 @@ impl Placement {
     }
 
     /// The waiting user that is earliest in the program.
-    fn first_waiting(&self, pool: &Pool) -> Option<HandOffId> {
+    pub(super) fn first_waiting(&self, pool: &Pool) -> Option<HandOffId> {
         let mut waiting = pool.waiting.iter().map(|&(_, hand_off)| hand_off);
         if pool.usage.is_unordered {
             waiting.min_by_key(|&it| &self.hand_offs[it].subgraph.path)
@@ -434,7 +447,10 @@ impl Placement {
         let placeless = (unstarted + stranded.len()).saturating_sub(pool.free_slots());
         let foreseen = pool.items.saturating_add(pool.usage.foreseen).min(pool.usage.width).saturating_sub(staying);
         let goal = placeless.max(foreseen).min(pool.usage.size.saturating_sub(staying));
-        let outranked = pool.wants.iter().position(|request| !request.optional).or(pool.wants.len().checked_sub(1));
+        let least_missed = pool.wants.iter().rposition(|request| request.dormant.is_none());
+        let least_missed =
+            least_missed.or(pool.wants.len().checked_sub(1).filter(|_| pool.wants.len() >= pool.usage.size));
+        let outranked = pool.wants.iter().position(|request| !request.optional).or(least_missed);
         let replaced = outranked.filter(|_| essential).map(|at| pool.wants.remove(at));
         while self.pools[id].wants.len() < goal || essential {
             let request = self.request(id, hand_off, !std::mem::take(&mut essential));
@@ -446,7 +462,9 @@ impl Placement {
     pub(super) fn request(&mut self, id: PoolId, hand_off: HandOffId, optional: bool) -> Request {
         let needs = self.hand_offs[hand_off].pool_needs.clone();
         let Subgraph { items, path, .. } = self.hand_offs[hand_off].subgraph.clone();
-        Request { want: self.want(hand_off, Purpose::Pool(id), needs.clone(), optional), optional, needs, items, path }
+        let dormant = self.runner_to_ask_for(hand_off);
+        let want = self.want(hand_off, Purpose::Pool(id), needs.clone(), optional);
+        Request { want, optional, dormant, needs, items, path }
     }
 
     /// Each of the first items gets a slot of its kind, now or on an engine that is asked for. At the pool's size, an idle

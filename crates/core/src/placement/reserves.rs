@@ -20,7 +20,7 @@ impl Pool {
         self.members.get(&engine).is_some_and(|member| member.is_silent)
     }
 
-    fn has_room_to_grow(&self) -> bool {
+    pub(super) fn has_room_to_grow(&self) -> bool {
         self.staying().count() + self.wants.len() < self.usage.size
     }
 }

@@ -65,7 +65,7 @@ impl Placement {
     pub fn validate_root_message(&self, from: Peer, message: &FromRoot) -> Validity {
         require(from.id == self.outbox.root.id, "what only the root may say")?;
         match message {
-            FromRoot::Assigned { want, engine } => {
+            FromRoot::Assigned { want, engine, .. } => {
                 let is_kin = [self.outbox.me.id, self.parent.id, self.outbox.root.id].contains(&engine.id);
                 require(!is_kin && !self.children.contains_key(&engine.id), "a new engine that isn't new")?;
                 self.outbox.validate_id(*want)

@@ -1,7 +1,7 @@
 //! The core's records in the run's journal. A record is a run of postcard [`Entry`]s. Replayed in order they give the
 //! root's store of checkpoints. The order of fields and variants is the stored format.
 
-use crate::checkpoints::{Path, Update};
+use crate::checkpoints::{Path, Token, Update};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -20,11 +20,19 @@ pub(crate) enum Entry {
         name: String,
         pinned: String,
     },
+    /// An attempt may be thawed, until this is spent.
+    Token(Token),
+    Spent(crate::TokenId),
 }
 
 /// Whether the record of a commit lets a `once` or `live` command start.
 pub fn is_claim(record: &[u8]) -> bool {
     matches!(decode(record).next(), Some(Ok(Entry::Claim(_))))
+}
+
+/// Whether the record of a commit spends the tokens of dormant attempts.
+pub fn is_spending(record: &[u8]) -> bool {
+    matches!(decode(record).next(), Some(Ok(Entry::Spent(_))))
 }
 
 pub(crate) fn encode(entries: impl IntoIterator<Item = Entry>) -> Vec<u8> {

@@ -10,8 +10,8 @@ pub(crate) use encoding::{pack_pieces, unpack_pieces};
 pub(crate) use lending::{ChunkName, Loan, Note, Portion};
 pub(crate) use packed::PackedUpdates;
 
-use crate::checkpoints::{Checkpoint, Cut, Ending, Path, Pos, Update, digest_of};
-use crate::io::{CommandEnding, MoveReason, Outcome, Part, Peer, Time};
+use crate::checkpoints::{Checkpoint, Cut, Ending, Path, Pos, Token, Update, digest_of};
+use crate::io::{CommandEnding, MoveReason, Outcome, Part, Peer, Time, TokenId};
 use crate::plan::{Plan, PlanId};
 use bytes::Bytes;
 use offshoot_fleet::{EngineId, Milestone, Want};
@@ -272,11 +272,13 @@ pub(crate) struct Start {
     /// As [`ToDelegate::Hold`].
     pub is_held: bool,
     pub premises: Premises,
+    /// Of the earlier attempts at its commands.
+    pub tokens: Vec<Token>,
 }
 
 impl Start {
     pub fn compute_digest(&self, attempt: u64) -> u64 {
-        let part = (self.lane, self.role, self.is_held, &self.earlier_failures);
+        let part = (self.lane, self.role, self.is_held, &self.earlier_failures, &self.tokens);
         digest_of(&(attempt, self.plan, &self.place, &self.args, &self.blocks, &self.shared, part))
     }
 }
@@ -383,6 +385,8 @@ pub(crate) enum ToOwner {
     Withdrawn,
     /// Answers an abort, once no command of the attempt runs, here or below.
     Stopped,
+    /// For the root, by way of every engine between.
+    Token(Box<Token>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -584,15 +588,22 @@ pub(crate) enum ToRoot {
     Saved {
         had_live_command: bool,
     },
+    /// Asks leave to thaw the token's attempt, or to start another in its place.
+    Spend {
+        id: u64,
+        token: TokenId,
+    },
+    /// Its attempt can no longer be thawed.
+    Withdraw(TokenId),
 }
 
 impl ToRoot {
     /// Whether it must reach the root before word that its sender has finished, after which the root would ignore it.
     /// That word comes from the sender's parent, so this goes the same way. An `Unfreeze` must not overtake the
-    /// `Release` of the engines that moved, nor its own `Freeze`.
+    /// `Release` of the engines that moved, nor its own `Freeze`. Nor may word of a token overtake that token.
     pub fn climbs_tree(&self) -> bool {
         matches!(self, Self::Started { .. } | Self::Advanced { .. } | Self::Moved { .. } | Self::Release { .. })
-            || matches!(self, Self::Freeze { .. } | Self::Unfreeze { .. })
+            || matches!(self, Self::Freeze { .. } | Self::Unfreeze { .. } | Self::Spend { .. } | Self::Withdraw(_))
     }
 }
 
@@ -601,6 +612,8 @@ pub(crate) enum FromRoot {
     Assigned {
         want: u64,
         engine: Peer,
+        /// Whether it is the dormant runner that the want named.
+        is_woken: bool,
     },
     /// Your child is gone.
     Revoked {
@@ -689,4 +702,11 @@ pub(crate) enum FromRoot {
     GiveBack {
         engine: EngineId,
     },
+    /// The command's token is spent for good. Only the first to spend it `may_thaw`.
+    Spent {
+        id: u64,
+        may_thaw: bool,
+    },
+    /// So are these, which passed through you.
+    ForgetTokens(Vec<(Path, TokenId)>),
 }

@@ -178,6 +178,10 @@ impl Claims {
     /// Gives the engine to the most urgent claim of its kind, and names that want.
     pub fn bind(&mut self, now: Duration, needs: &Needs, engine: EngineId) -> Option<u64> {
         let id = self.queues.get(needs)?.order.first()?.claim;
+        Some(self.bind_to(now, id, engine))
+    }
+
+    pub fn bind_to(&mut self, now: Duration, id: ClaimId, engine: EngineId) -> u64 {
         self.edit(id, |claim| {
             (claim.engine, claim.activity) =
                 (Some(engine), Activity { since: now, bound_at: now, ..Activity::default() });
@@ -191,7 +195,7 @@ impl Claims {
             self.review(now, Some(id));
             self.review(now, overtaken);
         }
-        Some(want.id)
+        want.id
     }
 
     pub fn pin(&mut self, now: Duration, engine: EngineId) {

@@ -51,6 +51,7 @@ impl Broker {
             format!("`{name}` needs {}, and none came within {:?}: {why}", want.needs, self.policy.deadline)
         };
         self.stock.decisions.push_back(Decision::NoEngine { want: want.id, message });
+        self.stop_waking_for(want.id);
         self.claims.remove(self.now, id);
         true
     }

@@ -16,6 +16,7 @@ mod schedule;
 mod stock;
 mod supply;
 mod timing;
+mod waking;
 
 use crate::forecast::SiteId;
 use crate::{Decision, EngineId, Notice, Policy, Want};
@@ -42,6 +43,7 @@ pub struct Broker {
     stock: Stock,
     scarcity: Scarcity,
     schedule: Schedule,
+    waking: waking::Waking,
     root: EngineId,
     root_worked_at: Duration,
     /// An engine that is working is reported to [`Self::progress`] more often than this.
@@ -65,6 +67,7 @@ impl Broker {
             claims: Claims::default(),
             scarcity: Scarcity::default(),
             schedule: Schedule::default(),
+            waking: waking::Waking::default(),
             root,
             root_worked_at: Duration::ZERO,
             quiet_time,
@@ -130,6 +133,11 @@ impl Broker {
     /// Does nothing if the want is over.
     pub fn unwant(&mut self, now: Duration, id: u64) {
         self.tick(now);
+        self.stop_waking_for(id);
+        self.drop_want(id);
+    }
+
+    fn drop_want(&mut self, id: u64) {
         self.schedule.later.values_mut().for_each(|later| _ = later.held.remove(&id));
         if let Some(claim) = self.claims.of_want(id) {
             self.claims.remove(self.now, claim);
@@ -138,6 +146,10 @@ impl Broker {
 
     /// A new engine has dialled the root. False if it is no longer wanted, and should be told to stop.
     pub fn arrived(&mut self, now: Duration, engine: EngineId) -> bool {
+        if self.waking.note_arrival(engine) {
+            self.tick(now);
+            return true;
+        }
         let Some(record) = self.stock.get(engine) else { return false };
         if record.stage < Stage::Idle {
             let needs = record.needs.clone();
@@ -219,6 +231,9 @@ impl Broker {
     pub fn notice(&mut self, now: Duration, notice: Notice) {
         self.tick(now);
         match notice {
+            Notice::Refused { engine, .. } | Notice::Exited { engine, .. } if self.waking.expects(engine) => {
+                self.on_runner_gone(engine);
+            }
             Notice::Accepted { engine } => self.accepted(engine),
             Notice::Queued { engine, reason, among } => self.queued(engine, reason, among),
             Notice::Refused { engine, reason, permanent } => self.failed(engine, reason, permanent),
@@ -261,6 +276,7 @@ impl Broker {
     /// The run is over: drops every want and releases every engine.
     pub fn release_all(&mut self, now: Duration) {
         self.tick(now);
+        self.stop_waking(|_| true);
         self.claims = Claims::default();
         self.scarcity = Scarcity::default();
         self.schedule.later.clear();
@@ -293,7 +309,7 @@ impl Broker {
     pub fn is_busy(&mut self, now: Duration) -> bool {
         self.set_time(now);
         let is_awaited = self.claims.waiting().any(|claim| !claim.want.optional || claim.want.replaces.is_some());
-        let is_awaited = is_awaited && !self.is_about_to_fail();
+        let is_awaited = is_awaited && !self.is_about_to_fail() || self.waking.held_wants().next().is_some();
         is_awaited || self.claims.working().any(|(_, _, claim)| self.now < self.quiet_at(claim))
     }
 
@@ -311,16 +327,19 @@ impl Broker {
     pub fn waiting(&self) -> impl Iterator<Item = (&Want, String)> {
         let held = self.schedule.later.values().flat_map(|later| later.held.values());
         let held = held.map(|want| (want, "it will get one when its inputs are about to come".to_owned()));
-        self.claims.waiting().map(|claim| (&claim.want, self.explain(&claim.want))).chain(held)
+        let waking =
+            self.waking.held_wants().map(|want| (want, "it waits for the machine that has its commands".to_owned()));
+        self.claims.waiting().map(|claim| (&claim.want, self.explain(&claim.want))).chain(held).chain(waking)
     }
 
     /// A step that ends a want or gives up an engine starts the plan afresh, once the caller has acted on it.
     fn plan(&mut self) {
         self.wake_at = None;
         self.stock.check_starts(self.now);
+        self.review_waking();
         self.review_schedule();
         self.review_shortages();
-        self.stale = self.stale || self.bind_one() || self.fail_one();
+        self.stale = self.stale || self.bind_woken() || self.bind_one() || self.fail_one();
         if !self.stale {
             self.relieve_shortages();
         }
@@ -349,6 +368,7 @@ impl Broker {
         }
         self.stock.advance(self.now, engine, Stage::Working);
         self.stock.decisions.push_back(Decision::Assign { want, engine });
+        self.stop_waking_for(want);
         true
     }
 
@@ -372,6 +392,10 @@ impl Broker {
         self.schedule.later.values_mut().for_each(|later| later.held.retain(|_, want| want.parent != engine));
         self.stock.kinds.values_mut().for_each(|kind| _ = kind.backlogs.remove(&engine));
         self.scarcity.evicted.remove(&engine);
+        if self.waking.expects(engine) {
+            self.on_runner_gone(engine);
+        }
+        self.stop_waking(|want| want.parent == engine);
         ending.into_iter().filter_map(|id| self.claims.remove(self.now, id)).collect()
     }
 

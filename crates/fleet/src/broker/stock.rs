@@ -160,21 +160,25 @@ impl Stock {
         Some(self.engines[oldest].since)
     }
 
-    pub fn ask(&mut self, now: Duration, needs: &Needs, priority: Priority) {
+    pub fn new_id(&mut self) -> EngineId {
         self.last += 1;
-        let engine = self.last;
-        self.engines.insert(
-            engine,
-            Engine {
-                needs: needs.clone(),
-                stage: Stage::Asked,
-                since: now,
-                priority,
-                check_at: None,
-                is_silent: false,
-            },
-        );
-        self.kind(needs).engines[Stage::Asked as usize].insert(engine);
+        self.last
+    }
+
+    fn add(&mut self, engine: EngineId, needs: &Needs, stage: Stage, since: Duration, priority: Priority) {
+        self.engines
+            .insert(engine, Engine { needs: needs.clone(), stage, since, priority, check_at: None, is_silent: false });
+        self.kind(needs).engines[stage as usize].insert(engine);
+    }
+
+    /// For one that was woken, which says nothing of how long a start takes.
+    pub fn add_working(&mut self, engine: EngineId, needs: &Needs, since: Duration) {
+        self.add(engine, needs, Stage::Working, since, Priority::Wanted);
+    }
+
+    pub fn ask(&mut self, now: Duration, needs: &Needs, priority: Priority) {
+        let engine = self.new_id();
+        self.add(engine, needs, Stage::Asked, now, priority);
         self.check_at(engine, Some(now + SLOW_START));
         self.decisions.push_back(Decision::Order(Order::Start { engine, needs: needs.clone(), priority }));
     }

@@ -263,6 +263,7 @@ impl Run {
             optional,
             moves: false,
             replaces: None,
+            dormant: None,
             nests: !each.children.is_empty(),
         };
         self.broker.want(self.now, want);

@@ -39,6 +39,10 @@ impl Leases {
         }
     }
 
+    pub fn parent_of(&self, engine: EngineId) -> Option<EngineId> {
+        self.tenants.get(&engine)?.parent
+    }
+
     /// How long a message that `sender` sends now can vouch for.
     pub fn vouch(&self, sender: EngineId, now: Time) -> Time {
         self.tenants.get(&sender).map_or(now + self.lease, |tenant| tenant.bound)
@@ -53,9 +57,14 @@ impl Leases {
         tenant.adopted |= from_parent;
     }
 
+    /// Fails unless the engine may still work at this time.
+    pub fn holds(&self, engine: EngineId, time: Time, summary: &str) -> Result<(), Failure> {
+        let Some(tenant) = self.tenants.get(&engine) else { return Ok(()) };
+        Failure::unless(time <= tenant.bound, Check::Lease, summary, (engine, time, tenant))
+    }
+
     /// `skew` is how far the engine's clock is ahead of the world's.
     pub fn acted(&self, engine: EngineId, action: &Action, now: Time, skew: Time) -> Result<(), Failure> {
-        let Some(tenant) = self.tenants.get(&engine) else { return Ok(()) };
         let (time, summary) = match action {
             Action::LeaseUntil(until) => (until.saturating_sub(skew), "a lease beyond what the parent vouched for"),
             Action::Send { message, .. } if message.is_bulk() => (now, "data sent after the lease"),
@@ -66,6 +75,6 @@ impl Leases {
             }
             _ => return Ok(()),
         };
-        Failure::unless(time <= tenant.bound, Check::Lease, summary, (engine, time, tenant))
+        self.holds(engine, time, summary)
     }
 }

@@ -19,7 +19,7 @@ impl Lie {
         let is_about_data = self.field.starts_with("Downstream") || self.field.starts_with("Upstream");
         match failure.check {
             _ if self.refused => false,
-            Check::Outputs | Check::Acknowledged | Check::Once | Check::Program => !is_about_data,
+            Check::Outputs | Check::Acknowledged | Check::Once | Check::Thaw | Check::Program => !is_about_data,
             Check::Liveness => failure.summary != super::SPINNING,
             Check::Deadline | Check::Lease | Check::Status | Check::Events | Check::Leak => true,
             Check::Memory | Check::Waste | Check::Interface | Check::Crash => false,

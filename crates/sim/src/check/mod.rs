@@ -6,7 +6,7 @@
 //! | 2. Acknowledged output stays | By the simulated disk at each start, write and commit, and by [`outputs`] |
 //! | 3. Memory is bounded | By [`memory`], on the peak after every input. The spool, at each write |
 //! | 4. No engine means `no_engine` | By [`ending`], and by the world's patience |
-//! | 5. Orphans stop within a lease | By [`Leases`], on every action |
+//! | 5. Orphans stop within a lease | By [`Leases`], on every action and every step of a command |
 
 mod events;
 mod leases;
@@ -43,6 +43,8 @@ pub enum Check {
     Lease,
     /// A `once` command started twice.
     Once,
+    /// A dormant attempt was thawed that had been superseded.
+    Thaw,
     /// The run didn't end after its faults had healed.
     Liveness,
     /// The run ended with a status that its faults don't explain.

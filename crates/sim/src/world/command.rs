@@ -6,7 +6,7 @@ use super::cache::Witness;
 use crate::dice::Dice;
 use crate::script::{Process, Script, reading_order};
 use bytes::Bytes;
-use offshoot_core::{CommandOrder, Time};
+use offshoot_core::{CommandOrder, EngineId, Time};
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Piece, SharedTree};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -43,6 +43,9 @@ pub struct Command {
     pub lingers: bool,
     /// When its latest event reaches the engine.
     pub events_at: Time,
+    pub frozen_at: Option<Time>,
+    /// The engine that started it, or last thawed it.
+    pub leaseholder: EngineId,
     hold: Option<Hold>,
     /// With its input, until that has ended.
     shared: Option<(SharedTree, usize)>,
@@ -66,7 +69,7 @@ pub struct Command {
 }
 
 impl Command {
-    pub fn new(spec: &CommandSpec, script: Script, dice: &mut Dice) -> Self {
+    pub fn new(spec: &CommandSpec, script: Script, leaseholder: EngineId, dice: &mut Dice) -> Self {
         let unread: VecDeque<usize> = reading_order(spec).into();
         let trees = usize::from(spec.files) + usize::from(spec.shared);
         Self {
@@ -80,6 +83,8 @@ impl Command {
             ends_at: Time::ZERO,
             lingers: false,
             events_at: Time::ZERO,
+            frozen_at: None,
+            leaseholder,
             hold: (spec.held || trees > 0).then_some(Hold::LayingOut(trees)),
             shared: spec.shared_tree.map(|tree| (tree, unread[0])),
             needs_leave: spec.held,
@@ -128,9 +133,9 @@ impl Command {
         self.shared.filter(|(tree, _)| tree.is_new).map(|(tree, _)| tree.id)
     }
 
-    /// Whether it has a process.
+    /// Whether it has a process, and that isn't frozen.
     pub fn is_running(&self) -> bool {
-        self.hold.is_none() && self.outcome.is_none()
+        self.hold.is_none() && self.outcome.is_none() && self.frozen_at.is_none()
     }
 
     pub fn is_rejected(&self) -> bool {
@@ -156,6 +161,7 @@ impl Command {
             | CommandOrder::Interrupt
             | CommandOrder::RestsOn(_)
             | CommandOrder::Unshare
+            | CommandOrder::Tape(_)
             | CommandOrder::StopWorkers => false,
         }
     }

@@ -2,8 +2,11 @@
 
 use super::command::Command;
 use super::machine::{Machine, Task};
+use super::runner::{RunnerTask, Started};
 use super::{Checked, Due, World};
+use crate::ambush::Cue;
 use crate::check::{Check, Failure};
+use crate::generate::CLEAN_UP;
 use crate::oracle::Ending;
 use crate::scenario::Plant;
 use crate::script::Script;
@@ -49,7 +52,7 @@ impl World<'_> {
         }
         self.once.extend((spec.once || spec.live).then(|| script.name.clone()));
         self.history.entry(script.name.clone()).or_default();
-        let command = Command::new(spec, script, &mut self.dice);
+        let command = Command::new(spec, script, engine, &mut self.dice);
         self.machine(engine).commands.insert(id, command);
         if spec.shared_tree.is_some_and(|tree| self.machine(engine).unmade.contains(&tree.id)) {
             self.lose_command(engine, id);
@@ -61,9 +64,14 @@ impl World<'_> {
     fn start_process(&mut self, engine: EngineId, id: u64) -> Checked {
         let script = self.machine(engine).commands[&id].process.script.clone();
         let attempt = self.history[&script.name].len();
-        let ends_at =
-            self.now + Time::from_millis(script.works_ms + if attempt == 0 { script.straggles_ms } else { 0 });
+        let ends_at = self.now
+            + Time::from_millis(script.works_ms + if attempt == 0 { script.straggles_ms } else { 0 })
+            + self.scenario.extra_work(&script.name);
         self.record_start(engine, &script)?;
+        if let Some(runner) = self.machine(engine).runner {
+            let started = Started { script: script.clone(), attempt, era: self.era, thaws: 0 };
+            self.runner(runner).started.insert(id, started);
+        }
         if ends_at > self.now {
             self.at(ends_at, Due::On(engine, Task::Command(id)));
         }
@@ -75,7 +83,7 @@ impl World<'_> {
     }
 
     /// A command starts after the output whose result it waits for, and never after one that it is part of.
-    fn check_order(&self, engine: EngineId, script: &Script) -> Checked {
+    pub(super) fn check_order(&self, engine: EngineId, script: &Script) -> Checked {
         let is_there = |path: &String| self.storage.lock().is_published(path);
         let is_early = script.needs.as_ref().is_some_and(|path| !is_there(path));
         Failure::unless(
@@ -95,7 +103,7 @@ impl World<'_> {
     }
 
     /// Only `duplicate` lets a command start beside another attempt at it, even an earlier root's.
-    fn check_alone(&self, engine: EngineId, script: &Script) -> Checked {
+    pub(super) fn check_alone(&self, engine: EngineId, script: &Script) -> Checked {
         let is_guarded = |machine: &Machine| machine.guarded_until.is_none_or(|until| until > self.now);
         let runs_it = |machine: &Machine| {
             machine
@@ -113,6 +121,7 @@ impl World<'_> {
         self.check_order(engine, script)?;
         self.check_clean_up(engine, script)?;
         self.check_alone(engine, script)?;
+        self.era.endings += u64::from(script.name.starts_with(CLEAN_UP) && !self.is_orphan(engine));
         let attempts = self.history.entry(script.name.clone()).or_default();
         let attempt = attempts.len();
         Failure::unless(!script.once || attempt == 0, Check::Once, "a once command started twice", &script.name)?;
@@ -126,6 +135,9 @@ impl World<'_> {
             *self.effort.starts.entry(script.name.clone()).or_default() += 1;
         }
         self.count(if attempt == 0 { "commands started" } else { "commands started again" });
+        if attempt > 0 {
+            self.cue(Cue::Restarted, engine);
+        }
         Ok(())
     }
 
@@ -136,8 +148,16 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn advance_command(&mut self, engine: EngineId, id: u64) {
-        let Some(mut command) = self.machine(engine).commands.remove(&id) else { return };
+    pub(super) fn advance_command(&mut self, engine: EngineId, id: u64) -> Checked {
+        let Some(command) = self.machine(engine).commands.get_mut(&id) else { return Ok(()) };
+        command.busy = false;
+        if command.frozen_at.is_some() {
+            return Ok(());
+        }
+        let mut command = self.machine(engine).commands.remove(&id).expect("it is there");
+        if command.is_running() {
+            self.leases.holds(command.leaseholder, self.now, "a command ran without a lease")?;
+        }
         let attempts = self.history.get_mut(&command.process.script.name).expect("its start was recorded");
         let rejected =
             attempts.iter().filter(|ending| matches!(ending, Ending::Rejected | Ending::Salvaged { .. })).count()
@@ -161,12 +181,12 @@ impl World<'_> {
         }
         events.into_iter().for_each(|event| self.report(engine, id, &mut command, event));
         if !finished {
-            command.busy = false;
             self.machine(engine).commands.insert(id, command);
             if moved {
                 self.stir(engine, id);
             }
         }
+        Ok(())
     }
 
     fn report(&mut self, engine: EngineId, id: u64, command: &mut Command, event: CommandEvent) {
@@ -177,16 +197,33 @@ impl World<'_> {
         let is_lost = self.scenario.plant == Some(Plant::EndlessLosses) && matches!(event, CommandEvent::Finished(_));
         let event = if is_lost { CommandEvent::Finished(CommandOutcome::Lost) } else { event };
         command.events_at = command.events_at.max(self.soon(self.scenario.timing.job));
-        self.at(command.events_at, Due::On(engine, Task::Input(Input::Command { id, event })));
+        let due = match self.machine(engine).runner {
+            Some(runner) => Due::Runner(runner, RunnerTask::Event(id, event)),
+            None => Due::On(engine, Task::Input(Input::Command { id, event })),
+        };
+        self.at(command.events_at, due);
     }
 
-    /// The guard kills an engine's commands when its lease runs out, even if the engine is frozen.
+    /// The guard kills or freezes an engine's commands when its lease runs out, even if the engine is frozen.
     pub(super) fn guard_commands(&mut self, engine: EngineId) {
         let (now, machine) = (self.now, self.machine(engine));
         if machine.guarded_until.is_some_and(|until| until < now) {
             let commands: Vec<u64> = machine.commands.keys().copied().collect();
-            commands.into_iter().for_each(|id| self.lose_command(engine, id));
+            for id in commands {
+                if self.is_protected(engine, id) {
+                    self.freeze_command(engine, id)
+                } else {
+                    self.lose_command(engine, id)
+                }
+            }
         }
+    }
+
+    /// The core has renewed its lease too late for the guard. It knows of no freeze, and would never ask for a thaw.
+    pub(super) fn kill_lapsed_commands(&mut self, engine: EngineId) {
+        let lapsed =
+            self.machine(engine).commands.iter().filter(|(_, it)| it.frozen_at.is_some() && it.leaseholder == engine);
+        Vec::from_iter(lapsed.map(|(&id, _)| id)).into_iter().for_each(|id| self.lose_command(engine, id));
     }
 
     pub(super) fn lose_command(&mut self, engine: EngineId, id: u64) {

@@ -62,10 +62,11 @@ fn keeps_going(node: &Node) -> bool {
 impl World<'_> {
     pub(super) fn start_root(&mut self) -> Checked {
         self.root = self.incarnation * IDS_PER_INCARNATION;
-        let lasting = Weather { strikes: Default::default(), ..self.weather.clone() };
+        let lasting = Weather { strikes: Default::default(), ambushes: Default::default(), ..self.weather.clone() };
         let disturbed = !lasting.is_calm() || matches!(self.meddling, Meddling::Mangle(_));
         self.effort = Effort { disturbed, is_resumed: self.incarnation > 0, ..Effort::default() };
         self.incarnation += 1;
+        self.era.is_cancelled = false;
         self.phase = Phase::Running { since: self.now };
         self.storage.lock().reopen();
         let scenario = self.scenario;
@@ -106,8 +107,10 @@ impl World<'_> {
 
     pub(super) fn finish(&mut self, outcome: Outcome) {
         self.length.get_or_insert(self.steps);
+        self.era.endings += 1;
         self.count(&format!("ended as {:?}", outcome.status));
         self.remove(self.root, true);
+        self.close_session();
         if let Phase::Running { since } = self.phase {
             self.phase = Phase::Closing { outcome, age: self.now - since };
         }
@@ -117,7 +120,9 @@ impl World<'_> {
     pub(super) fn is_over(&mut self, stepped: bool) -> Result<bool, Failure> {
         let lease = self.scenario.settings.lease;
         let idle = if stepped { self.now.saturating_sub(self.progress_at) } else { Time::MAX };
+        let has_dormant_runners = self.check_dormant_runners()?;
         match &self.phase {
+            Phase::Lingering if has_dormant_runners => {}
             Phase::Closing { outcome, age } if !self.journal.busy => self.close(&outcome.clone(), *age)?,
             Phase::Lingering if idle > lease * LINGER_LEASES => return self.check_leaks().map(|()| true),
             _ if self.timers_in_a_row > TIMERS_IN_A_ROW_MAX => {
@@ -167,7 +172,8 @@ impl World<'_> {
             let is_hopeless = self.record.lie.is_some() && self.incarnation > INCARNATIONS_AFTER_A_LIE_MAX;
             Failure::unless(!is_hopeless, Check::Status, "every resume fails", outcome)?;
             // The user mends what ended the run, and resumes it. Strikes that are still to come stay.
-            self.weather = Weather { strikes: std::mem::take(&mut self.weather.strikes), ..Weather::calm() };
+            let Weather { strikes, ambushes, .. } = std::mem::take(&mut self.weather);
+            self.weather = Weather { strikes, ambushes, ..Weather::calm() };
             self.resume();
             return Ok(());
         }

@@ -1,8 +1,10 @@
 //! Makes the weather's strikes happen, to whichever engines are alive at the time.
 
+use super::ending::Phase;
 use super::machine::Task;
 use super::network::Partition;
 use super::{Checked, Due, World};
+use crate::ambush::Cue;
 use crate::scenario::Hazard;
 use offshoot_core::{EngineId, Input, Request, Time};
 
@@ -26,6 +28,24 @@ impl World<'_> {
             self.inflict(hazard, victim)?;
         }
         Ok(())
+    }
+
+    pub(super) fn cue(&mut self, cue: Cue, engine: EngineId) {
+        let Some(ambush) = self.weather.ambushes.pop_front_if(|ambush| ambush.cues.contains(&cue)) else { return };
+        let lineage = std::iter::successors(Some(engine), |&below| self.leases.parent_of(below));
+        let victim = lineage.take(ambush.height + 1).last().unwrap_or(engine);
+        let time = self.soon(ambush.delay_max);
+        self.at(time, Due::Ambush(ambush.hazard, victim));
+    }
+
+    pub(super) fn spring(&mut self, hazard: Hazard, victim: EngineId) -> Checked {
+        match hazard {
+            _ if !matches!(self.phase, Phase::Running { .. }) => Ok(()),
+            Hazard::RootCrash | Hazard::PowerLoss | Hazard::Cancel | Hazard::HandOff => self.inflict(hazard, self.root),
+            _ if !self.machines.contains_key(&victim) => Ok(()),
+            Hazard::Kill | Hazard::Vanish if victim == self.root => self.inflict(Hazard::RootCrash, victim),
+            _ => self.inflict(hazard, victim),
+        }
     }
 
     pub(super) fn note_strike(&mut self, hazard: Hazard, victim: EngineId) {

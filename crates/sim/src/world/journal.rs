@@ -97,7 +97,9 @@ impl World<'_> {
         self.progress();
         if let Some(record) = commit.record.take() {
             self.trace(format_args!("acknowledged {:?}", commit.states));
-            self.journal.records.push(record);
+            if !(self.scenario.plant == Some(Plant::UnspentTokens) && offshoot_core::is_spending(&record)) {
+                self.journal.records.push(record);
+            }
             if self.scenario.plant != Some(Plant::UnsyncedCommit) {
                 self.journal.synced = self.journal.records.len();
             }

@@ -1,12 +1,14 @@
 //! One engine's process: hands its core inputs, and carries out its actions.
 
 use super::command::Command;
+use super::runner::RunnerTask;
 use super::spool::Spool;
 use super::{Checked, Due, World};
 use crate::check::{self, Check, Failure};
 use crate::scenario::Plant;
 use crate::storage;
-use offshoot_core::{Action, Engine, EngineId, Event, Input, Job, Peer, Reply, Settings, Setup, Time};
+use offshoot_core::{Action, Engine, EngineId, Event, Input, Job, Peer, Reply, Request, Settings, Setup, Time};
+use offshoot_fleet::RunnerId;
 use offshoot_graph::Piece;
 use std::collections::BTreeMap;
 
@@ -30,6 +32,8 @@ pub enum Task {
     ReadPage(u64),
     Command(u64),
     Journal,
+    /// It came due while the engine was frozen.
+    Runner(RunnerId, RunnerTask),
 }
 
 pub struct Machine {
@@ -46,6 +50,8 @@ pub struct Machine {
     pub greeted: bool,
     /// When its guard kills its commands, on the world's clock.
     pub guarded_until: Option<Time>,
+    /// If its commands go through a recorder. They then have that one's numbers.
+    pub runner: Option<RunnerId>,
     pub commands: BTreeMap<u64, Command>,
     /// The `shared` files that are laid out, and the ids of those that no later command may use.
     pub trees: BTreeMap<u64, Vec<offshoot_graph::Piece>>,
@@ -109,6 +115,7 @@ impl World<'_> {
             held: None,
             greeted: false,
             guarded_until: None,
+            runner: None,
             commands: BTreeMap::new(),
             trees: BTreeMap::new(),
             unshared: Default::default(),
@@ -127,6 +134,9 @@ impl World<'_> {
     }
 
     pub(super) fn perform(&mut self, id: EngineId, task: Task) -> Checked {
+        if let Task::Runner(runner, task) = task {
+            return self.run_runner(runner, task);
+        }
         if matches!(task, Task::Journal) && self.phase.is_closing() && id == self.root {
             return self.work_on_journal();
         }
@@ -150,7 +160,8 @@ impl World<'_> {
             }
             Task::WritePage(page, pieces) => return self.finish_write(id, page, pieces),
             Task::ReadPage(page) => return self.finish_read(id, page),
-            Task::Command(command) => self.advance_command(id, command),
+            Task::Command(command) => return self.advance_command(id, command),
+            Task::Runner(..) => unreachable!("it needs no engine"),
             Task::Journal => return self.work_on_journal(),
         }
         Ok(())
@@ -177,6 +188,7 @@ impl World<'_> {
             Input::Message { from, message } => self.trace(format_args!("#{id} < #{} {message:?}", from.id)),
             _ => self.trace(format_args!("#{id} < {input:?}")),
         }
+        self.era.is_cancelled |= matches!(input, Input::Request { request: Request::Cancel, .. });
         let (now, machine) = (self.now, self.machine(id));
         machine.greeted |= matches!(input, Input::Message { .. });
         machine.unpolled = true;
@@ -250,10 +262,14 @@ impl World<'_> {
             Action::Command { id: errand, order } if self.is_errand(id, errand, &order) => {
                 self.order_errand(id, errand, order)?
             }
-            Action::Command { id: command, order } => self.order_command(id, command, order)?,
+            Action::Command { id: command, order } => match self.machine(id).runner {
+                Some(runner) => self.order_recorder(runner, command, order)?,
+                None => self.order_command(id, command, order)?,
+            },
             Action::LeaseUntil(until) => {
                 let machine = self.machine(id);
                 machine.guarded_until = Some(until.saturating_sub(machine.skew));
+                self.kill_lapsed_commands(id);
             }
             Action::WritePage { page, pieces } => self.write_page(id, page, pieces)?,
             Action::ReadPage { page } => self.read_page(id, page)?,
@@ -261,7 +277,10 @@ impl World<'_> {
             Action::Exit { orphaned, last_word } if id != self.root => {
                 last_word.into_iter().for_each(|(to, message)| self.send(id, to.id, message));
                 self.count(if orphaned.is_some() { "engines orphaned" } else { "engines ended" });
-                self.remove(id, true);
+                match self.machine(id).runner.filter(|_| orphaned.is_some()) {
+                    Some(runner) => self.orphan_runner(runner, id)?,
+                    None => self.remove(id, true),
+                }
             }
             action if id == self.root => self.act_as_root(action)?,
             action => return Err(Failure::new(Check::Interface, "a child acted as the root", format!("{action:?}"))),
@@ -306,8 +325,11 @@ impl World<'_> {
 
     /// Ends a process. If that is `noticed`, the orchestrator reports it.
     pub(super) fn remove(&mut self, id: EngineId, noticed: bool) {
-        if self.machines.remove(&id).is_some() && noticed {
+        let Some(machine) = self.machines.remove(&id) else { return };
+        machine.runner.inspect(|runner| drop(self.runners.remove(runner)));
+        if noticed {
             self.exited(id);
+            self.review_desk();
         }
     }
 }

@@ -10,13 +10,14 @@ mod journal;
 mod machine;
 mod network;
 mod orchestrator;
+mod runner;
 mod scene;
 mod spool;
 
 use crate::check::{Effort, Failure, Leases, Record};
 use crate::dice::Dice;
 use crate::oracle::History;
-use crate::scenario::{Plant, Scenario, Weather};
+use crate::scenario::{Hazard, Plant, Scenario, Weather};
 use crate::storage::Storage;
 use crate::{Tally, Tracer};
 pub use cache::Cache;
@@ -26,8 +27,9 @@ use machine::{Machine, Task};
 pub use network::Meddling;
 use network::{Letter, Network};
 use offshoot_core::{EngineId, Time};
-use offshoot_fleet::Order;
+use offshoot_fleet::{Order, RunnerId};
 use orchestrator::Orchestrator;
+use runner::{Era, Runner, RunnerTask};
 pub use scene::Scene;
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,13 +41,17 @@ type Checked = Result<(), Failure>;
 enum Due {
     /// Dropped if the engine is gone, and held while it is frozen.
     On(EngineId, Task),
+    Runner(RunnerId, RunnerTask),
     Deliver(Letter),
     /// From the root with this id.
     Order(EngineId, Order),
     Boot(EngineId),
+    /// The runner that this engine is to be gets its ticket.
+    Revive(EngineId),
     Terminate(EngineId),
     Wake(EngineId),
     Heal(u64),
+    Ambush(Hazard, EngineId),
     StartRoot,
 }
 
@@ -67,6 +73,7 @@ pub struct World<'a> {
     scheduled: u64,
 
     machines: BTreeMap<EngineId, Machine>,
+    runners: BTreeMap<RunnerId, Runner>,
     network: Network,
     meddling: Meddling<'a>,
     orchestrator: Orchestrator,
@@ -77,6 +84,7 @@ pub struct World<'a> {
     root: EngineId,
     incarnation: u64,
     phase: Phase,
+    era: Era,
 
     /// The commands that a story keeps from exiting.
     lingering: BTreeSet<String>,
@@ -110,6 +118,7 @@ impl<'a> World<'a> {
             agenda: BTreeMap::new(),
             scheduled: 0,
             machines: BTreeMap::new(),
+            runners: BTreeMap::new(),
             network: Network::default(),
             meddling: Meddling::None,
             orchestrator: Orchestrator::default(),
@@ -119,6 +128,7 @@ impl<'a> World<'a> {
             root: 0,
             incarnation: 0,
             phase: Phase::Down,
+            era: Era::default(),
             lingering: BTreeSet::new(),
             history: History::new(),
             once: BTreeSet::new(),
@@ -181,19 +191,22 @@ impl<'a> World<'a> {
     fn step(&mut self) -> Result<bool, Failure> {
         let Some(((time, _), due)) = self.agenda.pop_first() else { return Ok(false) };
         self.now = time;
-        if matches!(*due, Due::On(_, Task::Timer(_))) {
+        if matches!(*due, Due::On(_, Task::Timer(_)) | Due::Runner(_, RunnerTask::Timer(_))) {
             self.timers_in_a_row += 1;
         } else {
             (self.steps, self.timers_in_a_row) = (self.steps + 1, 0);
         }
         match *due {
             Due::On(engine, task) => self.perform(engine, task)?,
+            Due::Runner(runner, task) => self.run_runner(runner, task)?,
+            Due::Revive(engine) => self.revive(engine)?,
             Due::Deliver(letter) => self.deliver(letter)?,
             Due::Order(root, order) => self.take_order(root, order),
             Due::Boot(engine) => self.boot(engine)?,
             Due::Terminate(engine) => self.kill(engine, true),
             Due::Wake(engine) => self.wake(engine)?,
             Due::Heal(partition) => self.heal(partition)?,
+            Due::Ambush(hazard, victim) => self.spring(hazard, victim)?,
             Due::StartRoot => self.start_root()?,
         }
         self.storage.lock().failure.take().map_or(Ok(true), Err)

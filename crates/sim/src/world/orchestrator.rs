@@ -3,8 +3,9 @@
 use super::ending::Phase;
 use super::machine::{Task, peer};
 use super::{Checked, Due, World};
+use crate::ambush::Cue;
 use offshoot_core::{Engine, EngineId, Input, Time};
-use offshoot_fleet::{Notice, Order, Priority};
+use offshoot_fleet::{DormancyOrder, Notice, Order, Priority, RunnerId};
 use offshoot_graph::Needs;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +17,10 @@ pub struct Orchestrator {
     queued: BTreeMap<EngineId, Priority>,
     /// Those that have a place, and are starting or running.
     placed: BTreeSet<EngineId>,
+    /// Those that are to be dormant runners, until each has its ticket.
+    waking: BTreeMap<EngineId, RunnerId>,
+    /// Those whose processes outlast their release.
+    spared: BTreeSet<EngineId>,
     orders_at: Time,
     notices_at: Time,
     /// Whether it refuses for ever.
@@ -27,7 +32,7 @@ pub struct Orchestrator {
 impl Orchestrator {
     /// The requests that are neither released nor over.
     pub fn open(&self) -> Vec<EngineId> {
-        self.queued.keys().chain(&self.placed).copied().collect()
+        self.queued.keys().chain(&self.placed).chain(self.waking.keys()).copied().collect()
     }
 }
 
@@ -52,11 +57,21 @@ impl World<'_> {
                 self.orchestrator.queued.entry(engine).and_modify(|queued| *queued = priority);
             }
             Order::Arrived { .. } | Order::Unmet { .. } => {}
+            Order::Dormancy(DormancyOrder::Spare { engine }) => drop(self.orchestrator.spared.insert(engine)),
+            Order::Dormancy(DormancyOrder::Wake { engine, runner }) => {
+                self.orchestrator.waking.insert(engine, runner);
+                self.review_desk();
+            }
+            Order::Dormancy(DormancyOrder::Discard { runner }) if self.scenario.timing.release_kills => {
+                self.end_runner(runner)
+            }
+            Order::Dormancy(DormancyOrder::Discard { .. }) => {}
             Order::Release { engine, unused, silent } => {
                 self.orchestrator.seen.insert(engine);
                 self.orchestrator.queued.remove(&engine);
                 self.orchestrator.placed.remove(&engine);
-                if self.scenario.timing.release_kills {
+                self.orchestrator.waking.remove(&engine);
+                if self.scenario.timing.release_kills && !self.orchestrator.spared.contains(&engine) {
                     let grace = if unused || silent { Time::ZERO } else { self.scenario.settings.lease / 2 };
                     self.at(self.now + grace, Due::Terminate(engine));
                 }
@@ -85,9 +100,12 @@ impl World<'_> {
     }
 
     fn admit(&mut self) {
-        while self.weather.capacity.is_none_or(|capacity| (self.orchestrator.placed.len() as u64) < capacity) {
-            let queued = self.orchestrator.queued.iter();
-            let Some((&engine, _)) = queued.min_by_key(|(_, priority)| Reverse(**priority)) else { return };
+        while let Some((&engine, &priority)) =
+            self.orchestrator.queued.iter().min_by_key(|(_, priority)| Reverse(**priority))
+        {
+            if !self.make_room(priority) {
+                return;
+            }
             self.orchestrator.queued.remove(&engine);
             self.orchestrator.placed.insert(engine);
             self.notify(Notice::Accepted { engine });
@@ -96,14 +114,76 @@ impl World<'_> {
         }
     }
 
+    /// A dormant runner keeps its place until a subgraph waits for that, unless it is being woken.
+    fn make_room(&mut self, priority: Priority) -> bool {
+        let Some(capacity) = self.weather.capacity else { return true };
+        let Orchestrator { placed, waking, .. } = &self.orchestrator;
+        let mut dormant =
+            Vec::from_iter(self.dormant_runners().filter(|id| !placed.contains(&self.runners[id].engine)));
+        let lacking = (placed.len() + dormant.len() + 1).saturating_sub(capacity as usize);
+        dormant.retain(|id| priority > Priority::Ahead && !waking.values().any(|it| it == id));
+        let Some(victims) = dormant.get(..lacking) else { return false };
+        for id in victims {
+            self.runners.remove(id);
+            self.count("dormant runners gave way");
+        }
+        true
+    }
+
+    /// A runner has fallen dormant, has ended, or is asked for. One that it can't reach may be dead without its knowledge.
+    pub(super) fn review_desk(&mut self) {
+        for (engine, runner) in self.orchestrator.waking.clone() {
+            if self.dormant_runners().any(|it| it == runner) {
+                let time = self.soon(self.scenario.timing.control);
+                self.at(time, Due::Revive(engine));
+            } else if !self.runners.contains_key(&runner) && self.scenario.timing.release_kills {
+                self.orchestrator.waking.remove(&engine);
+                self.notify(Notice::Refused { engine, reason: "the runner is gone".into(), permanent: false });
+            }
+        }
+        if self.scenario.tapes.is_some() {
+            self.admit();
+        }
+    }
+
+    /// The root has ended by itself.
+    pub(super) fn close_session(&mut self) {
+        let reachable = self.dormant_runners().filter(|_| self.scenario.timing.release_kills);
+        Vec::from_iter(reachable).into_iter().for_each(|runner| self.end_runner(runner));
+    }
+
+    pub(super) fn revive(&mut self, engine: EngineId) -> Checked {
+        let runner = self.orchestrator.waking.get(&engine).copied();
+        let Some(runner) = runner.filter(|&runner| self.dormant_runners().any(|it| it == runner)) else {
+            return Ok(());
+        };
+        self.orchestrator.waking.remove(&engine);
+        self.orchestrator.placed.insert(engine);
+        self.count("runners woken");
+        self.cue(Cue::Woken, engine);
+        self.launch_child(engine, Some(runner))
+    }
+
+    fn launch_child(&mut self, engine: EngineId, runner: Option<RunnerId>) -> Checked {
+        self.leases.born(engine, self.now);
+        let root = peer(self.root);
+        self.launch(engine, |setup, now| {
+            let core = Engine::child(setup, root, now);
+            Ok(if runner.is_some() { core.with_recorder() } else { core })
+        })?;
+        runner.into_iter().for_each(|runner| self.attach_runner(runner, engine));
+        Ok(())
+    }
+
     pub(super) fn boot(&mut self, engine: EngineId) -> Checked {
         if !self.orchestrator.placed.contains(&engine) {
             return Ok(());
         }
         self.count("engines started");
-        self.leases.born(engine, self.now);
-        let root = peer(self.root);
-        self.launch(engine, |setup, now| Ok(Engine::child(setup, root, now)))
+        // Some machines can't freeze a command.
+        let limits = self.scenario.tapes.clone().filter(|_| !self.dice.percent(self.scenario.unfreezable_percent));
+        let runner = limits.map(|limits| self.add_runner(engine, limits)).map(|()| engine);
+        self.launch_child(engine, runner)
     }
 
     pub(super) fn exited(&mut self, engine: EngineId) {

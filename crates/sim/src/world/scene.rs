@@ -171,6 +171,16 @@ impl<'a> Scene<'a> {
         self.world.machines.iter().flat_map(|(&engine, machine)| machine.commands.values().map(move |it| (engine, it)))
     }
 
+    /// How many processes have frozen commands or results, and no core.
+    pub fn dormant(&self) -> usize {
+        self.world.dormant_runners().count()
+    }
+
+    /// How often this has happened, as in a [`crate::Tally`].
+    pub fn count(&self, what: &str) -> u64 {
+        self.world.tally.get(what).copied().unwrap_or(0)
+    }
+
     pub fn is_over(&self) -> bool {
         self.is_over
     }

@@ -5,6 +5,7 @@ mod capacity;
 mod changed_values;
 mod costs;
 mod discarded;
+mod dormancy;
 mod endings;
 mod engines;
 mod feeding;

@@ -1,0 +1,215 @@
+//! Says which dormant attempts may thaw: those whose tokens are in the journal, and unspent.
+//!
+//! A token is *retired* here at once. The engines that it passed through forget it only when that is durable, so until
+//! then they still ask before they start its command again.
+
+use super::{Coordinator, Directive, Stage};
+use crate::checkpoints::{Path, Token};
+use crate::wire::FromRoot;
+use crate::wire::journal::{Entry, encode};
+use crate::{Action, DORMANCY_MAX, EngineId, JournalOrder, Peer, Time, TokenId};
+use offshoot_fleet::{DormancyOrder, Order, RunnerId, Want};
+use std::collections::BTreeMap;
+
+/// A token, and the engines that know of it.
+type Known = (Token, Vec<EngineId>);
+
+/// A process that has tokens.
+struct Runner {
+    /// The last that it has been, and whether it is asked for as another.
+    engine: EngineId,
+    is_called: bool,
+    /// When that was last seen on the roster.
+    seen_at: Time,
+    tokens: BTreeMap<u64, Known>,
+}
+
+#[derive(Default)]
+pub(super) struct Dormancy {
+    runners: BTreeMap<RunnerId, Runner>,
+    /// Until they are released. Any other engine's runner has the engine's own id.
+    woken: BTreeMap<EngineId, RunnerId>,
+    /// Those that the journal has yet to be told of.
+    retired: Vec<Known>,
+    /// Whether a token has been appended since the last commit of these.
+    is_unsynced: bool,
+    /// By the commit that spends them.
+    spending: BTreeMap<u64, Vec<Known>>,
+}
+
+impl Dormancy {
+    pub fn is_woken(&self, engine: EngineId) -> bool {
+        self.woken.contains_key(&engine)
+    }
+
+    fn runner_of(&self, engine: EngineId) -> RunnerId {
+        self.woken.get(&engine).copied().unwrap_or(engine)
+    }
+
+    pub fn tokens(&self) -> impl Iterator<Item = Token> {
+        self.runners.values().flat_map(|runner| runner.tokens.values()).map(|(token, _)| token.clone())
+    }
+
+    pub fn add(&mut self, now: Time, token: Token, knowers: Vec<EngineId>) {
+        self.runner(now, token.id.runner).tokens.insert(token.id.number, (token, knowers));
+    }
+
+    fn runner(&mut self, now: Time, id: RunnerId) -> &mut Runner {
+        self.runners.entry(id).or_insert(Runner { engine: id, is_called: false, seen_at: now, tokens: BTreeMap::new() })
+    }
+
+    pub fn remove(&mut self, token: TokenId) -> Option<Known> {
+        self.runners.get_mut(&token.runner)?.tokens.remove(&token.number)
+    }
+
+    fn has_tokens(&self, runner: RunnerId) -> bool {
+        self.runners.get(&runner).is_some_and(|runner| !runner.tokens.is_empty())
+    }
+
+    pub fn has_tokens_on(&self, engine: EngineId) -> bool {
+        self.has_tokens(self.runner_of(engine))
+    }
+
+    fn retire_runner(&mut self, runner: RunnerId) {
+        self.retired.extend(self.runners.remove(&runner).into_iter().flat_map(|runner| runner.tokens.into_values()));
+    }
+
+    /// The engine's process has ended, or is to.
+    pub fn retire_engine(&mut self, engine: EngineId) {
+        self.retire_runner(self.runner_of(engine));
+    }
+}
+
+impl Coordinator {
+    fn order_dormancy(&mut self, order: DormancyOrder) {
+        self.outbox.act(Action::Order(Order::Dormancy(order)));
+    }
+
+    /// The journal has been read. A copy of it can't tell what has started since it was made.
+    pub(super) fn inherit_tokens(&mut self) {
+        self.dormancy.runners.retain(|_, runner| !runner.tokens.is_empty());
+        self.direct(Directive::InheritTokens(self.dormancy.tokens().collect()));
+        if self.settings.is_state_a_copy {
+            self.spend_all_tokens();
+        }
+    }
+
+    fn allows_thaws(&self) -> bool {
+        matches!(self.stage, Stage::Main { .. }) && !self.is_winding_up()
+    }
+
+    pub fn on_token(&mut self, token: Token) {
+        let (runner, me) = (token.id.runner, self.outbox.me.id);
+        let engine = self.dormancy.runners.get(&runner).map_or(runner, |it| it.engine);
+        let lineage = self.lineage(engine).map(|member| member.peer.id);
+        let knowers = lineage.filter(|&it| it != me).chain([me]).collect();
+        if !self.allows_thaws() {
+            return self.dormancy.retired.push((token, knowers));
+        }
+        self.journal(JournalOrder::Append { record: encode([Entry::Token(token.clone())]) });
+        self.dormancy.add(self.now, token, knowers);
+        self.dormancy.is_unsynced = true;
+    }
+
+    /// Says whether it was unspent.
+    pub(super) fn retire_token(&mut self, token: TokenId) -> bool {
+        self.dormancy.remove(token).map(|known| self.dormancy.retired.push(known)).is_some()
+    }
+
+    /// One that is retired already is committed too, since that may not be durable yet.
+    pub(super) fn on_spend(&mut self, from: Peer, id: u64, token: TokenId) {
+        let may_thaw = self.retire_token(token) && self.allows_thaws();
+        // A frozen process may hold a lock that the next attempt needs.
+        if !self.dormancy.has_tokens(token.runner) && self.is_away(token.runner) {
+            self.discard_runner(token.runner);
+        }
+        self.journal_durably(vec![Entry::Spent(token)], Vec::new(), from, FromRoot::Spent { id, may_thaw });
+    }
+
+    /// Whether the runner is known, and is neither an engine of the run nor asked for as one.
+    fn is_away(&self, runner: RunnerId) -> bool {
+        self.dormancy.runners.get(&runner).is_some_and(|it| !it.is_called && !self.members.contains_key(&it.engine))
+    }
+
+    fn discard_runner(&mut self, runner: RunnerId) {
+        self.dormancy.retire_runner(runner);
+        self.order_dormancy(DormancyOrder::Discard { runner });
+    }
+
+    /// With each beat: gives up the runners that are of no more use, and makes all changes durable.
+    pub fn review_tokens(&mut self) {
+        for id in Vec::from_iter(self.dormancy.runners.keys().copied()) {
+            let is_away = self.is_away(id);
+            let runner = self.dormancy.runners.get_mut(&id).expect("it is known");
+            if !is_away {
+                runner.seen_at = self.now;
+            } else if runner.tokens.is_empty() || runner.seen_at + self.settings.lease + DORMANCY_MAX <= self.now {
+                self.discard_runner(id);
+            }
+        }
+        self.commit_tokens();
+    }
+
+    /// Nothing that has started so far will ever thaw.
+    pub(super) fn spend_all_tokens(&mut self) {
+        for runner in Vec::from_iter(self.dormancy.runners.keys().copied()) {
+            if self.is_away(runner) { self.discard_runner(runner) } else { self.dormancy.retire_runner(runner) }
+        }
+        self.commit_tokens();
+    }
+
+    fn commit_tokens(&mut self) {
+        if std::mem::take(&mut self.dormancy.is_unsynced) || !self.dormancy.retired.is_empty() {
+            let (id, retired) = (self.outbox.new_id(), std::mem::take(&mut self.dormancy.retired));
+            let record = encode(retired.iter().map(|(token, _)| Entry::Spent(token.id)));
+            self.dormancy.spending.insert(id, retired);
+            self.journal(JournalOrder::Commit { id, record, acks: Vec::new() });
+        }
+    }
+
+    pub(super) fn announce_if_spent(&mut self, commit: u64) {
+        let mut news = BTreeMap::<EngineId, Vec<(Path, TokenId)>>::new();
+        for (token, knowers) in self.dormancy.spending.remove(&commit).unwrap_or_default() {
+            knowers
+                .into_iter()
+                .for_each(|engine| news.entry(engine).or_default().push((token.place.clone(), token.id)));
+        }
+        for (engine, spent) in news {
+            if let Some(member) = self.members.get(&engine) {
+                self.tell(member.peer, FromRoot::ForgetTokens(spent));
+            }
+        }
+    }
+
+    /// Passes a want on, with its runner only if that is still worth a wait.
+    pub(super) fn ask_broker(&mut self, want: Want) {
+        let Some(runner) = want.dormant.filter(|&runner| self.dormancy.has_tokens(runner) && self.is_away(runner))
+        else {
+            return self.broker.want(self.now, want);
+        };
+        // It may fall dormant only when its lease ends, but no other attempt could start before that either.
+        let patience =
+            self.orphans.time_left(self.dormancy.runners[&runner].engine, self.now) + self.settings.lease / 2;
+        let engine = self.broker.want_runner(self.now, want, runner, patience);
+        self.dormancy.woken.insert(engine, runner);
+        self.dormancy.runners.entry(runner).and_modify(|runner| runner.is_called = true);
+    }
+
+    /// If the engine is a runner that has been woken, nothing runs any more for the engine that it was.
+    pub(super) fn note_if_woken(&mut self, engine: EngineId) {
+        let Some(id) = self.dormancy.woken.get(&engine).copied() else { return };
+        let runner = self.dormancy.runner(self.now, id);
+        runner.is_called = false;
+        let before = std::mem::replace(&mut runner.engine, engine);
+        self.forget_orphan(before);
+    }
+
+    /// The engine is about to be released. If it still has tokens it was lost or never came, and may be wanted again.
+    pub(super) fn spare_if_dormant(&mut self, engine: EngineId) {
+        let runner = self.dormancy.woken.remove(&engine).unwrap_or(engine);
+        self.dormancy.runners.entry(runner).and_modify(|runner| runner.is_called &= runner.engine == engine);
+        if self.dormancy.has_tokens(runner) {
+            self.order_dormancy(DormancyOrder::Spare { engine });
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Lets a command be the dormant attempt that an earlier engine left, or else makes sure that that one never thaws.
+
+use super::{Execution, NodeId, Stage};
+use crate::checkpoints::{Pos, Token, without_keys};
+use crate::execution::Parent;
+use crate::wire::ToRoot;
+use crate::{CommandOrder, InputStamp, TapeNews, TapeOrder, TokenId};
+use offshoot_graph::{CommandSpec, Piece, Provenance};
+
+#[derive(Default)]
+pub(super) struct Thawing {
+    is_recorded: bool,
+    /// That of the last attempt at its place, until it is spent.
+    earlier: Option<Box<Token>>,
+    /// Whether the recorder has that attempt, and it has had the same inputs.
+    is_matched: bool,
+    /// As in its token, once it has thawed.
+    awaited: Option<Provenance>,
+}
+
+impl Thawing {
+    pub fn must_spend(&self) -> bool {
+        self.earlier.is_some()
+    }
+}
+
+/// The others share processes or files with other attempts, are watched by their runner, or have rules of their own for
+/// a second start.
+fn may_lie_dormant(spec: &CommandSpec) -> bool {
+    let shares = spec.worker || spec.shared || !spec.cache_folders.is_empty();
+    let is_watched = !spec.services.is_empty() || !spec.emit.is_empty();
+    !(shares || is_watched || spec.once || spec.live || spec.duplicate || spec.errand.is_some())
+}
+
+impl Execution {
+    pub fn use_recorder(&mut self) {
+        self.commands.use_recorder();
+    }
+
+    pub(super) fn plan_thawing(&self, id: NodeId, spec: &CommandSpec) -> Thawing {
+        Thawing {
+            is_recorded: self.commands.has_recorder() && may_lie_dormant(spec),
+            earlier: self.tokens_in(id).pop().map(Box::new),
+            ..Thawing::default()
+        }
+    }
+
+    /// For a command that has its secrets, just before it is spawned.
+    pub(super) fn begin_tape(&mut self, id: NodeId, spec: &CommandSpec) {
+        if self.command(id).thawing.is_recorded {
+            // Those depend on its engine's other work.
+            let spec = CommandSpec { held: false, reports_exit: false, ..spec.clone() };
+            let basis = (spec, self.needs_around(id), self.node_path(id), self.body_stamp(id));
+            let basis = blake3::hash(&postcard::to_stdvec(&basis).expect("it is plain data")).into();
+            let token = self.command(id).thawing.earlier.as_ref().map(|token| token.id);
+            self.order(id, CommandOrder::Tape(TapeOrder::Begin { basis, token }));
+        }
+    }
+
+    /// A recorded command is fed data of one stamp at a time.
+    pub(super) fn cut_at_stamp(&mut self, id: NodeId, pieces: &mut Vec<(Piece, Pos)>) {
+        if self.command(id).thawing.is_recorded {
+            pieces.truncate(pieces.iter().take_while(|(_, pos)| pos.mark == pieces[0].1.mark).count());
+        }
+    }
+
+    /// For what has just been taken from the input, and is about to be fed.
+    pub(super) fn stamp_feed(&mut self, id: NodeId, input: usize) {
+        if self.command(id).thawing.is_recorded {
+            let stamp = InputStamp(self.streams.pos(self.nodes[id].inputs()[input]).rests_on());
+            self.order(id, CommandOrder::Tape(TapeOrder::Stamp { input, stamp }));
+        }
+    }
+
+    pub fn on_tape_news(&mut self, news: TapeNews) {
+        match news {
+            TapeNews::Offered { id, token } => {
+                self.commands.node_of(id).into_iter().for_each(|it| self.offer(it, token))
+            }
+            TapeNews::Matched { id } => {
+                self.commands.node_of(id).into_iter().for_each(|it| self.command(it).thawing.is_matched = true);
+            }
+            TapeNews::Withdrawn(token) => self.outbox.tell_root(ToRoot::Withdraw(token)),
+        }
+    }
+
+    fn offer(&mut self, id: NodeId, token: TokenId) {
+        let Parent::Guest(guest) = &self.frames[self.top_of(id)].parent else { return };
+        let (hand_off_length, awaited) = (without_keys(&guest.place.path).len(), self.body_provenance(id));
+        let run = self.command(id);
+        let (place, stamp, provenance) = (without_keys(&run.path), run.stamp, run.provenance);
+        let awaited = run.thawing.awaited.unwrap_or(awaited);
+        self.pass_token(id, Token { id: token, place, hand_off_length, stamp, provenance, awaited });
+    }
+
+    /// For a command that could start now. Says whether it must wait for the root.
+    pub(super) fn spend_token(&mut self, id: NodeId) -> bool {
+        let run = self.command(id);
+        let Some(token) = run.thawing.earlier.as_ref().map(|token| token.id) else { return false };
+        run.stage = Stage::Spending;
+        let request = ToRoot::Spend { id: run.id, token };
+        self.outbox.tell_root(request);
+        true
+    }
+
+    pub(in crate::execution) fn on_spent(&mut self, command: u64, may_thaw: bool) {
+        // A rollback that came meanwhile stops the attempt.
+        self.commands.node_of(command).into_iter().for_each(|id| self.follow_rollbacks(id));
+        let Some(id) = self.commands.node_of(command) else { return };
+        let run = self.command(id);
+        let Some(token) = run.thawing.earlier.take_if(|_| matches!(run.stage, Stage::Spending)) else { return };
+        self.tokens_mut(self.top_of(id)).remove(&token.place, token.id);
+        let run = self.command(id);
+        if run.thawing.is_matched && !may_thaw {
+            return self.order(id, CommandOrder::Tape(TapeOrder::Discard));
+        } else if run.thawing.is_matched {
+            (run.stamp, run.provenance, run.thawing.awaited) = (token.stamp, token.provenance, Some(token.awaited));
+        }
+        self.let_start(id);
+    }
+
+    /// Whether it began before a `repeatable` command or a sink that it now follows. No other run may reuse it then.
+    pub(super) fn predates_blocks(&mut self, id: NodeId) -> bool {
+        self.command(id).thawing.awaited.is_some_and(|awaited| awaited != self.body_provenance(id))
+    }
+}

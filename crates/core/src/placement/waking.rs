@@ -1,0 +1,122 @@
+//! Sends a hand-off back to the runner where its commands lie dormant.
+//!
+//! One with an engine to itself only names that runner in its want. A pool asks for each runner that its items await,
+//! and gives them no other engine, until that runner has failed to come or their patience ends.
+
+use super::hand_offs::{HandOff, Site};
+use super::pools::{Member, Pool};
+use super::{HandOffId, Home, Placement, PoolId};
+use crate::EngineId;
+use crate::checkpoints::{Token, without_keys};
+use offshoot_fleet::RunnerId;
+
+/// An earlier root's engines take a lease to fall dormant, and another item may have the runner's slot first.
+const PATIENCE_LEASES: u32 = 2;
+
+impl Member {
+    pub(super) fn suits(&self, item: &HandOff) -> bool {
+        item.awaited.is_none() || item.awaited == self.woken
+    }
+}
+
+impl Pool {
+    fn has_or_wants(&self, runner: RunnerId) -> bool {
+        self.members.values().any(|member| member.woken == Some(runner))
+            || self.wants.iter().any(|request| request.dormant == Some(runner))
+    }
+}
+
+impl Placement {
+    /// The token comes from the hand-off's delegate, or from below it.
+    pub fn note_token(&mut self, id: HandOffId, token: &Token) {
+        let subgraph = &mut self.hand_offs[id].subgraph;
+        if token.hand_off_length == without_keys(&subgraph.path).len() {
+            subgraph.dormant = Some(token.id.runner);
+        }
+    }
+
+    /// For a hand-off that is new or has been lost, just before it looks for a delegate.
+    pub(super) fn await_runner(&mut self, id: HandOffId) {
+        let hand_off = &mut self.hand_offs[id];
+        hand_off.awaited = hand_off.subgraph.dormant.filter(|runner| !self.children.contains_key(runner));
+        if let (Some(_), Home::Pool(pool)) = (hand_off.awaited, &hand_off.home) {
+            self.pools[*pool].awaiting.insert(id, self.now + self.lease_length * PATIENCE_LEASES);
+        }
+    }
+
+    pub(super) fn stop_awaiting_runner(&mut self, id: HandOffId) {
+        if let (Some(_), &Home::Pool(pool)) = (self.hand_offs[id].awaited.take(), &self.hand_offs[id].home) {
+            self.pools[pool].awaiting.remove(&id);
+        }
+    }
+
+    pub(super) fn runner_to_ask_for(&self, id: HandOffId) -> Option<RunnerId> {
+        let HandOff { awaited, home, .. } = &self.hand_offs[id];
+        awaited.filter(|&runner| !matches!(*home, Home::Pool(pool) if self.pools[pool].has_or_wants(runner)))
+    }
+
+    /// Another engine has come in that runner's place.
+    pub(super) fn give_up_runner(&mut self, id: PoolId, runner: RunnerId) {
+        let items = self.pools[id].awaiting.keys().copied().filter(|&it| self.hand_offs[it].awaited == Some(runner));
+        Vec::from_iter(items).into_iter().for_each(|item| self.stop_awaiting_runner(item));
+    }
+
+    pub(super) fn end_long_waits_for_runners(&mut self) {
+        let all = self.pools.iter().flat_map(|(id, pool)| pool.awaiting.iter().map(move |item| (id, item)));
+        for (id, item) in Vec::from_iter(all.filter(|(_, (_, until))| **until <= self.now).map(|(id, it)| (id, *it.0)))
+        {
+            self.stop_awaiting_runner(item);
+            self.review_pool(id);
+        }
+    }
+
+    /// The most urgent first.
+    fn items_awaiting(&self, pool: &Pool) -> Vec<HandOffId> {
+        let is_waiting = |&id: &HandOffId| matches!(self.hand_offs[id].site, Site::Nowhere);
+        let mut items = Vec::from_iter(pool.awaiting.keys().copied().filter(is_waiting));
+        items.sort_by_key(|&id| &self.hand_offs[id].subgraph.items);
+        items
+    }
+
+    pub(super) fn ask_for_runners(&mut self, id: PoolId) {
+        for item in self.items_awaiting(&self.pools[id]) {
+            let pool = &self.pools[id];
+            if self.hand_offs[item].awaited.is_some_and(|runner| pool.has_or_wants(runner)) {
+                continue;
+            }
+            let is_first =
+                pool.staying().next().is_none() && pool.wants.is_empty() && self.first_waiting(pool) == Some(item);
+            if !pool.is_mixed && self.make_room_for_runner(id) {
+                let request = self.request(id, item, !is_first);
+                self.pools[id].wants.push(request);
+            } else {
+                self.stop_awaiting_runner(item);
+            }
+        }
+    }
+
+    /// At the pool's size, a request for any engine gives way, or else an idle engine. Says whether there is room.
+    fn make_room_for_runner(&mut self, id: PoolId) -> bool {
+        let pool = &mut self.pools[id];
+        if pool.has_room_to_grow() {
+            return true;
+        }
+        let is_idle = |(_, member): &(_, &Member)| member.running.is_empty() && member.woken.is_none();
+        let idle = pool.staying().find(is_idle).map(|(&engine, _)| engine);
+        if let Some(at) = pool.wants.iter().rposition(|request| request.optional && request.dormant.is_none()) {
+            let want = pool.wants.remove(at).want;
+            self.unwant(want);
+        } else if let Some(engine) = idle {
+            pool.members.remove(&engine);
+            self.release_child(engine);
+        }
+        self.pools[id].has_room_to_grow()
+    }
+
+    /// An item whose runner has come and has a free slot, which no other may take first.
+    pub(super) fn next_reunion(&self, pool: &Pool) -> Option<(HandOffId, EngineId)> {
+        let is_due = |&id: &HandOffId| pool.waiting.contains(&(self.hand_offs[id].subgraph.items.clone(), id));
+        let mut items = self.items_awaiting(pool).into_iter().filter(is_due);
+        items.find_map(|id| Some((id, pool.free_member(&self.hand_offs[id])?)))
+    }
+}

@@ -1,0 +1,222 @@
+//! Stands between an engine's core and its runner, and outlives the core, so that a later core can carry an attempt on.
+//!
+//! The runner sees each attempt once from start to end, under one number. Each core sees an ordinary attempt, which it
+//! feeds and reads from offset 0. `journal/dormancy.md` has the contract that a driver must meet.
+
+mod intake;
+mod reel;
+mod tape;
+
+use crate::{CommandOrder, Input, TapeNews, TapeOrder, Time, TokenId};
+use offshoot_fleet::RunnerId;
+use offshoot_graph::{CommandEvent, CommandSpec, Piece};
+use std::collections::{BTreeMap, VecDeque};
+use tape::Tape;
+
+/// The longest that an attempt stays frozen. It may hold memory, ports and locks in other systems all that while.
+pub const DORMANCY_MAX: Time = Time::from_secs(120);
+
+/// Each core numbers its commands from 1, so those of each get a range of the runner's numbers.
+const NUMBERS_A_CORE: u64 = 1 << 44;
+
+/// Any values give right answers.
+#[derive(Clone, Debug)]
+pub struct TapeLimits {
+    /// An attempt that has run for less is sooner done again than recorded in the journal.
+    pub offer_after: Time,
+    /// What one tape may hold at first, and how much more for each second that its command has run.
+    pub allowance_bytes: u64,
+    pub bytes_a_second: u64,
+    /// Of all tapes together.
+    pub bytes_max: u64,
+    /// How long a result is kept once the core has it. More than a lease, as its parent may be dead already.
+    pub result_time: Time,
+    /// At most [`DORMANCY_MAX`].
+    pub dormancy: Time,
+}
+
+/// One batch of an attempt's output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Clip {
+    pub attempt: u64,
+    pub output: usize,
+    /// Counts from 0 on each output.
+    pub number: u64,
+}
+
+/// To be carried out in order. An `attempt` is the runner's number for it.
+#[derive(Debug)]
+pub enum RecorderAction {
+    /// For the runner.
+    Order {
+        attempt: u64,
+        order: CommandOrder,
+    },
+    /// For the present core, and never for a later one.
+    Input(Input),
+    Record(Clip, Vec<Piece>),
+    /// [`Recorder::on_replayed`] answers.
+    Replay(Clip),
+    /// If the lease ends, the guard is to freeze this attempt, and not kill it.
+    Protect {
+        attempt: u64,
+    },
+    /// Undoes that, and deletes its clips.
+    Erase {
+        attempt: u64,
+    },
+    /// None of its processes may run or start until it is thawed, whatever becomes of the lease. A stop kills it as it is.
+    Freeze {
+        attempt: u64,
+    },
+    Thaw {
+        attempt: u64,
+    },
+}
+
+type Actions = VecDeque<RecorderAction>;
+
+pub struct Recorder {
+    runner: RunnerId,
+    limits: TapeLimits,
+    /// What is added to the present core's numbers.
+    base: u64,
+    last_token: u64,
+    /// The [`TapeOrder::Begin`] for the spawn that comes next.
+    next: Option<([u8; 32], Option<TokenId>)>,
+    tapes: BTreeMap<u64, Tape>,
+    /// The attempts of earlier cores that the present one has taken up, by its own numbers.
+    adopted: BTreeMap<u64, u64>,
+    taped_bytes: u64,
+    /// No tape needs a tick before this.
+    due: Time,
+    actions: Actions,
+}
+
+impl Recorder {
+    pub fn new(runner: RunnerId, limits: TapeLimits) -> Self {
+        let (tapes, adopted, actions) = Default::default();
+        let due = Time::MAX;
+        Self { runner, limits, base: 0, last_token: 0, next: None, tapes, adopted, taped_bytes: 0, due, actions }
+    }
+
+    /// Call it after each of the others, until it gives `None`.
+    pub fn poll_action(&mut self) -> Option<RecorderAction> {
+        self.actions.pop_front()
+    }
+
+    /// When to call [`Self::tick`], with or without a core.
+    pub fn poll_timeout(&self) -> Time {
+        self.due
+    }
+
+    /// Whether a later core could carry anything on. Without a core, the process exits once there is nothing.
+    pub fn has_tokens(&self) -> bool {
+        self.tapes.values().any(|tape| tape.token().is_some())
+    }
+
+    /// Takes the core's [`crate::Action::Command`].
+    pub fn on_order(&mut self, now: Time, id: u64, order: CommandOrder) {
+        let attempt = self.adopted.get(&id).copied().unwrap_or(self.base + id);
+        match order {
+            CommandOrder::Tape(TapeOrder::Begin { basis, token }) => self.next = Some((basis, token)),
+            CommandOrder::Spawn(spec) => self.spawn(now, id, spec),
+            CommandOrder::Go if self.adopted.contains_key(&id) => {
+                let token = self.new_token();
+                self.change(attempt, |tape, out| tape.thaw(now, token, out));
+            }
+            order if self.tapes.contains_key(&attempt) => {
+                self.change(attempt, |tape, out| tape.on_order(now, order, out))
+            }
+            CommandOrder::Tape(_) => {}
+            order => self.actions.push_back(RecorderAction::Order { attempt, order }),
+        }
+    }
+
+    fn spawn(&mut self, now: Time, id: u64, mut spec: Box<CommandSpec>) {
+        let attempt = self.base + id;
+        if let Some((basis, token)) = self.next.take() {
+            let named = token.and_then(|_| self.tapes.iter().find(|(_, tape)| tape.token() == token));
+            match named.map(|(&earlier, tape)| (earlier, tape.may_match(&basis))) {
+                Some((earlier, true)) => {
+                    self.adopted.insert(id, earlier);
+                    return self.change(earlier, |tape, out| tape.begin_matching(id, &spec, out));
+                }
+                Some((earlier, false)) => self.change(earlier, Tape::discard),
+                None => {}
+            }
+            self.tapes.insert(attempt, Tape::new(attempt, id, basis, &spec));
+            self.change(attempt, |tape, _| tape.note_if_started(now));
+            // A later core may want to know.
+            spec.reports_exit = true;
+        }
+        spec.shared_tree.iter_mut().for_each(|tree| tree.id += self.base);
+        self.actions.push_back(RecorderAction::Order { attempt, order: CommandOrder::Spawn(spec) });
+    }
+
+    /// Takes the runner's event, with or without a core.
+    pub fn on_event(&mut self, now: Time, attempt: u64, event: CommandEvent) {
+        if let Some(tape) = self.tapes.get(&attempt) {
+            let TapeLimits { allowance_bytes, bytes_a_second, bytes_max, .. } = self.limits;
+            let earned = allowance_bytes.saturating_add((tape.age(now).as_secs_f64() * bytes_a_second as f64) as u64);
+            let room = earned.saturating_sub(tape.bytes()).min(bytes_max.saturating_sub(self.taped_bytes));
+            self.change(attempt, |tape, out| tape.on_event(now, event, room, out));
+        } else if let Some(id) = attempt.checked_sub(self.base) {
+            self.actions.push_back(RecorderAction::Input(Input::Command { id, event }));
+        } else if let CommandEvent::Log(_) = event {
+            self.actions.push_back(RecorderAction::Order { attempt, order: CommandOrder::LogSaved });
+        }
+    }
+
+    /// `None` if the clip was never saved, or is damaged. The attempt is then lost.
+    pub fn on_replayed(&mut self, now: Time, clip: Clip, pieces: Option<Vec<Piece>>) {
+        self.change(clip.attempt, |tape, out| tape.on_replayed(now, clip, pieces, out));
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.due = Time::MAX;
+        for attempt in Vec::from_iter(self.tapes.keys().copied()) {
+            let tape = &self.tapes[&attempt];
+            if now < tape.due(&self.limits) {
+                self.due = self.due.min(tape.due(&self.limits));
+            } else if tape.token().is_some() {
+                self.change(attempt, Tape::discard);
+            } else {
+                let token = self.new_token();
+                self.change(attempt, |tape, out| tape.offer(token, out));
+            }
+        }
+    }
+
+    fn new_token(&mut self) -> TokenId {
+        self.last_token += 1;
+        TokenId { runner: self.runner, number: self.last_token }
+    }
+
+    /// The core has exited as an orphan. The runner is to kill each attempt that this doesn't freeze.
+    pub fn on_orphaned(&mut self, now: Time) {
+        for attempt in Vec::from_iter(self.tapes.keys().copied()) {
+            self.change(attempt, |tape, out| tape.on_orphaned(now, out));
+        }
+        (self.base, self.next) = (self.base + NUMBERS_A_CORE, None);
+    }
+
+    /// Every change to a tape goes through here, which keeps the totals and drops a tape that is over.
+    fn change(&mut self, attempt: u64, change: impl FnOnce(&mut Tape, &mut Actions)) {
+        let Some(tape) = self.tapes.get_mut(&attempt) else { return };
+        let (bytes, id) = (tape.bytes(), tape.id());
+        change(tape, &mut self.actions);
+        self.taped_bytes = self.taped_bytes - bytes + tape.bytes();
+        self.due = self.due.min(tape.due(&self.limits));
+        if let Some(id) = id.filter(|_| tape.id().is_none()) {
+            self.adopted.remove(&id);
+        }
+        if tape.is_over() {
+            self.tapes.remove(&attempt);
+        }
+    }
+}
+
+fn tell(news: TapeNews, out: &mut Actions) {
+    out.push_back(RecorderAction::Input(Input::Tape(news)));
+}
