@@ -202,6 +202,15 @@ fn an_engine_that_is_given_back_is_not_woken_into_the_same_place() {
     assert_eq!(simulate(110_280, &options, None).failure, None);
 }
 
+/// Its program also retries a command below a parent that is lost.
+#[test]
+fn a_mangled_message_crashes_nothing_while_commands_lie_dormant() {
+    let options = Options { mangled_runs: 8, ..dormancy_below_a_parent() };
+    for seed in 0..50 {
+        assert_eq!(simulate(seed, &options, None).failure, None, "seed {seed}");
+    }
+}
+
 #[test]
 fn an_orphan_that_is_not_frozen_is_caught() {
     assert_caught_with(

@@ -85,7 +85,7 @@ impl Execution {
             turn: None,
             contest,
             failures: start.failures,
-            earlier_failures: start.earlier_failures,
+            earlier_failures: start.earlier_failures.into_iter().collect(),
             tokens: start.tokens.into_iter().collect(),
             premises: start.premises,
             suspects: start.suspects,

@@ -4,16 +4,19 @@ use super::agenda::Errand;
 use super::named_pools::pool_name;
 use super::scope::Site;
 use super::{Consumer, Execution, NodeId, Parent, Producer, State};
-use crate::EngineId;
 use crate::checkpoints::{Checkpoint, Update};
 use crate::placement::{Event, HandOffId, Home, PoolId, PoolUse, Remnant, Subgraph, Tenure};
 use crate::plan::{Contents, Plan, PlanId};
 use crate::streams::{ReaderId, StreamId};
 use crate::wire::{PackedUpdates, Role, Source, Start, ToDelegate, ToOwner, ToRoot};
+use crate::{EngineId, Time};
 use offshoot_fleet::{Milestone, blank_items};
 use offshoot_graph::{Needs, Op, Place};
 use slotmap::{Key, KeyData};
 use std::sync::Arc;
+
+/// More than any subgraph works. Sums of what delegates report then never overflow.
+const WORK_MAX: Time = Time::from_secs(1 << 32);
 
 /// What placement knows an `each` by.
 pub(super) fn pool_owner(each: NodeId) -> u64 {
@@ -167,7 +170,7 @@ impl Execution {
             checkpoints,
             pooled,
             failures,
-            earlier_failures: self.failures_in(id),
+            earlier_failures: self.failures_in(id).into_iter().collect(),
             tokens: self.tokens_in(id),
         };
         start.digest = start.compute_digest(attempt);
@@ -276,7 +279,7 @@ impl Execution {
             ToOwner::NeedInput { port } => self.streams.on_need(node.inputs()[port as usize]),
             ToOwner::Checkpoints { updates, urgent } => self.take_updates(node.frame, updates, urgent),
             ToOwner::Aligned { checkpoint, worked, may_hold } if checkpoint.done => {
-                self.nodes[id].worked = worked;
+                self.nodes[id].worked = worked.min(WORK_MAX);
                 self.placement.credit_delegate(hand_off);
                 self.placement.note_finished(hand_off, may_hold);
                 self.placement.on_succeeded(hand_off);

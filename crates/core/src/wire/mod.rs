@@ -265,7 +265,7 @@ pub(crate) struct Start {
     /// If its one command is to be retried by its owner: how often it has failed.
     pub failures: Option<i64>,
     /// The same for any other command in it that an earlier delegate was retrying, by path.
-    pub earlier_failures: std::collections::BTreeMap<Path, i64>,
+    pub earlier_failures: Vec<(Path, i64)>,
     /// If its commands must take turns with those of other items.
     pub lane: Option<Lane>,
     pub role: Role,
