@@ -212,6 +212,11 @@ fn a_mangled_message_crashes_nothing_while_commands_lie_dormant() {
 }
 
 #[test]
+fn a_pool_asks_once_for_a_runner_that_an_earlier_user_leaves_no_room_for() {
+    assert_eq!(simulate(302_035, &Options { dormancy: true, ..Options::default() }, None).failure, None);
+}
+
+#[test]
 fn an_orphan_that_is_not_frozen_is_caught() {
     assert_caught_with(
         dormancy_below_a_parent(),

@@ -102,8 +102,8 @@ pub(super) struct Pool {
     pub waiting: BTreeSet<(Vec<u64>, HandOffId)>,
     /// Those that wait for their inputs first. See [`super::admission`].
     pub early: BTreeSet<(Vec<u64>, HandOffId)>,
-    /// Those of both that wait for a dormant runner, and until when. See [`super::waking`].
-    pub awaiting: BTreeMap<HandOffId, Time>,
+    /// Those of both that wait for a dormant runner.
+    pub awaiting: BTreeMap<HandOffId, super::waking::Patience>,
     pub wants: Vec<Request>,
     /// Each with the silent member that it is for.
     pub reserve_wants: Vec<(EngineId, Request)>,

@@ -6,12 +6,19 @@
 use super::hand_offs::{HandOff, Site};
 use super::pools::{Member, Pool};
 use super::{HandOffId, Home, Placement, PoolId};
-use crate::EngineId;
 use crate::checkpoints::{Token, without_keys};
+use crate::{EngineId, Time};
 use offshoot_fleet::RunnerId;
 
 /// An earlier root's engines take a lease to fall dormant, and another item may have the runner's slot first.
 const PATIENCE_LEASES: u32 = 2;
+
+#[derive(Debug)]
+pub(super) struct Patience {
+    until: Time,
+    /// A request that an earlier item's has displaced isn't made again, or the two would take turns for ever.
+    has_asked: bool,
+}
 
 impl Member {
     pub(super) fn suits(&self, item: &HandOff) -> bool {
@@ -40,7 +47,8 @@ impl Placement {
         let hand_off = &mut self.hand_offs[id];
         hand_off.awaited = hand_off.subgraph.dormant.filter(|runner| !self.children.contains_key(runner));
         if let (Some(_), Home::Pool(pool)) = (hand_off.awaited, &hand_off.home) {
-            self.pools[*pool].awaiting.insert(id, self.now + self.lease_length * PATIENCE_LEASES);
+            let until = self.now + self.lease_length * PATIENCE_LEASES;
+            self.pools[*pool].awaiting.insert(id, Patience { until, has_asked: false });
         }
     }
 
@@ -63,7 +71,8 @@ impl Placement {
 
     pub(super) fn end_long_waits_for_runners(&mut self) {
         let all = self.pools.iter().flat_map(|(id, pool)| pool.awaiting.iter().map(move |item| (id, item)));
-        for (id, item) in Vec::from_iter(all.filter(|(_, (_, until))| **until <= self.now).map(|(id, it)| (id, *it.0)))
+        for (id, item) in
+            Vec::from_iter(all.filter(|(_, (_, patience))| patience.until <= self.now).map(|(id, it)| (id, *it.0)))
         {
             self.stop_awaiting_runner(item);
             self.review_pool(id);
@@ -80,13 +89,15 @@ impl Placement {
 
     pub(super) fn ask_for_runners(&mut self, id: PoolId) {
         for item in self.items_awaiting(&self.pools[id]) {
-            let pool = &self.pools[id];
+            let pool = &mut self.pools[id];
+            let has_asked = pool.awaiting.get_mut(&item).is_some_and(|it| std::mem::replace(&mut it.has_asked, true));
             if self.hand_offs[item].awaited.is_some_and(|runner| pool.has_or_wants(runner)) {
                 continue;
             }
+            let pool = &self.pools[id];
             let is_first =
                 pool.staying().next().is_none() && pool.wants.is_empty() && self.first_waiting(pool) == Some(item);
-            if !pool.is_mixed && self.make_room_for_runner(id) {
+            if !has_asked && !pool.is_mixed && self.make_room_for_runner(id) {
                 let request = self.request(id, item, !is_first);
                 self.pools[id].wants.push(request);
             } else {
