@@ -9,6 +9,8 @@ mod layer;
 mod login;
 mod manifest;
 mod registry;
+#[cfg(target_os = "linux")]
+mod seal;
 mod store;
 
 pub use registry::pin;
@@ -24,5 +26,18 @@ mod layer {
 
     pub fn hides_all_below(_folder: &Path) -> bool {
         false
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod seal {
+    use std::{io, path::Path};
+
+    pub fn of_tree(_layer: &Path) -> io::Result<Vec<u8>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    pub fn of_top(_layer: &Path) -> Option<[i64; 3]> {
+        None
     }
 }

@@ -7,7 +7,7 @@ use backon::{ExponentialBuilder, Retryable};
 use futures::TryStreamExt;
 use oci_client::client::{ClientConfig, ClientProtocol};
 use oci_client::errors::{OciDistributionError as Error, OciErrorCode};
-use oci_client::{Client, Reference, manifest};
+use oci_client::{Client, Reference, RegistryOperation, manifest};
 use sha2::{Digest as _, Sha256};
 use std::fs::File;
 use std::io::{self, Seek};
@@ -16,6 +16,8 @@ use std::path::Path;
 use std::time::Duration;
 use tokio::io::AsyncWriteExt;
 
+/// As in Docker's registry.
+const MANIFEST_BYTES_MAX: usize = 4 << 20;
 const SILENCE_MAX: Duration = Duration::from_secs(20);
 /// Their pauses add up to about eight seconds.
 const RETRIES: ExponentialBuilder =
@@ -71,6 +73,9 @@ impl Registry {
 
     async fn manifest_at(&self, reference: &Reference) -> io::Result<Vec<u8>> {
         let (text, _) = self.ask(|| self.client.pull_manifest_raw(reference, &self.login.auth, MANIFEST_TYPES)).await?;
+        if text.len() > MANIFEST_BYTES_MAX {
+            return Err(io::Error::other(format!("its manifest is over {} MiB", MANIFEST_BYTES_MAX >> 20)));
+        }
         Ok(text.into())
     }
 
@@ -97,8 +102,17 @@ impl Registry {
         Ok(file)
     }
 
-    async fn ask<T, F: Future<Output = Result<T, Error>>>(&self, request: impl FnMut() -> F) -> io::Result<T> {
-        request.retry(RETRIES).when(may_pass).await.map_err(|error| self.explain(error))
+    async fn ask<T, F: Future<Output = Result<T, Error>>>(&self, request: impl Fn() -> F) -> io::Result<T> {
+        // The client keeps a token that is no longer taken, and goes on with none if it fails to get one.
+        let with_login = || async {
+            match request().await {
+                Err(Error::UnauthorizedError { .. }) => {}
+                answer => return answer,
+            }
+            self.client.auth(&self.reference, &self.login.auth, RegistryOperation::Pull).await?;
+            request().await
+        };
+        with_login.retry(RETRIES).when(may_pass).await.map_err(|error| self.explain(error))
     }
 
     fn explain(&self, error: Error) -> io::Error {

@@ -2,19 +2,20 @@
 //!
 //! - `documents/HEX` is a manifest or a configuration. It is checked whenever it is read.
 //! - `layers/HEX` is an unpacked layer. It gets that name only once it is whole and synced.
+//! - `layers/HEX.seal` is a hash of that tree. A layer that no longer matches it is pulled again.
 //! - `layers/HEX.part` is one that is being unpacked or removed, or was when its process died.
 //! - `layers/HEX.lock` is locked, shared, by all who use the layer or wait for it. Its time is that of the last use.
 //! - `layers/HEX.pull` is locked by the one who pulls it.
 
 use crate::digest::Digest;
-use crate::layer;
 use crate::manifest::{Config, Descriptor, Manifest};
 use crate::registry::{self, Registry};
+use crate::{layer, seal};
 use futures::{StreamExt, TryStreamExt};
 use offshoot_filetree::remove_tree;
 use serde::de::DeserializeOwned;
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
@@ -31,10 +32,27 @@ pub struct Store {
 
 /// An image whose layers stay in the store for as long as this lives.
 pub struct Unpacked {
-    /// From the top down, in the form that overlayfs takes with `userxattr`.
-    pub layers: Vec<PathBuf>,
+    layers: Vec<HeldLayer>,
     pub env: Vec<(String, String)>,
-    _locks: Vec<File>,
+}
+
+struct HeldLayer {
+    folder: PathBuf,
+    /// What [`seal::of_top`] gave when the layer was found whole.
+    top: [i64; 3],
+    _in_use: File,
+}
+
+impl Unpacked {
+    /// From the top down, in the form that overlayfs takes with `userxattr`.
+    pub fn layers(&self) -> impl Iterator<Item = &Path> {
+        self.layers.iter().map(|layer| &*layer.folder)
+    }
+
+    /// Whether no layer has been deleted or replaced since it was checked.
+    pub fn stands(&self) -> bool {
+        self.layers.iter().all(|layer| seal::of_top(&layer.folder) == Some(layer.top))
+    }
 }
 
 /// An image's registry, which isn't looked at unless the store lacks something.
@@ -86,15 +104,15 @@ impl Store {
         let env = self.config(&source, &config).await?.into_env()?;
         let pulls = Vec::from_iter(layers.iter().map(|layer| self.layer(&source, layer)));
         let held = futures::stream::iter(pulls).buffered(PULLS_AT_ONCE);
-        let (mut layers, _locks): (Vec<_>, Vec<_>) = held.try_collect().await?;
-        if let Some(last) = layers.iter().position(|layer| layer::hides_all_below(layer)) {
+        let mut layers: Vec<HeldLayer> = held.try_collect().await?;
+        if let Some(last) = layers.iter().position(|layer| layer::hides_all_below(&layer.folder)) {
             layers.truncate(last + 1);
         }
         if source.registry.get().is_some() {
             let all = self.folder.join("layers");
             tokio::task::spawn_blocking(move || remove_unused(&all)).await?;
         }
-        Ok(Unpacked { layers, env, _locks })
+        Ok(Unpacked { layers, env })
     }
 
     async fn manifest(&self, source: &Source<'_>, digest: &Digest) -> io::Result<Manifest> {
@@ -125,37 +143,58 @@ impl Store {
         serde_json::from_slice(&text).map_err(|error| io::Error::other(format!("{digest} can't be read: {error}")))
     }
 
-    async fn layer(&self, source: &Source<'_>, layer: &Descriptor) -> io::Result<(PathBuf, File)> {
+    async fn layer(&self, source: &Source<'_>, layer: &Descriptor) -> io::Result<HeldLayer> {
         let folder = self.folder.join("layers").join(layer.digest.hex());
         let hold = async {
             let in_use = lock(&folder.with_extension("lock"), File::try_lock_shared).await?;
             in_use.set_modified(SystemTime::now())?;
-            if !folder.exists() {
+            if !is_whole(folder.clone()).await? {
                 self.pull(source, layer.clone(), folder.clone()).await?;
             }
-            io::Result::Ok(in_use)
+            let top = seal::of_top(&folder).ok_or(io::ErrorKind::NotFound)?;
+            io::Result::Ok(HeldLayer { folder, top, _in_use: in_use })
         };
-        match hold.await {
-            Ok(in_use) => Ok((folder, in_use)),
-            Err(error) => Err(io::Error::new(error.kind(), format!("its layer {}: {error}", layer.digest))),
-        }
+        hold.await.map_err(|error| io::Error::new(error.kind(), format!("its layer {}: {error}", layer.digest)))
     }
 
     async fn pull(&self, source: &Source<'_>, layer: Descriptor, folder: PathBuf) -> io::Result<()> {
         let turn = lock(&folder.with_extension("pull"), File::try_lock).await?;
-        if folder.exists() {
+        if is_whole(folder.clone()).await? {
             return Ok(());
         }
         let blob = source.registry()?.blob(&layer, &self.folder).await?;
         let unpack = move || {
             let (_turn, part) = (turn, folder.with_extension("part"));
-            remove_tree(&part)?;
+            remove_layer(&folder)?;
             fs::create_dir(&part)?;
-            let unpacked = layer.decompress(blob).and_then(|archive| layer::unpack(archive, &part));
-            unpacked.and_then(|()| fs::rename(&part, &folder)).inspect_err(|_| _ = remove_tree(&part))
+            let fill = || {
+                layer::unpack(layer.decompress(blob)?, &part)?;
+                let mut seal = File::create(folder.with_extension("seal"))?;
+                seal.write_all(&seal::of_tree(&part)?)?;
+                seal.sync_all()?;
+                fs::rename(&part, &folder)
+            };
+            fill().inspect_err(|_| _ = remove_tree(&part))
         };
         tokio::task::spawn_blocking(unpack).await?
     }
+}
+
+/// A shortage is an error, since it says nothing of the layer.
+async fn is_whole(layer: PathBuf) -> io::Result<bool> {
+    let compare = move || Ok(fs::read(layer.with_extension("seal"))? == seal::of_tree(&layer)?);
+    let compared = tokio::task::spawn_blocking(compare).await?;
+    compared.or_else(|error| if offshoot_os::supervise::is_shortage(&error) { Err(error) } else { Ok(false) })
+}
+
+/// It loses its name before any file, so whoever still uses it can tell.
+fn remove_layer(layer: &Path) -> io::Result<()> {
+    let part = layer.with_extension("part");
+    remove_tree(&part)?;
+    if layer.exists() {
+        fs::rename(layer, &part)?;
+    }
+    remove_tree(&part)
 }
 
 async fn lock(path: &Path, try_lock: fn(&File) -> Result<(), TryLockError>) -> io::Result<File> {
@@ -172,13 +211,10 @@ async fn lock(path: &Path, try_lock: fn(&File) -> Result<(), TryLockError>) -> i
 /// What can't be removed now is tried again after the next pull. Lock files stay, since others may have them open.
 fn remove_unused(layers: &Path) {
     let remove = |lock: PathBuf| -> io::Result<()> {
-        let (in_use, part) = (File::open(&lock)?, lock.with_extension("part"));
+        let in_use = File::open(&lock)?;
         if in_use.metadata()?.modified()?.elapsed().is_ok_and(|unused| unused > UNUSED_TIME_MAX) {
             in_use.try_lock()?;
-            remove_tree(&part)?;
-            fs::rename(lock.with_extension(""), &part)?;
-            offshoot_os::sync_dir(layers)?;
-            remove_tree(&part)?;
+            remove_layer(&lock.with_extension(""))?;
         }
         Ok(())
     };

@@ -13,3 +13,5 @@ mod places;
 mod pulling;
 mod registry;
 mod site;
+mod store;
+mod tokens;

@@ -56,6 +56,15 @@ impl Attempt {
         CommandOutcome::Lost
     }
 
+    /// What was done in a container counts only if its image was there to the end.
+    pub(super) async fn confirm_image(&self, container: Option<&Arc<Container>>) -> Step<()> {
+        if container.is_none_or(|container| container.image.stands()) {
+            return Ok(());
+        }
+        self.say("[image: one of its layers has left the store]").await;
+        Err(CommandOutcome::Lost)
+    }
+
     async fn try_container(&self, image: Arc<Unpacked>, folder: &Folder) -> io::Result<Container> {
         let (resources, guard) = (self.resources.clone(), self.guard.clone());
         let scratch = self.resources.on_disk(move || tempfile::tempdir_in(resources.workplace(&guard)?)).await?;

@@ -42,6 +42,7 @@ impl Attempt {
             }
         };
         let result = self.watch_disk(folder, Box::pin(run)).await;
+        let result = self.confirm_image(folder.container.get()).await.and(result);
         (if result.is_ok() { result } else { self.blame_disk(folder, result).await }, tasks)
     }
 

@@ -38,7 +38,11 @@ impl Images {
             if all.len() > IDLE_IMAGES_MAX {
                 all.retain(|_, it| Arc::strong_count(it) > 1 || it.get().is_some_and(|it| Arc::strong_count(it) > 1));
             }
-            all.entry(reference.into()).or_default().clone()
+            let place = all.entry(reference.into()).or_default();
+            if place.get().is_some_and(|image| !image.stands()) {
+                *place = Arc::default();
+            }
+            place.clone()
         };
         let get = || async { Store::open()?.get(reference, on_pull).await.map(Arc::new) };
         place.get_or_try_init(get).await.cloned()
@@ -48,7 +52,7 @@ impl Images {
 pub struct Container {
     /// The keeper's process id.
     pub keeper: u32,
-    image: Arc<Unpacked>,
+    pub image: Arc<Unpacked>,
     _keeper_input: ChildStdin,
 }
 
@@ -60,7 +64,7 @@ impl Container {
         attempt_folder: &Path,
         scratch: PathBuf,
     ) -> io::Result<Self> {
-        let layers = image.layers.iter().map(|layer| path_bytes(layer).into()).collect();
+        let layers = image.layers().map(|layer| path_bytes(layer).into()).collect();
         let plan =
             Plan { layers, scratch: path_bytes(&scratch).into(), attempt_folder: path_bytes(attempt_folder).into() };
         let mut command = Command::new(own_program::RUNNING);

@@ -60,7 +60,8 @@ impl Attempt {
             let is_untouched = !is_new && worker.exit.initialized() && heard == Ok(false);
             let status = hearing.conclude(&worker, heard).await;
             let status = self.check_disk_use(status == Ok(0)).await.and(status);
-            let is_wanted = hearing.has_answer() && !self.abandoned.initialized();
+            let confirmed = self.confirm_image(worker.container.as_ref()).await;
+            let is_wanted = confirmed.is_ok() && hearing.has_answer() && !self.abandoned.initialized();
             let unwanted = if is_wanted { self.resources.workers.keep(worker) } else { vec![worker] };
             if status != Ok(0) {
                 // What it has filled the disk with goes when it is retired.
@@ -71,7 +72,7 @@ impl Attempt {
             }
             // One that had exited before it took the item is no fault of this item.
             if !is_untouched {
-                break status;
+                break confirmed.and(status);
             }
         };
         if self.spec.reports_exit && status.is_ok() && hearing.result.len() > PROMPT_RESULT_BYTES_MAX {
@@ -117,7 +118,7 @@ impl Attempt {
             folder: folder.give_away(),
             noted_beside,
             meter: self.meter(),
-            _container: folder.container.get().cloned(),
+            container: folder.container.get().cloned(),
             process,
             stdin,
             stdout,

@@ -47,7 +47,7 @@ pub struct Worker {
     /// Its working folder, if it is a script that may leave a note of a failed substitution.
     pub noted_beside: Option<PathBuf>,
     pub meter: Arc<crate::attempt::meter::Meter>,
-    pub _container: Option<Arc<crate::container::Container>>,
+    pub container: Option<Arc<crate::container::Container>>,
     pub process: Arc<Process>,
     pub stdin: Arc<PipeWriter>,
     pub stdout: PipeReader,
