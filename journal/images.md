@@ -45,8 +45,21 @@ Cached results are looked up on the root before any engine starts, so the root p
 answer, and holds commands and requests for engines until then. Only the orchestrator knows whether a name is an OCI image at
 all, since a script may take it for a cloud's disk image. So its `welcome` says that.
 
+## A damaged store
+
+A layer was checked only when it was pulled. A model removed and changed files in the store, and the commands' wrong results were
+cached under the image's digest, where they outlived the store. The store is in `~/.cache`, which people and cleaners delete.
+
+Hashing every file's content at each use would read the whole image, and wasn't built. Nor was a walk for each command, which would
+cost more than the container. So each engine walks a layer once and compares a hash of its metadata, and each attempt ends with
+one `stat` for each layer. A file that is changed deep in a layer goes unseen by an engine that has already checked it.
+
+Twenty engines, one after another, each ran `true` in an image of 30,000 files. Timed in turn, with a debug build at a load of about 70,
+that took 3.4, 2.8 and 2.7 s without the walk, and 6.0, 5.3 and 5.6 s with it. So an engine's first command in a large image misses the
+aim, and later ones don't pay.
+
 ## Left open
 
-- `oci-client` reads a whole manifest into memory, with no limit.
+- `oci-client` reads a whole manifest into memory, before it can be refused.
 - Each host pulls for itself, and GPUs get no driver.
 - After an upgrade has replaced a running host's program, each container gets a copy of it, until the host restarts.

@@ -35,6 +35,7 @@ _CHANGED_AFTER = {
         "`emit`": [r"\bemit:"],
         "`s3://` paths together with `on` and a sink": ["s3://", r"\bon \w", _SINK],
         "`image`": [r"\bimage\s*:"],
+        "an engine's `memory` or `disk`": [r"\b(memory|disk)\s*:"],
         "`parse_csv`": [r"\bparse_csv\b"],
         "a command with an input inside a `try`, beside `stdin()` or `live`": [r"\btry \{", r"\bstdin\(|\blive:"],
     },

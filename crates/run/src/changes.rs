@@ -7,7 +7,7 @@ use crate::error::{Error, Result};
 use crate::{Options, Record};
 use offshoot_graph::CommandOption::{self, Cache, CacheFolders, Emit, Keep, KeepOptional, Live, Once};
 use offshoot_graph::Release::{self, V0_1, V0_2};
-use offshoot_graph::{Command, Expr, Graph, Node, Op, Program, Shape, Type};
+use offshoot_graph::{Command, Expr, Graph, NeedsExpr, Node, Op, Program, Shape, Type};
 use offshoot_treatment::Hidden;
 
 struct Change {
@@ -89,7 +89,13 @@ const CHANGES: &[Change] = &[
         what: "`<(...)` or `>(...)` beside `coproc` or aliases",
         is_used: |run| run.mentions(&["<(", ">("]) && run.mentions(&["coproc", "expand_aliases"]),
     },
-    Change { since: Release::V0_3, what: "`image`", is_used: may_name_an_image },
+    Change { since: Release::V0_3, what: "`image`", is_used: |run| run.asks_for("image", |needs| &needs.image) },
+    // A run that passes one could be finished by neither release.
+    Change {
+        since: Release::V0_3,
+        what: "an engine's `memory` or `disk`",
+        is_used: |run| run.asks_for("memory", |needs| &needs.memory) || run.asks_for("disk", |needs| &needs.disk),
+    },
 ];
 
 impl Record {
@@ -143,6 +149,16 @@ impl Usage<'_> {
         self.commands().any(|command| options.iter().any(|&option| command.has(option)))
     }
 
+    /// Whether a hand-off may give the setting of this name.
+    fn asks_for(&self, name: &str, setting: fn(&NeedsExpr) -> &Option<Expr>) -> bool {
+        use offshoot_graph::Place::{Engine, Pool};
+        let gives_it = |op: &Op| match op {
+            Op::Scope { place: Engine(needs) | Pool { needs, .. }, .. } => setting(needs).is_some(),
+            _ => false,
+        };
+        self.mentions(&[name]) && self.has_op(gives_it)
+    }
+
     /// Whether any of `texts` is in the program's files or its arguments.
     fn mentions(&self, texts: &[&str]) -> bool {
         let mut places = self.record.sources.files.values().chain(&self.record.arguments);
@@ -152,13 +168,6 @@ impl Usage<'_> {
 
 fn is_call(op: &Op, builtins: &[&str]) -> bool {
     matches!(op, Op::Builtin { name, .. } if builtins.contains(&name.as_str()))
-}
-
-fn may_name_an_image(run: &Usage) -> bool {
-    use offshoot_graph::Place::{Engine, Pool};
-    let has_one =
-        |op: &Op| matches!(op, Op::Scope { place: Engine(needs) | Pool { needs, .. }, .. } if needs.image.is_some());
-    run.mentions(&["image"]) && run.has_op(has_one)
 }
 
 fn reads_files(graph: &Graph) -> bool {

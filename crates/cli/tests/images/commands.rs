@@ -164,3 +164,13 @@ fn an_image_may_be_optional() {
     })"#;
     assert_eq!(["", "--single"].map(|it| site.output(step, it)), ["image,image,,,"; 2]);
 }
+
+#[test]
+#[ignore = "needs root, docker-registry and a static busybox"]
+fn the_file_in_an_images_bash_env_knows_its_name() {
+    let site = Site::new(ROOT);
+    let files = Layer::default().file("opt/start", "TOOLS=${BASH_SOURCE[0]%/*}").file("library", "echo sourced");
+    site.push(&[Layer::busybox(), Layer::bash(), files]);
+    let step = "sh('''echo $TOOLS; source /library''').stdout on engine(image: image)";
+    assert_eq!(site.output(step, ""), "/opt\nsourced\n");
+}

@@ -93,8 +93,10 @@ impl Registry {
         Self { address, folder: folder.into(), client, server }
     }
 
-    /// Gives its manifest's descriptor. The layers are plain, gzip and zstd in turn.
+    /// Gives its manifest's descriptor. The layers are plain, gzip and zstd in turn. If one begins with `opt/start`, that is
+    /// the image's `BASH_ENV`.
     pub fn push(&self, tag: &str, architecture: &str, layers: &[Layer]) -> Value {
+        let has_start = layers.iter().any(|Layer(tar)| tar.starts_with(b"opt/start"));
         let layers = layers.iter().enumerate().map(|(number, Layer(tar))| {
             let (ending, blob) = match number % 3 {
                 0 => ("", tar.clone()),
@@ -107,8 +109,9 @@ impl Registry {
             };
             self.push_blob(&format!("application/vnd.oci.image.layer.v1.tar{ending}"), blob)
         });
+        let env = ["PATH=/bin", "FROM=image", "BASH_ENV=/opt/start"];
         let config =
-            json!({"os": "linux", "architecture": architecture, "config": {"Env": ["PATH=/bin", "FROM=image"]}});
+            json!({"os": "linux", "architecture": architecture, "config": {"Env": env[..2 + usize::from(has_start)]}});
         let config = self.push_blob("application/vnd.oci.image.config.v1+json", config.to_string().into());
         let manifest =
             json!({"schemaVersion": 2, "mediaType": MANIFEST, "config": config, "layers": Vec::from_iter(layers)});

@@ -232,13 +232,14 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
         .chain(offshoot_os::TEMPORARY_VARIABLES.iter().map(|name| (name, folder.temporary())))
         .map(|(&name, path)| (name.into(), Bytes::copy_from_slice(path_bytes(&attempt.as_seen(path)))));
     let given = attempt.spec.env.iter().map(|(name, value)| (name.clone().into(), value.clone()));
-    let opening = script::opening_variable(argv, &attempt.spec.env).map(|name| (name.into(), Bytes::new()));
+    let env = Vec::from_iter(inherited.chain(own).chain(given));
+    let opening = script::opening_variable(argv, &env).map(|name| (name.into(), Bytes::new()));
     // Systems differ on which folder a relative path to a program starts from.
     let program = match argv[0].contains(&b'/') {
         true => Bytes::copy_from_slice(path_bytes(&attempt.as_seen(folder.work()).join(path_from_bytes(&argv[0])))),
         false => argv[0].clone(),
     };
-    let (arguments, env) = (argv[1..].to_vec(), inherited.chain(own).chain(opening).chain(given).collect());
+    let (arguments, env) = (argv[1..].to_vec(), opening.into_iter().chain(env).collect());
     let has_stdin = attempt.spec.stdin && step == 0;
     let folder = path_bytes(&folder.work()).to_vec();
     let spec = &attempt.spec;

@@ -15,9 +15,9 @@ pub(super) const PRELUDE: &str =
 pub(super) const SETTING: &str = "_sh_can_name=${_sh_can_name-} ";
 
 /// What the shell that these arguments run should inherit. The file of a `BASH_ENV` would see that before the prelude.
-pub fn opening_variable(argv: &[Bytes], given: &[(String, Bytes)]) -> Option<&'static str> {
+pub fn opening_variable(argv: &[Bytes], env: &[(Bytes, Bytes)]) -> Option<&'static str> {
     let has_prelude = argv.last().is_some_and(|text| super::may_leave_note(argv) && has(text, PRELUDE) > 0);
-    (has_prelude && !given.iter().any(|(name, _)| name == "BASH_ENV")).then_some(NAME)
+    (has_prelude && !env.iter().any(|(name, _)| name == "BASH_ENV")).then_some(NAME)
 }
 
 pub(super) fn can_be_given() -> bool {

@@ -11,3 +11,16 @@ fn commands_are_held_to_what_they_asked_for() {
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
     });
 }
+
+#[test]
+fn a_run_from_before_limits_is_left_to_its_release() {
+    for name in ["memory", "disk"] {
+        let folder = tempfile::tempdir().unwrap();
+        let stored = std::fs::read(format!("tests/service/released/runs-3/{name}/state/journal")).unwrap();
+        std::fs::write(folder.path().join("journal"), &stored).unwrap();
+        let output = Command::new(crate::places::binary()).arg("resume").arg(folder.path()).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(2) && said.contains("an engine's `memory` or `disk`"), "{said}");
+        assert!(std::fs::read(folder.path().join("journal")).unwrap() == stored);
+    }
+}
