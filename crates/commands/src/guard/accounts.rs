@@ -7,6 +7,9 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::io;
 
+/// With less, the kernel refuses to start a program, which would look like a shortage of the machine's.
+const MEMORY_BYTES_MIN: u64 = 1 << 20;
+
 #[derive(Default)]
 pub struct Accounts {
     open: HashMap<u64, Open>,
@@ -28,9 +31,10 @@ impl Accounts {
     /// Starts one of the attempt's commands. [`Self::note_end`] must follow if it succeeds.
     pub fn start(&mut self, account: Account, start: impl FnOnce(&Cgroup) -> io::Result<u32>) -> io::Result<u32> {
         let Account { tag, limits } = account;
+        let memory = limits.memory.map(|bytes| bytes.max(MEMORY_BYTES_MIN));
         let allotment = match self.allotments.entry(limits) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(new) => new.insert(Allotment::create(tag, limits.cpus, limits.memory)?),
+            Entry::Vacant(new) => new.insert(Allotment::create(tag, limits.cpus, memory)?),
         };
         let open = match self.open.entry(tag) {
             Entry::Occupied(known) => known.into_mut(),
