@@ -171,6 +171,7 @@ impl Ready {
             events,
             echo: progress.as_ref().map_or_else(|| Box::new(std::io::sink()) as _, Progress::stderr),
             is_served: briefing.is_some(),
+            outbox: briefing.as_ref().and_then(|briefing| briefing.outbox.clone()),
             turn: briefing.and_then(|briefing| briefing.turn),
             scratch: options.local.scratch.as_ref().map(|scratch| scratch.join(record.scratch_name(state))),
             past: PastFile::of(&record.sources.main, &options, &record.working_directory),

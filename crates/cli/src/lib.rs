@@ -87,7 +87,9 @@ pub fn main_with(extra: impl Fn(&mut Registry)) -> ExitCode {
         }
         Err(error) => Err(launch::reject_command_line(error.into())),
     };
-    result.map_or_else(Error::report, |()| ExitCode::SUCCESS)
+    let code = result.map_or_else(Error::report, |()| ExitCode::SUCCESS);
+    offshoot_engine::reporting::send_last();
+    code
 }
 
 /// An engine and its guard pass the parser by, which would stay resident in each of hundreds. So does the helper

@@ -18,13 +18,15 @@ mod version;
 mod workers;
 
 pub use child::run_child;
-pub use root::control::{ask_root, is_live};
+pub use root::control::{Endpoint, ask_root, is_live};
 pub use root::events::EventFile;
 pub use root::logs::{LogEntry, LogReader};
+pub use root::reporting;
 pub use root::{Launch, Orchestrator, REPLACED, Root, Successor};
 pub use version::note_own_treatments;
 
 /// Tells the user. It may be called under the core's lock.
 fn warn(message: impl std::fmt::Display) {
     offshoot_os::Stderr::notify(format!("offshoot: {message}\n").as_bytes());
+    reporting::note_write();
 }

@@ -29,6 +29,10 @@ pub struct Briefing {
     pub turn: Option<Turn>,
     /// How the path of the working directory ends if a service made one for the run, and where this service keeps that.
     pub own_directory: Option<(PathBuf, PathBuf)>,
+    /// This service has made the run's own folder, with any upload.
+    pub has_own_directory: bool,
+    /// The service's folder for the run, if what the root writes there is to be sent to the store.
+    pub outbox: Option<PathBuf>,
     /// The most that the operator allows, whatever the run's own options say.
     pub memory_max: Option<u64>,
     pub spool_max: Option<u64>,
@@ -57,6 +61,11 @@ impl Briefing {
             working_directory.ends_with(end)
                 && working_directory.canonicalize().as_deref().unwrap_or(working_directory) != here
         })
+    }
+
+    /// The run's own folder, if its outputs there are backed up in the store.
+    pub fn movable_directory(&self) -> Option<&Path> {
+        self.own_directory.as_ref().filter(|_| self.has_own_directory && self.outbox.is_some()).map(|(_, here)| &**here)
     }
 
     pub fn cap(&self, options: &mut Options) {

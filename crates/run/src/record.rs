@@ -32,6 +32,9 @@ pub struct Record {
     /// The places of the secrets that a submitter sent. No service may put its own in their stead.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sent_secrets: Vec<String>,
+    /// The working directory is the run's own and is backed up in the store, so any replica can make it again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_movable: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -4,6 +4,7 @@
 use bytes::Bytes;
 use offshoot_graph::FileTime;
 use offshoot_os::{file_identity, file_mode, name_count, path_bytes};
+use offshoot_storage::{BackedUpOutputs, Content};
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, BufWriter, Read, Write};
 use std::path::{Component, Path, PathBuf};
@@ -23,6 +24,8 @@ const SYNCS_MAX: usize = 256;
 #[derive(Default)]
 pub struct Packing {
     files: BTreeMap<PathBuf, PathBuf>,
+    /// They come in place of `files`.
+    pub(crate) backed_up: Option<BackedUpOutputs>,
     pub bytes: u64,
     /// Whether a folder with no name is an entry too, as `.`.
     pub(crate) lists_top: bool,
@@ -30,7 +33,7 @@ pub struct Packing {
 
 impl Packing {
     pub(crate) fn is_empty(&self) -> bool {
-        self.files.is_empty()
+        self.files.is_empty() && self.backed_up.as_ref().is_none_or(|outputs| outputs.items.is_empty())
     }
 
     /// Adds a file or a folder under the path that is given or, if that leaves the working directory, its last name.
@@ -92,9 +95,9 @@ impl Packing {
             let first = if is_shared { *first_names.entry(identity).or_insert(name) } else { name };
             let appended = if file.is_symlink() {
                 let target = source.read_link().map_err(about(source))?;
-                append_link(&mut archive, &file, tar::EntryType::Symlink, name, &target)
+                append_link(&mut archive, header_of(&file), tar::EntryType::Symlink, name, &target)
             } else if first != name {
-                append_link(&mut archive, &file, tar::EntryType::Link, name, first)
+                append_link(&mut archive, header_of(&file), tar::EntryType::Link, name, first)
             } else {
                 append_own(&mut archive, &file, source, name)
             };
@@ -104,8 +107,49 @@ impl Packing {
                 return Err(about(source)(io::Error::other("it changed while it was read")));
             }
         }
+        self.backed_up.map_or(Ok(()), |outputs| append_backed_up(&mut archive, outputs, self.lists_top))?;
         archive.into_inner()?.flush()
     }
+}
+
+fn append_backed_up(
+    archive: &mut tar::Builder<impl Write>,
+    outputs: BackedUpOutputs,
+    lists_top: bool,
+) -> io::Result<()> {
+    let parts = outputs.bodies.map(|bytes| bytes.map_err(io::Error::other));
+    let (mut bodies, mut first_names) =
+        (Joined { parts, current: Bytes::new(), may_end: Default::default() }, HashMap::new());
+    for (name, item, len) in outputs.items.iter().filter(|(name, ..)| lists_top || !name.as_os_str().is_empty()) {
+        let name = if name.as_os_str().is_empty() { Path::new(".") } else { name };
+        let mut header = tar::Header::new_gnu();
+        header.set_mode(item.mode);
+        header.set_mtime(item.modified_ns.div_euclid(1_000_000_000).cast_unsigned());
+        header.set_uid(0);
+        header.set_gid(0);
+        header.set_size(*len);
+        match &item.content {
+            Content::Folder => {
+                header.set_entry_type(tar::EntryType::Directory);
+                archive.append_data(&mut header, name, io::empty())
+            }
+            Content::Link(target) => {
+                append_link(archive, header, tar::EntryType::Symlink, name, &offshoot_os::path_from_bytes(target))
+            }
+            Content::File(file) => match *first_names.entry(file).or_insert(name) {
+                first if first == name => archive.append_data(&mut header, name, (&mut bodies).take(*len)),
+                first => append_link(archive, header, tar::EntryType::Link, name, first),
+            },
+        }
+        .map_err(about(name))?;
+    }
+    Ok(())
+}
+
+fn header_of(file: &fs::Metadata) -> tar::Header {
+    let mut header = tar::Header::new_gnu();
+    header.set_metadata(file);
+    header
 }
 
 /// Some mounts give one inode number to several files.
@@ -137,7 +181,7 @@ fn append_own(
 /// The library would tidy the target.
 fn append_link(
     archive: &mut tar::Builder<impl Write>,
-    file: &fs::Metadata,
+    mut header: tar::Header,
     kind: tar::EntryType,
     name: &Path,
     target: &Path,
@@ -147,8 +191,6 @@ fn append_link(
     } else {
         path_bytes(target).to_vec()
     };
-    let mut header = tar::Header::new_gnu();
-    header.set_metadata(file);
     if header.set_link_name_literal(&target).is_err() {
         let mut long = header.clone();
         long.set_entry_type(tar::EntryType::GNULongLink);

@@ -5,14 +5,16 @@
 //! | `program/` | The submitted files. |
 //! | `state/` | The state folder, or the local part of one in object storage. |
 //! | `work/` | The working directory, if the submission names none. It starts with the upload. |
-//! | `events.jsonl`, `stdout`, `stderr` | What all of its roots wrote. |
+//! | `events.jsonl`, `stdout`, `stderr` | What all of its roots wrote or, beside `reported.json`, what the last one did. |
+//! | `reported.json` | How much of those and of the log has been sent to [the store](crate::reports). |
 //! | `stdout.start` | The offset of the first byte in `stdout`, if the run came from another service. |
 //! | `briefing.json` | What a new root is told, until it has read it. |
 //! | `root.turn` | With replicas, the turn in which the last root here was started. |
 //! | `root.lock` | Empty, and the root's standard input, so that its lock lasts exactly as long as the root. |
 //! | `root.pid` | The root's process id. It counts only while that lock is held. It goes once the run is due another root. |
 
-use crate::{Error, Result, RunFile};
+use crate::{Error, Result, reports};
+use offshoot_engine::reporting::Report;
 use offshoot_run::{Ending, folder};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -36,15 +38,8 @@ impl RunFolder {
         Ok(Self { local_state: path.clone(), path })
     }
 
-    pub fn file(&self, file: RunFile) -> PathBuf {
-        self.path.join(match file {
-            RunFile::Events => folder::EVENTS,
-            other => other.name(),
-        })
-    }
-
-    pub fn commands_log(&self) -> PathBuf {
-        self.local_state.join(folder::LOG)
+    pub fn file(&self, report: Report) -> PathBuf {
+        if report == Report::Log { self.local_state.join(folder::LOG) } else { report.path(&self.path) }
     }
 
     pub fn work(&self) -> PathBuf {
@@ -109,14 +104,17 @@ impl RunFolder {
     /// Removes what a power loss may have left at the end of `stdout`. Its root must have died.
     pub fn mend_stdout(&self, state: &Path) -> Result {
         let confirmed = || offshoot_storage::stdout_offset(state).map_err(|error| io::Error::other(error.to_string()));
-        offshoot_storage::mend_own_stdout(&self.file(RunFile::Stdout), confirmed)
+        offshoot_storage::mend_own_stdout(&self.file(Report::Stdout), confirmed)
             .map_err(Error::cannot("mend the run's stdout"))
     }
 
     /// Starts `stdout` afresh if another service has printed more since. Call it before anyone follows the run again.
     pub fn restart_stdout(&self, state: &Path) -> Result {
+        if let Some(url) = state.to_str().filter(|url| reports::are_in_store(self, url)) {
+            return reports::restart_stdout(url).map_err(Error::cannot("restart the run's stdout"));
+        }
         let confirmed = || offshoot_storage::stdout_offset(state).map_err(|error| io::Error::other(error.to_string()));
-        offshoot_storage::restart_own_stdout(&self.file(RunFile::Stdout), confirmed)
+        offshoot_storage::restart_own_stdout(&self.file(Report::Stdout), confirmed)
             .map_err(Error::cannot("restart the run's stdout"))
     }
 

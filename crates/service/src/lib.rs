@@ -20,6 +20,7 @@ pub mod model;
 mod options;
 mod outputs;
 mod queue;
+mod reports;
 mod runs;
 mod start;
 mod tokens;

@@ -5,18 +5,26 @@ use crate::model::Run;
 use crate::{Error, Result};
 use offshoot_graph::{Location, Release};
 use offshoot_run::Record;
+use offshoot_storage::BackedUpOutputs;
 use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
 /// Whether a download would hold anything.
 pub fn has_outputs(run: &Run, folder: &crate::folder::RunFolder) -> Result<bool> {
+    if let Some(outputs) = BackedUpOutputs::read(run.state.as_ref()).map_err(unreadable)? {
+        return Ok(!outputs.items.is_empty());
+    }
     Ok(folder.work().exists() && !finished_outputs(run, false, &folder.work())?.0.is_empty())
 }
 
 /// Also counts those that aren't in the folder.
 pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packing, usize)> {
     let (state, mut packing, mut elsewhere) = (run.state.as_ref(), Packing::default(), 0);
+    if let Some(outputs) = BackedUpOutputs::read(state).map_err(unreadable)? {
+        let elsewhere = packing.backed_up.insert(outputs).elsewhere;
+        return Ok((packing, elsewhere));
+    }
     let record = match Record::read(state).map_err(unreadable)? {
         Some(record) => record,
         None if has_run => return Err(unreadable(format!("its record is gone from `{}`", run.state))),

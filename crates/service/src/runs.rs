@@ -3,7 +3,8 @@
 use crate::folder::RunFolder;
 use crate::model::{Run, RunFilter, RunPage, RunStatus};
 use crate::queue::Queue;
-use crate::{Error, Result, RunFile, blocking};
+use crate::{Error, Result, blocking};
+use offshoot_engine::reporting::Report;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
@@ -67,6 +68,6 @@ fn describe(state: &Path, folder: &RunFolder) -> Run {
 }
 
 fn first_event_time(folder: &RunFolder) -> Option<f64> {
-    let line = BufReader::new(File::open(folder.file(RunFile::Events)).ok()?).lines().next()?.ok()?;
+    let line = BufReader::new(File::open(folder.file(Report::Events)).ok()?).lines().next()?.ok()?;
     serde_json::from_str::<serde_json::Value>(&line).ok()?["time"].as_f64()
 }

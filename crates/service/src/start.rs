@@ -1,6 +1,5 @@
 //! Puts `offshoot serve` and `offshoot view` together.
 
-use crate::changes::FileWatcher;
 use crate::folder::RunFolder;
 use crate::http::{App, Listener};
 use crate::queue::{Address, Queue};
@@ -46,16 +45,16 @@ pub fn serve(mut options: ServeOptions, registry: Registry, ready: impl FnOnce(&
         (options.data, _lock) = lock_data(&options.data)?;
         // Nothing has started if a given file is wrong. The default one may come from the database.
         let mut tokens = given_tokens(&options)?;
-        let (watcher, executable) = (watcher()?, executable()?);
+        let executable = executable()?;
         let registry = Arc::new(registry);
-        let queue = Queue::start(options, registry.clone(), watcher.clone(), executable.clone()).await?;
+        let queue = Queue::start(options, registry.clone(), executable.clone()).await?;
         if queue.options.token_file.is_none() {
             let own = queue.options.data.join(TOKEN_FILE);
             ensure_token_file(&own).and_then(|()| tokens.grant_file(Right::Write, &own))?;
             log!("the token is in {}", own.display());
         }
         ready(&listener.url());
-        listener.serve(App::new(Runs::Queue(queue), tokens, registry, watcher, executable)).await
+        listener.serve(App::new(Runs::Queue(queue), tokens, registry, executable)).await
     })
 }
 
@@ -66,8 +65,7 @@ pub fn view(state: &Path, port: u16, registry: Registry, ready: impl FnOnce(&str
         let (mut tokens, token) = (Tokens::default(), new_token()?);
         tokens.grant(Right::Read, &token);
         let folder = RunFolder::of_state(state).map_err(Error::cannot("find the working directory"))?;
-        let app =
-            App::new(Runs::One { state: state.into(), folder }, tokens, registry.into(), watcher()?, executable()?);
+        let app = App::new(Runs::One { state: state.into(), folder }, tokens, registry.into(), executable()?);
         ready(&format!("{}/#token={token}", listener.url()));
         listener.serve(app).await
     })
@@ -120,10 +118,6 @@ fn given_tokens(options: &ServeOptions) -> Result<Tokens> {
         file.iter().try_for_each(|file| tokens.grant_file(right, file))?;
     }
     Ok(tokens)
-}
-
-fn watcher() -> Result<FileWatcher> {
-    FileWatcher::new().map_err(Error::cannot("watch files"))
 }
 
 /// Asked once, since the answer is of no use after the file is replaced.

@@ -98,7 +98,7 @@ pub fn resume(
         let program = record.sources.compile(&treatments.detached())?;
         record.check_unchanged(&program).map(|()| program)
     };
-    let (mut successor, record, program) =
+    let (mut successor, mut record, program) =
         Successor::new(state, given.parse()?.timeout, compile).map_err(Error::invalid)?;
     successor.stdout_offset = stdout_offset;
     // Another root may have ended just before this one had the lock.
@@ -114,6 +114,12 @@ pub fn resume(
     }
     if options.reuse.is_some() != record.options.parse()?.reuse.is_some() {
         return Err(Error::invalid("`resume` can't add --reuse. That is for a new run"));
+    }
+    if record.is_movable {
+        if let Some(here) = briefing.as_ref().and_then(Briefing::movable_directory) {
+            record.working_directory = here.into();
+        }
+        offshoot_storage::move_own_folder(&record.working_directory);
     }
     let directory = record.working_directory.display();
     let has_left = briefing.as_ref().is_some_and(|briefing| briefing.has_left(&record.working_directory));
@@ -153,6 +159,9 @@ pub fn resume(
         root.store().lose_base(why, false);
     } else if is_missing {
         root.store().lose_base(format!("the run's working directory `{directory}` isn't on this machine"), true);
+    } else if record.is_movable && !only_ends {
+        // The first root may have died before its journal had this.
+        root.store().note_uploaded_base().map_err(|fault| refused(fault.into()))?;
     }
     ready.run(root, state, treatments)
 }

@@ -58,6 +58,8 @@ fn prepare(args: &Args, options: Options, id: String, state: &Path, treatments: 
     let umask = briefing.as_ref().and_then(|briefing| briefing.umask).or_else(offshoot_os::own_umask);
     let locale = Some(offshoot_os::own_locale());
     let sent_secrets = briefing.iter().flat_map(|briefing| briefing.secrets.keys().cloned()).collect();
+    let movable = briefing.as_ref().and_then(offshoot_run::Briefing::movable_directory);
+    movable.into_iter().for_each(offshoot_storage::move_own_folder);
     let record = Record {
         id,
         sources,
@@ -67,6 +69,7 @@ fn prepare(args: &Args, options: Options, id: String, state: &Path, treatments: 
         locale,
         umask,
         sent_secrets,
+        is_movable: movable.is_some(),
     };
     record.check_unchanged(&program)?;
     Ok(Prepared { arguments: record.bind_arguments(&program)?, record, program, options, briefing, ended: None })

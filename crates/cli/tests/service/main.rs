@@ -17,6 +17,7 @@ mod relay;
 mod released;
 mod repeats;
 mod replicas;
+mod reports;
 mod restoring;
 mod shared_state;
 mod submit;

@@ -86,8 +86,8 @@ fn stdout_has_no_gap_when_a_run_comes_back_from_another_service() {
         turn(&second, &["submit", "--resume", &format!("s3://test/runs/{id}")], &["1", "2"]);
         first.write("3", "");
         let (printed, _) = first.command(&["submit", "--resume", &id, "--wait"], 0);
-        assert!(!printed.is_empty() && "0\n1\n2\n3\n".ends_with(&printed), "{printed}");
-        assert_eq!(first.text(&format!("/v1/runs/{id}/stdout")), printed);
+        assert_eq!(printed, "3\n");
+        assert_eq!(first.text(&format!("/v1/runs/{id}/stdout")), "0\n1\n2\n3\n");
     });
 }
 
@@ -180,19 +180,19 @@ fn an_upload_is_not_served_for_an_output_that_another_machine_wrote() {
 
 #[test]
 #[ignore = "needs SeaweedFS's `weed` on PATH"]
-fn a_restored_folder_that_lacks_what_its_run_went_on_to_give_says_so() {
+fn a_restored_folder_gives_what_its_run_went_on_to_save_in_the_store() {
     seaweed::with_bucket(|| {
         let cases = [
-            (r#"built | write("dist/app")"#, "--download=got", "`dist/app`"),
+            (r#"built | write("dist/app")"#, "--download=got", ("cat got/dist/app", "new\n")),
             (
                 r#"concat(bytes("x") | file("early"), built | file("late")) | write_files("dist")"#,
                 "--download=got",
-                "`dist/",
+                ("cat got/dist/*", "xnew\n"),
             ),
-            ("built | stdout()", "--wait", "`stdout`"),
-            (r#"concat(bytes("x"), built) | append("log")"#, "--download=got", "`log`"),
+            ("built | stdout()", "--wait", ("true", "new\n")),
+            (r#"concat(bytes("x"), built) | append("log")"#, "--download=got", ("cat got/log", "xnew\n")),
         ];
-        for (number, (sink, way, lacking)) in cases.into_iter().enumerate() {
+        for (number, (sink, way, (look, wanted))) in cases.into_iter().enumerate() {
             let state = format!("--state=s3://test/restored-{number}");
             let mut service = Service::new(&[&state]);
             let built = r#"sh('''echo >> "$G.starts"; while [ -e "$G.hold" ]; do sleep 0.05; done; echo new''', env: { G: gate })"#;
@@ -215,16 +215,15 @@ fn a_restored_folder_that_lacks_what_its_run_went_on_to_give_says_so() {
             service.kill();
             service.shell("rm -r .offshoot/service; cp -a backup .offshoot/service");
             service.start(&[&state]);
-            let said = service.command(&words, 1).1;
-            assert_contains(&said, lacking);
-            assert_contains(&said, "backup");
+            service.shell("rm -rf got");
+            assert_eq!((service.command(&words, 0).0 + &service.shell(look)).trim(), wanted.trim());
         }
     });
 }
 
 #[test]
 #[ignore = "needs SeaweedFS's `weed` on PATH"]
-fn an_appended_file_without_a_label_is_downloaded_if_its_content_is_right() {
+fn a_download_has_what_the_run_appended_whatever_has_become_of_its_file() {
     seaweed::with_bucket(|| {
         let service = Service::new(&["--state=s3://test/unlabelled"]);
         service.write("p.flow", r#"treatment main() { sh("echo new") | append("log") }"#);
@@ -236,8 +235,6 @@ fn an_appended_file_without_a_label_is_downloaded_if_its_content_is_right() {
         };
         service.shell("rm -r got");
         replace_with("old\n");
-        assert_contains(service.command(&words, 1).1, "`log` isn't here as the run wrote it");
-        replace_with("new\n");
         service.command(&words, 0);
         assert_eq!(service.read("got/log"), "new\n");
     });

@@ -3,19 +3,22 @@
 //! The root listens on a loopback port, since the path of a socket file can't be long. It writes the port and a
 //! secret to a file in the state folder that only its owner can read, and keeps that file locked while it lives.
 //! A client sends one line of JSON with the secret, and gets one back.
+//!
+//! A root that [reports](super::reporting) to the store also listens for other machines, with TLS from a second secret.
 
 use offshoot_core::{Reply, Request};
 use offshoot_run::folder::{self, CONTROL};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Write};
-use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::timeout;
 
 const VERSION: u32 = 1;
 const REQUEST_BYTES_MAX: u64 = 64 << 10;
@@ -29,18 +32,67 @@ const CLIENTS_MAX: u32 = 64;
 const CLOSE_WAIT_MAX: Duration = Duration::from_millis(500);
 /// The pause after a failed `accept`, which usually means that the process is out of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// How long a client on another machine waits to connect, and then for each answer.
+const REMOTE_WAIT_MAX: Duration = Duration::from_secs(3);
+/// A watcher is sent a byte at least this often, and at most this often: 1 if the reports have grown, and otherwise 0.
+const BEAT_PERIOD_MAX: Duration = Duration::from_secs(2);
+const BEAT_PERIOD_MIN: Duration = Duration::from_millis(20);
 
-#[derive(Serialize, Deserialize)]
-struct Endpoint {
+type Ask = Arc<dyn Fn(Request) -> oneshot::Receiver<Reply> + Send + Sync>;
+
+trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Endpoint {
     version: u32,
     address: SocketAddr,
     secret: String,
+    #[serde(default)]
+    is_encrypted: bool,
+}
+
+impl Endpoint {
+    /// That of a live root on this machine.
+    pub fn local(state: &Path) -> io::Result<Option<Self>> {
+        let Some(file) = open_live(state)? else { return Ok(None) };
+        match serde_json::from_reader(io::BufReader::new(file))? {
+            endpoint @ Self { version: VERSION, .. } => Ok(Some(endpoint)),
+            _ => Err(io::Error::other("the run's root is another version of offshoot")),
+        }
+    }
+
+    async fn call(self, request: Option<Request>) -> io::Result<Box<dyn Stream>> {
+        let socket = tokio::net::TcpStream::connect(self.address).await?;
+        socket.set_nodelay(true)?;
+        let mut stream: Box<dyn Stream> = match self.is_encrypted {
+            true => Box::new(offshoot_orchestrator::connect_to_holder(&self.secret, socket).await?),
+            false => Box::new(socket),
+        };
+        stream.write_all((serde_json::to_string(&Call { secret: self.secret, request })? + "\n").as_bytes()).await?;
+        stream.flush().await.map(|()| stream)
+    }
+
+    pub async fn ask(self, request: Request) -> io::Result<Reply> {
+        let (mut stream, mut reply) = (timeout(REMOTE_WAIT_MAX, self.call(Some(request))).await??, Vec::new());
+        timeout(REPLY_WAIT_MAX, stream.read_to_end(&mut reply)).await??;
+        Ok(serde_json::from_slice(&reply)?)
+    }
+
+    /// Tells again and again whether the root's reports have grown, until it ends or falls silent.
+    pub async fn watch(self, tell: impl Fn(bool)) -> io::Result<()> {
+        let mut stream = timeout(REMOTE_WAIT_MAX, self.call(None)).await??;
+        loop {
+            tell(timeout(BEAT_PERIOD_MAX + REMOTE_WAIT_MAX, stream.read_u8()).await?? == 1);
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
 struct Call {
     secret: String,
-    request: Request,
+    /// `None` to watch.
+    request: Option<Request>,
 }
 
 /// The root's end. The run counts as live until this is dropped.
@@ -48,7 +100,8 @@ pub struct Control {
     path: PathBuf,
     _locked: File,
     clients: Arc<Semaphore>,
-    accepting: tokio::task::JoinHandle<()>,
+    ask: Ask,
+    accepting: Vec<tokio::task::JoinHandle<()>>,
 }
 
 impl Control {
@@ -57,11 +110,8 @@ impl Control {
         state: &Path,
         ask: impl Fn(Request) -> oneshot::Receiver<Reply> + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
-        let mut random = [0; 32];
-        getrandom::fill(&mut random).map_err(io::Error::other)?;
-        let secret = blake3::Hash::from(random);
-        let endpoint = Endpoint { version: VERSION, address: listener.local_addr()?, secret: secret.to_string() };
+        let (clients, ask) = (Arc::new(Semaphore::new(CLIENTS_MAX as usize)), Arc::new(ask) as Ask);
+        let (endpoint, accept) = open(Ipv4Addr::LOCALHOST.into(), false, clients.clone(), ask.clone()).await?;
         let (path, fresh) = (state.join(CONTROL), state.join("control.new"));
         let mut file =
             offshoot_os::private_file_options().read(true).write(true).create(true).truncate(true).open(&fresh)?;
@@ -69,51 +119,92 @@ impl Control {
         file.lock_shared()?;
         offshoot_os::keep_vigil(&file);
         fs::rename(fresh, &path)?;
+        Ok(Self { path, _locked: file, clients, ask, accepting: vec![tokio::spawn(accept)] })
+    }
 
-        let clients = Arc::new(Semaphore::new(CLIENTS_MAX as usize));
-        let (places, ask) = (clients.clone(), Arc::new(ask));
-        let accepting = tokio::spawn(async move {
-            loop {
-                let Ok((stream, _)) = listener.accept().await else {
-                    tokio::time::sleep(ACCEPT_PAUSE).await;
-                    continue;
-                };
-                let (place, ask) = (places.clone().acquire_owned().await, ask.clone());
-                tokio::spawn(async move { (answer(stream, secret, &*ask).await, drop(place)) });
-            }
-        });
-        Ok(Self { path, _locked: file, clients, accepting })
+    pub async fn listen_for_other_machines(&mut self, address: IpAddr) -> io::Result<Endpoint> {
+        let (endpoint, accept) = open(address, true, self.clients.clone(), self.ask.clone()).await?;
+        self.accepting.push(tokio::spawn(accept));
+        Ok(endpoint)
     }
 
     /// Takes no more requests, and lets the last replies leave.
     pub async fn close(&self) {
-        self.accepting.abort();
-        _ = tokio::time::timeout(CLOSE_WAIT_MAX, self.clients.acquire_many(CLIENTS_MAX)).await;
+        self.accepting.iter().for_each(|task| task.abort());
+        _ = timeout(CLOSE_WAIT_MAX, self.clients.acquire_many(CLIENTS_MAX)).await;
     }
 }
 
 impl Drop for Control {
     fn drop(&mut self) {
-        self.accepting.abort();
+        self.accepting.iter().for_each(|task| task.abort());
         _ = fs::remove_file(&self.path);
     }
 }
 
+/// Gives a new endpoint, and the work of answering there.
+async fn open(
+    address: IpAddr,
+    is_encrypted: bool,
+    places: Arc<Semaphore>,
+    ask: Ask,
+) -> io::Result<(Endpoint, impl Future<Output = ()>)> {
+    let (listener, mut random) = (TcpListener::bind((address, 0)).await?, [0; 32]);
+    getrandom::fill(&mut random).map_err(io::Error::other)?;
+    let (secret, address) = (blake3::Hash::from(random), listener.local_addr()?);
+    let accept = async move {
+        loop {
+            let Ok((socket, _)) = listener.accept().await else {
+                tokio::time::sleep(ACCEPT_PAUSE).await;
+                continue;
+            };
+            let Ok(place) = places.clone().acquire_owned().await else { return };
+            tokio::spawn(answer(socket, (secret, is_encrypted), ask.clone(), place));
+        }
+    };
+    Ok((Endpoint { version: VERSION, address, secret: secret.to_string(), is_encrypted }, accept))
+}
+
 async fn answer(
-    mut stream: tokio::net::TcpStream,
-    secret: blake3::Hash,
-    ask: &(impl Fn(Request) -> oneshot::Receiver<Reply> + Sync),
-) -> Option<()> {
-    let mut line = String::new();
-    let mut reader = BufReader::new((&mut stream).take(REQUEST_BYTES_MAX));
-    tokio::time::timeout(REQUEST_WAIT_MAX, reader.read_line(&mut line)).await.ok()?.ok()?;
-    let call: Call = serde_json::from_str(&line).ok()?;
+    socket: tokio::net::TcpStream,
+    (secret, is_encrypted): (blake3::Hash, bool),
+    ask: Ask,
+    place: OwnedSemaphorePermit,
+) -> io::Result<()> {
+    let hear = async {
+        socket.set_nodelay(true)?;
+        let mut stream: Box<dyn Stream> = match is_encrypted {
+            true => Box::new(offshoot_orchestrator::accept_as_holder(&secret.to_hex(), socket).await?),
+            false => Box::new(socket),
+        };
+        let mut line = String::new();
+        BufReader::new((&mut stream).take(REQUEST_BYTES_MAX)).read_line(&mut line).await?;
+        io::Result::Ok((stream, serde_json::from_str::<Call>(&line)?))
+    };
+    let (mut stream, call) = timeout(REQUEST_WAIT_MAX, hear).await??;
     // Hashes compare in constant time.
-    if blake3::Hash::from_hex(&call.secret).ok()? != secret {
-        return None;
+    if blake3::Hash::from_hex(&call.secret).ok() != Some(secret) {
+        return Ok(());
     }
-    let exchange = async { stream.write_all(&serde_json::to_vec(&ask(call.request).await.ok()?).ok()?).await.ok() };
-    tokio::time::timeout(REPLY_WAIT_MAX, exchange).await.ok()?
+    let Some(request) = call.request else {
+        drop(place);
+        return keep_beating(stream).await;
+    };
+    let exchange = async {
+        stream.write_all(&serde_json::to_vec(&ask(request).await.map_err(io::Error::other)?)?).await?;
+        stream.shutdown().await
+    };
+    timeout(REPLY_WAIT_MAX, exchange).await?
+}
+
+async fn keep_beating(mut stream: Box<dyn Stream>) -> io::Result<()> {
+    let (mut growth, mut has_grown) = (super::reporting::growth(), true);
+    loop {
+        stream.write_u8(has_grown.into()).await?;
+        stream.flush().await?;
+        tokio::time::sleep(BEAT_PERIOD_MIN).await;
+        has_grown = timeout(BEAT_PERIOD_MAX, growth.changed()).await.is_ok();
+    }
 }
 
 /// The endpoint's file, if a root holds it.
@@ -144,12 +235,8 @@ pub fn has_died(state: &Path) -> bool {
 /// Asks the run's root. `None` if there is none, or if the run ended before it answered.
 pub fn ask_root(state: &Path, request: Request) -> io::Result<Option<Reply>> {
     use io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, TimedOut, WouldBlock};
-    let Some(file) = open_live(state)? else { return Ok(None) };
-    let endpoint: Endpoint = serde_json::from_reader(io::BufReader::new(file))?;
-    if endpoint.version != VERSION {
-        return Err(io::Error::other("the run's root is another version of offshoot"));
-    }
-    match call(endpoint.address, &Call { secret: endpoint.secret, request }) {
+    let Some(endpoint) = Endpoint::local(state)? else { return Ok(None) };
+    match call(endpoint.address, &Call { secret: endpoint.secret, request: Some(request) }) {
         Ok(reply) if reply.is_empty() => Ok(None),
         Ok(reply) => Ok(Some(serde_json::from_slice(&reply)?)),
         Err(error) => match error.kind() {
@@ -193,7 +280,10 @@ mod tests {
         let saved = fs::read(&control.path).unwrap();
         assert_eq!(offshoot_os::file_mode(&fs::metadata(&control.path).unwrap()) & 0o077, 0);
         let endpoint: Endpoint = serde_json::from_slice(&saved).unwrap();
-        assert_eq!(call(endpoint.address, &Call { secret: "0".repeat(64), request: Request::Cancel }).unwrap(), b"");
+        assert_eq!(
+            call(endpoint.address, &Call { secret: "0".repeat(64), request: Some(Request::Cancel) }).unwrap(),
+            b""
+        );
 
         drop(control);
         // A root that was killed leaves its file behind.

@@ -29,6 +29,7 @@ pub fn write(
     queue: Receiver<JournalOrder>,
     answer: impl Fn(Vec<Input>) + Clone + Send + 'static,
     conclude: impl Fn(u64, Option<Result<(), Fault>>),
+    before_commit: impl Fn() -> Result<(), Fault>,
 ) {
     let (mut health, mut next): (Result<(), Fault>, _) = (Ok(()), None);
     let (mut has_claimed, mut saves_on) = (false, false);
@@ -63,7 +64,8 @@ pub fn write(
                 let is_revocable = acks.iter().any(|ack| Store::may_be_revoked(ack));
                 if health.is_ok() {
                     let ready = if group.has_claim { store.outdate_copies() } else { Ok(()) };
-                    let result = ready.and_then(|()| store.commit(&group.record, &acks));
+                    let result = ready.and_then(|()| before_commit()).and_then(|()| store.commit(&group.record, &acks));
+                    store.when_printed(|_| super::reporting::note_growth());
                     has_claimed |= group.has_claim;
                     saves_on = result.is_err() && has_claimed && !is_revocable;
                     result
@@ -140,6 +142,7 @@ mod tests {
             queue,
             move |inputs| answered.send(inputs.into_iter().filter_map(result).collect()).unwrap(),
             |_, _| (),
+            || Ok(()),
         );
         answers.into_iter().collect()
     }

@@ -4,6 +4,7 @@ use super::events::{EventFile, Line};
 use super::interruption::Interruption;
 use super::logs::{LogInput, LogWriter};
 use super::records::Records;
+use super::reporting::{self, Notice, Outbox};
 use super::tenure::{Loss, Watch};
 use super::{Launch, Orchestrator, Ports, Root, Scratch, journal};
 use crate::commands;
@@ -42,6 +43,8 @@ pub struct Live {
     tenure: Watch,
     secrets: Vec<bytes::Bytes>,
     is_served: bool,
+    /// The URL of the state, if the root reports there.
+    reports_to: Option<String>,
     has_finally: bool,
     /// Commands' outputs may then hold one, so a success leaves none in the state.
     has_secrets: bool,
@@ -137,10 +140,18 @@ impl Live {
         // A service keeps the echo in a file, so the limit is for that too.
         let log_writer = LogWriter::open(&root.state, launch.log_bytes_max, launch.is_served);
         let log_writer = log_writer.map_err(cannot("write in the state folder"))?.timed().hiding(&secrets);
+        let reports_to = launch.outbox.as_ref().map(|_| root.place.to_string_lossy().into_owned());
         let numbering = log_writer.numbering.clone();
-        let (writers, journal, log) =
-            Writers::start(root, &driver, (&tenure, &interruption), launch.events, log_writer, launch.echo)
-                .map_err(cannot("write in the state folder"))?;
+        let (writers, journal, log) = Writers::start(
+            root,
+            &driver,
+            (&tenure, &interruption),
+            launch.events,
+            log_writer,
+            launch.echo,
+            reports_to.is_some(),
+        )
+        .map_err(cannot("write in the state folder"))?;
         mark_as_begun(root, has_finally || launch.is_served)?;
         // An heir names itself and then looks for a record, so one of the two sees the other.
         if let Some(turn) = launch.turn.as_ref().filter(|_| incarnation == 1)
@@ -150,6 +161,9 @@ impl Live {
         }
         offshoot_run::residence::note_root(&root.place, &launch.id, root.store.incarnation(), launch.is_served)
             .map_err(cannot("write in the state folder"))?;
+        if let Some((folder, state)) = launch.outbox.zip(reports_to.as_ref()) {
+            start_reporting(root, &driver, &folder, state, listen).map_err(cannot("start reporting"))?;
+        }
         let ports = Ports::new(cache, client, images, root.events.clone(), journal, log, numbering);
         Ok((
             Self {
@@ -162,6 +176,7 @@ impl Live {
                 tenure,
                 secrets,
                 is_served: launch.is_served,
+                reports_to,
                 has_finally,
                 has_secrets,
                 past,
@@ -181,6 +196,7 @@ impl Live {
             tenure,
             secrets,
             is_served,
+            reports_to,
             has_finally,
             has_secrets,
             past,
@@ -194,6 +210,9 @@ impl Live {
         let own = own.or(interruption.found().map(|(_, outcome)| outcome));
         let loss = tenure.loss(own.as_ref().map(|outcome| outcome.status));
         let mut outcome = loss.map(Loss::outcome).or(own).expect("only a loss or an interruption stops a root's core");
+        if let Some(loss) = loss {
+            reporting::fall_silent(loss == Loss::Replaced);
+        }
         let was_success = outcome.status == Status::Succeeded;
         if !was_success {
             offshoot_s3::limits::stop_waiting();
@@ -233,13 +252,12 @@ impl Live {
         let cause = interruption.found().filter(|_| loss.is_none()).map(|(cause, _)| cause);
         let forms = Arc::new(offshoot_commands::SecretForms::new(&secrets));
         outcome.message = super::logs::masked_message(outcome.message.into(), &forms);
+        // The service sends what is left after a failure.
+        _ = reporting::send();
         if outcome.status == Status::Succeeded
             && let Err(error) = offshoot_run::success::note(&root.place, &run_id, &outcome)
         {
             crate::warn(format!("cannot tell other machines that the run has succeeded: {error}"));
-        }
-        if let Some(Err(error)) = turn.filter(|_| loss.is_none() && cause.is_none()).map(|turn| turn.end(&outcome)) {
-            crate::warn(format!("cannot tell standbys that the run has ended: {error}"));
         }
         scratch.remove();
         // A root that is only out of touch leaves the run interrupted, so that a service resumes it.
@@ -253,6 +271,13 @@ impl Live {
         while writers.events.recv_timeout(LAST_EVENTS_WAIT) == Err(mpsc::RecvTimeoutError::Timeout)
             && !Stderr::is_out_of_patience()
         {}
+        if let Some(state) = reports_to.filter(|_| loss.is_none()) {
+            _ = reporting::send().and_then(|()| Notice::Ended(outcome.clone()).post(&state, root.store.incarnation()));
+        }
+        // Last, since another replica may call the run over as soon as it sees this.
+        if let Some(Err(error)) = turn.filter(|_| loss.is_none() && cause.is_none()).map(|turn| turn.end(&outcome)) {
+            crate::warn(format!("cannot tell standbys that the run has ended: {error}"));
+        }
         outcome
     }
 }
@@ -265,6 +290,7 @@ impl Writers {
         copy: Option<EventFile>,
         log_writer: LogWriter,
         echo: Box<dyn io::Write + Send>,
+        is_reporting: bool,
     ) -> io::Result<(Self, mpsc::Sender<JournalOrder>, mpsc::Sender<LogInput>)> {
         let files = [root.presence().events.try_clone()?].into_iter().chain(copy).collect();
         let ((orders, order_queue), (printed, printed_queue)) = (mpsc::channel(), mpsc::channel());
@@ -275,13 +301,22 @@ impl Writers {
             spawn("tenure", driver, move |_| tenure.keep())?;
         }
         let (tenure, interruption) = (tenure.clone(), interruption.clone());
+        let unsent = events.clone();
+        // What a commit covers never runs again, so no later root would write its log.
+        let report = move || {
+            is_reporting.then(|| unsent.flush());
+            reporting::send().map_err(|error| write_fault("reports", &error))
+        };
         let journal = spawn("journal", driver, move |driver| {
             let answering = driver.clone();
             let conclude = |id, health| conclude(&driver, &store, (&tenure, &interruption), id, health);
-            journal::write(&store, order_queue, move |inputs| answering.hand_in(inputs), conclude);
+            journal::write(&store, order_queue, move |inputs| answering.hand_in(inputs), conclude, report);
         })?;
         let log = spawn("log", driver, move |driver| {
-            let saved = |ids: Vec<u64>| driver.hand_in(ids.into_iter().map(|id| Input::Logged { id }));
+            let saved = |ids: Vec<u64>| {
+                reporting::note_write();
+                driver.hand_in(ids.into_iter().map(|id| Input::Logged { id }));
+            };
             let failed = |error: &io::Error| driver.hand_in([Input::Fault(write_fault("log", error))]);
             log_writer.run(printed_queue, echo, saved, failed).map_err(|error| write_fault("log", &error))
         })?;
@@ -295,6 +330,19 @@ impl Writers {
         })?;
         Ok((Self { journal, log, events: written }, orders, printed))
     }
+}
+
+fn start_reporting(
+    root: &mut Root,
+    driver: &Driver,
+    folder: &Path,
+    state: &str,
+    listen: std::net::IpAddr,
+) -> io::Result<()> {
+    let control = &mut root.presence.as_mut().expect("a root appears before it runs").control;
+    let endpoint = root.process.runtime().block_on(control.listen_for_other_machines(listen))?;
+    let work = reporting::start(Outbox::for_root(folder, state, root.store.incarnation())?, Notice::Live(endpoint));
+    spawn("reporting", driver, |_| work()).map(drop)
 }
 
 /// Lets `finally` start. A success, which comes with the journal's `health`, may first wait for a reader of `stdout`.

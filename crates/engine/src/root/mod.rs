@@ -10,6 +10,7 @@ pub mod logs;
 mod ports;
 mod reception;
 mod records;
+pub mod reporting;
 mod scratch;
 mod tenure;
 
@@ -113,6 +114,8 @@ pub struct Launch {
     /// A service started this root, and acts on how it ends.
     pub is_served: bool,
     pub turn: Option<Turn>,
+    /// The service's folder for the run, if what the root writes there is to be sent to the store.
+    pub outbox: Option<PathBuf>,
     /// The run is to end like this, and only its `finally` is to run.
     pub ended: Option<Outcome>,
 }

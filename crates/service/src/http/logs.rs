@@ -1,6 +1,7 @@
 //! Sends what commands printed, by command and attempt.
 
-use super::follow::{CHUNK_BYTES_MAX, Follower, JSON_LINES};
+use super::follow::{Follower, JSON_LINES};
+use super::source::{CHUNK_BYTES_MAX, Source};
 use super::{App, Shared};
 use crate::folder::RunFolder;
 use crate::model::LogLine;
@@ -9,9 +10,11 @@ use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use offshoot_engine::reporting::Report;
 use offshoot_engine::{LogEntry, LogReader};
 use serde::Deserialize;
 use std::collections::HashMap;
+use std::fs::File;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,10 +44,16 @@ pub async fn logs(
     Path(id): Path<String>,
     Query(selection): Query<Selection>,
 ) -> Result<impl IntoResponse> {
-    let follower =
-        Follower::new(app.clone(), id, RunFolder::commands_log, selection.follow.unwrap_or_default()).await?;
+    let follower = Follower::new(app.clone(), id, Report::Log, 0, selection.follow.unwrap_or_default()).await?;
     let (sender, mut chunks) = mpsc::channel(1);
-    let reading = Reading { selection, reader: None, encoder: Encoder::default(), sender: sender.clone() };
+    let reading = Reading {
+        selection,
+        reader: None,
+        copy: None,
+        is_local: false,
+        encoder: Encoder::default(),
+        sender: sender.clone(),
+    };
     tokio::spawn(async move {
         tokio::select! {
             // An error breaks the response, so that a short log never looks whole.
@@ -60,6 +69,9 @@ struct Reading {
     selection: Selection,
     /// `None` until the log exists.
     reader: Option<LogReader>,
+    /// What has been fetched of a log that is in the store.
+    copy: Option<File>,
+    is_local: bool,
     encoder: Encoder,
     sender: mpsc::Sender<Result<Vec<u8>>>,
 }
@@ -67,7 +79,8 @@ struct Reading {
 impl Reading {
     async fn run(mut self, app: Arc<App>, mut follower: Follower) -> Result {
         loop {
-            let (turn, folder) = (app.inspections.acquire().await, follower.folder.clone());
+            self.fetch_new(&mut follower.source).await?;
+            let (turn, folder) = (app.inspections.acquire().await, follower.source.folder.clone());
             self =
                 blocking(move || self.send_new(&folder).map(|()| self).map_err(Error::cannot("send the log"))).await?;
             drop(turn);
@@ -78,10 +91,31 @@ impl Reading {
         }
     }
 
+    async fn fetch_new(&mut self, source: &mut Source) -> Result {
+        self.is_local = !source.is_in_store().await?;
+        while !self.is_local
+            && let chunk = source.read().await?
+            && !chunk.is_empty()
+        {
+            if self.copy.is_none() && self.reader.is_some() {
+                return Err(Error::Failed("the log has moved to the store".into()));
+            }
+            let copy = self.copy.take();
+            let add = move || -> io::Result<File> {
+                let copy = copy.map_or_else(|| tempfile::tempfile_in(offshoot_os::disk_temp_dir()), Ok)?;
+                offshoot_os::write_at(&copy, 0, Report::Log.preamble())?;
+                offshoot_os::write_at(&copy, copy.metadata()?.len(), &chunk).map(|()| copy)
+            };
+            self.copy = Some(blocking(move || add().map_err(Error::cannot("copy the log"))).await?);
+        }
+        Ok(())
+    }
+
     fn send_new(&mut self, folder: &RunFolder) -> io::Result<()> {
-        let Self { selection, reader, encoder, sender } = self;
-        if reader.is_none() && folder.commands_log().exists() {
-            *reader = Some(LogReader::open(&folder.local_state, selection.name.as_deref().unwrap_or_default())?);
+        let Self { selection, reader, copy, is_local, encoder, sender } = self;
+        if reader.is_none() && (copy.is_some() || *is_local && folder.file(Report::Log).exists()) {
+            let file = copy.as_ref().map_or_else(|| File::open(folder.file(Report::Log)), File::try_clone)?;
+            *reader = Some(LogReader::of_file(file, selection.name.as_deref().unwrap_or_default())?);
         }
         let Some(reader) = reader else { return Ok(()) };
         let send = |encoder: &mut Encoder| {

@@ -2,17 +2,18 @@
 
 mod control;
 mod follow;
+mod growth;
 mod inspect;
 mod listener;
 mod logs;
 mod openapi;
 mod page;
+mod source;
 mod transfer;
 
 pub use listener::Listener;
 
 use crate::Error;
-use crate::changes::FileWatcher;
 use crate::model::Problem;
 use crate::runs::Runs;
 use crate::tokens::{Right, Tokens};
@@ -49,7 +50,7 @@ pub struct App {
     runs: Runs,
     tokens: Tokens,
     registry: Arc<Registry>,
-    watcher: FileWatcher,
+    growth: growth::Growth,
     executable: PathBuf,
     writes: Semaphore,
     inspections: Semaphore,
@@ -59,13 +60,13 @@ pub struct App {
 type Shared = State<Arc<App>>;
 
 impl App {
-    pub fn new(runs: Runs, tokens: Tokens, registry: Arc<Registry>, watcher: FileWatcher, executable: PathBuf) -> Self {
+    pub fn new(runs: Runs, tokens: Tokens, registry: Arc<Registry>, executable: PathBuf) -> Self {
         let [writes, inspections] = [WRITES_AT_ONCE_MAX, INSPECTIONS_AT_ONCE_MAX].map(Semaphore::new);
         Self {
             runs,
             tokens,
             registry,
-            watcher,
+            growth: Default::default(),
             executable,
             writes,
             inspections,

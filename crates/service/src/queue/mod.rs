@@ -24,7 +24,7 @@ pub use admission::compile;
 pub use database::Address;
 pub use rows::{Key, Owner};
 
-use crate::changes::{FileWatcher, Signals};
+use crate::changes::Signals;
 use crate::engines::Engines;
 use crate::folder::RunFolder;
 use crate::metrics::Metrics;
@@ -74,7 +74,6 @@ pub struct Queue {
     engines: Engines,
     registry: Arc<Registry>,
     room: Room,
-    watcher: FileWatcher,
     executable: PathBuf,
     /// Raised when a run may have joined the queue or left a place.
     dispatch: Notify,
@@ -92,12 +91,7 @@ pub enum Request {
 
 impl Queue {
     /// Carries on where the last service stopped. The caller holds the lock on `options.data`, which is absolute.
-    pub async fn start(
-        options: ServeOptions,
-        registry: Arc<Registry>,
-        watcher: FileWatcher,
-        executable: PathBuf,
-    ) -> Result<Arc<Self>> {
+    pub async fn start(options: ServeOptions, registry: Arc<Registry>, executable: PathBuf) -> Result<Arc<Self>> {
         let (settings, changes) = (options.clone(), Signals::default());
         let keys = Arc::new(blocking(move || Keys::load(&settings)).await?);
         // In this order, so that a wrong URL leaves an earlier release's queue as it was.
@@ -117,7 +111,6 @@ impl Queue {
             room: Room::new(&options.data),
             options,
             registry,
-            watcher,
             executable,
             dispatch: Notify::new(),
             starts: Semaphore::new(STARTS_AT_ONCE_MAX),

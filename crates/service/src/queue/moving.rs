@@ -64,7 +64,7 @@ async fn check_no_roots(queue: &Arc<Queue>, old: &Database) -> Result {
     blocking(move || {
         let mut live = Vec::new();
         for Row { run, .. } in running {
-            if let Some(root) = Root::find(&queue.folder(&run.id), &queue.watcher)? {
+            if let Some(root) = Root::find(&queue.folder(&run.id))? {
                 live.push(root.pid().map_or(run.id.clone(), |pid| format!("{} (process {pid})", run.id)));
             }
         }
@@ -114,6 +114,7 @@ async fn move_files(queue: Arc<Queue>, Moving { row, mut records }: Moving, home
             move_state(&row, &turn)?;
         }
         if folder.path.exists() {
+            crate::reports::import(&folder, &turn.state)?;
             folder.note_turn(&turn.name)?;
         }
         // What a run has staged is on this machine too.

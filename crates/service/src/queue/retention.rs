@@ -127,10 +127,11 @@ pub async fn remove_from_store(queue: Arc<Queue>, Expired { id, state_url, turn 
     }
     blocking(move || {
         let is_ours = turn.as_ref().map(|turn| has_stayed(&id, turn)).transpose();
-        if is_ours.map_err(Error::cannot(format!("look for the heir of run {id}")))? == Some(true)
-            && let Err(error) = offshoot_storage::discard_staging(state.as_ref())
-        {
-            log!("cannot remove what `{state}` has staged: {error}");
+        if is_ours.map_err(Error::cannot(format!("look for the heir of run {id}")))? == Some(true) {
+            if let Err(error) = offshoot_storage::discard_staging(state.as_ref()) {
+                log!("cannot remove what `{state}` has staged: {error}");
+            }
+            crate::reports::remove(&state)?;
         }
         Ok(id)
     })
@@ -166,9 +167,9 @@ async fn sweep_folders(queue: &Arc<Queue>) -> Result {
         let (first, last) = (ids[0].clone(), ids[ids.len() - 1].clone());
         let kept = queue.database.search(move |db| expiry::ids_between(db, &first, &last)).await?;
         for id in ids.iter().filter(|id| kept.binary_search(id).is_err()) {
-            let (folder, watcher) = (queue.folder(id), queue.watcher.clone());
+            let folder = queue.folder(id);
             // A folder without a turn is from before the move to this database, and may have the only copy of something.
-            if blocking(move || Ok(folder.has_turn() && Root::find(&folder, &watcher)?.is_none())).await? {
+            if blocking(move || Ok(folder.has_turn() && Root::find(&folder)?.is_none())).await? {
                 remove_folder(queue, id).await;
             }
         }

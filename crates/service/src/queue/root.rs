@@ -2,12 +2,12 @@
 
 use super::rows::Row;
 use super::{Queue, seal};
-use crate::changes::{FileListener, FileWatcher, file_change};
 use crate::folder::RunFolder;
 use crate::model::Submission;
 use crate::options::{DATABASE_VARIABLE, WEBHOOK_VARIABLE};
-use crate::{Error, Result, RunFile, ServeOptions, TOKEN_VARIABLE};
+use crate::{Error, Result, ServeOptions, TOKEN_VARIABLE, reports};
 use offshoot_core::Outcome;
+use offshoot_engine::reporting::Report;
 use offshoot_run::Briefing;
 use offshoot_run::residence::has_begun;
 use std::fs::{self, File, TryLockError};
@@ -16,10 +16,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-/// The system reports that a file is closed just before it frees the lock, and some systems don't report it at all.
-/// So the lock is also tried after pauses that double from the first to the second of these.
+/// The lock of a root that is no child is tried after pauses that double from the first to the second of these.
 const RECHECK_MIN: Duration = Duration::from_millis(10);
-const RECHECK_MAX: Duration = Duration::from_secs(if cfg!(target_os = "linux") { 60 } else { 1 });
+const RECHECK_MAX: Duration = Duration::from_millis(500);
 
 /// What a new root is for.
 pub enum Errand {
@@ -38,13 +37,12 @@ pub enum Root {
     /// An earlier service started it.
     Found {
         lock: File,
-        closes: Option<FileListener>,
         pid: Option<u32>,
     },
 }
 
 impl Root {
-    pub fn find(folder: &RunFolder, watcher: &FileWatcher) -> Result<Option<Self>> {
+    pub fn find(folder: &RunFolder) -> Result<Option<Self>> {
         // On NFS, only a file that is open for writing can be locked.
         let lock = match File::options().append(true).open(folder.root_lock()) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
@@ -52,7 +50,7 @@ impl Root {
         };
         let pid = fs::read_to_string(folder.root_pid()).ok().and_then(|text| text.parse().ok());
         let is_live = is_held(&lock).map_err(Error::cannot("try the root's lock"))?;
-        Ok(is_live.then(|| Self::Found { lock, closes: watcher.listen(&folder.root_lock()), pid }))
+        Ok(is_live.then_some(Self::Found { lock, pid }))
     }
 
     pub fn start(queue: &Queue, row: &Row, submission: Option<Submission>, errand: Errand) -> Result<Self> {
@@ -78,6 +76,8 @@ impl Root {
             .map_or(run.id.as_str().into(), |name| name.to_string_lossy());
         briefing.own_directory = Some((RunFolder::in_service(Path::new(""), &first_id).work(), folder.work()));
         let is_saved = || offshoot_storage::recorded_run(state).map_err(Error::cannot("read the run's state"));
+        reports::before_root(&folder, &run.state, matches!(errand, Errand::Begin) && submission.is_some())?;
+        briefing.outbox = reports::is_url(&run.state).then(|| folder.path.clone());
         let is_new = match errand {
             Errand::Begin => true,
             Errand::Resume => false,
@@ -89,13 +89,23 @@ impl Root {
                 false
             }
         };
+        if let Some(submission) = submission.as_ref().filter(|it| it.directory.is_none()) {
+            briefing.has_own_directory = true;
+            let is_movable = || match offshoot_run::Record::read(state) {
+                Ok(record) => Ok(record.is_some_and(|record| record.is_movable)),
+                Err(error) => Err(Error::Failed(error.to_string())),
+            };
+            if !folder.work().exists() && (is_new || briefing.outbox.is_some() && is_movable()?) {
+                match submission.upload.is_empty() {
+                    true => fs::create_dir(folder.work()).map_err(Error::cannot_write("make the run's own folder"))?,
+                    false => queue.uploads.unpack(&submission.upload, &folder.work())?,
+                }
+            }
+        }
         match submission {
             Some(submission) if is_new => {
                 // A root that died at once may have left names that a new run refuses.
                 offshoot_run::folder::remove_run(&folder.local_state);
-                if !submission.upload.is_empty() && !folder.work().exists() {
-                    queue.uploads.unpack(&submission.upload, &folder.work())?;
-                }
                 let (program, directory) =
                     lay_out(&folder, &submission).map_err(Error::cannot_write("save the program"))?;
                 command
@@ -119,6 +129,9 @@ impl Root {
             }
         };
         briefing.write(&folder.briefing()).map_err(Error::cannot_write("brief the root"))?;
+        let stdout =
+            if briefing.outbox.is_some() { Report::Stdout.url(&run.state).into() } else { folder.file(Report::Stdout) };
+        command.env(offshoot_storage::OWN_STDOUT_VARIABLE, stdout);
         let action = format!("start the root in `{}`", command.get_current_dir().unwrap_or(&folder.path).display());
         spawn(command, &folder, lock).map(Self::Child).map_err(Error::cannot_write(action))
     }
@@ -129,11 +142,11 @@ impl Root {
             Self::Child(child) => {
                 child.wait().await.map_or_else(|error| error.to_string(), |status| status.to_string())
             }
-            Self::Found { lock, closes, .. } => {
+            Self::Found { lock, .. } => {
                 let mut pause = RECHECK_MIN;
                 while is_held(lock).unwrap_or(true) {
-                    let closed = tokio::time::timeout(pause, file_change(closes)).await.is_ok();
-                    pause = if closed { RECHECK_MIN } else { RECHECK_MAX.min(pause * 2) };
+                    tokio::time::sleep(pause).await;
+                    pause = RECHECK_MAX.min(pause * 2);
                 }
                 "it ended without a result".into()
             }
@@ -175,13 +188,12 @@ fn lay_out(folder: &RunFolder, submission: &Submission) -> io::Result<(PathBuf, 
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
         fs::write(path, text)?;
     }
-    let own = || fs::create_dir_all(folder.work()).map(|()| folder.work());
-    Ok((programs.join(&submission.program), submission.directory.clone().map_or_else(own, |given| Ok(given.into()))?))
+    Ok((programs.join(&submission.program), submission.directory.clone().map_or_else(|| folder.work(), PathBuf::from)))
 }
 
 /// They are given on every start, since they may have changed. What follows them is never read as an option.
 fn add_service_options<'a>(command: &'a mut Command, queue: &Queue, row: &Row, folder: &RunFolder) -> &'a mut Command {
-    command.arg("--briefing").arg(folder.briefing()).arg("--events").arg(folder.file(RunFile::Events));
+    command.arg("--briefing").arg(folder.briefing()).arg("--events").arg(folder.file(Report::Events));
     command.arg("--orchestrator").arg(&queue.engines.url).arg("--token-file").arg(&queue.engines.token_file);
     command.arg("--cache").arg(queue.options.cache.clone().unwrap_or_else(|| queue.options.data.join("cache")));
     command.arg(format!("--cache-scope={}", row.run.team)).args(queue.options.no_cache.then_some("--no-cache"));
@@ -192,9 +204,8 @@ fn add_service_options<'a>(command: &'a mut Command, queue: &Queue, row: &Row, f
 
 fn spawn(mut command: Command, folder: &RunFolder, lock: File) -> io::Result<tokio::process::Child> {
     let output = |file| File::options().append(true).create(true).open(folder.file(file));
-    command.stdin(lock).stdout(output(RunFile::Stdout)?).stderr(output(RunFile::Stderr)?);
+    command.stdin(lock).stdout(output(Report::Stdout)?).stderr(output(Report::Stderr)?);
     offshoot_os::sync_dir(&folder.path)?;
-    command.env(offshoot_storage::OWN_STDOUT_VARIABLE, folder.file(RunFile::Stdout));
     command.env(offshoot_run::folder::LOCAL_STATE_VARIABLE, &folder.local_state);
     command.env_remove(TOKEN_VARIABLE).env_remove(WEBHOOK_VARIABLE).env_remove(DATABASE_VARIABLE);
     offshoot_os::own_process_group(&mut command);

@@ -2,6 +2,7 @@
 
 mod cache;
 mod json;
+mod reported;
 mod text;
 
 use crate::error::{Error, Result};
@@ -52,14 +53,16 @@ pub fn run(args: Args) -> Result {
     let answer = offshoot_engine::ask_root(state, Request::Status);
     let is_live = offshoot_engine::is_live(state).unwrap_or(false);
     let is_here = || offshoot_run::residence::is_last_root_here(state).unwrap_or(false);
+    let mut reported = reported::last_notice(state);
+    let events = reported.as_ref().and_then(|_| reported::events(state));
     let phase = match (answer, Ending::last(state).filter(|_| is_here())) {
         (Ok(Some(Reply::Status(engines))), _) => Phase::Running(engines),
         (_, Some(ending)) => Phase::Ended(ending.outcome),
         (Err(error), None) => Phase::Silent(error.to_string()),
         _ if is_live => Phase::Silent("it is ending".into()),
-        _ => Phase::Interrupted,
+        _ => reported.take().map_or(Phase::Interrupted, reported::phase),
     };
-    let cache = cache::Lookups::read(&offshoot_engine::Root::events_path(state));
+    let cache = cache::Lookups::read(events.as_deref().unwrap_or(&offshoot_engine::Root::events_path(state)));
     let mut outputs = offshoot_storage::outputs(state).map_err(Error::invalid)?;
     if matches!(&phase, Phase::Ended(outcome) if outcome.status == Status::Succeeded) {
         // The journals of earlier releases still list the outputs of abandoned attempts.

@@ -29,12 +29,14 @@ struct Shared {
     added: Condvar,
     /// Ends the pause after a write, so that a run's end doesn't wait for it.
     closed: Condvar,
+    written: Condvar,
 }
 
 #[derive(Default)]
 struct Backlog {
     lines: Vec<u8>,
     progress: Progress,
+    is_writing: bool,
     overflowed: bool,
     closed: bool,
 }
@@ -75,6 +77,16 @@ impl Events {
         self.0.added.notify_one();
     }
 
+    /// Returns once the files have the events so far. They must have a writer.
+    pub fn flush(&self) {
+        let mut backlog = self.0.backlog.lock();
+        for _ in 0..usize::from(backlog.is_writing) + usize::from(!backlog.lines.is_empty()) {
+            if backlog.is_writing || !backlog.lines.is_empty() {
+                self.0.written.wait(&mut backlog);
+            }
+        }
+    }
+
     /// Writes events until the last. After a failure it carries on, so that the other files learn how the run ended.
     pub fn write_to(&self, mut files: Vec<EventFile>, failed: impl Fn(io::Error)) {
         let mut lines = Vec::new();
@@ -88,11 +100,15 @@ impl Events {
             }
             std::mem::swap(&mut lines, &mut backlog.lines);
             let (overflowed, closed) = (backlog.overflowed, backlog.closed);
+            backlog.is_writing = true;
             drop(backlog);
             if overflowed {
                 failed(io::Error::new(io::ErrorKind::QuotaExceeded, "they come faster than they can be written"));
             }
             files.retain_mut(|file| file.write(&lines, closed).map_err(&failed).is_ok());
+            self.0.backlog.lock().is_writing = false;
+            self.0.written.notify_all();
+            super::reporting::note_write();
             if closed {
                 return;
             }

@@ -55,6 +55,19 @@ fn record_checksum(record: &[u8]) -> u32 {
     checksum(CrcAlgorithm::Crc32Iscsi, &record[4..]) as u32
 }
 
+/// The length of the sound records that these bytes start with.
+pub fn whole_records_bytes(bytes: &[u8]) -> usize {
+    let mut end = 0;
+    while let Some(mut header) = bytes[end..].get(..HEADER_BYTES)
+        && let [sum, _, name_bytes, text_bytes] = std::array::from_fn(|_| header.get_u32_le())
+        && let Some(record) = bytes[end..].get(..HEADER_BYTES + name_bytes as usize + text_bytes as usize)
+        && record_checksum(record) == sum
+    {
+        end += record.len();
+    }
+    end
+}
+
 /// Reads records from any place in a log that may still grow.
 pub struct Records {
     file: BufReader<File>,
@@ -68,7 +81,12 @@ impl Records {
     pub const START: u64 = MAGIC.len() as u64;
 
     pub fn open(state: &Path) -> io::Result<Self> {
-        let mut file = BufReader::new(File::open(state.join(LOG))?);
+        Self::of_file(File::open(state.join(LOG))?)
+    }
+
+    pub fn of_file(file: File) -> io::Result<Self> {
+        let mut file = BufReader::new(file);
+        file.rewind()?;
         let mut magic = Vec::new();
         let position = file.by_ref().take(Self::START).read_to_end(&mut magic)? as u64;
         // A power loss can leave zeros here, as anywhere. The records have checksums of their own.

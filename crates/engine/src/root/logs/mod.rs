@@ -9,6 +9,7 @@ mod reader;
 mod writer;
 
 pub use file::Entry as LogEntry;
+pub(super) use file::{MAGIC as LOG_MAGIC, whole_records_bytes};
 pub(super) use masks::masked_message;
 pub use numbering::Numbering;
 pub use reader::LogReader;

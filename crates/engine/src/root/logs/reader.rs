@@ -21,7 +21,12 @@ pub struct LogReader {
 impl LogReader {
     /// Reads the commands that are named `prefix` or lie within it. An empty one gives all.
     pub fn open(state: &Path, prefix: &str) -> io::Result<Self> {
-        let records = Records::open(&offshoot_run::folder::local(state))?;
+        Self::of_file(std::fs::File::open(offshoot_run::folder::local(state).join(offshoot_run::folder::LOG))?, prefix)
+    }
+
+    /// The same for a copy of the log.
+    pub fn of_file(file: std::fs::File, prefix: &str) -> io::Result<Self> {
+        let records = Records::of_file(file)?;
         Ok(Self { records, next: Records::START, prefix: prefix.trim_end_matches('/').into(), time: 0 })
     }
 

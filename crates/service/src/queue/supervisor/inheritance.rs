@@ -58,15 +58,16 @@ impl Supervisor {
             if let Some(root) = self.find_root().await {
                 self.watch(root, false).await;
             }
+            self.send_reports().await;
             return ending_of(&keeper).await;
         }
         // The rest of a lease is for the next root to start in.
         let patience = SILENCE_MAX.min(self.lease().await * 3 / 4);
         let mut deadline = claimed + patience.saturating_sub(replicas::SILENCE_MAX);
         loop {
-            let (state, asked) = (self.folder.local_state.clone(), Instant::now());
+            let asked = Instant::now();
             let request = if self.row.run.cancelling { Request::CancelMain } else { Request::Status };
-            if let Ok(Some(_)) = blocking(move || Ok(offshoot_engine::ask_root(&state, request).ok().flatten())).await {
+            if crate::reports::ask_root(self.folder.clone(), keeper.state.clone(), request).await.is_some() {
                 deadline = Instant::now() + patience;
             } else if let Some(ending) = ending_of(&keeper).await {
                 return Some(ending);

@@ -251,13 +251,34 @@ impl Supervisor {
         self.unless_cancelled(heir_of(&turn)).await == Some(Some(Heir::ByHand))
     }
 
+    /// Sends what the last root here has left. The store may be why it failed, so only a success waits for that.
+    async fn send_reports(&self) {
+        let send = || {
+            let (folder, state) = (self.folder.clone(), self.row.run.state.clone());
+            blocking(move || {
+                let has_succeeded = folder.ending().is_some_and(|it| it.outcome.status == Status::Succeeded);
+                crate::reports::after_root(&folder, &state).or_else(|error| {
+                    if has_succeeded {
+                        Err(error)
+                    } else {
+                        log!("{error}");
+                        Ok(())
+                    }
+                })
+            })
+        };
+        persist(send).await;
+    }
+
     async fn examine(&mut self, how: Result<String>) -> Stop {
+        self.send_reports().await;
         let folder = self.folder.clone();
         let was_started = blocking(move || Ok(folder.has_had_root())).await.unwrap_or(true);
         let ending = self.new_ending().await;
         let cause = match (&ending, &how) {
             (Some(ending), _) => ending.cause,
             (None, Err(Error::FullDisk(_))) => Some(Cause::FullDisk),
+            (None, Err(Error::Unavailable(_))) => Some(Cause::Outage),
             // A root can't save that the disk is full for as long as it is.
             (None, _) => self.queue.room.is_full().await.then_some(Cause::FullDisk),
         };
@@ -265,7 +286,8 @@ impl Supervisor {
             self.seen_ending = Some(ending.time);
             self.queue.metrics.add_used_seconds(ending.outcome.engine_seconds);
         }
-        let is_untried = !was_started && ending.is_none() && how.as_ref().is_ok_and(|how| how == WAS_GONE);
+        let is_untried = !was_started && ending.is_none() && how.as_ref().is_ok_and(|how| how == WAS_GONE)
+            || matches!(how, Err(Error::Unavailable(_)));
         let state = self.folder.local_state.clone();
         let is_cancelled_by_hand =
             ending.as_ref().is_some_and(|it| it.outcome.status == Status::Cancelled && !it.owes_finally)
@@ -281,8 +303,8 @@ impl Supervisor {
 
     async fn find_root(&self) -> Option<Root> {
         let find = || {
-            let (folder, watcher) = (self.folder.clone(), self.queue.watcher.clone());
-            blocking(move || Root::find(&folder, &watcher))
+            let folder = self.folder.clone();
+            blocking(move || Root::find(&folder))
         };
         persist(find).await
     }
@@ -390,7 +412,9 @@ impl Supervisor {
         let submission = persist(|| queue.submission(&self.row.run.id)).await;
         let owes = blocking(move || {
             let is_interrupted = offshoot_run::is_interrupted(&folder.local_state);
-            let Some(submission) = submission else { return Ok(is_interrupted || !folder.commands_log().exists()) };
+            let Some(submission) = submission else {
+                return Ok(is_interrupted || !folder.file(offshoot_engine::reporting::Report::Log).exists());
+            };
             let program = compile(&submission, edition, &queue.registry).ok();
             Ok(is_interrupted && program.is_none_or(|program| program.finally.is_some()))
         });

@@ -1,0 +1,62 @@
+//! Any replica answers for a run, whose reports and outputs outlast the disk that it began on.
+
+use crate::replicas::with_shared;
+use crate::shared_state::lose;
+use crate::support::{Process, assert_contains, eventually};
+use std::fs::File;
+
+/// Each output has an acknowledged part while the step in the middle waits.
+const PROGRAM: &str = r#"
+treatment main(gate: String) {
+    sh('''echo early-log >&2; mkdir -p d/empty; seq 700000 > d/big; ln d/big d/same; ln -s big d/link
+        chmod 750 d/big''', keep: ["d"]).files | write_files("out/tree")
+    let held = range(2) | each(n => sh('''[ $N = 1 ] || exec echo early
+        echo held-log >&2; while [ -e "$G.hold" ]; do sleep .05; done; echo late''', env: { G: gate, N: "{n}" }))
+    held | stdout()
+    concat(read("in/numbers"), held) | write("out/whole")
+    concat(read("in/numbers"), held) | append("out/grown")
+    concat(read_files("in/*"), held | file("held")) | write_files("out/copy")
+}
+"#;
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_client_of_another_replica_loses_nothing_with_the_disk_of_a_runs_machine() {
+    with_shared(|shared| {
+        let (mut first, asked) = (shared.replica(&[]), shared.replica(&["--concurrency=0"]));
+        asked.shell("mkdir in; seq 3000000 > in/numbers; echo last > in/last; touch g.hold");
+        asked.write("p.flow", PROGRAM);
+        let gate = format!("gate={}", asked.path("g").display());
+        let mut client = asked.offshoot(&["submit", "p.flow", &gate, "--upload=in", "--download=got"]);
+        let mut client = Process(client.stdout(File::create(asked.path("printed")).unwrap()).spawn().unwrap());
+        eventually("the first line", || (asked.read("printed") == "early\n").then_some(()));
+        let id = asked.get("/v1/runs")["runs"][0]["id"].as_str().unwrap().to_owned();
+        let report = |name: &str| asked.text(&format!("/v1/runs/{id}/{name}"));
+        eventually("the log", || report("logs").contains("held-log").then_some(()));
+        eventually("a part of each output", || {
+            let status = asked.get(&format!("/v1/runs/{id}/status"));
+            assert_eq!(status["status"], "running");
+            let begun = status["outputs"].as_array().unwrap().iter().filter(|it| it["acknowledged_bytes"] != 0);
+            (begun.count() == 5).then_some(())
+        });
+        let before = ["events", "stderr"].map(report);
+
+        lose(&mut first, &id);
+        eventually("the disk's loss", || std::fs::remove_dir_all(first.run_path(&id, "")).ok());
+        let _heir = shared.replica(&[]);
+        eventually("the next attempt's log", || report("logs?attempt=2").contains("held-log").then_some(()));
+        asked.shell("rm g.hold");
+        assert_eq!(client.exit_code(), Some(0));
+
+        assert_eq!(asked.read("printed"), "early\nlate\n");
+        let checks = "set -e; (cat in/numbers; echo late) > wanted; cmp wanted got/out/whole; cmp wanted got/out/grown
+            cmp printed got/out/copy/held; diff -r -x held in got/out/copy; cd got/out/tree/d; seq 700000 | cmp - big; [ big -ef same ]; [ -x big ]
+            [ -d empty ]; readlink link";
+        assert_eq!(asked.shell(checks).trim(), "big");
+        assert!(!asked.path("got/in").exists() && !first.run_path(&id, "work").exists());
+        assert_eq!(report("logs").matches("early-log").count(), 1);
+        assert!(["events", "stderr"].map(report).iter().zip(&before).all(|(now, before)| now.starts_with(before)));
+        assert_contains(report("events").lines().last().unwrap(), "run_finished");
+        assert_eq!(asked.get(&format!("/v1/runs/{id}/status"))["status"], "succeeded");
+    });
+}

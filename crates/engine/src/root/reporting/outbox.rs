@@ -1,0 +1,224 @@
+//! Adds what a root writes in a service's folder to the run's series in the store. Every call blocks.
+//!
+//! Only whole records are sent, at the end of the series. A root that finds a later root's segment there has been
+//! replaced, and adds no more. How far it has got is kept in the folder, so that the service can send what a dead root
+//! has left. That needn't be synced, since a sender knows its own segments.
+
+use crate::root::logs::{LOG_MAGIC, whole_records_bytes};
+use offshoot_run::folder::{EVENTS, LOG};
+use offshoot_s3::wait;
+use offshoot_storage::series::{Author, Segment, Series, report_url};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+const PROGRESS_FILE: &str = "reported.json";
+const SEGMENT_BYTES: usize = 2 << 20;
+/// More than any record takes.
+const RECORD_BYTES_MAX: usize = 16 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Report {
+    Events,
+    Log,
+    Stderr,
+    /// The store prints it straight to its series.
+    Stdout,
+}
+
+const SENT: [Report; 3] = [Report::Events, Report::Log, Report::Stderr];
+
+impl Report {
+    pub fn url(self, state: &str) -> String {
+        report_url(state, ["events", "log", "stderr", "stdout"][self as usize])
+    }
+
+    /// Its file in a service's folder for a run.
+    pub fn path(self, folder: &Path) -> PathBuf {
+        match self {
+            Self::Events => folder.join(EVENTS),
+            Self::Log => folder.join("state").join(LOG),
+            Self::Stderr => folder.join("stderr"),
+            Self::Stdout => folder.join("stdout"),
+        }
+    }
+
+    /// What its file starts with, and its series lacks.
+    pub fn preamble(self) -> &'static [u8] {
+        if self == Self::Log { LOG_MAGIC } else { &[] }
+    }
+
+    fn whole_bytes(self, bytes: &[u8]) -> usize {
+        match self {
+            Self::Log => whole_records_bytes(bytes),
+            // A power loss can leave zeros anywhere.
+            Self::Events => {
+                let intact = &bytes[..memchr::memchr(0, bytes).unwrap_or(bytes.len())];
+                memchr::memrchr(b'\n', intact).map_or(0, |last| last + 1)
+            }
+            Self::Stderr | Self::Stdout => bytes.len(),
+        }
+    }
+
+    /// Writes all that has been reported so far, as its file would have it. Gives the end of the series.
+    pub fn fetch(self, state: &str, mut file: impl Write) -> io::Result<u64> {
+        let series = Series::at(&self.url(state)).map_err(io::Error::other)?;
+        let index = wait(series.index()).map_err(io::Error::other)?;
+        let (listed, mut reader, mut end) = (index.end, series.reader(index, 0), 0);
+        file.write_all(self.preamble())?;
+        while end < listed {
+            let bytes = wait(reader.read()).map_err(io::Error::other)?;
+            file.write_all(&bytes)?;
+            end += bytes.len() as u64;
+        }
+        Ok(end)
+    }
+}
+
+pub struct Outbox {
+    folder: PathBuf,
+    pub(super) state: String,
+    /// `None` if nothing more is to be sent.
+    progress: Option<Progress>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Progress {
+    author: Author,
+    /// In the order of [`SENT`].
+    cursors: [Cursor; 3],
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Cursor {
+    /// How much of the file has been sent.
+    file: u64,
+    /// The end of a segment, at or beyond this author's last.
+    series: u64,
+}
+
+impl Progress {
+    fn new() -> Self {
+        let cursors = SENT.map(|report| Cursor { file: report.preamble().len() as u64, series: 0 });
+        Self { author: Author { incarnation: 0, id: fastrand::u64(..) }, cursors }
+    }
+}
+
+impl Outbox {
+    /// Whether the folder's files are only an outbox. Earlier releases kept the reports themselves there.
+    pub fn is_in(folder: &Path) -> bool {
+        folder.join(PROGRESS_FILE).exists()
+    }
+
+    /// In a folder that has had none, all that the files hold is to be sent.
+    pub fn open(folder: &Path, state: &str) -> io::Result<Self> {
+        let mut outbox = Self { folder: folder.into(), state: state.into(), progress: Some(Progress::new()) };
+        match fs::read(folder.join(PROGRESS_FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => outbox.save()?,
+            read => outbox.progress = serde_json::from_slice(&read?).unwrap_or(None),
+        }
+        Ok(outbox)
+    }
+
+    pub(in crate::root) fn for_root(folder: &Path, state: &str, incarnation: u32) -> io::Result<Self> {
+        let mut outbox = Self::open(folder, state)?;
+        outbox.progress.iter_mut().for_each(|progress| progress.author.incarnation = incarnation);
+        outbox.save().map(|()| outbox)
+    }
+
+    pub(super) fn incarnation(&self) -> u32 {
+        self.progress.as_ref().map_or(0, |progress| progress.author.incarnation)
+    }
+
+    fn save(&self) -> io::Result<()> {
+        let fresh = self.folder.join(PROGRESS_FILE).with_extension("new");
+        fs::write(&fresh, serde_json::to_vec(&self.progress)?)?;
+        fs::rename(fresh, self.folder.join(PROGRESS_FILE))
+    }
+
+    pub(super) fn close(mut self) -> io::Result<()> {
+        self.progress = None;
+        self.save()
+    }
+
+    /// Says whether it sent anything. The service that `has_run` adds to the series whoever else has.
+    pub fn send(&mut self, has_run: bool) -> io::Result<bool> {
+        let Self { folder, state, progress: Some(Progress { author, cursors }) } = self else { return Ok(false) };
+        let before = *cursors;
+        let sends = (SENT.into_iter().zip(cursors.iter_mut()))
+            .map(|(report, cursor)| cursor.send(report, (&**folder, &**state), *author, has_run));
+        let sent = wait(async { offshoot_s3::Result::<_>::Ok(futures::future::try_join_all(sends).await) });
+        let has_sent = before != *cursors;
+        if has_sent {
+            // On a full disk it only lags.
+            _ = self.save();
+        }
+        sent.map_err(io::Error::other)?.map(|_| has_sent)
+    }
+
+    /// Empties the files for the next root. Its state folder gets the log and the events so far, from which it numbers
+    /// its attempts.
+    pub fn renew(mut self) -> io::Result<()> {
+        self.send(false)?;
+        self.progress = None;
+        self.save()?;
+        let (mut progress, log) = (Progress::new(), Report::Log.path(&self.folder));
+        for (report, cursor) in SENT.into_iter().zip(&mut progress.cursors) {
+            if report != Report::Log {
+                File::create(report.path(&self.folder))?;
+            }
+            if report == Report::Stderr {
+                let index = wait(async { Series::at(&report.url(&self.state))?.index().await });
+                cursor.series = index.map_err(io::Error::other)?.end;
+                continue;
+            }
+            let copy = tempfile::NamedTempFile::new_in(&self.folder)?;
+            cursor.series = report.fetch(&self.state, &copy)?;
+            if cursor.series > 0 && report == Report::Log {
+                cursor.file += cursor.series;
+                copy.persist(&log)?;
+            } else if cursor.series > 0 {
+                copy.persist(log.with_file_name(EVENTS))?;
+            }
+        }
+        offshoot_os::replace_private_file(&self.folder.join(PROGRESS_FILE), &serde_json::to_vec(&progress)?)
+    }
+}
+
+impl Cursor {
+    async fn send(
+        &mut self,
+        report: Report,
+        (folder, state): (&Path, &str),
+        author: Author,
+        has_run: bool,
+    ) -> io::Result<()> {
+        let file = match File::open(report.path(folder)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            file => file?,
+        };
+        let length = file.metadata()?.len();
+        while self.file < length {
+            let read = |bytes_max: usize| {
+                let mut bytes =
+                    offshoot_os::read_at(&file, self.file, (length - self.file).min(bytes_max as u64) as _)?;
+                bytes.truncate(report.whole_bytes(&bytes));
+                io::Result::Ok(Some(bytes).filter(|bytes| !bytes.is_empty()))
+            };
+            let Some(data) = read(SEGMENT_BYTES).transpose().or_else(|| read(RECORD_BYTES_MAX).transpose()) else {
+                break;
+            };
+            let series = Series::at(&report.url(state)).map_err(io::Error::other)?;
+            let there =
+                series.put(self.series, Segment { author, data: data?.into() }).await.map_err(io::Error::other)?;
+            if there.author.id == author.id {
+                self.file += there.data.len() as u64;
+            } else if there.author.incarnation > author.incarnation && !has_run {
+                break;
+            }
+            self.series += there.data.len() as u64;
+        }
+        Ok(())
+    }
+}

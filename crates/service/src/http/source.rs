@@ -1,0 +1,96 @@
+//! Reads one of a run's reports, from its folder or from the store.
+
+use crate::folder::RunFolder;
+use crate::{Error, Result, blocking, reports};
+use offshoot_engine::reporting::Report;
+use offshoot_s3::Task;
+use offshoot_storage::series::{Series, SeriesReader};
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
+use std::path::PathBuf;
+
+pub const CHUNK_BYTES_MAX: usize = 64 << 10;
+
+pub struct Source {
+    pub folder: RunFolder,
+    pub state: String,
+    report: Report,
+    /// Of the next byte, from `start`.
+    offset: u64,
+    /// `None` while it reads a file.
+    series: Option<SeriesReader>,
+    /// Where in the run's output it starts.
+    pub start: u64,
+    /// As far as that is known.
+    pub length: u64,
+}
+
+impl Source {
+    pub async fn open(folder: RunFolder, state: String, report: Report, offset: u64) -> Result<Self> {
+        let path = folder.file(report);
+        let look = move || {
+            Ok((path.metadata().map_or(0, |file| file.len()), offshoot_storage::own_stdout_start(&path).unwrap_or(0)))
+        };
+        let (length, start) = blocking(look).await?;
+        let mut source = Self { folder, state, report, offset, series: None, start, length };
+        source.is_in_store().await.map(|_| source)
+    }
+
+    /// Those of an earlier release move there when the run gets another root, and keep their offsets.
+    pub async fn is_in_store(&mut self) -> Result<bool> {
+        if self.series.is_none() && reports::are_in_store(&self.folder, &self.state) {
+            let url = self.report.url(&self.state);
+            let (index, series) = in_store(async move {
+                let series = Series::at(&url)?;
+                Ok((series.index().await?, series))
+            })
+            .await?;
+            (self.start, self.length) = (index.start, index.end - index.start);
+            self.series = Some(series.reader(index, self.offset));
+        }
+        Ok(self.series.is_some())
+    }
+
+    /// Empty if there is nothing more yet.
+    pub async fn read(&mut self) -> Result<Vec<u8>> {
+        self.is_in_store().await?;
+        let chunk;
+        if let Some(mut series) = self.series.take() {
+            (chunk, self.series) = in_store(async move { Ok((series.read().await?, Some(series))) }).await?;
+        } else {
+            let (path, offset, is_lines) = (self.folder.file(self.report), self.offset, self.report == Report::Events);
+            let (was_there, failed) = (self.length > 0, Error::cannot("read the run's file"));
+            chunk = blocking(move || read_chunk(path, offset, is_lines, was_there).map_err(failed)).await?;
+        }
+        self.offset += chunk.len() as u64;
+        if !chunk.is_empty() {
+            self.length = self.length.max(self.offset);
+        }
+        Ok(chunk)
+    }
+}
+
+async fn in_store<T: Send + 'static>(work: impl Future<Output = offshoot_s3::Result<T>> + Send + 'static) -> Result<T> {
+    async { Task::spawn(work)?.await }.await.map_err(Error::cannot("read the run's reports"))
+}
+
+/// With `is_lines` it leaves out an unfinished line, which the next root would remove. A file that `was_there` and has
+/// gone, as by retention, is an error.
+fn read_chunk(path: PathBuf, offset: u64, is_lines: bool, was_there: bool) -> io::Result<Vec<u8>> {
+    let mut file = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound && !was_there => return Ok(Vec::new()),
+        other => other?,
+    };
+    let mut chunk = Vec::new();
+    file.seek(SeekFrom::Start(offset.min(file.metadata()?.len())))?;
+    if file.stream_position()? == offset {
+        file.by_ref().take(CHUNK_BYTES_MAX as u64).read_to_end(&mut chunk)?;
+    }
+    if is_lines && chunk.len() == CHUNK_BYTES_MAX {
+        BufReader::new(file).read_until(b'\n', &mut chunk)?;
+    }
+    if is_lines {
+        chunk.truncate(chunk.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1));
+    }
+    Ok(chunk)
+}

@@ -1,0 +1,101 @@
+//! Where a run's events, log, `stdout` and `stderr` are kept, and the service's part in keeping them.
+//!
+//! With a local state they are the files in the run's folder. With a state in object storage they are series there, to
+//! which the [root adds](offshoot_engine::reporting), so that they outlast any machine.
+
+use crate::folder::RunFolder;
+use crate::{Error, Result};
+use offshoot_core::{Reply, Request};
+use offshoot_engine::Endpoint;
+use offshoot_engine::reporting::{Notice, Outbox, Report};
+use offshoot_graph::Location;
+use offshoot_s3::{Listed, Object, wait};
+use offshoot_storage::series::{Series, SeriesWriter, report_url};
+use std::io;
+
+const IMPORT_BLOCK_BYTES: usize = 2 << 20;
+
+pub fn is_url(state: &str) -> bool {
+    Location::is_object(state.as_bytes())
+}
+
+/// Earlier releases kept them in the folder for any state, and they stay there until the run gets another root.
+pub fn are_in_store(folder: &RunFolder, state: &str) -> bool {
+    is_url(state) && (Outbox::is_in(&folder.path) || !folder.file(Report::Stderr).exists())
+}
+
+/// That of the run's last root, on whichever machine, unless it is known to have ended. It blocks.
+pub fn endpoint(folder: &RunFolder, state: &str) -> Result<Option<Endpoint>> {
+    let found =
+        if are_in_store(folder, state) { Notice::last_endpoint(state) } else { Endpoint::local(&folder.local_state) };
+    found.map_err(Error::cannot("find the run's root"))
+}
+
+/// `None` if no root answers.
+pub async fn ask_root(folder: RunFolder, state: String, request: Request) -> Option<Reply> {
+    crate::blocking(move || endpoint(&folder, &state)).await.ok()??.ask(request).await.ok()
+}
+
+/// Sends what earlier roots have left in the folder, and gets it ready for the next. No root may be using it.
+pub fn before_root(folder: &RunFolder, state: &str, is_first: bool) -> Result {
+    let prepare = || match is_first {
+        true => Outbox::open(&folder.path, state).map(drop),
+        false => import_stdout(folder, state).and_then(|()| Outbox::open(&folder.path, state)?.renew()),
+    };
+    is_url(state).then(prepare).unwrap_or(Ok(())).map_err(explain("fetch the run's reports"))
+}
+
+/// Sends a root's last words. The caller has the run's turn.
+pub fn after_root(folder: &RunFolder, state: &str) -> Result {
+    let send = || Outbox::open(&folder.path, state)?.send(true).map(drop);
+    (is_url(state) && Outbox::is_in(&folder.path)).then(send).unwrap_or(Ok(())).map_err(explain("send a run's reports"))
+}
+
+/// Moves them from the folder to the store. It can be repeated.
+pub fn import(folder: &RunFolder, state: &str) -> Result {
+    let sent = import_stdout(folder, state).and_then(|()| Outbox::open(&folder.path, state)?.send(false));
+    sent.map(drop).map_err(explain("copy its reports"))
+}
+
+fn import_stdout(folder: &RunFolder, state: &str) -> io::Result<()> {
+    let path = folder.file(Report::Stdout);
+    let length = path.metadata().map_or(0, |file| file.len());
+    if length == 0 || Outbox::is_in(&folder.path) {
+        return Ok(());
+    }
+    let (file, start) = (std::fs::File::open(&path)?, offshoot_storage::own_stdout_start(&path)?);
+    let open = async { SeriesWriter::open(Series::at(&Report::Stdout.url(state))?, start).await };
+    let mut writer = wait(open).map_err(io::Error::other)?.ok_or(io::Error::other("its `stdout` has a gap"))?;
+    (0..length).step_by(IMPORT_BLOCK_BYTES).try_for_each(|offset| {
+        wait(writer.write(&offshoot_os::read_at(&file, offset, IMPORT_BLOCK_BYTES)?)).map_err(io::Error::other)
+    })
+}
+
+/// Starts `stdout` afresh if a root that was started by hand has printed more since.
+pub fn restart_stdout(state: &str) -> io::Result<()> {
+    let printed = offshoot_storage::stdout_offset(state.as_ref()).map_err(io::Error::other)?.unwrap_or(0);
+    let restart = async {
+        let series = Series::at(&Report::Stdout.url(state))?;
+        if series.index().await?.end < printed { series.start_afresh(printed).await } else { Ok(()) }
+    };
+    wait(restart).map_err(io::Error::other)
+}
+
+/// Removes them from the store, with the backup of the run's own folder.
+pub fn remove(state: &str) -> Result {
+    use futures::TryStreamExt;
+    let remove = async {
+        let folder = Object::parse(report_url(state, ""))?;
+        folder.remove_all(folder.list_tree("").map_ok(Listed::into_object).try_collect::<Vec<_>>().await?).await;
+        offshoot_s3::Result::<_>::Ok(())
+    };
+    wait(remove).map_err(Error::cannot("remove a run's reports"))
+}
+
+/// Tells the store's failures from the disk's.
+fn explain(action: &'static str) -> impl Fn(io::Error) -> Error {
+    move |error| match error.get_ref().is_some_and(|cause| cause.is::<offshoot_s3::Error>()) {
+        true => Error::Unavailable(format!("cannot {action}: {error}")),
+        false => Error::cannot_write(action)(error),
+    }
+}
