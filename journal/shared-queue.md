@@ -58,3 +58,19 @@ is made in the bucket, and `--secrets-key-file` is for those who keep it elsewhe
 Pinning them would accept a run that a machine's loss stops for good, so they are refused. Only runs that were accepted before
 their queue was moved are pinned. Their local state is copied to the bucket and sealed anew, or else each would count as a
 restored copy and refuse its `once` commands.
+
+## What real processes showed
+
+A model ran these once each, on one busy machine, with a debug build, the default lease of 10 s, and a store 25 ms away.
+
+| Runs going when a replica is killed with its disk | Their new roots began after | Queued runs that ran |
+|---|---|---|
+| 24 | 9.3 s in the median, 9.4 s at most | 6 of 6 |
+| 200, with the machine's load at about 80 on 32 cores | 17.1 s, 18.8 s | 20 of 20 |
+| 24, once roots also kept their logs and own folders in the bucket, at a load of about 160 | 12.4 s, 12.9 s | 6 of 6 |
+
+None got a new id, and in the last row every output and log was right.
+Commands restarted a lease later still, since a new root waits out its predecessor's engines.
+
+Three replicas also took 300 runs with a `once` command through 20 kills and pauses of replicas and the database. Every run ended
+and reached the webhook once, and no `once` command started twice.

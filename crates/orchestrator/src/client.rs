@@ -12,6 +12,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
+/// How the reason for a wait begins while the orchestrator is out of reach.
+pub const UNUSABLE: &str = "cannot use the orchestrator";
 /// How long a released engine has to exit, after its commands' grace.
 const EXIT_TIME_MAX: Duration = Duration::from_secs(1);
 /// How long closing may take, after that grace. It covers the removal of the engines' folders.
@@ -170,7 +172,7 @@ impl Task {
     fn refuse(&mut self, orders: Vec<Option<Order>>, error: &io::Error) -> bool {
         // An orchestrator that has served this run may be back with the right settings soon.
         let permanent = error.kind() == io::ErrorKind::PermissionDenied && !self.welcomed;
-        let reason = format!("cannot use the orchestrator at {}: {error}", self.url);
+        let reason = format!("{UNUSABLE} at {}: {error}", self.url);
         if !self.welcomed {
             _ = self.images.send(Err((reason.clone(), permanent)));
         }

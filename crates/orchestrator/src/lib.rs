@@ -27,7 +27,7 @@ mod ticket;
 mod tls;
 mod transport;
 
-pub use client::Client;
+pub use client::{Client, UNUSABLE};
 pub use daemon::{host_main, service_main};
 pub use desk::{Desk, Pass, Posting};
 pub use host::{Departure, HostOptions, run_host};

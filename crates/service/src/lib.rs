@@ -19,6 +19,7 @@ mod metrics;
 pub mod model;
 mod options;
 mod outputs;
+mod packed_outputs;
 mod queue;
 mod reports;
 mod runs;

@@ -8,6 +8,7 @@ mod endings;
 mod faults;
 mod interruptions;
 mod machine;
+mod moving;
 mod object_storage;
 mod old_backups;
 mod page;

@@ -8,7 +8,7 @@ use std::process::Command;
 const ID: &str = "a1d2d9ec57cad3cc";
 /// The output of a `once` command and of two items, which can't be made again.
 const PRINTED: &str = " 2a2d4513960be624\n 177404d3de274a97\n 78189ec224dc543d\n";
-const SUMS: &str = "498f80bd0bbe8061c35322f15ee8839d4cc49836cb80326c3e29febb302c1072
+pub const SUMS: &str = "498f80bd0bbe8061c35322f15ee8839d4cc49836cb80326c3e29febb302c1072
 fa3efc72013f6c7771bf710ae09f46c97d7edc9881f284235e4c5b0854a3522f
 8469d1321d5c2a132d6ea37dc2776a7a3e9dea1c34a04df57204a96b69cc5444
 55589d161f2a3722b339fadb1a458a00bf0b703e10e80a839520aa0ef2edcd95
@@ -17,7 +17,7 @@ fa3efc72013f6c7771bf710ae09f46c97d7edc9881f284235e4c5b0854a3522f
 ";
 const ADVICE: &str = "Finish it with offshoot 0.2.0";
 
-fn restore(name: &str, to: &Path) {
+pub fn restore(name: &str, to: &Path) {
     assert!(
         Command::new("cp")
             .arg("-R")

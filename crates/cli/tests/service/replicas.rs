@@ -297,6 +297,26 @@ fn a_run_that_any_replica_forgets_leaves_the_disk_of_its_own() {
 }
 
 #[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn the_roots_of_a_stopped_replica_are_left_alone_and_told_of_cancels_unless_they_need_its_engines() {
+    with_shared(|shared| {
+        let (mut first, heir) = (shared.replica(&[]), shared.replica(&[]));
+        let [kept, cancelled] = ["kept", "cancelled"].map(|name| begin(&first, name, true));
+        let mut needy = first.submission("needy");
+        needy["directory"].take();
+        first.write("needy.hold", "");
+        let needy = first.submit(&needy);
+        first.await_starts("needy", 1);
+        first.kill();
+        first.release("needy");
+        assert_eq!(heir.expect(&needy, "succeeded")["deaths"], 1);
+        heir.command(&["submit", "--cancel", &cancelled, "--wait"], 130);
+        assert_eq!(first.read("cancelled.cleaned"), "cancelled\n");
+        assert_eq!(expect_success(&heir, &kept, (&first, "kept"), 1)["deaths"], 0);
+    });
+}
+
+#[test]
 fn a_standby_is_refused_with_its_upgrade_step() {
     let place = Service::stopped();
     let (_, said) = place.command(&["serve", "--state=s3://test/runs", "--take-over-after=2m"], 2);

@@ -4,11 +4,13 @@ use super::Shared;
 use crate::client::ELSEWHERE_HEADER;
 use crate::model::{Problem, UploadedPart};
 use crate::outputs::finished_outputs;
+use crate::packed_outputs::PackedOutputs;
 use crate::{Error, Result, blocking};
 use axum::Json;
 use axum::body::{Body, Bytes};
 use axum::extract::{Path, Query, State};
 use axum::response::IntoResponse;
+use futures::StreamExt;
 
 /// Send a part of an upload
 ///
@@ -47,14 +49,24 @@ pub async fn outputs(
         Err(_) => true,
     };
     let mut unfetched = app.runs.queue().ok().map(|queue| (queue.clone(), run.clone()));
-    let (mut packing, elsewhere) = blocking(move || finished_outputs(&run, has_run, &folder.work())).await?;
-    packing.lists_top = listing.top.unwrap_or(false);
-    if let Ok(queue) = app.runs.queue() {
-        queue.check_folder(&id).await?;
-    }
-    let mut parts = packing.into_parts(turn).map_err(Error::cannot("start a thread"))?;
+    let state = run.state.clone();
+    let (mut parts, elsewhere) = match blocking(move || PackedOutputs::find(&state)).await? {
+        Some(packed) => {
+            let elsewhere = packed.elsewhere;
+            (packed.into_parts(run.state).inspect(move |_| _ = &turn).boxed(), elsewhere)
+        }
+        None => {
+            let (mut packing, elsewhere) = blocking(move || finished_outputs(&run, has_run, &folder.work())).await?;
+            packing.lists_top = listing.top.unwrap_or(false);
+            if let Ok(queue) = app.runs.queue() {
+                queue.check_folder(&id).await?;
+            }
+            let mut parts = packing.into_parts(turn).map_err(Error::cannot("start a thread"))?;
+            (futures::stream::poll_fn(move |context| parts.poll_recv(context)).boxed(), elsewhere)
+        }
+    };
     let body = Body::from_stream(futures::stream::poll_fn(move |context| {
-        let part = std::task::ready!(parts.poll_recv(context));
+        let part = std::task::ready!(parts.poll_next_unpin(context));
         if let Some((queue, run)) = unfetched.take_if(|_| !matches!(part, Some(Ok(_))))
             && part.is_none()
         {

@@ -8,6 +8,7 @@ use super::root::Root;
 use super::rows::{self, Row};
 use super::{Queue, admission, opening};
 use crate::model::RunStatus;
+use crate::packed_outputs::PackedOutputs;
 use crate::{Error, Result, blocking};
 use futures::{StreamExt, TryStreamExt, stream};
 use offshoot_core::Status;
@@ -115,6 +116,7 @@ async fn move_files(queue: Arc<Queue>, Moving { row, mut records }: Moving, home
         }
         if folder.path.exists() {
             crate::reports::import(&folder, &turn.state)?;
+            PackedOutputs::save(&row.run, &folder, &turn.state)?;
             folder.note_turn(&turn.name)?;
         }
         // What a run has staged is on this machine too.

@@ -34,6 +34,8 @@ pub struct Row {
     pub first_turn: String,
     /// What its next root is given for `--again`.
     pub again: Vec<String>,
+    /// It came with a queue that was moved, and only that queue's replica runs it.
+    pub has_home: bool,
     pub has_run: bool,
     pub known_ending: Option<f64>,
 }
@@ -116,6 +118,7 @@ fn read(record: &Record) -> Result<Row> {
         turn: record.get("turn")?,
         first_turn: record.get("first_turn")?,
         again: from_json(&record.get::<String>("again")?)?,
+        has_home: !record.get::<String>("home")?.is_empty(),
         has_run: record.flag("has_run"),
         known_ending: record.get("known_ending")?,
     })

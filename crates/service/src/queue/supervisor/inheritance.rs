@@ -6,7 +6,7 @@
 use super::Supervisor;
 use crate::queue::{holds_run, persist, replicas};
 use crate::{Error, Result, blocking};
-use offshoot_core::{Outcome, Request, Status};
+use offshoot_core::{Outcome, Reply, Request, Status, Wait};
 use offshoot_run::turn::{Heir, TAKEN_OVER, Turn};
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
@@ -67,7 +67,8 @@ impl Supervisor {
         loop {
             let asked = Instant::now();
             let request = if self.row.run.cancelling { Request::CancelMain } else { Request::Status };
-            if crate::reports::ask_root(self.folder.clone(), keeper.state.clone(), request).await.is_some() {
+            let reply = crate::reports::ask_root(self.folder.clone(), keeper.state.clone(), request).await;
+            if reply.is_some_and(|reply| !self.waits_for_its_replica(&reply)) {
                 deadline = Instant::now() + patience;
             } else if let Some(ending) = ending_of(&keeper).await {
                 return Some(ending);
@@ -78,6 +79,14 @@ impl Supervisor {
                 self.refresh().await;
             }
         }
+    }
+
+    /// Without `--orchestrator`, a root gets engines only from the replica that started it. To wait is then to be silent.
+    fn waits_for_its_replica(&self, reply: &Reply) -> bool {
+        let Reply::Status(engines) = reply else { return false };
+        let mut waits = engines.iter().flat_map(|engine| &engine.parts).map(|part| &part.wait);
+        self.queue.options.orchestrator.is_none()
+            && waits.any(|wait| matches!(wait, Wait::Engine(why) if why.contains(offshoot_orchestrator::UNUSABLE)))
     }
 
     /// Makes this turn the heir of the last one before it. False if the run has been resumed by hand instead.

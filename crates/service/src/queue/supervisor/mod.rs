@@ -491,6 +491,13 @@ impl Supervisor {
             _ if self.was_replaced_by_replica(&message).await => return drop(self.change(rows::abandon).await),
             _ => (status, message),
         };
+        if self.row.has_home {
+            let pack = || {
+                let (run, folder) = (self.row.run.clone(), self.folder.clone());
+                blocking(move || crate::packed_outputs::PackedOutputs::save(&run, &folder, &run.state))
+            };
+            persist(pack).await;
+        }
         let queue = self.queue.clone();
         let save = move |db: &dyn Db, row: &Row| {
             let Some(ended) = rows::finish(db, row, status, &message, ending)? else { return Ok(None) };
