@@ -49,7 +49,7 @@ fn a_client_of_another_replica_loses_nothing_with_the_disk_of_a_runs_machine() {
         assert_eq!(client.exit_code(), Some(0));
 
         assert_eq!(asked.read("printed"), "early\nlate\n");
-        let checks = "set -e; (cat in/numbers; echo late) > wanted; cmp wanted got/out/whole; cmp wanted got/out/grown
+        let checks = "set -e; cat in/numbers printed > wanted; cmp wanted got/out/whole; cmp wanted got/out/grown
             cmp printed got/out/copy/held; diff -r -x held in got/out/copy; cd got/out/tree/d; seq 700000 | cmp - big; [ big -ef same ]; [ -x big ]
             [ -d empty ]; readlink link";
         assert_eq!(asked.shell(checks).trim(), "big");
