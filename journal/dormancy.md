@@ -49,9 +49,11 @@ ambushes they had 83.
 | Campaign | Seeds | Thawed | Gave a result | Failed |
 |---|---:|---:|---:|---|
 | Random programs, with every feature and fault | 8,000 | 435 | 171 | 1, fixed below |
+| The same after that fix, with new seeds | 5,000 | 299 | 131 | 0 |
 | Smaller ones, with followers | 8,000 | 227 | 106 | 0 |
 | Smaller ones, with few places and losses of engines | 4,000 | 138 | 51 | 0 |
 | A written program: a pipeline, a follower, a retry and a pool below a parent | 5,500 | 6,090 | 1,544 | 0 |
+| Another, with named pools and one of mixed engines | 2,000 | 502 | 384 | 13, from [an older bug](bugs/mixed-pool-keeps-last-place.md), and now 0 |
 
 Without `--dormancy`, 3,000 seeds had the same verdicts and tallies as before, down to the number of steps.
 
@@ -72,7 +74,7 @@ orders of events.
 | `restart-under-tape` | Wrong bytes |
 | `ignored-stamps` | A test that never passed after the migration that counts. A program whose migration was settled missed it in 1,000 seeds |
 
-The core was also changed in seven ways, each for 600 seeds of the written program:
+The core was also changed in seven ways, each for 600 seeds of the first written program:
 
 | Change | Seeds that failed |
 |---|---:|
@@ -80,7 +82,7 @@ The core was also changed in seven ways, each for 600 seeds of the written progr
 | A spend is answered before it is durable | 1 |
 | The run's end spends nothing | 27 |
 | Inputs that differ count as the same | 42 |
-| A spend goes straight to the root, and may overtake its token | 0. A story now aims at that moment |
+| A spend goes straight to the root, and may overtake its token | 0. A story that aims at that moment catches it |
 | A command thaws although its token had been spent | 0 |
 | A token leaves an understudy in place | 0 |
 
@@ -104,6 +106,7 @@ What went wrong on the way:
 - A `repeatable` command has no stamp, so its followers thaw although it has run again. Recovery doesn't take those back either.
 - A reader that stayed alive is rolled back when its producer thaws, as for any new attempt.
 - An understudy that has an engine is promoted as before, so a job whose own machine is cut off is usually started again.
+- A pool whose items ask for different engines wakes no runner.
 - A finished job whose engine its parent has released is lost with that parent.
 - A fault between a spend and the journalling of the next token loses the attempt.
 - A piece of log that the root had saved, but not confirmed, is logged again. Events show a thaw as a new attempt.

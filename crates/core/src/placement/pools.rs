@@ -253,9 +253,16 @@ impl Placement {
 
     /// Capacity is short, so pools let go of the engines that they aren't using.
     pub fn shed_idle_members(&mut self) {
-        let pools = self.pools.values_mut().filter(|pool| pool.waiting.is_empty());
-        let idle = pools.flat_map(|pool| pool.members.extract_if(.., |_, member| member.running.is_empty()));
-        let idle: Vec<EngineId> = idle.map(|(engine, _)| engine).collect();
+        let mut idle = Vec::new();
+        for pool in self.pools.values_mut() {
+            let is_of_use =
+                |member: &Member| pool.waiting.iter().any(|&(_, it)| pool.fits(member, &self.hand_offs[it].pool_needs));
+            let unused = pool.members.iter().filter(|(_, member)| member.running.is_empty() && !is_of_use(member));
+            for engine in Vec::from_iter(unused.map(|(&engine, _)| engine)) {
+                pool.members.remove(&engine);
+                idle.push(engine);
+            }
+        }
         idle.into_iter().for_each(|engine| self.release_child(engine));
         self.recall_holders();
         self.places_wanted_until = self.now + self.beat_interval();

@@ -190,3 +190,14 @@ fn output_that_is_taken_in_for_an_absent_reader_begins_after_what_is_acknowledge
         assert_eq!(["item0", "item1"].map(|item| run.starts(item)), [1, 1]);
     });
 }
+
+#[test]
+fn a_pool_lets_go_of_an_idle_engine_for_an_item_of_another_kind() {
+    story(
+        r#"
+        range(3) | each(n => exec(["job{n}", "prelude=9", "works_ms=4000"]) on pool(size: 2, cpus: 1 + n % 2), width: 3)
+            | write("{out}/a")
+        "#,
+    )
+    .weathers(&[Hazard::Capacity], 100);
+}
