@@ -56,6 +56,7 @@ impl Client {
             token: token.to_owned(),
             session: Session(transport::random()?),
             run,
+            team: std::env::var(crate::protocol::TEAM_VARIABLE).unwrap_or_default(),
             age_ms: 0,
             grace_ms: (grace + EXIT_TIME_MAX).as_millis() as u64,
             bootstrap: bootstrap.into(),

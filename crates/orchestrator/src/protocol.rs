@@ -9,6 +9,8 @@ use std::sync::Arc;
 
 /// Runs, hosts, engines and their orchestrator must all have the same.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+/// Gives a root its [`Hello::team`].
+pub const TEAM_VARIABLE: &str = "OFFSHOOT_TEAM";
 
 /// One root engine's dealings with an orchestrator, across reconnections. A resumed run has a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -53,7 +55,10 @@ pub struct Hello {
     pub session: Session,
     /// For people to read.
     pub run: String,
-    /// How long ago the session began. Older runs are served first.
+    /// Teams get equal shares of the engines.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub team: String,
+    /// How long ago the session began. A team's older runs are served first.
     pub age_ms: u64,
     /// How long a released engine has to end by itself.
     pub grace_ms: u64,

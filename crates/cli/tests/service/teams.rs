@@ -127,3 +127,27 @@ fn a_team_shares_cached_results_and_no_other_team_gets_them() {
     let [ana, cleo, bob] = ["ana", "cleo", "bob"].map(made_for);
     assert!(ana == bob && ana != cleo, "{ana} {bob} {cleo}");
 }
+
+#[test]
+fn a_teams_backlog_on_the_engines_lets_another_team_in() {
+    let service = start(&["--concurrency", "4", "--capacity", "1"]);
+    let order = service.path("order");
+    service.write("order.hold", "");
+    let submit = |who: &str, name: &str| {
+        let script = format!("echo {name} >> '{0}'; while [ -e '{0}.hold' ]; do sleep 0.05; done", order.display());
+        service.write("p.flow", &format!("treatment main() {{ sh('''{script}''') on engine() }}"));
+        service.write("own", &format!("the-token-of-{who}"));
+        service.command(&["submit", "p.flow", "--token-file", "own"], 0).0.trim().to_owned()
+    };
+    let mut runs = vec![submit("ana", "a1")];
+    eventually("the first start", || order.exists().then_some(()));
+    for (who, name) in [("ana", "a2"), ("bob", "a3"), ("cleo", "c1")] {
+        let id = submit(who, name);
+        let status = || service.request(Method::GET, &format!("/v1/runs/{id}/status")).send().ok()?.text().ok();
+        eventually("its wait", || status().filter(|status| status.contains("all are in use")));
+        runs.push(id);
+    }
+    service.release("order");
+    runs.iter().for_each(|id| _ = service.expect(id, "succeeded"));
+    assert_eq!(service.read("order"), "a1\nc1\na2\na3\n");
+}

@@ -1,12 +1,14 @@
 //! Decides whose engine starts next. It has no I/O or clock of its own.
 //!
-//! Essential requests go first, oldest run first, so the oldest run can always gather what it needs to finish. Other
-//! requests go to the run that holds the fewest engines. [`reclaim`] takes engines back when that isn't enough.
+//! Essential requests go first. Among requests that are as urgent, the team that holds the fewest engines is served
+//! ([`teams`]). Within it, essential ones go to the oldest run, so that it can gather what it needs to finish, and others
+//! to the run that holds the fewest engines. [`reclaim`] takes engines back when that isn't enough.
 
 mod limits;
 mod reclaim;
 mod run;
 mod stock;
+mod teams;
 
 use crate::backend::{Backend, Key, Launch, Placement, Report};
 use crate::protocol::{Claim, Reply, Request, Session};
@@ -20,6 +22,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use stock::Stock;
+use teams::{Team, TeamName, Turn};
 
 /// How long a run's engines outlive its connection, unless the operator says otherwise.
 pub const REAP_AFTER: Duration = Duration::from_secs(60);
@@ -53,6 +56,11 @@ pub struct Scheduler<B> {
     rng: fastrand::Rng,
     limits: Limits,
     runs: BTreeMap<Session, Run>,
+    teams: BTreeMap<TeamName, Team>,
+    grants: u64,
+    /// A request for which a stuck run has had to give up work. While it waits, essential requests go by age alone, or
+    /// the team that gave an engine up could be handed it again.
+    owed: Option<Key>,
     /// Only the kinds that somebody waits for.
     queues: BTreeMap<Needs, Queue>,
     /// Runs with no connection, by when they lost it.
@@ -67,8 +75,8 @@ pub struct Scheduler<B> {
 
 #[derive(Default)]
 struct Queue {
-    /// Each waiting run, by its most urgent request of this kind.
-    ranks: BTreeSet<Rank>,
+    /// Each team's waiting runs, by their most urgent request of this kind. None is empty.
+    teams: BTreeMap<TeamName, BTreeSet<Rank>>,
     /// Requests that have had no reply yet.
     unanswered: Vec<Key>,
     /// The engines that stood in the way at the last try.
@@ -87,6 +95,9 @@ impl<B: Backend> Scheduler<B> {
             rng: options.seed.map_or_else(fastrand::Rng::new, fastrand::Rng::with_seed),
             limits: Limits::new(options),
             runs: BTreeMap::new(),
+            teams: BTreeMap::new(),
+            grants: 0,
+            owed: None,
             queues: BTreeMap::new(),
             absent: BTreeSet::new(),
             changed: false,
@@ -182,6 +193,11 @@ impl<B: Backend> Scheduler<B> {
             }
         }
         true
+    }
+
+    /// Counts a connected run's engines and requests as this team's.
+    pub fn join_team(&mut self, session: Session, team: &str) {
+        self.edit(session, |run| run.team = team.into());
     }
 
     /// Takes a machine of an earlier stock back for its run. Says whether the back end has found it already.
@@ -347,18 +363,16 @@ impl<B: Backend> Scheduler<B> {
             .then(|| Duration::from_secs_f64(self.delay.start + self.rng.f64() * (self.delay.end - self.delay.start)))
     }
 
-    /// Grants requests in the order of their ranks, until every kind is blocked.
+    /// Grants requests in the order of their turns, until every kind is blocked.
     fn dispatch(&mut self, now: Duration) {
         let mut heads: BTreeSet<_> = self.queues.keys().filter_map(|needs| self.head(needs)).collect();
         let mut passed_over = Vec::new();
-        while let Some((rank, needs)) = heads.pop_first() {
+        while let Some((turn @ Turn { rank, .. }, needs)) = heads.pop_first() {
             if self.limits.next_start() > now {
                 return;
             }
             // A grant of another kind may have moved this run back.
-            if self.head(&needs).is_some_and(|(current, _)| current == rank)
-                && !self.try_grant(now, rank, &needs, &passed_over)
-            {
+            if self.next_turn(&needs) == Some(turn) && !self.try_grant(now, rank, &needs, &passed_over) {
                 if rank.priority.0 == Priority::Essential && passed_over.len() < PASSED_OVER_MAX {
                     passed_over.push(needs);
                 }
@@ -369,8 +383,8 @@ impl<B: Backend> Scheduler<B> {
         self.changed = false;
     }
 
-    fn head(&self, needs: &Needs) -> Option<(Rank, Needs)> {
-        Some((*self.queues.get(needs)?.ranks.first()?, needs.clone()))
+    fn head(&self, needs: &Needs) -> Option<(Turn, Needs)> {
+        Some((self.next_turn(needs)?, needs.clone()))
     }
 
     /// False if the request still waits.
@@ -393,6 +407,9 @@ impl<B: Backend> Scheduler<B> {
             }
             Placement::Started => {
                 self.limits.note_start(now);
+                self.grants += 1;
+                let team = self.runs[&key.session].team.clone();
+                self.teams.entry(team).and_modify(|team| team.share.last_grant = self.grants);
                 self.queues.entry(launch.needs.clone()).and_modify(|queue| queue.granted_at = now);
                 self.hold(key, Engine { needs: launch.needs, confirmed: true, stopping: false, granted_at: Some(now) });
                 self.reply(key.session, Reply::Accepted { engine: key.engine });
@@ -409,7 +426,7 @@ impl<B: Backend> Scheduler<B> {
         // A run gives back only engines that compete with its request, so it must hear when those change.
         if queue.blocked_by.as_ref().is_some_and(|before| *before != among) {
             let requests = |session| self.runs[&session].waiting_for(needs).map(move |engine| Key { session, engine });
-            queue.unanswered = queue.ranks.iter().flat_map(|rank| requests(rank.key.session)).collect();
+            queue.unanswered = queue.teams.values().flatten().flat_map(|rank| requests(rank.key.session)).collect();
         }
         for Key { session, engine } in queue.unanswered.drain(..) {
             if self.runs.get(&session).is_some_and(|run| run.is_waiting(engine)) {
@@ -485,21 +502,35 @@ impl<B: Backend> Scheduler<B> {
         }
     }
 
-    /// Changes a run, and keeps its places in the queues true.
+    /// Changes a run, and keeps its places in the queues and its team's share true.
     fn edit<T>(&mut self, session: Session, change: impl FnOnce(&mut Run) -> T) -> Option<T> {
         let run = self.runs.get_mut(&session)?;
-        let before = run.ranks(session);
-        let outcome = change(run);
+        let (before, team_before) = (run.ranks(session), run.team.clone());
+        let team = self.teams.entry(team_before.clone()).or_default();
+        team.share.held -= run.engines.len();
         for (needs, rank) in &before {
-            self.queues.get_mut(needs).map(|queue| queue.ranks.remove(rank));
+            team.ranks.remove(rank);
+            self.queues.get_mut(needs).and_then(|queue| queue.teams.get_mut(&run.team)).map(|ranks| ranks.remove(rank));
         }
+        let outcome = change(run);
+        let team = self.teams.entry(run.team.clone()).or_default();
+        team.share.held += run.engines.len();
         for (needs, rank) in run.ranks(session) {
-            self.queues.entry(needs).or_default().ranks.insert(rank);
+            team.ranks.insert(rank);
+            self.queues.entry(needs).or_default().teams.entry(run.team.clone()).or_default().insert(rank);
         }
+        self.owed.take_if(|owed| owed.session == session && !run.is_waiting(owed.engine));
         for (needs, _) in before {
-            if self.queues.get(&needs).is_some_and(|queue| queue.ranks.is_empty()) {
+            let Some(queue) = self.queues.get_mut(&needs) else { continue };
+            if queue.teams.get(&team_before).is_some_and(BTreeSet::is_empty) {
+                queue.teams.remove(&team_before);
+            }
+            if queue.teams.is_empty() {
                 self.queues.remove(&needs);
             }
+        }
+        if self.teams.get(&team_before).is_some_and(|team| team.share.held == 0 && team.ranks.is_empty()) {
+            self.teams.remove(&team_before);
         }
         self.changed = true;
         Some(outcome)

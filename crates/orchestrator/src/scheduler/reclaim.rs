@@ -3,7 +3,7 @@
 use super::{Run, Scheduler};
 use crate::backend::{Backend, Key};
 use crate::protocol::{Reply, Session};
-use offshoot_fleet::Priority;
+use offshoot_fleet::{EngineId, Priority};
 use offshoot_graph::Needs;
 use std::time::Duration;
 
@@ -20,10 +20,12 @@ const RESPITE: Duration = Duration::from_secs(5);
 
 impl<B: Backend> Scheduler<B> {
     pub(super) fn reclaim(&mut self, now: Duration) {
-        let heads = self
-            .queues
-            .values()
-            .filter_map(|queue| Some((*queue.ranks.first()?, queue.blocked_by.as_ref()?, queue.granted_at)));
+        let heads = self.queues.iter().filter_map(|(needs, queue)| {
+            // Only the oldest run, of whichever team, can have stuck ones give way.
+            let first = *queue.teams.values().filter_map(|ranks| ranks.first()).min()?;
+            let rank = if first.priority.0 == Priority::Essential { first } else { self.next_turn(needs)?.rank };
+            Some((rank, queue.blocked_by.as_ref()?, queue.granted_at))
+        });
         let mut heads: Vec<_> = heads.filter(|(rank, ..)| rank.priority.0 > Priority::Ahead).collect();
         heads.sort();
         let mut heads: Vec<_> = heads.into_iter().map(|(rank, among, at)| (rank, among.clone(), at)).collect();
@@ -32,6 +34,7 @@ impl<B: Backend> Scheduler<B> {
             let since = self.runs[&rank.key.session].waiting(rank.key.engine).since;
             let wait = Wait {
                 session: rank.key.session,
+                engine: rank.key.engine,
                 essential: rank.priority.0 == Priority::Essential,
                 waited: now - since,
                 stalled: now - since.max(granted_at),
@@ -81,13 +84,21 @@ impl<B: Backend> Scheduler<B> {
                 .map(|holder| (holder.run.born_ms, holder.session))
                 .filter(|birth| *birth > (waiter.born_ms, wait.session));
             let fair_share = waiter.held_among(among) + 1;
-            let greedy = candidates().filter(|holder| wait.waited >= WORK_PATIENCE && holder.held > fair_share);
+            let is_gathering = wait.essential && self.is_gathering(wait.session);
+            let has_too_many = |holder: &Holder| match holder.run.team == waiter.team || is_gathering {
+                true => holder.held > fair_share,
+                false => holder.held > 1 && self.held_by(&holder.run.team) > self.held_by(&waiter.team) + 1,
+            };
+            let greedy = candidates().filter(|holder| wait.waited >= WORK_PATIENCE && has_too_many(holder));
             let youngest = younger.max().map(|(_, session)| (session, Priority::Essential));
             asked.extend(
                 youngest.or_else(|| Some((greedy.max_by_key(|holder| holder.held)?.session, Priority::Wanted))),
             );
         }
         for (session, up_to) in asked {
+            if up_to == Priority::Essential {
+                self.owed = Some(Key { session: wait.session, engine: wait.engine });
+            }
             if let Some(run) = self.runs.get_mut(&session) {
                 *(if up_to == Priority::Ahead { &mut run.tidied_at } else { &mut run.pressed_at }) = Some(now);
             }
@@ -99,6 +110,7 @@ impl<B: Backend> Scheduler<B> {
 /// The request at the head of a blocked queue.
 struct Wait {
     session: Session,
+    engine: EngineId,
     essential: bool,
     waited: Duration,
     /// How long its queue has stood still.

@@ -1,5 +1,6 @@
 //! What the scheduler knows of one run.
 
+use super::TeamName;
 use crate::backend::Key;
 use crate::protocol::Session;
 use offshoot_fleet::{EngineId, Priority, is_among};
@@ -13,6 +14,7 @@ use std::time::Duration;
 pub(super) struct Run {
     /// On the scheduler's clock, so negative for a run that is older than the scheduler.
     pub born_ms: i128,
+    pub team: TeamName,
     /// None for a run that is known only from engines that a back end found.
     pub bootstrap: Option<Arc<[u8]>>,
     /// As it said in its greeting.
@@ -49,7 +51,7 @@ pub(super) struct Waiting {
     pub delay: Duration,
 }
 
-/// A request's turn: the least goes first.
+/// A request's place within its team: the least goes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
     pub priority: Reverse<Priority>,

@@ -5,6 +5,7 @@ mod restarts;
 mod run;
 mod scarcity;
 mod stock;
+mod teams;
 mod trouble;
 mod waiting;
 mod world;

@@ -1,0 +1,61 @@
+//! Shares engines among teams. Within a team, requests keep the order of their ranks.
+
+use super::{Rank, Scheduler};
+use crate::backend::Backend;
+use crate::protocol::Session;
+use offshoot_fleet::Priority;
+use offshoot_graph::Needs;
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// Empty for all runs that name none.
+pub(super) type TeamName = Arc<str>;
+
+/// It is forgotten once it holds nothing and waits for nothing.
+#[derive(Default)]
+pub(super) struct Team {
+    pub share: Share,
+    /// Its runs' places in all queues.
+    pub ranks: BTreeSet<Rank>,
+}
+
+/// What a team has had: the least goes first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Share {
+    pub held: usize,
+    /// The number of its latest grant, so that equals take turns.
+    pub last_grant: u64,
+}
+
+/// A request's place among those of all teams: the least goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Turn {
+    priority: Reverse<Priority>,
+    share: Share,
+    pub rank: Rank,
+}
+
+impl<B: Backend> Scheduler<B> {
+    /// The request that gets the next engine of this kind.
+    pub(super) fn next_turn(&self, needs: &Needs) -> Option<Turn> {
+        let turn = |(name, ranks): (&TeamName, &BTreeSet<Rank>)| {
+            let (rank, team) = (*ranks.first()?, &self.teams[name]);
+            let goes_by_age =
+                rank.priority.0 == Priority::Essential && (self.owed.is_some() || self.is_gathering(rank.key.session));
+            Some(Turn { priority: rank.priority, share: if goes_by_age { Share::default() } else { team.share }, rank })
+        };
+        self.queues.get(needs)?.teams.iter().filter_map(turn).min()
+    }
+
+    /// Whether a waiting run is its team's first, and has engines that would stand idle while other teams took the rest.
+    pub(super) fn is_gathering(&self, session: Session) -> bool {
+        let run = &self.runs[&session];
+        self.teams[&run.team].ranks.first().is_some_and(|first| first.key.session == session)
+            && run.engines.values().any(|engine| !engine.stopping)
+    }
+
+    pub(super) fn held_by(&self, team: &str) -> usize {
+        self.teams.get(team).map_or(0, |team| team.share.held)
+    }
+}
