@@ -19,6 +19,8 @@ use tokio::io::AsyncWriteExt;
 /// As in Docker's registry.
 const MANIFEST_BYTES_MAX: usize = 4 << 20;
 const SILENCE_MAX: Duration = Duration::from_secs(20);
+const CERTIFICATE_ADVICE: &str = ". A registry's certificate must be in date, name it and say CA:FALSE, and it or its \
+    authority must be among this machine's certificates, or those of SSL_CERT_FILE";
 /// Their pauses add up to about eight seconds.
 const RETRIES: ExponentialBuilder =
     ExponentialBuilder::new().with_min_delay(Duration::from_millis(500)).with_max_times(4);
@@ -128,7 +130,10 @@ impl Registry {
             }
             Error::RequestError(error) => {
                 let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
-                format!("a request to {registry} failed: {}", causes.last().unwrap_or(&error))
+                let cause = causes.last().unwrap_or(&error).to_string();
+                // This library takes no verifier of ours, and has no other sign of a refused certificate.
+                let advice = if cause.contains("certificate") { CERTIFICATE_ADVICE } else { "" };
+                format!("a request to {registry} failed: {cause}{advice}")
             }
             other => format!("{:.300}", other.to_string()),
         })

@@ -135,12 +135,14 @@ impl Progress {
 }
 
 fn client() -> Result<&'static reqwest::Client, Trouble> {
-    static CLIENT: LazyLock<reqwest::Result<reqwest::Client>> = LazyLock::new(|| {
+    static CLIENT: LazyLock<Result<reqwest::Client, String>> = LazyLock::new(|| {
+        let tls = offshoot_trust::client_config(None).map_err(|error| error.to_string())?;
         let builder = reqwest::Client::builder().user_agent("offshoot").redirect(reqwest::redirect::Policy::none());
         // Over HTTP/2 all transfers would share one connection.
-        builder.http1_only().no_gzip().no_brotli().no_zstd().no_deflate().build()
+        let builder = builder.http1_only().tls_backend_preconfigured(tls);
+        builder.no_gzip().no_brotli().no_zstd().no_deflate().build().map_err(|error| explain(&error))
     });
-    CLIENT.as_ref().map_err(|error| Trouble::Lasting(explain(error)))
+    CLIENT.as_ref().map_err(|why| Trouble::Lasting(why.clone()))
 }
 
 /// Takes the library's requests.

@@ -5,7 +5,7 @@ use crate::download::Delivery;
 use crate::model::{About, Problem, Resumption, Run, Submission, TakeOver, UploadedPart};
 use crate::{Error, Result, blocking, random_hex};
 use backon::{ExponentialBuilder, Retryable};
-use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
+use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use std::io::Write;
 use std::net::IpAddr;
@@ -83,13 +83,10 @@ impl std::str::FromStr for Destination {
     }
 }
 
-pub(crate) fn builder_for(url: &Url) -> reqwest::ClientBuilder {
-    let mut builder = reqwest::Client::builder().connect_timeout(CONNECT_TIME_MAX);
-    if Destination(url.clone()).is_this_machine() {
-        builder = builder.no_proxy();
-    }
-    // The system's certificates are slow to load, and a small container has none.
-    if url.scheme() == "http" { builder.tls_certs_only([]) } else { builder }
+pub(crate) fn builder_for(url: &Url, authorities: Option<&Path>) -> Result<reqwest::ClientBuilder> {
+    let tls = offshoot_trust::web_client_config(authorities).map_err(|error| Error::Failed(error.to_string()))?;
+    let builder = reqwest::Client::builder().connect_timeout(CONNECT_TIME_MAX).tls_backend_preconfigured(tls);
+    Ok(if Destination(url.clone()).is_this_machine() { builder.no_proxy() } else { builder })
 }
 
 pub struct Client {
@@ -99,14 +96,9 @@ pub struct Client {
 }
 
 impl Client {
-    /// With `authority`, a PEM file, only the certificates that it has signed are trusted.
+    /// With `authority`, a PEM file, only its certificates and those that they have signed are trusted.
     pub fn new(destination: Destination, token: String, authority: Option<&Path>) -> Result<Self> {
-        let mut builder = builder_for(&destination.0).read_timeout(SILENCE_MAX);
-        if let Some(path) = authority {
-            let action = format!("read certificates from `{}`", path.display());
-            let pem = std::fs::read(path).map_err(Error::cannot(&action))?;
-            builder = builder.tls_certs_only(Certificate::from_pem_bundle(&pem).map_err(Error::cannot(&action))?);
-        }
+        let builder = builder_for(&destination.0, authority)?.read_timeout(SILENCE_MAX);
         Ok(Self { http: builder.build().map_err(explain)?, url: destination.0, token })
     }
 
@@ -332,5 +324,5 @@ fn explain(error: reqwest::Error) -> Error {
 /// The library's own message leaves it out.
 pub(crate) fn cause(error: &reqwest::Error) -> String {
     let causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
-    causes.last().unwrap_or(error).to_string()
+    causes.last().unwrap_or(error).to_string().trim_start_matches("other error: ").to_owned()
 }

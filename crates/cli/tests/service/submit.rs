@@ -61,6 +61,15 @@ fn it_speaks_tls_to_a_service_that_it_trusts() {
     service.write("p.flow", "treatment main() { \"safe\" | bytes() | stdout() }");
     assert_eq!(service.command(&["submit", "p.flow", "--wait", "--ca-file", "own.pem"], 0).0, "safe");
     assert_contains(service.command(&["submit", "p.flow", "--ca-file", "other.pem"], 1).1, "certificate");
+
+    // It is renewed with one that calls itself an authority, as those of `openssl req -x509` do.
+    let mut params = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
+    params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    let key = rcgen::KeyPair::generate().unwrap();
+    service.write("own.pem", &params.self_signed(&key).unwrap().pem());
+    service.write("own.key", &key.serialize_pem());
+    let submit = || service.offshoot(&["submit", "p.flow", "--wait", "--ca-file", "own.pem"]).output().unwrap();
+    eventually("the renewal", || (submit().stdout == b"safe").then_some(()));
 }
 
 #[test]

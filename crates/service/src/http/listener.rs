@@ -4,8 +4,6 @@ use super::App;
 use crate::{Error, Result};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
@@ -81,12 +79,6 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: axum::Rou
 }
 
 fn acceptor(certificate: &Path, key: &Path) -> Result<TlsAcceptor> {
-    let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
-    let chain = chain.map_err(Error::cannot(format!("read certificates from `{}`", certificate.display())))?;
-    let key =
-        PrivateKeyDer::from_pem_file(key).map_err(Error::cannot(format!("read a key from `{}`", key.display())))?;
-    let config = rustls::ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
-        .with_protocol_versions(&[&rustls::version::TLS13])
-        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key));
-    Ok(Arc::new(config.map_err(Error::cannot("use the certificate with this key"))?).into())
+    let config = offshoot_trust::server_config(certificate, key, |trouble| log!("{trouble}"));
+    Ok(Arc::new(config.map_err(|error| Error::Failed(error.to_string()))?).into())
 }

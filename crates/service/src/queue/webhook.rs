@@ -38,7 +38,8 @@ impl Webhook {
     pub fn of(options: &ServeOptions) -> Result<Option<Self>> {
         let Some(url) = options.webhook.clone() else { return Ok(None) };
         options.webhook_token_file.as_deref().map(read_tokens).transpose()?;
-        let builder = client::builder_for(&url).timeout(ANSWER_TIME_MAX).redirect(reqwest::redirect::Policy::none());
+        let builder =
+            client::builder_for(&url, None)?.timeout(ANSWER_TIME_MAX).redirect(reqwest::redirect::Policy::none());
         let http = builder.build().map_err(Error::cannot("use the webhook"))?;
         Ok(Some(Self { http, url, token_file: options.webhook_token_file.clone(), news: Notify::new() }))
     }

@@ -46,7 +46,7 @@ const STRETCH_LEN_MASK: u64 = 2 * STRETCH_BYTES_MAX as u64 - 1;
 pub(super) const ANSWER_BYTES_MAX: usize = 1 << 20;
 
 fn client(is_narrow: bool) -> Result<&'static Client> {
-    static CLIENTS: [OnceLock<reqwest::Result<Client>>; 2] = [OnceLock::new(), OnceLock::new()];
+    static CLIENTS: [OnceLock<std::result::Result<Client, String>>; 2] = [OnceLock::new(), OnceLock::new()];
     let client = CLIENTS[usize::from(is_narrow)].get_or_init(|| {
         let redirects = Policy::custom(|next| {
             let was_secure = next.previous().iter().any(|url| url.scheme() == "https");
@@ -62,9 +62,11 @@ fn client(is_narrow: bool) -> Result<&'static Client> {
         // On a shared HTTP/2 connection, downloads that wait their turn would leave no room for the one that is wanted.
         let window = if is_narrow { NARROW_WINDOW_BYTES } else { ANSWER_BYTES_MAX };
         let builder = builder.pool_max_idle_per_host(0).http2_initial_stream_window_size(window as u32);
-        builder.connect_timeout(FIRST_SILENCE_MAX).read_timeout(LAST_SILENCE_MAX).build()
+        let tls = offshoot_trust::web_client_config(None).map_err(|error| error.to_string())?;
+        let builder = builder.connect_timeout(FIRST_SILENCE_MAX).read_timeout(LAST_SILENCE_MAX);
+        builder.tls_backend_preconfigured(tls).build().map_err(|error| explain(&error))
     });
-    client.as_ref().map_err(|error| Fault::Failed(format!("can't make web requests: {}", explain(error))))
+    client.as_ref().map_err(|why| Fault::Failed(format!("can't make web requests: {why}")))
 }
 
 #[derive(Default, Serialize, Deserialize)]

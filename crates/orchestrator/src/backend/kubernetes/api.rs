@@ -4,7 +4,7 @@ use super::refusal::judge;
 use crate::backend::remote::Refusal;
 use backon::{ConstantBuilder, Retryable};
 use reqwest::header::RETRY_AFTER;
-use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode};
+use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde_json::Value;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -23,10 +23,9 @@ pub(super) struct Api {
 
 impl Api {
     pub fn new(url: &str, account: &Path) -> io::Result<Self> {
-        let authority = read_text(&account.join("ca.crt"))?;
-        let client = Certificate::from_pem_bundle(authority.as_bytes()).and_then(|roots| {
-            reqwest::Client::builder().tls_certs_only(roots).https_only(true).no_proxy().timeout(CALL_TIME_MAX).build()
-        });
+        let tls = offshoot_trust::web_client_config(Some(&account.join("ca.crt")))?;
+        let builder = reqwest::Client::builder().tls_backend_preconfigured(tls);
+        let client = builder.https_only(true).no_proxy().timeout(CALL_TIME_MAX).build();
         let namespace = read_text(&account.join("namespace"))?;
         Ok(Self {
             client: client.map_err(|error| io::Error::other(describe(error)))?,

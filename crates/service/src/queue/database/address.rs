@@ -2,11 +2,8 @@
 
 use super::postgres::cause;
 use crate::{Error, Result};
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
-use rustls_platform_verifier::BuilderVerifierExt;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, ToSocketAddrs, UdpSocket};
-use std::sync::Arc;
+use std::path::Path;
 use std::time::Duration;
 use tokio_postgres::Config;
 use tokio_postgres::config::{Host, LoadBalanceHosts, SslMode, TargetSessionAttrs};
@@ -83,21 +80,8 @@ fn is_here(host: &Host) -> bool {
 
 /// The server's certificate and name are always checked: against those in the file, or else the system's.
 fn tls(roots: Option<&str>) -> Result<MakeRustlsConnect> {
-    let failed = Error::cannot("set up TLS for the database");
-    let builder = rustls::ClientConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
-    let builder = builder.with_safe_default_protocol_versions().map_err(&failed)?;
-    let builder = match roots {
-        Some(file) => {
-            let certificates = CertificateDer::pem_file_iter(file).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-            let mut store = rustls::RootCertStore::empty();
-            store.add_parsable_certificates(
-                certificates.map_err(Error::cannot(format!("read certificates from `{file}`")))?,
-            );
-            builder.with_root_certificates(store)
-        }
-        None => builder.with_platform_verifier().map_err(&failed)?,
-    };
-    Ok(MakeRustlsConnect::new(builder.with_no_client_auth()))
+    let config = offshoot_trust::client_config(roots.map(Path::new));
+    Ok(MakeRustlsConnect::new(config.map_err(Error::cannot("set up TLS for the database"))?))
 }
 
 #[cfg(test)]
