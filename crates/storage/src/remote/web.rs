@@ -291,7 +291,7 @@ impl Download {
         match (answer.status(), range) {
             (StatusCode::OK, _) => {
                 self.check_framing(&answer)?;
-                self.pin(Edition { etag, len: answer.content_length() }, weak_tags(&answer)).await?;
+                self.pin(Edition { etag, len: self.stated_len(&answer)? }, weak_tags(&answer)).await?;
                 if self.received.len == 0 {
                     self.note_source(!is_same_page(answer.url(), &self.url)).await?;
                 }
@@ -338,6 +338,22 @@ impl Download {
             None => return Ok(()),
         };
         fail(format!("can't read `{}`: {fault}", self.name))
+    }
+
+    /// Some servers answer 200 with a part, which only its `Content-Range` gives away.
+    fn stated_len(&self, answer: &Response) -> Result<Option<u64>> {
+        let Some(range) = header(answer, CONTENT_RANGE) else { return Ok(answer.content_length()) };
+        let is_all = |&len: &u64| match answer.content_length() {
+            Some(sent) => sent == len,
+            None => range == format!("bytes 0-{}/{len}", len.saturating_sub(1)),
+        };
+        match whole_len(answer, 0).filter(is_all) {
+            None => fail(format!(
+                "can't read `{}`: the server answers 200, but its `Content-Range` is `{range}`, and not the whole file",
+                self.name
+            )),
+            len => Ok(len),
+        }
     }
 
     async fn pin(&mut self, edition: Edition, weak_tags: Vec<(&str, u64)>) -> Result<()> {

@@ -29,6 +29,10 @@ fn answer(mut stream: impl Read + Write, count: usize) -> std::io::Result<()> {
             "200 OK\r\ncontent-encoding: br".into()
         }
         _ if has("coded") => "200 OK\r\ntransfer-encoding: gzip".into(),
+        _ if has("first-part") => format!("200 OK\r\ncontent-range: bytes 0-{}/{}", LEN - 1, LEN + 1),
+        _ if has("last-part") => format!("200 OK\r\ncontent-range: bytes 1-{LEN}/{}", LEN + 1),
+        _ if has("overstated") => format!("200 OK\r\ncontent-range: bytes 0-{LEN}/{}", LEN + 1),
+        _ if has("spanned") => format!("200 OK\r\ncontent-range: bytes 0-{}/{whole}", LEN - 1),
         _ if has("closed") && count == 0 => {
             let date = httpdate::fmt_http_date(SystemTime::now() + Duration::from_secs(3));
             format!("503 Service Unavailable\r\nretry-after: {date}")
@@ -107,6 +111,20 @@ fn a_short_changed_or_missing_body_is_a_failure() {
         assert_fails(read("cut-tagged"), "can't read");
         assert_fails(read("missing?token=secret"), "/missing`: the server answers 404");
         assert_fails(read("moved"), "without TLS");
+    });
+}
+
+#[test]
+fn a_part_is_not_taken_for_the_whole_whatever_its_status() {
+    with_server(true, |server| {
+        let read = |path: &str| Engine::detached().read("read", &[&format!("{server}/{path}")]);
+        for framing in ["sized", "chunked-later"] {
+            assert!(bytes_of(&read(&format!("{framing}-spanned")).unwrap()) == random(0, LEN));
+            for path in ["first-part", "last-part", "spanned-vague"] {
+                assert_fails(read(&format!("{framing}-{path}")), "`Content-Range`");
+            }
+            assert_fails(read(&format!("{framing}-overstated")), "can't read");
+        }
     });
 }
 
