@@ -44,9 +44,9 @@ const NUMBER_DIGITS: usize = 20;
 const HEADER_BYTES_MAX: u64 = 256;
 /// Against a live root, which takes numbers and removes objects meanwhile.
 const TRIES_MAX: usize = 50;
-/// After this many of a live root's objects in a row, several numbers are tried at once.
-const REFUSALS_IN_TURN: u32 = 4;
-const FENCES_AT_ONCE: u64 = 16;
+/// How many numbers are tried at once, by how often a live root has been ahead.
+const FENCES_AT_ONCE: [u64; 7] = [1, 1, 1, 1, 16, 32, 64];
+const FENCES_AT_ONCE_MAX: u64 = 128;
 /// How often a root asks whether it is fenced, before it gives up.
 const FENCE_ASKS_MAX: u32 = 3;
 /// A replaced root that is running finds that out in a quarter of its lease.
@@ -180,28 +180,36 @@ impl Mirror {
     fn fence(url: &Path, may_fence: &dyn Fn() -> Result<()>, asks_after_any_write: bool) -> Result<Self> {
         let mut newest = wait(list(&series_of(url)?))?.pop().map_or_else(|| no_run(url), |it| Ok(it.number))?;
         let (mirror, mut must_ask) = (Self::for_root(url)?, true);
-        let mut refusals = 0;
+        let put_fence = |number| mirror.put_as(mirror.writer, number, "", 0, Bytes::new());
+        let mut misses = 0;
         for _ in 0..TRIES_MAX {
             if std::mem::replace(&mut must_ask, true) {
                 may_fence()?;
-                refusals = 0;
             }
             // A busy root takes numbers faster than they can be tried in turn. It stops at the first fence that it meets.
-            let numbers = newest + 1..=newest + if refusals < REFUSALS_IN_TURN { 1 } else { FENCES_AT_ONCE };
-            newest = *numbers.end();
-            let others = wait(try_join_all(numbers.map(|it| mirror.put_as(mirror.writer, it, "", 0, Bytes::new()))))?;
+            let numbers = newest + 1..=newest + FENCES_AT_ONCE.get(misses).unwrap_or(&FENCES_AT_ONCE_MAX);
+            (newest, misses) = (*numbers.end(), misses + 1);
+            let others = wait(try_join_all(numbers.map(put_fence)))?;
             if others.last().is_some_and(Option::is_some) {
-                let is_fence = |other: &Bytes| header_of(other).is_none_or(|header| header.name.is_empty());
-                must_ask = asks_after_any_write || others.iter().flatten().any(is_fence);
-                refusals += 1;
+                let headers = || others.iter().flatten().map(|other| header_of(other));
+                must_ask = asks_after_any_write || headers().any(|it| it.is_none_or(|it| it.name.is_empty()));
+                if headers().flatten().any(|it| it.name.is_empty()) {
+                    misses = 0;
+                }
                 continue;
             }
             // The number may have been free only because its object had been removed.
             let listed = wait(list(&mirror.series))?;
             let last = listed.last().map(|it| it.number);
             if last == Some(newest) && wait(mirror.fetch(&listed, true))? {
-                mirror.next.store(newest + 1, SeqCst);
-                return Ok(Self { taken_at: Some(Instant::now()), ..mirror });
+                // A rival may have put only some of its fences, and the old root could write on in a gap before them.
+                let last_saved = mirror.state.lock().objects.last().map_or(0, |it| it.number);
+                let is_free = |number: &u64| listed.binary_search_by_key(number, |it| it.number).is_err();
+                let gaps = (last_saved..newest).filter(is_free).take(FENCES_AT_ONCE_MAX as usize);
+                if wait(try_join_all(gaps.map(put_fence)))?.is_empty() {
+                    mirror.next.store(newest + 1, SeqCst);
+                    return Ok(Self { taken_at: Some(Instant::now()), ..mirror });
+                }
             }
             newest = last.unwrap_or(newest);
         }

@@ -39,7 +39,7 @@ fn cut(whole: Option<Reply>) -> Option<Reply> {
     whole.map(|reply| Reply { is_cut: true, ..reply })
 }
 
-fn page<K: Display>(keys: impl IntoIterator<Item = (K, usize)>, ending: &str) -> Option<Reply> {
+pub fn page<K: Display>(keys: impl IntoIterator<Item = (K, usize)>, ending: &str) -> Option<Reply> {
     let time = "<LastModified>2026-01-01T00:00:00Z</LastModified>";
     let item = |(key, size)| format!("<Contents><Key>{key}</Key><Size>{size}</Size>{time}<ETag>1</ETag></Contents>");
     let items: String = keys.into_iter().map(item).collect();

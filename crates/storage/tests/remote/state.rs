@@ -1,8 +1,10 @@
 //! A state folder in object storage.
 
 use crate::harness::*;
+use crate::scripted::{error, page, reply, with_script};
 use crate::seaweed::{get, keys, put, with_bucket};
 use offshoot_storage::{Store, outputs};
+use std::collections::BTreeMap;
 use std::io::{self, Cursor};
 use std::path::Path;
 use tempfile::tempdir;
@@ -115,5 +117,50 @@ fn a_record_has_few_objects_at_any_age_and_can_be_read_meanwhile() {
         // The first is that of the commit.
         assert!(Engine::resume_at(url).unwrap().1.records[1..] == records);
         assert_fails(store.append(b"zombie", true), "taken over");
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_rival_that_died_among_its_fences_leaves_the_old_root_no_room() {
+    with_bucket(|| {
+        let url = Path::new("s3://test/gap");
+        let old = Engine::create_at(url, ".".as_ref());
+        let listed = keys("gap");
+        let (series, newest) = listed.last().unwrap().rsplit_once('/').unwrap();
+        put(&format!("{series}/{:020}", newest.parse::<u64>().unwrap() + 9), &get(&listed[0]).unwrap());
+        old.store.append(b"confirmed", true).unwrap();
+        let (new, recovered) = Engine::resume_at(url).unwrap();
+        assert_eq!(recovered.records, [b"confirmed"]);
+        assert_fails(old.store.append(b"zombie", true), "taken over");
+        new.store.append(b"later", true).unwrap();
+    });
+}
+
+#[test]
+fn a_successor_catches_up_with_a_root_that_is_far_ahead_of_its_listings() {
+    // After each listing the root takes 30 numbers, unless it meets a fence. A merge frees all but the last.
+    let (mut objects, mut newest) = (BTreeMap::from([(0, Vec::new()), (1, Vec::new())]), 1_u64);
+    let answer = move |request: &str, body| {
+        let number = request.split(' ').nth(1)?.split_once("/record/").and_then(|(_, it)| it.parse().ok());
+        let Some(number) = number else {
+            let listing = page(objects.iter().map(|(number, it)| (format!("run/record/{number:020}"), it.len())), "");
+            newest += (1..=30).take_while(|step| !objects.contains_key(&(newest + step))).count() as u64;
+            objects.insert(newest, Vec::new());
+            return listing;
+        };
+        match (request.starts_with("PUT"), objects.get(&number)) {
+            (true, Some(_)) => error(412, "PreconditionFailed"),
+            (true, None) => {
+                objects.insert(number, body);
+                reply(200, "")
+            }
+            (false, Some(content)) if !content.is_empty() => reply(206, content.clone()),
+            (false, Some(_)) if !request.contains("\nrange: ") => reply(200, ""),
+            (false, _) => error(404, "NoSuchKey"),
+        }
+    };
+    with_script(answer, || {
+        Engine::create_at("s3://test/run".as_ref(), ".".as_ref()).store.append(b"record", true).unwrap();
     });
 }
