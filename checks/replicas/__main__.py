@@ -1,0 +1,170 @@
+"""Clients use replicas through one URL while faults strike. What they record is then checked against each promise."""
+
+import argparse
+import collections
+import itertools
+import json
+import os
+import pickle
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import client
+from faults import FAULTS, RESTORE
+from fleet import Fleet
+from promises import PROMISES, a_key_gives_one_run, a_once_command_never_starts_twice
+from record import Job
+
+_FORGET_KEYS = """
+    CREATE FUNCTION forget() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.idempotency_key = NULL; RETURN NEW; END';
+    CREATE TRIGGER forget BEFORE UPDATE ON offshoot.runs FOR EACH ROW
+        WHEN (NEW.status = 'succeeded') EXECUTE FUNCTION forget()"""
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="checks/replicas", description=__doc__)
+    parser.add_argument("--binary", type=lambda text: Path(text).resolve(), required=True)
+    parser.add_argument("--seed", type=int, default=1, help="chooses the jobs, and the faults' order and length")
+    parser.add_argument("--clients", type=int, default=8)
+    parser.add_argument("--faults", nargs="*", choices=FAULTS, default=list(FAULTS))
+    parser.add_argument("--seconds", nargs="+", type=float, default=[1, 5, 14], help="how long a fault may last")
+    parser.add_argument("--rounds", type=int, default=1, help="how often each fault strikes")
+    parser.add_argument("--plant", action="store_true", help="make the database forget keys, and pass if that is seen")
+    parser.add_argument("--isolated-in", type=Path, help=argparse.SUPPRESS)
+    return parser.parse_args()
+
+
+def draw_job(seed: int, number: int) -> Job:
+    draw = random.Random(f"{seed} {number}")
+    return Job(
+        name=f"job-{number}",
+        secret=f"secret-{draw.randbytes(12).hex()}",
+        lines=draw.choice([0, 3, 15, 40]),
+        upload_bytes=draw.choices([0, 100, 200_000, 5_000_000], [2, 10, 7, 1])[0],
+        code=draw.choices([0, 73], [9, 1])[0],
+        cancels_after=draw.uniform(0, 3) if draw.random() < 0.25 else None,
+        resumes=draw.random() < 0.5,
+    )
+
+
+def strike(fleet: Fleet, options: argparse.Namespace) -> list[tuple[float, float]]:
+    """Gives the spans of time whose commits the database has lost."""
+    draw, lost = random.Random(options.seed), []
+    names = options.faults * options.rounds
+    time.sleep(3)
+    for name in draw.sample(names, len(names)):
+        replica, seconds, began = draw.choice(fleet.replicas), draw.choice(options.seconds), time.time()
+        print(f"{time.strftime('%T')} {name}, {replica.name}, {seconds} s", flush=True)
+        with FAULTS[name](fleet, replica):
+            time.sleep(seconds)
+        if name == RESTORE:
+            lost.append((began, time.time()))
+        time.sleep(draw.uniform(0, 2))
+    return lost
+
+
+def look_again(fleet: Fleet, jobs: list[Job]) -> None:
+    """Asks each replica for every run, once one of them has lost its disk."""
+
+    def ask(job: Job) -> None:
+        try:
+            job.views += [client.view(f"http://127.0.0.1:{replica.port}", job.ids[0]) for replica in fleet.replicas]
+        except client.Trouble as trouble:
+            job.trouble = str(trouble)
+
+    with FAULTS["empty-disk"](fleet, fleet.replicas[0]):
+        pass
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(ask, [job for job in jobs if not job.trouble]))
+
+
+def find_leaks(fleet: Fleet, jobs: list[Job]) -> None:
+    search = ["grep", "-raoE", "--devices=skip", "secret-[0-9a-f]{24}", str(fleet.folder)]
+    found = subprocess.run(search, capture_output=True, text=True, env=os.environ | {"LC_ALL": "C"}).stdout
+    for job in jobs:
+        job.leaks = [line.split(":")[0] for line in found.splitlines() if line.endswith(job.secret)]
+
+
+def gather_traces(fleet: Fleet, jobs: list[Job]) -> None:
+    deadline = time.monotonic() + (0 if any(job.trouble for job in jobs) else client.PATIENCE_SECONDS)
+    while True:
+        pages = [json.loads(client.request(f"{fleet.url}/v1/runs"))]
+        while pages[-1].get("next"):
+            pages.append(json.loads(client.request(f"{fleet.url}/v1/runs?before={pages[-1]['next']}")))
+        runs = [run for page in pages for run in page["runs"]]
+        are_told = all((job.ids[0], job.views[-1].ending) in fleet.notices for job in jobs if job.views)
+        if (are_told and all(run["finished_at"] for run in runs)) or time.monotonic() > deadline:
+            break
+        time.sleep(0.5)
+    for job in jobs:
+        job.listed = [run["id"] for run in runs if run["name"] == job.name]
+        job.notices = [ending for run_id, ending in fleet.notices if run_id in job.ids[:1]]
+        ledger = fleet.folder / "ledger" / job.name
+        job.effects = ledger.read_bytes().splitlines(keepends=True) if ledger.exists() else []
+
+
+def record(options: argparse.Namespace) -> list[Job]:
+    # Fewer places than clients, so that some runs are always queued.
+    fleet = Fleet(options.binary, options.isolated_in, max(1, options.clients * 3 // 4))
+    if options.plant:
+        fleet.sql(_FORGET_KEYS)
+    jobs, numbers, is_over = [], itertools.count(), threading.Event()
+
+    def keep_submitting() -> None:
+        while not is_over.is_set():
+            jobs.append(job := draw_job(options.seed, next(numbers)))
+            client.see_through(fleet, job)
+
+    with ThreadPoolExecutor(options.clients) as pool:
+        clients = [pool.submit(keep_submitting) for _ in range(options.clients)]
+        try:
+            lost = strike(fleet, options)
+        finally:
+            is_over.set()
+        for ended in clients:
+            ended.result()
+    # Nothing is promised for a run whose acceptance the database has lost.
+    kept = [job for job in jobs if not any(job.sent_at < end and start < job.accepted_at for start, end in lost)]
+    for job in kept:
+        job.met_restore = any(job.sent_at < end and start < job.left_at for start, end in lost)
+    print(f"{time.strftime('%T')} {len(jobs)} runs, of which a restore may have lost {len(jobs) - len(kept)}", flush=True)
+    find_leaks(fleet, kept)
+    look_again(fleet, kept)
+    gather_traces(fleet, kept)
+    return kept
+
+
+def check(options: argparse.Namespace) -> bool:
+    jobs = record(options)
+    (options.isolated_in / "jobs.pickle").write_bytes(pickle.dumps(jobs))
+    endings = collections.Counter(job.views[0].ending.status for job in jobs if job.views)
+    broken = [(promise, job, how) for job in jobs for promise in PROMISES for how in promise(job)]
+    for promise, job, how in broken:
+        print(f"BROKEN {promise.__name__}: {job.name} {job.ids[:1]}: {how}")
+    print(f"Endings: {dict(endings)}. Broken promises: {len(broken)}")
+    if options.plant:
+        return {a_key_gives_one_run, a_once_command_never_starts_twice} <= {promise for promise, _, _ in broken}
+    return not broken and endings["succeeded"] > 0
+
+
+def main() -> int:
+    options = parse()
+    if options.isolated_in:
+        return 0 if check(options) else 1
+    here, folder = Path(__file__).resolve().parent, tempfile.mkdtemp(prefix="replicas-")
+    code = subprocess.call([here.parent / "isolate", sys.executable, here, *sys.argv[1:], f"--isolated-in={folder}"])
+    if code:
+        print(f"The record, the logs and the disks are in {folder}")
+    else:
+        shutil.rmtree(folder)
+    return code
+
+
+sys.exit(main())

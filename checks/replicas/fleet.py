@@ -1,0 +1,158 @@
+"""Replicas behind one URL, with their database, their store and a webhook."""
+
+import contextlib
+import http.server
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+import urllib.request
+from collections.abc import Callable
+from pathlib import Path
+
+from record import Ending
+from relay import LOOPBACK, Relay
+
+TOKEN = "0123456789abcdef0123"
+_DATABASE_PORT = 5432
+_STORE_PORT = 8333
+_NOBODY = 65534
+_AS_NOBODY = f"setpriv --reuid {_NOBODY} --regid {_NOBODY} --clear-groups"
+_START_SECONDS_MAX = 300
+
+
+def eventually(attempt: Callable[[], object]) -> None:
+    deadline = time.monotonic() + _START_SECONDS_MAX
+    while True:
+        try:
+            attempt()
+            return
+        except (OSError, subprocess.CalledProcessError):
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.2)
+
+
+class Machine:
+    """Has processes and a disk of its own, and restarts its server whenever that ends."""
+
+    def __init__(self, disk: Path, port: int, server: str, mounted_at: str = "/run/disk") -> None:
+        self.disk, self.port, self.name = disk, port, disk.name
+        self.links: dict[str, Relay] = {}
+        self._script = f"""
+            mkdir -p {mounted_at} && mount --bind . {mounted_at} && mount -t tmpfs scratch /var/tmp || exit
+            cd {mounted_at}; while :; do {server}; sleep 1; done"""
+        disk.mkdir()
+
+    def boot(self) -> None:
+        words = ["unshare", "--pid", "--fork", "--mount-proc", "--kill-child", "bash", "-c", self._script]
+        with self.disk.with_suffix(".log").open("a") as log:
+            self._power = subprocess.Popen(words, cwd=self.disk, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def kill(self) -> None:
+        while self._power.poll() is None:
+            self.signal(signal.SIGKILL, b"-c")
+            time.sleep(0.02)
+
+    def signal(self, number: int, *verbs: bytes) -> None:
+        """Signals those of its processes whose first argument is among `verbs`, or all of them."""
+        parents = [self._power.pid]
+        for parent in parents:
+            with contextlib.suppress(OSError):
+                for children in Path(f"/proc/{parent}/task").glob("*/children"):
+                    parents += map(int, children.read_text().split())
+        for pid in parents[1:]:
+            with contextlib.suppress(OSError, IndexError):
+                if not verbs or Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")[1] in verbs:
+                    os.kill(pid, number)
+
+    def replace_disk(self, other: Path) -> None:
+        shutil.rmtree(self.disk)
+        other.rename(self.disk)
+
+
+class Fleet:
+    def __init__(self, binary: Path, folder: Path, places: int) -> None:
+        self.binary, self.folder = binary, folder
+        self.notices: list[tuple[str, Ending]] = []
+        (folder / "ledger").mkdir()
+        (folder / "token").write_text(TOKEN)
+        self._start_store()
+        self._start_database()
+        eventually(self.probe_store)
+        webhook = self._start_webhook()
+        self.replicas = [self._start_replica(number, webhook, places) for number in range(3)]
+        for replica in self.replicas:
+            self.await_replica(replica)
+        self.balanced = list(self.replicas)
+        self.balancer = Relay(lambda: random.choice(self.balanced).port)
+        self.url = f"http://{LOOPBACK}:{self.balancer.port}"
+
+    def await_replica(self, replica: Machine) -> None:
+        eventually(lambda: urllib.request.urlopen(f"http://{LOOPBACK}:{replica.port}/", timeout=5).close())
+
+    def sql(self, statement: str) -> None:
+        self.database_tool("psql", "-c", statement, "postgres")
+
+    def database_tool(self, tool: str, *words: str) -> bytes:
+        return subprocess.check_output([tool, "-h", LOOPBACK, "-U", "test", *words], stderr=subprocess.DEVNULL)
+
+    def probe_store(self) -> None:
+        curl = ["curl", "-sm5", "--aws-sigv4", "aws:amz:us-east-1:s3", "-u", "test:test", "-X", "PUT"]
+        curl += ["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+        subprocess.check_output([*curl, f"http://{LOOPBACK}:{_STORE_PORT}/test"])
+        subprocess.check_output([*curl, "-f", "-d", "x" * 9999, f"http://{LOOPBACK}:{_STORE_PORT}/test/probe"])
+
+    def _start_store(self) -> None:
+        # It names sockets in /tmp after its ports.
+        server = f"""mount -t tmpfs sockets /tmp
+            TMPDIR=/tmp weed server -dir=. -ip={LOOPBACK} -ip.bind={LOOPBACK} -s3 \
+            -s3.config=s3.json -s3.port={_STORE_PORT} -s3.port.iceberg=0 -master.telemetry=false -master.peers=none \
+            -master.volumeSizeLimitMB=256 -volume.max=32 -volume.minFreeSpace=0"""
+        self.store = Machine(self.folder / "store", _STORE_PORT, server)
+        keys = [{"accessKey": "test", "secretKey": "test"}]
+        identity = {"name": "test", "credentials": keys, "actions": ["Admin", "Read", "Write", "List"]}
+        (self.store.disk / "s3.json").write_text(json.dumps({"identities": [identity]}))
+        self.store.boot()
+
+    def _start_database(self) -> None:
+        server = f"""chown -R {_NOBODY} .; rm -f postmaster.pid
+            [ -e PG_VERSION ] || {_AS_NOBODY} initdb -A trust -U test -E UTF8 --no-locale --no-sync .
+            {_AS_NOBODY} postgres -F -D . -h {LOOPBACK} -k ''"""
+        self.database = Machine(self.folder / "database", _DATABASE_PORT, server)
+        self.database.boot()
+        eventually(lambda: self.sql("SELECT"))
+
+    def _start_webhook(self) -> str:
+        notices = self.notices
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                run = json.loads(self.rfile.read(int(self.headers["content-length"])))
+                is_taken = random.random() < 0.9
+                if is_taken:
+                    notices.append((run["id"], Ending.of(run)))
+                self.send_response_only(204 if is_taken else 500)
+                self.end_headers()
+
+        server = http.server.ThreadingHTTPServer((LOOPBACK, 0), Handler)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        return f"http://{LOOPBACK}:{server.server_port}/"
+
+    def _start_replica(self, number: int, webhook: str, places: int) -> Machine:
+        links = {"database": Relay(lambda: _DATABASE_PORT), "store": Relay(lambda: _STORE_PORT)}
+        port = 7410 + number
+        server = f"""AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=test AWS_REGION=us-east-1 \
+            AWS_ENDPOINT_URL=http://{LOOPBACK}:{links["store"].port} '{self.binary}' serve --data data \
+            --listen {LOOPBACK}:{port} --token-file '{self.folder}/token' --state s3://test/runs --webhook {webhook} \
+            --database postgres://test@{LOOPBACK}:{links["database"].port}/postgres \
+            --concurrency {places} --resumes 100"""
+        # Two have their data at the same path, and one doesn't.
+        replica = Machine(self.folder / f"replica{number}", port, server, f"/run/disk{number % 2}")
+        replica.links = links
+        replica.boot()
+        return replica
