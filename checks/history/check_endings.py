@@ -5,7 +5,7 @@ import signal
 from collections.abc import Iterator
 from itertools import pairwise
 
-from kinds import CANCELS, CONTESTED, ENGINE_LOSSES, HARMFUL, MOVES, REWINDS, ROOT_KILLS, SERVICE_FAULTS, STORE_FAULTS
+from kinds import CANCELS, ENGINE_LOSSES, HARMFUL, MOVES, REWINDS, ROOT_KILLS, SERVICE_FAULTS, STORE_FAULTS
 from record import Fault, History, Json, Root
 
 STATUSES = {0: "succeeded", 1: "failed", 2: "invalid", 3: "no_engine", 4: "diverged", 5: "over_limit", 130: "cancelled"}
@@ -30,7 +30,7 @@ STORING_SLACK_SECONDS = 1.0
 # In a deployment these keep the root or the service from acting, until this long after they are over.
 _HALTS = SERVICE_FAULTS | {"freeze_root", "root_paused", "root_paused_briefly", "root_power_loss"}
 # And these, if the run needs object storage.
-_STORAGE_HALTS = STORE_FAULTS | CONTESTED | {"root_destroyed", "root_cut_off", "root_cut_off_briefly"}
+_STORAGE_HALTS = STORE_FAULTS | {"root_destroyed", "root_cut_off", "root_cut_off_briefly"}
 _BOOT_SECONDS = 2.0
 
 

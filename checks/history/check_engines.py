@@ -3,7 +3,6 @@
 import math
 from collections import Counter
 from collections.abc import Iterator
-from itertools import pairwise
 
 from check_outputs import first_rewind
 from kinds import ENGINE_LOSSES, HARMFUL, MOVES, ROOT_ABSENCES, ROOT_KILLS
@@ -13,8 +12,6 @@ from record import Fault, History, Json, Trace
 KILL_SLACK_SECONDS = 0.25
 # An engine that has stopped working may take this much longer to exit.
 EXIT_SLACK_SECONDS = 2.0
-# Time for a root to ask object storage whether it has been replaced, and to stop its commands.
-REQUEST_SLACK_SECONDS = 2.0
 CLOCK_SKEW_SECONDS_MAX = 0.1
 REDONE_BYTES_MAX = 256_000_000
 _CUTS = ENGINE_LOSSES | ROOT_KILLS | ROOT_ABSENCES
@@ -87,7 +84,6 @@ def saved_work_stays_done(history: History) -> Iterator[str]:
             and trace.what == "start"
             and shown < trace.time < first_rewind(history)
             and not _is_on_fresh_orphan(history, trace)
-            and not may_be_of_replaced_root(history, trace)
         ):
             yield f"{trace.name} started again {trace.time - shown:.2f} s after its output was saved"
 
@@ -134,24 +130,6 @@ def drained_engines_leave(history: History) -> Iterator[str]:
 def restarted(history: History) -> list[str]:
     starts = Counter(trace.name for trace in history.traces if trace.what == "start")
     return [name for name, count in starts.items() if count > 1]
-
-
-def may_be_of_replaced_root(history: History, trace: Trace) -> bool:
-    """A root that was taken over ends within a lease of running and reaching the store again."""
-    for replaced, taker in pairwise(history.holders):
-        # From the take-over on, the recorded events are the taker's.
-        takers = {start["pid"] for start in history.events("engine_started") if start["time"] > taker.since}
-        if trace.machine == taker.machine or (trace.pid and trace.pid in takers):
-            continue
-        halts = [
-            fault.until
-            for fault in history.faults
-            if fault.time < trace.time
-            and (fault.kind.startswith("store_") or (fault.machine == replaced.machine and "root" in fault.kind))
-        ]
-        if taker.since < trace.time <= max([taker.since, *halts]) + history.settings.lease + REQUEST_SLACK_SECONDS:
-            return True
-    return False
 
 
 def _may_precede(first: Trace, second: Trace) -> bool:

@@ -55,7 +55,7 @@ def waiting_gives_the_ending(history: History) -> Iterator[str]:
 
 def served_stdout_is_whole(history: History) -> Iterator[str]:
     """`submit --wait` prints exactly the bytes of `stdout()`, however many roots made them."""
-    if history.served and history.succeeded and len(history.holders) < 2:
+    if history.served and history.succeeded:
         printed, wanted = history.roots[-1].stdout, history.expected.files.get(STDOUT, b"")
         if printed != wanted:
             yield f"it printed {len(printed)} bytes, which differ from the right {len(wanted)}"

@@ -12,7 +12,6 @@ import check_losses
 import check_outputs
 import check_service
 import check_sharing
-import check_standbys
 from record import History
 
 Subject = TypeVar("Subject")
@@ -26,7 +25,6 @@ NEED_BYTES: list[Callable[[History], Iterator[str]]] = [
     check_outputs.acknowledgements_are_true,
     check_service.served_stdout_is_whole,
     check_service.followed_stdout_is_whole,
-    check_standbys.taken_stdout_continues,
 ]
 CLAIMS: list[Callable[[History], Iterator[str]]] = [
     *NEED_BYTES,
@@ -81,11 +79,6 @@ CLAIMS: list[Callable[[History], Iterator[str]]] = [
     check_service.endings_stand,
     check_service.requests_stand,
     check_service.waiting_gives_the_ending,
-    check_standbys.lost_runs_are_taken_over,
-    check_standbys.live_runs_are_left_alone,
-    check_standbys.taken_runs_are_given_up,
-    check_standbys.replaced_roots_stop,
-    check_standbys.closed_runs_are_not_taken,
 ]
 
 

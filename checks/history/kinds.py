@@ -16,12 +16,8 @@ CLOSE_CALLS = frozenset(f"{role}_{what}_briefly" for role in ("host", "root") fo
 CANCELS = frozenset({"cancel", "interrupt"})
 # The state folder forgets what it had made durable, so `resume` may refuse.
 REWINDS = frozenset({"older_state", "shortened_journal"})
-# Once a standby has taken a run over, it may have two roots, and a fault on one says nothing of the other's engines.
-CONTESTED = frozenset({"take_over"}) | {
-    f"contested_{kind}" for kind in ROOT_KILLS | ROOT_ABSENCES | CLOSE_CALLS if "root" in kind
-}
 # These take or outlast a lease, or stop the root.
-HARMFUL = ENGINE_LOSSES | ROOT_KILLS | ROOT_ABSENCES | CLOSE_CALLS | CANCELS | CONTESTED
+HARMFUL = ENGINE_LOSSES | ROOT_KILLS | ROOT_ABSENCES | CLOSE_CALLS | CANCELS
 HARMFUL |= {"kill_guard", "strike_on_unknown_engine", "split"}
 STORE_FAULTS = frozenset({"store_paused", "store_cut_off", "store_split"})
 NETWORK = frozenset({"reset", "reset_all", "blink", "partition"})

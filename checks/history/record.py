@@ -195,22 +195,6 @@ class Served:
 
 
 @dataclass
-class Holder:
-    """A standby's own run for a state in object storage: the one that was submitted, or one that took it over."""
-
-    machine: str
-    id: str
-    since: float
-    # The last that it showed, or `missing`.
-    status: str = "queued"
-    message: str = ""
-    stdout: bytes = b""
-    stdout_offset: int = 0
-    # When it confirmed a cancel, or showed a failure of the run's own.
-    closed: float | None = None
-
-
-@dataclass
 class Expected:
     """The one right result, given the attempts whose stamps the outputs show."""
 
@@ -258,9 +242,6 @@ class History:
     premature: list[tuple[str, str]] = field(default_factory=list)
     repeat: Repeat | None = None
     served: Served | None = None
-    holders: list[Holder] = field(default_factory=list)
-    # When standbys took it over, by their lists at the very end, which may be long after its client left.
-    take_overs: list[float] = field(default_factory=list)
     found: dict[str, bytes] = field(default_factory=dict)
     expected: Expected = field(default_factory=lambda: Expected({}))
 

@@ -15,7 +15,6 @@ from record import (
     Acknowledgement,
     Fault,
     History,
-    Holder,
     Json,
     Process,
     Remains,
@@ -166,26 +165,6 @@ def _serve(history: History, *changes: str, **fields: object) -> None:
     vars(history.served).update(fields)
 
 
-def _take_over(history: History, outage: float = 12, **fields: object) -> None:
-    """The first standby printed five bytes and was cut off, and the second finished the run. `fields` are its."""
-    printed = history.roots[0].stdout
-    history.faults.append(Fault("root_cut_off_briefly", 1, 0, 1 + outage, machine="a"))
-    history.holders = [
-        Holder("a", "1", 0, "failed", "another root has taken over the run", printed[:5]),
-        Holder("b", "2", 12, "succeeded", "", printed[5:], 5),
-    ]
-    vars(history.holders[1]).update(fields)
-
-
-def _restart_on_heirs_engine(history: History) -> None:
-    history.roots[0].events.insert(4, _started(3, 0, 1, "work[0]") | {"time": 12.5})
-    history.traces.append(Trace(103, 13, "build", OTHER, "start"))
-
-
-def _lose_holder(history: History) -> None:
-    history.holders = [Holder("a", "1", 0, "missing")]
-
-
 def _lose_once(history: History, time: float) -> None:
     """The run blames its `once` command, whose engine started at 5 s, and the root was frozen at `time`."""
     history.traits.append("once")
@@ -310,10 +289,6 @@ _NEAR_MISSES: list[Edits] = [
     [lambda h: _retry(h, 0.6, 1.1)],
     [lambda h: _restore(h, OTHER)],
     [lambda h: _fail_input(h, "failed")],
-    [_take_over],
-    [_take_over, lambda h: _restart(h, "build", 15.5)],
-    [_take_over, lambda h: setattr(h.holders[0], "closed", 13)],
-    [_lose_holder],
     [lambda h: _serve(h, followed=h.roots[0].stdout)],
     [lambda h: _lose_once(h, 5.5)],
     [lambda h: _restart_on_orphan(h, 7.8)],
@@ -474,19 +449,6 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("served_stdout_is_whole", [_serve, lambda h: setattr(h.roots[0], "stdout", b"")]),
     ("followed_stdout_is_whole", [lambda h: _serve(h, followed=h.roots[0].stdout[:5] + h.roots[0].stdout)]),
     ("followed_stdout_is_whole", [lambda h: _serve(h, followed=h.roots[0].stdout[:-1])]),
-    ("lost_runs_are_taken_over", [_lose_holder, lambda h: _listed(h).update(complete=False)]),
-    ("live_runs_are_left_alone", [lambda h: _take_over(h, outage=3)]),
-    ("live_runs_are_left_alone", [_take_over, lambda h: setattr(h.faults[0], "machine", "b")]),
-    ("taken_runs_are_given_up", [_take_over, lambda h: setattr(h.holders[0], "message", "a step failed")]),
-    ("taken_runs_are_given_up", [lambda h: _take_over(h, status="failed", message="it was taken over")]),
-    ("closed_runs_are_not_taken", [_take_over, lambda h: setattr(h.holders[0], "closed", 1)]),
-    ("closed_runs_are_not_taken", [lambda h: _take_over(h, closed=13), lambda h: h.take_overs.append(25)]),
-    ("replaced_roots_stop", [_take_over, lambda h: h.traces.append(Trace(COMMAND_PID, 16.5))]),
-    ("saved_work_stays_done", [_take_over, lambda h: _restart(h, "build", 16.5)]),
-    ("saved_work_stays_done", [_take_over, _restart_on_heirs_engine]),
-    ("saved_work_stays_done", [_take_over, lambda h: h.traces.append(Trace(0, 13, "build", OTHER, "start", 0, "b"))]),
-    ("taken_stdout_continues", [lambda h: _take_over(h, stdout_offset=4)]),
-    ("taken_stdout_continues", [_take_over, lambda h: setattr(h.holders[1], "stdout", h.holders[1].stdout[:-1])]),
 ]
 
 

@@ -399,13 +399,6 @@ def ticker(random: Random) -> Workload:
     return workload
 
 
-def printed() -> Workload:
-    """For standbys, to whom the other programs give all of their `stdout` at the very end."""
-    data = b"".join(b"line %d\n" % (step + 1) * 200 for step in range(80))
-    files = {STDOUT: data, "out/whole": data}
-    return Workload(FLOWS / "printed.flow", {STDOUT: STDOUT, "out/whole": "write"}, _fixed(files), 4.0, 1)
-
-
 # Each with its weight in the draw. The slow and the heavy ones come up less often.
 WORKLOADS: dict[str, tuple[Callable[[Random], Workload], float]] = {
     "relay": (relay, 4),

@@ -27,8 +27,7 @@ def no_stray_runs(log: Log) -> Iterator[str]:
     """In the end the service lists one run for each key, and all have ended."""
     for line in log.of("end"):
         for name, count in Counter(run["name"] for run in line["runs"]).items():
-            # A standby names what it takes over after its state, and may do that twice.
-            if count > 1 and not name.startswith("s3://"):
+            if count > 1:
                 yield f"{count} runs were made for the key of {name}"
         for run in line["runs"]:
             if run["status"] in ("queued", "running"):

@@ -18,7 +18,7 @@ from deployment.bucket import Bucket
 from deployment.site import BUCKET, KIT_LOADER, Site, sync
 from observer import Observer, parse
 from plan import draw_options
-from record import IN_BUCKET, STATE_IN_BUCKET, Fault, History, Holder, Root, Settings
+from record import IN_BUCKET, STATE_IN_BUCKET, Fault, History, Root, Settings
 from workloads import MIB, WORKLOADS, Workload
 
 SITE = "site.pickle"
@@ -178,12 +178,11 @@ class Client(ABC):
         if STATE_IN_BUCKET in self._storage and self.workload.secret:
             self._bucket.mirror(history.state.removeprefix(f"s3://{BUCKET}/") + "/", Path("state-in-bucket"))
         self.observer.look_for_secret(Path(), self.record)
-        printers: list[Root | Holder] = [*history.roots, *history.holders]
-        self.observer.conclude(self.workload.oracle, [printer.stdout for printer in printers])
+        self.observer.conclude(self.workload.oracle, [root.stdout for root in history.roots])
         broken = violations(history, NEED_BYTES)
         history.found, history.expected.files = {}, {}
-        for printer in printers:
-            printer.stdout = b""
+        for root in history.roots:
+            root.stdout = b""
         if history.served:
             history.served.followed = None
         _replace(self.record / CONCLUDED, (history, broken))

@@ -16,7 +16,6 @@ from deployment.direct_client import DirectClient
 from deployment.lab import OUTAGES, Lab
 from deployment.machine import Machine
 from deployment.service_client import ServiceClient
-from deployment.standby_client import StandbyClient
 from deployment.strikes import STRIKES
 from deployment.verify import verify
 
@@ -31,7 +30,7 @@ def main(default_binary: Path) -> bool:
     shared.add_argument("--capacity", type=int, help="the orchestrator's")
     shared.add_argument("--strikes", nargs="*", default=list(STRIKES), choices=STRIKES, metavar="KIND")
     shared.add_argument("--strike-every", type=float, default=2.0, metavar="SECONDS", help="on each machine")
-    shared.add_argument("--weed", type=_absolute, metavar="PATH", help="SeaweedFS, for object storage and standbys")
+    shared.add_argument("--weed", type=_absolute, metavar="PATH", help="SeaweedFS, for object storage")
     parser = argparse.ArgumentParser(prog="python3 checks/history")
     commands = parser.add_subparsers(required=True)
 
@@ -40,7 +39,6 @@ def main(default_binary: Path) -> bool:
     lab.add_argument("--outages", nargs="*", default=list(OUTAGES), choices=OUTAGES, metavar="KIND")
     lab.add_argument("--outage-every", type=float, default=6.0, metavar="SECONDS")
     lab.add_argument("--victims", nargs="+", default=site.ROLES, choices=site.ROLES, metavar="ROLE", help="of outages")
-    lab.add_argument("--aim-at-heirs", action="store_true", help="cut a standby's power after each take-over instead")
     lab.add_argument("--folder", type=Path, help=argparse.SUPPRESS)
     lab.set_defaults(act=_lab)
 
@@ -50,9 +48,6 @@ def main(default_binary: Path) -> bool:
     machine.add_argument("--peers", required=True, nargs="+", help="every machine's, in the same order on each")
     machine.add_argument("--orchestrator", required=True, help="the one among them that has this role")
     machine.add_argument("--store", help="the one that has this role, if any")
-    machine.add_argument("--standbys", nargs="*", default=[], help="those that have this role. They need a store")
-    machine.add_argument("--tls-cert", type=_absolute, help="one certificate that names every standby")
-    machine.add_argument("--tls-key", type=_absolute)
     machine.add_argument("--token-file", required=True, type=_absolute)
     machine.add_argument("--disk", required=True, type=_absolute, help="the product's folder")
     machine.add_argument("--record", required=True, type=_absolute, help="the check's folder, which faults must spare")
@@ -71,8 +66,6 @@ def main(default_binary: Path) -> bool:
     arguments = parser.parse_args()
     if "binary" in arguments and not arguments.binary.is_file():
         parser.error(f"{arguments.binary} doesn't exist")
-    if getattr(arguments, "aim_at_heirs", False) and not arguments.weed:
-        parser.error("--aim-at-heirs needs --weed")
     return bool(arguments.act(arguments))
 
 
@@ -97,8 +90,7 @@ def _lab_in_namespaces(arguments: argparse.Namespace) -> bool:
     options = [f"--binary={arguments.binary}", f"--jobs={arguments.jobs}", f"--strike-every={arguments.strike_every}"]
     options += ["--strikes", *arguments.strikes] + [f"--capacity={arguments.capacity}"] * bool(arguments.capacity)
     outages = (arguments.outages, arguments.outage_every, arguments.victims)
-    heirs_of = arguments.binary if arguments.aim_at_heirs else None
-    lab = Lab(arguments.folder, arguments.seed, arguments.seconds, *outages, options, heirs_of)
+    lab = Lab(arguments.folder, arguments.seed, arguments.seconds, *outages, options)
     return verify(lab.run(arguments.weed))
 
 
@@ -110,6 +102,6 @@ def _machine(arguments: argparse.Namespace) -> bool:
 def _client(arguments: argparse.Namespace) -> bool:
     own: site.Site = pickle.loads((arguments.record / SITE).read_bytes())
     clients: dict[str, Callable[[site.Site, int], Client]]
-    clients = {site.ROOTS: DirectClient, site.SERVICE: ServiceClient, site.STORE: StandbyClient}
+    clients = {site.ROOTS: DirectClient, site.SERVICE: ServiceClient}
     clients[own.role](own, arguments.seed).run()
     return True

@@ -4,7 +4,6 @@ import socket
 from pathlib import Path
 
 import store
-from check_standbys import TAKE_OVER_SECONDS
 from deployment import site as sites
 from deployment.site import Site
 
@@ -34,8 +33,5 @@ def _arguments(site: Site, address: str) -> list[str]:
         *["serve", f"--data={site.service_data}", token, f"--root-address={address}", "--resumes=100"],
         *[f"--orchestrator={site.orchestrator_url}", f"--orchestrator-token-file={site.token_file}"],
     ]
-    if site.role == sites.STANDBY:
-        tls = [f"--listen={address}:{sites.SERVICE_PORT}", f"--tls-cert={site.tls_cert}", f"--tls-key={site.tls_key}"]
-        return [*serve, *tls, f"--state={sites.STANDBY_STATE}", f"--take-over-after={TAKE_OVER_SECONDS}s"]
     # Fewer than the clients, so that faults also find runs in the queue.
     return [*serve, f"--concurrency={max(1, site.jobs * 3 // 4)}"]

@@ -16,23 +16,14 @@ from deployment import site
 from deployment.client import SILENCE_SECONDS_MAX
 from deployment.disk import Disk
 from deployment.machine import DONE
-from deployment.strikes import heirs_that_printed
 from network import require_own_namespace, tool
 
 # Each with its weight in the draw.
 OUTAGES = {"cut_off": 4, "paused": 3, "power_loss": 4, "destroyed": 1, "split": 3}
 _ROLES = [site.HOST] * 3 + [site.ROOTS, site.SERVICE, site.ORCHESTRATOR]
-_ROLES_FOR_STORAGE = [site.STANDBY] * 2 + [site.STORE]
 _OUTAGE_SECONDS = (1.2, 7.0)
-# Often long enough for a take-over, and well within the half minute for which the store is tried.
-_STANDBY_OUTAGE_SECONDS = (1.2, 20.0)
 # Object storage is trusted to keep what it has taken.
 _STORE_OUTAGES = ("cut_off", "paused", "split")
-# Long enough for a take-over, and for the heir to print.
-_SILENCE_FOR_AN_HEIR_SECONDS = 17.0
-_HEIR_GRACE_SECONDS = (0.0, 1.5)
-# Time for both standbys to start runs again.
-_REST_SECONDS = (3.0, 6.0)
 _ENDING_SECONDS_MAX = 3 * SILENCE_SECONDS_MAX
 _CHECK = Path(__file__).resolve().parents[1]
 
@@ -115,11 +106,9 @@ class Lab:
     victims: list[str]
     # Options for every machine.
     options: list[str]
-    # If given, the outages are aimed at this binary's roots that have taken a run over.
-    heirs_of: Path | None
 
     def run(self, weed: Path | None) -> list[Path]:
-        """Gives the machines' records. With `weed`, there are also a store and standbys."""
+        """Gives the machines' records. With `weed`, there is also a store."""
         require_own_namespace()
         processes.adopt_orphans()
         crashes: list[BaseException | None] = []
@@ -128,19 +117,16 @@ class Lab:
         token, until = self.folder / "token", time.time() + self.seconds
         token.write_text(secrets.token_hex(24))
         try:
-            roles = _ROLES_FOR_STORAGE * bool(weed) + _ROLES
+            roles = [site.STORE] * bool(weed) + _ROLES
             boxes = [_Box(index, role, self.folder) for index, role in enumerate(roles)]
             if weed:
-                self.options += self._storage_options(boxes, weed)
+                self.options += [f"--store={boxes[0].name}", f"--weed={weed}"]
             for box in boxes:
                 box.options = [*self.options, f"--seed={self.seed}", f"--until={until}", f"--token-file={token}"]
                 box.options += [f"--orchestrator={boxes[-1].name}", "--peers", *(box.name for box in boxes)]
                 box.others = [other.name for other in boxes if other is not box]
                 box.boot()
-            if self.heirs_of:
-                self._cut_power_of_heirs([box for box in boxes if box.role == site.STANDBY], self.heirs_of, until)
-            else:
-                self._deal_outages([box for box in boxes if box.role in self.victims], until)
+            self._deal_outages([box for box in boxes if box.role in self.victims], until)
             time.sleep(max(0, until - time.time()))
             if crashes:
                 raise RuntimeError(crashes)
@@ -148,18 +134,6 @@ class Lab:
         finally:
             processes.kill_all()
         return [box.record for box in boxes]
-
-    def _storage_options(self, boxes: list[_Box], weed: Path) -> list[str]:
-        standbys = [box.name for box in boxes if box.role == site.STANDBY]
-        store = next(box.name for box in boxes if box.role == site.STORE)
-        cert, key = self.folder / "cert.pem", self.folder / "key.pem"
-        names = ",".join(f"IP:{name}" for name in standbys)
-        tool(
-            *["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=standbys"],
-            *["-addext", f"subjectAltName={names}", "-addext", "basicConstraints=critical,CA:FALSE"],
-            *["-out", str(cert), "-keyout", str(key)],
-        )
-        return ["--standbys", *standbys, f"--store={store}", f"--weed={weed}", f"--tls-cert={cert}", f"--tls-key={key}"]
 
     def _deal_outages(self, boxes: list[_Box], until: float) -> None:
         random = Random(self.seed)
@@ -170,29 +144,11 @@ class Lab:
             kinds = [kind for kind in self.outages if box.role != site.STORE or kind in _STORE_OUTAGES]
             if kinds and (box not in busy or not busy[box].is_alive()):
                 kind = random.choices(kinds, [OUTAGES[kind] for kind in kinds])[0]
-                seconds = random.uniform(*(_STANDBY_OUTAGE_SECONDS if box.role == site.STANDBY else _OUTAGE_SECONDS))
+                seconds = random.uniform(*_OUTAGE_SECONDS)
                 busy[box] = threading.Thread(target=getattr(box, kind), args=[seconds])
                 busy[box].start()
         for outage in busy.values():
             outage.join()
-
-    def _cut_power_of_heirs(self, standbys: list[_Box], binary: Path, until: float) -> None:
-        """Silences one standby, and cuts the other's power once it has printed for a run that it took over."""
-        random = Random(self.seed)
-        struck: set[Path] = set()
-        while (rest := random.uniform(*_REST_SECONDS)) + _SILENCE_FOR_AN_HEIR_SECONDS < until - time.time():
-            time.sleep(rest)
-            first, heir = random.sample(standbys, 2)
-            silence = random.choice([first.paused, first.cut_off])
-            outage = threading.Thread(target=silence, args=[_SILENCE_FOR_AN_HEIR_SECONDS])
-            outage.start()
-            while outage.is_alive():
-                time.sleep(0.02)
-                if fresh := heirs_that_printed(binary, heir.process.pid).keys() - struck:
-                    struck |= fresh
-                    time.sleep(random.uniform(*_HEIR_GRACE_SECONDS))
-                    heir.power_loss(_OUTAGE_SECONDS[0])
-                    outage.join()
 
 
 def _shut_down(boxes: list[_Box]) -> None:

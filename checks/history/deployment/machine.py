@@ -56,8 +56,6 @@ class Machine:
         strikes = Watchers()
         striker = Striker(self._site, self._witness)
         strikes.every(0, striker.strike)
-        if self._site.role == sites.STANDBY:
-            strikes.every(0.1, striker.strike_heirs)
         while not self._stopping.wait(0.02):
             self._keep_daemon_up()
             self._keep_clients_busy()
@@ -101,8 +99,7 @@ class Machine:
         self._clients = [client for client in self._clients if client.poll() is None]
         if site.role not in sites.ROLES_WITH_CLIENTS:
             return
-        jobs = 0 if site.role == sites.STORE and not site.standbys else site.jobs
-        if time.time() < site.until and len(self._clients) < jobs:
+        if time.time() < site.until and len(self._clients) < site.jobs:
             self._start_client(self._next_seed)
             self._next_seed += 1
         elif not self._clients:
@@ -129,6 +126,5 @@ class Machine:
             if not left or time.monotonic() > until:
                 break
             time.sleep(0.5)
-        api = ServiceApi(site, site.name if site.role == sites.STANDBY else None)
-        runs = api.list_runs() if site.role in (sites.SERVICE, sites.STANDBY) else []
+        runs = ServiceApi(site).list_runs() if site.role == sites.SERVICE else []
         site.log("end", time.time(), left=left, runs=runs)

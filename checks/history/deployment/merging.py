@@ -7,7 +7,6 @@ from pathlib import Path
 from deployment import site
 from deployment.evidence import SIGHT_SLACK_SECONDS, Log, Outage, Sighting
 from deployment.strikes import STRIKES
-from kinds import CONTESTED
 from observer import read_traces
 from record import Fault, History, Json, Process
 
@@ -31,10 +30,7 @@ class Run:
     engines: dict[int, Sighting] = field(default_factory=dict)
 
     def has_roots_on(self, log: Log) -> bool:
-        holders = self.history.holders
-        return (
-            any(holder.machine == log.name for holder in holders) if self.home.role == site.STORE else log is self.home
-        )
+        return log is self.home
 
     def role_of(self, log: Log) -> str:
         """What that machine is to this run: root, host, orchestrator, store, or nothing."""
@@ -58,9 +54,7 @@ def merge(runs: list[Run], owners: dict[Path, Log]) -> None:
                 roots[life.run].append(life)
     strikes = [(log, line) for log in logs for line in log.of("strike")]
     outages = [(log, outage) for log in logs for outage in log.outages]
-    listed = [run for log in logs for end in log.of("end") for run in end["runs"]]
     for run in runs:
-        run.history.take_overs = [other["submitted_at"] for other in listed if other["name"] == run.history.state]
         names = {run.seed, *(run.history.served.ids if run.history.served else [])}
         own = [*run.engines.values(), *(root for name in names for root in roots[name])]
         _join_events(run.history)
@@ -77,7 +71,6 @@ def merge(runs: list[Run], owners: dict[Path, Log]) -> None:
                     _add_split(run, [log, by_name[outage.peer]], outage)
                 else:
                     _add_outage(run, log, outage)
-        _add_take_overs(run.history)
         run.history.faults.sort(key=lambda fault: fault.time)
 
 
@@ -163,7 +156,7 @@ def _add_split(run: Run, pair: list[Log], outage: Outage) -> None:
     touches = all(_engines_on(run, host, outage.time) for host in hosts)
     if daemons := sorted(roles & {site.STORE, site.ORCHESTRATOR}):
         _add(run, f"{daemons[-1]}_split", outage.time, outage.until, pair[0], touches)
-    elif roles == {"root", site.HOST} and _ends_leases(run, outage) and len(run.history.holders) < 2:
+    elif roles == {"root", site.HOST} and _ends_leases(run, outage):
         children = {start["engine"] for start in run.history.events("engine_started") if start["depth"] == 1}
         engines = [engine for engine in _engines_on(run, hosts[0], outage.time) if engine in children]
         _add(run, "host_split", outage.time, outage.until, hosts[0], touches).engines = engines
@@ -173,20 +166,6 @@ def _add_split(run: Run, pair: list[Log], outage: Outage) -> None:
 
 def _ends_leases(run: Run, outage: Outage) -> bool:
     return outage.until - outage.time > run.history.settings.lease + _LEASE_MARGIN_SECONDS
-
-
-def _add_take_overs(history: History) -> None:
-    """Only a fault on the first holder's root, while it was the only one, is known to cut off every engine."""
-    if len(history.holders) < 2:
-        return
-    first, second = history.holders[:2]
-    since = {holder.machine: holder.since for holder in reversed(history.holders)}
-    for fault in history.faults:
-        fault.landed &= fault.until >= since.get(fault.machine, 0)
-        if f"contested_{fault.kind}" in CONTESTED and (fault.machine != first.machine or fault.time > second.since):
-            fault.kind = f"contested_{fault.kind}"
-    last = len(history.roots) - 1
-    history.faults += [Fault("take_over", holder.since, last, holder.since) for holder in history.holders[1:]]
 
 
 def _engines_on(run: Run, log: Log, time: float) -> list[int]:

@@ -1,7 +1,6 @@
 """Reads from a run service."""
 
 import http.client
-import ssl
 import time
 
 from deployment.site import SERVICE_PORT, Site
@@ -10,23 +9,14 @@ from record import Json
 
 # Far longer than any strike keeps the service away.
 OUTAGE_SECONDS_MAX = 120
-# A standby's machine may be gone, and the others must be asked meanwhile.
-_STANDBY_SECONDS_MAX = 1
 
 
 class ServiceApi:
-    def __init__(self, site: Site, standby: str | None = None) -> None:
-        """Without `standby`, it is the service on this machine's loopback."""
+    def __init__(self, site: Site) -> None:
         self._headers = {"Authorization": f"Bearer {site.token_file.read_text().strip()}"}
-        self._standby = standby
-        self._trust = ssl.create_default_context(cafile=site.tls_cert) if standby else None
 
     def try_get(self, path: str) -> tuple[int, bytes] | None:
-        connection = (
-            http.client.HTTPSConnection(self._standby, SERVICE_PORT, timeout=_STANDBY_SECONDS_MAX, context=self._trust)
-            if self._standby
-            else http.client.HTTPConnection("127.0.0.1", SERVICE_PORT, timeout=CLIENT_SECONDS_MAX)
-        )
+        connection = http.client.HTTPConnection("127.0.0.1", SERVICE_PORT, timeout=CLIENT_SECONDS_MAX)
         return exchange(connection, "GET", f"/v1/{path}", self._headers)
 
     def get(self, path: str) -> tuple[int, bytes]:

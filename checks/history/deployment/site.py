@@ -7,15 +7,14 @@ from pathlib import Path
 
 from record import Json
 
-ROLES = ("orchestrator", "host", "roots", "service", "standby", "store")
-ORCHESTRATOR, HOST, ROOTS, SERVICE, STANDBY, STORE = ROLES
-ROLES_WITH_CLIENTS = (ROOTS, SERVICE, STORE)
+ROLES = ("orchestrator", "host", "roots", "service", "store")
+ORCHESTRATOR, HOST, ROOTS, SERVICE, STORE = ROLES
+ROLES_WITH_CLIENTS = (ROOTS, SERVICE)
 ORCHESTRATOR_PORT = 7400
 SERVICE_PORT = 7410
 WITNESS_PORT = 7420
 STORE_PORT = 7430
 BUCKET = "history"
-STANDBY_STATE = f"s3://{BUCKET}/standbys"
 LOG = "witness.jsonl"
 # Commands find this file on their `PATH`. It loads kit.sh, and points it at the machine's record.
 KIT_LOADER = "history-kit.sh"
@@ -44,9 +43,6 @@ class Site:
     # With a machine that has object storage, some runs keep their data or their state there.
     store: str | None
     weed: Path | None
-    standbys: list[str]
-    tls_cert: Path | None
-    tls_key: Path | None
 
     @property
     def orchestrator_url(self) -> str:

@@ -1,11 +1,9 @@
 """Faults that a machine deals to its own processes."""
 
-import contextlib
 import signal
 import threading
 import time
 from collections import Counter
-from pathlib import Path
 from random import Random
 
 import processes
@@ -42,17 +40,6 @@ _WEIGHT_OF_A_DRAW = 14
 _STRIKES_ON_A_RUNS_ROOTS_MAX = 3
 
 
-def heirs_that_printed(binary: Path, top: int | None = None) -> dict[Path, int]:
-    """The `stdout` files of the roots that have taken a run over and printed, each with its root's pid."""
-    heirs = {}
-    for root in (process for process in processes.descendants(str(binary), top) if process.role == "root"):
-        with contextlib.suppress(OSError):
-            stdout = Path(f"/proc/{root.pid}/fd/1").resolve()
-            if stdout.parent.name != run_of(root) and stdout.stat().st_size:
-                heirs[stdout] = root.pid
-    return heirs
-
-
 class Striker:
     def __init__(self, site: Site, witness: Witness) -> None:
         self._site = site
@@ -60,7 +47,6 @@ class Striker:
         self._random = Random(f"{site.seed} {site.name} {time.time()}")
         self._thaws: dict[int, threading.Timer] = {}
         self._struck_roots: Counter[str] = Counter()
-        self._struck_heirs: set[Path] = set()
 
     def strike(self) -> None:
         random = self._random
@@ -79,16 +65,6 @@ class Striker:
             if run := run_of(victim):
                 self._struck_roots[run] += 1
             self._hit(kind, victim.pid)
-
-    def strike_heirs(self) -> None:
-        """Kills a root that has taken a run over, once it has printed. A random strike seldom finds one."""
-        if "kill_root" not in self._site.strikes:
-            return
-        for stdout, pid in heirs_that_printed(self._site.binary).items():
-            if stdout not in self._struck_heirs:
-                self._struck_heirs.add(stdout)
-                self._witness.look()
-                self._hit("kill_root", pid)
 
     def _hit(self, kind: str, pid: int) -> None:
         number, seconds = STRIKES[kind][1], 0.0

@@ -11,7 +11,7 @@ from deployment.check_machines import MACHINE_CLAIMS
 from deployment.client import CHECKPOINT, CONCLUDED
 from deployment.evidence import Log, read_logs
 from deployment.merging import Run, merge
-from record import IN_BUCKET, STATE_IN_BUCKET, History, Json
+from record import IN_BUCKET, STATE_IN_BUCKET, Json
 
 # These hold even for a run whose disk was destroyed.
 _WITHOUT_AN_END = [orphans_stop, once_runs_once]
@@ -42,21 +42,7 @@ def verify(records: list[Path]) -> bool:
     print(f"Through the service: {sum(bool(run.history.served) for run in runs.values())}")
     traits = Counter(trait for run in runs.values() for trait in run.history.traits)
     print(f"In object storage: the data of {traits[IN_BUCKET]}, and the state of {traits[STATE_IN_BUCKET]}")
-    holders = [len(run.history.holders) for run in runs.values() if run.history.holders]
-    print(f"Through standbys: {len(holders)}, of which {sum(count > 1 for count in holders)} were taken over")
-    unpowered = Counter(run.history.workload for run in runs.values() if _heir_lost_power(run.history))
-    print(f"Power lost after a take-over: {unpowered.total()} runs, {unpowered['printed']} of which print as they go")
     return bool(runs) and not problems and not any(verdict["violations"] for verdict in verdicts)
-
-
-def _heir_lost_power(history: History) -> bool:
-    """Whether a standby that had taken the run over lost power before the run's end."""
-    return any(
-        fault.landed and fault.machine == heir.machine and heir.since < fault.time < finish["time"]
-        for heir in history.holders[1:]
-        for fault in history.faults_of(frozenset({"contested_root_power_loss"}))
-        for finish in history.events("run_finished")
-    )
 
 
 def _has_crashed(folder: Path) -> bool:

@@ -2,18 +2,16 @@
 
 import contextlib
 import os
-import re
 import socket
 import time
 
 import processes
 from background import Watchers
-from deployment.site import STANDBY_STATE, WITNESS_PORT, Site
+from deployment.site import WITNESS_PORT, Site
 
 BEAT_SECONDS = 0.1
 LOOK_SECONDS = 0.2
 _NAME_BYTES_MAX = 256
-_STANDBY_STATE = re.compile(rf"{STANDBY_STATE}/(\w+)")
 
 
 class Witness:
@@ -59,9 +57,7 @@ class Witness:
 
 
 def run_of(process: processes.Live) -> str:
-    """A root works in its run's folder, which is named after the seed. A standby's has the first id in its state."""
-    if process.role == "root" and (state := _STANDBY_STATE.search(process.command)):
-        return state[1]
+    """A root works in its run's folder, which is named after the seed."""
     with contextlib.suppress(OSError):
         if process.role == "root":
             return os.path.basename(os.readlink(f"/proc/{process.pid}/cwd"))
