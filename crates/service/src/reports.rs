@@ -45,9 +45,9 @@ pub fn before_root(folder: &RunFolder, state: &str, is_first: bool) -> Result {
     is_url(state).then(prepare).unwrap_or(Ok(())).map_err(explain("fetch the run's reports"))
 }
 
-/// Sends a root's last words. The caller has the run's turn.
-pub fn after_root(folder: &RunFolder, state: &str) -> Result {
-    let send = || Outbox::open(&folder.path, state)?.send(true).map(drop);
+/// Sends a root's last words. They follow another root's only if the caller still `has_run`.
+pub fn after_root(folder: &RunFolder, state: &str, has_run: bool) -> Result {
+    let send = || Outbox::open(&folder.path, state)?.send(has_run).map(drop);
     (is_url(state) && Outbox::is_in(&folder.path)).then(send).unwrap_or(Ok(())).map_err(explain("send a run's reports"))
 }
 

@@ -2,12 +2,19 @@
 
 use crate::object_storage::seaweed::ports;
 use crate::relay::{mentions, relay};
+use crate::replicas::postgres::Postgres;
 use crate::replicas::{begin, expect_success, submission, with_shared};
 use crate::shared_state::lose;
 use crate::support::{Service, answer, assert_contains, eventually};
 use reqwest::Method;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+
+fn while_down(database: &Postgres, script: &str) {
+    database.control(&["stop"]);
+    database.run("sh", &["-ec", script]);
+    database.start();
+}
 
 fn await_database(replica: &Service) {
     eventually("the database", || replica.text("/metrics").contains("offshoot_database_up 1").then_some(()));
@@ -63,23 +70,34 @@ fn a_database_that_has_forgotten_a_start_repeats_no_run_that_has_ended_and_resum
     with_shared(|shared| {
         let (database, front) = (&shared.database, shared.replica(&["--concurrency=0"]));
         let [ended, cut] = ["ended", "cut"].map(|name| front.submit(&submission(&front, name, false)));
-        let while_down = |script| {
-            database.control(&["stop"]);
-            database.run("sh", &["-ec", script]);
-            database.start();
-        };
-        while_down("cp -a data backup");
+        while_down(database, "cp -a data backup");
         let mut worker = shared.replica(&[]);
         front.shell("touch ended.fail; rm ended.hold");
         front.expect(&ended, "failed");
         front.await_starts("cut", 1);
         lose(&mut worker, &cut);
-        while_down("rm -r data; mv backup data");
+        while_down(database, "rm -r data; mv backup data");
 
         let later = shared.replica(&[]);
         expect_success(&later, &cut, (&front, "cut"), 2);
         later.expect(&ended, "failed");
         assert_eq!((front.starts("ended"), &*front.read("ended.cleaned")), (1, "failed\n"));
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn an_ending_that_the_database_has_forgotten_is_recorded_again_by_the_replica_that_still_lives() {
+    with_shared(|shared| {
+        let replica = shared.replica(&[]);
+        let id = begin(&replica, "a", true);
+        while_down(&shared.database, "cp -a data backup");
+        await_database(&replica);
+        expect_success(&replica, &id, (&replica, "a"), 1);
+        while_down(&shared.database, "rm -r data; mv backup data");
+        await_database(&replica);
+        replica.expect(&id, "succeeded");
+        assert_eq!((replica.starts("a"), &*replica.read("a.cleaned")), (1, "succeeded\n"));
     });
 }
 

@@ -317,6 +317,25 @@ fn the_roots_of_a_stopped_replica_are_left_alone_and_told_of_cancels_unless_they
 }
 
 #[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_replica_that_reaches_the_database_but_not_the_store_gives_up_its_runs() {
+    with_shared(|shared| {
+        let mut first = Service::stopped();
+        let is_out = with_outages(&mut first, "");
+        shared.start(&mut first, &[]);
+        let begun = begin(&first, "begun", false);
+        is_out.store(true, std::sync::atomic::Ordering::SeqCst);
+        let new = first.submit(&submission(&first, "new", true));
+        let heir = shared.replica(&[]);
+        for (id, name) in [(&begun, "begun"), (&new, "new")] {
+            await_take_over(&heir, id);
+            first.release(name);
+            heir.expect(id, "succeeded");
+        }
+    });
+}
+
+#[test]
 fn a_standby_is_refused_with_its_upgrade_step() {
     let place = Service::stopped();
     let (_, said) = place.command(&["serve", "--state=s3://test/runs", "--take-over-after=2m"], 2);

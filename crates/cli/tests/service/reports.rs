@@ -1,9 +1,10 @@
 //! Any replica answers for a run, whose reports and outputs outlast the disk that it began on.
 
-use crate::replicas::with_shared;
-use crate::shared_state::lose;
-use crate::support::{Process, assert_contains, eventually};
+use crate::replicas::{begin, expect_success, with_shared};
+use crate::shared_state::{lose, with_outages};
+use crate::support::{Process, Service, assert_contains, eventually};
 use std::fs::File;
+use std::sync::atomic::Ordering::SeqCst;
 
 /// Each output has an acknowledged part while the step in the middle waits.
 const PROGRAM: &str = r#"
@@ -58,5 +59,30 @@ fn a_client_of_another_replica_loses_nothing_with_the_disk_of_a_runs_machine() {
         assert!(["events", "stderr"].map(report).iter().zip(&before).all(|(now, before)| now.starts_with(before)));
         assert_contains(report("events").lines().last().unwrap(), "run_finished");
         assert_eq!(asked.get(&format!("/v1/runs/{id}/status"))["status"], "succeeded");
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_replica_that_has_lost_a_run_adds_nothing_to_its_reports() {
+    with_shared(|shared| {
+        let mut first = Service::stopped();
+        let is_out = with_outages(&mut first, "");
+        shared.start(&mut first, &[]);
+        let (id, service) = (begin(&first, "a", false), first.process.as_ref().unwrap().0.id());
+        let (heir, root) = (shared.replica(&[]), first.root_pid(&id));
+        is_out.store(true, SeqCst);
+        first.shell(&format!("echo last words >> '{}'", first.run_path(&id, "stderr").display()));
+        // It is paused while it tries to send them.
+        first.shell(&format!("kill -KILL {root}; sleep 1; kill -STOP {service}"));
+        expect_success(&heir, &id, (&first, "a"), 2);
+        let reports = || ["events", "stderr", "logs"].map(|name| heir.text(&format!("/v1/runs/{id}/{name}")));
+        let at_the_end = reports();
+
+        is_out.store(false, SeqCst);
+        first.shell(&format!("kill -CONT {service}"));
+        // Nothing says when it has given them up, but a whole run takes longer.
+        expect_success(&first, &begin(&heir, "b", false), (&heir, "b"), 1);
+        assert_eq!(reports(), at_the_end);
     });
 }

@@ -78,7 +78,7 @@ impl Drop for Process {
 }
 
 pub struct Service {
-    process: Option<Process>,
+    pub process: Option<Process>,
     pub folder: TempDir,
     pub url: String,
     /// For every process that is started from here.

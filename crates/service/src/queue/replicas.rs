@@ -4,17 +4,23 @@
 //! database's clock. An expiry only moves a run's supervision: its root is left alone for as long as it answers.
 
 use super::database::{Db, values};
-use super::{Queue, rows};
-use crate::Result;
+use super::{Queue, rows, supervisor};
+use crate::{Result, blocking};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(250);
 /// A replica's claims expire this long after its last heartbeat.
 pub const SILENCE_MAX: Duration = Duration::from_secs(3);
 /// After an outage, this is time enough for every replica to give up a dead connection and to make another.
 const RETURN_TIME_MAX: Duration = Duration::from_secs(15);
+/// A replica that has had no answer from the store for this long lets its claims expire, since others may reach it.
+const STORE_SILENCE_MAX: Duration = Duration::from_secs(15);
+const STORE_PROBE_PERIOD: Duration = Duration::from_secs(2);
+const CLAIMS_REVIEW_PERIOD: Duration = Duration::from_secs(5);
 /// Fewer orphans than this aren't worth sharing out.
 const TAKEN_AT_ONCE_MIN: u32 = 32;
 
@@ -56,7 +62,10 @@ pub fn count(db: &dyn Db) -> Result<u32> {
 /// Returns after the first heartbeat, before which this replica's claims would be taken for orphans.
 pub async fn join(queue: &Arc<Queue>) -> Result {
     let witness = beat(queue, Witness::default()).await?;
-    tokio::spawn(keep_beating(queue.clone(), witness));
+    let (news_of_store, store_answered_at) = watch::channel(Instant::now());
+    tokio::spawn(keep_probing_store(queue.clone(), news_of_store));
+    tokio::spawn(keep_beating(queue.clone(), witness, store_answered_at));
+    tokio::spawn(keep_reviewing_claims(queue.clone()));
     if queue.options.concurrency > 0 {
         tokio::spawn(keep_taking_orphans(queue.clone()));
     }
@@ -69,10 +78,14 @@ async fn beat(queue: &Queue, mut witness: Witness) -> Result<Witness> {
 }
 
 /// It alone logs an outage, for all who wait it out.
-async fn keep_beating(queue: Arc<Queue>, mut witness: Witness) {
+async fn keep_beating(queue: Arc<Queue>, mut witness: Witness, mut store_answered_at: watch::Receiver<Instant>) {
     let mut last_failure = None;
     loop {
         sleep(HEARTBEAT_PERIOD).await;
+        if store_answered_at.borrow_and_update().elapsed() > STORE_SILENCE_MAX {
+            log!("the store doesn't answer, so other replicas may take this one's runs");
+            _ = store_answered_at.changed().await;
+        }
         let failure = beat(&queue, witness).await.map(|later| witness = later).err().map(|error| error.to_string());
         match &failure {
             _ if failure == last_failure => {}
@@ -80,6 +93,30 @@ async fn keep_beating(queue: Arc<Queue>, mut witness: Witness) {
             None => log!("the queue's database answers again"),
         }
         last_failure = failure;
+    }
+}
+
+async fn keep_probing_store(queue: Arc<Queue>, answered_at: watch::Sender<Instant>) {
+    loop {
+        sleep(STORE_PROBE_PERIOD).await;
+        let url = format!("{}/.offshoot/probe", queue.options.shared_state().unwrap_or_default());
+        if let Ok(Ok(_)) = blocking(move || Ok(offshoot_s3::notes::read(&url))).await {
+            answered_at.send_replace(Instant::now());
+        }
+    }
+}
+
+/// A database that has lost its last commits gives this replica back the runs that it has since ended or lost.
+async fn keep_reviewing_claims(queue: Arc<Queue>) {
+    loop {
+        sleep(CLAIMS_REVIEW_PERIOD).await;
+        let replica = queue.replica.clone();
+        // A supervisor that ends during the query has dealt with the row that it gives.
+        let supervised = HashSet::<String>::from_iter(queue.supervisors.lock().keys().cloned());
+        let claims = queue.database.read(move |db| rows::in_care_of(db, &replica)).await.unwrap_or_default();
+        for row in claims.into_iter().filter(|row| !supervised.contains(&row.run.id)) {
+            supervisor::start(&queue, row, None);
+        }
     }
 }
 

@@ -254,10 +254,12 @@ impl Supervisor {
     /// Sends what the last root here has left. The store may be why it failed, so only a success waits for that.
     async fn send_reports(&self) {
         let send = || {
-            let (folder, state) = (self.folder.clone(), self.row.run.state.clone());
+            let (folder, state, turn) = (self.folder.clone(), self.row.run.state.clone(), self.row.turn_in_store());
             blocking(move || {
                 let has_succeeded = folder.ending().is_some_and(|it| it.outcome.status == Status::Succeeded);
-                crate::reports::after_root(&folder, &state).or_else(|error| {
+                // Only a root that never began lacks the incarnation that would tell.
+                let has_run = !has_begun(&folder.local_state) && turn.is_some_and(|it| matches!(it.heir(), Ok(None)));
+                crate::reports::after_root(&folder, &state, has_run).or_else(|error| {
                     if has_succeeded {
                         Err(error)
                     } else {
