@@ -36,6 +36,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--faults", nargs="*", choices=FAULTS, default=list(FAULTS))
     parser.add_argument("--seconds", nargs="+", type=float, default=[1, 5, 14], help="how long a fault may last")
     parser.add_argument("--rounds", type=int, default=1, help="how often each fault strikes")
+    parser.add_argument("--orchestrator", action="store_true", help="run engines on a machine of their own")
     parser.add_argument("--plant", action="store_true", help="make the database forget keys, and pass if that is seen")
     parser.add_argument("--isolated-in", type=Path, help=argparse.SUPPRESS)
     return parser.parse_args()
@@ -108,11 +109,13 @@ def gather_traces(fleet: Fleet, jobs: list[Job]) -> None:
         job.notices = [ending for run_id, ending in fleet.notices if run_id in job.ids[:1]]
         ledger = fleet.folder / "ledger" / job.name
         job.effects = ledger.read_bytes().splitlines(keepends=True) if ledger.exists() else []
+        cleanings = ledger.with_suffix(".finally")
+        job.cleanings = cleanings.read_text().split() if cleanings.exists() else []
 
 
 def record(options: argparse.Namespace) -> list[Job]:
     # Fewer places than clients, so that some runs are always queued.
-    fleet = Fleet(options.binary, options.isolated_in, max(1, options.clients * 3 // 4))
+    fleet = Fleet(options.binary, options.isolated_in, max(1, options.clients * 3 // 4), options.orchestrator)
     if options.plant:
         fleet.sql(_FORGET_KEYS)
     jobs, numbers, is_over = [], itertools.count(), threading.Event()
@@ -134,7 +137,9 @@ def record(options: argparse.Namespace) -> list[Job]:
     kept = [job for job in jobs if not any(job.sent_at < end and start < job.accepted_at for start, end in lost)]
     for job in kept:
         job.met_restore = any(job.sent_at < end and start < job.left_at for start, end in lost)
-    print(f"{time.strftime('%T')} {len(jobs)} runs, of which a restore may have lost {len(jobs) - len(kept)}", flush=True)
+    print(
+        f"{time.strftime('%T')} {len(jobs)} runs, of which a restore may have lost {len(jobs) - len(kept)}", flush=True
+    )
     find_leaks(fleet, kept)
     look_again(fleet, kept)
     gather_traces(fleet, kept)

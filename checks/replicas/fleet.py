@@ -20,6 +20,7 @@ from relay import LOOPBACK, Relay
 TOKEN = "0123456789abcdef0123"
 _DATABASE_PORT = 5432
 _STORE_PORT = 8333
+_ORCHESTRATOR_PORT = 7400
 _NOBODY = 65534
 _AS_NOBODY = f"setpriv --reuid {_NOBODY} --regid {_NOBODY} --clear-groups"
 _START_SECONDS_MAX = 300
@@ -76,7 +77,7 @@ class Machine:
 
 
 class Fleet:
-    def __init__(self, binary: Path, folder: Path, places: int) -> None:
+    def __init__(self, binary: Path, folder: Path, places: int, has_orchestrator: bool) -> None:
         self.binary, self.folder = binary, folder
         self.notices: list[tuple[str, Ending]] = []
         (folder / "ledger").mkdir()
@@ -84,8 +85,10 @@ class Fleet:
         self._start_store()
         self._start_database()
         eventually(self.probe_store)
-        webhook = self._start_webhook()
-        self.replicas = [self._start_replica(number, webhook, places) for number in range(3)]
+        options = f"--webhook {self._start_webhook()} --concurrency {places} "
+        if has_orchestrator:
+            options += self._start_orchestrator()
+        self.replicas = [self._start_replica(number, options) for number in range(3)]
         for replica in self.replicas:
             self.await_replica(replica)
         self.balanced = list(self.replicas)
@@ -143,14 +146,21 @@ class Fleet:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         return f"http://{LOOPBACK}:{server.server_port}/"
 
-    def _start_replica(self, number: int, webhook: str, places: int) -> Machine:
+    def _start_orchestrator(self) -> str:
+        """Gives the options that use it."""
+        address, token = f"{LOOPBACK}:{_ORCHESTRATOR_PORT}", f"'{self.folder}/token'"
+        server = f"'{self.binary}' orchestrator --backend local --listen {address} --token-file {token}"
+        Machine(self.folder / "orchestrator", _ORCHESTRATOR_PORT, server).boot()
+        return f"--orchestrator tls://{address} --orchestrator-token-file {token}"
+
+    def _start_replica(self, number: int, options: str) -> Machine:
         links = {"database": Relay(lambda: _DATABASE_PORT), "store": Relay(lambda: _STORE_PORT)}
         port = 7410 + number
         server = f"""AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=test AWS_REGION=us-east-1 \
             AWS_ENDPOINT_URL=http://{LOOPBACK}:{links["store"].port} '{self.binary}' serve --data data \
-            --listen {LOOPBACK}:{port} --token-file '{self.folder}/token' --state s3://test/runs --webhook {webhook} \
+            --listen {LOOPBACK}:{port} --token-file '{self.folder}/token' --state s3://test/runs \
             --database postgres://test@{LOOPBACK}:{links["database"].port}/postgres \
-            --concurrency {places} --resumes 100"""
+            {options} --resumes 100"""
         # Two have their data at the same path, and one doesn't.
         replica = Machine(self.folder / f"replica{number}", port, server, f"/run/disk{number % 2}")
         replica.links = links

@@ -1,4 +1,4 @@
-"""What docs/service.md and docs/replicas.md promise. Each function yields the ways in which a job's record breaks one."""
+"""What docs/service.md and docs/replicas.md promise. Each function yields how a job's record breaks one."""
 
 import json
 from collections.abc import Iterator
@@ -58,6 +58,12 @@ def a_cancel_stands(job: Job) -> Iterator[str]:
             yield "it ran, though it was cancelled in the queue"
 
 
+def finally_follows_what_has_begun(job: Job) -> Iterator[str]:
+    for view in job.views[-1:]:
+        if (job.effects or view.stdout) and job.cleanings[-1:] != [view.ending.status] and not _may_lose_cancel(job):
+            yield f"it was told {job.cleanings}, and the run ended as {view.ending}"
+
+
 def submit_exits_as_the_run_did(job: Job) -> Iterator[str]:
     if job.views and job.exit_code != _EXIT_CODES.get(job.views[0].ending.status) and not _may_lose_cancel(job):
         yield f"it gave {job.exit_code} for {job.views[0].ending}: {job.said[-300:]!r}"
@@ -100,14 +106,18 @@ def logs_and_events_are_whole(job: Job) -> Iterator[str]:
 
 
 def every_replica_gives_the_same(job: Job) -> Iterator[str]:
-    """It is also what the client saw as the run went on. After a restore, a run that had failed may get another root."""
+    """It is also what the client saw. After a restore, a run that had failed may get another root."""
     views = job.views[1:] if job.met_restore and job.exit_code != 0 else job.views
-    for part in ("stdout", "stderr", "logs", "events", "outputs"):
+    for part in ("stderr", "logs", "events", "outputs"):
         copies = [getattr(view, part) for view in views]
         if any(copy != copies[0] for copy in copies):
             yield f"the copies of `{part}` have the lengths {[len(copy) for copy in copies]}"
-    if views is job.views and views and (job.printed, job.downloaded) != (views[0].stdout, views[0].outputs):
-        yield f"`submit` got {len(job.printed)} of {len(views[0].stdout)} bytes, and {sorted(job.downloaded)}"
+    if views is job.views and views and job.downloaded != views[0].outputs:
+        yield f"`submit` got {sorted(job.downloaded)}"
+    # A replaced root may still print what it had acknowledged, which only a success is sure to have printed.
+    lengths = [len(job.printed), *(len(view.stdout) for view in job.views)]
+    if lengths != sorted(lengths):
+        yield f"the copies of `stdout` have the lengths {lengths}"
 
 
 def a_secret_is_never_shown_or_stored(job: Job) -> Iterator[str]:
@@ -129,6 +139,7 @@ PROMISES = [
     the_webhook_hears_of_each_ending,
     faults_fail_only_a_once_command,
     a_cancel_stands,
+    finally_follows_what_has_begun,
     submit_exits_as_the_run_did,
     stdout_is_whole,
     outputs_are_whole,

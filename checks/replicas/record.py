@@ -63,6 +63,8 @@ class Job:
     listed: list[str] = field(default_factory=list)
     # A line from each start of its `once` command.
     effects: list[bytes] = field(default_factory=list)
+    # The status that each start of its `finally` was given.
+    cleanings: list[str] = field(default_factory=list)
     leaks: list[str] = field(default_factory=list)
     # The database went back to a backup that was made before the client left.
     met_restore: bool = False
