@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Iterator
+from itertools import pairwise
 
 from record import Job
 
@@ -108,16 +109,17 @@ def logs_and_events_are_whole(job: Job) -> Iterator[str]:
 def every_replica_gives_the_same(job: Job) -> Iterator[str]:
     """It is also what the client saw. After a restore, a run that had failed may get another root."""
     views = job.views[1:] if job.met_restore and job.exit_code != 0 else job.views
-    for part in ("stderr", "logs", "events", "outputs"):
+    for part in ("events", "outputs"):
         copies = [getattr(view, part) for view in views]
         if any(copy != copies[0] for copy in copies):
             yield f"the copies of `{part}` have the lengths {[len(copy) for copy in copies]}"
     if views is job.views and views and job.downloaded != views[0].outputs:
         yield f"`submit` got {sorted(job.downloaded)}"
-    # A replaced root may still print what it had acknowledged, which only a success is sure to have printed.
-    lengths = [len(job.printed), *(len(view.stdout) for view in job.views)]
-    if lengths != sorted(lengths):
-        yield f"the copies of `stdout` have the lengths {lengths}"
+    # A replaced root may add its last lines where no later root has written, unless the run has succeeded.
+    for part in ("stdout", "stderr", "logs"):
+        for earlier, later in pairwise(getattr(view, part) for view in job.views):
+            if earlier != (later if job.exit_code == 0 else later[: len(earlier)]):
+                yield f"`{part}` had {len(earlier)} bytes, and then {len(later)} others"
 
 
 def a_secret_is_never_shown_or_stored(job: Job) -> Iterator[str]:

@@ -254,12 +254,18 @@ impl Supervisor {
     /// Sends what the last root here has left. The store may be why it failed, so only a success waits for that.
     async fn send_reports(&self) {
         let send = || {
-            let (folder, state, turn) = (self.folder.clone(), self.row.run.state.clone(), self.row.turn_in_store());
+            let (folder, state, turn) = (
+                self.folder.clone(),
+                self.row.run.state.clone(),
+                self.row.turn_in_store().filter(|_| self.queue.is_shared()),
+            );
             blocking(move || {
                 let has_succeeded = folder.ending().is_some_and(|it| it.outcome.status == Status::Succeeded);
-                // Only a root that never began lacks the incarnation that would tell.
-                let has_run = !has_begun(&folder.local_state) && turn.is_some_and(|it| matches!(it.heir(), Ok(None)));
-                crate::reports::after_root(&folder, &state, has_run).or_else(|error| {
+                let has_heir = turn.filter(|_| !has_succeeded).map_or(Ok(false), |turn| turn.has_heir());
+                // A root that has begun has an incarnation, which tells whether a segment is a later root's.
+                let send = || crate::reports::after_root(&folder, &state, !has_begun(&folder.local_state));
+                let has_heir = has_heir.map_err(Error::cannot("look for the run's heir"));
+                has_heir.and_then(|has_heir| if has_heir { Ok(()) } else { send() }).or_else(|error| {
                     if has_succeeded {
                         Err(error)
                     } else {
