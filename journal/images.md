@@ -58,8 +58,15 @@ Twenty engines, one after another, each ran `true` in an image of 30,000 files. 
 that took 3.4, 2.8 and 2.7 s without the walk, and 6.0, 5.3 and 5.6 s with it. So an engine's first command in a large image misses the
 aim, and later ones don't pay.
 
+## The cover
+
+Overlayfs takes a folder's mode from the highest layer, even one whose archive only implies the folder, and lists whiteouts in a folder
+that only one layer has. Unpacking each layer in view of those below would mend both, but images could then share a layer only if they
+shared all below it. Mending at each container's start would cost each command. Neither was built. So implied folders are marked, and
+each list of layers gets one more, made once, that repeats just those folders.
+
 ## Left open
 
-- `oci-client` reads a whole manifest into memory, before it can be refused.
+- `oci-client` reads a token, and the error that it gets for a blob, into memory whole.
 - Each host pulls for itself, and GPUs get no driver.
 - After an upgrade has replaced a running host's program, each container gets a copy of it, until the host restarts.

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `lock` | Nothing. It is locked while a command uses the slot |
 //! | `at` | That command's `work`, `home` and `tmp` |
+//! | `aside` | What its container must not see |
 //! | `kept` | The folders, between commands |
 //! | `manifest` | A copy of the last that was saved from here |
 //! | `hashes` | What is known of the files in them |
@@ -43,7 +44,7 @@ impl Slot {
         }
         let Some(slot) = Self::lock(folder)? else { return Ok(None) };
         offshoot_filetree::mark_own(&slot.folder)?;
-        remove_tree(&slot.at())?;
+        slot.clear_command()?;
         Ok(Some(slot))
     }
 
@@ -64,6 +65,15 @@ impl Slot {
 
     pub fn at(&self) -> PathBuf {
         self.folder.join(AT)
+    }
+
+    pub fn aside(&self) -> PathBuf {
+        self.folder.join("aside")
+    }
+
+    pub fn clear_command(&self) -> io::Result<()> {
+        remove_tree(&self.aside())?;
+        remove_tree(&self.at())
     }
 
     pub fn kept(&self) -> PathBuf {
@@ -129,7 +139,7 @@ pub fn clear_abandoned(base: &Path) {
     let entries = base.read_dir().into_iter().flatten().flatten();
     let slots = entries.filter(|entry| entry.file_name().to_str().is_some_and(is_slot_name)).map(|entry| entry.path());
     for slot in slots.filter(|folder| folder.join(AT).exists()).filter_map(|folder| Slot::lock(folder).ok()?) {
-        _ = remove_tree(&slot.at());
+        _ = slot.clear_command();
     }
 }
 

@@ -121,6 +121,11 @@ impl Visit {
         self.slot.at()
     }
 
+    /// A path outside that, on the same disk, which is cleared with it.
+    pub fn aside(&self) -> PathBuf {
+        self.slot.aside()
+    }
+
     /// The folder that holds its slot.
     pub fn base(&self) -> &Path {
         self.slot.folder.parent().expect("it was made in one")
@@ -252,7 +257,7 @@ impl Drop for Visit {
         let is_put_away = !self.has_folders || self.put_away().is_ok();
         let bytes_max = self.cache.as_ref().map_or(0, |(bytes_max, _)| *bytes_max);
         let stays = is_put_away && !self.folders.is_empty() && bytes_max > 0 && self.kept_bytes <= bytes_max;
-        if !stays || remove_tree(&self.root()).and_then(|()| self.slot.leave(self.kept_bytes)).is_err() {
+        if !stays || self.slot.clear_command().and_then(|()| self.slot.leave(self.kept_bytes)).is_err() {
             self.slot.remove();
         } else {
             slot::trim(self.base(), bytes_max);

@@ -19,12 +19,16 @@ const WHITEOUT_PREFIX: &[u8] = b".wh.";
 /// After the prefix: the folder hides all that lower layers have in it.
 const OPAQUE_NAME: &[u8] = b".wh..opq";
 const OPAQUE_ATTRIBUTE: &str = "user.overlay.opaque";
+/// On a folder that the archive has no entry for. Overlayfs ignores it, and shows no attribute with its own prefix.
+const IMPLIED_ATTRIBUTE: &str = "user.overlay.offshoot.implied";
 /// An entry's names and attributes are read into memory.
 const HEADER_BYTES_MAX: u64 = 1 << 20;
 
 /// It is on disk for good when this returns.
 pub fn unpack(archive: impl Read, folder: &Path) -> io::Result<()> {
     let layer = Layer { root: File::open(folder)?, keeps_owners: rustix::process::geteuid().is_root() };
+    // Its files must not inherit a group, which an ordinary user's container wouldn't know.
+    fs::fchmod(&layer.root, Mode::from_raw_mode(0o755))?;
     let room = Cell::new(HEADER_BYTES_MAX);
     let mut archive = tar::Archive::new(Rationed { reader: BufReader::with_capacity(128 << 10, archive), room: &room });
     for entry in archive.entries()? {
@@ -42,6 +46,11 @@ pub fn unpack(archive: impl Read, folder: &Path) -> io::Result<()> {
 /// Overlayfs heeds this mark on every folder but a layer's own.
 pub fn hides_all_below(folder: &Path) -> bool {
     fs::getxattr(folder, OPAQUE_ATTRIBUTE, &mut [0; 1]).is_ok()
+}
+
+/// Whether the archive left the folder's mode, owner and time to lower layers.
+pub fn is_implied(folder: &Path) -> bool {
+    fs::getxattr(folder, IMPLIED_ATTRIBUTE, &mut [0; 1]).is_ok()
 }
 
 struct Rationed<'a, R> {
@@ -68,13 +77,13 @@ impl Layer {
     fn add(&self, entry: &mut Entry<impl Read>) -> io::Result<()> {
         let path = confined(&entry.path()?)?;
         let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else { return Ok(()) };
-        if matches!(entry.header().entry_type(), EntryType::Char | EntryType::Block | EntryType::XGlobalHeader) {
+        if entry.header().entry_type() == EntryType::XGlobalHeader {
             return Ok(());
         }
         let parent = self.make_folders(parent)?;
         let parent_time = parent.metadata()?.modified()?;
         match name.as_bytes().strip_prefix(WHITEOUT_PREFIX) {
-            Some(OPAQUE_NAME) => make_opaque(&parent)?,
+            Some(OPAQUE_NAME) => mark(&parent, OPAQUE_ATTRIBUTE)?,
             Some(b"" | b"." | b"..") => return Err(io::Error::other("it is a whiteout of no file")),
             Some(hidden) => white_out(&parent, OsStr::from_bytes(hidden))?,
             None => self.create(&parent, name, entry)?,
@@ -93,6 +102,7 @@ impl Layer {
         }
         match kind {
             EntryType::Directory => make_folder(parent, name)?,
+            EntryType::Char | EntryType::Block => return white_out(parent, name),
             EntryType::Symlink => fs::symlinkat(&target, parent, name)?,
             EntryType::Fifo => fs::mknodat(parent, name, FileType::Fifo, Mode::RUSR, 0)?,
             EntryType::Link => {
@@ -160,7 +170,8 @@ impl Layer {
                     return Err(io::Error::other("it is below a file, or a link that leads out of its layer"));
                 }
                 make_folder(&above, name)?;
-                Ok(self.open_folder(path)?)
+                let folder = self.open_folder(path)?;
+                mark(&folder, IMPLIED_ATTRIBUTE).map(|()| folder)
             }
             (opened, _) => Ok(opened?),
         }
@@ -197,7 +208,10 @@ fn remove(parent: &File, name: &OsStr) -> io::Result<()> {
 fn make_folder(parent: &File, name: &OsStr) -> io::Result<()> {
     let replaced = kind_of(parent, name)?;
     if replaced == Some(FileType::Directory) {
-        return Ok(());
+        return match fs::fremovexattr(open_subfolder(parent, name)?, IMPLIED_ATTRIBUTE) {
+            Err(Errno::NODATA) => Ok(()),
+            removed => removed.map_err(unmarked),
+        };
     }
     remove(parent, name)?;
     fs::mkdirat(parent, name, Mode::RWXU)?;
@@ -207,18 +221,21 @@ fn make_folder(parent: &File, name: &OsStr) -> io::Result<()> {
 
 /// Hides what lower layers have by this name, and leaves what this one has.
 fn white_out(parent: &File, name: &OsStr) -> io::Result<()> {
-    let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     match kind_of(parent, name)? {
         None => fs::mknodat(parent, name, FileType::CharacterDevice, Mode::empty(), 0).map_err(unmarked),
-        Some(FileType::Directory) => make_opaque(&fs::openat(parent, name, flags, Mode::empty())?.into()),
+        Some(FileType::Directory) => mark(&open_subfolder(parent, name)?, OPAQUE_ATTRIBUTE),
         Some(_) => Ok(()),
     }
 }
 
-fn make_opaque(folder: &File) -> io::Result<()> {
-    fs::fsetxattr(folder, OPAQUE_ATTRIBUTE, b"y", XattrFlags::empty()).map_err(unmarked)
+fn open_subfolder(parent: &File, name: &OsStr) -> io::Result<File> {
+    Ok(fs::openat(parent, name, OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?.into())
+}
+
+fn mark(folder: &File, attribute: &str) -> io::Result<()> {
+    fs::fsetxattr(folder, attribute, b"y", XattrFlags::empty()).map_err(unmarked)
 }
 
 fn unmarked(error: Errno) -> io::Error {
-    io::Error::new(error.kind(), format!("the store's file system can't mark it as deleted: {error}"))
+    io::Error::new(error.kind(), format!("the store's file system can't mark it for overlayfs: {error}"))
 }

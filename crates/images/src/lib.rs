@@ -3,6 +3,8 @@
 //! [`pin`] turns a tag into a digest. All that [`Store::get`] then takes from a registry is checked against that digest,
 //! directly or through a manifest, before it is used.
 
+#[cfg(target_os = "linux")]
+mod cover;
 mod digest;
 #[cfg(target_os = "linux")]
 mod layer;
@@ -15,6 +17,16 @@ mod store;
 
 pub use registry::pin;
 pub use store::{Store, Unpacked};
+
+#[cfg(not(target_os = "linux"))]
+mod cover {
+    use std::io;
+    use std::path::{Path, PathBuf};
+
+    pub fn make(_layers: &[PathBuf], _cover: &Path) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+}
 
 #[cfg(not(target_os = "linux"))]
 mod layer {

@@ -7,6 +7,7 @@ use backon::{ExponentialBuilder, Retryable};
 use futures::TryStreamExt;
 use oci_client::client::{ClientConfig, ClientProtocol};
 use oci_client::errors::{OciDistributionError as Error, OciErrorCode};
+use oci_client::secrets::RegistryAuth;
 use oci_client::{Client, Reference, RegistryOperation, manifest};
 use sha2::{Digest as _, Sha256};
 use std::fs::File;
@@ -18,6 +19,7 @@ use tokio::io::AsyncWriteExt;
 
 /// As in Docker's registry.
 const MANIFEST_BYTES_MAX: usize = 4 << 20;
+const USER_AGENT: &str = concat!("offshoot/", env!("CARGO_PKG_VERSION"));
 const SILENCE_MAX: Duration = Duration::from_secs(20);
 const CERTIFICATE_ADVICE: &str = ". A registry's certificate must be in date, name it and say CA:FALSE, and it or its \
     authority must be among this machine's certificates, or those of SSL_CERT_FILE";
@@ -38,7 +40,7 @@ pub async fn pin(name: &str) -> io::Result<String> {
     if reference.digest().is_some() {
         return Ok(name.into());
     }
-    let manifest = Registry::new(reference.clone())?.manifest_at(&reference).await?;
+    let manifest = Registry::new(reference.clone())?.manifest_at(reference.tag().unwrap_or("latest")).await?;
     Ok(format!("{name}@{}", Digest::of(&manifest)))
 }
 
@@ -49,6 +51,9 @@ pub fn parse(name: &str) -> io::Result<Reference> {
 /// One repository in a registry.
 pub struct Registry {
     client: Client,
+    /// For manifests, which the other would read whole, whatever their size.
+    http: reqwest::Client,
+    manifests_url: String,
     reference: Reference,
     login: Login,
 }
@@ -61,24 +66,55 @@ impl Registry {
             protocol: if is_local { ClientProtocol::Http } else { ClientProtocol::Https },
             read_timeout: Some(SILENCE_MAX),
             connect_timeout: Some(SILENCE_MAX),
-            user_agent: concat!("offshoot/", env!("CARGO_PKG_VERSION")),
+            user_agent: USER_AGENT,
             ..ClientConfig::default()
         };
         let login = Login::find(reference.registry())?;
-        Ok(Self { client: config.try_into().map_err(io::Error::other)?, reference, login })
+        let http = reqwest::Client::builder().read_timeout(SILENCE_MAX).connect_timeout(SILENCE_MAX);
+        let http = http.user_agent(USER_AGENT).build().map_err(io::Error::other)?;
+        let scheme = if is_local { "http" } else { "https" };
+        let manifests_url =
+            format!("{scheme}://{}/v2/{}/manifests", reference.resolve_registry(), reference.repository());
+        Ok(Self { client: config.try_into().map_err(io::Error::other)?, http, manifests_url, reference, login })
     }
 
     pub async fn manifest(&self, digest: &Digest) -> io::Result<Vec<u8>> {
-        let text = self.manifest_at(&self.reference.clone_with_digest(digest.to_string())).await?;
+        let text = self.manifest_at(&digest.to_string()).await?;
         digest.require(&Digest::of(&text)).map(|()| text)
     }
 
-    async fn manifest_at(&self, reference: &Reference) -> io::Result<Vec<u8>> {
-        let (text, _) = self.ask(|| self.client.pull_manifest_raw(reference, &self.login.auth, MANIFEST_TYPES)).await?;
+    async fn manifest_at(&self, tag_or_digest: &str) -> io::Result<Vec<u8>> {
+        let text = self.ask(|| self.start_of_manifest(tag_or_digest)).await?;
         if text.len() > MANIFEST_BYTES_MAX {
             return Err(io::Error::other(format!("its manifest is over {} MiB", MANIFEST_BYTES_MAX >> 20)));
         }
-        Ok(text.into())
+        Ok(text)
+    }
+
+    /// Reads no further once the answer is too large for a manifest.
+    async fn start_of_manifest(&self, tag_or_digest: &str) -> Result<Vec<u8>, Error> {
+        let url = format!("{}/{tag_or_digest}", self.manifests_url);
+        let request = self.http.get(&url).header(reqwest::header::ACCEPT, MANIFEST_TYPES.join(", "));
+        let token = self.client.auth(&self.reference, &self.login.auth, RegistryOperation::Pull).await;
+        let request = match (token, &self.login.auth) {
+            (Ok(Some(token)), _) => request.bearer_auth(token),
+            (Ok(None), RegistryAuth::Basic(user, password)) => request.basic_auth(user, Some(password)),
+            _ => request,
+        };
+        let (mut response, mut text) = (request.send().await?, Vec::new());
+        while text.len() <= MANIFEST_BYTES_MAX
+            && let Some(bytes) = response.chunk().await?
+        {
+            text.extend_from_slice(&bytes);
+        }
+        match response.status().as_u16() {
+            200 => Ok(text),
+            401 => Err(Error::UnauthorizedError { url }),
+            code => Err(match serde_json::from_slice(&text) {
+                Ok(envelope) if response.status().is_client_error() => Error::RegistryError { envelope, url },
+                _ => Error::ServerError { code, url, message: String::from_utf8_lossy(&text).into() },
+            }),
+        }
     }
 
     /// Gives a file with no name in `folder`, once all of it has been checked.

@@ -1,7 +1,7 @@
 //! Tells whether an unpacked layer is still as it was unpacked. Results are cached under an image's digest, so one that came
 //! from a damaged layer would outlive the damage.
 
-use crate::layer::hides_all_below;
+use crate::layer::{hides_all_below, is_implied};
 use sha2::{Digest, Sha256};
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -12,7 +12,7 @@ pub fn of_tree(layer: &Path) -> io::Result<Vec<u8>> {
     let (mut hasher, mut folders) = (Sha256::new(), vec![PathBuf::new()]);
     while let Some(relative) = folders.pop() {
         let folder = layer.join(&relative);
-        hasher.update([u8::from(hides_all_below(&folder))]);
+        hasher.update([hides_all_below(&folder), is_implied(&folder)].map(u8::from));
         let mut entries = folder.read_dir()?.collect::<io::Result<Vec<_>>>()?;
         entries.sort_by_cached_key(|entry| entry.file_name());
         for entry in entries {

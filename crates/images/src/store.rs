@@ -6,11 +6,12 @@
 //! - `layers/HEX.part` is one that is being unpacked or removed, or was when its process died.
 //! - `layers/HEX.lock` is locked, shared, by all who use the layer or wait for it. Its time is that of the last use.
 //! - `layers/HEX.pull` is locked by the one who pulls it.
+//! - `layers/cover-HEX` is the cover of a list of layers. It is sealed, locked and removed like a layer.
 
 use crate::digest::Digest;
 use crate::manifest::{Config, Descriptor, Manifest};
 use crate::registry::{self, Registry};
-use crate::{layer, seal};
+use crate::{cover, layer, seal};
 use futures::{StreamExt, TryStreamExt};
 use offshoot_filetree::remove_tree;
 use serde::de::DeserializeOwned;
@@ -108,6 +109,7 @@ impl Store {
         if let Some(last) = layers.iter().position(|layer| layer::hides_all_below(&layer.folder)) {
             layers.truncate(last + 1);
         }
+        layers.insert(0, self.cover(&layers).await?);
         if source.registry.get().is_some() {
             let all = self.folder.join("layers");
             tokio::task::spawn_blocking(move || remove_unused(&all)).await?;
@@ -144,40 +146,56 @@ impl Store {
     }
 
     async fn layer(&self, source: &Source<'_>, layer: &Descriptor) -> io::Result<HeldLayer> {
-        let folder = self.folder.join("layers").join(layer.digest.hex());
-        let hold = async {
-            let in_use = lock(&folder.with_extension("lock"), File::try_lock_shared).await?;
-            in_use.set_modified(SystemTime::now())?;
-            if !is_whole(folder.clone()).await? {
-                self.pull(source, layer.clone(), folder.clone()).await?;
-            }
-            let top = seal::of_top(&folder).ok_or(io::ErrorKind::NotFound)?;
-            io::Result::Ok(HeldLayer { folder, top, _in_use: in_use })
+        let pull = async {
+            let (blob, layer) = (source.registry()?.blob(layer, &self.folder).await?, layer.clone());
+            Ok(Box::new(move |part: &Path| layer::unpack(layer.decompress(blob)?, part)) as Fill)
         };
-        hold.await.map_err(|error| io::Error::new(error.kind(), format!("its layer {}: {error}", layer.digest)))
+        let held = hold(self.folder.join("layers").join(layer.digest.hex()), pull).await;
+        held.map_err(|error| io::Error::new(error.kind(), format!("its layer {}: {error}", layer.digest)))
     }
 
-    async fn pull(&self, source: &Source<'_>, layer: Descriptor, folder: PathBuf) -> io::Result<()> {
-        let turn = lock(&folder.with_extension("pull"), File::try_lock).await?;
-        if is_whole(folder.clone()).await? {
-            return Ok(());
-        }
-        let blob = source.registry()?.blob(&layer, &self.folder).await?;
-        let unpack = move || {
-            let (_turn, part) = (turn, folder.with_extension("part"));
-            remove_layer(&folder)?;
-            fs::create_dir(&part)?;
-            let fill = || {
-                layer::unpack(layer.decompress(blob)?, &part)?;
-                let mut seal = File::create(folder.with_extension("seal"))?;
-                seal.write_all(&seal::of_tree(&part)?)?;
-                seal.sync_all()?;
-                fs::rename(&part, &folder)
-            };
-            fill().inspect_err(|_| _ = remove_tree(&part))
-        };
-        tokio::task::spawn_blocking(unpack).await?
+    async fn cover(&self, layers: &[HeldLayer]) -> io::Result<HeldLayer> {
+        let folders = Vec::from_iter(layers.iter().map(|layer| layer.folder.clone()));
+        let names = PathBuf::from_iter(folders.iter().filter_map(|folder| folder.file_name()));
+        let name = format!("cover-{}", Digest::of(offshoot_os::path_bytes(&names)).hex());
+        let fill: Fill = Box::new(move |part| cover::make(&folders, part));
+        hold(self.folder.join("layers").join(name), async { Ok(fill) }).await
     }
+}
+
+/// Puts a layer's files into an empty folder. It blocks.
+type Fill = Box<dyn FnOnce(&Path) -> io::Result<()> + Send>;
+
+/// `prepare` is awaited only if the layer has to be made.
+async fn hold(folder: PathBuf, prepare: impl Future<Output = io::Result<Fill>>) -> io::Result<HeldLayer> {
+    let in_use = lock(&folder.with_extension("lock"), File::try_lock_shared).await?;
+    in_use.set_modified(SystemTime::now())?;
+    if !is_whole(folder.clone()).await? {
+        make(folder.clone(), prepare).await?;
+    }
+    let top = seal::of_top(&folder).ok_or(io::ErrorKind::NotFound)?;
+    Ok(HeldLayer { folder, top, _in_use: in_use })
+}
+
+async fn make(folder: PathBuf, prepare: impl Future<Output = io::Result<Fill>>) -> io::Result<()> {
+    let turn = lock(&folder.with_extension("pull"), File::try_lock).await?;
+    if is_whole(folder.clone()).await? {
+        return Ok(());
+    }
+    let fill = prepare.await?;
+    let replace = move || {
+        let (_turn, part) = (turn, folder.with_extension("part"));
+        remove_layer(&folder)?;
+        fs::create_dir(&part)?;
+        let finish = |()| {
+            let mut seal = File::create(folder.with_extension("seal"))?;
+            seal.write_all(&seal::of_tree(&part)?)?;
+            seal.sync_all()?;
+            fs::rename(&part, &folder)
+        };
+        fill(&part).and_then(finish).inspect_err(|_| _ = remove_tree(&part))
+    };
+    tokio::task::spawn_blocking(replace).await?
 }
 
 /// A shortage is an error, since it says nothing of the layer.

@@ -5,6 +5,7 @@
 mod access;
 mod clock;
 mod files;
+mod handle;
 mod heap;
 mod host;
 mod locks;
@@ -33,6 +34,7 @@ pub use files::{
     FileIdentity, HAS_MODES, create_dir, create_private_dir, file_identity, file_mode, free_disk_bytes,
     private_file_options, replace_private_file, set_file_mode, start_writeback, symlink, sync_dir,
 };
+pub use handle::PathHandle;
 pub use heap::{Allocator, Heap, Thrift, tune_allocator};
 pub use host::{cover_again, cover_file, follow_program, keep_to_itself, usable_memory_bytes, user_signal};
 pub use locks::{try_lock_advisory, try_lock_apart, unlock_advisory, unlock_apart};

@@ -76,3 +76,25 @@ fn a_pull_removes_the_layers_that_have_long_been_unused() {
     }
     assert_eq!(site.registry.downloads(&Layer::busybox()), 1);
 }
+
+#[test]
+#[ignore = "needs root, docker-registry and a static busybox"]
+fn rare_forms_of_layer_give_what_they_describe() {
+    let lower = ["t", "t/implied", "t/remade", "real"].into_iter().fold(Layer::busybox(), Layer::folder);
+    let lower = lower.file("t/device", "").file("real/passwd", "").link("etc", "/real").file("t/late/old", "");
+    let paths = ["t/implied/new", "t/.wh.remade", "t/remade/new", "t/alone/.wh.nothing", "t/late/new"];
+    let upper =
+        paths.iter().fold(Layer::default(), |layer, path| layer.file(path, "")).folder("t/late").device("t/device");
+    let step =
+        r#"exec(["sh", "-c", "cd /t; echo $(stat -c %n:%a . *) alone/* /etc/*"]).stdout on engine(image: image)"#;
+    for (user, mode) in [(ROOT, 555), (ORDINARY_USER, 755)] {
+        let site = Site::new(user);
+        site.push(&[lower.clone(), upper.clone()]);
+        assert_eq!(
+            site.output(step, ""),
+            format!(
+                ".:{mode} alone:755 implied:{mode} late:{mode} remade:755 alone/* /etc/hosts /etc/passwd /etc/resolv.conf\n"
+            )
+        );
+    }
+}

@@ -5,6 +5,7 @@
 #[allow(dead_code)]
 mod cluster;
 mod commands;
+mod emit;
 mod faults;
 mod fleets;
 mod layers;

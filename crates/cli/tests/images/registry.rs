@@ -46,6 +46,10 @@ impl Layer {
         self.entry(EntryType::Symlink, path, target, b"")
     }
 
+    pub fn device(self, path: &str) -> Self {
+        self.entry(EntryType::Char, path, "", b"")
+    }
+
     pub fn hard_link(self, path: &str, target: &str) -> Self {
         self.entry(EntryType::Link, path, target, b"")
     }

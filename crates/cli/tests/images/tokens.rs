@@ -42,7 +42,8 @@ fn a_token_that_is_no_longer_taken_is_replaced() {
 
 #[test]
 #[ignore = "needs root, docker-registry and a static busybox"]
-fn a_huge_manifest_is_refused() {
-    let image = gate(|_| format!("200 OK\r\n\r\n{}", " ".repeat(5 << 20)));
+fn a_huge_manifest_is_refused_before_its_end() {
+    // Whoever reads on finds it cut off.
+    let image = gate(|_| format!("200 OK\r\ncontent-length: 1000000000\r\n\r\n{}", " ".repeat(5 << 20)));
     Site::new(ROOT).assert_fails(r#"exec(["true"]) on engine(image: image)"#, &image, "its manifest is over 4 MiB");
 }

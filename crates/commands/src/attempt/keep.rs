@@ -139,7 +139,8 @@ pub async fn send(
     version: Option<Version>,
     reads: &mut Reads,
 ) -> Step<()> {
-    let beneath = attempt.own_image().and(work.parent()).map(PathBuf::from);
+    // A file with a version is a snapshot, which no container sees.
+    let beneath = attempt.own_image().and(work.parent()).filter(|_| version.is_none()).map(PathBuf::from);
     let reader = reader.leaving(attempt.as_seen(work));
     let mut kept = Kept { reader, beneath, left_out, version, modes: attempt.modes.clone(), current: None };
     kept = attempt.resources.on_disk(move || kept.find_next().map(|()| kept)).await.map_err(uncollected)?;

@@ -21,6 +21,7 @@ pub type FolderLine = Arc<dyn Fn(&Digest, Request, &dyn Fn() -> bool) -> io::Res
 #[derive(Clone)]
 pub struct Lasting {
     pub root: PathBuf,
+    pub aside: PathBuf,
     visit: Arc<Mutex<Option<Visit>>>,
 }
 
@@ -50,7 +51,11 @@ impl Attempt {
             match self.begin_visit(host.clone(), wish.clone(), step, line.clone()).await {
                 Ok(Some(visit)) => {
                     self.guard.entrust_slots(visit.base());
-                    return Ok(Some(Lasting { root: visit.root(), visit: Arc::new(Some(visit).into()) }));
+                    return Ok(Some(Lasting {
+                        root: visit.root(),
+                        aside: visit.aside(),
+                        visit: Arc::new(Some(visit).into()),
+                    }));
                 }
                 Ok(None) if std::mem::replace(&mut has_waited, true) => {
                     let until = tokio::time::Instant::now() + PATH_LOOK_EVERY;

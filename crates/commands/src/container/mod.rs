@@ -18,7 +18,7 @@ use std::process::Stdio;
 use std::sync::{Arc, Mutex};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{ChildStdin, Command};
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, oneshot};
 
 /// Where an attempt's folder is seen, and the working folder in it.
 pub const ATTEMPT_FOLDER: &str = "/offshoot";
@@ -53,6 +53,9 @@ pub struct Container {
     /// The keeper's process id.
     pub keeper: u32,
     pub image: Arc<Unpacked>,
+    /// A folder that its commands don't see. It stays for as long as this does, even if the keeper is killed.
+    pub scratch: PathBuf,
+    _scratch_use: oneshot::Sender<()>,
     _keeper_input: ChildStdin,
 }
 
@@ -73,13 +76,17 @@ impl Container {
         else {
             unreachable!("it has just started, with pipes")
         };
+        let ((_scratch_use, unused), to_remove) = (oneshot::channel(), scratch.clone());
         tokio::spawn(async move {
             _ = child.wait().await;
-            resources.remove(scratch).await;
+            _ = unused.await;
+            resources.remove(to_remove).await;
         });
         input.write_all(&plan.encode()).await?;
         match BufReader::new(output).lines().next_line().await? {
-            Some(failure) if failure.is_empty() => Ok(Self { keeper, image, _keeper_input: input }),
+            Some(failure) if failure.is_empty() => {
+                Ok(Self { keeper, image, scratch, _scratch_use, _keeper_input: input })
+            }
             Some(failure) => Err(io::Error::other(failure)),
             None => Err(io::ErrorKind::BrokenPipe.into()),
         }

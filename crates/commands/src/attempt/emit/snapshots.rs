@@ -4,11 +4,11 @@
 use super::misuse;
 use bytes::Bytes;
 use offshoot_filetree::{Found, Glob};
-use offshoot_os::{file_identity, file_mode, path_bytes, path_from_bytes};
+use offshoot_os::{PathHandle, file_identity, file_mode, path_bytes, path_from_bytes};
 use std::collections::HashMap;
 use std::fs::{self, Metadata};
 use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 /// From this many declared files on, those that the command has removed are forgotten. Each takes about 60 bytes.
 const REMEMBERED_MIN: usize = 100_000;
@@ -80,20 +80,18 @@ impl Snapshots {
     }
 
     pub fn link(&mut self, path: &[u8]) -> io::Result<Snapshot> {
-        if self.work.is_symlink() {
-            return Err(misuse(path, "is in a working folder that has become a link"));
-        }
-        let (folders, relative) = (self.folders_around(path)?, path_from_bytes(path));
-        if self.work.join(&relative).symlink_metadata().map(|file| !file.is_file() && !file.is_symlink())? {
+        let ((parent, folders), relative) = (self.folders_around(path)?, path_from_bytes(path));
+        let name = relative.file_name().unwrap_or(".".as_ref());
+        if parent.entry(name)?.metadata().map(|file| !file.is_file() && !file.is_symlink())? {
             return Err(misuse(path, "was declared, but is no file. Declare each file of a folder"));
         }
         self.count += 1;
         let folder = self.aside.join(self.count.to_string());
         let link = folder.join(&relative);
         link.parent().map_or(Ok(()), fs::create_dir_all)?;
-        fs::hard_link(self.work.join(&relative), &link)?;
+        parent.hard_link_entry(name, &link)?;
         let version = Version::of(&link.symlink_metadata()?);
-        for (name, metadata) in &folders {
+        for (name, metadata) in folders.iter().rev() {
             offshoot_os::set_modified(&folder.join(name), file_identity(metadata).modified_ns)?;
             offshoot_os::set_file_mode(&folder.join(name), file_mode(metadata))?;
         }
@@ -112,7 +110,7 @@ impl Snapshots {
             let Some((&key, &(version, folder_modes))) = self.declared.get_key_value(&digest(&path)) else { continue };
             if version != Version::of(&metadata) {
                 return Err(misuse(&path, "was changed after it was declared"));
-            } else if self.folders_around(&path).is_ok_and(|folders| digest_of_modes(&folders) != folder_modes) {
+            } else if self.folders_around(&path).is_ok_and(|(_, folders)| digest_of_modes(&folders) != folder_modes) {
                 return Err(misuse(&path, "is in a folder that got another mode after the file was declared"));
             }
             remaining.insert(key, (version, folder_modes));
@@ -134,13 +132,22 @@ impl Snapshots {
         self.glob.walk(&self.work, None).filter(|found| !found.as_ref().is_ok_and(|it| it.metadata.is_dir()))
     }
 
-    /// From the innermost outwards.
-    fn folders_around(&self, path: &[u8]) -> io::Result<Vec<(PathBuf, Metadata)>> {
-        let describe = |folder: &Path| match self.work.join(folder).symlink_metadata()? {
-            metadata if metadata.is_dir() => Ok((folder.to_owned(), metadata)),
-            _ => Err(misuse(path_bytes(folder), "is no folder, and `emit` never goes through a link")),
-        };
-        path_from_bytes(path).ancestors().skip(1).filter(|it| !it.as_os_str().is_empty()).map(describe).collect()
+    /// The innermost one, and all from the outermost inwards. Each is opened in the one before it, so the command can't put a
+    /// link in its place once it has been checked.
+    fn folders_around(&self, path: &[u8]) -> io::Result<(PathHandle, Vec<(PathBuf, Metadata)>)> {
+        let (mut handle, mut folder, mut folders) = (PathHandle::open(&self.work)?, PathBuf::new(), Vec::new());
+        if handle.metadata()?.is_symlink() {
+            return Err(misuse(path, "is in a working folder that has become a link"));
+        }
+        for name in path_from_bytes(path).parent().into_iter().flatten() {
+            handle = handle.entry(name)?;
+            folder.push(name);
+            match handle.metadata()? {
+                metadata if metadata.is_dir() => folders.push((folder.clone(), metadata)),
+                _ => return Err(misuse(path_bytes(&folder), "is no folder, and `emit` never goes through a link")),
+            }
+        }
+        Ok((handle, folders))
     }
 }
 

@@ -1,22 +1,22 @@
 //! Linux's namespaces and overlayfs, for [`crate::supervise::ContainerPlan`].
 
 use crate::supervise::{ContainerPlan, Libraries};
-use rustix::fs::{Mode, OFlags, ResolveFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
 use rustix::mount::{self, MountFlags, MountPropagationFlags, UnmountFlags};
 use rustix::process::{self, Pid, PidfdFlags};
 use rustix::thread::{self, CapabilitySet, ThreadNameSpaceType, UnshareFlags};
 use std::ffi::{CStr, CString};
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 
 const SYSTEM_FOLDERS: [&str; 3] = ["/proc", "/sys", "/dev"];
-/// The network is the machine's, so its names are too.
-const NETWORK_FILES: [&str; 2] = ["/etc/hosts", "/etc/resolv.conf"];
+/// In `/etc`. The network is the machine's, so its names are too.
+const NETWORK_FILES: [&str; 2] = ["hosts", "resolv.conf"];
 /// What images expect of their root. It can't mount, or change the machine's clock, network or kernel modules.
 const CAPABILITIES: CapabilitySet = CapabilitySet::AUDIT_WRITE
     .union(CapabilitySet::CHOWN)
@@ -53,11 +53,8 @@ pub fn become_container(plan: &ContainerPlan) -> io::Result<()> {
         point.parent().map_or(Ok(()), fs::create_dir_all)?;
         if source.is_dir() { fs::create_dir(point)? } else { drop(File::create(point)?) }
     }
-    fs::create_dir(top.join("etc"))?;
-    for file in NETWORK_FILES.map(Path::new) {
-        fs::write(below(&top, file), fs::read(file).unwrap_or_default())?;
-    }
     stack(plan, &top, &root).map_err(about(&format!("overlayfs can't be mounted in `{}`", plan.scratch.display())))?;
+    copy_network_files(&root).map_err(about("its `/etc` can't take `hosts` and `resolv.conf`"))?;
     for (source, target) in binds() {
         bind(source, &below(&root, target)).map_err(about(&format!("`{}` can't be mounted", source.display())))?;
     }
@@ -99,6 +96,26 @@ fn stack(plan: &ContainerPlan, top: &Path, root: &Path) -> io::Result<()> {
     let options = CString::new(format!("upperdir={upper},workdir={work},lowerdir={lower},userxattr,volatile"))?;
     process::chdir("/proc/self/fd")?;
     Ok(mount::mount("overlay", root, "overlay", MountFlags::NODEV, &*options)?)
+}
+
+/// The image's `/etc` may be a link. It is followed within `root`, where nothing of the machine's may be mounted yet.
+fn copy_network_files(root: &Path) -> io::Result<()> {
+    let unless = |harmless| move |error| if error == harmless { Ok(()) } else { Err(error) };
+    let (root, rules) = (File::open(root)?, ResolveFlags::IN_ROOT);
+    rustix::fs::mkdirat(&root, "etc", Mode::from_raw_mode(0o755)).or_else(unless(Errno::EXIST))?;
+    let etc = loop {
+        match rustix::fs::openat2(&root, "etc", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty(), rules) {
+            // Something on the machine was renamed or mounted while a link's `..` was followed.
+            Err(Errno::AGAIN) => {}
+            opened => break opened?,
+        }
+    };
+    NETWORK_FILES.into_iter().try_for_each(|name| {
+        rustix::fs::unlinkat(&etc, name, AtFlags::empty()).or_else(unless(Errno::NOENT))?;
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        let mut copy = File::from(rustix::fs::openat(&etc, name, flags, Mode::from_raw_mode(0o644))?);
+        copy.write_all(&fs::read(Path::new("/etc").join(name)).unwrap_or_default())
+    })
 }
 
 /// Files are read-only, and so is `/sys`, which holds the limits of cgroups.
