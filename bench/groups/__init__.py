@@ -2,8 +2,10 @@
 
 from groups import (
     builtins,
+    commands,
     crowds,
     data,
+    endpoints,
     examples,
     features,
     frames,
@@ -26,6 +28,8 @@ GROUPS = {
     "stock": stock.ROWS,
     "graphs": graphs.ROWS,
     "data": data.ROWS + latency.ROWS,
+    "commands": commands.ROWS,
+    "endpoints": endpoints.ROWS,
     "links": link_jobs.ROWS + links.ROWS + link_examples.ROWS + crowds.ROWS,
     "rough-links": link_jobs.ROUGH_ROWS + links.ROUGH_ROWS + link_examples.ROUGH_ROWS,
     "memory": storms.ROWS + memory.ROWS,

@@ -1,6 +1,7 @@
 """SeaweedFS on a machine that the benchmark made, with one bucket."""
 
 import json
+import os
 import secrets
 import subprocess
 import time
@@ -25,6 +26,11 @@ FIRST_PORTS = range(1100, 7100, 4)
 class Store:
     machine: Machine
     endpoint: str
+    pid: int
+
+    def cpu_seconds(self) -> float:
+        user, system = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+        return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
 
     @property
     def environment(self) -> list[str]:
@@ -75,7 +81,7 @@ def object_store(trial: Trial, machine: Machine) -> Iterator[Store]:
         server = subprocess.Popen(trial.pinned(*machine.enter, *weed), cwd=folder, stdout=quiet, stderr=quiet)
         stack.callback(server.wait)
         stack.callback(server.kill)
-        store = Store(machine, f"http://{machine.address}:{port}")
+        store = Store(machine, f"http://{machine.address}:{port}", server.pid)
         insist(trial, store, "", ["-XPUT"])
         # It keeps a tiny object with its name, and takes larger ones only some time later.
         insist(trial, store, "/probe", ["-XPUT", "-d", "x" * 9999])
