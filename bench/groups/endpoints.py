@@ -8,15 +8,13 @@ from pathlib import Path
 
 from groups.data import SPEED, speed
 from harness import checks, inputs
-from harness.cluster import Machine, start_daemon
+from harness.cluster import LOOPBACK, start_daemon
 from harness.failure import require
 from harness.object_store import BUCKET, object_store
 from harness.rows import Figure, Row, Samples, rate
 from harness.run import program_path, start, timed
 from harness.settings import GIB, MIB
 from harness.trial import Trial, temporary_folder
-
-LOOPBACK = Machine("127.0.0.1", ())
 
 
 def bytes_to_pipe(trial: Trial, on_disk: bool = False) -> Samples:

@@ -22,6 +22,9 @@ class Machine:
     """The words that run a command on it."""
 
 
+LOOPBACK = Machine("127.0.0.1", ())
+
+
 @dataclass(frozen=True)
 class Cluster:
     flags: Sequence[str]
