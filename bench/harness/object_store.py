@@ -20,6 +20,7 @@ KEY = "bench"
 RETRY_SECONDS = 0.1
 # SeaweedFS names sockets in /tmp after its ports, so two stores must differ even in separate networks.
 FIRST_PORTS = range(1100, 7100, 4)
+QUICK_ELECTION = ["-master.peers=none", "-master.electionTimeout=1s"]
 
 
 @dataclass(frozen=True)
@@ -75,7 +76,7 @@ def object_store(trial: Trial, machine: Machine) -> Iterator[Store]:
         user = {"name": KEY, "credentials": [{"accessKey": KEY, "secretKey": KEY}], "actions": ["Admin"]}
         (folder / "keys.json").write_text(json.dumps({"identities": [user]}))
         ports = [f"-{part}.port={port + n}" for n, part in enumerate(["s3", "master", "volume", "filer"])]
-        limits = ["-master.volumeSizeLimitMB=2000", "-volume.max=100", "-master.telemetry=false"]
+        limits = ["-master.volumeSizeLimitMB=2000", "-volume.max=100", "-master.telemetry=false", *QUICK_ELECTION]
         weed = ["weed", "server", "-s3", "-s3.config=keys.json", "-dir=.", f"-ip={machine.address}", *ports, *limits]
         quiet = subprocess.DEVNULL
         server = subprocess.Popen(trial.pinned(*machine.enter, *weed), cwd=folder, stdout=quiet, stderr=quiet)
