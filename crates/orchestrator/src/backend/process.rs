@@ -262,7 +262,8 @@ impl Shared {
         command.envs(devices.as_ref().map(|devices| ("CUDA_VISIBLE_DEVICES", devices.join(","))));
         command.envs((!pass_env.is_empty()).then(|| (PASS_ENV_VARIABLE, pass_env.join(","))));
         command.envs(is_on_host.then_some((Lack::MOVES_VARIABLE, "1")));
-        command.env(CORES_VARIABLE, Vec::from_iter(cores.iter().map(usize::to_string)).join(","));
+        let cores = Vec::from_iter(cores.iter().map(usize::to_string)).join(",");
+        command.envs((!cores.is_empty()).then_some((CORES_VARIABLE, cores)));
         offshoot_os::own_process_group(&mut command);
         let child = tokio::process::Command::from(command).spawn().map_err(|error| about(words[0].as_ref(), error))?;
         // Without its record the engine runs just as well, but can't be taken over.
