@@ -153,6 +153,7 @@ fn a_crash_at_each_step_of_a_commit_publishes_all_of_it_or_none() {
         assert_eq!(recovered.records.len(), usize::from(is_journalled));
         assert_eq!(["a", "x", "y"].map(|name| out.join(name).exists()), [is_journalled; 3]);
         assert!(outputs(&state).unwrap().iter().all(|output| output.complete == is_journalled));
+        assert_eq!(outputs(&state).unwrap().len(), if is_journalled { 3 } else { 0 });
         assert_eq!(outputs(&state).unwrap().get(1).map(|it| it.acknowledged_bytes), is_journalled.then_some(1));
         engine.store.commit(b"again", &acks.each_ref().map(|ack| &ack[..])).unwrap();
         let contents: Vec<_> = files_below(&out).iter().map(|path| fs::read_to_string(path).unwrap()).collect();
