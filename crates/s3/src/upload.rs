@@ -12,7 +12,7 @@ use http::header::ETAG;
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::{Attribute, Attributes, ObjectStoreExt};
 use serde::Deserialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -85,11 +85,7 @@ impl Object {
         loop {
             let after = [("key-marker", &*page.next_key_marker), ("upload-id-marker", &page.next_upload_id_marker)];
             let after = after.into_iter().filter(|(_, marker)| !marker.is_empty());
-            let query: Vec<_> = after.chain([("prefix", prefix), ("uploads", "")]).collect();
-            let answer = self.bucket.send(Request { query: &query, ..Default::default() }).await;
-            let answer = answer.map_err(|error| self.cant("list the uploads in", error))?;
-            let next: UploadsPage = quick_xml::de::from_reader(&answer.body()[..])
-                .map_err(|error| self.cant("list the uploads in", Error::other(error.to_string())))?;
+            let next = self.list_uploads(prefix, after.collect()).await?;
             let upload =
                 |it: &ListedUpload| Some(Upload { object: self.with_key(&it.key).ok()?, id: it.upload_id.clone() });
             let chosen = next.upload.iter().filter_map(upload).filter(&is_chosen);
@@ -100,6 +96,19 @@ impl Object {
             }
             page = next;
         }
+    }
+
+    /// The ids of the unfinished uploads whose keys start with this one. `None` unless one answer gives them all.
+    pub async fn upload_ids(&self) -> Option<BTreeSet<String>> {
+        let page = self.list_uploads(self.key(), Vec::new()).await.ok().filter(|page| !page.is_truncated)?;
+        Some(page.upload.into_iter().map(|it| it.upload_id).collect())
+    }
+
+    async fn list_uploads<'a>(&self, prefix: &'a str, mut query: Vec<(&'a str, &'a str)>) -> Result<UploadsPage> {
+        query.extend([("prefix", prefix), ("uploads", "")]);
+        let answer = self.bucket.send(Request { query: &query, ..Default::default() }).await;
+        let parse = |body: &[u8]| quick_xml::de::from_reader(body).map_err(|error| Error::other(error.to_string()));
+        answer.and_then(|it| parse(it.body())).map_err(|error| self.cant("list the uploads in", error))
     }
 
     /// No byte passes through this machine. `head` is this object's.

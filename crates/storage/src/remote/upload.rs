@@ -21,8 +21,8 @@ use crate::store::Store;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use offshoot_graph::{FileHeader, FileKind, FileLayout, ObjectUrl, Piece, Value};
-use offshoot_s3::Object;
 use offshoot_s3::limits::REQUESTS_MAX;
+use offshoot_s3::{Object, Server};
 use offshoot_treatment::{Fault, Input, Memory, Output, Start, Treatment, Want};
 use parking_lot::Mutex;
 use sender::Sender;
@@ -163,11 +163,26 @@ impl Uploader {
 
     /// Moves all uploads to the state.
     fn settle(&mut self) -> Result<()> {
+        self.sender.await_closed()?;
+        wait(self.check_not_revived())?;
         self.state.uploads.staged.append(&mut self.sender.take_closed()?);
         let first = self.state.first();
         self.state.uploads.shrink(&self.store, &self.target, first)?;
         self.saved_at = Some(Instant::now());
         Ok(())
+    }
+
+    /// On SeaweedFS, a part that arrives as its upload is aborted brings that back, unlisted and with no metadata.
+    async fn check_not_revived(&self) -> Result<()> {
+        let uploads = || self.sender.closed().filter(|staged| !staged.id.is_empty());
+        if uploads().next().is_none() || self.target.server().await != Some(Server::SeaweedFS) {
+            return Ok(());
+        }
+        let Some(listed) = self.target.upload_ids().await else { return Ok(()) };
+        let Some(last) = uploads().rfind(|staged| !listed.contains(&staged.id)) else { return Ok(()) };
+        // The root may have completed it.
+        let acknowledged = ask(self.store.clone(), Question::Acknowledged(self.state.first().into())).await?;
+        if last.index < acknowledged { Ok(()) } else { Err(Fault::StaleState) }
     }
 
     fn end(&mut self) -> Result<()> {

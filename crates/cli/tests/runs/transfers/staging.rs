@@ -331,3 +331,26 @@ fn an_object_whose_metadata_seaweed_has_dropped_fails_the_run_and_is_written_aga
     assert_eq!(rig.count(|it| it.starts_with("POST /test/out/0?") && query(it, "uploadId").is_some()), 2);
     assert!(rig.bucket.lock().unwrap().stamps.contains_key("out/0"));
 }
+
+#[test]
+fn an_upload_that_seaweed_has_revived_is_made_again() {
+    for place in ["", "on engine()"] {
+        let body = format!(r#"exec(["seq", "0", "9000"]) {place} | file("0") | write_files("s3://test/out")"#);
+        // The first upload has its part, but isn't listed.
+        let rig = Rig::with(&body, |bucket, request, body| {
+            let (status, body) = if request.starts_with("GET") && request.contains("uploads=") {
+                let listed = bucket.uploads.iter().filter(|(id, _)| *id != "1");
+                let listed =
+                    listed.map(|(id, (key, _))| format!("<Upload><Key>{key}</Key><UploadId>{id}</UploadId></Upload>"));
+                let listed = String::from_iter(listed);
+                ("200 OK".into(), format!("<ListMultipartUploadsResult>{listed}</ListMultipartUploadsResult>").into())
+            } else {
+                bucket.answer(request, body)
+            };
+            (format!("{status}\r\nserver: SeaweedFS"), body)
+        });
+        rig.assert_exits("run p.flow --state state", 0);
+        assert_has_counts(&rig, 1);
+        assert_eq!(rig.count(|it| it.starts_with("POST") && query(it, "uploadId").is_some_and(|id| id == "1")), 0);
+    }
+}

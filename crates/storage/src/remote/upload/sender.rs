@@ -133,12 +133,21 @@ impl Sender {
         Ok(())
     }
 
-    /// Waits for the files that are closed, and hands their uploads over.
-    pub fn take_closed(&mut self) -> Result<Vec<Staged>> {
-        let closed = self.files.len() - usize::from(self.open.is_some());
-        while self.requests.front().is_some_and(|request| request.file < closed) {
+    pub fn closed(&self) -> impl DoubleEndedIterator<Item = &Staged> + ExactSizeIterator {
+        self.files[..self.files.len() - usize::from(self.open.is_some())].iter().map(|file| &file.staged)
+    }
+
+    pub fn await_closed(&mut self) -> Result<()> {
+        while self.requests.front().is_some_and(|request| request.file < self.closed().len()) {
             self.await_request()?;
         }
+        Ok(())
+    }
+
+    /// Waits for the files that are closed, and hands their uploads over.
+    pub fn take_closed(&mut self) -> Result<Vec<Staged>> {
+        self.await_closed()?;
+        let closed = self.closed().len();
         self.requests.iter_mut().for_each(|request| request.file -= closed);
         Ok(self.files.drain(..closed).map(|file| file.staged).collect())
     }
