@@ -257,7 +257,7 @@ impl<B: Backend> Scheduler<B> {
                 let machine = self.stock.confirm(Key { session, engine });
                 self.postings.extend(machine.map(|machine| (machine, Posting { engine, bootstrap })));
             }
-            Request::Close => self.close(session, false),
+            Request::Close => self.close(now, session, false),
             Request::Ping => self.reply(session, Reply::Pong),
         }
     }
@@ -311,7 +311,7 @@ impl<B: Backend> Scheduler<B> {
         self.stock.advance(now);
         while let Some(&(since, session)) = self.absent.first().filter(|(since, _)| *since + self.reap_after <= now) {
             self.absent.remove(&(since, session));
-            self.close(session, true);
+            self.close(now, session, true);
         }
         self.hear_stock(now);
         if self.changed && self.limits.next_start() <= now {
@@ -482,7 +482,8 @@ impl<B: Backend> Scheduler<B> {
         self.stock.stop(&mut self.backend, key, if at_once { Duration::ZERO } else { grace });
     }
 
-    fn close(&mut self, session: Session, at_once: bool) {
+    fn close(&mut self, now: Duration, session: Session, at_once: bool) {
+        self.pass_turn(now, session);
         let engines = self.edit(session, |run| {
             run.closed = true;
             run.clear_waiting();

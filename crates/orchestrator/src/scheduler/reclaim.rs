@@ -21,7 +21,7 @@ const RESPITE: Duration = Duration::from_secs(5);
 impl<B: Backend> Scheduler<B> {
     pub(super) fn reclaim(&mut self, now: Duration) {
         let heads = self.queues.iter().filter_map(|(needs, queue)| {
-            // Only the oldest run, of whichever team, can have stuck ones give way.
+            // Only the most senior run, of whichever team, can have stuck ones give way.
             let first = *queue.teams.values().filter_map(|ranks| ranks.first()).min()?;
             let rank = if first.priority.0 == Priority::Essential { first } else { self.next_turn(needs)?.rank };
             Some((rank, queue.blocked_by.as_ref()?, queue.granted_at))
@@ -81,8 +81,8 @@ impl<B: Backend> Scheduler<B> {
             let patience = if deadlocked { PATIENCE } else { WORK_PATIENCE };
             let younger = candidates()
                 .filter(|holder| wait.essential && wait.stalled >= patience && holder.run.is_stuck())
-                .map(|holder| (holder.run.born_ms, holder.session))
-                .filter(|birth| *birth > (waiter.born_ms, wait.session));
+                .map(|holder| (holder.run.seniority(), holder.session))
+                .filter(|place| *place > (waiter.seniority(), wait.session));
             let fair_share = waiter.held_among(among) + 1;
             let is_gathering = wait.essential && self.is_gathering(wait.session);
             let has_too_many = |holder: &Holder| match holder.run.team == waiter.team || is_gathering {

@@ -15,6 +15,8 @@ pub(super) struct Run {
     /// On the scheduler's clock, so negative for a run that is older than the scheduler.
     pub born_ms: i128,
     pub team: TeamName,
+    /// When an older run of its team last ended, which put it behind other teams' runs.
+    pub requeued_ms: Option<i128>,
     /// None for a run that is known only from engines that a back end found.
     pub bootstrap: Option<Arc<[u8]>>,
     /// As it said in its greeting.
@@ -57,11 +59,23 @@ pub(super) struct Rank {
     pub priority: Reverse<Priority>,
     /// The engines that its run holds. Zero for essential requests, which go by age alone.
     share: usize,
-    born_ms: i128,
+    seniority: Seniority,
     pub key: Key,
 }
 
+/// Decides which of two stuck runs gives way: the greater. Within a team it is the order of their ages. It changes only
+/// when a run ends, so two runs can't take engines from each other for ever.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Seniority {
+    queued_ms: i128,
+    born_ms: i128,
+}
+
 impl Run {
+    pub fn seniority(&self) -> Seniority {
+        Seniority { queued_ms: self.requeued_ms.unwrap_or(self.born_ms), born_ms: self.born_ms }
+    }
+
     pub fn len(&self) -> usize {
         self.engines.len() + self.waiting.len()
     }
@@ -107,7 +121,7 @@ impl Run {
     pub fn ranks(&self, session: Session) -> Vec<(Needs, Rank)> {
         let rank = |&(priority, engine): &(Reverse<Priority>, EngineId)| {
             let share = if priority.0 == Priority::Essential { 0 } else { self.engines.len() };
-            Rank { priority, share, born_ms: self.born_ms, key: Key { session, engine } }
+            Rank { priority, share, seniority: self.seniority(), key: Key { session, engine } }
         };
         self.kinds.iter().filter_map(|(needs, requests)| Some((needs.clone(), rank(requests.first()?)))).collect()
     }

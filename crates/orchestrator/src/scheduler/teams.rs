@@ -1,6 +1,6 @@
 //! Shares engines among teams. Within a team, requests keep the order of their ranks.
 
-use super::{Rank, Scheduler};
+use super::{Rank, Run, Scheduler};
 use crate::backend::Backend;
 use crate::protocol::Session;
 use offshoot_fleet::Priority;
@@ -8,6 +8,7 @@ use offshoot_graph::Needs;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Empty for all runs that name none.
 pub(super) type TeamName = Arc<str>;
@@ -53,6 +54,20 @@ impl<B: Backend> Scheduler<B> {
         let run = &self.runs[&session];
         self.teams[&run.team].ranks.first().is_some_and(|first| first.key.session == session)
             && run.engines.values().any(|engine| !engine.stopping)
+    }
+
+    /// Puts the younger runs of an ending run's team behind other teams' runs. Otherwise each run of a backlog in turn
+    /// would take the engines that those have gathered.
+    pub(super) fn pass_turn(&mut self, now: Duration, session: Session) {
+        let is_contested = |run: &&Run| !run.closed && self.teams.keys().any(|team| *team != run.team);
+        let Some(ending) = self.runs.get(&session).filter(is_contested) else { return };
+        let younger = self
+            .runs
+            .iter()
+            .filter(|&(&other, run)| run.team == ending.team && (run.born_ms, other) > (ending.born_ms, session));
+        for session in younger.map(|(&session, _)| session).collect::<Vec<_>>() {
+            self.edit(session, |run| run.requeued_ms = Some(now.as_millis() as i128));
+        }
     }
 
     pub(super) fn held_by(&self, team: &str) -> usize {

@@ -15,6 +15,10 @@ fn seeds() -> std::ops::Range<u64> {
 }
 
 fn random_world(seed: u64, runs: usize, policy: &Policy) -> World {
+    random_world_of_teams(seed, runs, "", policy)
+}
+
+fn random_world_of_teams(seed: u64, runs: usize, teams: &'static str, policy: &Policy) -> World {
     let rng = &mut fastrand::Rng::with_seed(seed);
     let programs: Vec<_> = (0..runs).map(|_| programs::random(rng, 3)).collect();
     let least = programs.iter().map(Each::least).max().unwrap();
@@ -26,11 +30,10 @@ fn random_world(seed: u64, runs: usize, policy: &Policy) -> World {
         ..with_capacity(least + [0, 0, 1, 3, 10][rng.usize(..5)])
     };
     let capacity = options.capacity.unwrap() as usize;
-    let mut world = programs
-        .iter()
-        .fold(World::new(seed, options).with_stock([0.0, 0.15, 5.0][seed as usize % 3]), |world, program| {
-            world.with_run(seconds(rng.f64() * rng.f64() * 10.0), program, policy)
-        });
+    let mut world = programs.iter().fold(
+        World::new(seed, options).with_teams(teams).with_stock([0.0, 0.15, 5.0][seed as usize % 3]),
+        |world, program| world.with_run(seconds(rng.f64() * rng.f64() * 10.0), program, policy),
+    );
     world.run_until(|world| world.runs.len() == runs);
     for _ in 0..rng.usize(..4) {
         world.run_to(world.now() + seconds(rng.f64() * 30.0));
@@ -53,6 +56,37 @@ fn runs_that_share_that_capacity_all_finish() {
     // Waiting for other runs counts toward the deadline, and these take turns.
     let policy = Policy { deadline: seconds(100_000.0), ..Policy::default() };
     seeds().for_each(|seed| _ = random_world(seed, 4, &policy));
+}
+
+#[test]
+fn runs_of_several_teams_all_finish() {
+    let policy = Policy { deadline: seconds(100_000.0), ..Policy::default() };
+    for seed in seeds() {
+        let teams = ["abab", "aaab", "abcd", "abbca", "aabbcc"][seed as usize % 5];
+        random_world_of_teams(seed, teams.len(), teams, &policy);
+    }
+}
+
+#[test]
+fn a_nested_run_does_not_wait_for_another_teams_backlog() {
+    const TEAMS: &str = "aaaaaaaaaaaaaaaaaaaaaaaaaaaaaab";
+    let policy = Policy { deadline: seconds(100_000.0), ..Policy::default() };
+    let chain = |depth, work| (1..depth).fold(each("leaf", 1, work, &[]), |inner, _| each("top", 1, 0.0, &[inner]));
+    let (late, mut starved) = (TEAMS.len() - 1, Vec::new());
+    for (backlog_depth, depth) in (1..=3).flat_map(|backlog| (1..=3).map(move |depth| (backlog, depth))) {
+        for (capacity, work) in (depth.max(backlog_depth)..=6).flat_map(|it| [(it, 10.0), (it, 100.0)]) {
+            let world = (0..late).fold(World::new(0, with_capacity(capacity)).with_teams(TEAMS), |world, run| {
+                world.with_run(seconds(run as f64 * 0.1), &chain(backlog_depth, work), &policy)
+            });
+            let mut world = world.with_run(seconds(5.0), &chain(depth, 1.0), &policy);
+            world.succeed();
+            let rounds = world.ended_at[&late].as_secs_f64() / work;
+            if rounds > 4.0 {
+                starved.push(format!("{depth} deep behind {backlog_depth} on {capacity}: {rounds:.1} x {work} s"));
+            }
+        }
+    }
+    assert!(starved.is_empty(), "{starved:#?}");
 }
 
 #[test]

@@ -88,6 +88,7 @@ pub struct World {
     /// The engine that each blank one was promised to be, and those that have been told so.
     machines: BTreeMap<Key, Key>,
     posted: BTreeSet<Key>,
+    teams: &'static str,
     seed: u64,
 }
 
@@ -95,7 +96,12 @@ impl World {
     pub fn new(seed: u64, options: LocalOptions) -> Self {
         let scheduler = Scheduler::new(&LocalOptions { seed: Some(seed), ..options }, Cloud::default());
         let (runs, ended_at, orders, asked, machines, posted) = Default::default();
-        Self { scheduler, runs, ended_at, orders, asked, machines, posted, seed }
+        Self { scheduler, runs, ended_at, orders, asked, machines, posted, teams: "", seed }
+    }
+
+    /// Each letter is the team of a run, oldest first.
+    pub fn with_teams(self, teams: &'static str) -> Self {
+        Self { teams, ..self }
     }
 
     pub fn with_stock(mut self, share: f64) -> Self {
@@ -199,6 +205,9 @@ impl World {
                     [].into(),
                     Vec::new(),
                 );
+                if let Some(team) = self.teams.get(self.runs.len()..=self.runs.len()) {
+                    self.scheduler.join_team(Session(self.runs.len() as u64), team);
+                }
                 self.runs.push(Run::new(now, program, policy, self.seed));
                 return Some(self.runs.len() - 1);
             }
@@ -248,6 +257,10 @@ impl World {
         }
         assert!(self.runs[run].wake_at.is_none_or(|at| at > now), "seed {}: the broker would spin", self.seed);
         if self.runs[run].outcome.is_some() {
+            // Only the order among teams depends on a run's goodbye.
+            if !self.teams.is_empty() && !self.ended_at.contains_key(&run) {
+                self.cloud().after(LATENCY, Event::Request(session, Request::Close));
+            }
             self.ended_at.entry(run).or_insert(now);
         }
     }
