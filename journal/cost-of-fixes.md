@@ -50,10 +50,16 @@ It isn't fixed. Neither option was tried:
 ## Uploads
 
 Many objects take under half the time, now that the store copies nothing. One object takes 64% longer, though the store does
-under half the work: its pieces all pass through the sink, and Offshoot's CPU rose from 8.8 to 12.8 s. Loopback has no link to fill, so
-expect a larger loss in `one-object`, on capped links. That row wasn't run.
+under half the work: its pieces all pass through the sink, and Offshoot's CPU rose from 8.8 to 12.8 s.
+
+Loopback hides most of that loss. `one-object-4` ran once for each on a busy machine: 7.2 s on 0.2.0, and 38.4 s on a development
+build of today's code. The root's link carried 0.001 of the payload before, and 1.02 now, which alone takes 20 s. The other 18 s
+weren't traced. More workers can't shorten it.
 
 ## Not traced
 
 `each-pool` runs no command, and lost 16%. `submit` takes 8 ms longer, of which the run itself explains 1. `pipe` uses 11% more
 CPU, though `pipe-disk` got faster.
+
+Two guesses found no support. In a profile of `each-pool` on a development build, the functions for provenance, stamps and
+dependencies had about 1% of the samples, without what they allocate. And three runs through `submit` made 91 syncs, against 88.
