@@ -4,9 +4,9 @@
 //! covers the frame's offset too. The summary's is keyed with the entry's key, and every other with random bytes that the
 //! summary holds. So a frame is checked before it is used, and none can be taken for another, even of the same key.
 
+use crate::blobs::Opened;
 use crate::key::Digest;
 use crate::patience::{Held, Patience};
-use crate::shelf::Opened;
 use bytes::{Buf, Bytes};
 use offshoot_core::Finished;
 use offshoot_graph::{FileHeader, FileTime, Piece, Provenance};
@@ -184,7 +184,7 @@ impl Reader {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::shelf::Shelf;
+    use crate::blobs::BlobStore;
 
     fn pieces(text: &'static str) -> Vec<(u8, Piece)> {
         let file = [FileHeader::plain("a").to_piece(), Piece::Data(text.into()), Piece::FileEnd];
@@ -201,7 +201,7 @@ mod tests {
     fn read(bytes: &[u8], key: Digest) -> (Vec<(u8, Piece)>, bool) {
         let folder = tempfile::tempdir().unwrap();
         std::fs::write(folder.path().join("entry"), bytes).unwrap();
-        let opened = Shelf::Folder(folder.path().into()).open("entry").unwrap().unwrap();
+        let opened = BlobStore::Folder(folder.path().into()).open("entry").unwrap().unwrap();
         let (Ok(mut reader), mut given) = (Reader::new(opened, key, &Patience::default()), Vec::new()) else {
             return (Vec::new(), false);
         };

@@ -1,13 +1,13 @@
 //! Looks a command up, and on a hit plays its part.
 
-use crate::desk::{Errand, Stopped};
+use crate::dispatcher::{Handler, Stopped};
 use crate::entry::{Outputs, Reader};
 use crate::reuse::Earlier;
 use crate::store::Store;
 use bytes::Bytes;
 use offshoot_core::CommandOrder;
 use offshoot_graph::{
-    CacheErrand, CacheTask, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader, FileNotes, FileTime,
+    CacheRequest, CacheTask, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader, FileNotes, FileTime,
     Piece, TIME_STEP_NS,
 };
 use std::io;
@@ -22,20 +22,20 @@ enum Found {
     Miss(String),
 }
 
-fn look_up(store: &Store, spec: &CommandSpec, errand: &CacheErrand, inputs: &[String]) -> io::Result<Found> {
-    let Some(platform) = store.expected_platform(errand)? else {
+fn look_up(store: &Store, spec: &CommandSpec, request: &CacheRequest, inputs: &[String]) -> io::Result<Found> {
+    let Some(platform) = store.expected_platform(request)? else {
         return Ok(Found::Miss("no cached command has run on such an engine yet".into()));
     };
-    let key = store.key(spec, errand, inputs, &platform)?;
+    let key = store.key(spec, request, inputs, &platform)?;
     let name = key.name();
     if store.spoilt.lock().contains(&name) {
         return Ok(Found::Miss(UNREADABLE.into()));
     }
-    if let Some(opened) = store.shelf()?.open(&name)? {
+    if let Some(opened) = store.blobs()?.open(&name)? {
         let reader = Reader::new(opened, key.digest(), &store.patience).map(Reader::into_outputs);
         return Ok(reader.map_or_else(|_| Found::Miss(UNREADABLE.into()), |result| Found::Hit { name, result }));
     }
-    Ok(Found::Miss(match store.last_key(errand)? {
+    Ok(Found::Miss(match store.last_key(request)? {
         None => "the cache has no earlier result of this step".into(),
         Some(last) if last == key => "its entry has been removed".into(),
         Some(last) => format!("changed since its last result: {}", key.changes_from(&last).join(", ")),
@@ -66,7 +66,7 @@ impl Redating {
     }
 }
 
-impl Errand {
+impl Handler {
     pub(crate) fn fetch(&mut self) -> Result<CommandOutcome, Stopped> {
         let (inputs, shared) = (self.digests()?, self.shared.clone());
         let (spec, about) = (self.spec.clone(), self.about.clone());
@@ -109,7 +109,7 @@ impl Errand {
         match found {
             Found::Miss(why) => {
                 (self.shared.hooks.missed)(self.about.name.clone(), why);
-                Ok(CommandOutcome::Accepted(CacheErrand::MISS))
+                Ok(CommandOutcome::Accepted(CacheRequest::MISS))
             }
             Found::Hit { name, result: (outputs, logs) } => {
                 if self.play(outputs, logs)?.is_ok() {

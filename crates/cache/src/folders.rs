@@ -1,7 +1,8 @@
 //! The root's side of `cache_folders`. It keeps each step's packs, and never looks inside one.
 //!
-//! A step has, for each path that it runs at, a part of the shelf, `folders-1-KEY`, with its packs under their hashes, and
-//! `manifest`, which is the hashes of the packs that hold that. The number is the version of [`offshoot_folders`]' formats.
+//! A step has, for each path that it runs at, a part of the blob store, `folders-1-KEY`, with its packs under their
+//! hashes, and `manifest`, which is the hashes of the packs that hold that. The number is the version of
+//! [`offshoot_folders`]' formats.
 
 use crate::store::Store;
 use offshoot_folders::{Digest, PACK_BYTES, Reply, Request};
@@ -36,24 +37,24 @@ impl FolderDepot {
 }
 
 fn answer(store: &Arc<Store>, step: &Digest, request: Request) -> io::Result<Reply> {
-    let (shelf, key) = (store.shelf()?, store.folder_key(step)?);
+    let (blobs, key) = (store.blobs()?, store.folder_key(step)?);
     let part = format!("{PREFIX}{}", &hex(&blake3::derive_key(PART_CONTEXT, &key))[..32]);
     let name = |file: &str| format!("{part}/{file}");
     let packs = || {
         let digest = |file: String| Some(blake3::Hash::from_hex(file).ok()?.into());
-        io::Result::Ok(shelf.use_part(&part)?.into_iter().filter_map(digest).collect::<Vec<Digest>>())
+        io::Result::Ok(blobs.use_part(&part)?.into_iter().filter_map(digest).collect::<Vec<Digest>>())
     };
     Ok(match request {
         Request::Name => Reply::Named(key),
         Request::Open => {
-            let manifest = shelf.read(&name(MANIFEST))?.unwrap_or_default().as_chunks().0.to_vec();
+            let manifest = blobs.read(&name(MANIFEST))?.unwrap_or_default().as_chunks().0.to_vec();
             Reply::Opened { bytes_max: store.settings.bytes_max, manifest }
         }
-        Request::Get(pack) => Reply::Pack(shelf.read(&name(&hex(&pack)))?),
+        Request::Get(pack) => Reply::Pack(blobs.read(&name(&hex(&pack)))?),
         Request::List => Reply::Listed(packs()?),
         Request::Put(pack, content) => {
             store.count_added(content.len() as u64);
-            shelf.write(&name(&hex(&pack)), content.into(), true).map(|()| Reply::Done)?
+            blobs.write(&name(&hex(&pack)), content.into(), true).map(|()| Reply::Done)?
         }
         Request::Replace { manifest, packs: needed } => {
             let (present, needed): (HashSet<_>, HashSet<_>) =
@@ -61,8 +62,8 @@ fn answer(store: &Arc<Store>, step: &Digest, request: Request) -> io::Result<Rep
             if !needed.is_subset(&present) {
                 return Err(io::Error::other("another run has saved its own meanwhile, or the cache is full"));
             }
-            shelf.write(&name(MANIFEST), manifest.concat(), true)?;
-            shelf.remove(present.difference(&needed).map(|pack| name(&hex(pack))))?;
+            blobs.write(&name(MANIFEST), manifest.concat(), true)?;
+            blobs.remove(present.difference(&needed).map(|pack| name(&hex(pack))))?;
             store.trim_if_due().map(|()| Reply::Done)?
         }
     })

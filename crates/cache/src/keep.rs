@@ -1,7 +1,7 @@
 //! Writes a command's outputs down as they come, and files them if one attempt made just those from just
 //! these inputs, and exited with 0.
 
-use crate::desk::{Errand, Stopped};
+use crate::dispatcher::{Handler, Stopped};
 use crate::entry::Writer;
 use offshoot_core::Finished;
 use offshoot_graph::{CommandOutcome, Piece, StreamDigest, Value, item};
@@ -31,7 +31,7 @@ impl From<io::Error> for Unkept {
     }
 }
 
-impl Errand {
+impl Handler {
     pub(crate) fn keep(&mut self) -> Result<CommandOutcome, Stopped> {
         match self.shared.store.settings.place.is_some().then(|| self.write_entry()) {
             Some(Err(Unkept::Stopped)) => return Err(Stopped),
@@ -47,7 +47,7 @@ impl Errand {
             (&shared.store, Vec::from_iter((0..3_u8).filter(|&it| self.about.outputs[usize::from(it)])));
         let scratch = shared.scratch.clone();
         let mut writer =
-            store.patience.hold(store.briefly(0, move |it| Ok(Writer::new(it.shelf()?.begin(&scratch)?)))?);
+            store.patience.hold(store.briefly(0, move |it| Ok(Writer::new(it.blobs()?.begin(&scratch)?)))?);
         let (mut contents, mut has_succeeded, mut len) = (<[StreamDigest; 3]>::default(), false, 0);
         let (mut digests, mut open) = (vec![String::new(); first], first + outputs.len() + 1);
         while open > 0 {
@@ -83,7 +83,7 @@ impl Errand {
             let key = store.key(&spec, &about, &digests, &platform)?;
             let file = writer.finish(&key.digest(), &finished, attempt.into_logs(&about.steps))?;
             let bytes = file.as_file().metadata()?.len();
-            store.shelf()?.put(&key.name(), file)?;
+            store.blobs()?.put(&key.name(), file)?;
             store.note_added(&about, &key, &platform, bytes)
         })?)
     }

@@ -1,6 +1,6 @@
 //! What an entry is filed under: a digest of each thing that the program gives the command, by its name.
 
-use offshoot_graph::{CacheErrand, CommandSpec};
+use offshoot_graph::{CacheRequest, CommandSpec};
 use offshoot_os::Locale;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
@@ -31,7 +31,7 @@ fn fields(spec: &CommandSpec) -> Map<String, Value> {
 }
 
 impl Key {
-    pub fn new(spec: &CommandSpec, errand: &CacheErrand, around: &Circumstances<'_>) -> Self {
+    pub fn new(spec: &CommandSpec, request: &CacheRequest, around: &Circumstances<'_>) -> Self {
         // What has its default is left out, so that a new option changes no key.
         let (mut parts, defaults) = (fields(&spec.keyed()), fields(&CommandSpec::default()));
         parts.retain(|name, value| defaults.get(name) != Some(value));
@@ -42,8 +42,8 @@ impl Key {
         // The log hides secrets, and has `stdout` if that is unread.
         let others = [
             ("secrets", json!(spec.secrets)),
-            ("read", json!(errand.outputs)),
-            ("engine", json!(errand.needs)),
+            ("read", json!(request.outputs)),
+            ("engine", json!(request.needs)),
             ("platform", json!(around.platform)),
             ("locale", json!(around.locale)),
             ("scope", json!(around.scope)),
@@ -94,7 +94,7 @@ mod tests {
     #[derive(Clone)]
     struct Case {
         spec: CommandSpec,
-        errand: CacheErrand,
+        request: CacheRequest,
         scope: &'static str,
         platform: &'static str,
         locale: Locale,
@@ -111,7 +111,7 @@ mod tests {
             check: Some(vec![0]),
             ..CommandSpec::default()
         };
-        let errand = CacheErrand {
+        let request = CacheRequest {
             task: CacheTask::Fetch,
             outputs: [true, false, false],
             steps: vec![],
@@ -123,10 +123,10 @@ mod tests {
         };
         let inputs = ["1", "2", "3"].map(String::from).into();
         let mut case =
-            Case { spec, errand, scope: "", platform: "linux-x86_64", locale: Locale::new(), inputs, salt: [0; 32] };
+            Case { spec, request, scope: "", platform: "linux-x86_64", locale: Locale::new(), inputs, salt: [0; 32] };
         change(&mut case);
-        let Case { spec, errand, scope, platform, locale, inputs, salt } = &case;
-        Key::new(spec, errand, &Circumstances { scope, platform, locale, inputs, salt: *salt })
+        let Case { spec, request, scope, platform, locale, inputs, salt } = &case;
+        Key::new(spec, request, &Circumstances { scope, platform, locale, inputs, salt: *salt })
     }
 
     #[test]
@@ -156,11 +156,11 @@ mod tests {
             |it| it.inputs[2] = "4".into(),
             |it| it.inputs.swap(0, 1),
             |it| it.inputs.swap(1, 2),
-            |it| it.errand.outputs[1] = true,
-            |it| it.errand.needs = Some(Needs::default()),
-            |it| it.errand.needs = Some(Needs { image: Some("a".into()), ..Needs::default() }),
-            |it| it.errand.needs = Some(Needs { tags: vec!["a".into()], ..Needs::default() }),
-            |it| it.errand.needs = Some(Needs { gpus: Some(1), ..Needs::default() }),
+            |it| it.request.outputs[1] = true,
+            |it| it.request.needs = Some(Needs::default()),
+            |it| it.request.needs = Some(Needs { image: Some("a".into()), ..Needs::default() }),
+            |it| it.request.needs = Some(Needs { tags: vec!["a".into()], ..Needs::default() }),
+            |it| it.request.needs = Some(Needs { gpus: Some(1), ..Needs::default() }),
             |it| it.platform = "linux-aarch64",
             |it| _ = it.locale.insert("TZ".into(), "Asia/Tokyo".into()),
             |it| it.scope = "other",
@@ -173,7 +173,7 @@ mod tests {
     #[test]
     fn a_commands_place_and_patience_are_no_part_of_it() {
         let moved = key_after(|it| {
-            (it.errand.name, it.errand.task) = ("b[3]/sh".into(), CacheTask::Keep);
+            (it.request.name, it.request.task) = ("b[3]/sh".into(), CacheTask::Keep);
             (it.spec.retries, it.spec.timeout) = (2, Some(std::time::Duration::MAX));
         });
         assert_eq!(moved, key_after(|_| {}));

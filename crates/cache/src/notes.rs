@@ -4,7 +4,7 @@
 //! postcard after its length in 4 bytes and its seal. Nothing is synced: what is lost or damaged only runs again.
 
 use offshoot_core::{AttemptId, Finished, Subject};
-use offshoot_graph::{CacheErrand, Provenance, StepId};
+use offshoot_graph::{CacheRequest, Provenance, StepId};
 use offshoot_os::Locale;
 use serde::{Deserialize, Serialize};
 use std::collections::{HashMap, HashSet};
@@ -25,7 +25,7 @@ const SEAL_CONTEXT: &str = "offshoot reuse notes 5";
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Attempt {
     pub name: String,
-    /// These three are as in [`CacheErrand`].
+    /// These three are as in [`CacheRequest`].
     pub step: StepId,
     pub identity: [u8; 32],
     pub awaited: Provenance,
@@ -179,9 +179,9 @@ impl Notebook {
         }
     }
 
-    /// Makes a result of the earlier run that of the errand's step, unless another has it or this one may have started.
-    pub fn take_over(&mut self, about: &CacheErrand, finished: &Finished) -> bool {
-        let &CacheErrand { step, identity, awaited, .. } = about;
+    /// Gives the request's step a result of the earlier run, unless another has it or this one may have started.
+    pub fn take_over(&mut self, about: &CacheRequest, finished: &Finished) -> bool {
+        let &CacheRequest { step, identity, awaited, .. } = about;
         let may_have_started = self.has_gap || self.started.contains(&step);
         let stands = !may_have_started && *self.owners.entry(finished.provenance).or_insert(step) == step;
         if stands {
@@ -252,7 +252,8 @@ mod tests {
     fn takes(notebook: &mut Notebook, step: u8, number: u64) -> bool {
         let (outputs, steps, name, needs, identity, awaited) = Default::default();
         let (task, step) = (CacheTask::Reuse, [step; 16]);
-        notebook.take_over(&CacheErrand { task, outputs, steps, name, needs, identity, step, awaited }, &result(number))
+        notebook
+            .take_over(&CacheRequest { task, outputs, steps, name, needs, identity, step, awaited }, &result(number))
     }
 
     fn as_root(state: &Path, incarnation: u64, work: impl FnOnce(&mut Notebook)) {

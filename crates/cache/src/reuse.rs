@@ -6,7 +6,7 @@
 use crate::entry::{Outputs, times_of};
 use crate::notes::{Attempt, Notebook, Noted};
 use offshoot_core::Finished;
-use offshoot_graph::{CacheErrand, FileTime, Piece, Provenance, StreamDigest};
+use offshoot_graph::{CacheRequest, FileTime, Piece, Provenance, StreamDigest};
 use offshoot_storage::{StoredStream, last_root, local_folder};
 use parking_lot::Mutex;
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -51,8 +51,8 @@ impl Earlier {
         earlier
     }
 
-    /// Those that the errand's step may take if its inputs fit, or why no inputs would.
-    pub fn results_for(&self, about: &CacheErrand) -> Result<&Results, &'static str> {
+    /// Those that the request's step may take if its inputs fit, or why no inputs would.
+    pub fn results_for(&self, about: &CacheRequest) -> Result<&Results, &'static str> {
         const UNFINISHED: &str = "the earlier run didn't finish this command, or kept no note of that";
         let results =
             self.commands.get(&about.identity).ok_or(UNFINISHED)?.get(&about.awaited).ok_or(OTHER_ATTEMPTS)?;
@@ -61,16 +61,16 @@ impl Earlier {
     }
 
     /// A step that left no result takes no other item's, which would hide its failure.
-    fn is_due_to(&self, about: &CacheErrand, attempt: &Attempt) -> bool {
+    fn is_due_to(&self, about: &CacheRequest, attempt: &Attempt) -> bool {
         let has_failed =
             || self.unfinished.as_ref().is_none_or(|it| it.contains(&(about.identity, about.name.clone())));
         attempt.name == about.name || is_other_item(attempt, about) && !has_failed()
     }
 
-    /// Takes a result for the errand's step, or says why there is none.
+    /// Takes a result for the request's step, or says why there is none.
     pub fn take(
         &self,
-        about: &CacheErrand,
+        about: &CacheRequest,
         inputs: &[String],
         rests_on: Provenance,
         timeout: Option<Duration>,
@@ -128,8 +128,8 @@ impl Earlier {
     }
 }
 
-/// Whether the attempt was the errand's step in another item. Any other step's input may have no end.
-fn is_other_item(attempt: &Attempt, about: &CacheErrand) -> bool {
+/// Whether the attempt was the request's step in another item. Any other step's input may have no end.
+fn is_other_item(attempt: &Attempt, about: &CacheRequest) -> bool {
     fn around_items(name: &str) -> Option<(&str, &str)> {
         Some((name.split_once('[')?.0, name.rsplit_once(']')?.1))
     }

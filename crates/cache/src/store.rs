@@ -8,10 +8,10 @@
 //! | `folders-1-` and more | What [`crate::folders`] keeps |
 //! | `salt` | The random bytes that keys with secrets, and those of folders, are made with |
 
+use crate::blobs::BlobStore;
 use crate::key::{Circumstances, Digest, Key};
 use crate::patience::Patience;
-use crate::shelf::Shelf;
-use offshoot_graph::{CacheErrand, CommandSpec, Needs};
+use offshoot_graph::{CacheRequest, CommandSpec, Needs};
 use offshoot_os::Locale;
 use parking_lot::Mutex;
 use std::collections::HashSet;
@@ -45,7 +45,7 @@ pub struct Settings {
 pub struct Store {
     pub settings: Settings,
     pub locale: Locale,
-    shelf: OnceLock<io::Result<Shelf>>,
+    blobs: OnceLock<io::Result<BlobStore>>,
     folder_salt: OnceLock<Digest>,
     pub patience: Patience,
     /// The entries that have failed this run, which may not be able to remove them.
@@ -57,18 +57,18 @@ pub struct Store {
 
 impl Store {
     pub fn new(settings: Settings, locale: Locale) -> Self {
-        let (shelf, folder_salt, patience, spoilt, added_bytes, trimming) = Default::default();
-        Self { settings, locale, shelf, folder_salt, patience, spoilt, added_bytes, trimming }
+        let (blobs, folder_salt, patience, spoilt, added_bytes, trimming) = Default::default();
+        Self { settings, locale, blobs, folder_salt, patience, spoilt, added_bytes, trimming }
     }
 
-    pub fn shelf(&self) -> io::Result<&Shelf> {
+    pub fn blobs(&self) -> io::Result<&BlobStore> {
         self.patience.check()?;
-        let shelf = self.shelf.get_or_init(|| {
+        let blobs = self.blobs.get_or_init(|| {
             let mut place = self.settings.place.clone().ok_or(io::ErrorKind::Unsupported)?.into_os_string();
             place.push(if place.as_encoded_bytes().ends_with(b"/") { FOLDER.into() } else { format!("/{FOLDER}") });
-            Shelf::at(place.as_ref())
+            BlobStore::at(place.as_ref())
         });
-        shelf.as_ref().map_err(|error| io::Error::other(error.to_string()))
+        blobs.as_ref().map_err(|error| io::Error::other(error.to_string()))
     }
 
     /// As [`Patience::wait_for`].
@@ -81,11 +81,17 @@ impl Store {
         self.patience.wait_for(bytes, move || work(&this))
     }
 
-    pub fn key(&self, spec: &CommandSpec, errand: &CacheErrand, inputs: &[String], platform: &str) -> io::Result<Key> {
+    pub fn key(
+        &self,
+        spec: &CommandSpec,
+        request: &CacheRequest,
+        inputs: &[String],
+        platform: &str,
+    ) -> io::Result<Key> {
         let salt = if spec.secrets.is_empty() { Digest::default() } else { self.salt()? };
         Ok(Key::new(
             spec,
-            errand,
+            request,
             &Circumstances { scope: &self.settings.scope, platform, locale: &self.locale, inputs, salt },
         ))
     }
@@ -102,15 +108,15 @@ impl Store {
     }
 
     fn salt(&self) -> io::Result<Digest> {
-        let shelf = self.shelf()?;
-        let read = || Ok::<_, io::Error>(shelf.read(SALT)?.map(|salt| Digest::try_from(&salt[..])));
+        let blobs = self.blobs()?;
+        let read = || Ok::<_, io::Error>(blobs.read(SALT)?.map(|salt| Digest::try_from(&salt[..])));
         match read()? {
             Some(Ok(salt)) => Ok(salt),
             unusable => {
                 let mut salt = Digest::default();
                 getrandom::fill(&mut salt)?;
                 // Of the runs that find none, the first to write wins.
-                shelf.write(SALT, salt.into(), unusable.is_some())?;
+                blobs.write(SALT, salt.into(), unusable.is_some())?;
                 Ok(read()?.and_then(Result::ok).unwrap_or(salt))
             }
         }
@@ -126,31 +132,39 @@ impl Store {
     }
 
     /// No engine has been asked for yet, so this goes by the last that ran a cached command for the same needs.
-    pub fn expected_platform(&self, errand: &CacheErrand) -> io::Result<Option<String>> {
-        let Some(note) = self.platform_note(errand.needs.as_ref()) else { return Ok(Some(offshoot_graph::platform())) };
-        Ok(self.shelf()?.read(&note)?.map(|platform| String::from_utf8_lossy(&platform).into()))
+    pub fn expected_platform(&self, request: &CacheRequest) -> io::Result<Option<String>> {
+        let Some(note) = self.platform_note(request.needs.as_ref()) else {
+            return Ok(Some(offshoot_graph::platform()));
+        };
+        Ok(self.blobs()?.read(&note)?.map(|platform| String::from_utf8_lossy(&platform).into()))
     }
 
-    fn last_note(&self, errand: &CacheErrand) -> String {
-        self.note_name("last", (&self.settings.program, &errand.name))
+    fn last_note(&self, request: &CacheRequest) -> String {
+        self.note_name("last", (&self.settings.program, &request.name))
     }
 
-    pub fn last_key(&self, errand: &CacheErrand) -> io::Result<Option<Key>> {
-        let note = self.shelf()?.read(&self.last_note(errand))?;
+    pub fn last_key(&self, request: &CacheRequest) -> io::Result<Option<Key>> {
+        let note = self.blobs()?.read(&self.last_note(request))?;
         let noted: Option<(Key, Digest)> = note.and_then(|note| postcard::from_bytes(&note).ok());
         Ok(noted.and_then(|(key, digest)| (key.digest() == digest).then_some(key)))
     }
 
     /// Follows the writing of an entry of `bytes`.
-    pub fn note_added(self: &Arc<Self>, errand: &CacheErrand, key: &Key, platform: &str, bytes: u64) -> io::Result<()> {
-        let shelf = self.shelf()?;
+    pub fn note_added(
+        self: &Arc<Self>,
+        request: &CacheRequest,
+        key: &Key,
+        platform: &str,
+        bytes: u64,
+    ) -> io::Result<()> {
+        let blobs = self.blobs()?;
         self.spoilt.lock().remove(&key.name());
         self.count_added(bytes);
-        if let Some(note) = self.platform_note(errand.needs.as_ref()) {
-            shelf.write(&note, platform.into(), true)?;
+        if let Some(note) = self.platform_note(request.needs.as_ref()) {
+            blobs.write(&note, platform.into(), true)?;
         }
-        shelf.write(
-            &self.last_note(errand),
+        blobs.write(
+            &self.last_note(request),
             postcard::to_stdvec(&(key, key.digest())).map_err(io::Error::other)?,
             true,
         )?;
@@ -183,7 +197,7 @@ impl Store {
         match self.added_bytes.swap(0, Ordering::Relaxed) {
             0 => Ok(()),
             _ => self
-                .shelf()?
+                .blobs()?
                 .trim(self.settings.bytes_max, |name| is_digest(name) || name.starts_with(crate::folders::PREFIX)),
         }
     }

@@ -1,4 +1,4 @@
-//! Threads for errands. Starting one takes longer than a small hit, so each waits a moment for more work.
+//! Threads for requests. Starting one takes longer than a small hit, so each waits a moment for more work.
 
 use parking_lot::Mutex;
 use std::io;

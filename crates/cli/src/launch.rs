@@ -8,7 +8,7 @@ use offshoot_engine::{EventFile, Launch, LogReader, Orchestrator, REPLACED, Root
 use offshoot_graph::{Op, Program, Value};
 use offshoot_orchestrator::{Client, LocalOptions};
 use offshoot_run::cache::PastFile;
-use offshoot_run::turn::Turn;
+use offshoot_run::term::Term;
 use offshoot_run::{Briefing, Cause, Ending, Options, Record};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
@@ -72,8 +72,8 @@ pub struct Ready {
 }
 
 impl Prepared {
-    pub fn turn(&self) -> Option<&Turn> {
-        self.briefing.as_ref()?.turn.as_ref()
+    pub fn term(&self) -> Option<&Term> {
+        self.briefing.as_ref()?.term.as_ref()
     }
 
     /// Finds whatever would keep the root from starting. The run's local folder must exist.
@@ -172,7 +172,7 @@ impl Ready {
             echo: progress.as_ref().map_or_else(|| Box::new(std::io::sink()) as _, Progress::stderr),
             is_served: briefing.is_some(),
             outbox: briefing.as_ref().and_then(|briefing| briefing.outbox.clone()),
-            turn: briefing.and_then(|briefing| briefing.turn),
+            term: briefing.and_then(|briefing| briefing.term),
             scratch: options.local.scratch.as_ref().map(|scratch| scratch.join(record.scratch_name(state))),
             past: PastFile::of(&record.sources.main, &options, &record.working_directory),
             cache: offshoot_run::cache::results(&record.sources.main, &options, &record.working_directory),

@@ -22,7 +22,7 @@ pub fn runner(runtime: &Handle, driver: &Driver, scratch: &Path, grace: Duration
     Ok(Runner::new(runtime.clone(), shared.unwrap_or(scratch).into(), guard, events).with_grace(grace))
 }
 
-/// Errands go to the root's cache. An error is the last event of one that couldn't begin.
+/// Cache requests go to the root's cache. An error is the last event of one that couldn't begin.
 pub fn carry_out(wiring: &Wiring, id: u64, order: CommandOrder) -> Result<(), CommandEvent> {
     let left = match &wiring.root {
         Some(root) => root.cache.obey(id, order),
@@ -48,7 +48,7 @@ fn run(runner: &Runner, id: u64, order: CommandOrder) {
         CommandOrder::Interrupt => runner.interrupt(id),
         CommandOrder::Stop => runner.stop(id),
         CommandOrder::Tape(_) => unreachable!("the core has no recorder"),
-        // Its errand has ended.
+        // Its cache request has ended.
         CommandOrder::RestsOn(_) => {}
     }
 }

@@ -4,7 +4,7 @@ use crate::driver::Driver;
 use crate::squeeze::{self, Squeeze, Squeezes, Trial};
 use bytes::Bytes;
 use offshoot_core::{EngineId, Input, Message, Peer, Settings};
-use offshoot_link::{Lane, Network, Options, Receiver, RunKeys};
+use offshoot_link::{Network, Options, Receiver, RunKeys, TrafficClass};
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
@@ -89,7 +89,7 @@ fn address_towards(other: SocketAddr) -> io::Result<IpAddr> {
 /// A message for the core of another engine.
 pub struct Outgoing {
     to: Peer,
-    lane: Lane,
+    class: TrafficClass,
     asks_for_lease: bool,
     parts: Vec<Bytes>,
     addressee: &'static [u8],
@@ -101,16 +101,16 @@ impl Outgoing {
     pub fn new(to: Peer, message: &Message, squeezes: &mut Squeezes) -> Self {
         // An engine that only dials out has no address to go by.
         let is_near = to.address.ip().is_loopback() && to.address.port() != 0;
-        let lane = match () {
-            _ if message.is_bulk() => Lane::Bulk,
-            _ if message.moves_data() => Lane::Either,
-            _ if message.renews_lease() => Lane::Urgent,
-            _ => Lane::Control,
+        let class = match () {
+            _ if message.is_bulk() => TrafficClass::Bulk,
+            _ if message.moves_data() => TrafficClass::Either,
+            _ if message.renews_lease() => TrafficClass::Urgent,
+            _ => TrafficClass::Control,
         };
         let squeeze = (message.is_bulk() && !is_near).then(|| squeezes.towards(to.id));
         Self {
             to,
-            lane,
+            class,
             asks_for_lease: message.asks_for_lease(),
             parts: message.encode(),
             addressee: &[FOR_CORE],
@@ -131,28 +131,28 @@ impl Outgoing {
 
     pub fn send(mut self, network: &Network) {
         // An engine whose other messages get nowhere would hold its work for ever. So its lease runs out.
-        if self.lane == Lane::Urgent && network.is_cut_off_from(self.to.id) {
+        if self.class == TrafficClass::Urgent && network.is_cut_off_from(self.to.id) {
             return;
         }
         if self.asks_for_lease {
-            network.open_urgent_lane(link_peer(self.to));
+            network.open_urgent_pipe(link_peer(self.to));
         }
         self.squeeze.iter().for_each(|squeeze| squeeze.watch(&mut self.parts));
         self.parts.push(Bytes::from_static(self.addressee));
-        if self.lane == Lane::Urgent {
+        if self.class == TrafficClass::Urgent {
             // A quiet connection waits behind no data, but a busy one repairs a lost packet sooner.
-            network.send(link_peer(self.to), Lane::Control, self.parts.clone());
+            network.send(link_peer(self.to), TrafficClass::Control, self.parts.clone());
         }
-        network.send(link_peer(self.to), self.lane, self.parts);
+        network.send(link_peer(self.to), self.class, self.parts);
     }
 }
 
 pub fn send_to_store(network: &Network, to: Peer, message: Vec<u8>) {
-    network.send(link_peer(to), Lane::Control, vec![message.into(), Bytes::from_static(&[FOR_STORE])]);
+    network.send(link_peer(to), TrafficClass::Control, vec![message.into(), Bytes::from_static(&[FOR_STORE])]);
 }
 
 pub fn send_for_folders(network: &Network, to: Peer, message: Vec<u8>) {
-    network.send(link_peer(to), Lane::Bulk, vec![message.into(), Bytes::from_static(&[FOR_FOLDERS])]);
+    network.send(link_peer(to), TrafficClass::Bulk, vec![message.into(), Bytes::from_static(&[FOR_FOLDERS])]);
 }
 
 impl Receiver for Driver {

@@ -22,9 +22,9 @@ mod types;
 mod value;
 
 pub use command::{
-    CacheErrand, CacheTask, Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec, EmitWhen,
-    Lack, Limits, OnFailure, OptionKind, OptionRow, Provenance, Service, ServiceProgram, SharedTree, StepId, Usage,
-    platform, waits_for_miss,
+    CacheRequest, CacheTask, Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec,
+    EmitWhen, Lack, Limits, OnFailure, OptionKind, OptionRow, Provenance, Service, ServiceProgram, SharedTree, StepId,
+    Usage, platform, waits_for_miss,
 };
 pub use eval::{Arena, EvalError, Folded, Folding, Items, Lambda, View, drop_borrowed_patterns, eval};
 pub use expr::{BinaryOp, Expr};

@@ -9,7 +9,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use offshoot_link::{Lane, Network, Options, Peer, Receiver, RunKeys};
+use offshoot_link::{Network, Options, Peer, Receiver, RunKeys, TrafficClass};
 use tokio::runtime::Handle;
 
 const MESSAGE_BYTES: usize = 64 << 10;
@@ -49,12 +49,12 @@ fn peers(runtime: &Handle) {
     let start = |id| {
         let options = Options { listen: None, relay: Some(root), ..Options::default() };
         let network = Network::bind(runtime.clone(), &keys, id, options, Arc::new(Inbox(id, sender.clone()))).unwrap();
-        network.send(root, Lane::Control, vec!["here".into()]);
+        network.send(root, TrafficClass::Control, vec!["here".into()]);
         network
     };
     let networks: Vec<_> = (1..=argument(1, 1000) as u64).map(start).collect();
     while let Ok((id, _, message)) = inbox.recv_timeout(Duration::from_secs(30)) {
-        networks[id as usize - 1].send(root, Lane::Bulk, vec![message]);
+        networks[id as usize - 1].send(root, TrafficClass::Bulk, vec![message]);
     }
 }
 
@@ -75,7 +75,7 @@ fn root(runtime: &Handle) {
 
     let payload = Bytes::from(vec![1; MESSAGE_BYTES]);
     for _ in 0..rounds {
-        peers.iter().for_each(|peer| network.send(*peer, Lane::Bulk, vec![payload.clone()]));
+        peers.iter().for_each(|peer| network.send(*peer, TrafficClass::Bulk, vec![payload.clone()]));
         assert!(inbox.iter().take(count).all(|(_, _, message)| message == payload));
     }
     report("echoed", started);

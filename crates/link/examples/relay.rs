@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
-use offshoot_link::{Lane, Network, Options, Peer, Receiver, RunKeys};
+use offshoot_link::{Network, Options, Peer, Receiver, RunKeys, TrafficClass};
 
 const STAGES: u64 = 4;
 const TIMING_BYTES: usize = 8;
@@ -19,8 +19,8 @@ fn argument<T: std::str::FromStr>(index: usize, default: T) -> T {
     std::env::args().nth(index).and_then(|text| text.parse().ok()).unwrap_or(default)
 }
 
-fn data_lane() -> Lane {
-    if argument(4, String::new()) == "control" { Lane::Control } else { Lane::Bulk }
+fn data_class() -> TrafficClass {
+    if argument(4, String::new()) == "control" { TrafficClass::Control } else { TrafficClass::Bulk }
 }
 
 /// Hands each message to a closure.
@@ -46,14 +46,14 @@ fn stage(runtime: &tokio::runtime::Handle) {
     let mut lines = std::io::stdin().lines();
     let (keys, id, root, next): (RunKeys, u64, Peer, Peer) =
         serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
-    let lane = data_lane();
+    let class = data_class();
     let forward = Each(move |message: Bytes| {
         if message.len() == TIMING_BYTES {
-            return NETWORK.wait().send(next, Lane::Control, vec![message]);
+            return NETWORK.wait().send(next, TrafficClass::Control, vec![message]);
         }
         let (mut message, mask) = (BytesMut::from(message), 1 << (id - 1));
         message.iter_mut().for_each(|byte| *byte ^= mask);
-        NETWORK.wait().send(next, lane, vec![message.freeze()]);
+        NETWORK.wait().send(next, class, vec![message.freeze()]);
     });
     let listen = Options::default().listen.filter(|_| argument(4, String::new()) != "relayed");
     let options = Options { relay: Some(root), listen, ..Options::default() };
@@ -95,19 +95,19 @@ fn root(runtime: &tokio::runtime::Handle) {
     let mut children = Vec::new();
     let first = start_stages(&keys, network.local(), &mut children);
 
-    let (started, lane) = (Instant::now(), data_lane());
+    let (started, class) = (Instant::now(), data_class());
     let mut timed_at = started;
     for index in 0..count + window {
         if index >= window {
             assert!(arrivals.recv().unwrap(), "a message came back wrong");
         }
         if index < count {
-            network.send(first, lane, vec![vec![FILL; message_bytes].into()]);
+            network.send(first, class, vec![vec![FILL; message_bytes].into()]);
         }
         if timed_at.elapsed() > Duration::from_millis(5) {
             timed_at = Instant::now();
             let stamp = (epoch.elapsed().as_nanos() as u64).to_le_bytes();
-            network.send(first, Lane::Control, vec![Bytes::copy_from_slice(&stamp)]);
+            network.send(first, TrafficClass::Control, vec![Bytes::copy_from_slice(&stamp)]);
         }
     }
     let seconds = started.elapsed().as_secs_f64();

@@ -1,7 +1,7 @@
 //! Reliable messages between the engines of one run, over TCP with mutual TLS 1.3.
 //!
-//! Two engines share a *session*, made of a few *pipes*: some for [`Lane::Bulk`], and one for each other lane. A pipe
-//! numbers its messages, keeps them until they are acknowledged, and outlives the connections that carry it.
+//! Two engines share a *session*, made of a few *pipes*: some for [`TrafficClass::Bulk`], and one for each other class.
+//! A pipe numbers its messages, keeps them until they are acknowledged, and outlives the connections that carry it.
 //!
 //! - `protocol` decides what to send, resend, acknowledge and dial. It has no I/O and no clock.
 //! - `wire` turns a socket into an authenticated stream of TLS records.
@@ -43,14 +43,14 @@ impl Peer {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
+pub enum TrafficClass {
     /// Exactly once and in order, and never behind `Bulk`.
     Control,
     /// Exactly once, in any order.
     Bulk,
     /// `Control` while little waits there, and otherwise `Bulk`.
     Either,
-    /// Exactly once, in any order, and behind nothing else once either side has called [`Network::open_urgent_lane`].
+    /// Exactly once, in any order, and behind nothing else once either side has called [`Network::open_urgent_pipe`].
     Urgent,
 }
 

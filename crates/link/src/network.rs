@@ -10,7 +10,7 @@ use tokio::runtime::Handle;
 
 use crate::driver::{self, Hub};
 use crate::protocol::{CONTROL, Message, URGENT};
-use crate::{Lane, MESSAGE_BYTES_MAX, Options, Peer, Receiver, RunKeys};
+use crate::{MESSAGE_BYTES_MAX, Options, Peer, Receiver, RunKeys, TrafficClass};
 
 /// One engine's end of all its sessions. Dropping it closes the listener and every connection.
 pub struct Network {
@@ -53,7 +53,7 @@ impl Network {
     }
 
     /// Queues the parts, joined, as one message. It never blocks, and never calls the receiver itself.
-    pub fn send(&self, to: Peer, lane: Lane, parts: Vec<Bytes>) {
+    pub fn send(&self, to: Peer, class: TrafficClass, parts: Vec<Bytes>) {
         let message = Message::new(parts);
         if message.bytes() > MESSAGE_BYTES_MAX {
             let (bytes, limit) = (message.bytes(), MESSAGE_BYTES_MAX >> 20);
@@ -65,14 +65,15 @@ impl Network {
         self.hub.with_contact(to, |contact| {
             let mut state = contact.lock();
             state.peer = to;
-            let pipe = state.session.push(Instant::now(), lane, message);
+            let pipe = state.session.push(Instant::now(), class, message);
             drop(state);
             contact.wake(&self.hub, pipe);
         });
     }
 
-    /// Gives [`Lane::Urgent`] a connection of its own, unless it has had one. Until then it is [`Lane::Control`].
-    pub fn open_urgent_lane(&self, to: Peer) {
+    /// Gives [`TrafficClass::Urgent`] a connection of its own, unless it has had one. Until then it is
+    /// [`TrafficClass::Control`].
+    pub fn open_urgent_pipe(&self, to: Peer) {
         self.hub.with_contact(to, |contact| {
             let mut state = contact.lock();
             let pipe = state.session.pipe(Instant::now(), URGENT);

@@ -1,6 +1,6 @@
 //! A run's connection to its orchestrator.
 
-use crate::protocol::{Claim, Hello, ImageUse, Reply, Request, Session, VERSION};
+use crate::protocol::{HeldEngine, Hello, ImageUse, Reply, Request, Session, VERSION};
 use crate::tls::RUNS_NAME;
 use crate::transport::{self, Dialer, PING_PERIOD, Reader, SILENCE_MAX, STEP_TIME_MAX, Writer, within};
 use offshoot_fleet::{EngineId, Notice, Order};
@@ -122,7 +122,7 @@ struct Task {
     orders: mpsc::UnboundedReceiver<Option<Order>>,
     on_notice: Arc<dyn Fn(Notice) + Send + Sync>,
     /// Those whose `Start` may have reached the orchestrator, until they are released.
-    engines: BTreeMap<EngineId, Claim>,
+    engines: BTreeMap<EngineId, HeldEngine>,
     welcomed: bool,
     wants_news: bool,
     images: watch::Sender<Result<ImageUse, (String, bool)>>,
@@ -223,7 +223,7 @@ impl Task {
                     heard = Instant::now();
                     match reply? {
                         Reply::Machine { engine, machine } => {
-                            self.engines.entry(engine).and_modify(|claim| claim.machine = Some(machine));
+                            self.engines.entry(engine).and_modify(|held| held.machine = Some(machine));
                             writer.send(&[Request::Noted { engine }]).await?;
                         }
                         reply => reply.into_notice().into_iter().for_each(|notice| (self.on_notice)(notice)),
@@ -244,7 +244,7 @@ impl Task {
                 Request::Prioritize { engine, priority }
             }
             Some(Order::Start { engine, needs, priority }) => {
-                self.engines.insert(engine, Claim { engine, needs: needs.clone(), machine: None });
+                self.engines.insert(engine, HeldEngine { engine, needs: needs.clone(), machine: None });
                 Request::Start { engine, needs, priority }
             }
             Some(Order::Release { engine, unused, silent }) => {

@@ -66,11 +66,11 @@ pub struct Hello {
     #[serde(with = "crate::ticket::base64_text")]
     pub bootstrap: Arc<[u8]>,
     /// Every engine asked for on earlier connections and not yet released. Any other is released by this.
-    pub engines: Vec<Claim>,
+    pub engines: Vec<HeldEngine>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Claim {
+pub struct HeldEngine {
     pub engine: EngineId,
     pub needs: Needs,
     /// As [`Reply::Machine`] gave it.

@@ -1,7 +1,7 @@
 //! What a service tells a root that it starts. It is a private file, since any user can read a command line.
 
 use crate::error::{Error, Result};
-use crate::turn::Turn;
+use crate::term::Term;
 use crate::{Options, secrets};
 use offshoot_core::Outcome;
 use offshoot_graph::Release;
@@ -26,7 +26,8 @@ pub struct Briefing {
     /// The run is to end like this, and only its `finally` is to run.
     pub ended: Option<Outcome>,
     /// If the run's state is in object storage.
-    pub turn: Option<Turn>,
+    #[serde(rename = "turn")]
+    pub term: Option<Term>,
     /// How the path of the working directory ends if a service made one for the run, and where this service keeps that.
     pub own_directory: Option<(PathBuf, PathBuf)>,
     /// This service has made the run's own folder, with any upload.

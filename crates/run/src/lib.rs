@@ -13,7 +13,7 @@ pub mod residence;
 pub mod secrets;
 mod sources;
 pub mod success;
-pub mod turn;
+pub mod term;
 
 pub use briefing::Briefing;
 pub use error::Error;

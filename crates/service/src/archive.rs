@@ -72,13 +72,13 @@ impl Packing {
         Ok(())
     }
 
-    /// Packs on a thread of its own, which keeps `turn` until it ends. An archive that isn't whole ends in an error.
-    pub(crate) fn into_parts(self, turn: impl Send + 'static) -> io::Result<mpsc::Receiver<io::Result<Bytes>>> {
+    /// Packs on a thread of its own, which keeps `permit` until it ends. An archive that isn't whole ends in an error.
+    pub(crate) fn into_parts(self, permit: impl Send + 'static) -> io::Result<mpsc::Receiver<io::Result<Bytes>>> {
         let ((sender, parts), runtime) = (mpsc::channel(1), Handle::current());
         let last = sender.clone();
         thread::Builder::new().name("packing".into()).spawn(move || {
             let packed = self.write(BufWriter::with_capacity(PART_BYTES, Parts { sender, runtime }));
-            drop(turn);
+            drop(permit);
             _ = packed.map_err(|error| last.blocking_send(Err(error)));
         })?;
         Ok(parts)

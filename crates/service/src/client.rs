@@ -182,7 +182,7 @@ impl Client {
         self.json_from(|| self.request(Method::GET, &["runs", id]), OUTAGE_MAX).await
     }
 
-    /// How much `stdout` and `stderr` hold from turns that are over. Nothing, while one is under way.
+    /// How much `stdout` and `stderr` hold from terms that are over. Nothing, while one is under way.
     pub async fn printed(&self, id: &str) -> Result<[usize; 2]> {
         let run: Run = self.json_from(|| self.request(Method::GET, &["runs", id]), FIRST_OUTAGE_MAX).await?;
         let mut lengths = [0; 2];

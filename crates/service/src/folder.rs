@@ -9,7 +9,7 @@
 //! | `reported.json` | How much of those and of the log has been sent to [the store](crate::reports). |
 //! | `stdout.start` | The offset of the first byte in `stdout`, if the run came from another service. |
 //! | `briefing.json` | What a new root is told, until it has read it. |
-//! | `root.turn` | With replicas, the turn in which the last root here was started. |
+//! | `root.turn` | With replicas, the term in which the last root here was started. |
 //! | `root.lock` | Empty, and the root's standard input, so that its lock lasts exactly as long as the root. |
 //! | `root.pid` | The root's process id. It counts only while that lock is held. It goes once the run is due another root. |
 
@@ -75,20 +75,20 @@ impl RunFolder {
         self.path.join("root.pid")
     }
 
-    fn root_turn(&self) -> PathBuf {
+    fn root_term(&self) -> PathBuf {
         self.path.join("root.turn")
     }
 
-    pub fn note_turn(&self, name: &str) -> Result {
-        std::fs::write(self.root_turn(), name).map_err(Error::cannot_write("note the run's turn"))
+    pub fn note_term(&self, name: &str) -> Result {
+        std::fs::write(self.root_term(), name).map_err(Error::cannot_write("note the run's turn"))
     }
 
-    pub fn has_turn(&self) -> bool {
-        self.root_turn().exists()
+    pub fn has_term(&self) -> bool {
+        self.root_term().exists()
     }
 
-    pub fn is_of_turn(&self, turn: &offshoot_run::turn::Turn) -> bool {
-        std::fs::read_to_string(self.root_turn()).is_ok_and(|name| name == turn.name)
+    pub fn is_of_term(&self, term: &offshoot_run::term::Term) -> bool {
+        std::fs::read_to_string(self.root_term()).is_ok_and(|name| name == term.name)
     }
 
     /// Whether a root has been started that isn't yet forgotten.

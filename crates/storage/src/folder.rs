@@ -9,7 +9,7 @@
 
 use crate::error::{Context, Result, fail, found};
 use crate::quota::Quota;
-use crate::remote::{Mirror, Tenure};
+use crate::remote::{Mirror, Ownership};
 use offshoot_filetree::remove_tree;
 use offshoot_os::read_at;
 use std::fs::{self, File, TryLockError};
@@ -96,9 +96,9 @@ impl Folder {
     }
 
     /// Only a mirrored folder can be taken over.
-    pub fn tenure(&self, patience: Duration) -> Tenure {
-        let local = if self.has_met_double.load(SeqCst) { Tenure::Doubled } else { Tenure::Ours };
-        self.mirror.as_ref().map_or(local, |mirror| mirror.tenure(patience))
+    pub fn ownership(&self, patience: Duration) -> Ownership {
+        let local = if self.has_met_double.load(SeqCst) { Ownership::Doubled } else { Ownership::Ours };
+        self.mirror.as_ref().map_or(local, |mirror| mirror.ownership(patience))
     }
 
     /// An object of this name beside the record, if that is in object storage. Globs pass over it.

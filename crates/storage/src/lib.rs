@@ -41,7 +41,7 @@ pub use leftovers::{discard_staging, is_unborn};
 pub use misses::Dependence;
 pub use own_folder::{BackedUpOutputs, Content, Item, move_own_folder};
 pub use remote::series;
-pub use remote::{LOCAL_STATE_VARIABLE, NOTES_FOLDER, Tenure, local_folder};
+pub use remote::{LOCAL_STATE_VARIABLE, NOTES_FOLDER, Ownership, local_folder};
 pub use sinks::stored::StoredStream;
 pub use sinks::{OWN_STDOUT_VARIABLE, mend_own_stdout, own_stdout_start, restart_own_stdout};
 pub use status::{

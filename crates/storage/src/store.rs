@@ -7,7 +7,7 @@ use crate::footprint;
 use crate::journal::{Entry, Header, Journal};
 use crate::remote::reach::Reach;
 use crate::remote::registrar::Line;
-use crate::remote::{self, Mirror, Tenure};
+use crate::remote::{self, Mirror, Ownership};
 use crate::root::Root;
 use crate::sinks::{Kind, SinkState, Sinks};
 use crate::staging::first_area;
@@ -235,8 +235,8 @@ impl Store {
     }
 
     /// Asks whether that has happened, from any thread. Without this, only the next sync would find it out.
-    pub fn tenure(&self, patience: Duration) -> Tenure {
-        self.root.as_ref().map_or(Tenure::Ours, |root| root.folder.tenure(patience))
+    pub fn ownership(&self, patience: Duration) -> Ownership {
+        self.root.as_ref().map_or(Ownership::Ours, |root| root.folder.ownership(patience))
     }
 
     /// For a success. Fails if another run has replaced an output, or one is of an abandoned attempt. Like `commit`, it is for one thread.

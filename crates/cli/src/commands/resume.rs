@@ -139,10 +139,10 @@ pub fn resume(
         briefing,
         ended,
     };
-    let (turn, only_ends, timeout) = (prepared.turn().cloned(), prepared.ended.is_some(), prepared.options.timeout);
+    let (term, only_ends, timeout) = (prepared.term().cloned(), prepared.ended.is_some(), prepared.options.timeout);
     let ready = prepared.get_ready(state, true, || successor.is_cancelled())?;
     let refused = |Outcome { status, message, .. }| Error { status, ..Error::invalid(message) };
-    let root = match succeeded.map_or_else(|| successor.take_over(turn.as_ref(), only_ends, timeout), Err) {
+    let root = match succeeded.map_or_else(|| successor.take_over(term.as_ref(), only_ends, timeout), Err) {
         Err(outcome) if outcome.status == Status::Succeeded => {
             say!("the run has already succeeded");
             ready.end_events(outcome.clone())?;

@@ -1,6 +1,6 @@
 //! The engine's handle on one guard process, and on the commands that it runs.
 
-use super::protocol::{Account, Breach, Exit, Launch, Report, Request, Standing, decode, encode};
+use super::protocol::{Account, Breach, Exit, Launch, Liveness, Report, Request, decode, encode};
 use crate::resources::on_thread;
 use crate::runner::lock;
 use crate::shortage::{Activity, Shortage};
@@ -293,9 +293,9 @@ impl Process {
     }
 
     /// As the guard sees it at some time after this call.
-    pub async fn standing(&self) -> Standing {
+    pub async fn liveness(&self) -> Liveness {
         let question = self.guard.ask(|question| Request::Look { tag: self.tag, question }, Vec::new());
-        if let Ok(Report::Looked(standing)) = question.next_report().await { standing } else { Standing::Lost }
+        if let Ok(Report::Looked(liveness)) = question.next_report().await { liveness } else { Liveness::Lost }
     }
 
     pub fn end_input(&self, writer: usize) {

@@ -8,5 +8,5 @@ mod server;
 mod writing_jobs;
 
 pub use client::{Guard, OpenAccount, Process, tags_from};
-pub use protocol::{Breach, CutOff, Exit, Launch, Standing};
+pub use protocol::{Breach, CutOff, Exit, Launch, Liveness};
 pub use server::guard_main;

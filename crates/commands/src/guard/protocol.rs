@@ -29,7 +29,7 @@ pub enum Request {
     Stop {
         tag: u64,
     },
-    /// Asks for a command's [`Standing`]. The answer is sent with `question` for its tag.
+    /// Asks for a command's [`Liveness`]. The answer is sent with `question` for its tag.
     Look {
         tag: u64,
         question: u64,
@@ -93,7 +93,7 @@ pub enum Report {
     /// Sent with an account's tag, before the last report of each of its commands.
     Used(Usage),
     Lost,
-    Looked(Standing),
+    Looked(Liveness),
     StopSignals(u32),
 }
 
@@ -124,7 +124,7 @@ impl std::fmt::Display for Breach {
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
-pub enum Standing {
+pub enum Liveness {
     /// Its own process still runs, and nothing has begun to end it. So all that it has done was of its own accord.
     Undisturbed,
     /// Or it has ended.

@@ -2,7 +2,7 @@
 
 use super::accounts::Accounts;
 use super::leftovers::{Leftovers, Verdict};
-use super::protocol::{CutOff, Exit, Launch, Report, Request, Standing, decode, encode};
+use super::protocol::{CutOff, Exit, Launch, Liveness, Report, Request, decode, encode};
 use super::writing_jobs::WritingJobs;
 use crate::container::WORK_FOLDER;
 use offshoot_os::supervise::{CgroupError, EngineLine, PipeEnd, ProcessTrees, enter_container};
@@ -199,12 +199,12 @@ impl Server {
             Request::Look { tag, question } => {
                 self.note_exits();
                 self.end_if_refused(tag);
-                let standing = match self.commands.get(&tag) {
-                    Some(command) if command.lost => Standing::Lost,
-                    Some(command) if !command.is_ending() => Standing::Undisturbed,
-                    _ => Standing::Ending,
+                let liveness = match self.commands.get(&tag) {
+                    Some(command) if command.lost => Liveness::Lost,
+                    Some(command) if !command.is_ending() => Liveness::Undisturbed,
+                    _ => Liveness::Ending,
                 };
-                self.report(question, Report::Looked(standing));
+                self.report(question, Report::Looked(liveness));
             }
             Request::Judge { account, question } => {
                 let unrefused = Report::Unrefused(self.accounts.refusal_counters(account));

@@ -19,7 +19,7 @@ pub(super) enum Task {
 
 /// Something to tell another engine once the tasks are done, when there may be more to say in one message.
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Errand {
+pub(super) enum Deferred {
     Announce(StreamId),
     Ship(HandOffId),
     Pool(PoolId),
@@ -29,7 +29,7 @@ pub(super) enum Errand {
 #[derive(Debug, Default)]
 pub(super) struct Agenda {
     tasks: VecDeque<Task>,
-    errands: VecDeque<Errand>,
+    deferred: VecDeque<Deferred>,
     spent: u64,
 }
 
@@ -38,8 +38,8 @@ impl Agenda {
         self.tasks.push_back(task);
     }
 
-    pub fn defer(&mut self, errand: Errand) {
-        self.errands.push_back(errand);
+    pub fn defer(&mut self, deferred: Deferred) {
+        self.deferred.push_back(deferred);
     }
 
     pub fn begin_turn(&mut self) {
@@ -56,11 +56,11 @@ impl Agenda {
         Some(task)
     }
 
-    pub fn next_errand(&mut self) -> Option<Errand> {
-        self.errands.pop_front()
+    pub fn next_deferred(&mut self) -> Option<Deferred> {
+        self.deferred.pop_front()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.tasks.is_empty() && self.errands.is_empty()
+        self.tasks.is_empty() && self.deferred.is_empty()
     }
 }

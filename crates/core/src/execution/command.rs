@@ -66,7 +66,7 @@ enum Exit {
 pub(crate) struct CommandRun {
     id: u64,
     pub(super) stamp: Stamp,
-    /// An errand has none unless it hits.
+    /// A cache request has none unless it hits.
     pub(super) provenance: Provenance,
     path: Path,
     stage: Stage,
@@ -99,8 +99,8 @@ pub(crate) struct CommandRun {
     working_since: Option<Time>,
     /// How it ended, while an input is still draining.
     exit: Option<Exit>,
-    /// If it is an errand for the cache. Only a hit counts as a command that has started.
-    errand: Option<CacheTask>,
+    /// If it is a cache request. Only a hit counts as a command that has started.
+    cache_task: Option<CacheTask>,
     /// Whether the root has heard that it started, and not yet how it ended.
     is_announced: bool,
     memento: Option<Box<Memento>>,
@@ -129,8 +129,8 @@ impl CommandRun {
         matches!(self.exit, Some(Exit::Own(CommandOutcome::Accepted(_))))
     }
 
-    pub(super) fn is_mere_errand(&self) -> bool {
-        self.errand.is_some() && !self.has_started()
+    pub(super) fn is_mere_cache_request(&self) -> bool {
+        self.cache_task.is_some() && !self.has_started()
     }
 
     fn is_cached(&self) -> bool {
@@ -179,10 +179,10 @@ impl Execution {
         spec.salvage =
             command.on_failure == OnFailure::Catch && !command.is_searched && self.nodes[id].failures >= retries;
         let paused_until =
-            retry_pause(self.nodes[id].failures).filter(|_| spec.errand.is_none()).map(|it| self.now + it);
+            retry_pause(self.nodes[id].failures).filter(|_| spec.cache_request.is_none()).map(|it| self.now + it);
         paused_until.into_iter().for_each(|due| self.set_alarm(due, id));
         let path = self.node_path(id);
-        let is_held = spec.errand.is_none() && self.placement.is_held(&path);
+        let is_held = spec.cache_request.is_none() && self.placement.is_held(&path);
         spec.held = spec.once || spec.live || paused_until.is_some() || is_held || !self.has_turn(id);
         let thawing = self.plan_thawing(id, &spec);
         spec.held |= thawing.must_spend();
@@ -190,8 +190,8 @@ impl Execution {
         spec.limits =
             self.needs_around(id).filter(|_| !self.single).map(offshoot_graph::Limits::of).unwrap_or_default();
         spec.reports_exit = self.is_in_lane(id) || self.is_contested(self.top_of(id));
-        if let Some(errand) = &mut spec.errand {
-            (errand.name, errand.needs) = (self.node_name(id), self.needs_around(id));
+        if let Some(request) = &mut spec.cache_request {
+            (request.name, request.needs) = (self.node_name(id), self.needs_around(id));
         } else if spec.same_path || !spec.cache_folders.is_empty() {
             // Items may have one label.
             let name = format!("{} {:?}", self.node_name(id), self.item_numbers(id));
@@ -208,13 +208,17 @@ impl Execution {
             path,
             piped,
             put_off_until: None,
-            errand: spec.errand.as_ref().map(|errand| errand.task),
+            cache_task: spec.cache_request.as_ref().map(|request| request.task),
             is_announced: false,
             memento: None,
             thawing,
             id: number,
             stamp: self.new_stamp(id),
-            provenance: if spec.errand.is_some() { Provenance::NONE } else { Provenance::unique(self.nonce, number) },
+            provenance: if spec.cache_request.is_some() {
+                Provenance::NONE
+            } else {
+                Provenance::unique(self.nonce, number)
+            },
             feeds: vec![Feed::Ready; self.nodes[id].inputs().len()],
             reading: [false; 3],
             usage: Default::default(),
@@ -362,7 +366,7 @@ impl Execution {
             unreachable!("it is spawned once")
         };
         self.command(id).memento = self.identify(id, &mut spec);
-        if !spec.held && spec.errand.is_none() {
+        if !spec.held && spec.cache_request.is_none() {
             self.note_start(id);
         }
         self.report_milestone(id, Milestone::Began);
@@ -394,7 +398,7 @@ impl Execution {
             _ => None,
         };
         let (outcome, exit_code) = match *outcome {
-            CommandOutcome::Accepted(code) if run.errand.is_some() => (CommandEnding::Cached, Some(code)),
+            CommandOutcome::Accepted(code) if run.cache_task.is_some() => (CommandEnding::Cached, Some(code)),
             CommandOutcome::Accepted(code) => (CommandEnding::Succeeded, Some(code)),
             CommandOutcome::Rejected(code) | CommandOutcome::TimedOut(code) => (CommandEnding::Failed, Some(code)),
             CommandOutcome::Lost if run.is_interrupted => (CommandEnding::Stopped, None),
@@ -464,7 +468,7 @@ impl Execution {
         self.commands.end_masking(run.id);
         if self.commands.remove(run.id) && run.is_spawned() {
             self.stop_command(run.id, None);
-            if run.has_started() && run.errand.is_none() {
+            if run.has_started() && run.cache_task.is_none() {
                 self.placement.add_remnant(Remnant::Command(run.id), &run.path);
             }
         } else if run.is_announced && matches!(run.exit, Some(Exit::Own(_))) {
@@ -754,7 +758,7 @@ impl Execution {
             }
             let run = self.command(id);
             run.feeds[input] = feed;
-            if run.errand == Some(CacheTask::Reuse) && run.feeds.iter().all(|&feed| feed == Feed::Over) {
+            if run.cache_task == Some(CacheTask::Reuse) && run.feeds.iter().all(|&feed| feed == Feed::Over) {
                 self.order(id, CommandOrder::RestsOn(self.command_rests_on(id)));
             }
             self.stamp_feed(id, input);

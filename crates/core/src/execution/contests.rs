@@ -3,7 +3,7 @@
 //! An understudy keeps all its news back until it is promoted. Unrepeatable output is kept back by the first attempt too,
 //! until its commands have succeeded: otherwise a second attempt's win would take back all that had read it.
 
-use super::agenda::Errand;
+use super::agenda::Deferred;
 use super::{Consumer, Execution, FrameId, NodeId, Parent};
 use crate::plan::{Contents, PlanId};
 use crate::streams::StreamId;
@@ -91,7 +91,7 @@ impl Execution {
         for sender in self.guest(top).senders.clone() {
             let stream = self.streams.stream_of(sender);
             self.streams.set_eager(stream, withholds);
-            self.agenda.defer(Errand::Announce(stream));
+            self.agenda.defer(Deferred::Announce(stream));
         }
     }
 
@@ -152,7 +152,7 @@ impl Execution {
         let top = self.top_of(id);
         if self.is_contested(top) {
             self.review(top);
-            self.agenda.defer(Errand::PassTurn(top));
+            self.agenda.defer(Deferred::PassTurn(top));
         }
     }
 

@@ -1,11 +1,11 @@
 //! A scope that runs on another engine: shipping it, telling it where its inputs are, and hearing from it.
 
-use super::agenda::Errand;
+use super::agenda::Deferred;
 use super::named_pools::pool_name;
 use super::scope::Site;
 use super::{Consumer, Execution, NodeId, Parent, Producer, State};
 use crate::checkpoints::{Checkpoint, Update};
-use crate::placement::{Event, HandOffId, Home, PoolId, PoolUse, Remnant, Subgraph, Tenure};
+use crate::placement::{Event, HandOffId, Home, PoolId, PoolLifetime, PoolUse, Remnant, Subgraph};
 use crate::plan::{Contents, Plan, PlanId};
 use crate::streams::{ReaderId, StreamId};
 use crate::wire::{PackedUpdates, Role, Source, Start, ToDelegate, ToOwner, ToRoot};
@@ -77,7 +77,7 @@ impl Execution {
 
     pub(super) fn on_placement_event(&mut self, event: Event) {
         match event {
-            Event::PoolDue(pool) => self.agenda.defer(Errand::Pool(pool)),
+            Event::PoolDue(pool) => self.agenda.defer(Deferred::Pool(pool)),
             Event::Room { each } => self.wake(KeyData::from_ffi(each).into()),
             Event::Gone(engine) => self.streams.on_gone(engine),
             Event::Dismissed { is_place_wanted } => self.streams.close(is_place_wanted),
@@ -115,7 +115,7 @@ impl Execution {
                 self.scope(id).site = Site::Away;
                 self.nodes[id].inputs().iter().for_each(|&input| self.streams.open_sender(input));
                 self.follow_queueing(hand_off);
-                self.agenda.defer(Errand::Ship(hand_off));
+                self.agenda.defer(Deferred::Ship(hand_off));
             }
             Event::MayMove(it) if self.nodes[self.hand_offs[it]].done => self.placement.cancel_move(it),
             Event::MayMove(hand_off) => {
@@ -312,8 +312,8 @@ impl Execution {
 
     /// Tells the root how far a command has got. Of an `each`, the first item speaks for all.
     pub(super) fn report_milestone(&mut self, id: NodeId, milestone: Milestone) {
-        let is_errand = matches!(&self.nodes[id].state, State::Command(run) if run.is_mere_errand());
-        if !self.single && !is_errand && self.item_numbers(id).iter().all(|&number| number == 0) {
+        let is_cache_request = matches!(&self.nodes[id].state, State::Command(run) if run.is_mere_cache_request());
+        if !self.single && !is_cache_request && self.item_numbers(id).iter().all(|&number| number == 0) {
             self.outbox.tell_root(ToRoot::Reached { name: self.node_name(id), milestone });
         }
     }
@@ -386,7 +386,7 @@ impl Execution {
 
     pub(super) fn pool_for(&mut self, id: NodeId, needs: Needs, size: usize, slots: usize) -> PoolId {
         let node = &self.nodes[id];
-        let (mut tenure, mut width, mut last_items) = (Tenure::Item, 1_usize, None);
+        let (mut lifetime, mut width, mut last_items) = (PoolLifetime::Item, 1_usize, None);
         // The pool that stands in for a deferred `on engine()` is that hand-off's alone.
         let limit =
             self.deferring(id).filter(|_| matches!(node.step().node.op, Op::Scope { place: Place::Deferred, .. }));
@@ -399,28 +399,29 @@ impl Execution {
             }
             match &self.frames[frame].parent {
                 &Parent::Item { node, .. } => {
-                    tenure = Tenure::Each { each: pool_owner(node), innermost: tenure == Tenure::Item };
+                    lifetime = PoolLifetime::Each { each: pool_owner(node), innermost: lifetime == PoolLifetime::Item };
                     (width, last_items) = (width.saturating_mul(self.width_of(node) as usize), self.last_items(node));
                 }
                 Parent::Guest(guest) if guest.pooled => {
-                    (tenure, call) = (Tenure::Engine, blank_items(&guest.place.name))
+                    (lifetime, call) = (PoolLifetime::Engine, blank_items(&guest.place.name))
                 }
                 _ => {}
             }
         }
         let mut step = (self.frames[self.frames[node.frame].top].plan_id, steps, call);
         if let Some(name) = pool_name(&node.step().node) {
-            (tenure, step, width, last_items) =
+            (lifetime, step, width, last_items) =
                 (self.declaration(node.frame, name), Default::default(), usize::MAX, None);
             foreseen = if node.step().contents.has(Contents::DEFERS) { foreseen } else { size };
         }
-        let item =
-            self.item_with_all_commands_in(id).filter(|_| matches!(tenure, Tenure::Each { innermost: true, .. }));
+        let item = self
+            .item_with_all_commands_in(id)
+            .filter(|_| matches!(lifetime, PoolLifetime::Each { innermost: true, .. }));
         item.into_iter().for_each(|(each, number)| self.note_item_in_pool(each, number));
         let (keeps_width, is_unordered) = (item.is_some(), self.is_in_unordered_pool(id));
         self.placement.pool_for(PoolUse {
             step,
-            tenure,
+            lifetime,
             needs,
             size,
             slots,

@@ -35,7 +35,7 @@ enum Queue {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Turn {
+struct QueuePosition {
     queue: Queue,
     items: Vec<u64>,
     depth: Reverse<u32>,
@@ -45,8 +45,8 @@ struct Turn {
 #[derive(Debug, Default)]
 pub(super) struct Waiters {
     /// Each with the bytes that it has asked for.
-    turns: BTreeMap<Turn, (NodeId, u64)>,
-    by_node: SecondaryMap<NodeId, Turn>,
+    by_position: BTreeMap<QueuePosition, (NodeId, u64)>,
+    by_node: SecondaryMap<NodeId, QueuePosition>,
     /// Built-ins that have something to shed and no job, with the longest idle first.
     idle: BTreeMap<u64, NodeId>,
     tickets: u64,
@@ -71,12 +71,12 @@ impl Waiters {
 
     /// Whether it waits for memory that only other work can free.
     pub fn is_held_back(&self, id: NodeId) -> bool {
-        self.by_node.get(id).is_some_and(|turn| turn.queue > Queue::Items)
+        self.by_node.get(id).is_some_and(|position| position.queue > Queue::Items)
     }
 
     pub fn remove(&mut self, id: NodeId) {
-        if let Some(turn) = self.by_node.remove(id) {
-            self.turns.remove(&turn);
+        if let Some(position) = self.by_node.remove(id) {
+            self.by_position.remove(&position);
         }
     }
 
@@ -92,12 +92,15 @@ impl Waiters {
     }
 
     fn has_steps(&self) -> bool {
-        self.turns.first_key_value().is_some_and(|(turn, _)| turn.queue == Queue::Steps)
+        self.by_position.first_key_value().is_some_and(|(position, _)| position.queue == Queue::Steps)
     }
 
     fn queue(&self, queue: Queue) -> impl Iterator<Item = (NodeId, u64)> {
-        let first = Turn { queue, items: Vec::new(), depth: Reverse(u32::MAX), ticket: 0 };
-        self.turns.range(first..).take_while(move |(turn, _)| turn.queue == queue).map(|(_, &waiter)| waiter)
+        let first = QueuePosition { queue, items: Vec::new(), depth: Reverse(u32::MAX), ticket: 0 };
+        self.by_position
+            .range(first..)
+            .take_while(move |(position, _)| position.queue == queue)
+            .map(|(_, &waiter)| waiter)
     }
 }
 
@@ -172,7 +175,7 @@ impl Execution {
     }
 
     fn ask(&mut self, id: NodeId, bytes: u64, is_call: bool) -> Result<bool, Fault> {
-        if self.may_keep(bytes, Rank::LAST) && self.waiters.turns.is_empty() {
+        if self.may_keep(bytes, Rank::LAST) && self.waiters.by_position.is_empty() {
             return Ok(true);
         }
         let (rank, _) = self.rank_of(self.nodes[id].frame);
@@ -227,26 +230,27 @@ impl Execution {
         false
     }
 
-    /// A node that asks again keeps its turn.
+    /// A node that asks again keeps its position.
     fn wait_in(&mut self, queue: Queue, id: NodeId, bytes: u64) {
-        let turn = self.waiters.by_node.get(id).filter(|turn| turn.queue == queue).cloned().unwrap_or_else(|| {
-            self.waiters.remove(id);
-            self.waiters.tickets += 1;
-            let items = if queue == Queue::Calls { Vec::new() } else { self.item_numbers(id) };
-            let depth = if queue == Queue::Steps { 0 } else { self.frames[self.nodes[id].frame].depth };
-            Turn { queue, items, depth: Reverse(depth), ticket: self.waiters.tickets }
-        });
+        let position =
+            self.waiters.by_node.get(id).filter(|position| position.queue == queue).cloned().unwrap_or_else(|| {
+                self.waiters.remove(id);
+                self.waiters.tickets += 1;
+                let items = if queue == Queue::Calls { Vec::new() } else { self.item_numbers(id) };
+                let depth = if queue == Queue::Steps { 0 } else { self.frames[self.nodes[id].frame].depth };
+                QueuePosition { queue, items, depth: Reverse(depth), ticket: self.waiters.tickets }
+            });
         if queue == Queue::Later && self.waiters.queue(queue).next().is_none() {
             self.waiters.later_admitted_at = self.now;
         }
-        self.waiters.by_node.insert(id, turn.clone());
-        self.waiters.turns.insert(turn, (id, bytes));
+        self.waiters.by_node.insert(id, position.clone());
+        self.waiters.by_position.insert(position, (id, bytes));
         self.waiters.review_at.get_or_insert(self.now + REVIEW_INTERVAL);
     }
 
     /// Runs one node that waits, or makes room for one. Says whether it did.
     pub(super) fn serve_waiters(&mut self) -> bool {
-        if self.waiters.turns.is_empty() {
+        if self.waiters.by_position.is_empty() {
             return false;
         }
         let first = |queue| self.waiters.queue(queue).next();
@@ -306,10 +310,10 @@ impl Execution {
     }
 
     pub(super) fn review_waiters(&mut self) {
-        if self.waiters.review_at.take_if(|&mut due| due <= self.now).is_none() || self.waiters.turns.is_empty() {
+        if self.waiters.review_at.take_if(|&mut due| due <= self.now).is_none() || self.waiters.by_position.is_empty() {
             return;
         }
-        let interval = REVIEW_INTERVAL + REVIEW_INTERVAL_A_WAITER * self.waiters.turns.len() as u32;
+        let interval = REVIEW_INTERVAL + REVIEW_INTERVAL_A_WAITER * self.waiters.by_position.len() as u32;
         self.waiters.review_at = Some(self.now + interval);
         self.waiters.is_call_overdue = true;
         let due: Vec<_> = self.waiters.queue(Queue::Later).filter(|&(id, bytes)| self.is_due(id, bytes)).collect();

@@ -3,7 +3,7 @@
 
 use super::{Execution, FrameId, NodeId, Parent, Producer};
 use crate::checkpoints::Path;
-use crate::placement::{HandOffId, Supply, Tenure};
+use crate::placement::{HandOffId, PoolLifetime, Supply};
 use crate::plan::{Contents, reads};
 use crate::streams::StreamId;
 use offshoot_graph::{Expr, Node, Op, Place};
@@ -18,8 +18,8 @@ pub(super) fn pool_name(node: &Node) -> Option<u32> {
     }
 }
 
-fn tenure(frame: FrameId, variable: u32) -> Tenure {
-    Tenure::Named { frame: frame.data().as_ffi(), variable }
+fn lifetime(frame: FrameId, variable: u32) -> PoolLifetime {
+    PoolLifetime::Named { frame: frame.data().as_ffi(), variable }
 }
 
 fn variable_of(expr: &Expr) -> Option<u32> {
@@ -28,13 +28,13 @@ fn variable_of(expr: &Expr) -> Option<u32> {
 
 impl Execution {
     /// Follows a variable back through the arguments that it was passed in.
-    pub(super) fn declaration(&self, mut frame: FrameId, mut variable: u32) -> Tenure {
+    pub(super) fn declaration(&self, mut frame: FrameId, mut variable: u32) -> PoolLifetime {
         while let Parent::Scope { node, .. } | Parent::Item { node, .. } = self.frames[frame].parent
             && let Some(outer) = self.nodes[node].step().node.args.get(variable as usize).and_then(variable_of)
         {
             (frame, variable) = (self.nodes[node].frame, outer);
         }
-        tenure(frame, variable)
+        lifetime(frame, variable)
     }
 
     /// Lets go of the pools that the node's frame declares, if the node was the last that could use them.
@@ -49,7 +49,7 @@ impl Execution {
         let unfinished = others.filter(|&&it| !self.nodes[it].done);
         let unused = names(id).filter(|&name| !unfinished.clone().any(|&it| names(it).any(|own| own == name)));
         for name in Vec::from_iter(unused) {
-            self.placement.release_named_pool(tenure(frame, name));
+            self.placement.release_named_pool(lifetime(frame, name));
         }
     }
 

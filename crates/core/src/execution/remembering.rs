@@ -61,7 +61,7 @@ impl SecretSearch {
 
 /// Of all that the program gives a command but its inputs.
 fn identity(spec: &CommandSpec, needs: &Option<Needs>) -> [u8; 32] {
-    let read = spec.errand.as_ref().map_or(spec.read, |errand| errand.outputs);
+    let read = spec.cache_request.as_ref().map_or(spec.read, |request| request.outputs);
     blake3::hash(&postcard::to_stdvec(&(spec.keyed(), read, needs)).expect("it is plain data")).into()
 }
 
@@ -113,8 +113,8 @@ impl Execution {
         *hash.as_bytes().first_chunk().expect("it is longer")
     }
 
-    /// For a command that has its secrets. An errand is told what to look for, and any other command gets what is to
-    /// be gathered.
+    /// For a command that has its secrets. A cache request is told what to look for, and any other command gets what is
+    /// to be gathered.
     pub(super) fn identify(&self, id: NodeId, spec: &mut CommandSpec) -> Option<Box<Memento>> {
         let Op::Command(command) = &self.nodes[id].step().node.op else { unreachable!("it is a command") };
         let subject = (command.is_cached() || command.may_be_reused()).then(|| Subject {
@@ -123,8 +123,8 @@ impl Execution {
             awaited: self.body_provenance(id),
             cached_on: command.is_cached().then(offshoot_graph::platform),
         });
-        if let Some((errand, subject)) = spec.errand.as_mut().zip(subject.as_ref()) {
-            (errand.identity, errand.step, errand.awaited) = (subject.identity, subject.step, subject.awaited);
+        if let Some((request, subject)) = spec.cache_request.as_mut().zip(subject.as_ref()) {
+            (request.identity, request.step, request.awaited) = (subject.identity, subject.step, subject.awaited);
             return None;
         } else if subject.is_none() && !command.has(CommandOption::Shared) {
             return None;

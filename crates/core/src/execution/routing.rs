@@ -1,6 +1,6 @@
 //! Gives each task, and each event of the parts below, to the code that handles it.
 
-use super::agenda::{Errand, Task};
+use super::agenda::{Deferred, Task};
 use super::{Consumer, Event, Execution, Producer};
 use crate::streams::{self, Backlog, StreamId};
 use crate::wire::{FromRoot, ToRoot};
@@ -60,13 +60,13 @@ impl Execution {
                 }
                 Task::Frame(frame) => self.review_frame(frame),
             }
-        } else if let Some(errand) = self.agenda.next_errand() {
-            match errand {
-                Errand::Announce(stream) => self.announce(stream),
-                Errand::Ship(hand_off) => self.ship(hand_off),
-                Errand::PassTurn(guest) if self.frames.contains_key(guest) => self.pass_turn_if_done(guest),
-                Errand::PassTurn(_) => {}
-                Errand::Pool(pool) => self.placement.serve_pool(pool),
+        } else if let Some(deferred) = self.agenda.next_deferred() {
+            match deferred {
+                Deferred::Announce(stream) => self.announce(stream),
+                Deferred::Ship(hand_off) => self.ship(hand_off),
+                Deferred::PassTurn(guest) if self.frames.contains_key(guest) => self.pass_turn_if_done(guest),
+                Deferred::PassTurn(_) => {}
+                Deferred::Pool(pool) => self.placement.serve_pool(pool),
             }
         } else if self.streams.has_shelf_work() {
             self.streams.serve_shelf();
@@ -123,7 +123,7 @@ impl Execution {
         use streams::Event::*;
         match event {
             Due(stream) => self.agenda.push(Task::Stream(stream)),
-            Unannounced(stream) => self.agenda.defer(Errand::Announce(stream)),
+            Unannounced(stream) => self.agenda.defer(Deferred::Announce(stream)),
             Fetched => self.wake_lingering(),
             Stranded(reader) => {
                 if let Some(&Consumer::Node(node)) = self.consumers.get(reader) {

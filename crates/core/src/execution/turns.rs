@@ -3,7 +3,7 @@
 //! A queued guest gets its commands ready, up to the last moment before they start. It begins with that once the guest
 //! before it has all of its own input, so that the link serves the earliest first. It gives no output.
 
-use super::agenda::Errand;
+use super::agenda::Deferred;
 use super::scope::Site;
 use super::{Execution, FrameId, NodeId, Parent, Producer, State};
 use crate::Time;
@@ -85,7 +85,7 @@ impl Execution {
                 self.flush_soon();
                 self.review(id);
                 for sender in self.guest(id).senders.clone() {
-                    self.agenda.defer(Errand::Announce(self.streams.stream_of(sender)));
+                    self.agenda.defer(Deferred::Announce(self.streams.stream_of(sender)));
                 }
             }
             if !self.guest_inputs(id).iter().all(|&input| self.streams.has_arrived(input)) {

@@ -1,6 +1,6 @@
 //! The owner's side of a second attempt: its inputs, and its leave to race.
 
-use super::agenda::Errand;
+use super::agenda::Deferred;
 use super::{Consumer, Execution, NodeId, Parent};
 use crate::checkpoints::End;
 use crate::placement::HandOffId;
@@ -49,7 +49,7 @@ impl Execution {
             self.duplicates.extend(self.each_around(id).map(|each| (id, each)));
         }
         self.start_race_if_due(hand_off);
-        self.placement.understudy_of(hand_off).into_iter().for_each(|second| self.agenda.defer(Errand::Ship(second)));
+        self.placement.understudy_of(hand_off).into_iter().for_each(|second| self.agenda.defer(Deferred::Ship(second)));
     }
 
     /// How many of an `each`'s places its items' second attempts have, or wait for.

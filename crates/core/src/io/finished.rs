@@ -10,7 +10,7 @@ pub type AttemptId = (EngineId, u64);
 /// A command that is cached, or that could be reused.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Subject {
-    /// As in [`offshoot_graph::CacheErrand`].
+    /// As in [`offshoot_graph::CacheRequest`].
     pub step: StepId,
     pub identity: [u8; 32],
     pub awaited: Provenance,
@@ -34,7 +34,7 @@ pub struct Finished {
     pub rests_on: Provenance,
     /// As its `timeout` counts.
     pub worked: Time,
-    /// Each as an errand for the command is given it.
+    /// Each as a cache request for the command is given it.
     pub inputs: Vec<String>,
     /// The [content](offshoot_graph::StreamDigest::content) of `stdout`, `stderr` and `files`.
     pub outputs: [[u8; 32]; 3],

@@ -175,7 +175,7 @@ pub enum CommandOrder {
     EndInput {
         input: usize,
     },
-    /// Tells an errand all that its command has waited for, just before the end of its last input.
+    /// Tells a cache request all that its command has waited for, just before the end of its last input.
     RestsOn(offshoot_graph::Provenance),
     Read {
         output: CommandOutput,

@@ -5,7 +5,7 @@
 //! their readers have all the slots, one of those gives way.
 
 use super::hand_offs::Site;
-use super::pools::{Pool, Tenure};
+use super::pools::{Pool, PoolLifetime};
 use super::{HandOffId, Home, Placement, PoolId, Subgraph};
 use crate::MoveReason;
 
@@ -45,8 +45,8 @@ impl Placement {
         self.review_pool(pool);
     }
 
-    pub fn release_named_pool(&mut self, tenure: Tenure) {
-        let found = self.pools.iter().find(|(_, pool)| pool.usage.tenure == tenure).map(|(id, _)| id);
+    pub fn release_named_pool(&mut self, lifetime: PoolLifetime) {
+        let found = self.pools.iter().find(|(_, pool)| pool.usage.lifetime == lifetime).map(|(id, _)| id);
         found.into_iter().for_each(|id| self.remove_pool(id));
     }
 

@@ -7,7 +7,7 @@
 //! A lane's items are in rising order, so none waits behind one that waits for it to be joined.
 
 use super::hand_offs::{Site, Stage};
-use super::pools::{Member, Pool, Tenure};
+use super::pools::{Member, Pool, PoolLifetime};
 use super::{Event, HandOffId, Home, Placement, PoolId, Remnant};
 use crate::wire::{Lane, ToDelegate};
 use crate::{EngineId, MoveReason, Time};
@@ -91,7 +91,8 @@ impl Placement {
     /// How many of an `each`'s items don't count against its width, because its pool keeps to that itself. None, unless
     /// the pool has room for another.
     pub fn items_kept_to_width(&self, each: u64) -> usize {
-        let pools = self.pools.values().filter(|pool| pool.usage.tenure == Tenure::Each { each, innermost: true });
+        let pools =
+            self.pools.values().filter(|pool| pool.usage.lifetime == PoolLifetime::Each { each, innermost: true });
         pools.filter(|pool| pool.wants_item()).map(|pool| pool.running().count() + pool.waiting.len()).sum()
     }
 
@@ -102,7 +103,9 @@ impl Placement {
 
     pub(super) fn ask_for_items(&mut self, id: PoolId) {
         let pool = &self.pools[id];
-        if let (Tenure::Each { each, .. }, None, true) = (pool.usage.tenure, pool.usage.last_items, pool.wants_item()) {
+        if let (PoolLifetime::Each { each, .. }, None, true) =
+            (pool.usage.lifetime, pool.usage.last_items, pool.wants_item())
+        {
             self.events.push_back(Event::Room { each });
         }
     }

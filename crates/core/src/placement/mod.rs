@@ -24,7 +24,7 @@ mod waking;
 
 pub(crate) use admission::Supply;
 pub(crate) use hand_offs::{Home, Subgraph};
-pub(crate) use pools::{PoolUse, Tenure};
+pub(crate) use pools::{PoolLifetime, PoolUse};
 pub(crate) use remains::Remnant;
 
 use crate::outbox::Outbox;

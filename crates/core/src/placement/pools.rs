@@ -18,7 +18,7 @@ const STRIKES_MAX: u32 = 3;
 
 /// How long a pool may be needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Tenure {
+pub(crate) enum PoolLifetime {
     /// This engine is in a pool itself, and may be given more items.
     Engine,
     /// Until the outermost `each` around it here, which has this number, has finished. If `innermost` too, each item
@@ -78,7 +78,7 @@ pub(crate) struct PoolUse {
     /// Its place in the program: the plan that this engine was given, the steps from there, and the call that gave it if
     /// there may be several. Its users then differ only in their item numbers, so none waits for another's output.
     pub step: (PlanId, Vec<usize>, String),
-    pub tenure: Tenure,
+    pub lifetime: PoolLifetime,
     pub needs: Needs,
     pub size: usize,
     pub slots: usize,
@@ -173,7 +173,7 @@ impl Pool {
 
 impl Placement {
     pub fn pool_for(&mut self, usage: PoolUse) -> PoolId {
-        let is_same = |old: &PoolUse| (&old.step, old.tenure) == (&usage.step, usage.tenure);
+        let is_same = |old: &PoolUse| (&old.step, old.lifetime) == (&usage.step, usage.lifetime);
         if let Some((id, pool)) = self.pools.iter_mut().find(|(_, pool)| is_same(&pool.usage)) {
             pool.is_mixed |= pool.usage.needs != usage.needs;
             (pool.usage, pool.items) = (PoolUse { width: pool.usage.width, ..usage }, pool.items + 1);
@@ -275,7 +275,7 @@ impl Placement {
     }
 
     fn pools_of(&self, owner: u64) -> Vec<PoolId> {
-        let held = |pool: &Pool| matches!(pool.usage.tenure, Tenure::Each { each, .. } if each == owner);
+        let held = |pool: &Pool| matches!(pool.usage.lifetime, PoolLifetime::Each { each, .. } if each == owner);
         self.pools.iter().filter(|(_, pool)| held(pool)).map(|(id, _)| id).collect()
     }
 
@@ -523,13 +523,13 @@ impl Placement {
     fn shrink_pool(&mut self, id: PoolId) {
         let pool = &self.pools[id];
         let users = (pool.running().filter(|&it| self.first_of(it) == it).count() + pool.waiting.len()) as u64;
-        let no_more_items = match pool.usage.tenure {
+        let no_more_items = match pool.usage.lifetime {
             _ if !pool.early.is_empty() => false,
-            Tenure::Each { innermost: true, .. } => pool.usage.last_items.is_some_and(|running| running <= users),
-            Tenure::Item => true,
-            Tenure::Each { .. } | Tenure::Engine | Tenure::Named { .. } => false,
+            PoolLifetime::Each { innermost: true, .. } => pool.usage.last_items.is_some_and(|running| running <= users),
+            PoolLifetime::Item => true,
+            PoolLifetime::Each { .. } | PoolLifetime::Engine | PoolLifetime::Named { .. } => false,
         };
-        if pool.usage.tenure == Tenure::Item && users == 0 && pool.early.is_empty() {
+        if pool.usage.lifetime == PoolLifetime::Item && users == 0 && pool.early.is_empty() {
             return self.remove_pool(id);
         }
         let unneeded = pool.waiting.is_empty() && pool.understudies.is_empty() && self.stranded(id).is_empty();

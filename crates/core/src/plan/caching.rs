@@ -14,8 +14,8 @@
 
 use super::rewrite::{Draft, node};
 use offshoot_graph::{
-    BinaryOp, CacheErrand, CacheTask, Command, CommandOption, CommandOutput, Expr, Graph, GraphId, Node, OnFailure, Op,
-    Place, Provenance, Shape, Type, Value, WireId,
+    BinaryOp, CacheRequest, CacheTask, Command, CommandOption, CommandOutput, Expr, Graph, GraphId, Node, OnFailure,
+    Op, Place, Provenance, Shape, Type, Value, WireId,
 };
 use offshoot_treatment::Hidden;
 
@@ -88,7 +88,7 @@ impl Cached<'_> {
         let hit = add_wires(graph, &self.outputs[..=STATUS]);
         let fetch = self.scope(
             graph,
-            self.errand(if self.is_cached() { CacheTask::Fetch } else { CacheTask::Reuse }),
+            self.request_command(if self.is_cached() { CacheTask::Fetch } else { CacheTask::Reuse }),
             Place::Root,
             &digests,
             &hit,
@@ -139,7 +139,7 @@ impl Cached<'_> {
             let mut kept = self.add_digests(&mut graph, &inputs);
             kept.extend((0..=STATUS).filter(|&port| port == STATUS || self.read[port]).map(|port| outputs[port]));
             let unread = add_wires(&mut graph, &self.outputs[..=STATUS]);
-            let keep = self.scope(&graph, self.errand(CacheTask::Keep), Place::Root, &kept, &unread);
+            let keep = self.scope(&graph, self.request_command(CacheTask::Keep), Place::Root, &kept, &unread);
             graph.nodes.push(keep);
         }
         (self.add_graph)(Graph { outputs, ..graph })
@@ -156,10 +156,10 @@ impl Cached<'_> {
         digests
     }
 
-    fn errand(&self, task: CacheTask) -> Command {
+    fn request_command(&self, task: CacheTask) -> Command {
         let (mut command, steps) = (self.command.clone(), self.command.steps.clone());
         command.options.retain(|option, _| option.row().keyed || *option == CommandOption::Timeout);
-        let errand = CacheErrand {
+        let request = CacheRequest {
             task,
             outputs: self.read,
             steps,
@@ -169,7 +169,7 @@ impl Cached<'_> {
             step: [0; 16],
             awaited: Provenance::NONE,
         };
-        Command { errand: Some(errand), on_failure: OnFailure::EndRun, ..command }
+        Command { cache_request: Some(request), on_failure: OnFailure::EndRun, ..command }
     }
 
     /// A step of `outer` that runs only this command.

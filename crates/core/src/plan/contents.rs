@@ -62,7 +62,7 @@ impl Contents {
     pub const PERISHABLE: Self = Self(1 << 26);
     /// A hand-off to a pool that has a name. Of a wire: it comes from one, or from any hand-off in a linked item.
     pub const POOLED: Self = Self(1 << 27);
-    /// A `cache: true` command, or an errand for one.
+    /// A `cache: true` command, or a cache request for one.
     pub const CACHED: Self = Self(1 << 28);
     /// Only of a step itself: a hand-off that waits for a miss.
     pub const DEFERS: Self = Self(1 << 29);
@@ -192,7 +192,7 @@ impl<'a> Inventory<'a> {
 
     pub fn of(&self, op: &Op) -> Contents {
         let inside = bodies(op).fold(Contents::default(), |all, body| all.with(self.graphs[body as usize], true));
-        let shares = matches!(op, Op::Command(command) if command.has(Shared) && command.errand.is_none());
+        let shares = matches!(op, Op::Command(command) if command.has(Shared) && command.cache_request.is_none());
         let contents = match op {
             Op::Command(command) if command.has(Live) => {
                 Contents::COMMAND.with(Contents::ONCE, true).with(Contents::LIVE, true)

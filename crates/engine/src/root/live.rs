@@ -3,21 +3,21 @@
 use super::events::{EventFile, Line};
 use super::interruption::Interruption;
 use super::logs::{LogInput, LogWriter};
+use super::ownership::{Loss, Watch};
 use super::records::Records;
 use super::reporting::{self, Notice, Outbox};
-use super::tenure::{Loss, Watch};
 use super::{Launch, Orchestrator, Ports, Root, Scratch, journal};
 use crate::commands;
 use crate::driver::{Driver, Ending, Wiring};
 use crate::network::{Bootstrap, FLUSH_WAIT_MAX, Membership};
-use offshoot_cache::{Desk, Hooks, Patron};
+use offshoot_cache::{Dispatcher, Hooks, Patron};
 use offshoot_core::{Engine, EngineId, Input, JournalOrder, Outcome, Run, Setup, Status};
 use offshoot_graph::{CommandOption, Op, Program};
 use offshoot_link::RunKeys;
 use offshoot_orchestrator::{Client, Local, LocalOptions};
 use offshoot_os::Stderr;
 use offshoot_run::cache::PastFile;
-use offshoot_run::turn::Turn;
+use offshoot_run::term::Term;
 use offshoot_storage::Store;
 use offshoot_treatment::Fault;
 use std::io;
@@ -38,9 +38,9 @@ pub struct Live {
     local: Option<Local>,
     interruption: Interruption,
     run_id: String,
-    turn: Option<Turn>,
+    term: Option<Term>,
     writers: Writers,
-    tenure: Watch,
+    ownership: Watch,
     secrets: Vec<bytes::Bytes>,
     is_served: bool,
     /// The URL of the state, if the root reports there.
@@ -109,7 +109,7 @@ impl Live {
         };
         let cache = open_cache(launch.cache, patron, &driver, root);
         let images = super::images::ImageFinder::new(runtime, &settings, launch.ignores_images);
-        let tenure = Watch::new(root.store(), driver.clone(), settings.lease);
+        let ownership = Watch::new(root.store(), driver.clone(), settings.lease);
         let setup = Setup {
             me,
             pid: std::process::id(),
@@ -145,7 +145,7 @@ impl Live {
         let (writers, journal, log) = Writers::start(
             root,
             &driver,
-            (&tenure, &interruption),
+            (&ownership, &interruption),
             launch.events,
             log_writer,
             launch.echo,
@@ -154,10 +154,10 @@ impl Live {
         .map_err(cannot("write in the state folder"))?;
         mark_as_begun(root, has_finally || launch.is_served)?;
         // An heir names itself and then looks for a record, so one of the two sees the other.
-        if let Some(turn) = launch.turn.as_ref().filter(|_| incarnation == 1)
-            && turn.has_heir().map_err(|error| error.to_string())?
+        if let Some(term) = launch.term.as_ref().filter(|_| incarnation == 1)
+            && term.has_heir().map_err(|error| error.to_string())?
         {
-            return Err(offshoot_run::turn::TAKEN_OVER.into());
+            return Err(offshoot_run::term::TAKEN_OVER.into());
         }
         offshoot_run::residence::note_root(&root.place, &launch.id, root.store.incarnation(), launch.is_served)
             .map_err(cannot("write in the state folder"))?;
@@ -171,9 +171,9 @@ impl Live {
                 local,
                 interruption,
                 run_id: launch.id,
-                turn: launch.turn,
+                term: launch.term,
                 writers,
-                tenure,
+                ownership,
                 secrets,
                 is_served: launch.is_served,
                 reports_to,
@@ -191,9 +191,9 @@ impl Live {
             local,
             interruption,
             run_id,
-            turn,
+            term,
             writers,
-            tenure,
+            ownership,
             secrets,
             is_served,
             reports_to,
@@ -208,7 +208,7 @@ impl Live {
         // With a `finally`, this was asked before it could start.
         own.iter().filter(|_| !has_finally).for_each(|outcome| _ = interruption.judge(outcome));
         let own = own.or(interruption.found().map(|(_, outcome)| outcome));
-        let loss = tenure.loss(own.as_ref().map(|outcome| outcome.status));
+        let loss = ownership.loss(own.as_ref().map(|outcome| outcome.status));
         let mut outcome = loss.map(Loss::outcome).or(own).expect("only a loss or an interruption stops a root's core");
         if let Some(loss) = loss {
             reporting::fall_silent(loss == Loss::Replaced);
@@ -275,7 +275,7 @@ impl Live {
             _ = reporting::send().and_then(|()| Notice::Ended(outcome.clone()).post(&state, root.store.incarnation()));
         }
         // Last, since another replica may call the run over as soon as it sees this.
-        if let Some(Err(error)) = turn.filter(|_| loss.is_none() && cause.is_none()).map(|turn| turn.end(&outcome)) {
+        if let Some(Err(error)) = term.filter(|_| loss.is_none() && cause.is_none()).map(|term| term.end(&outcome)) {
             crate::warn(format!("cannot tell standbys that the run has ended: {error}"));
         }
         outcome
@@ -286,7 +286,7 @@ impl Writers {
     fn start(
         root: &Root,
         driver: &Driver,
-        (tenure, interruption): (&Watch, &Interruption),
+        (ownership, interruption): (&Watch, &Interruption),
         copy: Option<EventFile>,
         log_writer: LogWriter,
         echo: Box<dyn io::Write + Send>,
@@ -297,10 +297,10 @@ impl Writers {
         let (store, events) = (root.store(), root.events.clone());
 
         if store.can_be_taken_over() {
-            let tenure = tenure.clone();
-            spawn("tenure", driver, move |_| tenure.keep())?;
+            let ownership = ownership.clone();
+            spawn("ownership", driver, move |_| ownership.keep())?;
         }
-        let (tenure, interruption) = (tenure.clone(), interruption.clone());
+        let (ownership, interruption) = (ownership.clone(), interruption.clone());
         let unsent = events.clone();
         // What a commit covers never runs again, so no later root would write its log.
         let report = move || {
@@ -309,7 +309,7 @@ impl Writers {
         };
         let journal = spawn("journal", driver, move |driver| {
             let answering = driver.clone();
-            let conclude = |id, health| conclude(&driver, &store, (&tenure, &interruption), id, health);
+            let conclude = |id, health| conclude(&driver, &store, (&ownership, &interruption), id, health);
             journal::write(&store, order_queue, move |inputs| answering.hand_in(inputs), conclude, report);
         })?;
         let log = spawn("log", driver, move |driver| {
@@ -349,18 +349,18 @@ fn start_reporting(
 fn conclude(
     driver: &Driver,
     store: &Arc<Store>,
-    (tenure, interruption): (&Watch, &Interruption),
+    (ownership, interruption): (&Watch, &Interruption),
     id: u64,
     health: Option<Result<(), Fault>>,
 ) {
-    let (store, tenure, interruption) = (store.clone(), tenure.clone(), interruption.clone());
+    let (store, ownership, interruption) = (store.clone(), ownership.clone(), interruption.clone());
     let work = move |driver: Driver| {
         let main = driver.with_wiring(|wiring| wiring.core.outcome_before_finally().cloned()).flatten();
         if main.is_some_and(|main| interruption.judge(&main)) {
             return driver.abandon(None);
         }
         let result = health.map_or(Ok(()), |health| health.and_then(|()| store.confirm_success()));
-        if tenure.confirm() {
+        if ownership.confirm() {
             driver.hand_in([Input::Journalled { id, result }]);
         }
     };
@@ -390,14 +390,14 @@ fn has_once_command(program: &Program) -> bool {
     ops.any(|op| matches!(op, Op::Command(it) if it.has(CommandOption::Once) || it.has(CommandOption::Live)))
 }
 
-fn open_cache(settings: offshoot_cache::Settings, patron: Patron<'_>, driver: &Driver, root: &Root) -> Desk {
+fn open_cache(settings: offshoot_cache::Settings, patron: Patron<'_>, driver: &Driver, root: &Root) -> Dispatcher {
     let (driver, events) = (driver.clone(), root.events.clone());
     let hooks = Hooks {
         event: Box::new(move |id, event| driver.hand_in([Input::Command { id, event }])),
         missed: Box::new(move |name, reason| events.add(Line::CacheMissed { name, reason })),
         warn: crate::warn,
     };
-    Desk::new(settings, patron, hooks)
+    Dispatcher::new(settings, patron, hooks)
 }
 
 /// Neither the client nor a local orchestrator does anything before the first order.

@@ -7,15 +7,15 @@ mod interruption;
 mod journal;
 mod live;
 pub mod logs;
+mod ownership;
 mod ports;
 mod reception;
 mod records;
 pub mod reporting;
 mod scratch;
-mod tenure;
 
+pub use ownership::REPLACED;
 pub use ports::Ports;
-pub use tenure::REPLACED;
 
 use crate::process::Process;
 use control::Control;
@@ -25,7 +25,7 @@ use offshoot_core::{Outcome, Secrets, Settings, Status};
 use offshoot_graph::{Location, Program, Value};
 use offshoot_orchestrator::LocalOptions;
 use offshoot_os::Stderr;
-use offshoot_run::turn::{self, Turn};
+use offshoot_run::term::{self, Term};
 use offshoot_run::{Record, folder};
 use offshoot_s3::limits::{stop_waiting, within};
 use offshoot_storage::{Observer, OutputEvent, STILL_GOING, Store};
@@ -113,7 +113,7 @@ pub struct Launch {
     pub cache: offshoot_cache::Settings,
     /// A service started this root, and acts on how it ends.
     pub is_served: bool,
-    pub turn: Option<Turn>,
+    pub term: Option<Term>,
     /// The service's folder for the run, if what the root writes there is to be sent to the store.
     pub outbox: Option<PathBuf>,
     /// The run is to end like this, and only its `finally` is to run.
@@ -166,41 +166,41 @@ impl Successor {
     }
 
     /// Replaces a live root if the state is in object storage, so whatever can be refused should have been by now.
-    /// A service's root does so only while the run is in its `turn`. One that `only_ends` it runs just `finally`.
+    /// A service's root does so only while the run is in its `term`. One that `only_ends` it runs just `finally`.
     /// The error is a success if the store knows of one.
-    pub fn take_over(self, turn: Option<&Turn>, only_ends: bool, timeout: Option<Duration>) -> Result<Root, Outcome> {
+    pub fn take_over(self, term: Option<&Term>, only_ends: bool, timeout: Option<Duration>) -> Result<Root, Outcome> {
         within(if self.reception.is_cancelled() { Some(Duration::ZERO) } else { timeout }, || {
-            self.open(turn, only_ends, timeout)
+            self.open(term, only_ends, timeout)
         })
         .inspect_err(|_| stop_waiting())
     }
 
-    fn open(self, turn: Option<&Turn>, only_ends: bool, timeout: Option<Duration>) -> Result<Root, Outcome> {
+    fn open(self, term: Option<&Term>, only_ends: bool, timeout: Option<Duration>) -> Result<Root, Outcome> {
         let (Self { presence, process, reception, state, run_id, stdout_offset }, events) = (self, Events::default());
         let invalid = |message: String| Outcome::new(Status::Invalid, message);
         let url = state.to_str().filter(|url| Location::is_object(url.as_bytes())).map(|url| url.trim_end_matches('/'));
         let unreadable = |error: offshoot_s3::Error| invalid(error.to_string());
-        if turn.map_or(Ok(false), Turn::has_heir).map_err(unreadable)? {
-            return Err(invalid(turn::TAKEN_OVER.into()));
+        if term.map_or(Ok(false), Term::has_heir).map_err(unreadable)? {
+            return Err(invalid(term::TAKEN_OVER.into()));
         }
         if let Some(success) = offshoot_run::success::noted(&state, &run_id).map_err(unreadable)? {
             return Err(success);
         }
-        // It is first asked once nothing else can refuse this root, since it ends the turn of the run's last keeper.
+        // It is first asked once nothing else can refuse this root, since it ends the term of the run's last keeper.
         let is_first_ask = Cell::new(true);
-        let is_our_turn = || {
+        let is_our_term = || {
             let is_ours = match url.filter(|_| is_first_ask.replace(false)) {
-                Some(url) => turn::succeed(url, turn)?,
-                None => !turn.map_or(Ok(false), Turn::has_heir)?,
+                Some(url) => term::succeed(url, term)?,
+                None => !term.map_or(Ok(false), Term::has_heir)?,
             };
-            if is_ours { Ok(()) } else { Err(Fault::Failed(turn::TAKEN_OVER.into())) }
+            if is_ours { Ok(()) } else { Err(Fault::Failed(term::TAKEN_OVER.into())) }
         };
         let mut records = Records::new(&folder::local(&state));
         let (observer, take_record) = (observer(events.clone()), &mut |record: &[u8]| records.add(record));
         let started = Instant::now();
         let opened = match only_ends {
-            true => Store::open_to_end(&state, observer, &is_our_turn, take_record),
-            false => Store::open_if(&state, observer, stdout_offset, &is_our_turn, take_record),
+            true => Store::open_to_end(&state, observer, &is_our_term, take_record),
+            false => Store::open_if(&state, observer, stdout_offset, &is_our_term, take_record),
         };
         // A run that is cancelled by now starts only its `finally`.
         let may_wait = || match timeout.is_some_and(|timeout| started.elapsed() > timeout) {
@@ -233,13 +233,13 @@ impl Successor {
 
 impl Root {
     /// Starts the record of a new run.
-    pub fn create(state: &Path, record: &Record, turn: Option<&Turn>) -> Result<Self, String> {
+    pub fn create(state: &Path, record: &Record, term: Option<&Term>) -> Result<Self, String> {
         let timeout = record.options.parse().ok().and_then(|options| options.timeout);
         let ((process, reception), events) = (start_process(timeout)?, Events::default());
         let (encoded, base) = (record.encode().map_err(|error| error.to_string())?, &record.working_directory);
         // The run's own clock hasn't started, so a silent store could hold it past its timeout.
         let store = within(timeout, || {
-            turn.map_or(Ok(()), Turn::begin).map_err(|error| error.to_string())?;
+            term.map_or(Ok(()), Term::begin).map_err(|error| error.to_string())?;
             Store::create(state, &encoded, base, observer(events.clone())).map_err(|error| error.to_string())
         })?;
         let (place, state) = (state.into(), make_local_folder(state)?);

@@ -5,7 +5,7 @@ use super::images::ImageFinder;
 use super::logs::{LogInput, Numbering, Printed};
 use crate::driver::Driver;
 use bytes::Bytes;
-use offshoot_cache::Desk;
+use offshoot_cache::Dispatcher;
 use offshoot_core::{AttemptId, CommandEnding, Event, JournalOrder, Reply};
 use offshoot_fleet::Order;
 use offshoot_orchestrator::Client;
@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 
 /// A queue whose thread has stopped has already reported why, so sending to it can fail unheard.
 pub struct Ports {
-    pub cache: Desk,
+    pub cache: Dispatcher,
     client: Client,
     images: ImageFinder,
     events: Events,
@@ -30,7 +30,7 @@ pub struct Ports {
 
 impl Ports {
     pub fn new(
-        cache: Desk,
+        cache: Dispatcher,
         client: Client,
         images: ImageFinder,
         events: Events,
@@ -83,7 +83,7 @@ impl Ports {
     }
 
     /// Closes the queues, so that their threads finish.
-    pub fn into_parts(self) -> (Client, Desk) {
+    pub fn into_parts(self) -> (Client, Dispatcher) {
         (self.client, self.cache)
     }
 }

@@ -1,7 +1,7 @@
 //! When a wait for an engine has gone on too long, and what to tell the user.
 
 use super::Broker;
-use super::claims::ClaimId;
+use super::allocations::AllocationId;
 use super::stock::Stage;
 use crate::{Decision, EngineId, Want, is_among};
 use offshoot_graph::Needs;
@@ -20,24 +20,24 @@ impl Broker {
         let Some(record) = self.stock.get(engine) else { return };
         let rival =
             |needs: &&Needs| self.shortage(needs).is_some_and(|shortage| is_among(&record.needs, &shortage.among));
-        for needs in self.claims.queued_kinds().filter(rival).collect::<Vec<_>>() {
+        for needs in self.allocations.queued_kinds().filter(rival).collect::<Vec<_>>() {
             self.stock.kind(needs).excused_at = self.now;
         }
     }
 
     /// Ends one want that is past hope, if there is any.
     pub(super) fn fail_one(&mut self) -> bool {
-        let Some((due, id)) = self.claims.queued_kinds().filter_map(|needs| self.first_due(needs)).min() else {
+        let Some((due, id)) = self.allocations.queued_kinds().filter_map(|needs| self.first_due(needs)).min() else {
             return false;
         };
         if self.now < due {
             self.wake(due.min(self.now + WATCH_PERIOD));
             return false;
         }
-        let want = &self.claims[id].want;
+        let want = &self.allocations[id].want;
         let hopeless = self.is_hopeless(&want.needs);
         if !hopeless && self.waits_for_earlier_item(id) {
-            self.claims.restart_clock(self.now + Duration::from_millis(1), id);
+            self.allocations.restart_clock(self.now + Duration::from_millis(1), id);
             return true;
         }
         if let Some(at) = self.verdict_on_rivals(id).filter(|&at| !hopeless && self.now < at) {
@@ -52,14 +52,14 @@ impl Broker {
         };
         self.stock.decisions.push_back(Decision::NoEngine { want: want.id, message });
         self.stop_waking_for(want.id);
-        self.claims.remove(self.now, id);
+        self.allocations.remove(self.now, id);
         true
     }
 
     /// Whether a want is near its deadline while the run's own engines hold the places, and stand still. If they wait for
     /// room in the spool, that should be the verdict.
     pub(super) fn is_about_to_fail(&self) -> bool {
-        let first = self.claims.queued_kinds().filter_map(|needs| self.first_due(needs)).min();
+        let first = self.allocations.queued_kinds().filter_map(|needs| self.first_due(needs)).min();
         first.is_some_and(|(due, id)| {
             due <= self.now + self.quiet_time * QUIET_TIMES_BEFORE_FAILING
                 && self.verdict_on_rivals(id).is_some_and(|at| at <= self.now)
@@ -68,8 +68,8 @@ impl Broker {
     }
 
     /// Under a short deadline, it isn't known by then whether the run's own engines will free a place.
-    fn verdict_on_rivals(&self, id: ClaimId) -> Option<Duration> {
-        let want = &self.claims[id];
+    fn verdict_on_rivals(&self, id: AllocationId) -> Option<Duration> {
+        let want = &self.allocations[id];
         let rivals = self.rivals(want, &self.shortage(&want.want.needs)?.among);
         rivals.map(|(.., rival)| self.quiet_at(rival) + VERDICT_TIME).max()
     }
@@ -78,13 +78,13 @@ impl Broker {
         self.stock.kinds.get(needs).is_some_and(|kind| kind.hopeless && kind.unused() == 0)
     }
 
-    fn first_due(&self, needs: &Needs) -> Option<(Duration, ClaimId)> {
-        let (queue, kind) = (self.claims.queue(needs), self.stock.kinds.get(needs)?);
+    fn first_due(&self, needs: &Needs) -> Option<(Duration, AllocationId)> {
+        let (queue, kind) = (self.allocations.queue(needs), self.stock.kinds.get(needs)?);
         if self.is_hopeless(needs) {
             return queue.essential.first().or(queue.required.first()).map(|(_, id)| (Duration::ZERO, *id));
         }
         let due = |from: Duration| {
-            move |&(since, id): &(Duration, ClaimId)| (since.max(from).saturating_add(self.policy.deadline), id)
+            move |&(since, id): &(Duration, AllocationId)| (since.max(from).saturating_add(self.policy.deadline), id)
         };
         // Later items wait their turn for as long as the earlier ones are served, or wait for capacity themselves.
         let later = queue.required.first().filter(|_| !kind.is_short()).map(due(kind.served_at));
@@ -92,19 +92,19 @@ impl Broker {
     }
 
     /// Whether a place that it could use is held by an earlier item, which will finish without it.
-    fn waits_for_earlier_item(&self, id: ClaimId) -> bool {
-        let claim = &self.claims[id];
-        self.shortage(&claim.want.needs).is_some_and(|shortage| {
-            self.claims.working().any(|(.., holder)| {
-                claim.is_after(holder)
-                    && !self.claims.is_above(holder, claim)
+    fn waits_for_earlier_item(&self, id: AllocationId) -> bool {
+        let allocation = &self.allocations[id];
+        self.shortage(&allocation.want.needs).is_some_and(|shortage| {
+            self.allocations.working().any(|(.., holder)| {
+                allocation.is_after(holder)
+                    && !self.allocations.is_above(holder, allocation)
                     && is_among(&holder.want.needs, &shortage.among)
             })
         })
     }
 
     pub(super) fn explain(&self, want: &Want) -> String {
-        if self.claims.is_parked(want) {
+        if self.allocations.is_parked(want) {
             return "there has been no room for the engines below it".to_owned();
         }
         if let Some(shortage) = self.shortage(&want.needs) {

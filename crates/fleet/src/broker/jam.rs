@@ -5,7 +5,7 @@
 //! earlier step. The run then goes one step at a time, and needs no more engines than it is deep.
 
 use super::Broker;
-use super::claims::{Claim, ClaimId, Standing};
+use super::allocations::{Allocation, AllocationId, Criticality};
 use super::stock::Stage;
 use crate::{Decision, EngineId, is_among};
 use offshoot_graph::Needs;
@@ -15,11 +15,13 @@ impl Broker {
     /// The engines whose places the want could take, without those above it.
     pub(super) fn rivals<'a>(
         &'a self,
-        want: &'a Claim,
+        want: &'a Allocation,
         among: &'a Needs,
-    ) -> impl Iterator<Item = (EngineId, ClaimId, &'a Claim)> {
-        self.claims.working().filter(move |(engine, _, claim)| {
-            is_among(&claim.want.needs, among) && self.is_working(*engine) && !self.claims.is_above(claim, want)
+    ) -> impl Iterator<Item = (EngineId, AllocationId, &'a Allocation)> {
+        self.allocations.working().filter(move |(engine, _, allocation)| {
+            is_among(&allocation.want.needs, among)
+                && self.is_working(*engine)
+                && !self.allocations.is_above(allocation, want)
         })
     }
 
@@ -28,36 +30,36 @@ impl Broker {
     }
 
     /// When it counts as standing still, unless it makes progress first.
-    pub(super) fn quiet_at(&self, claim: &Claim) -> Duration {
-        claim.activity.since + self.quiet_time
+    pub(super) fn quiet_at(&self, allocation: &Allocation) -> Duration {
+        allocation.activity.since + self.quiet_time
     }
 
     /// Frees places for an essential want, and says whether any engine was evicted. One place isn't always enough, so
     /// twice as many engines go each time.
-    pub(super) fn break_jam(&mut self, id: ClaimId, among: &Needs) -> bool {
-        let want = &self.claims[id];
+    pub(super) fn break_jam(&mut self, id: AllocationId, among: &Needs) -> bool {
+        let want = &self.allocations[id];
         let rivals: Vec<_> = self.rivals(want, among).collect();
-        let is_quiet = |claim: &Claim| self.quiet_at(claim) <= self.now;
-        let all_stuck = rivals.iter().all(|&(engine, ..)| self.claims.is_stuck(engine));
+        let is_quiet = |allocation: &Allocation| self.quiet_at(allocation) <= self.now;
+        let all_stuck = rivals.iter().all(|&(engine, ..)| self.allocations.is_stuck(engine));
         let mut victims: Vec<_> = rivals
             .iter()
-            .filter(|(_, _, claim)| !claim.is_pinned() && claim.want.path > want.want.path)
-            .filter(|(_, _, claim)| {
-                all_stuck || is_quiet(claim) && (claim.activity.unloaded || !claim.activity.has_worked)
+            .filter(|(_, _, allocation)| !allocation.is_pinned() && allocation.want.path > want.want.path)
+            .filter(|(_, _, allocation)| {
+                all_stuck || is_quiet(allocation) && (allocation.activity.unloaded || !allocation.activity.has_worked)
             })
-            .map(|&(engine, _, claim)| (claim.want.path.clone(), engine))
+            .map(|&(engine, _, allocation)| (allocation.want.path.clone(), engine))
             .collect();
         victims.sort();
-        let blocked = rivals.iter().filter(|(_, _, claim)| is_quiet(claim) && !claim.activity.unloaded);
+        let blocked = rivals.iter().filter(|(_, _, allocation)| is_quiet(allocation) && !allocation.activity.unloaded);
         let blocked: Vec<_> = blocked.map(|&(engine, id, _)| (engine, id)).collect();
         if victims.is_empty() {
             for (engine, id) in blocked {
-                self.claims.note_unloaded(self.now, id);
+                self.allocations.note_unloaded(self.now, id);
                 self.stock.decisions.push_back(Decision::Unload { engine });
             }
             return false;
         }
-        let before = self.scarcity.last_jam.filter(|(claim, _)| *claim == id);
+        let before = self.scarcity.last_jam.filter(|(allocation, _)| *allocation == id);
         let count = before.map_or(1, |(_, count)| count.saturating_mul(2));
         self.scarcity.last_jam = Some((id, count));
         for (_, engine) in victims.into_iter().rev().take(count) {
@@ -67,33 +69,34 @@ impl Broker {
         true
     }
 
-    /// Standings are a guess at what the run can't do without. When nothing moves, the earliest step that waits is
+    /// Criticality is a guess at what the run can't do without. When nothing moves, the earliest step that waits is
     /// essential whatever they say, if a later one has a place to give it.
     pub(super) fn promote_earliest(&mut self) {
-        let Some(id) = self.claims.earliest_waiting() else { return };
-        let want = &self.claims[id];
-        let Some(shortage) = self.shortage(&want.want.needs).filter(|_| want.standing > Standing::Essential) else {
+        let Some(id) = self.allocations.earliest_waiting() else { return };
+        let want = &self.allocations[id];
+        let Some(shortage) = self.shortage(&want.want.needs).filter(|_| want.criticality > Criticality::Essential)
+        else {
             return;
         };
-        let rivals = || self.rivals(want, &shortage.among).map(|(.., claim)| claim);
-        let is_quiet = self.claims.working().all(|(.., claim)| self.quiet_at(claim) <= self.now);
-        if is_quiet && rivals().any(|claim| !claim.is_pinned() && claim.want.path > want.want.path) {
-            self.claims.promote(self.now, id);
+        let rivals = || self.rivals(want, &shortage.among).map(|(.., allocation)| allocation);
+        let is_quiet = self.allocations.working().all(|(.., allocation)| self.quiet_at(allocation) <= self.now);
+        if is_quiet && rivals().any(|allocation| !allocation.is_pinned() && allocation.want.path > want.want.path) {
+            self.allocations.promote(self.now, id);
             self.stale = true;
         }
     }
 
     /// Moves engines off the only machine that would do, unless one of them is getting on with its work.
     pub(super) fn step_aside(&mut self, engines: &[EngineId]) {
-        let is_short = |needs| self.shortage(needs).is_some() && !self.claims.queue(needs).essential.is_empty();
-        let may_go = |&engine: &EngineId| match self.claims.of_engine(engine).map(|id| &self.claims[id]) {
-            Some(claim) => {
-                let is_idle = self.claims.is_stuck(engine) || self.quiet_at(claim) <= self.now;
-                !claim.is_pinned() && (is_idle || claim.standing > Standing::Essential)
+        let is_short = |needs| self.shortage(needs).is_some() && !self.allocations.queue(needs).essential.is_empty();
+        let may_go = |&engine: &EngineId| match self.allocations.of_engine(engine).map(|id| &self.allocations[id]) {
+            Some(allocation) => {
+                let is_idle = self.allocations.is_stuck(engine) || self.quiet_at(allocation) <= self.now;
+                !allocation.is_pinned() && (is_idle || allocation.criticality > Criticality::Essential)
             }
             None => true,
         };
-        if !(self.claims.queued_kinds().any(is_short) && engines.iter().all(may_go)) {
+        if !(self.allocations.queued_kinds().any(is_short) && engines.iter().all(may_go)) {
             return;
         }
         for &engine in engines {

@@ -2,11 +2,11 @@
 //!
 //! Requests aren't tied to wants. Each kind of engine has a demand, [`supply`] keeps that many idle or on their way,
 //! and whichever arrives goes to the most urgent want. When the orchestrator has no room, [`scarcity`] gives engines
-//! back in the order that [`claims`] defines, and [`jam`] makes the run go one step at a time. [`timing`] holds back
-//! what has nothing to do yet. Calls only record what happened: `poll` works out what follows.
+//! back in the order that [`allocations`] defines, and [`jam`] makes the run go one step at a time. [`timing`] holds
+//! back what has nothing to do yet. Calls only record what happened: `poll` works out what follows.
 
+mod allocations;
 mod backlogs;
-mod claims;
 mod clock;
 mod deadline;
 mod jam;
@@ -20,7 +20,7 @@ mod waking;
 
 use crate::forecast::SiteId;
 use crate::{Decision, EngineId, Notice, Policy, Want};
-use claims::{Claim, Claims, Standing};
+use allocations::{Allocation, Allocations, Criticality};
 use clock::Clock;
 use offshoot_graph::Needs;
 use scarcity::Scarcity;
@@ -39,7 +39,7 @@ const UNMET_KINDS_MAX: usize = 64;
 pub struct Broker {
     policy: Policy,
     rng: fastrand::Rng,
-    claims: Claims,
+    allocations: Allocations,
     stock: Stock,
     scarcity: Scarcity,
     schedule: Schedule,
@@ -64,7 +64,7 @@ impl Broker {
             stock: Stock::new(root, policy.deadline / 2),
             policy,
             rng: fastrand::Rng::with_seed(seed),
-            claims: Claims::default(),
+            allocations: Allocations::default(),
             scarcity: Scarcity::default(),
             schedule: Schedule::default(),
             waking: waking::Waking::default(),
@@ -90,20 +90,20 @@ impl Broker {
     /// Asks at once for all that is below a silent engine, since that would be lost with it.
     fn expect_loss(&mut self, engine: EngineId) {
         let mut parents = vec![engine];
-        let is_new = self.claims.of_engine(engine).is_some_and(|id| !self.is_foreseen(&self.claims[id]));
+        let is_new = self.allocations.of_engine(engine).is_some_and(|id| !self.is_foreseen(&self.allocations[id]));
         while let Some(parent) = parents.pop().filter(|_| is_new) {
-            let Some(id) = self.claims.of_engine(parent) else { continue };
-            self.claims.note_doubted(self.now, id);
-            parents.extend(self.claims.children(parent).filter_map(|child| self.claims[child].engine));
+            let Some(id) = self.allocations.of_engine(parent) else { continue };
+            self.allocations.note_doubted(self.now, id);
+            parents.extend(self.allocations.children(parent).filter_map(|child| self.allocations[child].engine));
             if parent != engine {
-                self.foresee_again(self.claims[id].site, &self.claims[id].want.needs.clone());
+                self.foresee_again(self.allocations[id].site, &self.allocations[id].want.needs.clone());
             }
         }
     }
 
-    /// Whether an engine to replace the claim's has been asked for already.
-    fn is_foreseen(&self, claim: &Claim) -> bool {
-        claim.activity.doubted_at.is_some_and(|at| self.now < at + supply::FORESIGHT_MARGIN)
+    /// Whether an engine to replace the allocation's has been asked for already.
+    fn is_foreseen(&self, allocation: &Allocation) -> bool {
+        allocation.activity.doubted_at.is_some_and(|at| self.now < at + supply::FORESIGHT_MARGIN)
     }
 
     fn foresee_again(&mut self, site: Option<SiteId>, needs: &Needs) {
@@ -113,7 +113,7 @@ impl Broker {
         }
     }
 
-    fn claim(&mut self, want: Want, site: Option<SiteId>) {
+    fn allocate(&mut self, want: Want, site: Option<SiteId>) {
         let is_later = site.is_some_and(|site| self.schedule.later.contains_key(&site));
         let kind = self.stock.kind(&want.needs);
         kind.foreseen = match want.followers.filter(|_| self.policy.ask_ahead) {
@@ -127,7 +127,7 @@ impl Broker {
         };
         kind.wanted_at = self.now;
         kind.hopeless &= want.optional;
-        self.claims.add(self.now, want, site);
+        self.allocations.add(self.now, want, site);
     }
 
     /// Does nothing if the want is over.
@@ -139,8 +139,8 @@ impl Broker {
 
     fn drop_want(&mut self, id: u64) {
         self.schedule.later.values_mut().for_each(|later| _ = later.held.remove(&id));
-        if let Some(claim) = self.claims.of_want(id) {
-            self.claims.remove(self.now, claim);
+        if let Some(allocation) = self.allocations.of_want(id) {
+            self.allocations.remove(self.now, allocation);
         }
     }
 
@@ -170,26 +170,26 @@ impl Broker {
         self.set_time(now);
         if engine == self.root {
             self.root_worked_at = self.now;
-        } else if self.claims.note_progress(self.now, engine) {
+        } else if self.allocations.note_progress(self.now, engine) {
             self.excuse_waits_for(engine);
         }
     }
 
     /// The engine now works at this place, which may be later than the one that it was wanted for.
     pub fn working_on(&mut self, engine: EngineId, items: Vec<u64>, path: Vec<u64>) {
-        self.claims.set_place(self.now, engine, items, path);
+        self.allocations.set_place(self.now, engine, items, path);
     }
 
     /// The engine is about to start a `once` command, so neither it nor its ancestors are evicted until `unpin`.
     pub fn pin(&mut self, engine: EngineId) {
         self.stale = true;
-        self.claims.pin(self.now, engine);
+        self.allocations.pin(self.now, engine);
     }
 
     /// The outputs of one of its `once` commands are stored, so another attempt would only replay them.
     pub fn unpin(&mut self, engine: EngineId) {
         self.stale = true;
-        self.claims.unpin(self.now, engine);
+        self.allocations.unpin(self.now, engine);
     }
 
     /// The engine is silent and about to be released. It would never use its time to stop, so it gets none.
@@ -217,12 +217,12 @@ impl Broker {
         for &engine in engines.iter().rev() {
             let ended = self.retire(engine);
             // The same subtree will be wanted again, and asking for all of it now costs one wait, not one a level.
-            for claim in ended {
-                if !evicted && !self.is_foreseen(&claim) {
-                    self.foresee_again(claim.site, &claim.want.needs);
+            for allocation in ended {
+                if !evicted && !self.is_foreseen(&allocation) {
+                    self.foresee_again(allocation.site, &allocation.want.needs);
                 } else if !evicted {
                     // Its replacement may have been queued for long, but only for the place that is now coming free.
-                    self.stock.kind(&claim.want.needs).relief_at = self.now + scarcity::RELEASE_TIME;
+                    self.stock.kind(&allocation.want.needs).relief_at = self.now + scarcity::RELEASE_TIME;
                 }
             }
         }
@@ -277,7 +277,7 @@ impl Broker {
     pub fn release_all(&mut self, now: Duration) {
         self.tick(now);
         self.stop_waking(|_| true);
-        self.claims = Claims::default();
+        self.allocations = Allocations::default();
         self.scarcity = Scarcity::default();
         self.schedule.later.clear();
         self.stock.release_all(self.now);
@@ -289,10 +289,10 @@ impl Broker {
     }
 
     /// Whether a want that isn't optional has been waiting for capacity. A later item's counts too, since the earlier
-    /// claim that it stands behind may be an idle engine of a pool.
+    /// allocation that it stands behind may be an idle engine of a pool.
     pub fn is_blocked(&self) -> bool {
-        self.claims.queued_kinds().any(|needs| {
-            let queue = self.claims.queue(needs);
+        self.allocations.queued_kinds().any(|needs| {
+            let queue = self.allocations.queue(needs);
             !(queue.essential.is_empty() && queue.required.is_empty()) && self.shortage(needs).is_some()
         })
     }
@@ -300,27 +300,36 @@ impl Broker {
     /// The engines that wait for a child which is starting, and those above them.
     pub fn expectant(&self) -> std::collections::BTreeSet<EngineId> {
         let coming = |needs| self.stock.kinds.get(needs).map_or(0, |kind| kind.unused());
-        let served = self.claims.queued_kinds().flat_map(|it| self.claims.queue(it).order.iter().take(coming(it)));
-        let waiting = served.filter(|it| it.standing < Standing::Optional).map(|it| self.claims[it.claim].want.parent);
-        waiting.flat_map(|parent| self.claims.lineage(parent)).filter_map(|id| self.claims[id].engine).collect()
+        let served =
+            self.allocations.queued_kinds().flat_map(|it| self.allocations.queue(it).order.iter().take(coming(it)));
+        let waiting = served
+            .filter(|it| it.criticality < Criticality::Optional)
+            .map(|it| self.allocations[it.allocation].want.parent);
+        waiting
+            .flat_map(|parent| self.allocations.lineage(parent))
+            .filter_map(|id| self.allocations[id].engine)
+            .collect()
     }
 
     /// Whether any engine is awaited, or has made progress lately.
     pub fn is_busy(&mut self, now: Duration) -> bool {
         self.set_time(now);
-        let is_awaited = self.claims.waiting().any(|claim| !claim.want.optional || claim.want.replaces.is_some());
+        let is_awaited = self
+            .allocations
+            .waiting()
+            .any(|allocation| !allocation.want.optional || allocation.want.replaces.is_some());
         let is_awaited = is_awaited && !self.is_about_to_fail() || self.waking.held_wants().next().is_some();
-        is_awaited || self.claims.working().any(|(_, _, claim)| self.now < self.quiet_at(claim))
+        is_awaited || self.allocations.working().any(|(_, _, allocation)| self.now < self.quiet_at(allocation))
     }
 
     /// How many wants of each kind have no engine, not even one that is starting.
     pub fn unmet(&self) -> Vec<(Needs, u32)> {
         let unmet = |needs: &Needs| {
             let coming = self.stock.kinds.get(needs).map_or(0, |kind| kind.unused());
-            let count = self.claims.queue(needs).order.len().saturating_sub(coming);
+            let count = self.allocations.queue(needs).order.len().saturating_sub(coming);
             (count > 0).then(|| (needs.clone(), count as u32))
         };
-        self.claims.queued_kinds().filter_map(unmet).take(UNMET_KINDS_MAX).collect()
+        self.allocations.queued_kinds().filter_map(unmet).take(UNMET_KINDS_MAX).collect()
     }
 
     /// Each want that has no engine yet, and why.
@@ -329,7 +338,11 @@ impl Broker {
         let held = held.map(|want| (want, "it will get one when its inputs are about to come".to_owned()));
         let waking =
             self.waking.held_wants().map(|want| (want, "it waits for the machine that has its commands".to_owned()));
-        self.claims.waiting().map(|claim| (&claim.want, self.explain(&claim.want))).chain(held).chain(waking)
+        self.allocations
+            .waiting()
+            .map(|allocation| (&allocation.want, self.explain(&allocation.want)))
+            .chain(held)
+            .chain(waking)
     }
 
     /// A step that ends a want or gives up an engine starts the plan afresh, once the caller has acted on it.
@@ -351,17 +364,17 @@ impl Broker {
         // that are only foreseen, the large go first, since they fit in the fewest places.
         kinds.sort_by_cached_key(|needs| {
             let size = Reverse((needs.gpus, needs.cpus, needs.memory, needs.disk, needs.tags.len()));
-            (self.claims.queue(needs).order.first().cloned().ok_or(()), size)
+            (self.allocations.queue(needs).order.first().cloned().ok_or(()), size)
         });
         kinds.iter().for_each(|needs| self.supply(needs));
-        self.stock.kinds.retain(|needs, kind| !kind.is_empty() || !self.claims.queue(needs).order.is_empty());
+        self.stock.kinds.retain(|needs, kind| !kind.is_empty() || !self.allocations.queue(needs).order.is_empty());
         self.stock.next_check().into_iter().for_each(|at| self.wake(at));
     }
 
     fn bind_one(&mut self) -> bool {
         let idle = |needs: &Needs| Some((needs.clone(), *self.stock.kinds.get(needs)?.at(Stage::Idle).first()?));
-        let Some((needs, engine)) = self.claims.queued_kinds().find_map(idle) else { return false };
-        let Some(want) = self.claims.bind(self.now, &needs, engine) else { return false };
+        let Some((needs, engine)) = self.allocations.queued_kinds().find_map(idle) else { return false };
+        let Some(want) = self.allocations.bind(self.now, &needs, engine) else { return false };
         // There is no lack of engines while those that come go to steps earlier in the program.
         if self.shortage(&needs).is_none() {
             self.stock.kind(&needs).excused_at = self.now;
@@ -384,10 +397,10 @@ impl Broker {
         }
     }
 
-    /// Gives the claims that end with the engine.
-    fn retire(&mut self, engine: EngineId) -> Vec<Claim> {
-        let waiting = self.claims.children(engine).filter(|&id| self.claims[id].engine.is_none());
-        let ending: Vec<_> = waiting.chain(self.claims.of_engine(engine)).collect();
+    /// Gives the allocations that end with the engine.
+    fn retire(&mut self, engine: EngineId) -> Vec<Allocation> {
+        let waiting = self.allocations.children(engine).filter(|&id| self.allocations[id].engine.is_none());
+        let ending: Vec<_> = waiting.chain(self.allocations.of_engine(engine)).collect();
         self.stock.release(self.now, engine);
         self.schedule.later.values_mut().for_each(|later| later.held.retain(|_, want| want.parent != engine));
         self.stock.kinds.values_mut().for_each(|kind| _ = kind.backlogs.remove(&engine));
@@ -396,7 +409,7 @@ impl Broker {
             self.on_runner_gone(engine);
         }
         self.stop_waking(|want| want.parent == engine);
-        ending.into_iter().filter_map(|id| self.claims.remove(self.now, id)).collect()
+        ending.into_iter().filter_map(|id| self.allocations.remove(self.now, id)).collect()
     }
 
     fn accepted(&mut self, engine: EngineId) {

@@ -4,7 +4,7 @@
 //! place that the run frees goes to the want that it was freed for, and what was given back can't take it again.
 
 use super::Broker;
-use super::claims::{Claim, ClaimId, Queue, Standing, Urgency};
+use super::allocations::{Allocation, AllocationId, Criticality, Queue, Urgency};
 use super::stock::{Shortage, Stage};
 use crate::{Decision, EngineId, Priority, is_among};
 use offshoot_graph::Needs;
@@ -45,7 +45,7 @@ pub(super) struct Scarcity {
     /// Items that were done sooner than their engines started, while others queued.
     brief_items: u32,
     /// The want that the last jam was broken for, and how many engines went.
-    pub last_jam: Option<(ClaimId, usize)>,
+    pub last_jam: Option<(AllocationId, usize)>,
 }
 
 impl Broker {
@@ -69,11 +69,12 @@ impl Broker {
 
     /// Whether the rest of the run is likely to find places if this engine, and those above it, are pinned.
     pub fn can_spare(&self, engine: EngineId) -> bool {
-        let lineage = Vec::from_iter(self.claims.lineage(engine));
+        let lineage = Vec::from_iter(self.allocations.lineage(engine));
         self.scarcity.limits_met.iter().all(|among| {
-            let rivals = self.claims.working().filter(|(.., claim)| is_among(&claim.want.needs, among));
+            let rivals = self.allocations.working().filter(|(.., allocation)| is_among(&allocation.want.needs, among));
             let (own, others): (Vec<_>, Vec<_>) = rivals.partition(|(_, id, _)| lineage.contains(id));
-            own.is_empty() || others.iter().filter(|(.., claim)| !claim.is_pinned()).count() >= UNPINNED_ENGINES_MIN
+            own.is_empty()
+                || others.iter().filter(|(.., allocation)| !allocation.is_pinned()).count() >= UNPINNED_ENGINES_MIN
         })
     }
 
@@ -85,7 +86,7 @@ impl Broker {
         }
         if !gave && up_to > Priority::Ahead {
             let all = up_to == Priority::Essential;
-            let victim = self.victim(&among, |claim, _| all || claim.standing > Standing::Essential);
+            let victim = self.victim(&among, |allocation, _| all || allocation.criticality > Criticality::Essential);
             if !self.give_back_unused(&among, |queue| if all { 0 } else { queue.essential.len() }) {
                 victim.into_iter().for_each(|engine| self.evict(engine));
             }
@@ -97,14 +98,14 @@ impl Broker {
     /// host may be waiting for it to end.
     pub fn leaving(&mut self, now: Duration, engine: EngineId) {
         self.tick(now);
-        let is_in_vain = |id: ClaimId| {
-            let Claim { want, since, .. } = &self.claims[id];
+        let is_in_vain = |id: AllocationId| {
+            let Allocation { want, since, .. } = &self.allocations[id];
             *since + PATIENCE <= self.now && self.stock.kinds.get(&want.needs).is_none_or(|kind| kind.unused() == 0)
         };
-        let is_idle = |claim: &Claim| !claim.is_pinned() && self.quiet_at(claim) <= self.now;
-        if self.claims.of_engine(engine).is_some_and(|id| is_idle(&self.claims[id]))
-            && self.claims.is_stuck(engine)
-            && self.claims.children(engine).all(is_in_vain)
+        let is_idle = |allocation: &Allocation| !allocation.is_pinned() && self.quiet_at(allocation) <= self.now;
+        if self.allocations.of_engine(engine).is_some_and(|id| is_idle(&self.allocations[id]))
+            && self.allocations.is_stuck(engine)
+            && self.allocations.children(engine).all(is_in_vain)
         {
             self.evict(engine);
         }
@@ -112,8 +113,8 @@ impl Broker {
 
     /// The engine is finishing.
     pub(super) fn suggest_pool(&mut self, engine: EngineId) {
-        let (Some(id), Some(record)) = (self.claims.of_engine(engine), self.stock.get(engine)) else { return };
-        let Claim { want, activity, .. } = &self.claims[id];
+        let (Some(id), Some(record)) = (self.allocations.of_engine(engine), self.stock.get(engine)) else { return };
+        let Allocation { want, activity, .. } = &self.allocations[id];
         let is_brief = self.now - activity.bound_at < activity.bound_at.saturating_sub(record.since);
         if !(is_brief && !want.items.is_empty() && self.stock.starts_are_slow() && self.shortage(&want.needs).is_some())
         {
@@ -156,7 +157,7 @@ impl Broker {
         kinds.sort();
         let mut ahead: Vec<(Needs, Needs)> = Vec::new();
         for (unserved, needs) in kinds {
-            let waiting = self.claims.queue(&needs).order.len();
+            let waiting = self.allocations.queue(&needs).order.len();
             let kind = self.stock.kind(&needs);
             if kind.is_short() {
                 kind.served_at = self.now;
@@ -174,7 +175,8 @@ impl Broker {
     pub(super) fn relieve_shortages(&mut self) {
         let short = self.stock.kinds.iter().filter(|(_, kind)| kind.is_short());
         for needs in short.map(|(needs, _)| needs.clone()).collect::<Vec<_>>() {
-            let Some(urgency) = self.first_unserved(&needs).filter(|urgency| urgency.standing < Standing::Optional)
+            let Some(urgency) =
+                self.first_unserved(&needs).filter(|urgency| urgency.criticality < Criticality::Optional)
             else {
                 continue;
             };
@@ -192,34 +194,37 @@ impl Broker {
         let kind = &self.stock.kinds[needs];
         let among =
             kind.shortage.as_ref().filter(|_| kind.count(&[Stage::Queued]) > 0).map(|shortage| shortage.among.clone());
-        let essential = urgency.standing == Standing::Essential;
+        let essential = urgency.criticality == Criticality::Essential;
         if let Some(among) = &among
             && (self.give_back_unused(among, |queue| queue.order.len())
                 || essential && self.give_back_unused(among, |queue| queue.essential.len()))
         {
             return RELEASE_TIME;
         }
-        let want = &self.claims[urgency.claim];
+        let want = &self.allocations[urgency.allocation];
         let impatient = want.since + PATIENCE <= self.now;
-        let victim = match (urgency.standing, &among) {
-            (Standing::Essential, Some(among)) => self.victim(among, |claim, stuck| {
+        let victim = match (urgency.criticality, &among) {
+            (Criticality::Essential, Some(among)) => self.victim(among, |allocation, stuck| {
                 (stuck || impatient)
-                    && (claim.standing > Standing::Essential || claim.is_after(want))
-                    && !self.claims.is_above(claim, want)
+                    && (allocation.criticality > Criticality::Essential || allocation.is_after(want))
+                    && !self.allocations.is_above(allocation, want)
             }),
-            (Standing::Propping, _) if impatient => self.abandon_optional_ancestor(urgency.claim),
+            (Criticality::Propping, _) if impatient => self.abandon_optional_ancestor(urgency.allocation),
             _ => None,
         };
         let Some(victim) = victim else {
-            let has_evicted = among.filter(|_| essential).is_some_and(|among| self.break_jam(urgency.claim, &among));
+            let has_evicted =
+                among.filter(|_| essential).is_some_and(|among| self.break_jam(urgency.allocation, &among));
             if !has_evicted {
                 self.promote_earliest();
             }
             return if has_evicted { RELEASE_TIME } else { REVIEW_PERIOD };
         };
         // It would only come back, and be stuck again, for as long as the optional engine above it stays.
-        let is_prop = |&id: &ClaimId| self.claims[id].standing == Standing::Propping && self.claims.is_stuck(victim);
-        let prop = self.claims.of_engine(victim).filter(is_prop);
+        let is_prop = |&id: &AllocationId| {
+            self.allocations[id].criticality == Criticality::Propping && self.allocations.is_stuck(victim)
+        };
+        let prop = self.allocations.of_engine(victim).filter(is_prop);
         let victim = prop.and_then(|id| self.abandon_optional_ancestor(id)).unwrap_or(victim);
         self.evict(victim);
         EVICTION_TIME
@@ -227,16 +232,17 @@ impl Broker {
 
     /// The most urgent want that no engine is on its way to.
     fn first_unserved(&self, needs: &Needs) -> Option<Urgency> {
-        self.claims.queue(needs).order.iter().nth(self.stock.kinds.get(needs)?.unused()).cloned()
+        self.allocations.queue(needs).order.iter().nth(self.stock.kinds.get(needs)?.unused()).cloned()
     }
 
     /// Releases one engine that has no subgraph, from a kind that has more of them than `keep`.
     fn give_back_unused(&mut self, among: &Needs, keep: impl Fn(&Queue) -> usize) -> bool {
         let mut kinds = self.stock.kinds.iter_mut().filter(|(needs, _)| is_among(needs, among));
-        let Some((needs, kind)) = kinds.find(|(needs, kind)| kind.unused() > keep(self.claims.queue(needs))) else {
+        let Some((needs, kind)) = kinds.find(|(needs, kind)| kind.unused() > keep(self.allocations.queue(needs)))
+        else {
             return false;
         };
-        kind.limit_foresight((kind.unused() - 1).saturating_sub(self.claims.queue(needs).order.len()));
+        kind.limit_foresight((kind.unused() - 1).saturating_sub(self.allocations.queue(needs).order.len()));
         let newest = kind.newest(&[Stage::Starting, Stage::Idle]);
         newest.into_iter().for_each(|engine| self.stock.release(self.now, engine));
         // Its kind may now have to wait behind another.
@@ -245,32 +251,33 @@ impl Broker {
     }
 
     /// The engine that is least missed: one that is stuck anyway, or else the least urgent.
-    fn victim(&self, among: &Needs, may_go: impl Fn(&Claim, bool) -> bool) -> Option<EngineId> {
-        let rivals = self.claims.working().filter(|(engine, _, claim)| {
-            !claim.is_pinned() && is_among(&claim.want.needs, among) && self.is_working(*engine)
+    fn victim(&self, among: &Needs, may_go: impl Fn(&Allocation, bool) -> bool) -> Option<EngineId> {
+        let rivals = self.allocations.working().filter(|(engine, _, allocation)| {
+            !allocation.is_pinned() && is_among(&allocation.want.needs, among) && self.is_working(*engine)
         });
-        let rated = rivals.map(|(engine, id, claim)| (self.claims.is_stuck(engine), claim, id, engine));
-        let allowed = rated.filter(|(stuck, claim, ..)| may_go(claim, *stuck));
-        allowed.max_by_key(|(stuck, claim, id, _)| (*stuck, claim.urgency(*id))).map(|(.., engine)| engine)
+        let rated = rivals.map(|(engine, id, allocation)| (self.allocations.is_stuck(engine), allocation, id, engine));
+        let allowed = rated.filter(|(stuck, allocation, ..)| may_go(allocation, *stuck));
+        allowed.max_by_key(|(stuck, allocation, id, _)| (*stuck, allocation.urgency(*id))).map(|(.., engine)| engine)
     }
 
     /// The optional engine above this want holds work that its siblings can do.
-    fn abandon_optional_ancestor(&mut self, claim: ClaimId) -> Option<EngineId> {
-        let mut ancestors = self.claims.lineage(self.claims[claim].want.parent).map(|id| &self.claims[id]);
-        let engine = ancestors.find(|ancestor| ancestor.standing == Standing::Optional)?.engine?;
+    fn abandon_optional_ancestor(&mut self, allocation: AllocationId) -> Option<EngineId> {
+        let mut ancestors =
+            self.allocations.lineage(self.allocations[allocation].want.parent).map(|id| &self.allocations[id]);
+        let engine = ancestors.find(|ancestor| ancestor.criticality == Criticality::Optional)?.engine?;
         drop(ancestors);
         if self.scarcity.parked_until.is_none() {
             self.scarcity.parked_time = (self.scarcity.parked_time * 2).clamp(PARKED_TIME_MIN, PARKED_TIME_MAX);
             self.scarcity.parked_until = Some(self.now + self.scarcity.parked_time);
-            self.claims.set_parked(true);
+            self.allocations.set_parked(true);
         }
         Some(engine)
     }
 
     fn unpark(&mut self) {
         self.scarcity.parked_until = None;
-        self.claims.set_parked(false);
-        self.claims.queued_kinds().for_each(|needs| _ = self.stock.kind(needs));
+        self.allocations.set_parked(false);
+        self.allocations.queued_kinds().for_each(|needs| _ = self.stock.kind(needs));
         self.stale = true;
     }
 

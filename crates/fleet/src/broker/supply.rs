@@ -34,7 +34,7 @@ impl Broker {
     pub(super) fn supply(&mut self, needs: &Needs) {
         self.expire_foresight(needs);
         let hedging = self.stock.starts_are_slow() && !self.is_crowded(needs);
-        let (waiting, probes) = (self.claims.queue(needs).order.len(), self.probes(needs));
+        let (waiting, probes) = (self.allocations.queue(needs).order.len(), self.probes(needs));
         let largest_batch = self.stock.kinds.values().map(|kind| kind.missing_peak).max().unwrap_or(0);
         let peaks = self.stock.kinds.values().filter(|kind| !kind.is_empty()).map(|kind| kind.peak);
         let mean_peak = peaks.clone().sum::<usize>() / peaks.count().max(1);
@@ -91,7 +91,7 @@ impl Broker {
     }
 
     fn top_up(&mut self, needs: &Needs, under_way: usize) {
-        let queue = self.claims.queue(needs);
+        let queue = self.allocations.queue(needs);
         let (essential, waiting) = (queue.essential.len(), queue.order.len());
         // The engine that arrives in this position will go to the want in this position.
         let priority = |position| match position {

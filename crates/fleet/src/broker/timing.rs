@@ -5,7 +5,7 @@
 //! a wrong forecast can delay a want, and never starve it.
 
 use super::Broker;
-use super::claims::ClaimId;
+use super::allocations::AllocationId;
 use super::schedule::Progress;
 use crate::forecast::{CommandId, SiteId};
 use crate::{Decision, EngineId, Forecast, Milestone, Past, Want};
@@ -41,7 +41,7 @@ impl Broker {
         if engine == self.root {
             self.root_worked_at = self.now;
         } else {
-            self.claims.note_progress(self.now, engine);
+            self.allocations.note_progress(self.now, engine);
         }
     }
 
@@ -61,13 +61,13 @@ impl Broker {
 
     /// A want for a later site waits there until the next plan has looked at it.
     pub(super) fn take_want(&mut self, want: Want) {
-        let Some(site) = self.schedule.site_of(&want) else { return self.claim(want, None) };
+        let Some(site) = self.schedule.site_of(&want) else { return self.allocate(want, None) };
         match self.schedule.later.get_mut(&site) {
             Some(later) => _ = later.held.insert(want.id, want),
-            None => self.claim(want, Some(site)),
+            None => self.allocate(want, Some(site)),
         }
         let held = self.schedule.later.get(&site).map_or(0, |later| later.held.len());
-        self.schedule.note_size(site, held + self.claims.at_site(site).len());
+        self.schedule.note_size(site, held + self.allocations.at_site(site).len());
     }
 
     pub(super) fn review_schedule(&mut self) {
@@ -108,7 +108,7 @@ impl Broker {
             later.guessed.extend(due.iter().map(|(want, _)| want));
         }
         let (served, held) = (later.served, later.held.len());
-        due.into_iter().for_each(|(_, want)| self.claim(want, Some(id)));
+        due.into_iter().for_each(|(_, want)| self.allocate(want, Some(id)));
 
         let coming = (self.schedule.site(id).engines as usize).saturating_sub(served).max(held);
         if is_near && coming > 0 && self.policy.ask_ahead && self.starts_may_be_slow() {
@@ -122,7 +122,7 @@ impl Broker {
     /// Whether any start has been slow. With none to go by, and none about to be made, they may be.
     fn starts_may_be_slow(&self) -> bool {
         let is_expecting =
-            self.claims.queued_kinds().next().is_some() || self.stock.kinds.values().any(|it| it.foreseen > 0);
+            self.allocations.queued_kinds().next().is_some() || self.stock.kinds.values().any(|it| it.foreseen > 0);
         self.stock.slow_starts > 0 || self.stock.arrivals == 0 && !is_expecting
     }
 
@@ -143,13 +143,13 @@ impl Broker {
 
     /// Holds the site's wants again, and lets go of engines that were given a subgraph too soon.
     fn take_back(&mut self, site: SiteId, is_near: bool, must_wait: impl Fn(&Want) -> bool) {
-        for id in self.claims.at_site(site).clone() {
-            match self.claims[id].engine {
-                _ if !must_wait(&self.claims[id].want) => continue,
+        for id in self.allocations.at_site(site).clone() {
+            match self.allocations[id].engine {
+                _ if !must_wait(&self.allocations[id].want) => continue,
                 // While engines are short, two steps could take turns at looking as if they were under way.
-                None if self.is_crowded(&self.claims[id].want.needs) => continue,
+                None if self.is_crowded(&self.allocations[id].want.needs) => continue,
                 None => {
-                    let want = self.claims.remove(self.now, id).expect("it exists").want;
+                    let want = self.allocations.remove(self.now, id).expect("it exists").want;
                     self.schedule.later.entry(site).or_default().held.insert(want.id, want);
                 }
                 Some(engine) if !is_near && self.is_too_early(site, id) && self.is_working(engine) => {
@@ -166,32 +166,35 @@ impl Broker {
 
     /// Whether its engine is idle, and was given it on a guess. One that came when no command was under way has its
     /// inputs made again by asking for them, and would only cause that once more.
-    fn is_too_early(&self, site: SiteId, id: ClaimId) -> bool {
-        let claim = &self.claims[id];
-        let is_idle = !claim.activity.has_worked || self.quiet_at(claim) <= self.now;
-        let is_guess = self.schedule.later[&site].guessed.contains(&claim.want.id);
-        is_guess && is_idle && self.schedule.site(site).is_inert && !claim.is_pinned()
+    fn is_too_early(&self, site: SiteId, id: AllocationId) -> bool {
+        let allocation = &self.allocations[id];
+        let is_idle = !allocation.activity.has_worked || self.quiet_at(allocation) <= self.now;
+        let is_guess = self.schedule.later[&site].guessed.contains(&allocation.want.id);
+        is_guess && is_idle && self.schedule.site(site).is_inert && !allocation.is_pinned()
     }
 
     /// Whether the command is at work, or its engine is on its way. A resumed run may never start it.
     fn is_under_way(&self, id: CommandId) -> bool {
         let is_coming = || {
             // It is the first item's command, and a later item's engine may be waiting for that item to end.
-            let claims = self.schedule.forecast.commands[id].site.into_iter().flat_map(|it| self.claims.at_site(it));
-            let first = claims.map(|&claim| &self.claims[claim]).find(|it| it.want.items.iter().all(|&item| item == 0));
+            let allocations =
+                self.schedule.forecast.commands[id].site.into_iter().flat_map(|it| self.allocations.at_site(it));
+            let first = allocations
+                .map(|&allocation| &self.allocations[allocation])
+                .find(|it| it.want.items.iter().all(|&item| item == 0));
             // An optional want has no deadline, so it may wait for ever.
-            first.is_some_and(|claim| match claim.engine {
-                None => !claim.want.optional,
-                Some(_) => self.now < claim.activity.bound_at + self.quiet_time,
+            first.is_some_and(|allocation| match allocation.engine {
+                None => !allocation.want.optional,
+                Some(_) => self.now < allocation.activity.bound_at + self.quiet_time,
             })
         };
         match self.schedule.progress(id) {
             Progress::Ahead => is_coming(),
             Progress::Running { engine, .. } if engine == self.root => self.now < self.root_worked_at + self.quiet_time,
             Progress::Running { engine, .. } => self
-                .claims
+                .allocations
                 .of_engine(engine)
-                .map_or_else(is_coming, |claim| self.now < self.quiet_at(&self.claims[claim])),
+                .map_or_else(is_coming, |allocation| self.now < self.quiet_at(&self.allocations[allocation])),
             Progress::Over { .. } => false,
         }
     }

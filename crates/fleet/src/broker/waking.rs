@@ -79,7 +79,10 @@ impl Broker {
     fn want_any(&mut self, want: Want, since: Duration) {
         let id = want.id;
         self.take_want(want);
-        self.claims.of_want(id).into_iter().for_each(|claim| self.claims.restart_clock(since, claim));
+        self.allocations
+            .of_want(id)
+            .into_iter()
+            .for_each(|allocation| self.allocations.restart_clock(since, allocation));
     }
 
     pub(super) fn bind_woken(&mut self) -> bool {
@@ -88,11 +91,11 @@ impl Broker {
         let (id, site) = (want.id, self.schedule.site_of(&want));
         self.drop_want(id);
         self.stock.add_working(engine, &want.needs, since);
-        self.claim(want, site);
+        self.allocate(want, site);
         if let Some(later) = site.and_then(|site| self.schedule.later.get_mut(&site)) {
             later.served += usize::from(was_held);
         }
-        self.claims.bind_to(self.now, self.claims.of_want(id).expect("it was just made"), engine);
+        self.allocations.bind_to(self.now, self.allocations.of_want(id).expect("it was just made"), engine);
         self.stock.decisions.push_back(Decision::Assign { want: id, engine });
         true
     }

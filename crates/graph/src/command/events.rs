@@ -18,7 +18,7 @@ pub enum CommandOutput {
 pub enum CommandEvent {
     /// The files of a `held` command are laid out, and it waits for leave to start.
     Ready,
-    /// An errand has found a result, and will play the part of the attempt that made it.
+    /// A cache request has found a result, and will play the part of the attempt that made it.
     Hit { provenance: Provenance, rested_on: Provenance },
     /// The last pieces fed to this input were taken, so more may follow.
     Fed { input: usize },

@@ -1,13 +1,13 @@
 //! A command: as it is compiled, as one attempt at it is specified, and what its runner reports.
 
-mod errand;
+mod cache_request;
 mod events;
 mod kinds;
 mod limits;
 mod options;
 mod provenance;
 
-pub use errand::{CacheErrand, CacheTask, StepId, platform, waits_for_miss};
+pub use cache_request::{CacheRequest, CacheTask, StepId, platform, waits_for_miss};
 pub use events::{CommandEvent, CommandOutcome, CommandOutput};
 pub use kinds::{EmitWhen, OptionKind, Service, ServiceProgram};
 pub use limits::{Lack, Limits, Usage};
@@ -40,7 +40,7 @@ pub struct Command {
     /// Of the files that it keeps.
     pub kept_form: FileForm,
     /// Never written by the compiler: it only asks the cache about the command that the rest describes.
-    pub errand: Option<CacheErrand>,
+    pub cache_request: Option<CacheRequest>,
     /// Nor is this: see [`crate::Program::reuse`].
     pub is_reused: bool,
 }
@@ -67,9 +67,9 @@ impl Command {
             && self.options.get(&CommandOption::Check).is_some_and(|check| !matches!(check, Expr::List(_)))
     }
 
-    /// Whether it has `cache: true`, or is an errand for one that has.
+    /// Whether it has `cache: true`, or is a cache request for one that has.
     pub fn is_cached(&self) -> bool {
-        self.has(CommandOption::Cache) || self.errand.is_some()
+        self.has(CommandOption::Cache) || self.cache_request.is_some()
     }
 
     /// Whether `--reuse` could take its result. One with no input may depend on the outside, and reused files get new
@@ -108,7 +108,7 @@ impl Command {
             later_steps,
             scripts: self.scripts.clone(),
             kept_form: self.kept_form,
-            errand: self.errand.clone().map(Box::new),
+            cache_request: self.cache_request.clone().map(Box::new),
             ..CommandSpec::default()
         };
         for &option in CommandOption::ALL {
@@ -164,7 +164,7 @@ mod tests {
             is_searched: false,
             has_times_packed: false,
             kept_form: FileForm::default(),
-            errand: None,
+            cache_request: None,
             is_reused: false,
         };
         command.specify(|expr| crate::eval(expr, &[], 1000))

@@ -81,7 +81,7 @@ macro_rules! options {
             #[serde(skip_serializing_if = "Option::is_none")]
             pub image: Option<crate::Image>,
             /// If so, nothing is run: it is for the root's cache.
-            pub errand: Option<Box<crate::CacheErrand>>,
+            pub cache_request: Option<Box<crate::CacheRequest>>,
             $(#[doc = $doc] pub $field: held::$kind,)*
         }
 

@@ -42,7 +42,7 @@ impl Checker<'_> {
             is_searched: false,
             has_times_packed: false,
             kept_form: Default::default(),
-            errand: None,
+            cache_request: None,
             is_reused: false,
         };
         let node = Node { blocks, ..node(&call.name.text, Op::Command(command.into()), Vec::new(), inputs) };

@@ -100,14 +100,14 @@ async fn connect_through(task: &PipeTask, relay: Peer, patience: Duration) -> Re
     let rank = |state: &mut State| state.session.pipes()[task.pipe].terms().map(|terms| terms.rank);
     let first_rank = rank(&mut task.contact.lock());
     let mut secured = loop {
-        let (is_urgent, newest) = standing(&mut task.contact.lock(), task.pipe);
+        let (is_urgent, newest) = urgency_and_rank(&mut task.contact.lock(), task.pipe);
         let haste = if is_urgent { Haste::Urgent } else { Haste::IfFree };
         if let Some(secured) = within(patience, ask_for_place(&task.hub, relay, peer, haste)).await? {
             break secured;
         }
         // A pipe passes the queue once a lease depends on it, or another pipe to its peer has its turn.
         let may_pass = task.contact.wait_until(|state| {
-            let now = standing(state, task.pipe);
+            let now = urgency_and_rank(state, task.pipe);
             now.0 || now.1 > newest
         });
         task.contact.lock().session.pipes()[task.pipe].set_queued(Instant::now(), true);
@@ -132,7 +132,7 @@ async fn connect_through(task: &PipeTask, relay: Peer, patience: Duration) -> Re
 
 /// Whether a lease depends on the pipe, and the rank of the newest connection to its peer. A lease isn't renewed while the
 /// control pipe beside it is stuck.
-fn standing(state: &mut State, pipe: usize) -> (bool, Option<u64>) {
+fn urgency_and_rank(state: &mut State, pipe: usize) -> (bool, Option<u64>) {
     let pipes = state.session.pipes();
     let newest = pipes.iter().filter_map(|pipe| Some(pipe.terms()?.rank)).max();
     (pipes.len() > URGENT && [CONTROL, URGENT].contains(&pipe), newest)

@@ -30,7 +30,7 @@ pub enum Stop {
 }
 
 /// What one pass over the connection came to.
-enum Turn {
+enum PassOutcome {
     Ended(Ending),
     Continues { moved_bytes: usize, wake_at: Option<Instant> },
 }
@@ -111,9 +111,9 @@ impl PipeTask {
             if let Some(better) = self.take_offered() {
                 std::mem::replace(connection, better).abandon();
             }
-            let (moved_bytes, wake_at) = match self.turn(connection, slice_bytes)? {
-                Turn::Ended(ending) => return Ok(Stop::Ended(ending)),
-                Turn::Continues { moved_bytes, wake_at } => (moved_bytes, wake_at),
+            let (moved_bytes, wake_at) = match self.pass(connection, slice_bytes)? {
+                PassOutcome::Ended(ending) => return Ok(Stop::Ended(ending)),
+                PassOutcome::Continues { moved_bytes, wake_at } => (moved_bytes, wake_at),
             };
             self.contact.progress.notify_waiters();
             if self.pipe != CONTROL && meter.should_move(Instant::now(), moved_bytes) {
@@ -140,14 +140,14 @@ impl PipeTask {
     }
 
     /// Reads, then writes, a slice at most of each.
-    fn turn(&self, connection: &mut Connection, slice_bytes: usize) -> io::Result<Turn> {
+    fn pass(&self, connection: &mut Connection, slice_bytes: usize) -> io::Result<PassOutcome> {
         let started = Instant::now();
         // After this process was paused or starved, the answer may be waiting where the runtime hasn't looked yet.
         let overdue = self.contact.lock().session.pipe(started, self.pipe).silent_at().is_some_and(|at| at <= started);
         let (read_bytes, signals) = self.read(connection, slice_bytes, overdue)?;
         for signal in signals {
             match signal {
-                Signal::Close => return Ok(Turn::Ended(Ending::Closed)),
+                Signal::Close => return Ok(PassOutcome::Ended(Ending::Closed)),
                 other => self.obey(other, connection)?,
             }
         }
@@ -166,7 +166,7 @@ impl PipeTask {
             } else {
                 connection.abandon();
             }
-            return Ok(Turn::Ended(ending));
+            return Ok(PassOutcome::Ended(ending));
         }
         let budget = if connection.is_blocked() { 0 } else { slice_bytes };
         let Transmitted { wake_at, wake } =
@@ -184,7 +184,7 @@ impl PipeTask {
             Some(Action::HangUp(_)) | None => {}
         }
         let moved_bytes = read_bytes + connection.write(&pieces)?;
-        Ok(Turn::Continues { moved_bytes, wake_at })
+        Ok(PassOutcome::Continues { moved_bytes, wake_at })
     }
 
     /// Reads and delivers. Returns the bytes read, and the signals that the pipe left to its driver.
@@ -225,7 +225,7 @@ impl PipeTask {
     }
 }
 
-/// May end early: a timer that is already set for sooner is left alone, which spares most turns the cost of setting it.
+/// May end early: a timer that is already set for sooner is left alone, so most passes don't pay for setting it.
 async fn sleep_until(mut timer: Pin<&mut Sleep>, time: Option<Instant>) {
     let Some(time) = time else { return std::future::pending().await };
     if timer.is_elapsed() || time < timer.deadline().into_std() {

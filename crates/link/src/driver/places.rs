@@ -10,9 +10,9 @@ use std::time::Duration;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::Instant;
 
-/// A turn lasts a silence timeout. It ends early once nothing has been carried for one of these parts of that.
-const PARTS_A_TURN: u32 = 4;
-/// One of these parts of the room for data is left to pairs that have their turn, for their further pipes.
+/// A time slice lasts a silence timeout. It ends early once nothing has been carried for one of these parts of that.
+const PARTS_A_TIME_SLICE: u32 = 4;
+/// One of these parts of the room for data is left to pairs that have a time slice, for their further pipes.
 const ROOM_PARTS: usize = 4;
 
 /// The lower id first.
@@ -25,7 +25,7 @@ pub struct Places {
     front: tokio::sync::Mutex<()>,
     /// A caller that waits takes a descriptor too.
     waiting: Semaphore,
-    /// Has the oldest pair make way, once it has had its turn. Its ends call again if they have more to say.
+    /// Has the oldest pair make way, once it has had its time slice. Its ends call again if they have more to say.
     wanted: Notify,
     freed: Notify,
 }
@@ -34,10 +34,10 @@ pub struct Places {
 struct Load {
     urgent: usize,
     data: usize,
-    turns: HashMap<Pair, Weak<Turn>>,
+    time_slices: HashMap<Pair, Weak<TimeSlice>>,
 }
 
-struct Turn {
+struct TimeSlice {
     carried_at: Mutex<Instant>,
     is_over: watch::Sender<bool>,
 }
@@ -45,7 +45,7 @@ struct Turn {
 pub struct Place<'a> {
     places: &'a Places,
     /// `None` if a lease depends on it.
-    turn: Option<(Pair, Arc<Turn>)>,
+    time_slice: Option<(Pair, Arc<TimeSlice>)>,
 }
 
 impl Places {
@@ -65,7 +65,7 @@ impl Places {
         if load.data > self.room_for_data(&load) {
             self.wanted.notify_one();
         }
-        Place { places: self, turn: None }
+        Place { places: self, time_slice: None }
     }
 
     pub fn try_take(&self, ends: [u64; 2]) -> Option<Place<'_>> {
@@ -89,30 +89,35 @@ impl Places {
     fn take(&self, [one, other]: [u64; 2], is_next: bool) -> Option<Place<'_>> {
         let (mut load, pair) = (self.load.lock().unwrap(), [one.min(other), one.max(other)]);
         let room = self.room_for_data(&load);
-        let turn = match load.turns.get(&pair).and_then(Weak::upgrade).filter(|turn| !*turn.is_over.borrow()) {
-            Some(turn) if load.data < room => turn,
+        let time_slice = match load
+            .time_slices
+            .get(&pair)
+            .and_then(Weak::upgrade)
+            .filter(|time_slice| !*time_slice.is_over.borrow())
+        {
+            Some(time_slice) if load.data < room => time_slice,
             None if is_next && load.data < room - room / ROOM_PARTS => {
-                Arc::new(Turn { carried_at: Mutex::new(Instant::now()), is_over: watch::Sender::new(false) })
+                Arc::new(TimeSlice { carried_at: Mutex::new(Instant::now()), is_over: watch::Sender::new(false) })
             }
             _ => return None,
         };
         load.data += 1;
-        load.turns.insert(pair, Arc::downgrade(&turn));
-        Some(Place { places: self, turn: Some((pair, turn)) })
+        load.time_slices.insert(pair, Arc::downgrade(&time_slice));
+        Some(Place { places: self, time_slice: Some((pair, time_slice)) })
     }
 }
 
 impl Place<'_> {
     pub fn note_carried(&self) {
-        self.turn.iter().for_each(|(_, turn)| *turn.carried_at.lock().unwrap() = Instant::now());
+        self.time_slice.iter().for_each(|(_, time_slice)| *time_slice.carried_at.lock().unwrap() = Instant::now());
     }
 
     /// Returns when the tunnel must make way.
     pub async fn displaced(&self, length: Duration) {
-        let Some((_, turn)) = &self.turn else { return std::future::pending().await };
+        let Some((_, time_slice)) = &self.time_slice else { return std::future::pending().await };
         self.note_carried();
-        let (latest, mut is_over) = (Instant::now() + length, turn.is_over.subscribe());
-        let ends_at = || latest.min(*turn.carried_at.lock().unwrap() + length / PARTS_A_TURN);
+        let (latest, mut is_over) = (Instant::now() + length, time_slice.is_over.subscribe());
+        let ends_at = || latest.min(*time_slice.carried_at.lock().unwrap() + length / PARTS_A_TIME_SLICE);
         let is_wanted = async {
             while Instant::now() < ends_at() {
                 tokio::time::sleep_until(ends_at()).await;
@@ -120,7 +125,7 @@ impl Place<'_> {
             self.places.wanted.notified().await;
         };
         tokio::select! {
-            () = is_wanted => turn.is_over.send_modify(|is_over| *is_over = true),
+            () = is_wanted => time_slice.is_over.send_modify(|is_over| *is_over = true),
             _ = is_over.wait_for(|is_over| *is_over) => {}
         }
     }
@@ -129,13 +134,13 @@ impl Place<'_> {
 impl Drop for Place<'_> {
     fn drop(&mut self) {
         let mut load = self.places.load.lock().unwrap();
-        match self.turn.take() {
+        match self.time_slice.take() {
             None => load.urgent -= 1,
-            Some((pair, turn)) => {
-                drop(turn);
+            Some((pair, time_slice)) => {
+                drop(time_slice);
                 load.data -= 1;
-                if load.turns.get(&pair).is_some_and(|turn| turn.strong_count() == 0) {
-                    load.turns.remove(&pair);
+                if load.time_slices.get(&pair).is_some_and(|time_slice| time_slice.strong_count() == 0) {
+                    load.time_slices.remove(&pair);
                 }
             }
         }

@@ -7,7 +7,7 @@ use super::frame::Piece;
 use super::outbox::Message;
 use super::pipe::{Patience, Pipe, Upkeep};
 use super::throttle::{Path, Throttle};
-use crate::Lane;
+use crate::TrafficClass;
 
 pub const CONTROL: usize = 0;
 const FIRST_BULK: usize = 1;
@@ -101,13 +101,13 @@ impl Session {
     }
 
     /// Queues a message, and returns the pipe that has new work.
-    pub fn push(&mut self, now: Instant, lane: Lane, message: Message) -> usize {
+    pub fn push(&mut self, now: Instant, class: TrafficClass, message: Message) -> usize {
         self.forgotten = false;
-        let index = match lane {
-            Lane::Urgent if self.pipes.get(URGENT).is_some_and(Pipe::was_ever_connected) => URGENT,
-            Lane::Control | Lane::Urgent => CONTROL,
-            Lane::Either if self.pipes[CONTROL].unacknowledged_bytes() < CONTROL_BACKLOG_BYTES => CONTROL,
-            Lane::Bulk | Lane::Either => self.choose_bulk_pipe(now),
+        let index = match class {
+            TrafficClass::Urgent if self.pipes.get(URGENT).is_some_and(Pipe::was_ever_connected) => URGENT,
+            TrafficClass::Control | TrafficClass::Urgent => CONTROL,
+            TrafficClass::Either if self.pipes[CONTROL].unacknowledged_bytes() < CONTROL_BACKLOG_BYTES => CONTROL,
+            TrafficClass::Bulk | TrafficClass::Either => self.choose_bulk_pipe(now),
         };
         if self.throttle.is_some() && message.bytes() > FRAGMENT_BYTES_MAX {
             message.into_fragments(FRAGMENT_BYTES_MAX).for_each(|fragment| self.pipe(now, index).push(now, fragment));
@@ -115,7 +115,7 @@ impl Session {
             self.pipe(now, index).push(now, message);
         }
         // A pipe that is behind is already being worked on, so only the new one needs attention.
-        let widened = (lane == Lane::Bulk).then(|| self.widen(now)).flatten();
+        let widened = (class == TrafficClass::Bulk).then(|| self.widen(now)).flatten();
         widened.unwrap_or(index)
     }
 

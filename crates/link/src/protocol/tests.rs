@@ -8,7 +8,7 @@ use fastrand::Rng;
 
 use super::frame::Portion;
 use super::*;
-use crate::Lane;
+use crate::TrafficClass;
 
 const SILENCE: Duration = Duration::from_millis(200);
 const TICK: Duration = Duration::from_millis(1);
@@ -59,9 +59,9 @@ impl World {
         }
     }
 
-    fn send(&mut self, side: usize, lane: Lane, message: Bytes) {
+    fn send(&mut self, side: usize, class: TrafficClass, message: Bytes) {
         let cut = self.rng.usize(..=message.len());
-        self.sessions[side].push(self.now, lane, Message::new(vec![message.slice(..cut), message.slice(cut..)]));
+        self.sessions[side].push(self.now, class, Message::new(vec![message.slice(..cut), message.slice(cut..)]));
     }
 
     fn run(&mut self, time: Duration) {
@@ -158,11 +158,11 @@ fn messages_arrive_exactly_once_whatever_happens_to_connections() {
         let mut world = World::new(seed);
         let mut sent: [[Vec<Bytes>; 2]; 2] = Default::default();
         for number in 0..200u32 {
-            let (side, lane) = (world.rng.usize(..2), world.rng.usize(..2));
+            let (side, class) = (world.rng.usize(..2), world.rng.usize(..2));
             let padding = vec![seed as u8; world.rng.usize(..900)];
-            let message = Bytes::from([&[lane as u8][..], &number.to_be_bytes(), &padding].concat());
-            sent[side][lane].push(message.clone());
-            world.send(side, [Lane::Control, Lane::Bulk][lane], message);
+            let message = Bytes::from([&[class as u8][..], &number.to_be_bytes(), &padding].concat());
+            sent[side][class].push(message.clone());
+            world.send(side, [TrafficClass::Control, TrafficClass::Bulk][class], message);
             if world.rng.u8(..10) == 0 {
                 world.harm_a_wire();
             }
@@ -185,7 +185,7 @@ fn messages_arrive_exactly_once_whatever_happens_to_connections() {
 fn a_message_that_takes_many_timeouts_on_a_slow_link_keeps_its_connection() {
     let mut world = World::new(1);
     world.speed = 6;
-    world.send(0, Lane::Control, vec![7; 10_000].into());
+    world.send(0, TrafficClass::Control, vec![7; 10_000].into());
     world.run(SILENCE * 10);
     assert!(world.received[1].is_empty());
     world.run(SILENCE * 10);
@@ -195,10 +195,10 @@ fn a_message_that_takes_many_timeouts_on_a_slow_link_keeps_its_connection() {
 #[test]
 fn a_half_open_connection_is_replaced_at_the_silence_timeout() {
     let mut world = World::new(2);
-    world.send(0, Lane::Control, "first".into());
+    world.send(0, TrafficClass::Control, "first".into());
     world.run(SILENCE);
     world.wires[0].silent = true;
-    world.send(0, Lane::Control, "second".into());
+    world.send(0, TrafficClass::Control, "second".into());
     world.run(SILENCE);
     assert_eq!(world.silences, 0);
     world.run(TICK);
@@ -224,11 +224,11 @@ fn a_doubted_control_connection_is_kept_while_no_other_can_be_made() {
 #[test]
 fn bulk_to_a_remote_peer_waits_while_control_gets_no_answer() {
     let mut world = World::new(1);
-    world.send(0, Lane::Control, "first".into());
+    world.send(0, TrafficClass::Control, "first".into());
     world.run(SILENCE);
     world.wires[0].silent = true;
     world.speed = 1000;
-    (0..100).for_each(|_| world.send(0, Lane::Bulk, vec![0; 1000].into()));
+    (0..100).for_each(|_| world.send(0, TrafficClass::Bulk, vec![0; 1000].into()));
     for _ in 0..SILENCE.as_millis() * 10 {
         world.run(TICK);
         world.wires.iter_mut().for_each(|wire| wire.silent |= wire.pipe == CONTROL);
@@ -241,11 +241,11 @@ fn bulk_to_a_remote_peer_waits_while_control_gets_no_answer() {
 #[test]
 fn a_socket_that_is_full_before_anything_is_written_is_given_up_too() {
     let mut world = World::new(7);
-    world.send(0, Lane::Control, "first".into());
+    world.send(0, TrafficClass::Control, "first".into());
     world.run(SILENCE);
     world.wires[0].silent = true;
     world.wires[0].inbound[1].extend([0; 1000]);
-    world.send(0, Lane::Control, "second".into());
+    world.send(0, TrafficClass::Control, "second".into());
     world.run(SILENCE * 2);
     assert_eq!(world.received[1], ["first", "second"]);
 }
@@ -253,7 +253,7 @@ fn a_socket_that_is_full_before_anything_is_written_is_given_up_too() {
 #[test]
 fn a_request_to_dial_replaces_an_old_connection_but_not_one_that_it_crossed() {
     let mut world = World::new(8);
-    world.send(0, Lane::Bulk, "hello".into());
+    world.send(0, TrafficClass::Bulk, "hello".into());
     for (wait, expected_dials) in [(SILENCE / 10, 1), (SILENCE, 2)] {
         world.run(wait);
         world.sessions[0].pipe(world.now, 1).reconnect(world.now);
@@ -266,7 +266,7 @@ fn a_request_to_dial_replaces_an_old_connection_but_not_one_that_it_crossed() {
 fn simultaneous_dials_settle_on_one_connection() {
     for seed in 0..200 {
         let mut world = World::new(seed);
-        (0..2).for_each(|side| world.send(side, Lane::Control, "hello".into()));
+        (0..2).for_each(|side| world.send(side, TrafficClass::Control, "hello".into()));
         world.run(SILENCE);
         assert_eq!(world.received, [["hello"], ["hello"]], "seed {seed}");
         assert_eq!(world.wires.len(), 1, "seed {seed}");
@@ -276,10 +276,10 @@ fn simultaneous_dials_settle_on_one_connection() {
 #[test]
 fn forgetting_drops_bulk_flushes_control_and_spares_later_messages() {
     let mut world = World::new(3);
-    world.send(0, Lane::Bulk, "dropped".into());
-    world.send(0, Lane::Control, "farewell".into());
+    world.send(0, TrafficClass::Bulk, "dropped".into());
+    world.send(0, TrafficClass::Control, "farewell".into());
     world.sessions[0].forget(world.now);
-    world.send(0, Lane::Bulk, "later".into());
+    world.send(0, TrafficClass::Bulk, "later".into());
     world.run(SILENCE * 5);
     world.received[1].sort();
     assert_eq!(world.received[1], ["farewell", "later"]);
@@ -292,7 +292,7 @@ fn a_peer_that_starts_afresh_is_heard_and_hears() {
         world.sessions[0] = Session::new(world.now, SILENCE, Distance::SameMachine, Upkeep::CheckAfterBreak, 0);
         world.incarnations[0] = incarnation;
         world.wires.iter_mut().for_each(|wire| wire.attached[0] = false);
-        (0..2).for_each(|side| world.send(side, Lane::Control, text.into()));
+        (0..2).for_each(|side| world.send(side, TrafficClass::Control, text.into()));
         world.run(SILENCE);
     }
     assert_eq!(world.received, [["before", "after"], ["before", "after"]]);
@@ -303,11 +303,11 @@ fn only_a_lasting_backlog_opens_another_bulk_pipe() {
     let mut world = World::new(4);
     let large = Bytes::from(vec![0; 2 << 20]);
     for expected_wires in [1, 1, 2] {
-        world.send(0, Lane::Bulk, large.clone());
+        world.send(0, TrafficClass::Bulk, large.clone());
         world.run(SILENCE / 4);
         assert_eq!(world.wires.len(), expected_wires);
     }
-    assert_eq!(world.sessions[0].push(world.now, Lane::Bulk, Message::new(vec![large])), 2);
+    assert_eq!(world.sessions[0].push(world.now, TrafficClass::Bulk, Message::new(vec![large])), 2);
 }
 
 #[test]
@@ -315,7 +315,7 @@ fn a_message_arrives_although_no_connection_lasts_for_all_of_it() {
     let mut world = World::new(1);
     let message = Bytes::from_iter((0..500_000).map(|at: u32| (at % 251) as u8));
     world.speed = 1000;
-    world.send(0, Lane::Control, message.clone());
+    world.send(0, TrafficClass::Control, message.clone());
     for _ in 0..12 {
         world.run(SILENCE * 3);
         world.wires.clear();

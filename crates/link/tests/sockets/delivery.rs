@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use offshoot_link::{Lane, MESSAGE_BYTES_MAX, Options, RunKeys};
+use offshoot_link::{MESSAGE_BYTES_MAX, Options, RunKeys, TrafficClass};
 
 use crate::engine::{Engine, PATIENCE, converse, impatient, until};
 use crate::proxy::{Harm, Proxy};
@@ -22,7 +22,7 @@ async fn heavy_traffic_crosses_both_ways_and_again_after_a_rest() {
 async fn flushing_delivers_and_releases_and_messages_own_their_memory() {
     let [a, b] = Engine::pair(Options::default());
     let sent = [0, 10, 300_000].map(|bytes| Bytes::from(vec![1; bytes]));
-    sent.iter().for_each(|message| a.network.send(b.peer, Lane::Control, vec![message.clone()]));
+    sent.iter().for_each(|message| a.network.send(b.peer, TrafficClass::Control, vec![message.clone()]));
     a.network.flush(PATIENCE).await;
     assert!(b.log().messages == sent);
     assert!(sent[1..].iter().all(Bytes::is_unique));
@@ -35,8 +35,8 @@ async fn flushing_delivers_and_releases_and_messages_own_their_memory() {
 async fn the_longest_message_arrives_and_a_longer_one_is_refused() {
     let [a, b] = Engine::pair(Options::default());
     let longest = vec![Bytes::from(vec![3; MESSAGE_BYTES_MAX / 256]); 256];
-    a.network.send(b.peer, Lane::Bulk, [longest.clone(), vec!["!".into()]].concat());
-    a.network.send(b.peer, Lane::Bulk, longest);
+    a.network.send(b.peer, TrafficClass::Bulk, [longest.clone(), vec!["!".into()]].concat());
+    a.network.send(b.peer, TrafficClass::Bulk, longest);
     a.network.flush(PATIENCE).await;
     assert_eq!(b.log().messages.iter().map(Bytes::len).collect::<Vec<_>>(), [MESSAGE_BYTES_MAX]);
     assert!(a.log().refused[0].1.contains("over the limit of 256 MiB"));
@@ -46,7 +46,7 @@ async fn the_longest_message_arrives_and_a_longer_one_is_refused() {
 async fn control_passes_while_bulk_is_stuck() {
     let [a, b] = Engine::pair(Options::default());
     let proxy = Proxy::start(b.peer, |chunk| (chunk.end > 100_000).then_some(Harm::Stall)).await;
-    a.network.send(proxy.peer, Lane::Bulk, vec![vec![0; 32 << 20].into()]);
+    a.network.send(proxy.peer, TrafficClass::Bulk, vec![vec![0; 32 << 20].into()]);
     until(|| proxy.harms() > 0).await;
     a.say(proxy.peer, "cancel");
     b.hears(&["cancel"]).await;
@@ -75,8 +75,8 @@ async fn forgetting_releases_what_could_not_be_sent() {
     let [a, b] = Engine::pair(Options::default());
     let proxy = Proxy::start(b.peer, |_| Some(Harm::Stall)).await;
     let message = Bytes::from(vec![0; 100]);
-    for lane in [Lane::Control, Lane::Bulk] {
-        a.network.send(proxy.peer, lane, vec![message.clone()]);
+    for class in [TrafficClass::Control, TrafficClass::Bulk] {
+        a.network.send(proxy.peer, class, vec![message.clone()]);
     }
     a.network.forget(b.peer.id);
     until(|| message.is_unique()).await;

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use offshoot_link::{Lane, Network, Options, Peer, Receiver, RunKeys};
+use offshoot_link::{Network, Options, Peer, Receiver, RunKeys, TrafficClass};
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -53,7 +53,7 @@ impl Engine {
     }
 
     pub fn say(&self, to: Peer, text: &'static str) {
-        self.network.send(to, Lane::Control, vec![text.into()]);
+        self.network.send(to, TrafficClass::Control, vec![text.into()]);
     }
 
     pub async fn hears(&self, expected: &[&str]) {
@@ -74,7 +74,7 @@ pub async fn until(condition: impl Fn() -> bool) {
     }
 }
 
-/// Seeded messages on both lanes, each starting with its lane and number.
+/// Seeded messages of both classes, each starting with its class and number.
 pub struct Traffic(Vec<Bytes>);
 
 impl Traffic {
@@ -93,8 +93,8 @@ impl Traffic {
 
     pub fn send(&self, from: &Engine, to: Peer) {
         for message in &self.0 {
-            let lane = if message[0] == 0 { Lane::Control } else { Lane::Bulk };
-            from.network.send(to, lane, vec![message.slice(..3), Bytes::new(), message.slice(3..)]);
+            let class = if message[0] == 0 { TrafficClass::Control } else { TrafficClass::Bulk };
+            from.network.send(to, class, vec![message.slice(..3), Bytes::new(), message.slice(3..)]);
         }
     }
 
@@ -102,12 +102,15 @@ impl Traffic {
     pub async fn check(&self, from: &Engine, to: &Engine) {
         until(|| to.log().messages.len() >= self.0.len()).await;
         from.network.flush(PATIENCE).await;
-        let by_lane = |messages: &[Bytes]| {
+        let by_class = |messages: &[Bytes]| {
             let (control, mut bulk): (Vec<_>, Vec<_>) = messages.iter().cloned().partition(|message| message[0] == 0);
             bulk.sort();
             (control, bulk)
         };
-        assert!(by_lane(&to.log().messages) == by_lane(&self.0), "messages were lost, repeated, altered or reordered");
+        assert!(
+            by_class(&to.log().messages) == by_class(&self.0),
+            "messages were lost, repeated, altered or reordered"
+        );
     }
 }
 

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use offshoot_link::{Lane, Options, RunKeys};
+use offshoot_link::{Options, RunKeys, TrafficClass};
 
 use crate::engine::{Engine, PATIENCE, converse, impatient, until};
 use crate::proxy::{Harm, Proxy, sometimes};
@@ -60,7 +60,7 @@ async fn a_damaged_length_is_noticed_without_waiting_for_silence() {
 async fn a_slow_link_is_not_taken_for_a_dead_one() {
     let [a, b] = Engine::pair(Options { silence: Duration::from_secs(1), ..Options::default() });
     let proxy = Proxy::start(b.peer, |_| Some(Harm::Delay(Duration::from_millis(25)))).await;
-    a.network.send(proxy.peer, Lane::Bulk, vec![vec![0; 1 << 20].into()]);
+    a.network.send(proxy.peer, TrafficClass::Bulk, vec![vec![0; 1 << 20].into()]);
     a.network.flush(PATIENCE).await;
     assert_eq!((b.log().messages.len(), proxy.connections()), (1, 1));
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use offshoot_link::{Lane, Options, Peer, RunKeys};
+use offshoot_link::{Options, Peer, RunKeys, TrafficClass};
 
 use crate::engine::{Engine, Traffic, impatient, until};
 use crate::proxy::{Harm, Proxy};
@@ -16,7 +16,7 @@ async fn a_path_that_passes_only_handshakes_gives_way_to_the_relay() {
     let to_b = Proxy::start(b.peer, |chunk| (chunk.end > 20_000).then_some(Harm::Stall)).await;
     a.say(to_b.peer, "hello");
     b.hears(&["hello"]).await;
-    a.network.send(to_b.peer, Lane::Bulk, vec![vec![7; 1 << 20].into()]);
+    a.network.send(to_b.peer, TrafficClass::Bulk, vec![vec![7; 1 << 20].into()]);
     until(|| b.log().messages.len() == 2).await;
 }
 
@@ -32,7 +32,7 @@ async fn a_path_that_has_stalled_is_tried_again_if_the_relay_fails() {
     let to_b = Proxy::start(b.peer, move |chunk| harm(chunk.end)).await;
     a.say(to_b.peer, "hello");
     b.hears(&["hello"]).await;
-    a.network.send(to_b.peer, Lane::Bulk, vec![vec![7; 1 << 20].into()]);
+    a.network.send(to_b.peer, TrafficClass::Bulk, vec![vec![7; 1 << 20].into()]);
     until(|| b.log().messages.len() == 2).await;
 }
 

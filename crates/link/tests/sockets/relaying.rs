@@ -1,6 +1,6 @@
 use std::cell::Cell;
 
-use offshoot_link::{Lane, Options, Peer, RunKeys};
+use offshoot_link::{Options, Peer, RunKeys, TrafficClass};
 
 use crate::engine::{Engine, PATIENCE, Traffic, converse, impatient, until};
 use crate::proxy::{Harm, Proxy, sometimes};
@@ -54,7 +54,7 @@ async fn a_relayed_stream_returns_to_the_direct_path_once_that_is_repaired() {
     let send_until = async |condition: &dyn Fn() -> bool| {
         until(|| {
             if b.log().messages.len() == sent.get() {
-                a.network.send(to_b.peer, Lane::Bulk, vec![vec![7; 10_000].into()]);
+                a.network.send(to_b.peer, TrafficClass::Bulk, vec![vec![7; 10_000].into()]);
                 sent.set(sent.get() + 1);
             }
             condition()
@@ -88,10 +88,10 @@ async fn a_full_relay_still_carries_what_a_lease_depends_on() {
     let keys = RunKeys::generate();
     let root = Engine::start(&keys, 0, Options { tunnels_max: 0, ..impatient() });
     let [parent, child] = [1, 2].map(|id| Engine::start(&keys, id, dial_only(root.peer)));
-    child.network.open_urgent_lane(parent.peer);
+    child.network.open_urgent_pipe(parent.peer);
     child.say(parent.peer, "report");
     parent.hears(&["report"]).await;
-    parent.network.send(child.peer, Lane::Urgent, vec!["grant".into()]);
+    parent.network.send(child.peer, TrafficClass::Urgent, vec!["grant".into()]);
     child.hears(&["grant"]).await;
 }
 
@@ -105,7 +105,7 @@ async fn a_shuffle_through_a_full_relay_takes_few_calls_for_each_pair() {
     let engines = Vec::from_iter((1..=2 * SIDE).map(|id| Engine::start(&keys, id, options.clone())));
     let (senders, readers) = engines.split_at(SIDE as usize);
     for (sender, reader) in senders.iter().flat_map(|sender| readers.iter().map(move |reader| (sender, reader))) {
-        sender.network.send(reader.peer, Lane::Bulk, vec![vec![7; 100_000].into()]);
+        sender.network.send(reader.peer, TrafficClass::Bulk, vec![vec![7; 100_000].into()]);
     }
     until(|| readers.iter().all(|reader| reader.log().messages.len() == senders.len())).await;
 

@@ -231,7 +231,7 @@ impl Processes {
     }
 
     async fn chore<T: Send + 'static>(&self, work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
-        let _turn = self.0.chores.acquire().await;
+        let _permit = self.0.chores.acquire().await;
         tokio::task::spawn_blocking(work).await?
     }
 }

@@ -159,7 +159,7 @@ impl<P: Provider> Remote<P> {
     async fn supervise(&self, key: Key, launch: Option<Launch>, mut wish: watch::Receiver<Wish>) {
         if let Some(launch) = launch {
             Wish::outlasts(&mut wish, launch.delay).await;
-            let _turn = self.creations.acquire().await;
+            let _permit = self.creations.acquire().await;
             if *wish.borrow() != Wish::Run {
                 return;
             }
@@ -172,9 +172,9 @@ impl<P: Provider> Remote<P> {
         }
         Wish::time_up(&mut wish).await;
         for attempt in 0..DESTROY_ATTEMPTS_MAX {
-            let turn = self.destructions.acquire().await;
+            let permit = self.destructions.acquire().await;
             let Err(error) = self.provider.destroy(key).await else { return };
-            drop(turn);
+            drop(permit);
             log!("cannot stop {key}: {error}");
             sleep(DESTROY_PAUSE_MIN * (1 << attempt)).await;
         }

@@ -11,7 +11,7 @@ mod stock;
 mod teams;
 
 use crate::backend::{Backend, Key, Launch, Placement, Report};
-use crate::protocol::{Claim, Reply, Request, Session};
+use crate::protocol::{HeldEngine, Reply, Request, Session};
 use crate::{Desk, LocalOptions, Posting};
 use limits::Limits;
 use offshoot_fleet::{EngineId, Priority};
@@ -22,7 +22,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use stock::Stock;
-use teams::{Team, TeamName, Turn};
+use teams::{Precedence, Team, TeamName};
 
 /// How long a run's engines outlive its connection, unless the operator says otherwise.
 pub const REAP_AFTER: Duration = Duration::from_secs(60);
@@ -148,7 +148,7 @@ impl<B: Backend> Scheduler<B> {
         age: Duration,
         grace: Duration,
         bootstrap: Arc<[u8]>,
-        claims: Vec<Claim>,
+        held_engines: Vec<HeldEngine>,
     ) -> bool {
         if self.runs.get(&session).and_then(|run| run.bootstrap.as_ref()).is_some_and(|known| *known != bootstrap) {
             return false;
@@ -166,12 +166,12 @@ impl<B: Backend> Scheduler<B> {
         if run.born_ms < 0 {
             self.limits.start_nothing_before(self.gathering_time);
         }
-        let claimed: BTreeSet<_> = claims.iter().map(|claim| claim.engine).collect();
+        let claimed: BTreeSet<_> = held_engines.iter().map(|held| held.engine).collect();
         let unclaimed: Vec<_> = run.engines.keys().copied().filter(|engine| !claimed.contains(engine)).collect();
         for engine in unclaimed {
             self.release(Key { session, engine }, false);
         }
-        for Claim { engine, needs, machine } in claims.into_iter().take(ENGINES_PER_RUN_MAX) {
+        for HeldEngine { engine, needs, machine } in held_engines.into_iter().take(ENGINES_PER_RUN_MAX) {
             let key = Key { session, engine };
             // A back end may have found it without learning its kind.
             if let Some(found) = self.engine(key).filter(|found| found.needs != needs) {
@@ -363,16 +363,16 @@ impl<B: Backend> Scheduler<B> {
             .then(|| Duration::from_secs_f64(self.delay.start + self.rng.f64() * (self.delay.end - self.delay.start)))
     }
 
-    /// Grants requests in the order of their turns, until every kind is blocked.
+    /// Grants requests in order of precedence, until every kind is blocked.
     fn dispatch(&mut self, now: Duration) {
         let mut heads: BTreeSet<_> = self.queues.keys().filter_map(|needs| self.head(needs)).collect();
         let mut passed_over = Vec::new();
-        while let Some((turn @ Turn { rank, .. }, needs)) = heads.pop_first() {
+        while let Some((precedence @ Precedence { rank, .. }, needs)) = heads.pop_first() {
             if self.limits.next_start() > now {
                 return;
             }
             // A grant of another kind may have moved this run back.
-            if self.next_turn(&needs) == Some(turn) && !self.try_grant(now, rank, &needs, &passed_over) {
+            if self.next_in_line(&needs) == Some(precedence) && !self.try_grant(now, rank, &needs, &passed_over) {
                 if rank.priority.0 == Priority::Essential && passed_over.len() < PASSED_OVER_MAX {
                     passed_over.push(needs);
                 }
@@ -383,8 +383,8 @@ impl<B: Backend> Scheduler<B> {
         self.changed = false;
     }
 
-    fn head(&self, needs: &Needs) -> Option<(Turn, Needs)> {
-        Some((self.next_turn(needs)?, needs.clone()))
+    fn head(&self, needs: &Needs) -> Option<(Precedence, Needs)> {
+        Some((self.next_in_line(needs)?, needs.clone()))
     }
 
     /// False if the request still waits.

@@ -23,7 +23,7 @@ impl<B: Backend> Scheduler<B> {
         let heads = self.queues.iter().filter_map(|(needs, queue)| {
             // Only the most senior run, of whichever team, can have stuck ones give way.
             let first = *queue.teams.values().filter_map(|ranks| ranks.first()).min()?;
-            let rank = if first.priority.0 == Priority::Essential { first } else { self.next_turn(needs)?.rank };
+            let rank = if first.priority.0 == Priority::Essential { first } else { self.next_in_line(needs)?.rank };
             Some((rank, queue.blocked_by.as_ref()?, queue.granted_at))
         });
         let mut heads: Vec<_> = heads.filter(|(rank, ..)| rank.priority.0 > Priority::Ahead).collect();

@@ -31,7 +31,7 @@ pub(super) struct Share {
 
 /// A request's place among those of all teams: the least goes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Turn {
+pub(super) struct Precedence {
     priority: Reverse<Priority>,
     share: Share,
     pub rank: Rank,
@@ -39,14 +39,18 @@ pub(super) struct Turn {
 
 impl<B: Backend> Scheduler<B> {
     /// The request that gets the next engine of this kind.
-    pub(super) fn next_turn(&self, needs: &Needs) -> Option<Turn> {
-        let turn = |(name, ranks): (&TeamName, &BTreeSet<Rank>)| {
+    pub(super) fn next_in_line(&self, needs: &Needs) -> Option<Precedence> {
+        let precedence = |(name, ranks): (&TeamName, &BTreeSet<Rank>)| {
             let (rank, team) = (*ranks.first()?, &self.teams[name]);
             let goes_by_age =
                 rank.priority.0 == Priority::Essential && (self.owed.is_some() || self.is_gathering(rank.key.session));
-            Some(Turn { priority: rank.priority, share: if goes_by_age { Share::default() } else { team.share }, rank })
+            Some(Precedence {
+                priority: rank.priority,
+                share: if goes_by_age { Share::default() } else { team.share },
+                rank,
+            })
         };
-        self.queues.get(needs)?.teams.iter().filter_map(turn).min()
+        self.queues.get(needs)?.teams.iter().filter_map(precedence).min()
     }
 
     /// Whether a waiting run is its team's first, and has engines that would stand idle while other teams took the rest.

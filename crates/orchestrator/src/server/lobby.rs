@@ -14,24 +14,24 @@ const LONG_GREETINGS_MAX: usize = 16;
 
 pub(super) struct Lobby {
     places: Arc<Semaphore>,
-    long_turns: Arc<Semaphore>,
+    long_permits: Arc<Semaphore>,
 }
 
 /// One connection's place in the lobby.
 pub(super) struct Stranger {
     _place: OwnedSemaphorePermit,
-    long_turns: Arc<Semaphore>,
+    long_permits: Arc<Semaphore>,
 }
 
 impl Lobby {
     pub fn new() -> Self {
-        let [places, long_turns] = [STRANGERS_MAX, LONG_GREETINGS_MAX].map(|count| Arc::new(Semaphore::new(count)));
-        Self { places, long_turns }
+        let [places, long_permits] = [STRANGERS_MAX, LONG_GREETINGS_MAX].map(|count| Arc::new(Semaphore::new(count)));
+        Self { places, long_permits }
     }
 
     pub async fn next_place(&self) -> Stranger {
         let place = self.places.clone().acquire_owned().await.expect("it is never closed");
-        Stranger { _place: place, long_turns: self.long_turns.clone() }
+        Stranger { _place: place, long_permits: self.long_permits.clone() }
     }
 }
 
@@ -41,7 +41,7 @@ impl Stranger {
         if let Some(line) = reader.line_within(SHORT_GREETING_BYTES_MAX).await? {
             return Ok(line);
         }
-        let _turn = self.long_turns.acquire().await;
+        let _permit = self.long_permits.acquire().await;
         reader.line().await
     }
 }

@@ -3,7 +3,7 @@
 use offshoot_fleet::Priority;
 use offshoot_graph::Needs;
 use offshoot_orchestrator::backend::{Backend, Key, Launch, Placement, Report};
-use offshoot_orchestrator::protocol::{Claim, Request, Session};
+use offshoot_orchestrator::protocol::{HeldEngine, Request, Session};
 use offshoot_orchestrator::scheduler::Scheduler;
 use offshoot_orchestrator::{LocalOptions, Quota};
 use std::time::Duration;
@@ -33,8 +33,8 @@ fn with_one_gpu() -> Scheduler<Counter> {
 
 /// An older run comes back with these engines, and asks for another.
 fn come_back(scheduler: &mut Scheduler<Counter>, session: Session, engines: &[u64]) {
-    let claims = engines.iter().map(|&engine| Claim { engine, needs: gpu(), machine: None }).collect();
-    assert!(scheduler.connect(Duration::ZERO, session, 60 * SECOND, SECOND, [].into(), claims));
+    let held_engines = engines.iter().map(|&engine| HeldEngine { engine, needs: gpu(), machine: None }).collect();
+    assert!(scheduler.connect(Duration::ZERO, session, 60 * SECOND, SECOND, [].into(), held_engines));
     scheduler.request(
         Duration::ZERO,
         session,

@@ -113,8 +113,9 @@ async fn engines_are_not_reaped_while_their_run_is_denied_for_its_version() {
     let witness = async { orchestrator.abandon_engine(&stage, 2).await.cleared_away().await };
     let keep_calling = async {
         loop {
-            let (claims, mut answer) = (serde_json::json!([{ "engine": 1, "needs": Needs::default() }]), String::new());
-            greet("0.1.0", claims, String::new()).await.read_to_string(&mut answer).await.unwrap();
+            let (held_engines, mut answer) =
+                (serde_json::json!([{ "engine": 1, "needs": Needs::default() }]), String::new());
+            greet("0.1.0", held_engines, String::new()).await.read_to_string(&mut answer).await.unwrap();
             assert!(answer.contains("denied"), "{answer}");
             tokio::time::sleep(std::time::Duration::from_millis(20)).await;
         }

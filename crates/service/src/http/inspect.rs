@@ -73,7 +73,7 @@ pub async fn run(State(app): Shared, Path(id): Path<String>) -> Result<Json<Run>
         (status = 409, description = "The run has saved nothing yet", body = Problem)))]
 pub async fn status(State(app): Shared, Path(id): Path<String>) -> Result<impl IntoResponse> {
     let (run, folder) = app.runs.find(&id).await?;
-    let _turn = app.inspections.acquire().await;
+    let _permit = app.inspections.acquire().await;
     // A process of its own can be stopped when a frozen root doesn't answer, and takes its memory with it.
     let mut command = tokio::process::Command::new(offshoot_os::follow_program(&app.executable));
     command.args(["status", "--json", "--"]).arg(run.state).kill_on_drop(true);
@@ -100,7 +100,7 @@ pub async fn program(
     let (parameters, program, files) = match submission_of(&app, &id).await? {
         Some(submission) => (submission.arguments(), submission.program, submission.files),
         None => {
-            let _turn = app.inspections.acquire().await;
+            let _permit = app.inspections.acquire().await;
             let record = blocking(move || record_of(&run).map_err(|error| Error::Conflict(error.to_string()))).await?;
             (record.arguments, record.sources.main, record.sources.files)
         }
@@ -142,7 +142,7 @@ async fn with_compiled<T: Send + 'static>(
         Some(submission) => Some((submission, app.runs.queue()?.edition(id).await?)),
         None => None,
     };
-    let (_turn, registry) = (app.inspections.acquire().await, app.registry.clone());
+    let (_permit, registry) = (app.inspections.acquire().await, app.registry.clone());
     blocking(move || {
         let recorded = || Ok::<_, Error>(record_of(&run)?.sources.compile(&registry)?);
         let program = match submitted {

@@ -80,10 +80,10 @@ impl Reading {
     async fn run(mut self, app: Arc<App>, mut follower: Follower) -> Result {
         loop {
             self.fetch_new(&mut follower.source).await?;
-            let (turn, folder) = (app.inspections.acquire().await, follower.source.folder.clone());
+            let (permit, folder) = (app.inspections.acquire().await, follower.source.folder.clone());
             self =
                 blocking(move || self.send_new(&folder).map(|()| self).map_err(Error::cannot("send the log"))).await?;
-            drop(turn);
+            drop(permit);
             if !follower.wait().await? {
                 _ = self.sender.send(Ok(self.encoder.finish())).await;
                 return Ok(());

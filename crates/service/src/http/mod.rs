@@ -122,7 +122,7 @@ async fn admit(State(app): Shared, mut request: Request, next: Next) -> Response
     }
     request.extensions_mut().insert(holder);
     let answer = async {
-        let _turn = app.writes.acquire_many(is_write.into()).await;
+        let _permit = app.writes.acquire_many(is_write.into()).await;
         next.run(request).await
     };
     let late = |_| problem(StatusCode::SERVICE_UNAVAILABLE, format!("there was no answer in {REQUEST_TIME_MAX:?}"));

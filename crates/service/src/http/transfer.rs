@@ -42,7 +42,7 @@ pub async fn outputs(
     Query(listing): Query<Listing>,
 ) -> Result<impl IntoResponse> {
     let (run, folder) = app.runs.find(&id).await?;
-    let turn = app.downloads.clone().acquire_owned().await;
+    let permit = app.downloads.clone().acquire_owned().await;
     // Asked after the wait, in which the run may have expired.
     let has_run = match app.runs.queue() {
         Ok(queue) => queue.has_run(&id).await?,
@@ -53,7 +53,7 @@ pub async fn outputs(
     let (mut parts, elsewhere) = match blocking(move || PackedOutputs::find(&state)).await? {
         Some(packed) => {
             let elsewhere = packed.elsewhere;
-            (packed.into_parts(run.state).inspect(move |_| _ = &turn).boxed(), elsewhere)
+            (packed.into_parts(run.state).inspect(move |_| _ = &permit).boxed(), elsewhere)
         }
         None => {
             let (mut packing, elsewhere) = blocking(move || finished_outputs(&run, has_run, &folder.work())).await?;
@@ -61,7 +61,7 @@ pub async fn outputs(
             if let Ok(queue) = app.runs.queue() {
                 queue.check_folder(&id).await?;
             }
-            let mut parts = packing.into_parts(turn).map_err(Error::cannot("start a thread"))?;
+            let mut parts = packing.into_parts(permit).map_err(Error::cannot("start a thread"))?;
             (futures::stream::poll_fn(move |context| parts.poll_recv(context)).boxed(), elsewhere)
         }
     };

@@ -5,7 +5,7 @@ use super::rows::{self, Row};
 use crate::Result;
 use crate::model::{Run, RunStatus};
 use offshoot_core::Status;
-use offshoot_run::turn::Turn;
+use offshoot_run::term::Term;
 use serde_json::json;
 use std::time::Duration;
 
@@ -23,7 +23,7 @@ pub struct Expired {
     pub id: String,
     pub state_url: Option<String>,
     /// Its last, if its state is in object storage and it hasn't succeeded.
-    pub turn: Option<Turn>,
+    pub term: Option<Term>,
 }
 
 /// Gives the oldest runs that are past a limit, each with whether it must first be searched for outputs.
@@ -61,18 +61,18 @@ pub fn note_fetched(db: &dyn Db, ended: &Run) -> Result {
 /// Of several replicas that try, the first is given the run's files to remove.
 pub fn forget(db: &dyn Db, replica: &str, row: &Row) -> Result {
     let sql = "DELETE FROM runs WHERE id = ?1 AND finished_at = ?2 RETURNING state_url";
-    let turn = row.turn_in_store().filter(|_| row.run.status != RunStatus::Ended(Status::Succeeded));
-    let turn = turn.map(|turn| json!(turn).to_string());
+    let term = row.term_in_store().filter(|_| row.run.status != RunStatus::Ended(Status::Succeeded));
+    let term = term.map(|term| json!(term).to_string());
     db.column::<Option<String>>(sql, values![row.run.id, row.run.finished_at])?.iter().try_for_each(|state_url| {
-        db.execute("INSERT INTO expired VALUES (?1, ?2, ?3, ?4)", values![row.run.id, turn, replica, state_url])
+        db.execute("INSERT INTO expired VALUES (?1, ?2, ?3, ?4)", values![row.run.id, term, replica, state_url])
     })
 }
 
 /// Those that this replica has forgotten, or one that is gone.
 pub fn expired(db: &dyn Db, replica: &str) -> Result<Vec<Expired>> {
     let sql = "SELECT id, state_url, turn FROM expired WHERE replica = ?1 OR replica NOT IN (SELECT id FROM replicas)";
-    let read = |(id, state_url, turn): (_, _, Option<String>)| {
-        Ok(Expired { id, state_url, turn: turn.as_deref().map(from_json).transpose()? })
+    let read = |(id, state_url, term): (_, _, Option<String>)| {
+        Ok(Expired { id, state_url, term: term.as_deref().map(from_json).transpose()? })
     };
     db.tuples(sql, values![replica])?.into_iter().map(read).collect()
 }

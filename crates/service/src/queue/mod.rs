@@ -33,7 +33,7 @@ use crate::{Error, Result, ServeOptions, blocking, now, random_hex};
 use database::{Database, Db};
 use offshoot_core::Status;
 use offshoot_graph::Release;
-use offshoot_run::turn::{Heir, TAKEN_OVER, Turn};
+use offshoot_run::term::{Heir, TAKEN_OVER, Term};
 use offshoot_treatment::Registry;
 use room::Room;
 use rows::{Cancel, NewRun, Row};
@@ -217,8 +217,8 @@ impl Queue {
             Request::Submit(submission) => Ok(admission::has_effects(&admission::check(&submission, &queue)?)),
             Request::TakeOver(TakeOver { state }) => {
                 holds_run(&state)?.then_some(()).ok_or(Error::Invalid(format!("`{state}` holds no run")))?;
-                let noted = Turn::last(state.trim_end_matches('/'))
-                    .and_then(|last| last.iter().try_for_each(Turn::note_queued_elsewhere));
+                let noted = Term::last(state.trim_end_matches('/'))
+                    .and_then(|last| last.iter().try_for_each(Term::note_queued_elsewhere));
                 noted.map(|()| false).map_err(Error::cannot("tell the run's last service"))
             }
         })
@@ -292,9 +292,9 @@ impl Queue {
     /// Whether a run that is queued may have a root all the same, since the database is from a backup.
     async fn may_have_begun(&self, row: Row) -> bool {
         let folder = self.folder(&row.run.id);
-        match row.turns {
+        match row.terms {
             _ if self.is_shared() && row.run.status == RunStatus::Queued => {
-                let keeper = glance(&row, |turn| Turn::last(&turn.state)).await;
+                let keeper = glance(&row, |term| Term::last(&term.state)).await;
                 keeper.is_none_or(|keeper| keeper.is_some_and(|keeper| row.is_later(&keeper)))
             }
             0 => self.may_be_in_store(&row) || folder.path.exists(),
@@ -345,7 +345,7 @@ impl Queue {
     pub async fn check_folder(&self, id: &str) -> Result {
         let (row, folder) = (self.row(id).await?, self.folder(id));
         if row.run.status != RunStatus::Ended(Status::Succeeded)
-            || row.turn_in_store().is_some()
+            || row.term_in_store().is_some()
             // An earlier release may have saved no ending there.
             || row.edition < Release::V0_2
             || blocking(move || Ok(folder.ending())).await?.is_some_and(|it| it.outcome.status == Status::Succeeded)
@@ -402,7 +402,7 @@ impl Queue {
 
     /// Whether a run that has never been started, as far as its row knows, may yet have a state in object storage.
     fn may_be_in_store(&self, row: &Row) -> bool {
-        row.run.submitted_at < self.opened_at && row.turn_in_store().is_some()
+        row.run.submitted_at < self.opened_at && row.term_in_store().is_some()
     }
 
     fn located(&self, mut row: Row) -> Row {
@@ -474,11 +474,11 @@ fn log_failure(error: &Error) {
 
 /// Whether the run is known to have been resumed by hand, or at another service.
 async fn has_left(row: &Row) -> bool {
-    row.turns > 0 && glance(row, Turn::heir).await == Some(Some(Heir::ByHand))
+    row.terms > 0 && glance(row, Term::heir).await == Some(Some(Heir::ByHand))
 }
 
 /// `None` if the run's state is local, or the store gives no prompt answer.
-async fn glance<T: Send + 'static>(row: &Row, look: fn(&Turn) -> offshoot_s3::Result<T>) -> Option<T> {
-    let turn = row.turn_in_store()?;
-    timeout(GLANCE_TIME_MAX, blocking(move || Ok(look(&turn).ok()))).await.ok()?.ok()?
+async fn glance<T: Send + 'static>(row: &Row, look: fn(&Term) -> offshoot_s3::Result<T>) -> Option<T> {
+    let term = row.term_in_store()?;
+    timeout(GLANCE_TIME_MAX, blocking(move || Ok(look(&term).ok()))).await.ok()?.ok()?
 }

@@ -12,7 +12,7 @@ use crate::packed_outputs::PackedOutputs;
 use crate::{Error, Result, blocking};
 use futures::{StreamExt, TryStreamExt, stream};
 use offshoot_core::Status;
-use offshoot_run::turn::Turn;
+use offshoot_run::term::Term;
 use serde_json::Value;
 use std::path::Path;
 use std::sync::Arc;
@@ -102,7 +102,7 @@ async fn move_files(queue: Arc<Queue>, Moving { row, mut records }: Moving, home
     let moved = blocking(move || {
         let (row, [run, submission, belongings]) = (queue.located(row), &mut records);
         let own_url = || format!("{}/{}", queue.options.shared_state().unwrap_or_default(), row.run.id);
-        let turn = row.turn_in_store().unwrap_or_else(|| Turn { state: own_url(), name: row.turn.clone() });
+        let term = row.term_in_store().unwrap_or_else(|| Term { state: own_url(), name: row.term.clone() });
         let folder = queue.folder(&row.run.id);
         for belongings in belongings {
             queue.uploads.share(&from_json::<Vec<String>>(&belongings.get::<String>("parts")?)?)?;
@@ -111,20 +111,20 @@ async fn move_files(queue: Arc<Queue>, Moving { row, mut records }: Moving, home
                 belongings.set("secrets", queue.keys.encrypt(&row.run.id, &secrets)?);
             }
         }
-        if turn.state != row.run.state {
-            move_state(&row, &turn)?;
+        if term.state != row.run.state {
+            move_state(&row, &term)?;
         }
         if folder.path.exists() {
-            crate::reports::import(&folder, &turn.state)?;
-            PackedOutputs::save(&row.run, &folder, &turn.state)?;
-            folder.note_turn(&turn.name)?;
+            crate::reports::import(&folder, &term.state)?;
+            PackedOutputs::save(&row.run, &folder, &term.state)?;
+            folder.note_term(&term.name)?;
         }
         // What a run has staged is on this machine too.
         let submission = submission.first().map(|it| from_json(&it.get::<String>("json")?)).transpose()?;
         let stays = row.run.status != RunStatus::Ended(Status::Succeeded)
-            && (row.turns > 0 || submission.is_some_and(|it| admission::needs_this_machine(&it, row.edition, &queue)));
+            && (row.terms > 0 || submission.is_some_and(|it| admission::needs_this_machine(&it, row.edition, &queue)));
         run[0].set("home", if stays { home } else { String::new() });
-        run[0].set("state_url", turn.state);
+        run[0].set("state_url", term.state);
         run[0].set("replica", Value::Null);
         Ok(Some(Moving { row, records }))
     });
@@ -132,8 +132,8 @@ async fn move_files(queue: Arc<Queue>, Moving { row, mut records }: Moving, home
 }
 
 /// Leaves the bucket as if the run had always had its state there.
-fn move_state(row: &Row, turn: &Turn) -> Result {
-    let (local, url) = (Path::new(&row.run.state), Path::new(&turn.state));
+fn move_state(row: &Row, term: &Term) -> Result {
+    let (local, url) = (Path::new(&row.run.state), Path::new(&term.state));
     let record = match offshoot_run::Record::read(local) {
         Ok(Some(record)) => record,
         Ok(None) => return Ok(()),
@@ -148,14 +148,14 @@ fn move_state(row: &Row, turn: &Turn) -> Result {
     record.save_options(url, &record.latest_options(local)?).map_err(Error::cannot("copy its options"))?;
     let ending = offshoot_run::Ending::last(local).filter(|it| it.cause.is_none() && !it.owes_finally);
     let note = || {
-        turn.begin()?;
+        term.begin()?;
         let Some(ending) = &ending else { return Ok(()) };
         if ending.outcome.status == Status::Succeeded {
             offshoot_run::success::note(url, &record.id, &ending.outcome)?;
         }
         // Releases before 0.2.0 called a shutdown a cancel.
         let is_shutdown = ending.outcome.status == Status::Cancelled && !row.run.cancelling;
-        if row.known_ending == Some(ending.time) || is_shutdown { Ok(()) } else { turn.end(&ending.outcome) }
+        if row.known_ending == Some(ending.time) || is_shutdown { Ok(()) } else { term.end(&ending.outcome) }
     };
     note().map_err(Error::cannot("copy its ending"))
 }

@@ -8,7 +8,7 @@ use super::{Queue, log_failure, seal};
 use crate::folder::RunFolder;
 use crate::{Error, Result, blocking};
 use futures::{StreamExt, stream};
-use offshoot_run::turn::Turn;
+use offshoot_run::term::Term;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -101,7 +101,7 @@ async fn fate(queue: Arc<Queue>, row: Row, is_unsearched: bool) -> Option<Fate> 
 /// If its record can't be read although the store answers, it may.
 fn may_have_outputs(row: &Row, folder: &RunFolder) -> Result<bool> {
     crate::outputs::has_outputs(&row.run, folder).or_else(|_| {
-        let answer = row.turn_in_store().map(|turn| Turn::last(&turn.state)).transpose();
+        let answer = row.term_in_store().map(|term| Term::last(&term.state)).transpose();
         answer.map(|_| true).map_err(Error::cannot("look for a run's outputs"))
     })
 }
@@ -119,14 +119,14 @@ pub async fn remove_folder(queue: &Queue, id: &str) {
 }
 
 /// Gives the run's id. An error means that it is worth trying again.
-pub async fn remove_from_store(queue: Arc<Queue>, Expired { id, state_url, turn }: Expired) -> Result<String> {
-    let Some(state) = state_url.or(turn.as_ref().map(|turn| turn.state.clone())) else { return Ok(id) };
+pub async fn remove_from_store(queue: Arc<Queue>, Expired { id, state_url, term }: Expired) -> Result<String> {
+    let Some(state) = state_url.or(term.as_ref().map(|term| term.state.clone())) else { return Ok(id) };
     let url = state.clone();
     if queue.database.read(move |db| expiry::is_state_kept(db, &url)).await? {
         return Ok(id);
     }
     blocking(move || {
-        let is_ours = turn.as_ref().map(|turn| has_stayed(&id, turn)).transpose();
+        let is_ours = term.as_ref().map(|term| has_stayed(&id, term)).transpose();
         if is_ours.map_err(Error::cannot(format!("look for the heir of run {id}")))? == Some(true) {
             if let Err(error) = offshoot_storage::discard_staging(state.as_ref()) {
                 log!("cannot remove what `{state}` has staged: {error}");
@@ -138,13 +138,13 @@ pub async fn remove_from_store(queue: Arc<Queue>, Expired { id, state_url, turn 
     .await
 }
 
-/// Whether a run has neither gone on nor been queued elsewhere since its last turn.
-fn has_stayed(id: &str, turn: &Turn) -> offshoot_s3::Result<bool> {
-    // A turn that has only found the run's ending started no root.
-    let Some(keeper) = Turn::last(&turn.state)?.filter(|it| it == turn || it.name.starts_with(id)) else {
+/// Whether a run has neither gone on nor been queued elsewhere since its last term.
+fn has_stayed(id: &str, term: &Term) -> offshoot_s3::Result<bool> {
+    // A term that has only found the run's ending started no root.
+    let Some(keeper) = Term::last(&term.state)?.filter(|it| it == term || it.name.starts_with(id)) else {
         return Ok(false);
     };
-    Ok(!turn.has_heir()? && !keeper.is_queued_elsewhere()?)
+    Ok(!term.has_heir()? && !keeper.is_queued_elsewhere()?)
 }
 
 /// Removes this replica's folders of the runs that others have forgotten.
@@ -168,8 +168,9 @@ async fn sweep_folders(queue: &Arc<Queue>) -> Result {
         let kept = queue.database.search(move |db| expiry::ids_between(db, &first, &last)).await?;
         for id in ids.iter().filter(|id| kept.binary_search(id).is_err()) {
             let folder = queue.folder(id);
-            // A folder without a turn is from before the move to this database, and may have the only copy of something.
-            if blocking(move || Ok(folder.has_turn() && Root::find(&folder)?.is_none())).await? {
+            // A folder without a term is from before the move to this database, and may have the only copy of
+            // something.
+            if blocking(move || Ok(folder.has_term() && Root::find(&folder)?.is_none())).await? {
                 remove_folder(queue, id).await;
             }
         }

@@ -21,7 +21,7 @@ const RECHECK_MIN: Duration = Duration::from_millis(10);
 const RECHECK_MAX: Duration = Duration::from_millis(500);
 
 /// What a new root is for.
-pub enum Errand {
+pub enum StartMode {
     /// No root of this run has ever been started.
     Begin,
     /// Resume the run if anything of it was saved, and otherwise begin it.
@@ -53,7 +53,7 @@ impl Root {
         Ok(is_live.then_some(Self::Found { lock, pid }))
     }
 
-    pub fn start(queue: &Queue, row: &Row, submission: Option<Submission>, errand: Errand) -> Result<Self> {
+    pub fn start(queue: &Queue, row: &Row, submission: Option<Submission>, mode: StartMode) -> Result<Self> {
         let run = &row.run;
         let (folder, state) = (queue.folder(&run.id), Path::new(&run.state));
         offshoot_os::create_private_dir(&folder.local_state).map_err(Error::cannot_write("make the run's folder"))?;
@@ -61,30 +61,30 @@ impl Root {
         let lock = lock.map_err(Error::cannot_write("open the root's lock"))?;
         lock.try_lock().map_err(Error::cannot("lock the run's folder"))?;
         if queue.is_shared() {
-            folder.note_turn(&row.turn)?;
+            folder.note_term(&row.term)?;
         }
 
         let mut command = Command::new(offshoot_os::follow_program(&queue.executable));
         let secrets = submission.as_ref().map(|submission| submission.secrets.clone()).unwrap_or_default();
         let ServeOptions { memory_max, spool_max, .. } = queue.options;
         let mut briefing =
-            Briefing { secrets, turn: row.turn_in_store(), memory_max, spool_max, ..Briefing::default() };
+            Briefing { secrets, term: row.term_in_store(), memory_max, spool_max, ..Briefing::default() };
         // A state in object storage is named after the run that began it.
         let first_id = state
             .file_name()
-            .filter(|_| briefing.turn.is_some())
+            .filter(|_| briefing.term.is_some())
             .map_or(run.id.as_str().into(), |name| name.to_string_lossy());
         briefing.own_directory = Some((RunFolder::in_service(Path::new(""), &first_id).work(), folder.work()));
         let is_saved = || offshoot_storage::recorded_run(state).map_err(Error::cannot("read the run's state"));
-        reports::before_root(&folder, &run.state, matches!(errand, Errand::Begin) && submission.is_some())?;
+        reports::before_root(&folder, &run.state, matches!(mode, StartMode::Begin) && submission.is_some())?;
         briefing.outbox = reports::is_url(&run.state).then(|| folder.path.clone());
-        let is_new = match errand {
-            Errand::Begin => true,
-            Errand::Resume => false,
-            Errand::CarryOn => {
+        let is_new = match mode {
+            StartMode::Begin => true,
+            StartMode::Resume => false,
+            StartMode::CarryOn => {
                 submission.is_some() && !row.has_run && !has_begun(&folder.local_state) && is_saved()?.is_none()
             }
-            Errand::WindUp(outcome) => {
+            StartMode::WindUp(outcome) => {
                 briefing.ended = Some(outcome);
                 false
             }
@@ -116,7 +116,7 @@ impl Root {
                 (briefing.arguments, briefing.edition) = (submission.arguments(), Some(row.edition));
                 briefing.umask = submission.umask;
                 let seal = seal::path(&queue.options.data, &run.id);
-                briefing.may_have_begun = briefing.turn.is_none()
+                briefing.may_have_begun = briefing.term.is_none()
                     && (is_copied_since(queue, run.submitted_at)
                         || run.submitted_at < queue.opened_at && seal::is_a_copy(&seal));
                 briefing.queue_seal = seal.exists().then_some(seal);

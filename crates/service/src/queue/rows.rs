@@ -3,8 +3,8 @@
 //! `queued` leads to `running` or `cancelled`, and `running` to any ending. Any ending but `succeeded` may lead back
 //! to `queued`.
 //!
-//! A running run is in one replica's care, for a *turn* with a random name. Whatever that replica changes is conditional
-//! on the turn, and can be repeated, since an answer may be lost after its commit.
+//! A running run is in one replica's care, for a *term* with a random name. Whatever that replica changes is
+//! conditional on the term, and can be repeated, since an answer may be lost after its commit.
 
 use super::database::{Db, Record, from_json, values};
 use super::shares;
@@ -12,11 +12,11 @@ use crate::model::{Run, RunFilter, RunStatus, Submission};
 use crate::{Error, Result, random_hex};
 use offshoot_core::Status;
 use offshoot_graph::{Location, Release};
-use offshoot_run::turn::Turn;
+use offshoot_run::term::Term;
 use serde_json::{Value, json};
 use std::collections::HashSet;
 
-const TURN_BYTES: usize = 8;
+const TERM_BYTES: usize = 8;
 
 #[derive(Clone, Debug)]
 pub struct Row {
@@ -27,11 +27,11 @@ pub struct Row {
     /// That which accepted it.
     pub edition: Release,
     /// How many times it has left the queue.
-    pub turns: u32,
-    /// `ID-TURNS-RANDOM`. A database that has lost its last commits can repeat a count, but never a name.
-    pub turn: String,
+    pub terms: u32,
+    /// `ID-TERMS-RANDOM`. A database that has lost its last commits can repeat a count, but never a name.
+    pub term: String,
     /// That in which it last left the queue.
-    pub first_turn: String,
+    pub first_term: String,
     /// What its next root is given for `--again`.
     pub again: Vec<String>,
     /// It came with a queue that was moved, and only that queue's replica runs it.
@@ -42,23 +42,23 @@ pub struct Row {
 
 impl Row {
     /// `None` if the run's state is on this machine.
-    pub fn turn_in_store(&self) -> Option<Turn> {
-        let turn = || Turn { state: self.run.state.clone(), name: self.turn.clone() };
-        Location::is_object(self.run.state.as_bytes()).then(turn)
+    pub fn term_in_store(&self) -> Option<Term> {
+        let term = || Term { state: self.run.state.clone(), name: self.term.clone() };
+        Location::is_object(self.run.state.as_bytes()).then(term)
     }
 
-    /// Whether a turn is one of this run's since it last left the queue.
-    pub fn is_recent(&self, turn: &Turn) -> bool {
-        turn.name == self.first_turn || self.turns_at(turn) >= Some(self.turns)
+    /// Whether a term is one of this run's since it last left the queue.
+    pub fn is_recent(&self, term: &Term) -> bool {
+        term.name == self.first_term || self.terms_at(term) >= Some(self.terms)
     }
 
-    /// Whether the run had left the queue more often by that turn than this row knows.
-    pub fn is_later(&self, turn: &Turn) -> bool {
-        self.turns_at(turn) > Some(self.turns)
+    /// Whether the run had left the queue more often by that term than this row knows.
+    pub fn is_later(&self, term: &Term) -> bool {
+        self.terms_at(term) > Some(self.terms)
     }
 
-    fn turns_at(&self, turn: &Turn) -> Option<u32> {
-        turn.name.strip_prefix(&self.run.id)?.split('-').nth(1)?.parse().ok()
+    fn terms_at(&self, term: &Term) -> Option<u32> {
+        term.name.strip_prefix(&self.run.id)?.split('-').nth(1)?.parse().ok()
     }
 }
 
@@ -114,9 +114,9 @@ fn read(record: &Record) -> Result<Row> {
         number: record.get("number")?,
         digest: record.get("digest")?,
         edition: record.get("edition")?,
-        turns: record.get("turns")?,
-        turn: record.get("turn")?,
-        first_turn: record.get("first_turn")?,
+        terms: record.get("turns")?,
+        term: record.get("turn")?,
+        first_term: record.get("first_turn")?,
         again: from_json(&record.get::<String>("again")?)?,
         has_home: !record.get::<String>("home")?.is_empty(),
         has_run: record.flag("has_run"),
@@ -243,7 +243,7 @@ pub fn claim(db: &dyn Db, replica: &str, team: &str) -> Result<Row> {
         turn = id || '-' || (turns + 1) || '-' || ?3, first_turn = id || '-' || (turns + 1) || '-' || ?3
         WHERE number = (SELECT min(number) FROM runs WHERE status = 'queued' AND team = ?4 AND instr(?2, home) = 1)
         RETURNING *";
-    one(db, sql, values![db.now()?, replica, random_hex(TURN_BYTES)?, team])
+    one(db, sql, values![db.now()?, replica, random_hex(TERM_BYTES)?, team])
 }
 
 /// It is in no living replica's care, and the replica `?1` may take it.
@@ -254,39 +254,39 @@ pub fn count_orphans(db: &dyn Db, replica: &str) -> Result<u32> {
     Ok(db.column(&format!("SELECT count(*) FROM runs WHERE {IS_ORPHAN}"), values![replica])?[0])
 }
 
-/// Begins a turn for each of the oldest orphans. They keep their places.
+/// Begins a term for each of the oldest orphans. They keep their places.
 pub fn take_orphans(db: &dyn Db, replica: &str, limit: u32) -> Result<Vec<Row>> {
     let sql = format!(
         "UPDATE runs SET replica = ?1, turn = id || '-' || turns || '-' || ?2
         WHERE number IN (SELECT number FROM runs WHERE {IS_ORPHAN} ORDER BY number LIMIT ?3) RETURNING *"
     );
-    all(db, &sql, values![replica, random_hex(TURN_BYTES)?, limit])
+    all(db, &sql, values![replica, random_hex(TERM_BYTES)?, limit])
 }
 
-/// Sets columns to values from `?3` on, unless the row's turn has ended.
-fn set_in_turn(db: &dyn Db, row: &Row, columns: &str, values: &[Value]) -> Result<Option<Row>> {
+/// Sets columns to values from `?3` on, unless the row's term has ended.
+fn set_in_term(db: &dyn Db, row: &Row, columns: &str, values: &[Value]) -> Result<Option<Row>> {
     let sql = format!("UPDATE runs SET {columns} WHERE id = ?1 AND turn = ?2 AND status = 'running' RETURNING *");
-    Ok(all(db, &sql, &[values![row.run.id, row.turn], values].concat())?.pop())
+    Ok(all(db, &sql, &[values![row.run.id, row.term], values].concat())?.pop())
 }
 
-/// Ends the turn, and leaves the run to whichever replica takes it.
+/// Ends the term, and leaves the run to whichever replica takes it.
 pub fn abandon(db: &dyn Db, row: &Row) -> Result<Option<Row>> {
-    set_in_turn(db, row, "replica = NULL, turn = ''", &[])
+    set_in_term(db, row, "replica = NULL, turn = ''", &[])
 }
 
 pub fn forget_again(db: &dyn Db, row: &Row) -> Result<Option<Row>> {
-    set_in_turn(db, row, "again = '[]'", &[])
+    set_in_term(db, row, "again = '[]'", &[])
 }
 
 pub fn count_death(db: &dyn Db, row: &Row, ending: Option<f64>) -> Result<Option<Row>> {
-    set_in_turn(db, row, "deaths = ?3, known_ending = coalesce(?4, known_ending)", values![row.run.deaths + 1, ending])
+    set_in_term(db, row, "deaths = ?3, known_ending = coalesce(?4, known_ending)", values![row.run.deaths + 1, ending])
 }
 
 pub fn finish(db: &dyn Db, row: &Row, status: Status, message: &str, ending: Option<f64>) -> Result<Option<Row>> {
     let columns = "status = ?3, message = ?4, finished_at = ?5, cancelling = FALSE, replica = NULL,
         known_ending = coalesce(?6, known_ending), has_run = has_run OR ?7";
     let has_run = ending.is_some() && status != Status::Invalid;
-    set_in_turn(db, row, columns, values![status.name(), message, db.now()?, ending, has_run])
+    set_in_term(db, row, columns, values![status.name(), message, db.now()?, ending, has_run])
 }
 
 /// What a cancel has done.
@@ -303,11 +303,11 @@ pub fn cancel(db: &dyn Db, replica: &str, id: &str, may_have_begun: bool) -> Res
     let row = get(db, id)?;
     Ok(match row.run.status {
         // Its earlier root may still run, and is owed a `finally`.
-        RunStatus::Queued if may_have_begun || row.turns == 0 && submission(db, id)?.is_none() => {
+        RunStatus::Queued if may_have_begun || row.terms == 0 && submission(db, id)?.is_none() => {
             let sql = "UPDATE runs SET status = 'running', cancelling = TRUE, started_at = ?1, replica = ?2,
                 turns = turns + 1, turn = ?3, first_turn = ?3 WHERE id = ?4 RETURNING *";
-            let turn = format!("{id}-{}-{}", row.turns + 1, random_hex(TURN_BYTES)?);
-            (one(db, sql, values![db.now()?, replica, turn, id])?, Cancel::Dequeued)
+            let term = format!("{id}-{}-{}", row.terms + 1, random_hex(TERM_BYTES)?);
+            (one(db, sql, values![db.now()?, replica, term, id])?, Cancel::Dequeued)
         }
         RunStatus::Queued => {
             let sql =

@@ -1,4 +1,4 @@
-//! The cache, which outlasts a run, and the root's errands to it. Entries are evicted at random, and in a storm also
+//! The cache, which outlasts a run, and the root's requests to it. Entries are evicted at random, and in a storm also
 //! while they are read.
 
 use super::machine::Task;
@@ -9,8 +9,8 @@ use crate::script::Script;
 use bytes::Bytes;
 use offshoot_core::{CommandOrder, EngineId, Finished, Input, Memo, Time};
 use offshoot_graph::{
-    CacheErrand, CacheTask, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec, Piece, Provenance,
-    StreamDigest, Value, item,
+    CacheRequest, CacheTask, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec, Piece,
+    Provenance, StreamDigest, Value, item,
 };
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
@@ -95,8 +95,8 @@ impl Witness {
     }
 }
 
-pub struct Errand {
-    about: CacheErrand,
+pub struct Handler {
+    about: CacheRequest,
     key: Key,
     rests_on: Provenance,
     is_follower: bool,
@@ -109,8 +109,8 @@ pub struct Errand {
     events_at: Time,
 }
 
-impl Errand {
-    fn new(spec: &CommandSpec, about: CacheErrand) -> Self {
+impl Handler {
+    fn new(spec: &CommandSpec, about: CacheRequest) -> Self {
         let (Script { name, follows, .. }, rests_on) = (Script::parse(&spec.argv), about.awaited);
         let key = (name, vec![Bytes::new(); spec.inputs().len()]);
         let kept =
@@ -156,67 +156,70 @@ impl World<'_> {
         Self { cache: cache.clone(), history, ..self }
     }
 
-    pub(super) fn is_errand(&mut self, engine: EngineId, id: u64, order: &CommandOrder) -> bool {
-        matches!(order, CommandOrder::Spawn(spec) if spec.errand.is_some())
-            || self.machine(engine).errands.contains_key(&id)
+    pub(super) fn is_cache_request(&mut self, engine: EngineId, id: u64, order: &CommandOrder) -> bool {
+        matches!(order, CommandOrder::Spawn(spec) if spec.cache_request.is_some())
+            || self.machine(engine).cache_handlers.contains_key(&id)
     }
 
-    pub(super) fn order_errand(&mut self, engine: EngineId, id: u64, order: CommandOrder) -> Checked {
-        Failure::unless(engine == self.root, Check::Interface, "an errand away from the root", engine)?;
-        let mut errand = match &order {
-            CommandOrder::Spawn(spec) => Errand::new(spec, *spec.errand.clone().expect("it is an errand")),
-            _ => self.machine(engine).errands.remove(&id).expect("it is under way"),
+    pub(super) fn order_cache_request(&mut self, engine: EngineId, id: u64, order: CommandOrder) -> Checked {
+        Failure::unless(engine == self.root, Check::Interface, "a cache request away from the root", engine)?;
+        let mut handler = match &order {
+            CommandOrder::Spawn(spec) => {
+                Handler::new(spec, *spec.cache_request.clone().expect("it is a cache request"))
+            }
+            _ => self.machine(engine).cache_handlers.remove(&id).expect("it is under way"),
         };
         let mut events = Vec::new();
         match order {
             CommandOrder::Feed { input, pieces } => {
-                errand.take(input, pieces);
+                handler.take(input, pieces);
                 events.push(CommandEvent::Fed { input });
             }
-            CommandOrder::RestsOn(provenance) => errand.rests_on = provenance,
-            CommandOrder::EndInput { .. } => errand.open_inputs -= 1,
-            CommandOrder::Read { output, bytes_max } => errand.requests[output as usize] = Some(bytes_max),
+            CommandOrder::RestsOn(provenance) => handler.rests_on = provenance,
+            CommandOrder::EndInput { .. } => handler.open_inputs -= 1,
+            CommandOrder::Read { output, bytes_max } => handler.requests[output as usize] = Some(bytes_max),
             CommandOrder::Stop => events.push(CommandEvent::Finished(CommandOutcome::Lost)),
             _ => {}
         }
-        if errand.open_inputs == 0 && events.is_empty() {
-            let outcome = match errand.about.task {
-                CacheTask::Fetch | CacheTask::Reuse => self.fetch(&mut errand, &mut events),
-                CacheTask::Keep => Some(self.keep(&mut errand)?),
+        if handler.open_inputs == 0 && events.is_empty() {
+            let outcome = match handler.about.task {
+                CacheTask::Fetch | CacheTask::Reuse => self.fetch(&mut handler, &mut events),
+                CacheTask::Keep => Some(self.keep(&mut handler)?),
             };
             events.extend(outcome.map(CommandEvent::Finished));
         }
         let has_finished = matches!(events.last(), Some(CommandEvent::Finished(_)));
         for event in events {
-            errand.events_at = errand.events_at.max(self.soon(self.scenario.timing.disk));
-            self.at(errand.events_at, Due::On(engine, Task::Input(Input::Command { id, event })));
+            handler.events_at = handler.events_at.max(self.soon(self.scenario.timing.disk));
+            self.at(handler.events_at, Due::On(engine, Task::Input(Input::Command { id, event })));
         }
         self.progress();
-        self.machine(engine).errands.extend((!has_finished).then_some((id, errand)));
+        self.machine(engine).cache_handlers.extend((!has_finished).then_some((id, handler)));
         Ok(())
     }
 
-    fn fetch(&mut self, errand: &mut Errand, events: &mut Vec<CommandEvent>) -> Option<CommandOutcome> {
+    fn fetch(&mut self, handler: &mut Handler, events: &mut Vec<CommandEvent>) -> Option<CommandOutcome> {
         let cache = self.cache.clone();
         let entries = &mut cache.0.borrow_mut().entries;
-        let is_reuse = errand.about.task == CacheTask::Reuse;
-        let entry = if is_reuse { Entry::Noted(errand.about.identity) } else { Entry::Cached(errand.key.clone()) };
-        if !errand.is_hit {
+        let is_reuse = handler.about.task == CacheTask::Reuse;
+        let entry = if is_reuse { Entry::Noted(handler.about.identity) } else { Entry::Cached(handler.key.clone()) };
+        if !handler.is_hit {
             if self.dice.percent(EVICTED_PERCENT) {
                 entries.remove(&entry);
             }
-            let stands = |it: &Finished| !is_reuse || (it.rests_on == errand.rests_on && it.inputs == errand.inputs());
+            let stands =
+                |it: &Finished| !is_reuse || (it.rests_on == handler.rests_on && it.inputs == handler.inputs());
             let Some((finished, pieces)) = entries.get(&entry).filter(|(finished, _)| stands(finished)) else {
-                return Some(CommandOutcome::Accepted(CacheErrand::MISS));
+                return Some(CommandOutcome::Accepted(CacheRequest::MISS));
             };
-            (errand.pieces, errand.is_hit) = (pieces.clone(), true);
+            (handler.pieces, handler.is_hit) = (pieces.clone(), true);
             events.push(CommandEvent::Hit { provenance: finished.provenance, rested_on: finished.rests_on });
             self.count("cache hits");
-            if errand.is_follower {
+            if handler.is_follower {
                 self.count("followers reused");
             }
         }
-        while let Some(event) = errand.give() {
+        while let Some(event) = handler.give() {
             if !self.weather.is_calm() && self.dice.percent(VANISHING_PERCENT) {
                 entries.remove(&entry);
                 self.effort.disturbed = true;
@@ -225,7 +228,7 @@ impl World<'_> {
             }
             events.push(event);
         }
-        errand.pieces.is_empty().then_some(CommandOutcome::Accepted(0))
+        handler.pieces.is_empty().then_some(CommandOutcome::Accepted(0))
     }
 
     pub(super) fn note_witness(&mut self, name: &str, witness: Witness) {
@@ -251,18 +254,18 @@ impl World<'_> {
         }
     }
 
-    fn keep(&mut self, errand: &mut Errand) -> Result<CommandOutcome, Failure> {
+    fn keep(&mut self, handler: &mut Handler) -> Result<CommandOutcome, Failure> {
         let mut outputs = <[StreamDigest; 3]>::default();
-        errand.pieces.iter().for_each(|(output, piece)| outputs[*output].add(piece));
-        let (mut content, name) = (self.cache.0.borrow_mut(), &errand.key.0);
-        let (inputs, outputs) = (errand.inputs(), outputs.map(|it| it.content()));
-        let account = content.accounts.iter().rfind(|it| it.bears_out(&errand.about.identity, &inputs, &outputs));
-        if let Some(account) = account.filter(|_| errand.has_succeeded).cloned() {
+        handler.pieces.iter().for_each(|(output, piece)| outputs[*output].add(piece));
+        let (mut content, name) = (self.cache.0.borrow_mut(), &handler.key.0);
+        let (inputs, outputs) = (handler.inputs(), outputs.map(|it| it.content()));
+        let account = content.accounts.iter().rfind(|it| it.bears_out(&handler.about.identity, &inputs, &outputs));
+        if let Some(account) = account.filter(|_| handler.has_succeeded).cloned() {
             let is_true =
                 content.witnessed.get(name).into_iter().flatten().any(|it| it.could_have_made(&inputs, &outputs));
             Failure::unless(is_true, Check::Outputs, "a cache entry that no one attempt made", name)?;
             content.history.insert(name.clone(), self.history[name].clone());
-            content.entries.insert(Entry::Cached(errand.key.clone()), (account, std::mem::take(&mut errand.pieces)));
+            content.entries.insert(Entry::Cached(handler.key.clone()), (account, std::mem::take(&mut handler.pieces)));
         }
         Ok(CommandOutcome::Accepted(0))
     }

@@ -58,7 +58,7 @@ pub struct Machine {
     pub unshared: std::collections::BTreeSet<u64>,
     /// The trees whose makers were lost before they had laid them out.
     pub unmade: std::collections::BTreeSet<u64>,
-    pub errands: BTreeMap<u64, super::cache::Errand>,
+    pub cache_handlers: BTreeMap<u64, super::cache::Handler>,
     pub spool: Spool,
 }
 
@@ -120,7 +120,7 @@ impl World<'_> {
             trees: BTreeMap::new(),
             unshared: Default::default(),
             unmade: Default::default(),
-            errands: BTreeMap::new(),
+            cache_handlers: BTreeMap::new(),
             spool: Spool::new(self.settings().limits.spool_bytes),
         };
         self.machines.insert(id, machine);
@@ -259,8 +259,8 @@ impl World<'_> {
             Action::Advise(_) => {}
             Action::Forget(other) => self.may_lose_letters(id, other),
             Action::Run(job) => self.later(self.scenario.timing.job, id, Task::Run(job)),
-            Action::Command { id: errand, order } if self.is_errand(id, errand, &order) => {
-                self.order_errand(id, errand, order)?
+            Action::Command { id: request, order } if self.is_cache_request(id, request, &order) => {
+                self.order_cache_request(id, request, order)?
             }
             Action::Command { id: command, order } => match self.machine(id).runner {
                 Some(runner) => self.order_recorder(runner, command, order)?,

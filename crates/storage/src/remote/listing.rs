@@ -44,7 +44,7 @@ pub fn read_files(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Result<B
 }
 
 /// Whether `read_files` would find nothing.
-pub fn matches_nothing(store: &Arc<Store>, url: &ObjectUrl, start: Start, claim: Claim) -> Result<bool> {
+pub fn matches_nothing(store: &Arc<Store>, url: &ObjectUrl, start: Start, claim: ClaimFn) -> Result<bool> {
     let mut listing = list(store, url, start, &Position::default(), Some(claim))?;
     wait(async {
         loop {
@@ -63,14 +63,14 @@ pub fn matches_nothing(store: &Arc<Store>, url: &ObjectUrl, start: Start, claim:
 }
 
 /// Takes the place of a source's claim on all that a glob could match.
-type Claim<'a> = &'a dyn Fn(NotedGlob) -> Result<()>;
+type ClaimFn<'a> = &'a dyn Fn(NotedGlob) -> Result<()>;
 
 fn list(
     store: &Arc<Store>,
     url: &ObjectUrl,
     start: Start,
     position: &Position,
-    claim: Option<Claim>,
+    claim: Option<ClaimFn>,
 ) -> Result<ObjectListing> {
     let text = if url.key.is_empty() { "**" } else { &url.key };
     let bucket = format!("s3://{}/", url.bucket);

@@ -74,7 +74,7 @@ struct Header {
 
 /// Whether a run is still this root's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Tenure {
+pub enum Ownership {
     Ours,
     Replaced,
     /// A root with a copy of this local folder has been met at work.
@@ -264,25 +264,25 @@ impl Mirror {
 
     /// Looks for another root's fence. It asks again while earlier answers may still come, and counts its waits one by
     /// one, so that a pause of this process doesn't pass for the store's silence.
-    pub fn tenure(&self, patience: Duration) -> Tenure {
+    pub fn ownership(&self, patience: Duration) -> Ownership {
         let ask = async || {
             let start = self.object(self.next.load(SeqCst))?.read_start(HEADER_BYTES_MAX).await?;
             let is_ours = start.is_none_or(|start| header_of(&start).is_some_and(|it| it.writer == self.writer));
-            Ok::<_, Fault>(if is_ours { Tenure::Ours } else { Tenure::Replaced })
+            Ok::<_, Fault>(if is_ours { Ownership::Ours } else { Ownership::Replaced })
         };
         let answer = wait(async {
             let (mut asked, next) = (FuturesUnordered::new(), self.next.load(SeqCst));
             for _ in 0..FENCE_ASKS_MAX {
                 asked.push(ask());
                 let mut answers = asked.by_ref().filter_map(|answer| ready(answer.ok())).chain(stream::pending());
-                if let Ok(Some(tenure)) = tokio::time::timeout(patience / FENCE_ASKS_MAX, answers.next()).await {
-                    return Ok(tenure);
+                if let Ok(Some(ownership)) = tokio::time::timeout(patience / FENCE_ASKS_MAX, answers.next()).await {
+                    return Ok(ownership);
                 }
             }
             // A save that succeeded meanwhile says as much.
-            Ok(if self.next.load(SeqCst) > next { Tenure::Ours } else { Tenure::Unknown })
+            Ok(if self.next.load(SeqCst) > next { Ownership::Ours } else { Ownership::Unknown })
         });
-        answer.unwrap_or(Tenure::Unknown)
+        answer.unwrap_or(Ownership::Unknown)
     }
 
     /// Removes a file, or all that is in a folder.

@@ -29,7 +29,7 @@ pub use completion::{Completion, at_once, check_given_again};
 pub use footprint::{Audit, Fact};
 pub use leftovers::{Leftovers, sweep, sweep_late};
 pub use lookout::look_out;
-pub use mirror::{LOCAL_STATE_VARIABLE, Mirror, NOTES_FOLDER, Tenure, local_folder};
+pub use mirror::{LOCAL_STATE_VARIABLE, Mirror, NOTES_FOLDER, Ownership, local_folder};
 
 use crate::error::Result;
 

@@ -2,7 +2,7 @@
 
 use crate::attempt::Step;
 use crate::attempt::timeout::Timer;
-use crate::guard::{Process, Standing};
+use crate::guard::{Liveness, Process};
 use crate::resources::Resources;
 use crate::runner::lock;
 use offshoot_graph::{Piece, file};
@@ -64,10 +64,10 @@ impl Worker {
 
     /// Whether its guard has been signalled or has gone, so that what it has just printed doesn't count.
     pub async fn is_lost(&self) -> bool {
-        match self.process.standing().await {
-            Standing::Undisturbed => false,
-            Standing::Ending => self.exited().await.is_err(),
-            Standing::Lost => true,
+        match self.process.liveness().await {
+            Liveness::Undisturbed => false,
+            Liveness::Ending => self.exited().await.is_err(),
+            Liveness::Lost => true,
         }
     }
 

@@ -29,7 +29,7 @@ impl Thawing {
 fn may_lie_dormant(spec: &CommandSpec) -> bool {
     let shares = spec.worker || spec.shared || !spec.cache_folders.is_empty();
     let is_watched = !spec.services.is_empty() || !spec.emit.is_empty();
-    !(shares || is_watched || spec.once || spec.live || spec.duplicate || spec.errand.is_some())
+    !(shares || is_watched || spec.once || spec.live || spec.duplicate || spec.cache_request.is_some())
 }
 
 impl Execution {

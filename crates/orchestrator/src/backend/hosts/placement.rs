@@ -128,19 +128,19 @@ impl Fleet<'_> {
         hosts
     }
 
-    /// `passed_over` each keep a claim on the host that they are likeliest to get, so that small engines can't starve
-    /// them.
+    /// `passed_over` each keep a reservation on the host that they are likeliest to get, so that small engines can't
+    /// starve them.
     pub fn place(&self, session: Session, needs: &Needs, passed_over: &[Needs]) -> Choice {
-        let mut claimed = BTreeMap::new();
+        let mut reserved = BTreeMap::new();
         for needs in passed_over {
             let suiting = self.suiting(needs);
             let is_full = !suiting.iter().any(|(_, machine)| machine.offer.has_room(needs, machine.used));
             let likeliest = suiting.iter().min_by_key(|(_, machine)| machine.cost(self.now, session, needs));
             if let Some(&(id, machine)) = likeliest.filter(|_| is_full) {
-                claim(&mut claimed, id, machine, needs);
+                reserve(&mut reserved, id, machine, needs);
             }
         }
-        if let Some((id, _)) = self.roomiest(session, needs, &claimed, None) {
+        if let Some((id, _)) = self.roomiest(session, needs, &reserved, None) {
             return Choice::Host(id);
         }
         match &self.suiting(needs)[..] {
@@ -153,11 +153,11 @@ impl Fleet<'_> {
         &self,
         session: Session,
         needs: &Needs,
-        claimed: &BTreeMap<u64, Amounts>,
+        reserved: &BTreeMap<u64, Amounts>,
         except: Option<u64>,
     ) -> Option<(u64, &Machine)> {
         let roomy = self.suiting(needs).into_iter().filter(|&(id, machine)| {
-            let taken = sum(machine.used, claimed.get(&id).copied().unwrap_or_default());
+            let taken = sum(machine.used, reserved.get(&id).copied().unwrap_or_default());
             Some(id) != except && machine.offer.has_room(needs, taken)
         });
         roomy.min_by_key(|(_, machine)| machine.cost(self.now, session, needs))
@@ -166,7 +166,7 @@ impl Fleet<'_> {
     /// The host on which the fewest of the run's engines need to go elsewhere to make room, and those engines.
     pub fn clearing(&self, session: Session, needs: &Needs) -> Option<(u64, Vec<Key>)> {
         let clear = |(id, machine): (u64, &Machine)| {
-            let (mut used, mut claimed, mut moved) = (machine.used, BTreeMap::new(), Vec::new());
+            let (mut used, mut reserved, mut moved) = (machine.used, BTreeMap::new(), Vec::new());
             let own = machine.engines.iter().rev().filter(|(key, kind)| key.session == session && *kind != needs);
             for (&key, kind) in own {
                 if machine.offer.has_room(needs, used) {
@@ -175,8 +175,8 @@ impl Fleet<'_> {
                 let (freed, wanted) = (machine.offer.taken_by(kind), machine.offer.taken_by(needs));
                 let is_short = |index: usize| sum(used, wanted)[index] > machine.offer.amounts[index];
                 let helps = (0..used.len()).any(|index| freed[index] > 0 && wanted[index] > 0 && is_short(index));
-                if let Some((other, host)) = self.roomiest(session, kind, &claimed, Some(id)).filter(|_| helps) {
-                    claim(&mut claimed, other, host, kind);
+                if let Some((other, host)) = self.roomiest(session, kind, &reserved, Some(id)).filter(|_| helps) {
+                    reserve(&mut reserved, other, host, kind);
                     used = less(used, freed);
                     moved.push(key);
                 }
@@ -187,8 +187,8 @@ impl Fleet<'_> {
     }
 }
 
-fn claim(claimed: &mut BTreeMap<u64, Amounts>, id: u64, machine: &Machine, needs: &Needs) {
-    let amounts = claimed.entry(id).or_default();
+fn reserve(reserved: &mut BTreeMap<u64, Amounts>, id: u64, machine: &Machine, needs: &Needs) {
+    let amounts = reserved.entry(id).or_default();
     *amounts = sum(*amounts, machine.offer.taken_by(needs));
 }
 

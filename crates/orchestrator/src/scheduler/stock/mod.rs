@@ -185,7 +185,7 @@ impl Stock {
         };
         self.engines.remove(&engine);
         self.reports.push_back(Report::Gone { key: engine });
-        machine.into_iter().for_each(|machine| self.shelve(machine));
+        machine.into_iter().for_each(|machine| self.assign_or_stock(machine));
     }
 
     /// Stops what it holds `among` these, and says whether places will come free by that.
@@ -206,7 +206,7 @@ impl Stock {
         kind.starting.remove(&machine);
         kind.budget.note_start(took);
         (kind.has_reported, kind.failures, kind.retry_at) = (true, 0, Duration::ZERO);
-        self.shelve(machine);
+        self.assign_or_stock(machine);
         true
     }
 
@@ -298,11 +298,11 @@ impl Stock {
         self.review_at = Some(self.now);
         let kind = self.kind(needs);
         kind.owed.entry(engine.session).or_default().insert(engine);
-        kind.ready.pop_first().into_iter().for_each(|machine| self.shelve(machine));
+        kind.ready.pop_first().into_iter().for_each(|machine| self.assign_or_stock(machine));
     }
 
     /// Gives a machine that is at the desk to the run that is owed the fewest, so that small runs pass large ones.
-    fn shelve(&mut self, machine: Key) {
+    fn assign_or_stock(&mut self, machine: Key) {
         let record = self.machines.get_mut(&machine).expect("it is known");
         let kind = self.kinds.entry(record.needs.clone()).or_default();
         let Some(&engine) = kind.owed.values().min_by_key(|engines| engines.len()).and_then(BTreeSet::first) else {

@@ -1,4 +1,4 @@
-//! What a replica finds out before it starts a root in a new turn.
+//! What a replica finds out before it starts a root in a new term.
 //!
 //! The database says who should run, but it may have lost its last commits, and knows nothing of what a root did after
 //! its replica fell silent. So the run's state alone says whether the run has begun or ended.
@@ -7,7 +7,7 @@ use super::Supervisor;
 use crate::queue::{holds_run, persist, replicas};
 use crate::{Error, Result, blocking};
 use offshoot_core::{Outcome, Reply, Request, Status, Wait};
-use offshoot_run::turn::{Heir, TAKEN_OVER, Turn};
+use offshoot_run::term::{Heir, TAKEN_OVER, Term};
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
 
@@ -17,26 +17,26 @@ const ASK_PERIOD: Duration = Duration::from_millis(500);
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 
 impl Supervisor {
-    /// Returns once no earlier turn can start a root, and none has one that answers. Gives the run's ending if it has
+    /// Returns once no earlier term can start a root, and none has one that answers. Gives the run's ending if it has
     /// one by then.
     pub(super) async fn inherit(&mut self) -> Option<Outcome> {
-        let (own, claimed) = (self.row.turn_in_store()?, Instant::now());
+        let (own, claimed) = (self.row.term_in_store()?, Instant::now());
         let mut keeper = self.keeper().await;
         if let Some(ending) = self.outlast(keeper.as_ref(), claimed).await {
             return Some(ending);
         }
-        let is_take_over = self.row.turn != self.row.first_turn;
+        let is_take_over = self.row.term != self.row.first_term;
         if is_take_over {
-            if !self.succeed_earlier_turns(&own).await {
+            if !self.succeed_earlier_terms(&own).await {
                 return Some(Outcome::new(Status::Failed, TAKEN_OVER));
             }
-            // A root may have begun just before its turn ended.
+            // A root may have begun just before its term ended.
             let earlier = std::mem::replace(&mut keeper, self.keeper().await);
             if let Some(ending) = self.outlast(keeper.as_ref().filter(|_| keeper != earlier), Instant::now()).await {
                 return Some(ending);
             }
         }
-        if keeper.map_or(is_take_over, |keeper| !self.folder.is_of_turn(&keeper)) {
+        if keeper.map_or(is_take_over, |keeper| !self.folder.is_of_term(&keeper)) {
             self.discard_folder().await;
         }
         None
@@ -44,7 +44,7 @@ impl Supervisor {
 
     /// Waits until the keeper's root has ended or fallen silent. To replace a root that works would fail its `once`
     /// commands, and its replica may only be restarting.
-    async fn outlast(&mut self, keeper: Option<&Turn>, claimed: Instant) -> Option<Outcome> {
+    async fn outlast(&mut self, keeper: Option<&Term>, claimed: Instant) -> Option<Outcome> {
         let keeper = keeper.filter(|keeper| self.row.is_recent(keeper))?;
         // Asked first, since it takes a while, and the wait is counted from the claim.
         let had_begun = self.holds_run().await;
@@ -53,8 +53,8 @@ impl Supervisor {
         ending
     }
 
-    async fn await_ending(&mut self, keeper: Turn, claimed: Instant) -> Option<Outcome> {
-        if self.folder.is_of_turn(&keeper) {
+    async fn await_ending(&mut self, keeper: Term, claimed: Instant) -> Option<Outcome> {
+        if self.folder.is_of_term(&keeper) {
             if let Some(root) = self.find_root().await {
                 self.watch(root, false).await;
             }
@@ -89,15 +89,15 @@ impl Supervisor {
             && waits.any(|wait| matches!(wait, Wait::Engine(why) if why.contains(offshoot_orchestrator::UNUSABLE)))
     }
 
-    /// Makes this turn the heir of the last one before it. False if the run has been resumed by hand instead.
-    async fn succeed_earlier_turns(&mut self, own: &Turn) -> bool {
-        let mut turn = own.named(self.row.first_turn.clone());
-        while turn != *own {
-            // A turn is in the database before it is in the store. So if `turn` is a later one, this finds out.
+    /// Makes this term the heir of the last one before it. False if the run has been resumed by hand instead.
+    async fn succeed_earlier_terms(&mut self, own: &Term) -> bool {
+        let mut term = own.named(self.row.first_term.clone());
+        while term != *own {
+            // A term is in the database before it is in the store. So if `term` is a later one, this finds out.
             self.refresh().await;
-            let heir = Heir::Turn(own.name.clone());
-            match in_store("claim the run", &turn, move |turn| turn.propose_heir(&heir)).await {
-                Heir::Turn(next) => turn.name = next,
+            let heir = Heir::Term(own.name.clone());
+            match in_store("claim the run", &term, move |term| term.propose_heir(&heir)).await {
+                Heir::Term(next) => term.name = next,
                 Heir::ByHand => return false,
                 Heir::Barred => break,
             }
@@ -118,8 +118,8 @@ impl Supervisor {
         persist(remove).await;
     }
 
-    async fn keeper(&self) -> Option<Turn> {
-        in_store("look for the run's last root", &self.row.turn_in_store()?, |own| Turn::last(&own.state)).await
+    async fn keeper(&self) -> Option<Term> {
+        in_store("look for the run's last root", &self.row.term_in_store()?, |own| Term::last(&own.state)).await
     }
 
     pub(super) async fn holds_run(&self) -> bool {
@@ -137,19 +137,19 @@ impl Supervisor {
     }
 }
 
-async fn ending_of(turn: &Turn) -> Option<Outcome> {
-    in_store("look for the run's ending", turn, Turn::ending).await
+async fn ending_of(term: &Term) -> Option<Outcome> {
+    in_store("look for the run's ending", term, Term::ending).await
 }
 
 /// Waits out a failure of the store.
 pub async fn in_store<T: Send + 'static>(
     action: &'static str,
-    turn: &Turn,
-    call: impl FnOnce(&Turn) -> offshoot_s3::Result<T> + Clone + Send + 'static,
+    term: &Term,
+    call: impl FnOnce(&Term) -> offshoot_s3::Result<T> + Clone + Send + 'static,
 ) -> T {
     persist(|| {
-        let (turn, call) = (turn.clone(), call.clone());
-        blocking(move || call(&turn).map_err(Error::cannot(action)))
+        let (term, call) = (term.clone(), call.clone());
+        blocking(move || call(&term).map_err(Error::cannot(action)))
     })
     .await
 }

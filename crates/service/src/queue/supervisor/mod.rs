@@ -3,7 +3,7 @@
 mod inheritance;
 
 use super::database::Db;
-use super::root::{Errand, Root};
+use super::root::{Root, StartMode};
 use super::rows::{self, Row};
 use super::{Queue, RETRY_PAUSE, compile, has_left, persist};
 use crate::changes::Listener;
@@ -13,7 +13,7 @@ use crate::{Error, Result, blocking};
 use inheritance::in_store;
 use offshoot_core::{Outcome, Request, Status};
 use offshoot_run::residence::{has_begun, is_last_root_by_hand};
-use offshoot_run::turn::{Heir, TAKEN_OVER, Turn};
+use offshoot_run::term::{Heir, TAKEN_OVER, Term};
 use offshoot_run::{Cause, Ending};
 use parking_lot::Mutex;
 use std::collections::HashMap;
@@ -48,8 +48,8 @@ struct Supervisor {
     is_first: bool,
     /// Its state is in object storage, from a root that may not have ended, and that its folder may not know of.
     has_root_elsewhere: bool,
-    /// Raised once the row is no longer in this turn, which ends the supervisor where it stands. Any root carries on,
-    /// for the next turn to deal with.
+    /// Raised once the row is no longer in this term, which ends the supervisor where it stands. Any root carries on,
+    /// for the next term to deal with.
     dismissal: Arc<Notify>,
     /// The time of the last ending that was looked at.
     seen_ending: Option<f64>,
@@ -61,16 +61,16 @@ struct Supervisor {
 /// Keeps every `stdout` from being read until each of its holders has been dropped.
 pub type Adoption = Arc<OwnedRwLockWriteGuard<()>>;
 
-/// By run, the turn and the task of its latest supervisor.
+/// By run, the term and the task of its latest supervisor.
 pub type Supervisors = Mutex<HashMap<String, (String, JoinHandle<()>)>>;
 
-/// Does nothing if the row's turn has a supervisor. `adoption` is given for a run that an earlier start left running.
+/// Does nothing if the row's term has a supervisor. `adoption` is given for a run that an earlier start left running.
 pub fn start(queue: &Arc<Queue>, row: Row, adoption: Option<Adoption>) {
-    let (id, turn, mut supervisors) = (row.run.id.clone(), row.turn.clone(), queue.supervisors.lock());
-    if supervisors.get(&id).is_none_or(|(supervised, _)| *supervised != turn) {
+    let (id, term, mut supervisors) = (row.run.id.clone(), row.term.clone(), queue.supervisors.lock());
+    if supervisors.get(&id).is_none_or(|(supervised, _)| *supervised != term) {
         queue.changes.raise(&id);
         let earlier = supervisors.remove(&id).map(|(_, task)| task);
-        supervisors.insert(id, (turn, tokio::spawn(supervise(queue.clone(), row, adoption, earlier))));
+        supervisors.insert(id, (term, tokio::spawn(supervise(queue.clone(), row, adoption, earlier))));
     }
 }
 
@@ -82,7 +82,7 @@ async fn supervise(queue: Arc<Queue>, row: Row, adoption: Option<Adoption>, earl
     let supervisor = Supervisor {
         folder: queue.folder(&id),
         changes: queue.changes.listen(id.clone()),
-        is_first: adoption.is_none() && row.turns == 1 && row.turn == row.first_turn,
+        is_first: adoption.is_none() && row.terms == 1 && row.term == row.first_term,
         queue: queue.clone(),
         row,
         has_root_elsewhere: false,
@@ -165,8 +165,8 @@ fn shortened(mut message: String) -> String {
     message
 }
 
-async fn heir_of(turn: &Turn) -> Option<Heir> {
-    in_store("look for the run's heir", turn, Turn::heir).await
+async fn heir_of(term: &Term) -> Option<Heir> {
+    in_store("look for the run's heir", term, Term::heir).await
 }
 
 impl Supervisor {
@@ -176,7 +176,7 @@ impl Supervisor {
             if let Some(Outcome { status, message, .. }) = self.inherit().await {
                 return self.finish(status, shortened(message), Some(crate::now())).await;
             }
-            // Only the store speaks for earlier turns.
+            // Only the store speaks for earlier terms.
             self.seen_ending = self.new_ending().await.map(|ending| ending.time);
             (is_bereft, self.is_first) = (self.has_root_elsewhere, self.is_first && !self.has_root_elsewhere);
         }
@@ -216,7 +216,7 @@ impl Supervisor {
         }
     }
 
-    /// Never returns once the turn has ended.
+    /// Never returns once the term has ended.
     async fn refresh(&mut self) {
         let look = || async {
             match self.queue.row(&self.row.run.id).await {
@@ -225,7 +225,7 @@ impl Supervisor {
             }
         };
         match persist(look).await {
-            Some(row) if row.turn == self.row.turn && row.run.status == RunStatus::Running => self.row = row,
+            Some(row) if row.term == self.row.term && row.run.status == RunStatus::Running => self.row = row,
             _ => {
                 self.dismissal.notify_one();
                 std::future::pending().await
@@ -247,21 +247,21 @@ impl Supervisor {
 
     /// It waits for the store, which the next root will need. That root asks again as it takes the run.
     async fn has_left(&mut self) -> bool {
-        let Some(turn) = self.row.turn_in_store() else { return false };
-        self.unless_cancelled(heir_of(&turn)).await == Some(Some(Heir::ByHand))
+        let Some(term) = self.row.term_in_store() else { return false };
+        self.unless_cancelled(heir_of(&term)).await == Some(Some(Heir::ByHand))
     }
 
     /// Sends what the last root here has left. The store may be why it failed, so only a success waits for that.
     async fn send_reports(&self) {
         let send = || {
-            let (folder, state, turn) = (
+            let (folder, state, term) = (
                 self.folder.clone(),
                 self.row.run.state.clone(),
-                self.row.turn_in_store().filter(|_| self.queue.is_shared()),
+                self.row.term_in_store().filter(|_| self.queue.is_shared()),
             );
             blocking(move || {
                 let has_succeeded = folder.ending().is_some_and(|it| it.outcome.status == Status::Succeeded);
-                let has_heir = turn.filter(|_| !has_succeeded).map_or(Ok(false), |turn| turn.has_heir());
+                let has_heir = term.filter(|_| !has_succeeded).map_or(Ok(false), |term| term.has_heir());
                 // A root that has begun has an incarnation, which tells whether a segment is a later root's.
                 let send = || crate::reports::after_root(&folder, &state, !has_begun(&folder.local_state));
                 let has_heir = has_heir.map_err(Error::cannot("look for the run's heir"));
@@ -299,7 +299,7 @@ impl Supervisor {
         let state = self.folder.local_state.clone();
         let is_cancelled_by_hand =
             ending.as_ref().is_some_and(|it| it.outcome.status == Status::Cancelled && !it.owes_finally)
-                && self.row.turn_in_store().is_none()
+                && self.row.term_in_store().is_none()
                 && blocking(move || Ok(is_last_root_by_hand(&state))).await.unwrap_or(false);
         let (how, has_left_earlier_root) = (how.unwrap_or_else(|error| error.to_string()), self.has_root_to_replace());
         Stop { how, ending, cause, is_untried, is_cancelled_by_hand, has_left_earlier_root }
@@ -339,24 +339,24 @@ impl Supervisor {
         if self.row.run.cancelling {
             return Ok("it was never started".into());
         }
-        let errand = match std::mem::take(&mut self.is_first) {
-            true => Errand::Begin,
-            false if self.has_root_elsewhere => Errand::Resume,
-            false => Errand::CarryOn,
+        let mode = match std::mem::take(&mut self.is_first) {
+            true => StartMode::Begin,
+            false if self.has_root_elsewhere => StartMode::Resume,
+            false => StartMode::CarryOn,
         };
-        let root = self.launch(errand).await?;
+        let root = self.launch(mode).await?;
         Ok(self.watch(root, false).await)
     }
 
-    async fn launch(&self, errand: Errand) -> Result<Root> {
+    async fn launch(&self, mode: StartMode) -> Result<Root> {
         let (queue, row) = (self.queue.clone(), self.row.clone());
-        let _turn = self.queue.starts.acquire().await;
+        let _permit = self.queue.starts.acquire().await;
         let submission = self.submission_with_secrets().await?;
         // They are given only once, whatever fails afterwards.
         if !row.again.is_empty() {
             self.change(rows::forget_again).await;
         }
-        let root = blocking(move || Root::start(&queue, &row, submission, errand)).await?;
+        let root = blocking(move || Root::start(&queue, &row, submission, mode)).await?;
         // The run's folder exists now, for those who follow its files.
         self.queue.changes.raise(&self.row.run.id);
         Ok(root)
@@ -380,7 +380,7 @@ impl Supervisor {
         }
         let mut deaths = 0;
         let stop = loop {
-            let how = match self.launch(Errand::WindUp(Outcome::new(status, &*message))).await {
+            let how = match self.launch(StartMode::WindUp(Outcome::new(status, &*message))).await {
                 Ok(root) => Ok(self.watch(root, true).await),
                 Err(error) => Err(error),
             };
@@ -393,8 +393,8 @@ impl Supervisor {
                 None if stop.ending.is_none() && deaths < self.queue.options.resumes => deaths += 1,
                 _ => break stop,
             }
-            if let Some(turn) = self.row.turn_in_store()
-                && heir_of(&turn).await.is_some()
+            if let Some(term) = self.row.term_in_store()
+                && heir_of(&term).await.is_some()
             {
                 break stop;
             }
@@ -495,7 +495,7 @@ impl Supervisor {
         let (status, message) = match status {
             Status::Succeeded => (status, message),
             _ if has_left(&self.row).await => (Status::Failed, TAKEN_OVER.into()),
-            // The database has forgotten a later turn, in which the run may have gone on.
+            // The database has forgotten a later term, in which the run may have gone on.
             _ if self.was_replaced_by_replica(&message).await => return drop(self.change(rows::abandon).await),
             _ => (status, message),
         };
@@ -525,9 +525,9 @@ impl Supervisor {
 
     async fn was_replaced_by_replica(&self, message: &str) -> bool {
         let was_replaced = message.contains(TAKEN_OVER) || message.contains(offshoot_engine::REPLACED);
-        let Some(turn) = self.row.turn_in_store().filter(|_| was_replaced && self.queue.is_shared()) else {
+        let Some(term) = self.row.term_in_store().filter(|_| was_replaced && self.queue.is_shared()) else {
             return false;
         };
-        matches!(heir_of(&turn).await, Some(Heir::Turn(_)))
+        matches!(heir_of(&term).await, Some(Heir::Term(_)))
     }
 }

@@ -48,7 +48,7 @@ on_both!(
     a_failed_job_undoes_only_itself,
     a_key_makes_one_run_however_many_ask_at_once,
     no_run_is_claimed_twice_and_no_limit_is_passed,
-    a_turn_that_has_ended_changes_nothing,
+    a_term_that_has_ended_changes_nothing,
     an_operation_whose_answer_was_lost_can_be_repeated,
     an_outage_expires_nobody_who_comes_back,
     a_run_with_a_home_is_claimed_only_there,
@@ -142,14 +142,14 @@ async fn no_run_is_claimed_twice_and_no_limit_is_passed(both: Both<'_>) -> Resul
     Ok(())
 }
 
-async fn a_turn_that_has_ended_changes_nothing([a, b]: Both<'_>) -> Result {
+async fn a_term_that_has_ended_changes_nothing([a, b]: Both<'_>) -> Result {
     let stale = a.write(|db| add_running(db, "a", "run")).await?;
     b.heartbeat(|db| replicas::heartbeat(db, "b", 1.0, &mut Witness::default())).await?;
     let take = |db: &dyn Db| replicas::take_orphans(db, "b", 10);
     let (one, other) = tokio::try_join!(a.write(take), b.write(take))?;
     let [taken] = <[Row; 1]>::try_from([one, other].concat()).unwrap();
-    assert!(taken.turn != stale.turn && taken.first_turn == stale.turn);
-    assert!(taken.is_recent(&stale.turn_in_store().unwrap()));
+    assert!(taken.term != stale.term && taken.first_term == stale.term);
+    assert!(taken.is_recent(&stale.term_in_store().unwrap()));
     a.write(move |db| {
         assert!(rows::count_death(db, &stale, None)?.is_none() && rows::abandon(db, &stale)?.is_none());
         assert!(rows::finish(db, &stale, Status::Failed, "", None)?.is_none());
@@ -158,7 +158,7 @@ async fn a_turn_that_has_ended_changes_nothing([a, b]: Both<'_>) -> Result {
         rows::finish(db, &taken, Status::Cancelled, "", None)?.unwrap();
         rows::resume(db, "run", &["deploy".into()], 10)?;
         let resumed = claim_all(db, "b")?.remove(0);
-        assert!(resumed.again == ["deploy"] && !resumed.is_recent(&taken.turn_in_store().unwrap()));
+        assert!(resumed.again == ["deploy"] && !resumed.is_recent(&taken.term_in_store().unwrap()));
         assert!(rows::finish(db, &taken, Status::Cancelled, "", None)?.is_none());
         Ok(())
     })
@@ -168,7 +168,7 @@ async fn a_turn_that_has_ended_changes_nothing([a, b]: Both<'_>) -> Result {
 async fn an_operation_whose_answer_was_lost_can_be_repeated([database, _]: Both<'_>) -> Result {
     let test = |db: &dyn Db| {
         let row = add_running(db, "a", "run")?;
-        assert_eq!(rows::in_care_of(db, "a")?[0].turn, row.turn);
+        assert_eq!(rows::in_care_of(db, "a")?[0].term, row.term);
         rows::count_death(db, &row, Some(1799170672.067539))?;
         rows::count_death(db, &row, None)?;
         let finish = || rows::finish(db, &row, Status::Succeeded, "", None);

@@ -42,14 +42,14 @@ async fn the_runs_of_version_1_keep_their_order_keys_and_submissions() {
 }
 
 #[tokio::test]
-async fn the_runs_of_version_3_keep_their_turns_and_have_their_secrets_encrypted() {
+async fn the_runs_of_version_3_keep_their_terms_and_have_their_secrets_encrypted() {
     let content = r#"
         INSERT INTO runs (id, idempotency_key, digest, name, state_url, status, turns, submitted_at, queued_at) VALUES
             ('own', NULL, '', '', 's3://b/own', 'running', 2, 1, 1),
             ('heir', 's3://b/old/turns/f00d', '', '', 's3://b/old', 'running', 1, 1, 1);
         INSERT INTO belongings VALUES ('own', '{"env:KEY":"in-the-clear"}', '[]'), ('heir', '{}', '["part"]')"#;
     let check = |db: &dyn Db| {
-        assert_eq!(Vec::from_iter(rows::in_care_of(db, "")?.into_iter().map(|row| row.turn)), ["own-2", "f00d"]);
+        assert_eq!(Vec::from_iter(rows::in_care_of(db, "")?.into_iter().map(|row| row.term)), ["own-2", "f00d"]);
         let keys = Keys::of(&["key".into()]);
         assert!(keys.encrypt_plain(db)? && !keys.encrypt_plain(db)?);
         assert_eq!(keys.decrypt_secrets("own", &rows::secrets(db, "own")?)?["env:KEY"], "in-the-clear");

@@ -21,7 +21,7 @@ const BLOCK_BYTES: u64 = 4096;
 const UNFINISHED: &str = ".unfinished-";
 const UNFINISHED_AGE_MAX: Duration = Duration::from_secs(24 * 3600);
 
-pub enum Shelf {
+pub enum BlobStore {
     Folder(PathBuf),
     Bucket(Object),
 }
@@ -59,7 +59,7 @@ fn note_use(path: &Path) {
     _ = File::options().write(true).open(path).and_then(|file| file.set_modified(SystemTime::now()));
 }
 
-impl Shelf {
+impl BlobStore {
     pub fn at(place: &Path) -> io::Result<Self> {
         match offshoot_os::path_bytes(place) {
             url if Location::is_object(url) => Object::parse(url).map(Self::Bucket).map_err(io::Error::other),

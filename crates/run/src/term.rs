@@ -2,10 +2,10 @@
 //!
 //! | Below the state | Content |
 //! |---|---|
-//! | `keeper` | The name of the last turn in which a root was started. |
-//! | `heirs/TURN` | Who has taken the run from that turn. The first to write it wins, and does so before it fences. |
-//! | `heirs/TURN.queued` | Another service has accepted the run since that turn, and may have yet to start it. |
-//! | `endings/TURN` | How the run ended in that turn. Its root writes it, since its service may be down. |
+//! | `keeper` | The name of the last term in which a root was started. |
+//! | `heirs/TERM` | Who has taken the run from that term. The first to write it wins, and does so before it fences. |
+//! | `heirs/TERM.queued` | Another service has accepted the run since that term, and may have yet to start it. |
+//! | `endings/TERM` | How the run ended in that term. Its root writes it, since its service may be down. |
 
 use offshoot_core::Outcome;
 use offshoot_s3::{Result, notes};
@@ -13,17 +13,18 @@ use serde::{Deserialize, Serialize};
 
 pub const TAKEN_OVER: &str = "another service took it over, or it was resumed elsewhere";
 
-/// One stay of a run in the care of one service, or of one replica. No root starts in a turn that has an heir.
+/// One stay of a run in the care of one service, or of one replica. No root starts in a term that has an heir.
+/// Stored notes, file names and database columns call it a `turn`.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Turn {
+pub struct Term {
     pub state: String,
     pub name: String,
 }
 
 #[derive(Clone, PartialEq)]
 pub enum Heir {
-    /// The turn of another replica of the same service.
-    Turn(String),
+    /// The term of another replica of the same service.
+    Term(String),
     /// Whoever resumed the run of their own accord, or gave it to another service.
     ByHand,
     /// An earlier release has noted that there is to be none.
@@ -33,7 +34,7 @@ pub enum Heir {
 impl Heir {
     fn parse(note: Vec<u8>) -> Self {
         match note.strip_prefix(b"turn ") {
-            Some(name) => Self::Turn(String::from_utf8_lossy(name).into()),
+            Some(name) => Self::Term(String::from_utf8_lossy(name).into()),
             None if note == b"none" => Self::Barred,
             None => Self::ByHand,
         }
@@ -41,15 +42,15 @@ impl Heir {
 
     fn note(&self) -> Vec<u8> {
         match self {
-            Self::Turn(name) => format!("turn {name}").into(),
+            Self::Term(name) => format!("turn {name}").into(),
             Self::ByHand => b"by hand".into(),
             Self::Barred => b"none".into(),
         }
     }
 }
 
-impl Turn {
-    /// Another turn of the same run.
+impl Term {
+    /// Another term of the same run.
     pub fn named(&self, name: String) -> Self {
         Self { state: self.state.clone(), name }
     }
@@ -72,10 +73,10 @@ impl Turn {
         Ok(self.heir()?.unwrap_or(Heir::Barred))
     }
 
-    /// Ends this turn and all that have been inherited from it, but for `own`.
+    /// Ends this term and all that have been inherited from it, but for `own`.
     fn end_by_hand(mut self, own: Option<&Self>) -> Result<()> {
         while Some(&self) != own
-            && let Heir::Turn(next) = self.propose_heir(&Heir::ByHand)?
+            && let Heir::Term(next) = self.propose_heir(&Heir::ByHand)?
         {
             self.name = next;
         }
@@ -113,23 +114,23 @@ impl Turn {
         format!("{}/endings/{}", self.state, self.name)
     }
 
-    /// Lets whoever takes the run over by hand find this turn.
+    /// Lets whoever takes the run over by hand find this term.
     pub fn begin(&self) -> Result<()> {
         notes::write(&keeper_url(&self.state), self.name.clone().into())
     }
 }
 
-/// Ends the turn of the run's last keeper, so that it won't take the run back. False if `own` has ended instead.
-pub fn succeed(state: &str, own: Option<&Turn>) -> Result<bool> {
+/// Ends the term of the run's last keeper, so that it won't take the run back. False if `own` has ended instead.
+pub fn succeed(state: &str, own: Option<&Term>) -> Result<bool> {
     // In this order, since a keeper that came after `own` was its heir first.
-    let keeper = Turn::last(state)?;
-    if own.map(Turn::has_heir).transpose()? == Some(true) {
+    let keeper = Term::last(state)?;
+    if own.map(Term::has_heir).transpose()? == Some(true) {
         return Ok(false);
     }
     if keeper.as_ref() != own {
         keeper.map(|keeper| keeper.end_by_hand(own)).transpose()?;
         // So the last keeper also knows that what the run has staged is no longer its to discard.
-        own.unwrap_or(&Turn { state: state.into(), name: "by-hand".into() }).begin()?;
+        own.unwrap_or(&Term { state: state.into(), name: "by-hand".into() }).begin()?;
     }
     Ok(true)
 }

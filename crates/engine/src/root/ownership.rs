@@ -2,7 +2,7 @@
 
 use crate::driver::Driver;
 use offshoot_core::{Outcome, Status};
-use offshoot_storage::{Store, Tenure};
+use offshoot_storage::{Ownership, Store};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -62,11 +62,11 @@ impl Watch {
 
     /// Whether the run is still this root's. If not, its core is stopped where it stands, and starts nothing more.
     pub fn confirm(&self) -> bool {
-        let loss = match self.store.tenure(self.lease * 3 / 4) {
-            Tenure::Ours => return true,
-            Tenure::Replaced => Loss::Replaced,
-            Tenure::Doubled => Loss::Doubled,
-            Tenure::Unknown => Loss::OutOfTouch,
+        let loss = match self.store.ownership(self.lease * 3 / 4) {
+            Ownership::Ours => return true,
+            Ownership::Replaced => Loss::Replaced,
+            Ownership::Doubled => Loss::Doubled,
+            Ownership::Unknown => Loss::OutOfTouch,
         };
         self.loss.get_or_init(|| loss);
         self.driver.abandon(None);
@@ -79,10 +79,10 @@ impl Watch {
         match own {
             None => self.loss.get().copied(),
             Some(Status::Succeeded | Status::Cancelled) => None,
-            Some(_) => match self.store.tenure(LAST_PATIENCE) {
-                Tenure::Replaced => Some(Loss::Replaced),
-                Tenure::Doubled => Some(Loss::Doubled),
-                Tenure::Ours | Tenure::Unknown => None,
+            Some(_) => match self.store.ownership(LAST_PATIENCE) {
+                Ownership::Replaced => Some(Loss::Replaced),
+                Ownership::Doubled => Some(Loss::Doubled),
+                Ownership::Ours | Ownership::Unknown => None,
             },
         }
     }

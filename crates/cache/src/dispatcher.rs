@@ -1,4 +1,4 @@
-//! Takes the core's orders for errands, each of which has a thread, and watches the commands whose results are kept.
+//! Takes the core's orders for requests, each of which has a thread, and watches the commands whose results are kept.
 
 use crate::notes::Notebook;
 use crate::patience::ANSWER_WAIT_MAX;
@@ -7,7 +7,7 @@ use crate::store::{Settings, Store};
 use crate::watch::{Watch, Watched};
 use bytes::Bytes;
 use offshoot_core::{AttemptId, CommandOrder, Finished, Memo};
-use offshoot_graph::{CacheErrand, CacheTask, CommandEvent, CommandOutcome, CommandSpec, Piece, Provenance, item};
+use offshoot_graph::{CacheRequest, CacheTask, CommandEvent, CommandOutcome, CommandSpec, Piece, Provenance, item};
 use offshoot_os::{Locale, is_of_locale};
 use parking_lot::{Condvar, Mutex};
 use std::collections::{HashMap, VecDeque};
@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Once, OnceLock, mpsc};
 use std::time::Instant;
 
-/// The root that a desk serves.
+/// The root that a dispatcher serves.
 pub struct Patron<'a> {
     pub secrets: &'a [Bytes],
     pub locale: Locale,
@@ -36,15 +36,15 @@ pub struct Hooks {
 }
 
 /// No method blocks, but [`Self::close`].
-pub struct Desk(Arc<Shared>);
+pub struct Dispatcher(Arc<Shared>);
 
 pub(crate) struct Shared {
     pub store: Arc<Store>,
     pub hooks: Hooks,
     pub scratch: PathBuf,
-    errands: Mutex<HashMap<u64, mpsc::Sender<CommandOrder>>>,
+    handlers: Mutex<HashMap<u64, mpsc::Sender<CommandOrder>>>,
     watch: Mutex<Watch>,
-    /// Told when an attempt ends, or an errand is stopped.
+    /// Told when an attempt ends, or a request is stopped.
     watch_changed: Condvar,
     pub notebook: Mutex<Notebook>,
     /// It is read when it is first needed.
@@ -52,11 +52,11 @@ pub(crate) struct Shared {
     warned: Once,
 }
 
-/// One attempt at an errand.
-pub(crate) struct Errand {
+/// One attempt at a request.
+pub(crate) struct Handler {
     id: u64,
     pub spec: CommandSpec,
-    pub about: CacheErrand,
+    pub about: CacheRequest,
     /// As in [`Finished`], once the inputs have ended.
     pub rests_on: Provenance,
     pub shared: Arc<Shared>,
@@ -65,11 +65,11 @@ pub(crate) struct Errand {
     early: VecDeque<CommandOrder>,
 }
 
-/// The core wants no more of an errand.
+/// The core wants no more of a request.
 pub(crate) struct Stopped;
 
-impl Desk {
-    /// The cache isn't touched before the first errand.
+impl Dispatcher {
+    /// The cache isn't touched before the first request.
     pub fn new(settings: Settings, patron: Patron<'_>, hooks: Hooks) -> Self {
         let mut locale = Locale::from_iter(patron.locale.into_iter().filter(|(name, _)| is_of_locale(name)));
         locale.extend(patron.umask.map(|umask| (crate::store::UMASK.into(), format!("{umask:o}"))));
@@ -78,7 +78,7 @@ impl Desk {
             store: Arc::new(Store::new(settings, locale)),
             hooks,
             scratch: patron.scratch,
-            errands: Mutex::default(),
+            handlers: Mutex::default(),
             watch: Watch::new(patron.secrets).into(),
             watch_changed: Condvar::new(),
             earlier: OnceLock::new(),
@@ -86,24 +86,24 @@ impl Desk {
         }))
     }
 
-    /// Gives the order back, unless it is for an errand. An error means that the system has no thread for one.
+    /// Gives the order back, unless it is for a request. An error means that the system has no thread for one.
     pub fn obey(&self, id: u64, order: CommandOrder) -> std::io::Result<Option<CommandOrder>> {
-        let mut errands = self.0.errands.lock();
-        match (order, errands.get(&id)) {
-            (CommandOrder::Spawn(mut spec), _) if spec.errand.is_some() => {
-                let ((sender, orders), about) = (mpsc::channel(), *spec.errand.take().expect("it has one"));
+        let mut handlers = self.0.handlers.lock();
+        match (order, handlers.get(&id)) {
+            (CommandOrder::Spawn(mut spec), _) if spec.cache_request.is_some() => {
+                let ((sender, orders), about) = (mpsc::channel(), *spec.cache_request.take().expect("it has one"));
                 let (rests_on, shared) = (about.awaited, self.0.clone());
-                let errand = Errand { id, spec: *spec, about, rests_on, shared, orders, early: VecDeque::new() };
-                crate::threads::start(|| errand.run())?;
-                errands.insert(id, sender);
+                let handler = Handler { id, spec: *spec, about, rests_on, shared, orders, early: VecDeque::new() };
+                crate::threads::start(|| handler.run())?;
+                handlers.insert(id, sender);
             }
             (CommandOrder::Stop, Some(_)) => {
-                errands.remove(&id);
-                drop(errands);
+                handlers.remove(&id);
+                drop(handlers);
                 let _watch = self.0.watch.lock();
                 self.0.watch_changed.notify_all();
             }
-            (order, Some(errand)) => _ = errand.send(order),
+            (order, Some(handler)) => _ = handler.send(order),
             (order, None) => return Ok(Some(order)),
         }
         Ok(None)
@@ -132,10 +132,10 @@ impl Desk {
         }
     }
 
-    /// Stops the errands, and brings the cache within its limit. A run that `may_be_reused` keeps its notes.
+    /// Stops the requests, and brings the cache within its limit. A run that `may_be_reused` keeps its notes.
     pub fn close(&self, may_be_reused: bool) {
         self.0.notebook.lock().close(may_be_reused);
-        self.0.errands.lock().clear();
+        self.0.handlers.lock().clear();
         if let Err(error) = self.0.store.trim_at_last() {
             self.0.warn(&error);
         }
@@ -148,14 +148,14 @@ impl Shared {
     }
 }
 
-impl Errand {
+impl Handler {
     fn run(mut self) {
         let outcome = match self.about.task {
             CacheTask::Fetch => self.fetch(),
             CacheTask::Reuse => self.reuse(),
             CacheTask::Keep => self.keep(),
         };
-        self.shared.errands.lock().remove(&self.id);
+        self.shared.handlers.lock().remove(&self.id);
         self.tell(CommandEvent::Finished(outcome.unwrap_or(CommandOutcome::Lost)));
     }
 
@@ -167,7 +167,7 @@ impl Errand {
     pub fn attempt_that(&self, fits: impl Fn(&Finished) -> bool) -> Result<Option<(Box<Finished>, Watched)>, Stopped> {
         let (mut watch, deadline) = (self.shared.watch.lock(), Instant::now() + ANSWER_WAIT_MAX);
         loop {
-            if !self.shared.errands.lock().contains_key(&self.id) {
+            if !self.shared.handlers.lock().contains_key(&self.id) {
                 return Err(Stopped);
             }
             let found = watch.take(&self.about.name, &fits);
@@ -206,7 +206,7 @@ impl Errand {
         }
     }
 
-    /// Those of the command's inputs, which are the errand's first.
+    /// Those of the command's inputs, which are the request's first.
     pub fn digests(&mut self) -> Result<Vec<String>, Stopped> {
         let mut digests = vec![String::new(); self.spec.inputs().len()];
         let mut open = digests.len();
@@ -216,7 +216,7 @@ impl Errand {
                 (_, None) => open -= 1,
             }
         }
-        // An input ends without its digest only if the errand is no longer wanted.
+        // An input ends without its digest only if the request is no longer wanted.
         if digests.iter().any(String::is_empty) { Err(Stopped) } else { Ok(digests) }
     }
 }

@@ -1,4 +1,4 @@
-//! What a `cache: true` command asks of the cache. The planner makes each errand a command of its own, which the root
+//! What a `cache: true` command asks of the cache. The planner makes each request a command of its own, which the root
 //! carries out, so a hit is recovered like any other attempt.
 
 use crate::{CommandOption, Graph, GraphId, Needs, Op, Provenance};
@@ -11,7 +11,7 @@ pub type StepId = [u8; 16];
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CacheTask {
     /// Its inputs are the digests of the command's. On a hit it sends `Hit`, and then all that the command did. On a
-    /// miss it gives nothing, and is accepted with [`CacheErrand::MISS`]. It is `Lost` if the entry fails it halfway.
+    /// miss it gives nothing, and is accepted with [`CacheRequest::MISS`]. It is `Lost` if the entry fails it halfway.
     Fetch,
     /// Its inputs are those digests, then each output that is read, and last the status. It never fails.
     Keep,
@@ -20,7 +20,7 @@ pub enum CacheTask {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct CacheErrand {
+pub struct CacheRequest {
     pub task: CacheTask,
     /// Whether the program reads `stdout`, `stderr` and `files`.
     pub outputs: [bool; 3],
@@ -37,7 +37,7 @@ pub struct CacheErrand {
     pub awaited: Provenance,
 }
 
-impl CacheErrand {
+impl CacheRequest {
     pub const MISS: i64 = 1;
 }
 
