@@ -32,6 +32,7 @@ pub enum StartMode {
     WindUp(Outcome),
 }
 
+#[cfg_attr(windows, expect(clippy::large_enum_variant, reason = "nearly every root is a child"))]
 pub enum Root {
     Child(tokio::process::Child),
     /// An earlier service started it.
