@@ -19,7 +19,7 @@ from pathlib import Path
 import client
 from faults import FAULTS, RESTORE
 from fleet import Fleet
-from promises import PROMISES, a_key_gives_one_run, a_once_command_never_starts_twice
+from promises import PROMISES, PROMISES_IF_FORGOTTEN, a_key_gives_one_run, a_once_command_never_starts_twice
 from record import Job
 
 _FORGET_KEYS = """
@@ -37,7 +37,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--seconds", nargs="+", type=float, default=[1, 5, 14], help="how long a fault may last")
     parser.add_argument("--rounds", type=int, default=1, help="how often each fault strikes")
     parser.add_argument("--orchestrator", action="store_true", help="run engines on a machine of their own")
-    parser.add_argument("--plant", action="store_true", help="make the database forget keys, and pass if that is seen")
+    parser.add_argument("--plant", action="store_true", help="make the service forget keys, and pass if that is seen")
     parser.add_argument("--isolated-in", type=Path, help=argparse.SUPPRESS)
     return parser.parse_args()
 
@@ -107,17 +107,23 @@ def gather_traces(fleet: Fleet, jobs: list[Job]) -> None:
     for job in jobs:
         job.listed = [run["id"] for run in runs if run["name"] == job.name]
         job.notices = [ending for run_id, ending in fleet.notices if run_id in job.ids[:1]]
+
+
+def read_ledgers(fleet: Fleet, jobs: list[Job]) -> None:
+    for job in jobs:
         ledger = fleet.folder / "ledger" / job.name
         job.effects = ledger.read_bytes().splitlines(keepends=True) if ledger.exists() else []
         cleanings = ledger.with_suffix(".finally")
         job.cleanings = cleanings.read_text().split() if cleanings.exists() else []
 
 
-def record(options: argparse.Namespace) -> list[Job]:
+def record(options: argparse.Namespace) -> tuple[list[Job], list[Job]]:
+    """Gives the jobs that the database has kept, and those whose acceptance it may have lost."""
     # Fewer places than clients, so that some runs are always queued.
     fleet = Fleet(options.binary, options.isolated_in, max(1, options.clients * 3 // 4), options.orchestrator)
     if options.plant:
         fleet.sql(_FORGET_KEYS)
+        fleet.forgets_keys = True
     jobs, numbers, is_over = [], itertools.count(), threading.Event()
 
     def keep_submitting() -> None:
@@ -133,7 +139,6 @@ def record(options: argparse.Namespace) -> list[Job]:
             is_over.set()
         for ended in clients:
             ended.result()
-    # Nothing is promised for a run whose acceptance the database has lost.
     kept = [job for job in jobs if not any(job.sent_at < end and start < job.accepted_at for start, end in lost)]
     for job in kept:
         job.met_restore = any(job.sent_at < end and start < job.left_at for start, end in lost)
@@ -143,14 +148,16 @@ def record(options: argparse.Namespace) -> list[Job]:
     find_leaks(fleet, kept)
     look_again(fleet, kept)
     gather_traces(fleet, kept)
-    return kept
+    read_ledgers(fleet, jobs)
+    return kept, [job for job in jobs if job not in kept]
 
 
 def check(options: argparse.Namespace) -> bool:
-    jobs = record(options)
-    (options.isolated_in / "jobs.pickle").write_bytes(pickle.dumps(jobs))
+    jobs, forgotten = record(options)
+    (options.isolated_in / "jobs.pickle").write_bytes(pickle.dumps(jobs + forgotten))
     endings = collections.Counter(job.views[0].ending.status for job in jobs if job.views)
     broken = [(promise, job, how) for job in jobs for promise in PROMISES for how in promise(job)]
+    broken += [(promise, job, how) for job in forgotten for promise in PROMISES_IF_FORGOTTEN for how in promise(job)]
     for promise, job, how in broken:
         print(f"BROKEN {promise.__name__}: {job.name} {job.ids[:1]}: {how}")
     print(f"Endings: {dict(endings)}. Broken promises: {len(broken)}")

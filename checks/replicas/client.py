@@ -11,7 +11,7 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-from fleet import TOKEN, Fleet
+from fleet import TOKEN, Fleet, eventually
 from record import Ending, Job, View
 
 # Far longer than any fault, so that only a run that is stuck meets it.
@@ -75,6 +75,8 @@ def _follow(fleet: Fleet, job: Job, folder: Path) -> None:
     def submit(*more: str) -> subprocess.CompletedProcess[bytes]:
         """`submit` soon gives up on a service that has never answered it, so it is repeated, as its key allows."""
         while True:
+            if fleet.forgets_keys:
+                eventually(fleet.remove_key_notes)
             done = subprocess.run(
                 [*words, *more], cwd=folder, env=environment, capture_output=True, timeout=PATIENCE_SECONDS
             )

@@ -5,6 +5,7 @@ import http.server
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -80,6 +81,7 @@ class Fleet:
     def __init__(self, binary: Path, folder: Path, places: int, has_orchestrator: bool) -> None:
         self.binary, self.folder = binary, folder
         self.notices: list[tuple[str, Ending]] = []
+        self.forgets_keys = False
         (folder / "ledger").mkdir()
         (folder / "token").write_text(TOKEN)
         self._start_store()
@@ -105,10 +107,18 @@ class Fleet:
         return subprocess.check_output([tool, "-h", LOOPBACK, "-U", "test", *words], stderr=subprocess.DEVNULL)
 
     def probe_store(self) -> None:
-        curl = ["curl", "-sm5", "--aws-sigv4", "aws:amz:us-east-1:s3", "-u", "test:test", "-X", "PUT"]
+        self._ask_store("PUT", "test")
+        self._ask_store("PUT", "test/probe", "-f", "-d", "x" * 9999)
+
+    def remove_key_notes(self) -> None:
+        listed = self._ask_store("GET", "test?list-type=2&prefix=runs%2F.offshoot%2Fkeys%2F", "-f")
+        for name in re.findall("<Key>([^<]*)", listed):
+            self._ask_store("DELETE", f"test/{name}", "-f")
+
+    def _ask_store(self, method: str, path: str, *words: str) -> str:
+        curl = ["curl", "-sm5", "--aws-sigv4", "aws:amz:us-east-1:s3", "-u", "test:test", "-X", method]
         curl += ["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
-        subprocess.check_output([*curl, f"http://{LOOPBACK}:{_STORE_PORT}/test"])
-        subprocess.check_output([*curl, "-f", "-d", "x" * 9999, f"http://{LOOPBACK}:{_STORE_PORT}/test/probe"])
+        return subprocess.check_output([*curl, *words, f"http://{LOOPBACK}:{_STORE_PORT}/{path}"], text=True)
 
     def _start_store(self) -> None:
         # It names sockets in /tmp after its ports.

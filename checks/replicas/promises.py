@@ -19,6 +19,11 @@ def a_key_gives_one_run(job: Job) -> Iterator[str]:
         yield f"it was given {job.ids}, and the list has {job.listed}"
 
 
+def a_key_outlasts_a_restore(job: Job) -> Iterator[str]:
+    if len(set(job.ids)) > 1:
+        yield f"it was given {job.ids}"
+
+
 def a_once_command_never_starts_twice(job: Job) -> Iterator[str]:
     if len(job.effects) > 1:
         yield f"it started {len(job.effects)} times"
@@ -115,10 +120,13 @@ def every_replica_gives_the_same(job: Job) -> Iterator[str]:
             yield f"the copies of `{part}` have the lengths {[len(copy) for copy in copies]}"
     if views is job.views and views and job.downloaded != views[0].outputs:
         yield f"`submit` got {sorted(job.downloaded)}"
+    if job.views and not job.views[0].stdout.startswith(job.printed):
+        yield f"`submit` printed {len(job.printed)} bytes, and `stdout` then had {len(job.views[0].stdout)}"
     # A replaced root may add its last lines where no later root has written, unless the run has succeeded.
+    may_grow = job.exit_code != 0 and _may_have_replaced_root(job)
     for part in ("stdout", "stderr", "logs"):
         for earlier, later in pairwise(getattr(view, part) for view in job.views):
-            if earlier != (later if job.exit_code == 0 else later[: len(earlier)]):
+            if earlier != (later[: len(earlier)] if may_grow else later):
                 yield f"`{part}` had {len(earlier)} bytes, and then {len(later)} others"
 
 
@@ -129,10 +137,17 @@ def a_secret_is_never_shown_or_stored(job: Job) -> Iterator[str]:
     yield from (f"it is in {path}" for path in job.leaks)
 
 
+def _may_have_replaced_root(job: Job) -> bool:
+    """A cancel counts no death, and a resume or a restore forgets them."""
+    return job.met_restore or job.cancels_after is not None or any(view.deaths for view in job.views)
+
+
 def _may_lose_cancel(job: Job) -> bool:
     return job.met_restore and job.cancels_after is not None
 
 
+# For a run whose acceptance a restored database may have lost.
+PROMISES_IF_FORGOTTEN = [a_key_outlasts_a_restore, a_once_command_never_starts_twice]
 PROMISES = [
     an_accepted_run_can_be_followed_to_its_end,
     a_key_gives_one_run,

@@ -3,6 +3,7 @@
 mod admission;
 mod database;
 mod expiry;
+mod key_notes;
 mod local_paths;
 mod moving;
 mod opening;
@@ -31,6 +32,7 @@ use crate::metrics::Metrics;
 use crate::model::{Run, RunFilter, RunPage, RunStatus, Submission, TakeOver};
 use crate::{Error, Result, ServeOptions, blocking, now, random_hex};
 use database::{Database, Db};
+use key_notes::KeyNote;
 use offshoot_core::Status;
 use offshoot_graph::Release;
 use offshoot_run::term::{Heir, TAKEN_OVER, Term};
@@ -87,6 +89,15 @@ pub struct Queue {
 pub enum Request {
     Submit(Submission),
     TakeOver(TakeOver),
+}
+
+impl Request {
+    fn digest(&self) -> String {
+        match self {
+            Self::Submit(submission) => submission.digest(),
+            Self::TakeOver(TakeOver { state }) => blake3::hash(state.as_bytes()).to_string(),
+        }
+    }
 }
 
 impl Queue {
@@ -207,23 +218,29 @@ impl Queue {
 
     /// Returns once the run is on disk. Also says whether it is new, and not a repeat of an earlier request.
     pub async fn accept(self: &Arc<Self>, request: Request, owner: Owner, key: Option<Key>) -> Result<(Run, bool)> {
-        let new = self.describe(&request, owner, key)?;
-        let (key, digest) = (new.key.clone(), new.digest.clone());
-        if let Some(row) = self.database.read(move |db| rows::repeat(db, key.as_ref(), &digest)).await? {
+        let digest = request.digest();
+        let repeat = {
+            let (key, digest) = (key.clone(), digest.clone());
+            move |db: &dyn Db| rows::repeat(db, key.as_ref(), &digest)
+        };
+        if let Some(row) = self.database.read(repeat).await? {
             return Ok((self.located(row).run, false));
         }
-        let queue = self.clone();
-        let has_effects = blocking(move || match request {
-            Request::Submit(submission) => Ok(admission::has_effects(&admission::check(&submission, &queue)?)),
+        let request = Arc::new(request);
+        let (queue, checked) = (self.clone(), request.clone());
+        let has_effects = blocking(move || match &*checked {
+            Request::Submit(submission) => Ok(admission::has_effects(&admission::check(submission, &queue)?)),
             Request::TakeOver(TakeOver { state }) => {
-                holds_run(&state)?.then_some(()).ok_or(Error::Invalid(format!("`{state}` holds no run")))?;
+                holds_run(state)?.then_some(()).ok_or(Error::Invalid(format!("`{state}` holds no run")))?;
                 let noted = Term::last(state.trim_end_matches('/'))
                     .and_then(|last| last.iter().try_for_each(Term::note_queued_elsewhere));
                 noted.map(|()| false).map_err(Error::cannot("tell the run's last service"))
             }
         })
         .await?;
-        let (id, queued_max) = (new.id.clone(), self.options.queue);
+        let id = self.choose_id(key.as_ref(), &digest, &owner.team).await?;
+        let (new, queued_max) = (self.describe(id.clone(), &request, owner, key, digest)?, self.options.queue);
+        drop(request);
         // The store knows whether a run with its state there has begun.
         let seal = (has_effects && new.state_url.is_none()).then(|| seal::path(&self.options.data, &id));
         let insert = move |db: &dyn Db, _: &str| {
@@ -238,8 +255,24 @@ impl Queue {
         Ok((self.located(row).run, is_new))
     }
 
-    fn describe(&self, request: &Request, owner: Owner, key: Option<Key>) -> Result<NewRun> {
+    /// A new one, unless the key is that of a run which the database has forgotten.
+    async fn choose_id(&self, key: Option<&Key>, digest: &str, team: &str) -> Result<String> {
         let id = random_hex(ID_BYTES)?;
+        let Some(note) = KeyNote::of(&self.options, key) else { return Ok(id) };
+        let (digest, team, queued_max) = (digest.to_owned(), team.to_owned(), self.options.queue);
+        // So that a full queue leaves no note.
+        self.database.read(move |db| shares::check_room(db, &team, queued_max)).await?;
+        blocking(move || note.propose(id, &digest)).await
+    }
+
+    fn describe(
+        &self,
+        id: String,
+        request: &Request,
+        owner: Owner,
+        key: Option<Key>,
+        digest: String,
+    ) -> Result<NewRun> {
         let (secrets, parts) = match request {
             Request::Submit(submission) => (submission.secrets.clone(), submission.upload.clone()),
             Request::TakeOver(_) => Default::default(),
@@ -254,10 +287,6 @@ impl Queue {
                 ),
             ),
             Request::TakeOver(TakeOver { state }) => (state.clone(), Some(state.trim_end_matches('/').into()), None),
-        };
-        let digest = match request {
-            Request::Submit(submission) => submission.digest(),
-            Request::TakeOver(_) => blake3::hash(name.as_bytes()).to_string(),
         };
         let secrets = self.keys.encrypt_secrets(&id, &secrets)?;
         Ok(NewRun { id, key, digest, name, owner, state_url, submission, secrets, parts })

@@ -2,6 +2,7 @@
 
 use super::database::Db;
 use super::expiry::{self, Expired, Limits};
+use super::key_notes::KeyNote;
 use super::root::Root;
 use super::rows::Row;
 use super::{Queue, log_failure, seal};
@@ -92,8 +93,12 @@ async fn fate(queue: Arc<Queue>, row: Row, is_unsearched: bool) -> Option<Fate> 
         if offshoot_engine::is_live(&folder.local_state).unwrap_or(false) {
             return Ok(None);
         }
-        let has_outputs = is_unsearched && has_own_folder && may_have_outputs(&row, &folder)?;
-        Ok(Some(if has_outputs { Fate::KeepUntilFetched(row) } else { Fate::Forget(row) }))
+        if is_unsearched && has_own_folder && may_have_outputs(&row, &folder)? {
+            return Ok(Some(Fate::KeepUntilFetched(row)));
+        }
+        // Before the row goes, or else a repeat could bring back a run whose files are being removed.
+        KeyNote::of(&queue.options, row.key.as_ref()).map_or(Ok(()), |note| note.remove(&row.run.id))?;
+        Ok(Some(Fate::Forget(row)))
     };
     blocking(look).await.inspect_err(log_failure).ok()?
 }

@@ -23,6 +23,7 @@ pub struct Row {
     /// Its `state` is empty unless that is a URL.
     pub run: Run,
     pub number: i64,
+    pub key: Option<Key>,
     pub digest: String,
     /// That which accepted it.
     pub edition: Release,
@@ -77,13 +78,21 @@ pub struct NewRun {
 }
 
 /// An idempotency key, as it is stored.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Key(String);
 
 impl Key {
     /// No header has a line end, so no two of these are alike.
     pub fn of_team(team: &str, given: &str) -> Self {
         Self(format!("{team}\n{given}"))
+    }
+
+    pub(super) fn hash(&self) -> blake3::Hash {
+        blake3::hash(self.0.as_bytes())
+    }
+
+    pub(super) fn conflict(id: &str) -> Error {
+        Error::Conflict(format!("this idempotency key was used for another request: run {id}"))
     }
 }
 
@@ -112,6 +121,7 @@ fn read(record: &Record) -> Result<Row> {
     Ok(Row {
         run,
         number: record.get("number")?,
+        key: record.get::<Option<String>>("idempotency_key")?.map(Key),
         digest: record.get("digest")?,
         edition: record.get("edition")?,
         terms: record.get("turns")?,
@@ -198,7 +208,7 @@ pub fn repeat(db: &dyn Db, key: Option<&Key>, digest: &str) -> Result<Option<Row
     let sql = "SELECT * FROM runs WHERE idempotency_key = ?1 OR idempotency_key = ?2 AND team IN (?3, '')";
     let Some(row) = all(db, sql, values![key, given, team])?.pop() else { return Ok(None) };
     if row.digest != digest && submission(db, &row.run.id)?.is_none_or(|earlier| earlier.digest() != digest) {
-        return Err(Error::Conflict(format!("this idempotency key was used for another request: run {}", row.run.id)));
+        return Err(Key::conflict(&row.run.id));
     }
     Ok(Some(row))
 }

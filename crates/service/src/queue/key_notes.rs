@@ -1,0 +1,56 @@
+//! Notes in the replicas' bucket that lead from an idempotency key to its run's id, and so to its state. Every call
+//! blocks.
+//!
+//! A database that is restored forgets later runs. A repeat then makes the row again under the same id, and the state
+//! says whether the run has begun or ended. A note is written before its row, and removed before it too.
+
+use super::rows::Key;
+use crate::{Error, Result, ServeOptions};
+use offshoot_s3::notes;
+use serde::{Deserialize, Serialize};
+
+pub struct KeyNote {
+    url: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Content {
+    id: String,
+    digest: String,
+}
+
+impl KeyNote {
+    /// `None` without replicas, or without a key.
+    pub fn of(options: &ServeOptions, key: Option<&Key>) -> Option<Self> {
+        Some(Self { url: format!("{}/.offshoot/keys/{}", options.shared_state()?, key?.hash()) })
+    }
+
+    /// Names the key's run unless it has one, and gives whichever was named first.
+    pub fn propose(&self, id: String, digest: &str) -> Result<String> {
+        let content = serde_json::to_vec(&Content { id, digest: digest.into() }).expect("a note is plain data");
+        notes::write_if_new(&self.url, content).map_err(unavailable)?;
+        let first = self.read()?.ok_or_else(|| unavailable("it has just been removed"))?;
+        if first.digest == digest { Ok(first.id) } else { Err(Key::conflict(&first.id)) }
+    }
+
+    /// Frees the key, unless a later run has it.
+    pub fn remove(&self, id: &str) -> Result {
+        let is_there = || -> Result<_> { Ok(self.read()?.is_some_and(|content| content.id == id)) };
+        if is_there()? {
+            notes::remove(&self.url).map_err(unavailable)?;
+            if is_there()? {
+                return Err(unavailable(format!("the store doesn't remove `{}`", self.url)));
+            }
+        }
+        Ok(())
+    }
+
+    fn read(&self) -> Result<Option<Content>> {
+        let content = notes::read(&self.url).map_err(unavailable)?.map(|json| serde_json::from_slice(&json));
+        content.transpose().map_err(Error::cannot(format!("read `{}`", self.url)))
+    }
+}
+
+fn unavailable(why: impl std::fmt::Display) -> Error {
+    Error::Unavailable(format!("cannot use the note of a run's key: {why}"))
+}
