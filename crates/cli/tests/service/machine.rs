@@ -98,16 +98,11 @@ const STRICT_LOCKS: &str = "
     #include <dlfcn.h>
     #include <errno.h>
     #include <fcntl.h>
-    #include <linux/magic.h>
     #include <sys/file.h>
-    #include <sys/vfs.h>
     int flock(int file, int kind) {
         int access = fcntl(file, F_GETFL) & O_ACCMODE, (*real)(int, int) = dlsym(RTLD_NEXT, \"flock\");
         int is_refused = access == O_RDONLY ? kind & LOCK_EX : access == O_WRONLY && kind & LOCK_SH;
-        struct statfs disk;
-        // These are never on NFS.
-        int is_cgroup = !fstatfs(file, &disk) && (disk.f_type == CGROUP_SUPER_MAGIC || disk.f_type == CGROUP2_SUPER_MAGIC);
-        return is_refused && !is_cgroup ? (errno = EBADF, -1) : real(file, kind);
+        return is_refused ? (errno = EBADF, -1) : real(file, kind);
     }";
 
 #[test]

@@ -29,8 +29,8 @@ impl OwnGroup {
         let path = base.join(format!("{PREFIX}{tag:0TAG_DIGITS$x}{suffix}"));
         loop {
             fs::create_dir(&path)?;
-            // Until it is locked, it may be taken for abandoned.
-            match File::open(&path).and_then(|lock| lock.lock().map(|()| lock)) {
+            // Until it is locked, it may be taken for abandoned. A shared lock needs no file that is open for writing.
+            match File::open(&path).and_then(|lock| lock.lock_shared().map(|()| lock)) {
                 _ if !path.exists() => {}
                 Ok(lock) => return Ok(Self { path, _lock: lock }),
                 Err(error) => return fs::remove_dir(&path).and(Err(error)),
