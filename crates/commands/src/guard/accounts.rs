@@ -23,6 +23,8 @@ struct Open {
     /// How many of its commands have yet to be reported. A worker outlasts its attempt.
     commands: usize,
     is_closed: bool,
+    /// One that failed may have been killed through its cgroup, which is then of no more use.
+    has_failed: bool,
     /// Once it has one, all of it has been killed.
     breach: Option<Breach>,
 }
@@ -39,8 +41,8 @@ impl Accounts {
         let open = match self.open.entry(tag) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(new) => {
-                let cgroup = allotment.add(tag, limits.processes())?;
-                new.insert(Open { cgroup, limits, commands: 0, is_closed: false, breach: None })
+                let cgroup = allotment.add(limits.processes())?;
+                new.insert(Open { cgroup, limits, commands: 0, is_closed: false, has_failed: false, breach: None })
             }
         };
         start(&open.cgroup).inspect(|_| open.commands += 1)
@@ -71,9 +73,10 @@ impl Accounts {
     }
 
     /// Gives what the attempt has used so far.
-    pub fn note_end(&mut self, tag: u64) -> Usage {
+    pub fn note_end(&mut self, tag: u64, has_failed: bool) -> Usage {
         let open = self.open.get_mut(&tag).expect("it has a command");
         open.commands -= 1;
+        open.has_failed |= has_failed;
         let usage = Usage { peak_memory_bytes: open.cgroup.peak_memory_bytes(), cpu_time: open.cgroup.cpu_time() };
         if open.is_closed {
             self.close(tag);
@@ -84,7 +87,11 @@ impl Accounts {
     pub fn close(&mut self, tag: u64) {
         match self.open.get_mut(&tag) {
             Some(open) if open.commands > 0 => open.is_closed = true,
-            _ => _ = self.open.remove(&tag),
+            _ => {
+                if let Some(Open { cgroup, limits, has_failed: false, breach: None, .. }) = self.open.remove(&tag) {
+                    self.allotments.get_mut(&limits).expect("it gave the cgroup").recycle(cgroup);
+                }
+            }
         }
     }
 }

@@ -324,7 +324,7 @@ impl Server {
         self.trees.forget(tag);
         let Running { account, lost, status, cut_off, is_stopped: was_stopped, outlasted_grace, .. } =
             self.commands.remove(&tag).expect("it is ending");
-        let (breach, usage) = (self.accounts.judge(account), self.accounts.note_end(account));
+        let (breach, usage) = (self.accounts.judge(account), self.accounts.note_end(account, status != Some(0)));
         self.report(account, Report::Used(usage));
         let exit = Exit { status: status.unwrap_or(KILLED_STATUS), cut_off, was_stopped, outlasted_grace };
         self.report(tag, if lost { Report::Lost } else { breach.map_or(Report::Exited(exit), Report::Killed) });

@@ -12,9 +12,11 @@ impl Allotment {
         Ok(Self)
     }
 
-    pub fn add(&self, _tag: u64, _processes_max: u64) -> io::Result<Cgroup> {
+    pub fn add(&mut self, _processes_max: u64) -> io::Result<Cgroup> {
         Ok(Cgroup)
     }
+
+    pub fn recycle(&mut self, _cgroup: Cgroup) {}
 }
 
 impl Cgroup {

@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Read};
 use std::os::fd::AsRawFd;
 use std::path::Path;
+use std::time::Duration;
 
 const CPU_PERIOD_MICROS: u64 = 100_000;
 /// More than any machine has, and few enough for the kernel to take as a quota.
@@ -16,9 +17,14 @@ const CPUS_MAX: u64 = 1 << 16;
 const WEIGHT_PER_CPU: u64 = 100;
 pub const WEIGHT_MAX: u64 = 10_000;
 const V1_SHARES_PER_CPU: u64 = 1024;
+const SPARES_MAX: usize = 16;
 
 /// Dropping it kills and removes all that is in it.
 pub struct Allotment {
+    /// Those of attempts that have ended. Making and removing groups is much of what a small command costs.
+    spares: Vec<Cgroup>,
+    /// It names them.
+    cgroups_made: u64,
     groups: Vec<(Hierarchy, OwnGroup)>,
     v1_alarms: Option<MemoryAlarms>,
     has_reserved_memory: bool,
@@ -30,6 +36,8 @@ impl Allotment {
     pub fn create(tag: u64, cpus: Option<u64>, memory_bytes: Option<u64>) -> io::Result<Self> {
         use ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem};
         let mut allotment = Self {
+            spares: Vec::new(),
+            cgroups_made: 0,
             groups: Vec::new(),
             v1_alarms: None,
             has_reserved_memory: memory_bytes.is_some(),
@@ -78,13 +86,31 @@ impl Allotment {
         Ok(group)
     }
 
-    /// Makes the group of one attempt. Threads count as processes.
-    pub fn add(&self, tag: u64, processes_max: u64) -> io::Result<Cgroup> {
-        let mut cgroup = Cgroup { groups: Vec::new(), cores: self.cores, is_killed_first: !self.has_reserved_memory };
+    /// Gives the group of one attempt. Threads count as processes.
+    pub fn add(&mut self, processes_max: u64) -> io::Result<Cgroup> {
+        if let Some(renewed) = self.spares.pop().and_then(|spare| spare.renew(processes_max)) {
+            return Ok(renewed);
+        }
+        self.cgroups_made += 1;
+        let mut cgroup = Cgroup {
+            groups: Vec::new(),
+            cores: self.cores,
+            is_killed_first: !self.has_reserved_memory,
+            earlier_cpu_time: Duration::ZERO,
+        };
         for (hierarchy, group) in &self.groups {
-            cgroup.extend(hierarchy, &group.path, tag, processes_max).map_err(|error| about(&group.path, error))?;
+            cgroup
+                .extend(hierarchy, &group.path, self.cgroups_made, processes_max)
+                .map_err(|error| about(&group.path, error))?;
         }
         Ok(cgroup)
+    }
+
+    /// Takes back one that [`Self::add`] gave, and that was never killed, for a later attempt.
+    pub fn recycle(&mut self, cgroup: Cgroup) {
+        if self.spares.len() < SPARES_MAX && self.groups.iter().any(|(at, _)| at.is_unified && !at.has("memory")) {
+            self.spares.push(cgroup);
+        }
     }
 
     pub(super) fn has(&self, controller: &str) -> bool {

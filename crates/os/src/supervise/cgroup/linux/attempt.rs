@@ -2,8 +2,9 @@
 
 use super::hierarchy::Hierarchy;
 use super::removal::{kill_members, remove};
-use super::{Allotment, number, set};
+use super::{Allotment, number, set, text};
 use crate::supervise::Refusal;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
@@ -15,6 +16,8 @@ pub struct Cgroup {
     pub(super) cores: Option<rustix::thread::CpuSet>,
     /// When the machine runs out of memory, its processes are killed before those that have reserved theirs.
     pub(super) is_killed_first: bool,
+    /// What earlier attempts used in the same groups.
+    pub(super) earlier_cpu_time: Duration,
 }
 
 /// With nothing to count or limit for one attempt, it goes straight into the allotment's group.
@@ -22,16 +25,41 @@ fn is_shared(hierarchy: &Hierarchy) -> bool {
     !hierarchy.is_unified && hierarchy.controllers == ["cpu"]
 }
 
+/// Whether it has no process, no group below it, no refusal on record and its first limit, and isn't frozen.
+fn is_as_new(at: &Hierarchy, group: &Path, processes_max: u64) -> bool {
+    let counts = [("pids.current", "", 0), ("pids.events", "max ", 0), ("pids.max", "", processes_max)];
+    group.metadata().is_ok_and(|it| it.nlink() == 2)
+        && (!at.has("pids") || counts.iter().all(|&(file, key, count)| number(group, file, key) == Some(count)))
+        && match at.is_unified {
+            true => text(group, "cgroup.events").starts_with("populated 0\nfrozen 0\n"),
+            false => at.has("pids"),
+        }
+}
+
 impl Cgroup {
-    pub(super) fn extend(&mut self, at: &Hierarchy, parent: &Path, tag: u64, processes_max: u64) -> io::Result<()> {
+    pub(super) fn extend(&mut self, at: &Hierarchy, parent: &Path, name: u64, processes_max: u64) -> io::Result<()> {
         if is_shared(at) {
             self.groups.push((at.clone(), parent.to_owned()));
             return Ok(());
         }
-        let path = parent.join((tag as u32).to_string());
+        let path = parent.join(name.to_string());
         fs::create_dir(&path)?;
         self.groups.push((at.clone(), path.clone()));
         if at.has("pids") { set(&path, "pids.max", processes_max) } else { Ok(()) }
+    }
+
+    /// Readies it for another attempt, unless that could tell it from a new one. A group for memory is always made anew,
+    /// because the files cached for one attempt would count in the peak of the next.
+    pub(super) fn renew(mut self, processes_max: u64) -> Option<Self> {
+        for (at, group) in self.groups.iter().filter(|(at, _)| !is_shared(at)) {
+            if !at.is_unified && at.controllers == ["memory"] {
+                fs::remove_dir(group).and_then(|()| fs::create_dir(group)).ok()?;
+            } else if at.has("memory") || !is_as_new(at, group, processes_max) {
+                return None;
+            }
+        }
+        self.earlier_cpu_time += self.cpu_time()?;
+        Some(self)
     }
 
     pub(super) fn unified(&self) -> Option<&Path> {
@@ -69,10 +97,11 @@ impl Cgroup {
     }
 
     pub fn cpu_time(&self) -> Option<Duration> {
-        match self.unified() {
+        let total = match self.unified() {
             Some(group) => number(group, "cpu.stat", "usage_usec ").map(Duration::from_micros),
             None => self.read("cpuacct", ["cpuacct.usage"; 2], "").map(Duration::from_nanos),
-        }
+        };
+        Some(total?.saturating_sub(self.earlier_cpu_time))
     }
 
     /// Gives whether there were any. A process may start another as it dies, so repeat it until there are none.
