@@ -38,14 +38,25 @@ development build:
 - 500 commands with `--single` took 1.51, 1.70 and 1.76 s as root. In turn with those, as a user who can make no cgroup, they took
   0.88, 0.85 and 1.20 s. That is about the ratio between the two releases.
 
-So the cause is the attempt's cgroups. How it divides between making them, starting a process in them, reading and removing them
-wasn't measured. Nor was cgroup v2, where an attempt has one group.
+So the cause is the attempt's cgroups. In a profile of 1,000 commands, the guard's one thread had 4.9% of all samples in making
+groups and 5.8% in removing them. Alone, on a busy machine, making and removing one took 161 µs in the unified hierarchy, 174 µs
+for `pids` and 308 µs for `memory`. Cgroup v2, where an attempt has one group, wasn't measured.
 
-It isn't fixed. Neither option was tried:
+An attempt now takes over the unified and `pids` groups of one that succeeded, if they are empty and have refused nothing. The
+group for memory is made anew, since cached files would count in the next peak. So a host with only version 2 gains nothing.
+These are release builds without link-time optimisation, in turn, on 32 idle cores:
 
-- Groups only for steps that ask for limits. Other steps would lose the limit on processes, their figures of use, and the
-  telling of a kill for memory from a failure.
-- Making the next attempt's groups ahead, and removing the last one's afterwards. That keeps every promise, and is the one to try.
+| Row | Before | With reuse |
+|---|---|---|
+| `commands-single`, a second | 530, 563, 497 | 662, 624, 595 |
+| `commands-pool`, a second | 1578, 1478, 1529 | 1715, 1598, 1550 |
+
+That wins back about 0.3 of the 0.9 ms. These weren't tried:
+
+- Groups only for steps that ask for limits, with figures from `wait4`. Other steps would lose the limit on processes, the peak
+  of all their processes together, and the telling of a kill for memory from a failure.
+- Making and removing groups on another thread. The guard forks with a bare `clone3`, which is safe only while no other thread
+  holds a lock. It would take another process.
 
 ## Uploads
 
