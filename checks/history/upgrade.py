@@ -85,6 +85,8 @@ class UpgradeSession(Session):
             self._changes = changes.used(release, text)
             if not (must_resume and self._changes):
                 break
+        # 0.1.0 didn't record that it printed to a file, so that can't be told from a pipe.
+        self._may_doubt_stdout = release != "c1bc4a6" and "stdout()" in text
         super().__init__(released, plan)
         self._prefix = f"{seed}/"
         self._bucket = Bucket(store.LOOPBACK, store_port) if store_port else None
@@ -152,14 +154,26 @@ class UpgradeSession(Session):
                 self.is_refused, self.observer.binary = True, self._released
             super().resume()
 
+    def _launch(self, arguments: list[str], starved: bool) -> None:
+        super()._launch(arguments, starved)
+        if self._is_upgraded and self._may_doubt_stdout and "`--stdout-offset BYTES`" in self._await_objection():
+            with self.observer.state_lock:
+                self.history.roots.pop()
+            printed = max(root.stdout_offset + len(root.stdout) for root in self.history.roots)
+            super()._launch([*arguments, f"--stdout-offset={printed}"], starved)
+
     def _await_refusal(self) -> set[str]:
         """The changes that the latest root names, unless it gets to work."""
+        said = self._await_objection()
+        return changes.named_in(said) if "Finish it with offshoot 0.2.0" in said else set()
+
+    def _await_objection(self) -> str:
+        """What the latest root says as it exits with `invalid`, or nothing if it gets to work."""
         self.wait_until(lambda: len(self.root.events) > 1, ROOT_SECONDS_MAX)
         if self._process.poll() != _EXIT_INVALID:
-            return set()
+            return ""
         self.observer.read_events()
-        said = Path(f"stderr.{len(self.history.roots) - 1}").read_text()
-        return changes.named_in(said) if "Finish it with offshoot 0.2.0" in said else set()
+        return Path(f"stderr.{len(self.history.roots) - 1}").read_text()
 
     def _stored(self) -> set[tuple[Path, int]]:
         """Each file of the state and the outputs, with a hash of its content."""
