@@ -32,5 +32,7 @@ own, 8 jobs each, and the lowest priority.
 - Private process and network namespaces don't part cgroups. A trial build that locked another file of a group took every
   live group on the machine for abandoned, and killed the commands of about 45 tests. That lock is therefore a format which
   all releases on a host share. And a command whose group is killed from outside still ends as a failure with status 137.
-- The upgrade check had not learned that `resume` may ask for `--stdout-offset`. It did so for a run of `7c2986b`, which never
-  recorded that it printed to a file. The check now answers as a user would, only for 0.1.0, and still compares every byte.
+- The upgrade check had not learned that `resume` may ask for `--stdout-offset`. It did so for a run of `7c2986b`, whose file
+  wasn't on record. The check now answers as a user would, only at the upgrade itself, and still compares every byte.
+- Of 40 history campaigns, six at a time, two found their store dead. Their ports were chosen at random and bound seconds
+  later, which makes a clash about that likely. They are now reserved, as are those of the cases.

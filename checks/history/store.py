@@ -13,7 +13,9 @@ from deployment.bucket import Bucket
 LOOPBACK = "127.0.0.1"
 _KEY = "history"
 # Below the ports that the kernel hands out. SeaweedFS names sockets in /tmp after its ports, so stores must differ.
-_PORTS = range(8000, 16000)
+_PORTS = range(20000, 32000)
+# A store binds its ports late. Until then, the UDP port of each number keeps other stores from choosing it.
+_reservations: list[socket.socket] = []
 _INNER_PORTS = [f"{part}.port{kind}" for part in ("master", "volume", "filer") for kind in ("", ".grpc")]
 
 
@@ -50,5 +52,8 @@ def on_loopback(weed: Path, disk: Path) -> Iterator[int]:
 def _free_ports() -> Iterator[int]:
     for port in random.sample(_PORTS, len(_PORTS)):
         with contextlib.suppress(OSError):
+            reservation = socket.socket(type=socket.SOCK_DGRAM)
+            reservation.bind((LOOPBACK, port))
+            _reservations.append(reservation)
             socket.create_server((LOOPBACK, port)).close()
             yield port

@@ -85,8 +85,8 @@ class UpgradeSession(Session):
             self._changes = changes.used(release, text)
             if not (must_resume and self._changes):
                 break
-        # 0.1.0 didn't record that it printed to a file, so that can't be told from a pipe.
-        self._may_doubt_stdout = release != "c1bc4a6" and "stdout()" in text
+        self._release, self._prints = release, "stdout()" in text
+        self._has_launched_today = False
         super().__init__(released, plan)
         self._prefix = f"{seed}/"
         self._bucket = Bucket(store.LOOPBACK, store_port) if store_port else None
@@ -155,11 +155,17 @@ class UpgradeSession(Session):
             super().resume()
 
     def _launch(self, arguments: list[str], starved: bool) -> None:
+        printed = max((root.stdout_offset + len(root.stdout) for root in self.history.roots), default=0)
+        # A file that isn't on record can't be told from a pipe. The first release recorded none, and the others
+        # only as they began to print, with no sync to the disk or the bucket.
+        is_lossy = STATE_IN_BUCKET in self.history.traits or any(it.kind == "power_loss" for it in self.history.faults)
+        is_unrecorded = self._prints and (self._release == "e4f34fd" or printed == 0 or is_lossy)
+        may_ask = is_unrecorded and self._is_upgraded and not self._has_launched_today
+        self._has_launched_today = self._is_upgraded
         super()._launch(arguments, starved)
-        if self._is_upgraded and self._may_doubt_stdout and "`--stdout-offset BYTES`" in self._await_objection():
+        if may_ask and "`--stdout-offset BYTES`" in self._await_objection():
             with self.observer.state_lock:
                 self.history.roots.pop()
-            printed = max(root.stdout_offset + len(root.stdout) for root in self.history.roots)
             super()._launch([*arguments, f"--stdout-offset={printed}"], starved)
 
     def _await_refusal(self) -> set[str]:
