@@ -134,7 +134,7 @@ impl Handler {
             }
         }
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as FileTime;
-        let origin = FileNotes::origin_of_attempt(fastrand::u64(1..), self.about.task == CacheTask::Fetch);
+        let origin = FileNotes::origin_of_attempt(offshoot_os::random_id(), self.about.task == CacheTask::Fetch);
         let redating = Redating { times: outputs.times, now, origin };
         let mut next = outputs.pieces.next().transpose();
         while let Ok(Some((number, _))) = next {

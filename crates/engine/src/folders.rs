@@ -46,7 +46,7 @@ fn answer(driver: &Driver, step: &Digest, request: Request) -> io::Result<Reply>
 }
 
 fn ask(driver: &Driver, root: Peer, step: Digest, request: Request, is_wanted: &dyn Fn() -> bool) -> io::Result<Reply> {
-    let (number, (sender, answers), began) = (fastrand::u64(..), mpsc::channel(), Instant::now());
+    let (number, (sender, answers), began) = (offshoot_os::random_id(), mpsc::channel(), Instant::now());
     driver.folder_askers().0.lock().insert(number, sender);
     send(driver, root, &Message::Question { number, step, request });
     let looks = std::iter::repeat_with(|| answers.recv_timeout(LOOK_EVERY).ok());

@@ -14,6 +14,7 @@ mod memory;
 mod names;
 mod predecessor;
 mod process;
+mod random;
 mod readers;
 mod room;
 mod session;
@@ -46,6 +47,7 @@ pub use names::{
 };
 pub use predecessor::{has_vigil_ended, keep_vigil, lock_after_predecessor, outwait};
 pub use process::{kill_process, raise_open_file_limit, sign, signer, terminate_process};
+pub use random::random_id;
 pub use readers::{bits_denied_by_acl, bits_denied_by_acl_text, is_link_loop, mode_without_acl, own_umask, set_umask};
 pub use room::{
     disk_bytes, has_lacked_room, inodes, is_disk_full, is_scratch_full, lacks_room, note_scratch, watch_room,

@@ -109,7 +109,8 @@ impl Delivery {
         if self.swept.insert(folder.into()) {
             remove_abandoned(folder);
         }
-        let private = folder.join(format!("{STAGING_PREFIX}{:016x}-{:016x}", fastrand::u64(..), fastrand::u64(..)));
+        let private =
+            folder.join(format!("{STAGING_PREFIX}{:016x}-{:016x}", offshoot_os::random_id(), offshoot_os::random_id()));
         let staged = private.join("new");
         let placed = offshoot_os::create_private_dir(&private).and_then(|()| {
             let lock = fs::File::create(private.join(LOCK))?;

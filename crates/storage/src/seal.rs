@@ -92,7 +92,7 @@ pub fn discard(root: &Root) {
 }
 
 fn replace(root: &Root, replaces: Option<u64>) -> Result<()> {
-    let (folder, number) = (&root.folder, fastrand::u64(..));
+    let (folder, number) = (&root.folder, offshoot_os::random_id());
     make(folder, number)?;
     let Some(identity) = identity(folder, number)? else { return crate::error::fail("the run's new seal has gone") };
     let seal = Seal { number, identity, replaces };

@@ -63,7 +63,7 @@ impl Store {
     pub fn create(dir: &Path, run: &[u8], base: &Path, observer: Observer) -> Result<Arc<Self>, Error> {
         let (folder, new_folders) = make_folder(dir)?;
         let header = Header {
-            run_id: fastrand::u64(..),
+            run_id: offshoot_os::random_id(),
             created_ns: now_ns(),
             base: path_bytes(&std::path::absolute(base).cant("find", base)?).to_vec(),
             run: run.to_vec(),

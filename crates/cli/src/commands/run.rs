@@ -35,7 +35,7 @@ pub struct Args {
 pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     let options = args.options.parse()?;
     let (events, is_temporary) = (options.events.clone(), args.state.is_none());
-    let id = format!("{:012x}", fastrand::u64(..1 << 48));
+    let id = format!("{:012x}", offshoot_os::random_id() >> 16);
     let state = args.state.clone().unwrap_or_else(|| Path::new(folder::RUNS).join(&id));
     let outcome = prepare(&args, options, id, &state, treatments)
         .and_then(|prepared| start(prepared, &state, is_temporary, treatments));

@@ -100,7 +100,7 @@ impl Guard {
         let guard = Arc::new(Self {
             requests,
             listeners: Mutex::default(),
-            tags: tags_from(fastrand::u64(1..1 << 31) << 32).expect("it is a first tag"),
+            tags: tags_from((offshoot_os::random_id() >> 33).max(1) << 32).expect("it is a first tag"),
             started: AtomicU32::new(0),
             starts: Semaphore::new(STARTS_IN_FLIGHT_MAX),
             dismissed: Notify::new(),

@@ -145,7 +145,7 @@ impl Scan<'_> {
             Some(_) => None,
             None => self.last.seen.get(&identity.inode).copied(),
         };
-        let mut seen = before.unwrap_or_else(|| Seen::unread(fastrand::u64(..)));
+        let mut seen = before.unwrap_or_else(|| Seen::unread(offshoot_os::random_id()));
         if seen.identity != Some(identity) {
             let label = Label::read(self.root.run_id, path).ok().flatten();
             let Some(opened) = found(File::open(path)).cant("back up", path)? else { return Ok(None) };

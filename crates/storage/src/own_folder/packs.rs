@@ -50,7 +50,7 @@ pub struct PackWriter {
 
 impl PackWriter {
     pub fn new(folder: Object) -> Self {
-        Self { folder, pack: fastrand::u64(..), bytes: Vec::new(), puts: VecDeque::new() }
+        Self { folder, pack: offshoot_os::random_id(), bytes: Vec::new(), puts: VecDeque::new() }
     }
 
     /// Takes up to [`PACK_BYTES`].
@@ -71,7 +71,7 @@ impl PackWriter {
         if self.puts.len() == TRANSFERS_MAX {
             self.puts.pop_front().map_or(Ok(()), wait)?;
         }
-        let object = object(&self.folder, std::mem::replace(&mut self.pack, fastrand::u64(..)))?;
+        let object = object(&self.folder, std::mem::replace(&mut self.pack, offshoot_os::random_id()))?;
         let bytes = Bytes::from(std::mem::take(&mut self.bytes));
         self.puts.push_back(Task::spawn(async move { object.write([bytes]).await })?);
         Ok(())

@@ -73,7 +73,7 @@ impl Batch {
         self.staged.retain(|staged| staged.index >= published);
         let content = encode(self);
         if let Some(last) = self.staged.last().filter(|_| content.len() > STATE_BYTES_MAX) {
-            let name = format!("{KEPT_BY_ROOT}{:016x}", fastrand::u64(..));
+            let name = format!("{KEPT_BY_ROOT}{:016x}", offshoot_os::random_id());
             wait(ask(store.clone(), Question::Batch { place: bucket.with_key(&name)?.to_string(), content }))?;
             *self = Self { earlier: Some((name, last.index)), staged: Vec::new() };
         }

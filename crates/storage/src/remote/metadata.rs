@@ -17,7 +17,7 @@ const FOLDERS_MAX: usize = 256;
 const TIME: &str = "offshoot-time";
 
 pub fn new_stamp(run_id: u64) -> String {
-    format!("{RUN_PREFIX}{run_id:016x}.{:x}", fastrand::u64(..))
+    format!("{RUN_PREFIX}{run_id:016x}.{:x}", offshoot_os::random_id())
 }
 
 pub fn stamp_of(metadata: &Metadata) -> Option<&str> {

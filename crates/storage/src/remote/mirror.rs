@@ -140,7 +140,14 @@ impl Mirror {
 
     fn new(series: Object, folder: &Path) -> Result<Self> {
         let copy = tempfile::Builder::new().prefix(COPY_PREFIX).tempdir_in(folder).cant("write in", folder)?;
-        Ok(Self { series, writer: fastrand::u64(..), copy, taken_at: None, next: 0.into(), state: Mutex::default() })
+        Ok(Self {
+            series,
+            writer: offshoot_os::random_id(),
+            copy,
+            taken_at: None,
+            next: 0.into(),
+            state: Mutex::default(),
+        })
     }
 
     pub fn create(url: &Path) -> Result<Self> {

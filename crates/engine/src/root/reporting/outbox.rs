@@ -101,7 +101,7 @@ struct Cursor {
 impl Progress {
     fn new() -> Self {
         let cursors = SENT.map(|report| Cursor { file: report.preamble().len() as u64, series: 0 });
-        Self { author: Author { incarnation: 0, id: fastrand::u64(..) }, cursors }
+        Self { author: Author { incarnation: 0, id: offshoot_os::random_id() }, cursors }
     }
 }
 
