@@ -28,7 +28,7 @@ own, 8 jobs each, and the lowest priority.
 
 - With a load of 180 to 230, from other builds, four checks failed for starvation. A history run lost a healthy engine, a
   `drain` came after its engine's 5 s lease, and the storm of 3,000 and one test of saved items passed the two minutes that
-  mean a hang. With a load of about 70 none did. No limit was changed: the largest tests now run last, alone.
+  mean a hang. With a load of about 70 none did. No limit was changed: the largest tests now wait for the builds and campaigns.
 - Private process and network namespaces don't part cgroups. A trial build that locked another file of a group took every
   live group on the machine for abandoned, and killed the commands of about 45 tests. That lock is therefore a format which
   all releases on a host share. And a command whose group is killed from outside still ends as a failure with status 137.
