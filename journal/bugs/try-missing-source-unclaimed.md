@@ -13,5 +13,5 @@ Status: fixed
     share a number, so one item could write what another had looked for.
 - **Fix:** The look journals its path or glob, with its own place in the running graph. When a sink takes such a path at a commit, the root
   traces the plans from that place to the sink's, and refuses the commit unless the sink is reached.
-- **Limit:** [item-gives-what-another-seeks](item-gives-what-another-seeks.md).
+- **Followed by:** [item-gives-what-another-seeks](item-gives-what-another-seeks.md).
 - **Test:** crates/cli/tests/runs/saving/looking.rs.

@@ -78,11 +78,16 @@ impl Engine {
     /// The root's id must leave room for the engines that it numbers after itself, and differ in each incarnation.
     pub fn root(setup: Setup, run: Run, now: Time) -> Result<Self, String> {
         let ((coordinator, checkpoints), me) = (Coordinator::new(&setup, run, now)?, setup.me);
-        let mut engine = Self::new(setup, me, coordinator.plans().clone(), checkpoints, now);
+        let mut engine = Self::new(setup, me, Plans::clone(coordinator.plans()), checkpoints, now);
         engine.coordinator = Some(Box::new(coordinator));
         engine.execution.placement_mut().beat(false);
         engine.route();
         Ok(engine)
+    }
+
+    /// On the root of a run in which a `try` looks for a source, what tells which sinks depend on that.
+    pub fn dependence(&self) -> Option<crate::Dependence> {
+        crate::Dependence::new(self.coordinator.as_ref()?.plans())
     }
 
     pub fn child(setup: Setup, root: Peer, now: Time) -> Self {

@@ -34,7 +34,7 @@ pub use checkpoints::Digests;
 pub use engine::{Engine, Mask, Run, Secrets, Setup};
 pub use io::*;
 pub use offshoot_fleet::EngineId;
-pub use plan::PlannedSink;
+pub use plan::Dependence;
 pub use recorder::{Clip, DORMANCY_MAX, Recorder, RecorderAction, TapeLimits};
 pub use wire::Message;
 pub use wire::journal::{is_claim, is_spending};

@@ -236,6 +236,10 @@ fn claim(root: &Root, entry: &Entry) -> Result<()> {
         Entry::Written(paths) => paths.iter().try_for_each(|(path, it)| root.claims.lock().write(&path, it.owner)),
         Entry::Glob(glob) => glob.claim(root),
         Entry::Missed(miss) => miss.recall(root),
+        Entry::Added(addition) => {
+            addition.recall(root);
+            Ok(())
+        }
         Entry::Remote(Fact::Written(objects)) => {
             objects.iter().try_for_each(|(name, owner)| root.claims.lock().write(&name, owner))
         }

@@ -38,7 +38,6 @@ pub use copying::copy_to_store;
 pub use error::Error;
 pub use folder::{STATE_NAMES, STILL_GOING};
 pub use leftovers::{discard_staging, is_unborn};
-pub use misses::Dependence;
 pub use own_folder::{BackedUpOutputs, Content, Item, move_own_folder};
 pub use remote::series;
 pub use remote::{LOCAL_STATE_VARIABLE, NOTES_FOLDER, Ownership, local_folder};

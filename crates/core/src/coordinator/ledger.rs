@@ -1,12 +1,12 @@
 //! Acknowledges output, and keeps the journal from which a run resumes.
 
 use super::{Coordinator, Directive};
-use crate::checkpoints::{Checkpoint, CheckpointStore, End, Path, Pos, Staging, Update, digest_of};
+use crate::checkpoints::{Checkpoint, CheckpointStore, End, Path, Pos, Staging, Update, digest_of, without_keys};
 use crate::execution::Execution;
 use crate::plan::{Contents, bodies};
 use crate::wire::journal::{Entry, decode, encode};
 use crate::wire::{Commit, FromRoot};
-use crate::{Ack, Action, JournalOrder, Outcome, Peer, PlannedSink, Record, Status, Time};
+use crate::{Ack, Action, JournalOrder, Outcome, Peer, Record, Status, Time};
 use std::collections::BTreeMap;
 
 /// Starting again from what is acknowledged settles a rare race. If it keeps being needed, something else is wrong.
@@ -188,9 +188,7 @@ impl Coordinator {
         }
         commit.cut.iter().filter(|(_, checkpoint)| checkpoint.done).for_each(|(path, _)| self.on_stored(path));
         let sinks = commit.cut.iter().filter(|(_, checkpoint)| checkpoint.sink.is_some());
-        let acks = sinks
-            .map(|(path, it)| Ack { state: it.state.clone(), sink: PlannedSink::new(self.plans.clone(), path) })
-            .collect();
+        let acks = sinks.map(|(path, it)| Ack { state: it.state.clone(), sink: without_keys(path) }).collect();
         let entries = commit.updates().map(Entry::Update).collect();
         self.note_settled(newly_settled);
         self.journal_durably(entries, acks, origin, FromRoot::Committed { id, accepted: true });

@@ -169,7 +169,7 @@ impl Coordinator {
         Ok((coordinator, checkpoints))
     }
 
-    pub fn plans(&self) -> &Plans {
+    pub fn plans(&self) -> &std::sync::Arc<Plans> {
         &self.plans
     }
 

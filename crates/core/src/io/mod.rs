@@ -214,7 +214,8 @@ pub struct Trim {
 #[derive(Debug)]
 pub struct Ack {
     pub state: Bytes,
-    pub sink: crate::PlannedSink,
+    /// The path that it was started with.
+    pub sink: Vec<u64>,
 }
 
 #[derive(Debug)]

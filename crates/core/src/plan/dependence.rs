@@ -1,7 +1,6 @@
 //! Whether a sink depends on a `try`'s look for a source. Only such a sink may write what the look found missing.
 
 use super::{Contents, Plan, PlanId, Step, bodies};
-use crate::checkpoints::{Path, without_keys};
 use offshoot_graph::{Op, Shape, Type};
 use offshoot_treatment::Hidden;
 use std::collections::BTreeMap;
@@ -10,12 +9,9 @@ use std::sync::Arc;
 /// Bounds a trace through recursion. Past it, each output of a call depends on all of its inputs.
 const CALLS_ENTERED_MAX: u32 = 64;
 
-/// A sink, by its place in the run's plans.
-#[derive(Clone, Default)]
-pub struct PlannedSink {
+/// The plans of a run, in which steps are found by the paths that they were started with.
+pub struct Dependence {
     plans: Arc<BTreeMap<PlanId, Arc<Plan>>>,
-    /// As it was started with.
-    pub path: Path,
 }
 
 /// One step on the way to a place.
@@ -27,20 +23,17 @@ struct Level<'a> {
     part: Option<u64>,
 }
 
-impl std::fmt::Debug for PlannedSink {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.path.fmt(f)
-    }
-}
-
-impl PlannedSink {
-    pub(crate) fn new(plans: Arc<BTreeMap<PlanId, Arc<Plan>>>, path: &[u64]) -> Self {
-        Self { plans, path: without_keys(path) }
+impl Dependence {
+    /// `None` if no step looks for a source.
+    pub(crate) fn new(plans: &Arc<BTreeMap<PlanId, Arc<Plan>>>) -> Option<Self> {
+        let looks =
+            |step: &Step| matches!(Hidden::of(&step.node.op), Some(Hidden::MissingRead | Hidden::MissingReadFiles));
+        plans.values().flat_map(|plan| &plan.steps).any(looks).then(|| Self { plans: plans.clone() })
     }
 
-    /// Whether it starts on, or saves, something that comes of the step at that path.
-    pub fn depends_on(&self, step: &[u64]) -> bool {
-        let (Some(from), Some(to)) = (self.way_to(step), self.way_to(&self.path)) else { return false };
+    /// Whether the sink starts on, or saves, something that comes of the step.
+    pub fn holds(&self, sink: &[u64], step: &[u64]) -> bool {
+        let (Some(from), Some(to)) = (self.way_to(step), self.way_to(sink)) else { return false };
         let Some(fork) = from.iter().zip(&to).position(|(a, b)| (a.step, a.part) != (b.step, b.part)) else {
             return false;
         };

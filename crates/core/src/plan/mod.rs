@@ -18,7 +18,7 @@ mod settling;
 mod specialise;
 
 pub(crate) use contents::Contents;
-pub use dependence::PlannedSink;
+pub use dependence::Dependence;
 pub(crate) use rewrite::is_remote_path;
 pub(crate) use specialise::plan;
 

@@ -1,7 +1,7 @@
 //! Carries out the core's journal orders in order, on a thread of its own.
 
 use offshoot_core::{Ack, Input, JournalOrder, Record};
-use offshoot_storage::{Dependence, Store};
+use offshoot_storage::Store;
 use offshoot_treatment::Fault;
 use std::sync::mpsc::Receiver;
 
@@ -60,7 +60,7 @@ pub fn write(
             commit @ JournalOrder::Commit { .. } => {
                 next = group.gather([commit].into_iter().chain(queue.try_iter()));
                 let acks: Vec<_> = group.acks.iter().map(|ack| &ack.state[..]).collect();
-                store.set_dependence(group.acks.iter().map(dependence));
+                group.acks.iter().for_each(|ack| store.note_sink(&ack.sink));
                 let is_revocable = acks.iter().any(|ack| Store::may_be_revoked(ack));
                 if health.is_ok() {
                     let ready = if group.has_claim { store.outdate_copies() } else { Ok(()) };
@@ -88,11 +88,6 @@ pub fn write(
             answer(vec![Input::Fault(fault.clone())]);
         }
     }
-}
-
-fn dependence(ack: &Ack) -> (Vec<u64>, Dependence) {
-    let sink = ack.sink.clone();
-    (sink.path.clone(), Box::new(move |step| sink.depends_on(step)))
 }
 
 impl Group {

@@ -136,6 +136,9 @@ impl Live {
             ended: launch.ended.or(cancelled),
         };
         let core = Engine::root(setup, run, offshoot_os::now())?;
+        if let Some(dependence) = core.dependence() {
+            root.store.set_dependence(Box::new(move |sink, step| dependence.holds(sink, step)));
+        }
 
         // A service keeps the echo in a file, so the limit is for that too.
         let log_writer = LogWriter::open(&root.state, launch.log_bytes_max, launch.is_served);

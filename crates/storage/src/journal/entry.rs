@@ -94,6 +94,8 @@ pub enum Entry<'a> {
         sink: u64,
         is_abandoned: bool,
     },
+    /// Kept in the ledger.
+    Added(crate::misses::Addition),
 }
 
 impl Entry<'_> {
@@ -111,6 +113,7 @@ impl Entry<'_> {
                 | Self::Folders(_)
                 | Self::Glob(_)
                 | Self::Missed(_)
+                | Self::Added(_)
                 | Self::GlobBase { .. }
                 | Self::Uploaded(_)
                 | Self::BackedUp(_)
@@ -197,7 +200,7 @@ impl Summary {
             Entry::Piped(offset, piping) => (self.printed, self.piping) = (self.printed.max(*offset), Some(*piping)),
             Entry::Revoked => self.sinks.values_mut().for_each(|sink| sink.acknowledged = sink.published.clone()),
             Entry::Record(_) | Entry::Source { .. } | Entry::Listed { .. } | Entry::Folders(_) => {}
-            Entry::WrittenSince(_) | Entry::BackedUp(_) | Entry::Missed(_) => {}
+            Entry::WrittenSince(_) | Entry::BackedUp(_) | Entry::Missed(_) | Entry::Added(_) => {}
             Entry::Glob(_) | Entry::GlobBase { .. } | Entry::Uploaded(_) | Entry::Relinked { .. } => {}
             Entry::Area(_) | Entry::Read(_) | Entry::Written(_) | Entry::Remote(_) | Entry::Placed { .. } => {}
         }

@@ -6,6 +6,7 @@ use super::{Fact, keeping, offers, unlisted, wait};
 use crate::encoding::key_of;
 use crate::error::{Result, diverged, fail};
 use crate::footprint::{Paths, replaced};
+use crate::misses::Addition;
 use crate::prefix::Prefix;
 use crate::root::Root;
 use crate::sinks::{Publisher, SinkState};
@@ -142,7 +143,7 @@ impl Completion {
                 let folder = if object.key() == self.target.key() { &object.parent() } else { &self.target };
                 keeping::keep(root, folder, object, &head).await
             }
-            None => Ok(()),
+            None => Addition::note(root, Path::new(&object.to_string()), sink.id),
         }
     }
 }

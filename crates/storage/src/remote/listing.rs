@@ -50,6 +50,9 @@ pub fn matches_nothing(store: &Arc<Store>, url: &ObjectUrl, start: Start, claim:
         loop {
             listing.fill_window().await?;
             let Some((path, (_, len))) = listing.window.pop_first() else { return Ok(true) };
+            if super::lookout::is_hidden(store, &listing.base.below(&path)?, start.path).await? {
+                continue;
+            }
             if len > 0 {
                 return Ok(false);
             }

@@ -26,11 +26,12 @@ pub fn look_out(store: &Arc<Store>, location: Location, is_glob: bool, start: St
         ),
         Location::Object(url) => {
             let object = Object::exactly_at(&url)?;
-            let head = offshoot_s3::wait(object.head_or_reason())?;
-            if head.is_none() {
+            let is_missing =
+                offshoot_s3::wait(object.head_or_reason())?.is_none() || wait(is_hidden(store, &object, start.path))?;
+            if is_missing {
                 claim(Sought::Path(object.to_string().into()))?;
             }
-            (head.is_none(), format!("can't read `{url}`: there is no such object or bucket"))
+            (is_missing, format!("can't read `{url}`: there is no such object or bucket"))
         }
         Location::Web(url) if !is_glob => (
             web::is_absent(url, &web::name_of(url), &start)?,
@@ -40,4 +41,8 @@ pub fn look_out(store: &Arc<Store>, location: Location, is_glob: bool, start: St
     };
     let was_missing = wait(ask(store.clone(), Question::FirstSeen { key, value: is_missing.into() }))? != 0;
     Ok(was_missing.then_some(message))
+}
+
+pub(super) async fn is_hidden(store: &Arc<Store>, object: &Object, look: &[u64]) -> Result<bool> {
+    Ok(ask(store.clone(), Question::Hides { object: object.to_string(), look: look.into() }).await? != 0)
 }

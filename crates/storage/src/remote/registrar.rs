@@ -39,6 +39,11 @@ pub(super) enum Question {
         key: u64,
         miss: Miss,
     },
+    /// Gives 1 if the look at that place must pass over this object.
+    Hides {
+        object: String,
+        look: Vec<u64>,
+    },
     /// A URL is read. Its name leaves out any password and query.
     Downloads {
         name: String,
@@ -171,6 +176,7 @@ fn reply(store: &Arc<Store>, question: Question) -> Result<Vec<u8>> {
         Question::Offered { bucket, key, token } => return Ok(encode(&offers::find(root, &bucket, &key, token))),
         Question::Misses { key, .. } if root.identities.lock().is_known(key)? => 0,
         Question::Misses { miss, .. } => miss.claim(root).map(done)?,
+        Question::Hides { object, look } => root.misses.is_hidden(Path::new(&object), &look)?.into(),
         Question::Lists { key, first, paths } => {
             let differs = root.identities.lock().check_listed(&root.journal, key, first, paths)?;
             differs.map_or(0, |place| place as u64 + 1)

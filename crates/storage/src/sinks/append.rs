@@ -6,6 +6,7 @@ use super::{Publisher, SinkState, Stager, bytes_of, not_staged};
 use crate::encoding::key_of;
 use crate::error::{Context, Result, diverged, fail, found};
 use crate::footprint::replaced;
+use crate::misses::Addition;
 use crate::prefix::{Checkpoints, block_length};
 use crate::root::Root;
 use crate::staging::{GROWING, Label, LockedFile, Occupant, Purpose, Segmented, occupant};
@@ -42,6 +43,7 @@ impl GrowingFile {
     fn make_if_missing(&mut self, root: &Root) -> Result<()> {
         if found(self.path.symlink_metadata()).cant("write", &self.path)?.is_none() {
             root.claims.lock().check_writable(&self.path, self.id)?;
+            Addition::note_if_missing(root, &self.path, self.id)?;
             let made_folders = root.make_folder(folder_of(&self.path))?;
             root.identities.lock().first_seen(&root.journal, self.making(), made_folders as u64)?;
             match File::create_new(&self.path) {

@@ -5,6 +5,7 @@ use super::manifest::Record;
 use super::placing::{Mode, Placing, check_not_overtaken, has_content, has_own_label, nearest_folder, to_replace};
 use crate::encoding::key_of;
 use crate::error::{Context, Result, diverged, fail, found};
+use crate::misses::Addition;
 use crate::prefix::{BLOCK_BYTES, Checkpoints, Prefix};
 use crate::root::Root;
 use crate::staging::{Label, NamingMark, Occupant, occupant};
@@ -101,6 +102,7 @@ impl Layout {
     fn claim(&self, root: &Root, index: u64, record: &Record, last: &mut LastFolder) -> Result<()> {
         let path = self.place(&record.header.path);
         let header = &record.header;
+        Addition::note_if_missing(root, &path, self.sink)?;
         for folder in self.folders(&path, record, last) {
             root.claims.lock().write_folder(folder)?;
             if is_folder(folder)? {

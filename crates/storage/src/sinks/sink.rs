@@ -4,6 +4,7 @@ use super::{Kind, Publisher, SinkState, Stager, destination};
 use crate::claims::Bid;
 use crate::error::{Error, Result, diverged, fail, found};
 use crate::journal::{Entry, OpenSink};
+use crate::misses::Addition;
 use crate::root::Root;
 use crate::staging::{Label, LockedFile, Purpose};
 use crate::store::{OutputEvent, Store};
@@ -417,5 +418,6 @@ fn is_in_use(staging: &Path) -> bool {
 fn claim(root: &Root, destination: &dyn Publisher, sink: u64) -> Result<()> {
     let Some(path) = destination.target() else { return Ok(()) };
     root.claims.lock().write(path, sink)?;
+    Addition::note_if_missing(root, path, sink)?;
     root.misses.check_write(path, sink)
 }

@@ -8,6 +8,7 @@ use super::spellings::Spellings;
 use super::{Publisher, SinkState, Stager, check_movable, not_staged, out_of_order};
 use crate::error::{Context, Result, diverged, fail, found};
 use crate::journal::Entry;
+use crate::misses::Addition;
 use crate::prefix::Prefix;
 use crate::root::Root;
 use crate::staging::{NamingMark, Occupant, Staged, occupant};
@@ -184,6 +185,7 @@ impl Tree {
         if to.complete && self.manifest.protected() > to.log.len {
             return diverged(self.layout.dir.display());
         }
+        Addition::note_if_missing(root, &self.layout.dir, self.layout.sink)?;
         root.make_folder(&self.layout.dir)?;
         let mut last_folder = LastFolder::default();
         let spellings = Spellings::if_needed(&self.layout.staging, MANIFEST);
@@ -312,6 +314,7 @@ impl Publisher for Tree {
 
     fn prepare_again(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
         let (reached, mut last) = (NamingMark::read(&self.layout.staging.join(NAMING_MARK)), LastFolder::default());
+        Addition::note_if_missing(root, &self.layout.dir, self.layout.sink)?;
         root.make_folder(&self.layout.dir)?;
         let checked = self.manifest.visit(root, |manifest| {
             manifest.assume(from.log)?;

@@ -30,10 +30,19 @@ pub fn file(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let unreadable = format!("can't read `{name}`: it isn't a file that this user may read");
     look(store, start, false, [missing, unreadable], |root| {
         let path = root.locate_for_reading(start.args[0].as_bytes())?;
-        Ok(match path.metadata() {
+        let found = match path.metadata() {
             Ok(found) if !found.is_file() => Finding::Unreadable,
-            found => finding(found.and_then(|_| File::open(path)).map(drop)),
-        })
+            found => finding(found.and_then(|_| File::open(&path)).map(drop)),
+        };
+        // What has been added may be a link on the way, or what the path leads to.
+        let unfollowed = |part: &Path| Some(canonical_so_far(part.parent()?).join(part.file_name()?));
+        let links = path.ancestors().filter(|part| part.is_symlink()).filter_map(unfollowed);
+        for part in links.chain([canonical_so_far(&path)]) {
+            if root.misses.is_hidden(&part, start.path)? {
+                return Ok(Finding::Missing);
+            }
+        }
+        Ok(found)
     })
 }
 
@@ -42,14 +51,18 @@ pub fn files(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let unreadable = format!("can't read `{name}`: it leads to a file or folder that this user may not read");
     look(store, start, true, [no_match(&name), unreadable], |root| {
         let source = LocalGlob::new(root, &start)?;
-        let mut matches = (!source.is_absent()).then(|| source.walk(None)).into_iter().flatten().peekable();
-        if !is_optional(start.args) && matches.peek().is_none() {
-            return Ok(Finding::Missing);
+        let mut so_far = if is_optional(start.args) { Finding::Readable } else { Finding::Missing };
+        for found in (!source.is_absent()).then(|| source.walk(None)).into_iter().flatten() {
+            so_far = match found {
+                Ok(found) if root.misses.is_hidden(&found.on_disk, start.path)? => continue,
+                Ok(found) if found.metadata.is_file() => finding(File::open(found.on_disk).map(drop)),
+                found => finding(found.map(drop)),
+            };
+            if so_far != Finding::Readable {
+                break;
+            }
         }
-        let open = |found: offshoot_filetree::Found| {
-            if found.metadata.is_file() { File::open(found.on_disk).map(drop) } else { Ok(()) }
-        };
-        Ok(finding(matches.try_for_each(|found| open(found?))))
+        Ok(so_far)
     })
 }
 

@@ -213,6 +213,23 @@ fn an_object_that_a_try_finds_missing_is_written_only_by_a_step_that_depends_on_
 
 #[test]
 #[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_look_passes_over_an_object_that_another_item_has_given() {
+    with_bucket(|| {
+        for (name, look) in [("one", r#"read("URL/a{none}")"#), ("glob", r#"read_files("URL/*{none}")"#)] {
+            let body = crate::saving::looking::giving_what_another_item_seeks(look, r#"write_files("URL")"#);
+            let folder = Folder::new();
+            let mut run = folder.start_body(&body.replace("URL", &format!("s3://test/given/{name}")), "");
+            folder.release("data");
+            run.until("it had appeared", |_| get(&format!("given/{name}/a")).is_some());
+            folder.release("look");
+            run.succeeds();
+            assert_eq!(folder.text("found"), "false");
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
 fn a_pipe_that_is_far_behind_goes_on_from_its_offset_with_the_state_in_a_bucket() {
     with_bucket(|| {
         let (folder, state) = (Folder::new(), "s3://test/piped-state");

@@ -85,3 +85,40 @@ fn an_item_may_not_write_what_another_has_looked_for() {
     folder.release("both");
     run.ends("failed").assert_says(CLASH);
 }
+
+/// Item 0 gives `a` to `sink` once `data` is released, and item 1 makes its `look` once `look` is.
+pub fn giving_what_another_item_seeks(look: &str, sink: &str) -> String {
+    format!(
+        r#"range(2) | each(n => if n == 0 {{ sh("hold data; echo new", repeatable: true) | file("a") }} else {{
+            let none = sh("hold look", repeatable: true) | text()
+            let t = try {{ {look} | count() }}
+            "{{t.ok}}" | bytes() | write("found")
+            bytes("") | file("b") | take(if t.ok {{ 0 }} else {{ 1 }})
+        }}, width: 2) | {sink}"#
+    )
+}
+
+#[test]
+fn a_look_passes_over_what_another_item_has_given_whichever_comes_first() {
+    let sinks = [
+        r#"write_files("out")"#,
+        r#"map(f => f.path) | each(name => bytes("new") | write("out/{name}"))"#,
+        r#"map(f => f.path) | each(name => bytes("new") | append("out/{name}"))"#,
+    ];
+    for (look, sink) in LOOKS.into_iter().flat_map(|look| sinks.map(|sink| (look, sink))) {
+        for (first, sign, second, crashes) in
+            [("look", "found", "data", false), ("data", "out/a", "look", false), ("data", "out/a", "look", true)]
+        {
+            let folder = Folder::new();
+            let mut run = folder.start_body(&giving_what_another_item_seeks(look, sink), "");
+            folder.release(first);
+            run.until("the first had its way", |_| folder.has(sign));
+            if crashes {
+                run = folder.resume(&run.crash().0, "");
+            }
+            folder.release(second);
+            run.succeeds();
+            assert_eq!(folder.text("found"), "false", "{look} {sink}");
+        }
+    }
+}

@@ -3,7 +3,7 @@
 mod disks;
 mod links;
 mod locks;
-mod looking;
+pub mod looking;
 mod naming;
 mod piping;
 mod places;
