@@ -14,5 +14,4 @@ Status: fixed
   happens when it has staged everything, and when the run fails.
 - **Tests:** `a_success_lists_no_output_of_an_attempt_that_was_given_up` and `an_output_leaves_the_list_with_its_attempt` in
   crates/cli/tests/runs/limits/status.rs.
-- **Still open:** The root isn't told when another engine takes back a branch whose sink has staged everything. See
-  `checks/open-bugs/tests/status-lists-finished-far-sink`.
+- **Later:** [status-lists-finished-far-sink](status-lists-finished-far-sink.md).

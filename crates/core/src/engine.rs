@@ -355,6 +355,7 @@ impl Engine {
             Directive::StopKeeping(engine) => self.execution.placement_mut().stop_keeping_idle(engine),
             Directive::Forget(engine) => self.execution.forget(engine),
             Directive::DropGuests(engine) => self.execution.drop_guests_of(engine),
+            Directive::AbandonSinks { path, first } => self.execution.abandon_sinks(&path, first),
             Directive::StartMain { plan, path, arguments } => self.execution.start_main(plan, path, arguments),
             Directive::InheritTokens(tokens) => self.execution.inherit_tokens(tokens),
             Directive::FlushCheckpoints => self.execution.flush_checkpoints(),

@@ -42,7 +42,7 @@ pub use own_folder::{BackedUpOutputs, Content, Item, move_own_folder};
 pub use remote::series;
 pub use remote::{LOCAL_STATE_VARIABLE, NOTES_FOLDER, Ownership, local_folder};
 pub use sinks::stored::StoredStream;
-pub use sinks::{OWN_STDOUT_VARIABLE, mend_own_stdout, own_stdout_start, restart_own_stdout};
+pub use sinks::{OWN_STDOUT_VARIABLE, PipeReader, mend_own_stdout, own_stdout_start, restart_own_stdout};
 pub use status::{
     OutputStatus, lacking, last_root, outputs, printed_bytes, recorded_run, stdout_offset, written_paths,
 };

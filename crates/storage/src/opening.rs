@@ -7,10 +7,10 @@ use crate::journal::{self, Entry, Journal, Summary};
 use crate::own_folder::{self, moved};
 use crate::remote::Mirror;
 use crate::root::{LostBase, Root};
-use crate::sinks::{ClosedFolders, Kind, Piping, SinkState, Sinks, check_stdout_offset, printed_part};
+use crate::sinks::{ClosedFolders, Kind, PipeReader, Piping, SinkState, Sinks, check_stdout_offset, printed_part};
 use crate::sources::{Identities, Relinked};
 use crate::store::{Observer, Recovered, Store};
-use crate::{commit, footprint, unsaved};
+use crate::{commit, footprint, seal, unsaved};
 use offshoot_graph::Location;
 use offshoot_os::path_bytes;
 use std::collections::BTreeMap;
@@ -36,30 +36,33 @@ impl Store {
     /// root keeps its local folder, but loses one in object storage, where nothing says whether it is alive.
     pub fn open(dir: &Path, observer: Observer) -> Result<(Arc<Self>, Recovered), Error> {
         let mut records = Vec::new();
-        let (store, run) = Self::open_if(dir, observer, None, &|| Ok(()), &mut |record| records.push(record.to_vec()))?;
+        let (store, run) = Self::open_if(dir, observer, PipeReader::default(), &|| Ok(()), &mut |record| {
+            records.push(record.to_vec())
+        })?;
         Ok((store, Recovered { run, records }))
     }
 
     /// Takes a run in object storage over only while `may_take_over` agrees, however long this process stands still.
     /// That is first asked once nothing in the record, the sources or the outputs speaks against it. The engine's
-    /// records go to `take_record` one by one, and the run's own is given back. `stdout_offset` is how much a pipe
-    /// has taken, if the user says.
+    /// records go to `take_record` one by one, and the run's own is given back.
     pub fn open_if(
         dir: &Path,
         observer: Observer,
-        stdout_offset: Option<u64>,
+        reader: PipeReader,
         may_take_over: MayTakeOver,
         take_record: TakeRecord,
     ) -> Result<(Arc<Self>, Vec<u8>), Error> {
         if Location::is_object(path_bytes(dir)) {
             let copy = Mirror::peek(dir, false)?.map_or_else(|| journal::no_run(dir), Ok)?;
             let Recalled { root, summary, .. } = Recalled::read(Folder::lock(copy.path())?, Arc::new(drop))?;
-            check_stdout_offset(&root, &summary, stdout_offset, false)?;
+            let is_a_copy = reader.exists && seal::is_a_copy_at(dir, summary.seal)?;
+            check_stdout_offset(&root, &summary, reader.offset, is_a_copy, false)?;
             footprint::check_outputs(&root).and_then(|()| footprint::recall(&root)).map_err(Error::Run)?;
         }
         let mut run = Recalled::read(take_folder(dir, may_take_over)?, observer)?;
-        check_stdout_offset(&run.root, &run.summary, stdout_offset, true)?;
-        let known = Entry::Piped(stdout_offset.unwrap_or(0), Piping::Resting);
+        let is_a_copy = reader.exists && seal::is_a_copy(&run.root)?;
+        check_stdout_offset(&run.root, &run.summary, reader.offset, is_a_copy, true)?;
+        let known = Entry::Piped(reader.offset.unwrap_or(0), Piping::Resting);
         run.summary.apply(&known);
         if run.summary.sinks.values().any(|sink| sink.acknowledged.kind == Kind::Stdout) {
             run.root.journal.append(&known)?;
@@ -127,7 +130,7 @@ impl Recalled {
         summary.sinks.values_mut().for_each(|sink| sink.staging = path_bytes(&moved(&sink.staging)).into());
         folder.quota.set_allowance(stored_bytes);
         let mut root = Root::new(folder, journal, &header, summary.incarnation + 1, areas, observer);
-        (root.uploaded, root.relinked, root.seal) = (uploaded, relinked.into(), summary.seal.into());
+        (root.uploaded, root.relinked, root.seal) = (uploaded, relinked.into(), Arc::new(summary.seal.into()));
         root.placed = placed;
         (*root.identities.lock(), *root.sinks.lock(), *root.closed_folders.lock()) = (identities, sinks, closed);
         Ok(Self { root, summary, run: header.run, untidy, last_acks })

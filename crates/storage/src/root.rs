@@ -64,7 +64,7 @@ pub struct Root {
     pub unsynced: Mutex<Syncs>,
     pub leftovers: Leftovers,
     /// `None` also once the state is known to be a copy.
-    pub seal: Mutex<Option<Seal>>,
+    pub seal: Arc<Mutex<Option<Seal>>>,
     /// By their places.
     pub secrets: OnceLock<BTreeMap<Bytes, Bytes>>,
     pub stdin: Arc<Intake>,
@@ -108,7 +108,7 @@ impl Root {
             folder,
             unsynced: Mutex::default(),
             leftovers: Leftovers::default(),
-            seal: Mutex::default(),
+            seal: Arc::default(),
             secrets: OnceLock::new(),
             stdin: Arc::default(),
             stdout: Arc::default(),

@@ -1,19 +1,23 @@
-//! Tells a run's own state from a copy of it, which may be older than the last `once` command that the run started.
+//! Tells a run's own state from a copy of it, which may be older than the last `once` command that the run started, or
+//! than the last bytes that it printed to a pipe.
 //!
 //! The state holds an empty file, its *seal*, and the journal says when and where that was made. No copy can keep those.
-//! Each start of a `once` command makes a new seal and removes the last, so a restore over the state itself shows too.
-//! A state without one is judged by its lock, which was made just before its run began.
+//! Each start of a `once` command, and of a spell of printing, makes a new seal and removes the last, so a restore over the
+//! state itself shows too. A state without one is judged by its lock, which was made just before its run began.
 
 use crate::encoding::key_of;
-use crate::error::{Context, Result, found};
+use crate::error::{Context, Result, fail, found};
 use crate::folder::{DATA, Folder, LOCK, open_private};
-use crate::journal::Entry;
+use crate::journal::{Entry, Journal};
+use crate::remote::Mirror;
 use crate::root::Root;
 use crate::store::Store;
 use offshoot_os::{create_private_dir, file_identity, sync_dir};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, Metadata};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 /// How far the clock of a network disk may be ahead of the root's.
@@ -33,17 +37,15 @@ impl Store {
     /// Whether the state is a copy, for a run that has `once` commands. One that has no seal yet is given its first.
     pub fn is_a_copy(&self) -> Result<bool> {
         let root = self.root()?;
-        let noted = *root.seal.lock();
-        let Some(seal) = noted else {
-            let was_local = root.incarnation > 1 && !root.folder.is_mirrored();
-            let is_a_copy = was_local && is_younger_than_its_run(&root.folder.path, root.created_ns);
-            return if is_a_copy { Ok(true) } else { replace(root, None).map(|()| false) };
-        };
-        if identity(&root.folder, seal.number)? != Some(seal.identity) {
+        if is_a_copy(root)? {
             // So the journal keeps the old one, and every later root finds the same.
             *root.seal.lock() = None;
             return Ok(true);
         }
+        let noted = *root.seal.lock();
+        let Some(seal) = noted else {
+            return seal_afresh(root).map(|()| false);
+        };
         seal.replaces.map_or(Ok(()), |number| remove(&root.folder, number)).map(|()| false)
     }
 
@@ -56,10 +58,51 @@ impl Store {
 
     /// Call it before a `once` command starts.
     pub fn outdate_copies(&self) -> Result<()> {
-        let root = self.root()?;
-        let last = *root.seal.lock();
-        last.map_or(Ok(()), |last| replace(root, Some(last.number)))
+        Sealer::new(self.root()?).outdate_copies()
     }
+}
+
+/// Replaces a state's seal, from any thread.
+pub struct Sealer {
+    folder: Arc<Folder>,
+    journal: Arc<Journal>,
+    seal: Arc<Mutex<Option<Seal>>>,
+}
+
+impl Sealer {
+    pub fn new(root: &Root) -> Self {
+        Self { folder: root.folder.clone(), journal: root.journal.clone(), seal: root.seal.clone() }
+    }
+
+    pub fn outdate_copies(&self) -> Result<()> {
+        let mut seal = self.seal.lock();
+        if seal.is_some() { self.replace(&mut seal) } else { Ok(()) }
+    }
+
+    fn replace(&self, last: &mut Option<Seal>) -> Result<()> {
+        let (folder, number, replaces) = (&self.folder, offshoot_os::random_id(), last.map(|last| last.number));
+        make(folder, number)?;
+        let Some(identity) = identity(folder, number)? else { return fail("the run's new seal has gone") };
+        let seal = Seal { number, identity, replaces };
+        self.journal.append(&Entry::Sealed(seal))?;
+        self.journal.sync()?;
+        *last = Some(seal);
+        replaces.map_or(Ok(()), |number| remove(folder, number))
+    }
+}
+
+pub fn is_a_copy(root: &Root) -> Result<bool> {
+    let was_local = root.incarnation > 1 && !root.folder.is_mirrored();
+    match *root.seal.lock() {
+        Some(seal) => Ok(identity(&root.folder, seal.number)? != Some(seal.identity)),
+        None => Ok(was_local && is_younger_than_its_run(&root.folder.path, root.created_ns)),
+    }
+}
+
+/// The same for a state in object storage that hasn't been taken over.
+pub fn is_a_copy_at(url: &Path, seal: Option<Seal>) -> Result<bool> {
+    let differs = |seal: Seal| Ok(identity_of(&Mirror::note_at(url, &name(seal.number))?)? != Some(seal.identity));
+    seal.map_or(Ok(false), differs)
 }
 
 /// Whether a local state folder was made after its run had begun, and so as a copy.
@@ -75,14 +118,10 @@ fn born_ns(file: &Metadata) -> i64 {
 
 /// Makes a copy that is to replace a state count as that does: as the run's own, or as a copy.
 pub fn hand_over(original: &Root, copy: &Root) -> Result<()> {
-    let is_own = match *original.seal.lock() {
-        Some(seal) => identity(&original.folder, seal.number)? == Some(seal.identity),
-        None => !is_younger_than_its_run(&original.folder.path, original.created_ns),
-    };
-    if is_own {
-        replace(copy, None)
-    } else {
+    if is_a_copy(original)? {
         copy.journal.append(&Entry::Sealed(MISSING)).and_then(|()| copy.journal.sync())
+    } else {
+        seal_afresh(copy)
     }
 }
 
@@ -91,15 +130,10 @@ pub fn discard(root: &Root) {
     _ = root.seal.lock().take().map(|seal| remove(&root.folder, seal.number));
 }
 
-fn replace(root: &Root, replaces: Option<u64>) -> Result<()> {
-    let (folder, number) = (&root.folder, offshoot_os::random_id());
-    make(folder, number)?;
-    let Some(identity) = identity(folder, number)? else { return crate::error::fail("the run's new seal has gone") };
-    let seal = Seal { number, identity, replaces };
-    root.journal.append(&Entry::Sealed(seal))?;
-    root.journal.sync()?;
-    *root.seal.lock() = Some(seal);
-    replaces.map_or(Ok(()), |number| remove(folder, number))
+fn seal_afresh(root: &Root) -> Result<()> {
+    let mut seal = root.seal.lock();
+    *seal = None;
+    Sealer::new(root).replace(&mut seal)
 }
 
 fn name(number: u64) -> String {
@@ -123,10 +157,14 @@ fn make(folder: &Folder, number: u64) -> Result<()> {
 /// `None` if it isn't there.
 fn identity(folder: &Folder, number: u64) -> Result<Option<u64>> {
     if let Some(note) = folder.note(&name(number))? {
-        return Ok(offshoot_s3::wait(note.head())?.map(|head| key_of(&(note.to_string(), head.modified_s))));
+        return identity_of(&note);
     }
     let path = path(folder, number);
     Ok(found(path.metadata()).cant("read", &path)?.map(|file| key_of(&(file_identity(&file).inode, born_ns(&file)))))
+}
+
+fn identity_of(note: &offshoot_s3::Object) -> Result<Option<u64>> {
+    Ok(offshoot_s3::wait(note.head())?.map(|head| key_of(&(note.to_string(), head.modified_s))))
 }
 
 fn remove(folder: &Folder, number: u64) -> Result<()> {

@@ -100,7 +100,7 @@ pub fn resume(
     };
     let (mut successor, mut record, program) =
         Successor::new(state, given.parse()?.timeout, compile).map_err(Error::invalid)?;
-    successor.stdout_offset = stdout_offset;
+    successor.pipe_reader = offshoot_storage::PipeReader::of(&program, stdout_offset);
     // Another root may have ended just before this one had the lock.
     let succeeded = success(state, briefing.is_some());
     if let Some(cancelled) = ended.clone().filter(|_| briefing.is_none() && !offshoot_run::is_interrupted(state)) {

@@ -40,6 +40,10 @@ pub(crate) enum Directive {
     /// Drop what the root runs for this engine.
     DropGuests(EngineId),
     Forget(EngineId),
+    AbandonSinks {
+        path: Path,
+        first: u64,
+    },
     StartMain {
         plan: PlanId,
         path: Path,
@@ -282,6 +286,7 @@ impl Coordinator {
             ToRoot::Mask { id, text } => self.tell(from, FromRoot::Masked { id, text: (self.mask)(text) }),
             ToRoot::Saved { had_live_command } => self.on_last_output_saved(from.id, had_live_command),
             ToRoot::CommandsStopped => self.on_gone(from.id),
+            ToRoot::SinksAbandoned { path, first } => self.direct(Directive::AbandonSinks { path, first }),
             ToRoot::Redone(bytes) => self.bytes_redone = self.bytes_redone.max(bytes),
             ToRoot::WhoIsGone(mut engines) => {
                 engines.retain(|engine| !self.members.contains_key(engine));

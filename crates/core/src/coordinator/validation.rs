@@ -46,6 +46,7 @@ impl Coordinator {
             | ToRoot::Unfreeze { .. }
             | ToRoot::Spend { .. }
             | ToRoot::Withdraw(_)
+            | ToRoot::SinksAbandoned { .. }
             | ToRoot::Secrets { .. }
             | ToRoot::Image { .. }
             | ToRoot::CommandStarted { .. }

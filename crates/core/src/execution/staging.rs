@@ -2,7 +2,8 @@
 
 use super::{Execution, NodeId, Parent};
 use crate::checkpoints::{Checkpoint, Path, Staging, without_keys};
-use crate::wire::{Commit, ToOwner};
+use crate::plan::Contents;
+use crate::wire::{Commit, ToOwner, ToRoot};
 use offshoot_treatment::OnAbandoned;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -118,8 +119,16 @@ impl Execution {
 
     /// The sinks inside a node, from its item `first` on, may never start again.
     pub(super) fn abandon_sinks_in(&mut self, id: NodeId, first: u64) {
-        let Some((staged, path)) = self.staged(id) else { return };
-        let inside = staged.range_mut([&path[..], &[first]].concat()..).take_while(|(it, _)| it.starts_with(&path));
+        if self.outbox.is_root() {
+            self.abandon_sinks(&without_keys(&self.node_path(id)), first);
+        } else if self.nodes[id].step().contents.has(Contents::SINK) {
+            self.outbox.tell_root(ToRoot::SinksAbandoned { path: without_keys(&self.node_path(id)), first });
+        }
+    }
+
+    /// The same on the root, for a step of any engine.
+    pub fn abandon_sinks(&mut self, path: &[u64], first: u64) {
+        let inside = self.staged.range_mut([path, &[first]].concat()..).take_while(|(it, _)| it.starts_with(path));
         inside.for_each(|(_, sink)| sink.abandon());
     }
 

@@ -595,6 +595,12 @@ pub(crate) enum ToRoot {
     },
     /// Its attempt can no longer be thawed.
     Withdraw(TokenId),
+    /// The sinks inside a step, from its item `first` on, may never start again. It takes the same way as the orders that
+    /// start sinks, so that none of the sender's later ones overtakes it.
+    SinksAbandoned {
+        path: Path,
+        first: u64,
+    },
 }
 
 impl ToRoot {

@@ -70,7 +70,7 @@ impl Live {
         marked.map_err(cannot(&format!("make `{}`", scratch.folder.display())))?;
         root.store.set_secrets(launch.secrets.clone());
         root.store.set_spool_quota(settings.limits.spool_bytes);
-        if has_once_command(&program) {
+        if has_once_command(&program) || offshoot_storage::PipeReader::of(&program, None).exists {
             let is_a_copy = offshoot_s3::limits::within(settings.timeout, || root.store.is_a_copy());
             settings.is_state_a_copy = is_a_copy.map_err(|fault| Outcome::from(fault).message)?;
         }

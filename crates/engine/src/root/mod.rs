@@ -136,8 +136,7 @@ pub struct Successor {
     reception: Reception,
     state: PathBuf,
     run_id: String,
-    /// How much of `stdout` a pipe has taken, if the user says.
-    pub stdout_offset: Option<u64>,
+    pub pipe_reader: offshoot_storage::PipeReader,
 }
 
 impl Successor {
@@ -155,7 +154,14 @@ impl Successor {
         make_local_folder(state)?;
         let presence = Presence::new(state, &process, &reception)?;
         Ok((
-            Self { presence, process, reception, state: state.into(), run_id: record.id.clone(), stdout_offset: None },
+            Self {
+                presence,
+                process,
+                reception,
+                state: state.into(),
+                run_id: record.id.clone(),
+                pipe_reader: Default::default(),
+            },
             record,
             accepted,
         ))
@@ -176,7 +182,7 @@ impl Successor {
     }
 
     fn open(self, term: Option<&Term>, only_ends: bool, timeout: Option<Duration>) -> Result<Root, Outcome> {
-        let (Self { presence, process, reception, state, run_id, stdout_offset }, events) = (self, Events::default());
+        let (Self { presence, process, reception, state, run_id, pipe_reader }, events) = (self, Events::default());
         let invalid = |message: String| Outcome::new(Status::Invalid, message);
         let url = state.to_str().filter(|url| Location::is_object(url.as_bytes())).map(|url| url.trim_end_matches('/'));
         let unreadable = |error: offshoot_s3::Error| invalid(error.to_string());
@@ -200,7 +206,7 @@ impl Successor {
         let started = Instant::now();
         let opened = match only_ends {
             true => Store::open_to_end(&state, observer, &is_our_term, take_record),
-            false => Store::open_if(&state, observer, stdout_offset, &is_our_term, take_record),
+            false => Store::open_if(&state, observer, pipe_reader, &is_our_term, take_record),
         };
         // A run that is cancelled by now starts only its `finally`.
         let may_wait = || match timeout.is_some_and(|timeout| started.elapsed() > timeout) {

@@ -265,6 +265,11 @@ impl Mirror {
         Ok(self.series.parent().below(&format!("{NOTES_FOLDER}/{name}"))?)
     }
 
+    /// The same for a state that this process hasn't taken over.
+    pub fn note_at(url: &Path, name: &str) -> Result<Object> {
+        Ok(series_of(url)?.parent().below(&format!("{NOTES_FOLDER}/{name}"))?)
+    }
+
     pub fn is_newly_taken(&self) -> bool {
         self.taken_at.is_some_and(|time| time.elapsed() < HAND_OVER_TIME_MAX)
     }

@@ -1,16 +1,21 @@
 //! A standard output that is a pipe or a socket, in which a resumed root can't see what earlier ones printed.
 //!
 //! No write waits for the reader, so the journal has the exact count however long the pipe stays full. It is in doubt only
-//! if the root died during a write, or if the journal may have lost its end. `resume` then asks, and doesn't guess.
+//! if the root died during a write, if the journal may have lost its end, or if the state is a copy. `resume` then asks, and
+//! doesn't guess.
 
+use crate::encoding::key_of;
 use crate::error::{Context, Result, fail};
+use crate::folder::{DATA, open_private};
 use crate::journal::{Entry, Journal, Summary};
 use crate::root::Root;
+use crate::seal::Sealer;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use std::fs::{File, Metadata};
 use std::io;
-use std::path::Path;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 /// The count is made durable once nothing has been printed for this long.
 pub const REST_AFTER: Duration = Duration::from_millis(200);
@@ -20,9 +25,10 @@ pub const REST_AFTER: Duration = Duration::from_millis(200);
 pub enum Piping {
     /// Nothing more goes to a pipe before the journal durably says so.
     Resting,
-    /// Between two writes. Only the kernel of this boot is sure to have what was journalled later.
+    /// Between two writes. Only the kernel of this boot is sure to have what was journalled later, and only if the witness
+    /// hasn't changed since. The hash is of both.
     Paused {
-        boot: Option<u64>,
+        hash: Option<u64>,
     },
     Writing,
 }
@@ -36,15 +42,63 @@ struct State {
     is_closed: bool,
 }
 
-/// What [`Piping::Paused`] is for this root. A state in object storage has only what was synced.
-pub fn paused(root: &Root) -> Piping {
-    let boot = offshoot_os::boot_id().filter(|_| !root.folder.is_mirrored());
-    Piping::Paused { boot: boot.map(|id| crate::encoding::key_of(&id)) }
+/// What a root that resumes a run knows of a pipe's reader.
+#[derive(Clone, Copy, Default)]
+pub struct PipeReader {
+    /// Whether the program would print to a pipe.
+    pub exists: bool,
+    /// How much it has got, if the user says.
+    pub offset: Option<u64>,
+}
+
+impl PipeReader {
+    pub fn of(program: &offshoot_graph::Program, offset: Option<u64>) -> Self {
+        let mut ops = program.graphs.iter().flat_map(|graph| &graph.nodes).map(|node| &node.op);
+        let prints = ops.any(|op| matches!(op, offshoot_graph::Op::Builtin { name, .. } if name == "stdout"));
+        let is_users = std::env::var_os(super::OWN_STDOUT_VARIABLE).is_none();
+        Self { exists: prints && is_users && offshoot_os::is_stdout_piped(), offset }
+    }
+}
+
+/// Leaves a mark of each write in the state that no restore can put back.
+pub struct Marks {
+    sealer: Sealer,
+    /// A hash of the boot, and the *witness*: an empty file whose change time moves with each write. A state in object
+    /// storage has only what was synced, and so no use for either.
+    witness: Option<(u64, File)>,
+}
+
+impl Marks {
+    pub fn new(root: &Root) -> Self {
+        Self {
+            sealer: Sealer::new(root),
+            witness: boot(root).and_then(|boot| Some((boot, open_private(&witness(root)).ok()?))),
+        }
+    }
+
+    fn pause(&self) -> Piping {
+        let touch = |file: &File| file.set_modified(SystemTime::now()).and_then(|()| file.metadata()).ok();
+        paused(self.witness.as_ref().and_then(|(boot, file)| Some((*boot, touch(file)?))))
+    }
+}
+
+fn boot(root: &Root) -> Option<u64> {
+    offshoot_os::boot_id().filter(|_| !root.folder.is_mirrored()).map(|id| key_of(&id))
+}
+
+fn witness(root: &Root) -> PathBuf {
+    root.folder.path.join(DATA).join("piped")
+}
+
+fn paused(seen: Option<(u64, Metadata)>) -> Piping {
+    Piping::Paused {
+        hash: seen.map(|(boot, witness)| key_of(&(boot, offshoot_os::file_identity(&witness).changed_ns))),
+    }
 }
 
 impl Pipe {
     /// Prints as much of the block at `offset` as there is room for soon, and says how much that was.
-    pub fn write(&self, journal: &Journal, paused: Piping, offset: u64, block: &[u8]) -> Result<io::Result<usize>> {
+    pub fn write(&self, journal: &Journal, marks: &Marks, offset: u64, block: &[u8]) -> Result<io::Result<usize>> {
         if !offshoot_os::stdout_has_room(REST_AFTER).cant("write to", Path::new("stdout"))? {
             return self.rest(journal).map(|()| Ok(0));
         }
@@ -53,12 +107,13 @@ impl Pipe {
             return Ok(Ok(0));
         }
         if !std::mem::replace(&mut state.is_active, true) {
-            journal.append(&Entry::Piped(offset, paused))?;
+            marks.sealer.outdate_copies()?;
+            journal.append(&Entry::Piped(offset, marks.pause()))?;
             journal.sync()?;
         }
         journal.append(&Entry::Piped(offset, Piping::Writing))?;
         let written = offshoot_os::write_what_fits(block);
-        journal.append(&Entry::Piped(offset + *written.as_ref().unwrap_or(&0) as u64, paused))?;
+        journal.append(&Entry::Piped(offset + *written.as_ref().unwrap_or(&0) as u64, marks.pause()))?;
         Ok(written)
     }
 
@@ -86,20 +141,27 @@ impl State {
 
 /// Fails unless the offset that `stdout` continues from is known, or has been `given` and is possible. Only in a folder that
 /// `has_data` does a missing segment say that it was printed.
-pub fn check_offset(root: &Root, summary: &Summary, given: Option<u64>, has_data: bool) -> Result<()> {
+pub fn check_offset(root: &Root, summary: &Summary, given: Option<u64>, is_a_copy: bool, has_data: bool) -> Result<()> {
     let part = super::printed_part(&root.folder.path, summary)?;
     let (least, acknowledged) =
         part.map_or((0, 0), |(sink, printed)| (if has_data { printed } else { summary.printed }, sink.received.len));
     let is_known = match summary.piping {
         Some(Piping::Resting) => true,
-        Some(last @ Piping::Paused { boot }) => boot.is_some() && last == paused(root),
+        Some(last @ Piping::Paused { hash }) => {
+            hash.is_some() && last == paused(boot(root).zip(witness(root).metadata().ok()))
+        }
         Some(Piping::Writing) => false,
         // Earlier releases named only a user's file, and a service's own needs no name.
         None => summary.printed_file.is_some() || std::env::var_os(super::OWN_STDOUT_VARIABLE).is_some(),
     };
-    let most = if is_known { least } else { acknowledged };
+    let most = if is_known && !is_a_copy { least } else { acknowledged };
     match given {
         Some(offset) if (least..=most).contains(&offset) => Ok(()),
+        _ if is_a_copy => fail(format!(
+            "this state is a copy or a restored backup, and can't know what the run has printed to a pipe since. Have the \
+             reader drop whatever it has got from this run beyond {most} bytes, and give the size of what it keeps to \
+             `resume` as `--stdout-offset BYTES`"
+        )),
         None if least == most => Ok(()),
         Some(offset) if least == most => {
             fail(format!("--stdout-offset can't be {offset}: the run has printed {least} bytes"))

@@ -1,7 +1,7 @@
 //! The thread that writes acknowledged bytes to standard output, so that a slow reader never holds up the journal.
 
 use super::own_stdout::{FILE_WRITE_BYTES_MAX, OWN_STDOUT_VARIABLE, check_no_gap, continue_at, own_series};
-use super::piped::{self, Pipe, Piping, REST_AFTER};
+use super::piped::{Marks, Pipe, REST_AFTER};
 use super::printed_file::{Earlier, cut};
 use super::{Kind, PrintedFile, SinkState};
 use crate::error::{Context, Result, diverged, fail};
@@ -37,8 +37,7 @@ pub fn printed_part<'a>(state_folder: &Path, summary: &'a Summary) -> Result<Opt
 }
 
 enum Destination {
-    /// With what the journal says between two writes.
-    Pipe(Piping),
+    Pipe(Marks),
     Stream(Box<dyn Write + Send>),
     /// The staged copy goes once it is printed, so a file must have it durably by then.
     File(File),
@@ -51,7 +50,7 @@ impl Destination {
             return Ok(Self::Series(series));
         }
         if offshoot_os::is_stdout_piped() {
-            return Ok(Self::Pipe(piped::paused(root)));
+            return Ok(Self::Pipe(Marks::new(root)));
         }
         let Some(file) = offshoot_os::file_behind(io::stdout()) else {
             return Ok(Self::Stream(Box::new(offshoot_os::Patient(io::stdout()))));
@@ -76,7 +75,7 @@ impl Destination {
     /// Says how much it took of the block at `offset`.
     fn write(&mut self, pipe: &Pipe, journal: &Journal, offset: u64, block: &[u8]) -> Result<io::Result<usize>> {
         let written = match self {
-            Self::Pipe(paused) => return pipe.write(journal, *paused, offset, block),
+            Self::Pipe(marks) => return pipe.write(journal, marks, offset, block),
             Self::Stream(stream) => stream.write_all(block).and_then(|()| stream.flush()),
             Self::Series(series) => offshoot_s3::wait(series.write(block)).map_err(io::Error::other),
             Self::File(file) => {

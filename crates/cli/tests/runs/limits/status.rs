@@ -78,11 +78,14 @@ fn a_success_lists_no_output_of_an_attempt_that_was_given_up() {
 fn an_output_leaves_the_list_with_its_attempt() {
     const BRANCH: &str = r#"if (build | lines() | first()) == "1" { build | write("warnings") }"#;
     let nested = format!("{{ {BRANCH} }} on engine()");
+    const WHOLE: &str = r#"if (build | lines() | first()) == "1" { bytes("x") | write("warnings") }"#;
+    let whole_nested = format!("{{ {WHOLE} }} on engine()");
     let cases = [
         (BRANCH, true),
         (BRANCH, false),
         (&nested, false),
-        (r#"if (build | lines() | first()) == "1" { bytes("x") | write("warnings") }"#, false),
+        (WHOLE, false),
+        (&whole_nested, false),
         (r#"build | lines() | filter(it => it == "1") | each(it => bytes(it) | write("warnings"))"#, false),
     ];
     let lists_only_app = |status: &serde_json::Value| {

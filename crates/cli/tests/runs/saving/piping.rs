@@ -34,3 +34,26 @@ fn resume_asks_for_the_offset_if_the_root_died_in_a_write() {
     assert_eq!(shell(&folder, script), "2\n2");
     assert!(folder.text("said").contains("`--stdout-offset BYTES`"));
 }
+
+#[test]
+fn an_older_copy_of_the_state_prints_nothing_until_it_is_given_an_offset() {
+    for restore in ["rm -r state; mv backup state", "cp -a backup/. state"] {
+        for backed_up in ["", "touch 0;"] {
+            let folder = Folder::new();
+            let item = r#"sh('''cd "$LC_TEST_FOLDER"; until [ $(wc -l < got) -ge $N ]; do sleep 0.03; done
+                [ -e $N ] && echo $N''', env: { N: "{n}" })"#;
+            write_main(&folder, "main.flow", &format!("range(3) | each(n => {item}, width: 1) | stdout()"));
+            let script = format!(
+                r#"{backed_up} {{ offshoot run main.flow --state state || true; }} | cat > got
+                cp -a state backup; known=$(wc -c < got)
+                touch 0 1; {{ offshoot resume state || true; }} | cat >> got
+                {restore}; touch 2
+                offshoot resume state 2> said || echo $?
+                offshoot resume state --stdout-offset $(wc -c < got) || echo $?
+                head -c $known got; offshoot resume state --stdout-offset $known"#
+            );
+            assert_eq!(shell(&folder, &script), "2\n2\n0\n1\n2", "{restore}, {backed_up}");
+            assert!(folder.text("said").contains("is a copy"));
+        }
+    }
+}
