@@ -1,7 +1,7 @@
 //! The attempts at cached commands: their logs while they run, and then their accounts until they are kept.
 
 use bytes::Bytes;
-use offshoot_commands::{Mask, SecretForms};
+use offshoot_commands::{MergedMask, SecretForms};
 use offshoot_core::{AttemptId, Finished};
 use offshoot_graph::StepId;
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -28,7 +28,7 @@ pub struct Watched {
 }
 
 struct Log {
-    mask: Mask,
+    mask: MergedMask,
     text: VecDeque<u8>,
     is_cut: bool,
 }
@@ -44,7 +44,7 @@ impl Watch {
 
     pub fn log(&mut self, attempt: AttemptId, name: &str, text: Bytes) {
         let Some(watched) = self.running.get_mut(&attempt) else { return };
-        let blank = || Log { mask: Mask::new(self.secrets.clone()), text: VecDeque::new(), is_cut: false };
+        let blank = || Log { mask: MergedMask::new(self.secrets.clone()), text: VecDeque::new(), is_cut: false };
         let log = watched.logs.entry(name.strip_prefix(&watched.name).unwrap_or(name).into()).or_insert_with(blank);
         log.text.extend(log.mask.pass(text));
         log.is_cut |= log.text.drain(..log.text.len().saturating_sub(LOG_BYTES_MAX)).len() > 0;

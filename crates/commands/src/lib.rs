@@ -16,7 +16,7 @@ mod workplace;
 pub use attempt::FolderLine;
 pub use container::keeper_main;
 pub use guard::guard_main;
-pub use mask::{Mask, SecretForms, masked};
+pub use mask::{MergedMask, SecretForms, masked};
 pub use runner::Runner;
 pub use script::script_main;
 pub use workplace::clear_abandoned;

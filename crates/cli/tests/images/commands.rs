@@ -94,13 +94,42 @@ fn nothing_is_collected_through_a_link_to_the_machine() {
         let swap = format!("cd ..; mv work old; ln -s \"{private}\" work");
         for (script, options, words) in [
             (format!("ln -s \"{private}\" out"), r#"keep: ["out/file"]"#, "left no file"),
-            (swap.clone(), r#"keep: ["file"]"#, "a link"),
-            (format!("{swap}; echo file > $OFFSHOOT_EMIT"), r#"emit: ["file"], emit_when: "named""#, "a link"),
+            (swap.clone(), r#"keep: ["file"]"#, "busy"),
+            (format!("{swap}; echo file > $OFFSHOOT_EMIT"), r#"emit: ["file"], emit_when: "named""#, "busy"),
         ] {
             let body = format!("(sh('''{script}''', {options}).files on engine(image: image)) | write_files(\"kept\")");
             site.assert_fails(&body, "", words);
             assert_eq!(site.shell("grep -rs hidden kept || :"), "");
         }
+    });
+}
+
+#[test]
+#[ignore = "needs root, docker-registry and a static busybox"]
+fn no_link_leads_the_engine_to_the_machines_files() {
+    for_each_user(|site| {
+        site.shell("mkdir -p private/sub; cd private; mkfifo piped; echo 42 | tee file > sub/file");
+        site.shell("printf '#!/bin/sh\\r\\n' > private/script; chmod -R a+rwX private");
+        let look = || site.shell("find private -printf '%p %m %s %T@\\n' | sort");
+        let (before, private) = (look(), site.path("private").display().to_string());
+        let run = |command: &str| {
+            let command = command.replace("LINK ", &format!("ln -s \"{private}\"/"));
+            site.output(&format!("{command} on engine(image: image)"), "")
+        };
+        // Between two steps, the engine removes the first one's pipes.
+        let steps = r#"steps((one: '''cd ..; if mv work old; then LINK . work; fi''', two: '''echo two'''),
+            pipes: (piped: "c" | bytes())).stdout"#;
+        assert_eq!(run(steps), "two\n");
+        let cached = r#"sh('''cat a/file b/sub/file c/link/file ~/sub/file 2>&- || :
+            rm -rf a b c; mkdir c; LINK . a; LINK . b; LINK . c/link; if rmdir ~; then LINK . ~; fi
+        ''', cache_folders: ["a", "b/sub", "c", "~/sub"]).stdout"#;
+        assert_eq!([run(cached), run(cached)], ["", ""]);
+        let fails =
+            |command: String, words| site.assert_fails(&format!("{command} on engine(image: image)"), "", words);
+        fails(format!("sh('''cat <(:); ln -sf \"{private}/file\" \"$_sh_note\"''')"), "status 1");
+        let steps = format!("steps((one: '''ln -s \"{private}/script\" run''', two: [\"./run\"]))");
+        fails(steps, "no such file");
+        assert_eq!(look(), before);
     });
 }
 

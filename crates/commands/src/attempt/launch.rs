@@ -1,6 +1,6 @@
 //! Makes a command's pipes and environment, and has the guard start it.
 
-use super::diagnosis::{explain, spoilt_script};
+use super::diagnosis::Program;
 use super::emit;
 use super::folder::Folder;
 use super::input::Input;
@@ -95,13 +95,13 @@ pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
     let not_started = |cause: &str| {
         CommandOutcome::Failed(format!("`{}`{needed} could not be started: {cause}", String::from_utf8_lossy(&argv[0])))
     };
-    let is_absolute = argv[0].starts_with(b"/");
-    let is_in_folder = argv[0].contains(&b'/') && !is_absolute;
-    if is_in_folder || is_absolute && attempt.own_image().is_none() {
-        let path = work.join(path_from_bytes(&argv[0]));
+    let is_in_folder = argv[0].contains(&b'/') && !argv[0].starts_with(b"/");
+    let program = Program { name: argv[0].clone(), work, is_in_container: attempt.own_image().is_some() };
+    if argv[0].contains(&b'/') {
+        let program = program.clone();
         attempt
             .resources
-            .on_disk(move || spoilt_script(&path))
+            .on_disk(move || program.spoilt_script())
             .await
             .map_or(Ok(()), |cause| Err(not_started(cause)))?;
     }
@@ -130,8 +130,7 @@ pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
                 return Err(not_started(&format!("it, or its interpreter, isn't in the image `{image}`{advice}")));
             }
             Err(error) => {
-                let program = argv[0].clone();
-                return Err(not_started(&attempt.resources.on_disk(move || explain(&program, &work, &error)).await));
+                return Err(not_started(&attempt.resources.on_disk(move || program.explain(&error)).await));
             }
         }
     }
@@ -247,6 +246,7 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
         true => ([&spec.keep[..], &spec.keep_optional].concat(), spec.emit.clone()),
         false => Default::default(),
     };
+    let gives_files = !(kept.is_empty() && emitted.is_empty() && spec.cache_folders.is_empty());
     let container = container.map(|container| container.keeper);
     let account = attempt.account.id();
     Launch {
@@ -260,5 +260,6 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
         grace: attempt.resources.grace,
         kept,
         emitted,
+        gives_files,
     }
 }

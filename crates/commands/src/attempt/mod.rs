@@ -295,7 +295,12 @@ impl Attempt {
         let is_between_files = emitted.is_ok();
         let mut result = match result {
             // As it dies it may change a declared file, which is then no failure of its own.
-            Err(CommandOutcome::Lost | CommandOutcome::OverLimit(_) | CommandOutcome::Trouble(_)) => result,
+            Err(
+                CommandOutcome::Lost
+                | CommandOutcome::Killed
+                | CommandOutcome::OverLimit(_)
+                | CommandOutcome::Trouble(_),
+            ) => result,
             _ => emitted.flatten().and(result),
         };
         if is_between_files
@@ -331,7 +336,7 @@ impl Attempt {
     /// Gives whether it did.
     fn abandon_if_unwanted(&self, result: &Step<i64>) -> bool {
         let is_wanted = match result {
-            Err(CommandOutcome::Lost) => self.interrupted.initialized(),
+            Err(CommandOutcome::Lost | CommandOutcome::Killed) => self.interrupted.initialized(),
             // What it has printed can't be made again.
             Err(CommandOutcome::Rejected(_) | CommandOutcome::TimedOut(_)) if self.spec.live => true,
             _ => self.wants_outputs(result),

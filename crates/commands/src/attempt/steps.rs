@@ -140,6 +140,10 @@ impl Attempt {
                 "the background job that writes `{file}` was still running `{program}` {grace:?} after the command had \
                  exited, and was killed. Have the command `wait` for it or stop it, or don't keep that file"
             ))),
+            Some(CutOff::Job(program)) => Err(CommandOutcome::Failed(format!(
+                "its background job `{program}` was still running {grace:?} after the command had exited, and was killed, \
+                 so its files may be incomplete. Have the command `wait` for it or stop it, or start a daemon with `setsid`"
+            ))),
             None => Ok(status),
         }
     }

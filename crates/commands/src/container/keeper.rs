@@ -45,8 +45,8 @@ pub fn keeper_main() -> ! {
 fn make() -> io::Result<()> {
     let Plan { layers, scratch, attempt_folder } = Plan::read(io::stdin())?;
     let scratch = path_from_bytes(&scratch);
-    let mut binds = own_program::binds(&scratch)?;
-    binds.push((path_from_bytes(&attempt_folder), ATTEMPT_FOLDER.into()));
+    let binds = own_program::binds(&scratch)?;
+    let fixed = (path_from_bytes(&attempt_folder), ATTEMPT_FOLDER.into());
     let layers = layers.iter().map(|layer| path_from_bytes(layer)).collect();
-    become_container(&ContainerPlan { layers, scratch, binds })
+    become_container(&ContainerPlan { layers, scratch, binds, fixed })
 }

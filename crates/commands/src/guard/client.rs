@@ -315,6 +315,7 @@ impl Process {
                     *lock(&self.guard.last_breach) = Some(breach);
                     Err(CommandOutcome::OverLimit(breach.to_string()))
                 }
+                Report::KilledByAnother => Err(CommandOutcome::Killed),
                 report => Ok(report),
             },
             outcome = self.guard.ended() => Err(outcome),

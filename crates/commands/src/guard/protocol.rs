@@ -72,6 +72,8 @@ pub struct Launch {
     /// The globs of `keep`, and those of `emit`, if its files are wanted.
     pub kept: Vec<Bytes>,
     pub emitted: Vec<Bytes>,
+    /// Some of its files outlast it: those, or its `cache_folders`.
+    pub gives_files: bool,
 }
 
 /// Sent with a command's tag. Each but `Started` is the last for that command, and means that its whole tree is gone.
@@ -86,6 +88,7 @@ pub enum Report {
     },
     Exited(Exit),
     Killed(Breach),
+    KilledByAnother,
     /// With the files in which the kernel would count a refusal.
     Unrefused(Vec<Vec<u8>>),
     /// It wasn't started, through no fault of its own.
@@ -141,6 +144,8 @@ pub enum CutOff {
         program: String,
         file: String,
     },
+    /// Of a command that gives files. It had none of them open.
+    Job(String),
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -105,6 +105,7 @@ struct Running {
     reported_from: Duration,
     /// How it ends will say nothing about the command.
     lost: bool,
+    is_killed_by_another: bool,
 }
 
 impl Running {
@@ -234,7 +235,8 @@ impl Server {
         let account = launch.account.tag;
         let input_writers = ends.map(Some).collect();
         let seen_at = launch.container.map(|_| WORK_FOLDER.into());
-        let writing_jobs = WritingJobs::new(path_from_bytes(&launch.folder), seen_at, launch.kept, launch.emitted);
+        let (work, session) = (path_from_bytes(&launch.folder), launch.gives_files.then_some(pid));
+        let writing_jobs = WritingJobs::new(work, seen_at, launch.kept, launch.emitted, session);
         self.commands.insert(
             tag,
             Running { account, input_writers, pipes, writing_jobs, grace: launch.grace, ..Running::default() },
@@ -253,10 +255,13 @@ impl Server {
 
     fn note_exits(&mut self) {
         let now = now();
-        for (tag, status) in self.trees.reap() {
+        for (tag, status, was_killed) in self.trees.reap() {
             if let Some(command) = self.commands.get_mut(&tag) {
                 command.status = Some(status);
                 command.leftovers = Some(Leftovers::new(now, command.grace));
+                if was_killed && command.kill_at.is_none() {
+                    (command.is_killed_by_another, command.kill_at) = (true, Some(now));
+                }
                 if status == TERMINATED_STATUS && !command.is_stopped {
                     command.reported_from = now + OWN_SIGNAL_WAIT;
                 }
@@ -322,12 +327,21 @@ impl Server {
     fn finish(&mut self, tag: u64) {
         self.heed_signals();
         self.trees.forget(tag);
-        let Running { account, lost, status, cut_off, is_stopped: was_stopped, outlasted_grace, .. } =
-            self.commands.remove(&tag).expect("it is ending");
+        let Running {
+            account,
+            lost,
+            is_killed_by_another,
+            status,
+            cut_off,
+            is_stopped: was_stopped,
+            outlasted_grace,
+            ..
+        } = self.commands.remove(&tag).expect("it is ending");
         let (breach, usage) = (self.accounts.judge(account), self.accounts.note_end(account, status != Some(0)));
         self.report(account, Report::Used(usage));
         let exit = Exit { status: status.unwrap_or(KILLED_STATUS), cut_off, was_stopped, outlasted_grace };
-        self.report(tag, if lost { Report::Lost } else { breach.map_or(Report::Exited(exit), Report::Killed) });
+        let ending = if is_killed_by_another { Report::KilledByAnother } else { Report::Exited(exit) };
+        self.report(tag, if lost { Report::Lost } else { breach.map_or(ending, Report::Killed) });
     }
 
     fn report(&mut self, tag: u64, report: Report) {

@@ -1,5 +1,8 @@
 //! Gives a command's background jobs time to finish the files that are its result.
 //!
+//! Nothing tells what a process has yet to write. So each one in the command's session is a job. One that has left it has
+//! declared itself a daemon, and is awaited only if it has such a file open.
+//!
 //! Nothing is killed meanwhile: a daemon may be what feeds such a job, which would take its death for the input's end.
 
 use super::leftovers::Verdict;
@@ -19,33 +22,36 @@ pub struct WritingJobs {
     seen_at: Option<PathBuf>,
     kept: Vec<Bytes>,
     emitted: Vec<Bytes>,
+    /// The command's, if it gives files.
+    session: Option<u32>,
     /// The processes that have been seen with such a file open, and those that wait for them, each with its latest file.
     awaited: BTreeMap<u32, PathBuf>,
 }
 
 impl WritingJobs {
-    pub fn new(work: PathBuf, seen_at: Option<PathBuf>, kept: Vec<Bytes>, emitted: Vec<Bytes>) -> Self {
-        Self { work, seen_at, kept, emitted, awaited: BTreeMap::new() }
+    pub fn new(
+        work: PathBuf,
+        seen_at: Option<PathBuf>,
+        kept: Vec<Bytes>,
+        emitted: Vec<Bytes>,
+        session: Option<u32>,
+    ) -> Self {
+        Self { work, seen_at, kept, emitted, session, awaited: BTreeMap::new() }
     }
 
     /// `None` if no job is awaited.
     pub fn judge(&mut self, survivors: &[Survivor], has_grace_left: bool) -> Option<Verdict> {
-        let find = |pid| survivors.iter().find(|survivor| survivor.pid == pid);
-        for writer in survivors.iter().filter(|it| !it.written_files.is_empty()) {
+        // A script's `>(...)` is no job: it ends once the daemons that have inherited its pipe are killed.
+        let jobs = || survivors.iter().filter(|it| with_ancestors(it, survivors).all(|it| it.name != READER_NAME));
+        for writer in jobs().filter(|it| !it.written_files.is_empty()) {
             let Some(file) = self.result_among(&writer.written_files) else { continue };
-            let job = std::iter::successors(Some(writer), |child| find(child.parent)).take(survivors.len());
-            // A script's `>(...)` is no job: it ends once the daemons that have inherited its pipe are killed.
-            if job.clone().all(|process| process.name != READER_NAME) {
-                self.awaited.extend(job.map(|process| (process.pid, file.clone())));
-            }
+            self.awaited.extend(with_ancestors(writer, survivors).map(|process| (process.pid, file.clone())));
         }
-        let (process, file) = survivors.iter().rev().find_map(|it| Some((it, self.awaited.get(&it.pid)?)))?;
-        Some(match has_grace_left {
-            true => Verdict::Wait(Vec::new()),
-            false => {
-                Verdict::CutOff(CutOff::Writer { program: process.name.clone(), file: file.display().to_string() })
-            }
-        })
+        let writer = survivors.iter().rev().find_map(|it| {
+            Some(CutOff::Writer { file: self.awaited.get(&it.pid)?.display().to_string(), program: it.name.clone() })
+        });
+        let other = || jobs().rfind(|it| Some(it.session) == self.session).map(|it| CutOff::Job(it.name.clone()));
+        writer.or_else(other).map(|job| if has_grace_left { Verdict::Wait(Vec::new()) } else { Verdict::CutOff(job) })
     }
 
     /// As a path in the working folder.
@@ -56,4 +62,8 @@ impl WritingJobs {
         let mut matches = inside.filter(|path| globs.iter().any(|glob| glob.matches(path_bytes(path))));
         matches.find(|path| self.work.join(path).exists()).map(PathBuf::from)
     }
+}
+
+fn with_ancestors<'a>(process: &'a Survivor, all: &'a [Survivor]) -> impl Iterator<Item = &'a Survivor> {
+    std::iter::successors(Some(process), |child| all.iter().find(|it| it.pid == child.parent)).take(all.len())
 }

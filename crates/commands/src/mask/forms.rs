@@ -2,6 +2,7 @@
 //!
 //! Tools disagree on which characters to escape, so a form is matched a character at a time, each in any spelling.
 
+use super::fragments::{FRAGMENT_BYTES, Fragments};
 use base64::Engine;
 use base64::prelude::{BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD};
 use bytes::Bytes;
@@ -25,6 +26,7 @@ pub struct SecretForms {
     forms: Vec<Form>,
     /// For each byte, the forms that can start with it.
     starts: Vec<Vec<usize>>,
+    fragments: Fragments,
 }
 
 #[derive(Default)]
@@ -33,6 +35,8 @@ pub struct Found {
     pub length: usize,
     /// Whether the text ends in the middle of a form.
     pub is_open: bool,
+    /// Or in that of a fragment.
+    pub may_be_fragment: bool,
 }
 
 impl SecretForms {
@@ -55,7 +59,7 @@ impl SecretForms {
             let escapes = b"\\%&+".iter().filter(|_| !text[0].is_ascii_alphanumeric());
             escapes.chain(&text[..1]).for_each(|&byte| starts[usize::from(byte)].push(index));
         }
-        Self { forms, starts }
+        Self { forms, starts, fragments: Fragments::new(secrets) }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -64,11 +68,15 @@ impl SecretForms {
 
     /// How many of the first bytes can start no form.
     pub(super) fn plain_length(&self, text: &[u8]) -> usize {
-        text.iter().take_while(|&&byte| self.starts[usize::from(byte)].is_empty()).count()
+        let is_plain = |&at: &usize| self.starts[usize::from(text[at])].is_empty() && !self.fragments.fit(&text[at..]);
+        (0..text.len()).take_while(is_plain).count()
     }
 
     pub(super) fn find_at_start(&self, text: &[u8]) -> Found {
-        let mut found = Found::default();
+        let mut found = match self.fragments.fit(text) {
+            true if text.len() >= FRAGMENT_BYTES => Found { length: FRAGMENT_BYTES, ..Found::default() },
+            may_be_fragment => Found { may_be_fragment, ..Found::default() },
+        };
         self.starts[usize::from(text[0])].iter().for_each(|&index| self.forms[index].find(text, &mut found));
         found
     }

@@ -1,8 +1,11 @@
 //! Hides secrets in what a command prints, however that is cut into pieces.
 
 mod forms;
+mod fragments;
+mod merged;
 
 pub use forms::SecretForms;
+pub use merged::MergedMask;
 
 use bytes::Bytes;
 use forms::PART_BYTES_MIN;
@@ -47,6 +50,17 @@ impl Mask {
         !self.open.is_empty()
     }
 
+    /// Whether `data` has more of a secret that has begun.
+    fn goes_on_with(&self, data: &[u8]) -> bool {
+        self.is_open() && {
+            let text = [&self.open, data].concat();
+            (0..self.open.len()).any(|at| {
+                let found = self.forms.find_at_start(&text[at..]);
+                found.is_open || found.may_be_fragment || at + found.length > self.open.len()
+            })
+        }
+    }
+
     fn give(&mut self, flushing: bool) -> Bytes {
         let (mut shown, mut secret_end, mut first_open) = (Vec::new(), self.secret, None);
         let mut at = 0;
@@ -59,11 +73,11 @@ impl Mask {
                 continue;
             }
             let found = self.forms.find_at_start(&self.open[at..]);
-            if found.is_open {
+            if found.is_open || found.may_be_fragment {
                 first_open.get_or_insert((at, secret_end.saturating_sub(at)));
                 if !flushing {
                     break;
-                } else if self.open.len() - at >= PART_BYTES_MIN {
+                } else if found.is_open && self.open.len() - at >= PART_BYTES_MIN {
                     secret_end = self.open.len();
                 }
             }
@@ -171,6 +185,16 @@ mod tests {
             let shown = shown(&[KEY], &format!("<{}>", lines.join(line_end)));
             assert!(shown.starts_with("<***") && shown.len() <= 8 + line_end.len(), "{shown}");
         }
+    }
+
+    #[test]
+    fn the_parts_of_a_secret_that_other_text_splits_are_hidden() {
+        let secrets = ["k9Xw2-Lp7Qz!r4Tm8Vb", "https://host/in?sig=Zq81mWx0Pd73LkRt5"];
+        assert_eq!(shown(&secrets, "<k9Xw2-Lp7 [50%]\nQz!r4Tm8Vb> k9X"), "<*** [50%]\n***> k9X");
+        assert_eq!(
+            shown(&secrets, "https://host/a Zq81mWx0\x1b[1mPd73LkRt5 Wx0P"),
+            "https://host/a ***\x1b[1m*** Wx0P"
+        );
     }
 
     #[test]

@@ -7,6 +7,7 @@
 //! The disk may be full by then. So the note is made beforehand, empty, and is made executable if it can't be written.
 
 use super::LOST_READER;
+use std::io::Read;
 use std::path::Path;
 
 macro_rules! note {
@@ -87,14 +88,26 @@ pub fn may_leave_note(argv: &[bytes::Bytes]) -> bool {
     argv.last().is_some_and(|text| text.starts_with(PRELUDE.as_bytes()))
 }
 
+/// Enough for its first line.
+const NOTE_BYTES_MAX: u64 = 32;
+
+/// A command in a container may have put a link to one of the machine's files there.
+fn open_note(note: &Path) -> std::io::Result<std::fs::File> {
+    match note.parent().filter(|_| cfg!(target_os = "linux")) {
+        Some(folder) => offshoot_os::supervise::open_beneath(folder, note),
+        None => std::fs::File::open(note),
+    }
+}
+
 /// The status of a substitution that failed in a script which began in `work`. It blocks.
 pub fn take_note(work: &Path, author: Author) -> Option<i64> {
     let note = work.with_file_name([note!(), author.ending()].concat());
-    let metadata = note.metadata().ok()?;
+    let metadata = note.symlink_metadata().ok()?;
     if metadata.len() == 0 && offshoot_os::file_mode(&metadata) & 0o100 == 0 {
         return None;
     }
-    let text = std::fs::read_to_string(&note).unwrap_or_default();
+    let mut text = String::new();
+    _ = open_note(&note).and_then(|file| file.take(NOTE_BYTES_MAX).read_to_string(&mut text));
     _ = std::fs::remove_file(note);
     Some(text.lines().next().and_then(|status| status.parse().ok()).unwrap_or(1))
 }

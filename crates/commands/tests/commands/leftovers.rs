@@ -43,8 +43,9 @@ fn a_background_job_finishes_the_files_that_are_kept() {
         "{ echo 1; sleep 1; echo 2; } > o/a &",
         "{ echo 1; sleep 1; echo 2; } | cat > o/a &",
         "{ (echo 1; sleep 1) > o/a; sleep 0.5; echo 2 > o/b; } &",
-        "exec > >(cat > o/a); sleep 300 & seq 2;",
-        "sleep 300 > log & seq 2 > o/a;",
+        "exec > >(cat > o/a); setsid sleep 300 & seq 2;",
+        "setsid sleep 300 > log & seq 2 > o/a;",
+        "for n in 1 2; do echo $n >> o/a; sleep 1; done &",
     ] {
         let (outcome, record) = bench.run(keeping(&format!("{job} until [ -s o/a ]; do sleep 0.01; done")), vec![]);
         let data = record.outputs[2].iter().filter(|piece| matches!(piece, offshoot_graph::Piece::Data(_)));
@@ -57,6 +58,13 @@ fn a_background_job_finishes_the_files_that_are_kept() {
 fn a_job_that_still_writes_a_kept_file_after_the_grace_period_fails_the_command() {
     let message = Bench::with_grace(Duration::from_secs(1)).failure(keeping("exec 3> o/a; sleep 300 &"), vec![]);
     assert!(message.contains("the background job that writes `o/a` was still running"), "{message}");
+}
+
+#[test]
+fn a_job_that_has_yet_to_write_after_the_grace_period_fails_the_command() {
+    let script = keeping("{ sleep 300; echo late > o/a; } &");
+    let message = Bench::with_grace(Duration::from_secs(1)).failure(script, vec![]);
+    assert!(message.contains("its background job `"), "{message}");
 }
 
 /// The grace period is longer than the bench waits for an outcome.

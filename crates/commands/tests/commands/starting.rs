@@ -11,7 +11,8 @@ fn statuses_are_checked_against_the_accepted_ones() {
         ("exit 3", Some(vec![0]), Rejected(3)),
         ("exit 3", Some(vec![0, 3]), Accepted(3)),
         ("kill -TERM $$", None, Accepted(143)),
-        ("kill -KILL 0", Some(vec![0]), Rejected(137)),
+        ("kill -KILL 0", Some(vec![0]), Killed),
+        ("exit 137", Some(vec![0]), Rejected(137)),
     ] {
         assert_eq!(bench.run(CommandSpec { check, ..sh(script) }, vec![]).0, expected);
     }

@@ -402,7 +402,7 @@ impl Execution {
             CommandOutcome::Accepted(code) => (CommandEnding::Succeeded, Some(code)),
             CommandOutcome::Rejected(code) | CommandOutcome::TimedOut(code) => (CommandEnding::Failed, Some(code)),
             CommandOutcome::Lost if run.is_interrupted => (CommandEnding::Stopped, None),
-            CommandOutcome::Lost => (CommandEnding::Lost, None),
+            CommandOutcome::Lost | CommandOutcome::Killed => (CommandEnding::Lost, None),
             CommandOutcome::Failed(_) | CommandOutcome::OverLimit(_) | CommandOutcome::Trouble(_) => {
                 (CommandEnding::Failed, None)
             }
@@ -832,6 +832,7 @@ impl Execution {
                 self.begin_log(id, None);
             }
             CommandEvent::Finished(outcome) => {
+                let outcome = if outcome == CommandOutcome::Killed { self.count_kill(id) } else { outcome };
                 self.commands.remove(command);
                 if matches!(outcome, CommandOutcome::Accepted(_)) || self.command(id).on_failure == OnFailure::Catch {
                     self.explain_reading_on(id);
@@ -856,6 +857,19 @@ impl Execution {
             }
         }
         self.wake(id);
+    }
+
+    /// A command may be killing itself, and would then start again for ever.
+    fn count_kill(&mut self, id: NodeId) -> CommandOutcome {
+        const KILLS_MAX: u8 = 5;
+        self.nodes[id].kills = self.nodes[id].kills.saturating_add(1);
+        if self.nodes[id].kills < KILLS_MAX {
+            return CommandOutcome::Lost;
+        }
+        CommandOutcome::Trouble(format!(
+            "SIGKILL has ended it {KILLS_MAX} times, which is never a result. Its machine may be short of memory. If the \
+             command kills itself, as `timeout -s KILL` does, have a shell outlive it: `... || exit $?`"
+        ))
     }
 
     fn have_log_masked(&mut self, id: NodeId) {
@@ -901,7 +915,7 @@ impl Execution {
             {
                 return self.claim(id);
             }
-            CommandOutcome::Lost => return self.go_back(id, Going::ToReplay, |_| false),
+            CommandOutcome::Lost | CommandOutcome::Killed => return self.go_back(id, Going::ToReplay, |_| false),
             CommandOutcome::Failed(why) => return self.fail_command(id, &why, None),
             CommandOutcome::OverLimit(why) => return self.check(id, Err(Fault::OverLimit(why))),
             CommandOutcome::Trouble(why) => return self.check(id, Err(Fault::Trouble(why))),

@@ -60,6 +60,8 @@ pub(super) struct Node {
     pub is_stored: bool,
     /// How often its command has ended with a status that wasn't accepted.
     pub failures: i64,
+    /// How often that has ended as [`offshoot_graph::CommandOutcome::Killed`].
+    pub kills: u8,
     /// Once it has finished, what failed in it.
     pub uncaught: Uncaught,
     pub done: bool,
@@ -139,6 +141,7 @@ impl Execution {
             checkpoints,
             dirty: false,
             failures: 0,
+            kills: 0,
             uncaught: Uncaught::default(),
             done: false,
             done_at: self.now,

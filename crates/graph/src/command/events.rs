@@ -52,4 +52,6 @@ pub enum CommandOutcome {
     Trouble(String),
     /// The guard killed it because the engine's lease ran out. This is no fault of the command.
     Lost,
+    /// Its own process died of a SIGKILL that the guard didn't send. The system doesn't tell who did.
+    Killed,
 }

@@ -17,6 +17,8 @@ pub struct ContainerPlan {
     pub scratch: PathBuf,
     /// Each of these folders and files is seen at a second path. The files are read-only.
     pub binds: Vec<(PathBuf, PathBuf)>,
+    /// Like those, but the folders that are in it now can't be moved or removed there, so no link can take their place.
+    pub fixed: (PathBuf, PathBuf),
 }
 
 /// What this program needs beside it to run in any image. A static one needs nothing.

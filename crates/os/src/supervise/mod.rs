@@ -54,6 +54,7 @@ pub struct Message {
 pub struct Survivor {
     pub pid: u32,
     pub parent: u32,
+    pub session: u32,
     pub name: String,
     /// Rather than asleep.
     pub is_running: bool,

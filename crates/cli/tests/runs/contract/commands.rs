@@ -32,9 +32,22 @@ fn a_failure_names_the_step_and_never_looks_like_the_end_of_input() {
 #[test]
 fn an_unchecked_status_is_a_value() {
     let body = r#"
-        let statuses = [sh('''exit 9''', check: false).status, (sh('''kill -9 $$''', check: false) on engine()).status]
+        let statuses = [sh('''exit 9''', check: false).status, (sh('''kill -ABRT $$''', check: false) on engine()).status]
         "{statuses[0]} {statuses[1]}" | bytes() | stdout()"#;
-    assert_eq!(printed(body), "9 137");
+    assert_eq!(printed(body), "9 134");
+}
+
+#[test]
+fn a_sigkill_is_never_a_result() {
+    let notes = tempfile::tempdir().unwrap();
+    let killed_once = |name: &str| format!("mkdir {}/{name} 2>&- || exit 0; kill -9 0", notes.path().display());
+    let body = format!(
+        r#"let statuses = [sh('''{}''', check: false).status, (sh('''{}''', check: false) on engine()).status]
+        "{{statuses[0]}} {{statuses[1]}}" | bytes() | stdout()"#,
+        killed_once("near"),
+        killed_once("far")
+    );
+    assert_eq!(printed(&body), "0 0");
 }
 
 #[test]

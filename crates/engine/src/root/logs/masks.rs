@@ -3,7 +3,7 @@
 
 use super::limit::Part;
 use bytes::Bytes;
-use offshoot_commands::{Mask, SecretForms, masked};
+use offshoot_commands::{MergedMask, SecretForms, masked};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,7 +16,7 @@ const REMEMBER_MAX: Duration = Duration::from_secs(60);
 pub struct Masks {
     forms: Arc<SecretForms>,
     /// The logs that stopped in the middle of a possible secret, by name and attempt, and when.
-    open: BTreeMap<(String, u32), (Mask, Instant)>,
+    open: BTreeMap<(String, u32), (MergedMask, Instant)>,
 }
 
 impl Masks {
@@ -30,7 +30,7 @@ impl Masks {
 
     pub fn pass(&mut self, Part { name, attempt, text }: Part) -> Part {
         let key = (name, attempt);
-        let mut mask = self.open.remove(&key).map_or_else(|| Mask::new(self.forms.clone()), |(mask, _)| mask);
+        let mut mask = self.open.remove(&key).map_or_else(|| MergedMask::new(self.forms.clone()), |(mask, _)| mask);
         let text = mask.pass(text);
         if mask.is_open() {
             self.open.insert(key.clone(), (mask, Instant::now()));

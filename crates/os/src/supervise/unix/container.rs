@@ -43,7 +43,7 @@ pub fn become_container(plan: &ContainerPlan) -> io::Result<()> {
     process::umask(Mode::from_raw_mode(0o022));
     leave_namespaces().map_err(about("this machine doesn't let this user make namespaces"))?;
     let system = SYSTEM_FOLDERS.map(|folder| (folder.into(), folder.into()));
-    let binds = || system.iter().chain(&plan.binds);
+    let binds = || system.iter().chain(&plan.binds).chain([&plan.fixed]);
     // Mount points are in a layer above the image's, so that no link of the image's can lead a mount elsewhere.
     let [top, root] = ["top", "root"].map(|name| plan.scratch.join(name));
     fs::create_dir(&top)?;
@@ -58,9 +58,22 @@ pub fn become_container(plan: &ContainerPlan) -> io::Result<()> {
     for (source, target) in binds() {
         bind(source, &below(&root, target)).map_err(about(&format!("`{}` can't be mounted", source.display())))?;
     }
+    fix_folders(&plan.fixed.0, &below(&root, &plan.fixed.1))?;
     process::chdir(&root)?;
     process::pivot_root(".", ".")?;
     Ok(mount::unmount(".", UnmountFlags::DETACH)?)
+}
+
+/// A mount point stays where it is, even if a later mount hides it. Behind that one, files can still be renamed from
+/// one of these folders to another.
+fn fix_folders(source: &Path, point: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(point)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            mount::mount_bind(entry.path(), entry.path())?;
+        }
+    }
+    Ok(mount::mount_bind(source, point)?)
 }
 
 fn about(context: &str) -> impl Fn(io::Error) -> io::Error {

@@ -97,6 +97,7 @@ pub fn survivor(pid: Pid, engines_pipes: &[u64]) -> Option<Survivor> {
     let mut survivor = Survivor {
         pid: pid.as_raw_pid() as u32,
         parent: fields.split(' ').nth(1)?.parse().ok()?,
+        session: fields.split(' ').nth(3)?.parse().ok()?,
         name: String::from_utf8_lossy(fs::read(format!("/proc/{pid}/comm")).ok()?.trim_ascii()).into(),
         is_running: fields.starts_with(['R', 'D']),
         cpu_time: cpu_time(pid)?,

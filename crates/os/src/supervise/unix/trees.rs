@@ -59,8 +59,9 @@ impl ProcessTrees {
         Ok(leader.as_raw_pid() as u32)
     }
 
-    /// The trees whose first process has exited since the last call, with its status: 128 + N after signal N.
-    pub fn reap(&mut self) -> Vec<(u64, i64)> {
+    /// The trees whose first process has exited since the last call, with its status, which is 128 + N after signal N, and
+    /// whether SIGKILL ended it.
+    pub fn reap(&mut self) -> Vec<(u64, i64, bool)> {
         let mut exited = Vec::new();
         while let Ok(Some((pid, status))) = process::wait(WaitOptions::NOHANG) {
             self.sweeper.take_if(|sweeper| *sweeper == pid);
@@ -69,7 +70,7 @@ impl ProcessTrees {
             {
                 tree.leader_runs = false;
                 let code = status.terminating_signal().map(|signal| 128 + signal).or(status.exit_status());
-                exited.push((tag, code.unwrap_or(128).into()));
+                exited.push((tag, code.unwrap_or(128).into(), status.terminating_signal() == Some(libc::SIGKILL)));
             }
         }
         exited

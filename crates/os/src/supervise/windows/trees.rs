@@ -49,11 +49,11 @@ impl ProcessTrees {
         Ok(pid)
     }
 
-    pub fn reap(&mut self) -> Vec<(u64, i64)> {
+    pub fn reap(&mut self) -> Vec<(u64, i64, bool)> {
         let exited = self.0.iter_mut().filter_map(|(&tag, (_, leader))| {
             let status = leader.as_mut()?.try_wait().ok()??.code()?;
             *leader = None;
-            Some((tag, status.into()))
+            Some((tag, status.into(), false))
         });
         exited.collect()
     }
