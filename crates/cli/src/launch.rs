@@ -162,6 +162,9 @@ impl Ready {
             }
         }
         offshoot_lang::fit_to_arguments(&mut program, &arguments);
+        if briefing.as_ref().is_some_and(|briefing| briefing.is_in_group) {
+            program.ensure_finally();
+        }
         options.events.iter().for_each(|path| root.store().note_events_copy(path));
         let progress = (!options.quiet).then(|| Progress::start(&root, state));
         let launch = Launch {

@@ -41,6 +41,14 @@ impl Program {
         }
     }
 
+    /// With even an empty one, a run ends only once every command of `main` is known to have stopped.
+    pub fn ensure_finally(&mut self) {
+        if self.finally.is_none() {
+            self.finally = Some(self.graphs.len() as GraphId);
+            self.graphs.push(Graph::default());
+        }
+    }
+
     /// Makes every failing command that would have ended the run stop only what depends on it.
     pub fn keep_going(&mut self) {
         for node in self.graphs.iter_mut().flat_map(|graph| &mut graph.nodes) {

@@ -57,6 +57,7 @@ impl Client {
             session: Session(transport::random()?),
             run,
             team: std::env::var(crate::protocol::TEAM_VARIABLE).unwrap_or_default(),
+            run_priority: std::env::var(crate::protocol::PRIORITY_VARIABLE).map_or(0, |it| it.parse().unwrap_or(0)),
             age_ms: 0,
             grace_ms: (grace + EXIT_TIME_MAX).as_millis() as u64,
             bootstrap: bootstrap.into(),

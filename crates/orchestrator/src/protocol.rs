@@ -11,6 +11,8 @@ use std::sync::Arc;
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// Gives a root its [`Hello::team`].
 pub const TEAM_VARIABLE: &str = "OFFSHOOT_TEAM";
+/// The same for its [`Hello::run_priority`].
+pub const PRIORITY_VARIABLE: &str = "OFFSHOOT_PRIORITY";
 
 /// One root engine's dealings with an orchestrator, across reconnections. A resumed run has a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -58,6 +60,9 @@ pub struct Hello {
     /// Teams get equal shares of the engines.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub team: String,
+    /// Within a team, it counts before age.
+    #[serde(default)]
+    pub run_priority: i32,
     /// How long ago the session began. A team's older runs are served first.
     pub age_ms: u64,
     /// How long a released engine has to end by itself.

@@ -34,6 +34,8 @@ pub struct Briefing {
     pub has_own_directory: bool,
     /// The service's folder for the run, if what the root writes there is to be sent to the store.
     pub outbox: Option<PathBuf>,
+    /// The next run of its group starts as it ends, so no command may outlast it.
+    pub is_in_group: bool,
     /// The most that the operator allows, whatever the run's own options say.
     pub memory_max: Option<u64>,
     pub spool_max: Option<u64>,

@@ -37,6 +37,20 @@ pub struct Submission {
     /// The run's umask, of which the owner's bits are ignored. By default, the service's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub umask: Option<u32>,
+    /// Among its team's runs, a higher one leaves the queue first, and gets engines first.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub priority: i32,
+    /// The team's runs with this group run one at a time, in the order of their submission.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub group: Option<String>,
+    /// Cancel the group's older runs.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub supersede: bool,
+}
+
+/// Such a field is left out, so that a request has the digest that earlier releases gave it.
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 /// A part of an upload.
@@ -121,7 +135,14 @@ pub struct Run {
     pub owner: String,
     #[serde(default)]
     pub team: String,
+    #[serde(default)]
+    pub priority: i32,
+    pub group: Option<String>,
+    /// A later run of its group that has started, or has cancelled it. It can't be resumed then.
+    pub superseded_by: Option<String>,
     pub status: RunStatus,
+    /// What keeps it from running, in words. Only a `GET` gives it.
+    pub waits_for: Option<String>,
     /// Why it ended.
     pub message: Option<String>,
     /// It has been asked to stop, and hasn't yet.

@@ -89,7 +89,7 @@ pub struct ServeOptions {
     #[arg(long, value_name = "TIME", default_value = "168h", value_parser = parse_duration, help_heading = "Limits")]
     pub keep_for: Duration,
     /// The most ended runs that are kept
-    #[arg(long, value_name = "N", default_value_t = 100_000, help_heading = "Limits")]
+    #[arg(long, value_name = "N", default_value_t = 5_000_000, help_heading = "Limits")]
     pub keep_runs: u32,
     /// How long a run is kept instead, if its own folder has outputs that nobody has downloaded [default: until then]
     #[arg(long, value_name = "TIME", value_parser = parse_duration, help_heading = "Limits")]

@@ -23,6 +23,9 @@ Examples:
   offshoot submit nightly.flow --service https://runs.example:7410 --token-file token --key nightly-2027-01-05
   offshoot submit --resume 3f9c2a7be01d4c55 --wait";
 
+/// The requests that concern a run which exists.
+const ON_A_RUN: [&str; 2] = ["resume", "cancel"];
+
 /// Give a program to `offshoot serve`, or resume or cancel a run there
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES, group = clap::ArgGroup::new("what").required(true))]
@@ -61,6 +64,16 @@ pub struct Args {
     /// Wait, and then fetch the finished outputs from the run's own folder into this one
     #[arg(long, value_name = "DIR", conflicts_with = "directory")]
     download: Option<PathBuf>,
+
+    /// Among your team's runs, a higher one leaves the queue first, and gets engines first [default: 0]
+    #[arg(long, value_name = "N", allow_negative_numbers = true, conflicts_with_all = ON_A_RUN, help_heading = "Queue")]
+    priority: Option<i32>,
+    /// Run after your team's earlier runs of this group have ended
+    #[arg(long, value_name = "NAME", conflicts_with_all = ON_A_RUN, help_heading = "Queue")]
+    group: Option<String>,
+    /// Cancel the group's earlier runs
+    #[arg(long, requires = "group", conflicts_with_all = ON_A_RUN, help_heading = "Queue")]
+    supersede: bool,
 
     /// The service's URL
     #[arg(long, value_name = "URL", env = "OFFSHOOT_SERVICE", default_value = LOCAL_URL)]
@@ -193,6 +206,9 @@ fn submission(path: &str, args: &Args, treatments: Treatments<'_>) -> Result<Sub
         name: args.name.clone(),
         upload: Vec::new(),
         secrets,
+        priority: args.priority.unwrap_or_default(),
+        group: args.group.clone(),
+        supersede: args.supersede,
     })
 }
 

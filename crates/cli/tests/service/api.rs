@@ -64,7 +64,9 @@ fn one_key_gives_one_run_however_many_send_it() {
     });
     codes.sort_unstable();
     assert_eq!(codes, [200, 200, 200, 200, 200, 200, 200, 201]);
-    assert_eq!(service.get("/v1/runs")["runs"], json!([answer(send("a"), 200)]));
+    let mut listed = service.get("/v1/runs")["runs"].take();
+    assert_contains(listed[0]["waits_for"].take(), "--concurrency of 0");
+    assert_eq!(listed, json!([answer(send("a"), 200)]));
     answer(send("b"), 409);
 }
 

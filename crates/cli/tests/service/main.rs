@@ -6,6 +6,7 @@ mod database_faults;
 mod downloads;
 mod endings;
 mod faults;
+mod groups;
 mod interruptions;
 mod machine;
 mod moving;

@@ -15,6 +15,9 @@ pub(super) struct Run {
     /// On the scheduler's clock, so negative for a run that is older than the scheduler.
     pub born_ms: i128,
     pub team: TeamName,
+    pub priority: i32,
+    /// The `born_ms` that it is ranked by, if priorities have given it that of another run of its team.
+    pub swapped_ms: Option<i128>,
     /// When an older run of its team last ended, which put it behind other teams' runs.
     pub requeued_ms: Option<i128>,
     /// None for a run that is known only from engines that a back end found.
@@ -57,23 +60,30 @@ pub(super) struct Waiting {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
     pub priority: Reverse<Priority>,
-    /// The engines that its run holds. Zero for essential requests, which go by age alone.
+    /// Its run's, and then the engines that its run holds. Both are zero for essential requests, which go by seniority alone.
+    run_priority: Reverse<i32>,
     share: usize,
     seniority: Seniority,
     pub key: Key,
 }
 
-/// Decides which of two stuck runs gives way: the greater. Within a team it is the order of their ages. It changes only
-/// when a run ends, so two runs can't take engines from each other for ever.
+/// Decides which of two stuck runs gives way: the greater. Within a team it is the order of their priorities and ages. It changes only
+/// when a run begins or ends, so two runs can't take engines from each other for ever.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Seniority {
     queued_ms: i128,
-    born_ms: i128,
+    pub born_ms: i128,
+    run_priority: Reverse<i32>,
 }
 
 impl Run {
     pub fn seniority(&self) -> Seniority {
-        Seniority { queued_ms: self.requeued_ms.unwrap_or(self.born_ms), born_ms: self.born_ms }
+        let born_ms = self.swapped_ms.unwrap_or(self.born_ms);
+        Seniority { queued_ms: self.requeued_ms.unwrap_or(born_ms), born_ms, run_priority: Reverse(self.priority) }
+    }
+
+    pub fn take_seniority(&mut self, Seniority { queued_ms, born_ms, .. }: Seniority) {
+        (self.requeued_ms, self.swapped_ms) = (Some(queued_ms), Some(born_ms));
     }
 
     pub fn len(&self) -> usize {
@@ -120,8 +130,12 @@ impl Run {
     /// The rank of its most urgent request of each kind.
     pub fn ranks(&self, session: Session) -> Vec<(Needs, Rank)> {
         let rank = |&(priority, engine): &(Reverse<Priority>, EngineId)| {
-            let share = if priority.0 == Priority::Essential { 0 } else { self.engines.len() };
-            Rank { priority, share, seniority: self.seniority(), key: Key { session, engine } }
+            let (run_priority, share) = if priority.0 == Priority::Essential {
+                (Reverse(0), 0)
+            } else {
+                (Reverse(self.priority), self.engines.len())
+            };
+            Rank { priority, run_priority, share, seniority: self.seniority(), key: Key { session, engine } }
         };
         self.kinds.iter().filter_map(|(needs, requests)| Some((needs.clone(), rank(requests.first()?)))).collect()
     }

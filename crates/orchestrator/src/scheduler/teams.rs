@@ -53,6 +53,26 @@ impl<B: Backend> Scheduler<B> {
         self.queues.get(needs)?.teams.iter().filter_map(precedence).min()
     }
 
+    /// Deals out the team's seniorities again, the best to the highest priority. So a priority gains nothing against other teams.
+    pub fn set_run_priority(&mut self, session: Session, priority: i32) {
+        self.edit(session, |run| run.priority = priority);
+        let Some(Run { team, .. }) = self.runs.get(&session) else { return };
+        let members = || self.runs.iter().filter(|(_, run)| run.team == *team);
+        if members().all(|(_, run)| run.priority == priority) {
+            return;
+        }
+        let mut runs =
+            Vec::from_iter(members().map(|(&session, run)| (Reverse(run.priority), run.seniority(), session)));
+        let mut seniorities = Vec::from_iter(members().map(|(_, run)| run.seniority()));
+        runs.sort_unstable();
+        seniorities.sort_unstable();
+        for ((_, old, session), new) in runs.into_iter().zip(seniorities) {
+            if old != new {
+                self.edit(session, |run| run.take_seniority(new));
+            }
+        }
+    }
+
     /// Whether a waiting run is its team's first, and has engines that would stand idle while other teams took the rest.
     pub(super) fn is_gathering(&self, session: Session) -> bool {
         let run = &self.runs[&session];
@@ -65,10 +85,9 @@ impl<B: Backend> Scheduler<B> {
     pub(super) fn pass_turn(&mut self, now: Duration, session: Session) {
         let is_contested = |run: &&Run| !run.closed && self.teams.keys().any(|team| *team != run.team);
         let Some(ending) = self.runs.get(&session).filter(is_contested) else { return };
-        let younger = self
-            .runs
-            .iter()
-            .filter(|&(&other, run)| run.team == ending.team && (run.born_ms, other) > (ending.born_ms, session));
+        let younger = self.runs.iter().filter(|&(&other, run)| {
+            run.team == ending.team && (run.seniority().born_ms, other) > (ending.seniority().born_ms, session)
+        });
         for session in younger.map(|(&session, _)| session).collect::<Vec<_>>() {
             self.edit(session, |run| run.requeued_ms = Some(now.as_millis() as i128));
         }

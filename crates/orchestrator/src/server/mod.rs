@@ -149,6 +149,7 @@ impl<B: Backend> Server<B> {
                 let [age, grace] = [hello.age_ms, hello.grace_ms].map(Duration::from_millis);
                 if self.scheduler.connect(now, hello.session, age, grace, hello.bootstrap, hello.engines) {
                     self.scheduler.join_team(hello.session, &hello.team);
+                    self.scheduler.set_run_priority(hello.session, hello.run_priority);
                     _ = replies.try_send(Reply::Welcome { wants_news: true, images: self.images });
                     self.connections.insert(hello.session, replies);
                 } else {

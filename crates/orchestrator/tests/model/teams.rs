@@ -115,3 +115,15 @@ fn work_is_taken_only_from_a_team_that_holds_more() {
     uneven.ask([0, 0, 1, 1, 2, 2, 0], Wanted);
     assert_eq!(uneven.pressed_after(31), [2]);
 }
+
+#[test]
+fn a_runs_priority_counts_within_its_team_and_gains_nothing_against_another() {
+    for urgency in [Essential, Wanted] {
+        let mut fleet = Fleet::new(1, "abaab");
+        fleet.scheduler.set_run_priority(Session(2), 1);
+        fleet.scheduler.set_run_priority(Session(3), 9);
+        fleet.ask([0, 0, 1, 2, 3, 4], urgency);
+        fleet.free(0..5);
+        assert_eq!(fleet.served(), [0, 1, 3, 4, 2, 0], "{urgency:?}");
+    }
+}

@@ -23,7 +23,7 @@ pub struct Paging {
     status: Option<RunStatus>,
     /// Only runs that went wrong in any way, such as `failed`, `no_engine` or `over_limit`.
     failed: Option<bool>,
-    /// Only runs whose name, id, owner, team or message holds this text, in either ASCII case.
+    /// Only runs whose name, id, owner, team, group or message holds this text, in either ASCII case.
     search: Option<String>,
     /// The `next` of the page before.
     before: Option<i64>,
@@ -63,7 +63,10 @@ pub async fn list(State(app): Shared, Query(paging): Query<Paging>) -> Result<Js
 #[utoipa::path(get, path = "/v1/runs/{id}", params(("id" = String, Path)),
     responses((status = 200, description = "The run", body = Run)))]
 pub async fn run(State(app): Shared, Path(id): Path<String>) -> Result<Json<Run>> {
-    Ok(Json(app.runs.find(&id).await?.0))
+    match &app.runs {
+        Runs::Queue(queue) => queue.explained_run(&id).await.map(Json),
+        Runs::One { .. } => Ok(Json(app.runs.find(&id).await?.0)),
+    }
 }
 
 /// Get what is saved, what runs where, and what each part waits for

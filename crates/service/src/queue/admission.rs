@@ -56,7 +56,9 @@ pub fn has_effects(program: &Program) -> bool {
     ops.any(|op| matches!(op, Op::Command(it) if it.has(CommandOption::Once) || it.has(CommandOption::Live)))
 }
 
-fn check_names(Submission { program, files, directory, name, upload, .. }: &Submission) -> Result<(), String> {
+fn check_names(
+    Submission { program, files, directory, name, upload, group, supersede, .. }: &Submission,
+) -> Result<(), String> {
     if files.len() > offshoot_lang::limits::FILES_MAX {
         return Err(format!("a program may have at most {} files", offshoot_lang::limits::FILES_MAX));
     }
@@ -71,6 +73,13 @@ fn check_names(Submission { program, files, directory, name, upload, .. }: &Subm
     }
     if name.as_ref().is_some_and(|name| name.len() > NAME_BYTES_MAX) {
         return Err(format!("a run's name may have at most {NAME_BYTES_MAX} bytes"));
+    }
+    match group {
+        None if *supersede => return Err("only a run with a group can supersede others".into()),
+        Some(group) if group.trim().is_empty() || group.len() > NAME_BYTES_MAX || group.contains(char::is_control) => {
+            return Err(format!("a group's name is one line of 1 to {NAME_BYTES_MAX} bytes"));
+        }
+        _ => {}
     }
     match directory.as_deref().map(Path::new) {
         Some(_) if !upload.is_empty() => {

@@ -28,9 +28,7 @@ pub struct Expired {
 
 /// Gives the oldest runs that are past a limit, each with whether it must first be searched for outputs.
 pub fn due(db: &dyn Db, limits: Limits, count_max: u32) -> Result<Vec<(Row, bool)>> {
-    let sql = "SELECT finished_at FROM runs WHERE finished_at IS NOT NULL AND outputs != 'unfetched'
-        ORDER BY finished_at DESC LIMIT 1 OFFSET ?1";
-    let (now, surplus) = (db.now()?, db.column(sql, values![limits.runs])?.pop().unwrap_or(0.0));
+    let (now, surplus) = (db.now()?, last_surplus_ending(db, limits.runs)?.unwrap_or(0.0));
     let sql = "SELECT * FROM runs WHERE finished_at <= ?1 AND outputs != 'unfetched' AND outputs = ?2
         ORDER BY finished_at LIMIT ?3";
     let mut due = Vec::new();
@@ -45,6 +43,19 @@ pub fn due(db: &dyn Db, limits: Limits, count_max: u32) -> Result<Vec<(Row, bool
         );
     }
     Ok(due)
+}
+
+/// When the latest run ended of those that are too many.
+fn last_surplus_ending(db: &dyn Db, runs_max: u32) -> Result<Option<f64>> {
+    // Counting millions takes a while, and their numbers mostly show that there is no need.
+    let sql =
+        "SELECT (SELECT max(number) FROM runs) - number FROM runs WHERE outputs != 'unfetched' ORDER BY number LIMIT 1";
+    if db.column::<i64>(sql, &[])?.pop() < Some(runs_max.into()) {
+        return Ok(None);
+    }
+    let sql = "SELECT finished_at FROM runs WHERE finished_at IS NOT NULL AND outputs != 'unfetched'
+        ORDER BY finished_at DESC LIMIT 1 OFFSET ?1";
+    Ok(db.column(sql, values![runs_max])?.pop())
 }
 
 /// Like the next two, it does nothing to a run that has been resumed since.

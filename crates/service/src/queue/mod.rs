@@ -3,10 +3,13 @@
 mod admission;
 mod database;
 mod expiry;
+mod groups;
 mod key_notes;
+mod listing;
 mod local_paths;
 mod moving;
 mod opening;
+mod reasons;
 mod replicas;
 mod retention;
 mod room;
@@ -42,6 +45,7 @@ use rows::{Cancel, NewRun, Row};
 use secrets::Keys;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use supervisor::Supervisors;
 use tokio::sync::{Notify, RwLock, Semaphore};
@@ -79,6 +83,8 @@ pub struct Queue {
     executable: PathBuf,
     /// Raised when a run may have joined the queue or left a place.
     dispatch: Notify,
+    /// A cancel may have put a run in this replica's care, although the database's answer was lost.
+    has_unanswered_claims: AtomicBool,
     starts: Semaphore,
     /// In Unix seconds. A row from before then may be from a backup, and not know that its run has begun.
     opened_at: f64,
@@ -86,6 +92,7 @@ pub struct Queue {
     adopting: Arc<RwLock<()>>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly every request is a submission")]
 pub enum Request {
     Submit(Submission),
     TakeOver(TakeOver),
@@ -124,6 +131,7 @@ impl Queue {
             registry,
             executable,
             dispatch: Notify::new(),
+            has_unanswered_claims: AtomicBool::new(false),
             starts: Semaphore::new(STARTS_AT_ONCE_MAX),
             opened_at: now(),
             adopting: Arc::default(),
@@ -161,6 +169,9 @@ impl Queue {
             shares::claim(db, replica, options.concurrency, |team| options.concurrency_of(team))
         };
         loop {
+            if self.has_unanswered_claims.swap(false, Ordering::Relaxed) {
+                self.find_unanswered_claims().await;
+            }
             self.room.wait().await;
             for Row { run, .. } in self.claim(claim).await {
                 self.metrics.wait_seconds.observe(run.started_at.unwrap_or(run.queued_at) - run.queued_at);
@@ -240,6 +251,7 @@ impl Queue {
         .await?;
         let id = self.choose_id(key.as_ref(), &digest, &owner.team).await?;
         let (new, queued_max) = (self.describe(id.clone(), &request, owner, key, digest)?, self.options.queue);
+        let replica = matches!(&*request, Request::Submit(it) if it.supersede).then(|| self.replica.clone());
         drop(request);
         // The store knows whether a run with its state there has begun.
         let seal = (has_effects && new.state_url.is_none()).then(|| seal::path(&self.options.data, &id));
@@ -248,9 +260,10 @@ impl Queue {
             if let Some(seal) = seal.filter(|_| is_new) {
                 seal::make(&seal).map_err(Error::cannot_write("seal the run"))?;
             }
-            Ok((row, is_new))
+            let cancelled = replica.filter(|_| is_new).map(|replica| groups::cancel_older(db, &replica, &row));
+            Ok(((row, is_new), cancelled.transpose()?.unwrap_or_default()))
         };
-        let (row, is_new) = self.change(&id, insert).await?;
+        let (row, is_new) = self.change_and_cancel(&id, insert).await?;
         self.metrics.accepted.inc_by(is_new.into());
         Ok((self.located(row).run, is_new))
     }
@@ -273,8 +286,8 @@ impl Queue {
         key: Option<Key>,
         digest: String,
     ) -> Result<NewRun> {
-        let (secrets, parts) = match request {
-            Request::Submit(submission) => (submission.secrets.clone(), submission.upload.clone()),
+        let (secrets, parts, priority, group) = match request {
+            Request::Submit(it) => (it.secrets.clone(), it.upload.clone(), it.priority, it.group.clone()),
             Request::TakeOver(_) => Default::default(),
         };
         let (name, state_url, submission) = match request {
@@ -289,28 +302,19 @@ impl Queue {
             Request::TakeOver(TakeOver { state }) => (state.clone(), Some(state.trim_end_matches('/').into()), None),
         };
         let secrets = self.keys.encrypt_secrets(&id, &secrets)?;
-        Ok(NewRun { id, key, digest, name, owner, state_url, submission, secrets, parts })
+        Ok(NewRun { id, key, digest, name, owner, state_url, submission, secrets, parts, priority, group })
     }
 
     pub async fn cancel(self: &Arc<Self>, id: &str) -> Result<Run> {
         let (queue, may_have_begun) = (self.clone(), self.may_have_begun(self.row(id).await?).await);
-        let cancel = move |db: &dyn Db, id: &str| match rows::cancel(db, &queue.replica, id, may_have_begun)? {
-            (row, Cancel::Ended) => queue.note_ending(db, &row).map(|()| (row, Cancel::Ended)),
-            unended => Ok(unended),
-        };
-        let (queue, id) = (self.clone(), id.to_owned());
-        // A task of its own, since the caller may hang up.
-        let task = tokio::spawn(async move {
-            let changed = queue.change(&id, cancel).await;
-            match &changed {
-                Ok((_, Cancel::Ended)) => queue.after_ending(Status::Cancelled),
-                Ok((row, Cancel::Dequeued)) => supervisor::start(&queue, row.clone(), None),
-                Err(Error::Unavailable(_)) => drop(tokio::spawn(async move { queue.find_unanswered_claims().await })),
-                _ => {}
+        let cancel = move |db: &dyn Db, id: &str| {
+            let (row, cancel) = rows::cancel(db, &queue.replica, id, may_have_begun)?;
+            if cancel == Cancel::Ended {
+                queue.note_ending(db, &row)?;
             }
-            changed.map(|(row, _)| row)
-        });
-        let row = task.await.map_err(Error::cannot("cancel the run"))??;
+            Ok((row.clone(), vec![(row, cancel)]))
+        };
+        let row = self.change_and_cancel(id, cancel).await?;
         let is_cancelled = row.run.cancelling || row.run.status == RunStatus::Ended(Status::Cancelled);
         if row.run.message.as_deref() == Some(TAKEN_OVER) || is_cancelled && has_left(&row).await {
             return Err(Error::Conflict(TAKEN_OVER.into()));
@@ -391,13 +395,25 @@ impl Queue {
         Ok(self.row(id).await?.edition)
     }
 
-    pub(crate) async fn list(&self, filter: RunFilter, before: Option<i64>, limit: u32) -> Result<RunPage> {
+    /// With what it waits for.
+    pub async fn explained_run(self: &Arc<Self>, id: &str) -> Result<Run> {
+        let row = self.row(id).await?;
+        Ok(self.explained(vec![row]).await?.remove(0))
+    }
+
+    async fn explained(self: &Arc<Self>, mut rows: Vec<Row>) -> Result<Vec<Run>> {
+        if rows.iter().any(|row| row.run.status == RunStatus::Queued) {
+            let (queue, is_full) = (self.clone(), self.room.is_full().await);
+            let explain = move |db: &dyn Db| reasons::explain(db, &mut rows, &queue.options, is_full).map(|()| rows);
+            rows = self.database.read(explain).await?;
+        }
+        Ok(rows.into_iter().map(|row| self.located(row).run).collect())
+    }
+
+    pub(crate) async fn list(self: &Arc<Self>, filter: RunFilter, before: Option<i64>, limit: u32) -> Result<RunPage> {
         let before = before.unwrap_or(i64::MAX);
-        let mut found = self.database.search(move |db| rows::list(db, &filter, before, limit + 1)).await?;
-        let has_more = found.len() > limit as usize;
-        found.truncate(limit as usize);
-        let next = found.last().filter(|_| has_more).map(|row| row.number);
-        Ok(RunPage { runs: found.into_iter().map(|row| self.located(row).run).collect(), next })
+        let (found, next) = self.database.search(move |db| listing::page(db, &filter, before, limit)).await?;
+        Ok(RunPage { runs: self.explained(found).await?, next })
     }
 
     pub async fn render_metrics(&self) -> Result<String> {
@@ -453,6 +469,32 @@ impl Queue {
             let value = queue.database.write(move |db| db.announce(&row_id).and_then(|()| job(db, &row_id))).await?;
             queue.changes.raise(&id);
             queue.dispatch.notify_one();
+            Ok(value)
+        });
+        task.await.map_err(Error::cannot("change the run"))?
+    }
+
+    /// The same for a job that also gives the runs that it has cancelled, which are then seen to.
+    async fn change_and_cancel<T: Send + 'static>(
+        self: &Arc<Self>,
+        id: &str,
+        job: impl FnOnce(&dyn Db, &str) -> Result<(T, Vec<(Row, Cancel)>)> + Send + 'static,
+    ) -> Result<T> {
+        let (queue, id) = (self.clone(), id.to_owned());
+        let task = tokio::spawn(async move {
+            let changed = queue.change(&id, job).await;
+            if let Err(Error::Unavailable(_)) = changed {
+                queue.has_unanswered_claims.store(true, Ordering::Relaxed);
+                queue.dispatch.notify_one();
+            }
+            let (value, cancelled) = changed?;
+            for (row, cancel) in cancelled {
+                match cancel {
+                    Cancel::Ended => queue.after_ending(Status::Cancelled),
+                    Cancel::Dequeued => supervisor::start(&queue, row, None),
+                    Cancel::Noted => queue.changes.raise(&row.run.id),
+                }
+            }
             Ok(value)
         });
         task.await.map_err(Error::cannot("change the run"))?

@@ -70,6 +70,7 @@ impl Root {
         let ServeOptions { memory_max, spool_max, .. } = queue.options;
         let mut briefing =
             Briefing { secrets, term: row.term_in_store(), memory_max, spool_max, ..Briefing::default() };
+        briefing.is_in_group = run.group.is_some();
         // A state in object storage is named after the run that began it.
         let first_id = state
             .file_name()
@@ -199,6 +200,7 @@ fn add_service_options<'a>(command: &'a mut Command, queue: &Queue, row: &Row, f
     command.arg("--cache").arg(queue.options.cache.clone().unwrap_or_else(|| queue.options.data.join("cache")));
     command.arg(format!("--cache-scope={}", row.run.team)).args(queue.options.no_cache.then_some("--no-cache"));
     command.env(offshoot_orchestrator::protocol::TEAM_VARIABLE, &row.run.team);
+    command.env(offshoot_orchestrator::protocol::PRIORITY_VARIABLE, row.run.priority.to_string());
     command.arg("--cache-limit").arg(format!("{}B", queue.options.cache_limit));
     command.arg("--log-limit").arg(format!("{}B", queue.options.log_limit));
     command.arg("--listen").arg(queue.options.root_address().to_string()).arg("--")

@@ -7,8 +7,9 @@
 //! conditional on the term, and can be repeated, since an answer may be lost after its commit.
 
 use super::database::{Db, Record, from_json, values};
+use super::groups::{self, IS_FIRST};
 use super::shares;
-use crate::model::{Run, RunFilter, RunStatus, Submission};
+use crate::model::{Run, RunStatus, Submission};
 use crate::{Error, Result, random_hex};
 use offshoot_core::Status;
 use offshoot_graph::{Location, Release};
@@ -63,6 +64,7 @@ impl Row {
     }
 }
 
+#[derive(Default)]
 pub struct NewRun {
     pub id: String,
     pub key: Option<Key>,
@@ -75,6 +77,8 @@ pub struct NewRun {
     /// Encrypted.
     pub secrets: String,
     pub parts: Vec<String>,
+    pub priority: i32,
+    pub group: Option<String>,
 }
 
 /// An idempotency key, as it is stored.
@@ -108,7 +112,11 @@ fn read(record: &Record) -> Result<Row> {
         name: record.get("name")?,
         owner: record.get("owner")?,
         team: record.get("team")?,
+        priority: record.get("priority")?,
+        group: record.get("group_name")?,
+        superseded_by: record.get("superseded_by")?,
         status: record.get("status")?,
+        waits_for: None,
         message: record.get("message")?,
         cancelling: record.flag("cancelling"),
         submitted_at: record.get("submitted_at")?,
@@ -172,22 +180,6 @@ pub fn used_parts(db: &dyn Db) -> Result<HashSet<String>> {
     Ok(used)
 }
 
-/// Newest first.
-pub fn list(db: &dyn Db, filter: &RunFilter, before: i64, limit: u32) -> Result<Vec<Row>> {
-    let statuses = Vec::from_iter(filter.statuses().iter().map(|status| format!("'{}'", status.name())));
-    let status = match &statuses[..] {
-        [] => return Ok(Vec::new()),
-        [only] => format!("status = {only}"),
-        // This hides the index, with which all the runs of these statuses would be sorted.
-        several => format!("status || '' IN ({})", several.join(", ")),
-    };
-    let sql = format!(
-        "SELECT * FROM runs WHERE {status} AND number < ?1
-         AND instr(lower(concat_ws('\n', name, id, owner, team, message)), ?2) > 0 ORDER BY number DESC LIMIT ?3"
-    );
-    all(db, &sql, values![before, filter.search.to_ascii_lowercase(), limit])
-}
-
 pub fn in_care_of(db: &dyn Db, replica: &str) -> Result<Vec<Row>> {
     all(db, "SELECT * FROM runs WHERE status = 'running' AND replica = ?1 ORDER BY number", values![replica])
 }
@@ -197,7 +189,9 @@ pub fn count(db: &dyn Db, status: RunStatus) -> Result<u32> {
 }
 
 pub fn is_any_queued_before(db: &dyn Db, time: f64) -> Result<bool> {
-    Ok(!db.query("SELECT id FROM runs WHERE status = 'queued' AND queued_at < ?1 LIMIT 1", values![time])?.is_empty())
+    let sql =
+        format!("SELECT id FROM runs AS candidate WHERE status = 'queued' AND queued_at < ?1 AND {IS_FIRST} LIMIT 1");
+    Ok(!db.query(&sql, values![time])?.is_empty())
 }
 
 /// The run that an earlier request with this key made.
@@ -215,20 +209,24 @@ pub fn repeat(db: &dyn Db, key: Option<&Key>, digest: &str) -> Result<Option<Row
 
 /// Also says whether the run is new.
 pub fn insert(db: &dyn Db, new: NewRun, queued_max: u32) -> Result<(Row, bool)> {
-    let NewRun { id, key, digest, name, owner, state_url, submission, secrets, parts } = new;
+    let NewRun { id, key, digest, name, owner, state_url, submission, secrets, parts, priority, group } = new;
     if let Some(earlier) = repeat(db, key.as_ref(), &digest)? {
         return Ok((earlier, false));
     }
     shares::check_room(db, &owner.team, queued_max)?;
     if let (Some(url), None) = (&state_url, &submission) {
         check_unused(db, url)?;
+        groups::check_take_over(db, url)?;
     }
     let sql =
-        "INSERT INTO runs (id, idempotency_key, digest, name, state_url, submitted_at, queued_at, owner, team, edition)
-        VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6, ?7, ?8, ?9) RETURNING *";
+        "INSERT INTO runs (id, idempotency_key, digest, name, state_url, submitted_at, queued_at, owner, team, edition,
+        priority, group_name) VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6, ?7, ?8, ?9, ?10, ?11) RETURNING *";
     let key = key.map(|Key(key)| key);
-    let row =
-        one(db, sql, values![id, key, digest, name, state_url, db.now()?, owner.name, owner.team, Release::CURRENT])?;
+    let row = one(
+        db,
+        sql,
+        values![id, key, digest, name, state_url, db.now()?, owner.name, owner.team, Release::CURRENT, priority, group],
+    )?;
     if !secrets.is_empty() || !parts.is_empty() {
         db.execute("INSERT INTO belongings VALUES (?1, ?2, ?3)", values![id, secrets, json!(parts).to_string()])?;
     }
@@ -247,13 +245,17 @@ fn check_unused(db: &dyn Db, state_url: &str) -> Result {
     }
 }
 
-/// Gives a place to the oldest of a team's runs that wait.
+/// Gives a place to the oldest of a team's runs with the highest priority, among those that may start.
 pub fn claim(db: &dyn Db, replica: &str, team: &str) -> Result<Row> {
-    let sql = "UPDATE runs SET status = 'running', started_at = ?1, replica = ?2, turns = turns + 1,
+    let sql = format!(
+        "UPDATE runs SET status = 'running', started_at = ?1, replica = ?2, turns = turns + 1,
         turn = id || '-' || (turns + 1) || '-' || ?3, first_turn = id || '-' || (turns + 1) || '-' || ?3
-        WHERE number = (SELECT min(number) FROM runs WHERE status = 'queued' AND team = ?4 AND instr(?2, home) = 1)
-        RETURNING *";
-    one(db, sql, values![db.now()?, replica, random_hex(TERM_BYTES)?, team])
+        WHERE number = (SELECT number FROM runs AS candidate WHERE status = 'queued' AND team = ?4
+            AND instr(?2, home) = 1 AND {IS_FIRST} ORDER BY priority DESC, number LIMIT 1)
+        RETURNING *"
+    );
+    let row = one(db, &sql, values![db.now()?, replica, random_hex(TERM_BYTES)?, team])?;
+    groups::supersede_older(db, &row).map(|()| row)
 }
 
 /// It is in no living replica's care, and the replica `?1` may take it.
@@ -295,6 +297,12 @@ pub fn count_death(db: &dyn Db, row: &Row, ending: Option<f64>) -> Result<Option
 pub fn finish(db: &dyn Db, row: &Row, status: Status, message: &str, ending: Option<f64>) -> Result<Option<Row>> {
     let columns = "status = ?3, message = ?4, finished_at = ?5, cancelling = FALSE, replica = NULL,
         known_ending = coalesce(?6, known_ending), has_run = has_run OR ?7";
+    let message = match row.run.superseded_by.as_ref().filter(|_| status == Status::Cancelled) {
+        Some(later) => format!("run {later} superseded it: {message}"),
+        None => message.into(),
+    };
+    // Neither database can search text with a zero byte.
+    let message = message.replace('\0', "\u{fffd}");
     let has_run = ending.is_some() && status != Status::Invalid;
     set_in_term(db, row, columns, values![status.name(), message, db.now()?, ending, has_run])
 }
@@ -339,8 +347,10 @@ pub fn resume(db: &dyn Db, id: &str, again: &[String], queued_max: u32) -> Resul
         RunStatus::Ended(Status::Succeeded) => return Err(Error::Conflict("the run has already succeeded".into())),
         _ if row.run.cancelling => return Err(Error::Conflict("the run is still being cancelled".into())),
         status if !status.is_over() => return Ok(row),
-        _ => shares::check_room(db, &row.run.team, queued_max).and_then(|()| check_unused(db, &row.run.state))?,
+        _ => groups::check_not_superseded(&row.run)?,
     }
+    shares::check_room(db, &row.run.team, queued_max)?;
+    check_unused(db, &row.run.state)?;
     let sql =
         "UPDATE runs SET status = 'queued', queued_at = ?1, message = NULL, started_at = NULL, finished_at = NULL,
         deaths = 0, again = ?2, outputs = 'unknown' WHERE id = ?3 RETURNING *";

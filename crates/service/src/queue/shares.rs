@@ -1,6 +1,7 @@
 //! Shares the queue, and the places of running runs, fairly between teams.
 
 use super::database::{Db, values};
+use super::groups::IS_FIRST;
 use super::rows::{self, Row};
 use crate::model::RunStatus;
 use crate::{Error, Result};
@@ -16,13 +17,16 @@ struct Team {
 
 /// With a `replica`, only the runs that it may claim count.
 fn waiting_teams(db: &dyn Db, replica: Option<&str>) -> Result<Vec<Team>> {
-    let sql = "SELECT team, count(*), min(number),
-            (SELECT count(*) FROM runs WHERE status = 'running' AND team = waiting.team),
-            (SELECT coalesce(max(started_at), 0.0) FROM runs WHERE team = waiting.team)
-        FROM runs AS waiting WHERE status = 'queued' AND instr(coalesce(?1, home), home) = 1 GROUP BY team";
+    let sql = format!(
+        "SELECT team, count(*), min(number),
+            (SELECT count(*) FROM runs WHERE status = 'running' AND team = candidate.team),
+            (SELECT coalesce(max(started_at), 0.0) FROM runs WHERE team = candidate.team)
+        FROM runs AS candidate WHERE status = 'queued' AND instr(coalesce(?1, home), home) = 1
+            AND (?1 IS NULL OR {IS_FIRST}) GROUP BY team"
+    );
     let read =
         |(name, waiting, oldest, running, last_started_at)| Team { name, waiting, oldest, running, last_started_at };
-    Ok(db.tuples(sql, values![replica])?.into_iter().map(read).collect())
+    Ok(db.tuples(&sql, values![replica])?.into_iter().map(read).collect())
 }
 
 /// A full queue still takes runs from a team that has less than an equal share of it.

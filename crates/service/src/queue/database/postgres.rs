@@ -16,7 +16,7 @@ use tokio_postgres::types::{IsNull, ToSql, Type, to_sql_checked};
 use tokio_postgres::{AsyncMessage, Client, Connection, NoTls, Row, Socket, Statement};
 
 /// Each takes the schema to the next version.
-const MIGRATIONS: [&str; 1] = [include_str!("schema/postgres-1.sql")];
+const MIGRATIONS: [&str; 2] = [include_str!("schema/postgres-1.sql"), include_str!("schema/postgres-2.sql")];
 /// The lock makes writers take turns, as in SQLite. Its number is `offshoot` in ASCII.
 const BEGIN: &str = "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT pg_advisory_xact_lock(8027216031693893492)";
 /// A replica that stands still or is cut off while it has that lock loses it after the timeout. A commit that the
@@ -198,6 +198,15 @@ impl Db for Postgres {
 
     fn now(&self) -> Result<f64> {
         Ok((self as &dyn Db).column("SELECT date_part('epoch', clock_timestamp())", &[])?[0])
+    }
+
+    fn ended_runs_with(&self, text: &str) -> Option<(&'static str, Value)> {
+        // The sum keeps the server from reading all runs in order instead.
+        let sql = "SELECT *, number + 0 AS place FROM runs
+            WHERE finished_at IS NOT NULL AND run_text(name, id, owner, team, group_name, message) LIKE ?4";
+        let has_trigram = text.split(|it: char| !it.is_alphanumeric()).any(|word| word.chars().count() >= 3);
+        let escaped = text.replace('\\', r"\\").replace('%', r"\%").replace('_', r"\_");
+        has_trigram.then(|| (sql, format!("%{escaped}%").into()))
     }
 
     fn announce(&self, id: &str) -> Result {

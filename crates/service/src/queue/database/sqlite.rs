@@ -10,13 +10,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// Each takes the schema to the next version.
-const MIGRATIONS: [&str; 4] = [
+const MIGRATIONS: [&str; 5] = [
     include_str!("schema/1.sql"),
     include_str!("schema/2.sql"),
     include_str!("schema/3.sql"),
     include_str!("schema/4.sql"),
+    include_str!("schema/5.sql"),
 ];
-const STATEMENTS_CACHED_MAX: usize = 64;
+const STATEMENTS_CACHED_MAX: usize = 96;
+const TRIGRAMS_MAX: usize = 64;
 /// The write-ahead log is kept this long, so that runs can end and expire on a full disk. It holds what gathers between
 /// checkpoints, and the removal of the largest submission.
 const LOG_BYTES: u64 = 6 << 20;
@@ -56,6 +58,17 @@ impl Db for Sqlite {
 
     fn now(&self) -> Result<f64> {
         Ok(crate::now())
+    }
+
+    fn ended_runs_with(&self, text: &str) -> Option<(&'static str, Value)> {
+        let sql = "SELECT runs.*, run_trigrams.rowid AS place
+            FROM run_trigrams CROSS JOIN runs ON number = run_trigrams.rowid WHERE run_trigrams MATCH ?4";
+        let characters = Vec::from_iter(text.chars());
+        let quoted = |trigram: &[char]| format!("\"{}\"", String::from_iter(trigram).replace('"', "\"\""));
+        // Those that overlap would cost more than they rule out.
+        let trigrams = characters.chunks_exact(3).chain(characters.rchunks_exact(3).take(1));
+        let trigrams = Vec::from_iter(trigrams.filter(|it| !it.contains(&'\0')).take(TRIGRAMS_MAX).map(quoted));
+        (!trigrams.is_empty()).then(|| (sql, trigrams.join(" ").into()))
     }
 
     fn announce(&self, _: &str) -> Result {

@@ -418,13 +418,14 @@ impl Supervisor {
     async fn owes_finally(&self) -> bool {
         let (queue, folder, edition) = (self.queue.clone(), self.folder.clone(), self.row.edition);
         let submission = persist(|| queue.submission(&self.row.run.id)).await;
+        let is_in_group = self.row.run.group.is_some();
         let owes = blocking(move || {
             let is_interrupted = offshoot_run::is_interrupted(&folder.local_state);
             let Some(submission) = submission else {
                 return Ok(is_interrupted || !folder.file(offshoot_engine::reporting::Report::Log).exists());
             };
             let program = compile(&submission, edition, &queue.registry).ok();
-            Ok(is_interrupted && program.is_none_or(|program| program.finally.is_some()))
+            Ok(is_interrupted && (is_in_group || program.is_none_or(|program| program.finally.is_some())))
         });
         owes.await.unwrap_or(true)
     }

@@ -11,7 +11,7 @@ mod released;
 use super::database::{Database, Db};
 use super::replicas::{self, Witness};
 use super::rows::{self, Cancel, Key, NewRun, Owner, Row};
-use super::{expiry, shares, webhook};
+use super::{expiry, groups, listing, shares, webhook};
 use crate::model::{RunFilter, RunStatus, Submission};
 use crate::{Error, Result};
 use futures::future::join_all;
@@ -53,6 +53,9 @@ on_both!(
     an_outage_expires_nobody_who_comes_back,
     a_run_with_a_home_is_claimed_only_there,
     a_search_takes_any_text_as_text,
+    the_pages_of_any_search_hold_just_the_runs_that_match,
+    a_priority_counts_within_a_team_but_not_within_a_group,
+    no_run_of_a_group_starts_beside_another_or_after_a_later_one,
     a_notice_goes_to_one_replica_at_a_time,
     a_run_expires_once_and_not_if_it_was_resumed_or_has_unfetched_outputs,
 );
@@ -70,6 +73,7 @@ fn new_run(id: &str, team: &str) -> NewRun {
         submission: Some(serde_json::json!(Submission::default()).to_string()),
         secrets: String::new(),
         parts: vec![format!("part of {id}")],
+        ..NewRun::default()
     }
 }
 
@@ -103,7 +107,7 @@ async fn a_failed_job_undoes_only_itself([database, _]: Both<'_>) -> Result {
     };
     let results = join_all((0..90).map(job)).await;
     assert!(results.iter().enumerate().all(|(number, result)| result.is_ok() == (number % 3 == 0)));
-    let kept = database.search(|db| rows::list(db, &RunFilter::default(), i64::MAX, 100)).await?;
+    let kept = database.search(|db| listing::page(db, &RunFilter::default(), i64::MAX, 100)).await?.0;
     assert_eq!(kept.len(), 30);
     assert!(kept.iter().all(|row| row.run.id.parse::<u32>().unwrap() % 3 == 0));
     Ok(())
@@ -220,7 +224,8 @@ async fn a_search_takes_any_text_as_text([database, _]: Both<'_>) -> Result {
         add_failed(db, "second", "plain")?;
         add(db, "third")?;
         let found = |status, failed, search: &str| {
-            ids(&rows::list(db, &RunFilter { status, failed, search: search.into() }, i64::MAX, 10).unwrap()).join(" ")
+            ids(&listing::page(db, &RunFilter { status, failed, search: search.into() }, i64::MAX, 10).unwrap().0)
+                .join(" ")
         };
         for search in ["%", "'s ?1", "BROKEN", "Étage"] {
             assert_eq!(found(None, false, search), "first", "{search}");
@@ -267,6 +272,113 @@ async fn a_run_expires_once_and_not_if_it_was_resumed_or_has_unfetched_outputs([
         assert_eq!((&*due(None), &*due(Some(Duration::ZERO))), ("", "held"));
         expiry::note_fetched(db, &held.run)?;
         assert_eq!(due(None), "held");
+        Ok(())
+    };
+    database.write(test).await
+}
+
+async fn the_pages_of_any_search_hold_just_the_runs_that_match([database, _]: Both<'_>) -> Result {
+    const MESSAGES: [&str; 5] = ["100% of \"it\"", "a_b\\c Étage", "zero\0byte", "x.y", "DISK full"];
+    let test = |db: &dyn Db| {
+        let (mut random, mut all) = (fastrand::Rng::with_seed(1), Vec::new());
+        for id in (0..4 * listing::RUNS_READ_MAX).map(|number| format!("run{number}")) {
+            let (row, message) = (add_running(db, "a", &id)?, MESSAGES.get(random.usize(..30)).unwrap_or(&"plain"));
+            if let Some(&status) = [Status::Failed, Status::NoEngine, Status::Succeeded].get(random.usize(..4)) {
+                rows::finish(db, &row, status, message, None)?;
+            }
+            if random.u8(..8) == 0 && rows::resume(db, &id, &[], 10).is_ok() {
+                claim_all(db, "a")?
+                    .iter()
+                    .try_for_each(|it| rows::finish(db, it, Status::Failed, "anew", None).map(drop))?;
+            }
+            all.insert(0, rows::get(db, &id)?);
+        }
+        let searches = ["", "run1", "run17", "0% of \"it", "a_b\\c Éta", "byte", "x.", "disk FULL", "anew", "absent"];
+        for (search, failed) in searches.into_iter().flat_map(|search| [(search, false), (search, true)]) {
+            let filter = RunFilter { status: None, failed, search: search.into() };
+            let (mut found, mut next) = (Vec::new(), Some(i64::MAX));
+            while let Some(before) = next {
+                let page = listing::page(db, &filter, before, 20)?;
+                next = page.1;
+                found.extend(page.0);
+            }
+            let matches = |Row { run, .. }: &&Row| {
+                let text = format!("{} {}", run.id, run.message.as_deref().unwrap_or_default()).to_ascii_lowercase();
+                filter.statuses().contains(&run.status) && text.contains(&search.to_ascii_lowercase())
+            };
+            assert_eq!(ids(&found), ids(all.iter().filter(matches)), "{search}");
+            assert!(failed || search == "absent" || !found.is_empty(), "{search}");
+        }
+        Ok(())
+    };
+    database.write(test).await
+}
+
+async fn a_priority_counts_within_a_team_but_not_within_a_group([database, _]: Both<'_>) -> Result {
+    let test = |db: &dyn Db| {
+        let runs = [
+            ("low", -1, None),
+            ("first", 0, Some("g")),
+            ("second", 9, Some("g")),
+            ("plain", 0, None),
+            ("high", 5, None),
+        ];
+        for (id, priority, group) in runs {
+            rows::insert(db, NewRun { priority, group: group.map(Into::into), ..new_run(id, "x") }, 100)?;
+        }
+        rows::insert(db, NewRun { priority: -9, group: Some("g".into()), ..new_run("other", "y") }, 100)?;
+        let mut order = Vec::new();
+        while let Some(row) = shares::claim(db, "a", 1, |_| 1)?.pop() {
+            order.extend(rows::finish(db, &row, Status::Succeeded, "", None)?);
+        }
+        assert_eq!(ids(&order).join(" "), "high other first second plain low");
+        Ok(())
+    };
+    database.write(test).await
+}
+
+async fn no_run_of_a_group_starts_beside_another_or_after_a_later_one([database, _]: Both<'_>) -> Result {
+    let test = |db: &dyn Db| {
+        let (mut random, mut count, mut refusals) = (fastrand::Rng::with_seed(1), 0u32, 0);
+        // By group, the number below which no run may start.
+        let mut floors = std::collections::HashMap::new();
+        for _ in 0..600 {
+            let recent = count.saturating_sub(random.u32(..8)).to_string();
+            match random.u8(..7) {
+                0 | 1 => {
+                    count += 1;
+                    let group = Some(random.u8(..2).to_string());
+                    let (row, _) = rows::insert(db, NewRun { group, ..new_run(&count.to_string(), "team") }, 1000)?;
+                    if random.u8(..4) == 0 {
+                        groups::cancel_older(db, "a", &row)?;
+                        floors.insert(row.run.group, row.number);
+                    }
+                }
+                2 => _ = rows::cancel(db, "a", &recent, random.bool()),
+                3 => {
+                    refusals += rows::resume(db, &recent, &[], 1000)
+                        .is_err_and(|it| it.to_string().contains("superseded")) as u32
+                }
+                _ => {
+                    _ = random
+                        .choice(rows::in_care_of(db, "a")?)
+                        .map(|row| rows::finish(db, &row, Status::Failed, "", None))
+                }
+            }
+            for row in claim_all(db, "a")? {
+                assert!(floors.insert(row.run.group.clone(), row.number) <= Some(row.number));
+                // A later one that was cancelled in the queue has nothing to stop.
+                let is_rival =
+                    |it: &&Row| it.run.group == row.run.group && (it.number <= row.number || !it.run.cancelling);
+                assert_eq!(ids(rows::in_care_of(db, "a")?.iter().filter(is_rival)), [&row.run.id]);
+            }
+        }
+        while let Some(row) = claim_all(db, "a").and_then(|_| rows::in_care_of(db, "a"))?.pop() {
+            rows::finish(db, &row, Status::Succeeded, "", None)?;
+        }
+        assert!(refusals > 0 && rows::count(db, RunStatus::Queued)? == 0);
+        let take_over = NewRun { state_url: Some("s3://test/1".into()), submission: None, ..new_run("new", "team") };
+        assert!(matches!(rows::insert(db, take_over, 1000), Err(Error::Conflict(_))));
         Ok(())
     };
     database.write(test).await

@@ -1,0 +1,18 @@
+-- The same as SQLite's 5.sql, which describes the columns.
+ALTER TABLE runs ADD COLUMN priority BIGINT NOT NULL DEFAULT 0, ADD COLUMN group_name TEXT COLLATE "C", ADD COLUMN superseded_by TEXT;
+DROP INDEX runs_by_team;
+CREATE INDEX runs_by_team ON runs (status, team, priority DESC, number);
+CREATE INDEX runs_open_in_group ON runs (team, group_name, number) WHERE group_name IS NOT NULL AND finished_at IS NULL;
+CREATE INDEX runs_current_in_group ON runs (team, group_name, number) WHERE group_name IS NOT NULL AND superseded_by IS NULL;
+
+-- The database may have the extension already, in any schema.
+CREATE EXTENSION IF NOT EXISTS pg_trgm;
+CREATE FUNCTION run_text(TEXT, TEXT, TEXT, TEXT, TEXT, TEXT) RETURNS TEXT LANGUAGE SQL IMMUTABLE AS $$
+    SELECT lower($1 || E'\n' || $2 || E'\n' || $3 || E'\n' || $4 || coalesce(E'\n' || $5, '') || coalesce(E'\n' || $6, ''))
+$$;
+DO $$ BEGIN
+    EXECUTE format(
+        'CREATE INDEX run_trigrams ON runs USING gin (run_text(name, id, owner, team, group_name, message) %s.gin_trgm_ops)
+            WITH (gin_pending_list_limit = 256) WHERE finished_at IS NOT NULL',
+        (SELECT extnamespace::regnamespace FROM pg_extension WHERE extname = 'pg_trgm'));
+END $$;

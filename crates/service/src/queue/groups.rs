@@ -1,0 +1,50 @@
+//! A group's runs run one at a time, in the order of their submission. Each team has its own groups.
+//!
+//! Only the oldest open run of a group may start. As it does, every older one is marked as superseded, and can never be
+//! open again. So no run of a group starts after a later one has.
+
+use super::database::{Db, values};
+use super::rows::{self, Cancel, Row};
+use crate::model::Run;
+use crate::{Error, Result};
+
+/// A condition on the row `candidate`.
+pub const IS_FIRST: &str = "(candidate.group_name IS NULL OR NOT EXISTS (SELECT 1 FROM runs WHERE team = candidate.team
+    AND group_name = candidate.group_name AND finished_at IS NULL AND number < candidate.number))";
+const IS_OLDER: &str = "team = ?1 AND group_name = ?2 AND number < ?3";
+
+/// The id of the group's oldest open run.
+pub fn first(db: &dyn Db, team: &str, group: &str) -> Result<Option<String>> {
+    let sql = "SELECT id FROM runs WHERE team = ?1 AND group_name = ?2 AND finished_at IS NULL ORDER BY number LIMIT 1";
+    Ok(db.column(sql, values![team, group])?.pop())
+}
+
+pub fn supersede_older(db: &dyn Db, Row { run, number, .. }: &Row) -> Result {
+    let Some(group) = &run.group else { return Ok(()) };
+    let sql = format!("UPDATE runs SET superseded_by = ?4 WHERE {IS_OLDER} AND superseded_by IS NULL");
+    db.execute(&sql, values![run.team, group, number, run.id])
+}
+
+/// Gives those that were open, each with what has become of it.
+pub fn cancel_older(db: &dyn Db, replica: &str, row: &Row) -> Result<Vec<(Row, Cancel)>> {
+    supersede_older(db, row)?;
+    let sql = format!("SELECT id FROM runs WHERE {IS_OLDER} AND finished_at IS NULL");
+    let open = db.column::<String>(&sql, values![row.run.team, row.run.group, row.number])?;
+    // A transaction can't wait for the store, so a supervisor finds out whether a queued one has begun.
+    open.iter().map(|id| db.announce(id).and_then(|()| rows::cancel(db, replica, id, true))).collect()
+}
+
+pub fn check_not_superseded(run: &Run) -> Result {
+    let Some((later, group)) = run.superseded_by.as_ref().zip(run.group.as_ref()) else { return Ok(()) };
+    Err(Error::Conflict(format!(
+        "run {later} of the group `{group}` has superseded it, and this one could undo that. Submit it again instead"
+    )))
+}
+
+/// Under a new id, a run would leave its group.
+pub fn check_take_over(db: &dyn Db, state_url: &str) -> Result {
+    let sql = "SELECT id FROM runs WHERE state_url = ?1 AND group_name IS NOT NULL";
+    db.column::<String>(sql, values![state_url])?.pop().map_or(Ok(()), |id| {
+        Err(Error::Conflict(format!("that is run {id} of this service, which is in a group. Resume it by its id")))
+    })
+}

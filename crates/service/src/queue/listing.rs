@@ -1,0 +1,83 @@
+//! Lists and searches runs, without reading the millions that may be kept.
+
+use super::database::{Db, values};
+use super::rows::{self, Row};
+use crate::Result;
+use crate::model::{RunFilter, RunStatus};
+use serde_json::Value;
+
+/// A search reads this many of the latest runs itself. That fills a page for any common text, for which the index is slow.
+pub const RUNS_READ_MAX: i64 = if cfg!(test) { 50 } else { 20_000 };
+
+/// Newest first. Also gives the `before` of the next page, if there may be one.
+pub fn page(db: &dyn Db, filter: &RunFilter, before: i64, limit: u32) -> Result<(Vec<Row>, Option<i64>)> {
+    let (statuses, text) = (filter.statuses(), filter.search.to_ascii_lowercase());
+    let query = Query { db, text: &text, limit: limit + 1 };
+    let (mut found, mut next) = match &*text {
+        "" => (query.read(&statuses, 0..before)?, None),
+        _ => query.search(statuses, before)?,
+    };
+    found.sort_by_key(|row| -row.number);
+    // A run may have ended between two statements.
+    found.dedup_by_key(|row| row.number);
+    if found.len() > limit as usize {
+        found.truncate(limit as usize);
+        next = found.last().map(|row| row.number);
+    }
+    Ok((found, next))
+}
+
+struct Query<'a> {
+    db: &'a dyn Db,
+    text: &'a str,
+    limit: u32,
+}
+
+const HAS_TEXT: &str = "instr(lower(concat_ws('\n', name, id, owner, team, group_name, message)), ?1) > 0";
+
+impl Query<'_> {
+    /// For a text that the index can't find, it also says where it has stopped.
+    fn search(&self, statuses: Vec<RunStatus>, before: i64) -> Result<(Vec<Row>, Option<i64>)> {
+        let sql = "SELECT coalesce((SELECT min(number) FROM runs), 0),
+            coalesce((SELECT max(number) FROM runs WHERE number < ?1), 0)";
+        let (oldest, newest): (i64, i64) = self.db.tuples(sql, values![before])?[0];
+        let edge = newest + 1 - RUNS_READ_MAX;
+        let mut found = self.read(&statuses, edge..before)?;
+        if found.len() >= self.limit as usize || edge <= oldest {
+            return Ok((found, None));
+        }
+        let Some((candidates, pattern)) = self.db.ended_runs_with(self.text) else { return Ok((found, Some(edge))) };
+        let (ended, open): (Vec<_>, Vec<_>) = statuses.into_iter().partition(|status| status.is_over());
+        found.extend(self.read(&open, 0..edge)?);
+        if !ended.is_empty() {
+            found.extend(self.look_up(&ended, edge, candidates, pattern)?);
+        }
+        Ok((found, None))
+    }
+
+    /// Each status has its own stretch of an index, which is in order.
+    fn read(&self, statuses: &[RunStatus], numbers: std::ops::Range<i64>) -> Result<Vec<Row>> {
+        let part = |status: &RunStatus| {
+            format!(
+                "SELECT * FROM (SELECT * FROM runs WHERE (status, number) >= ('{0}', ?4) AND (status, number) < ('{0}', ?2)
+                    AND {HAS_TEXT} ORDER BY status DESC, number DESC LIMIT ?3) AS part",
+                status.name()
+            )
+        };
+        if statuses.is_empty() {
+            return Ok(Vec::new());
+        }
+        let parts = Vec::from_iter(statuses.iter().map(part)).join(" UNION ALL ");
+        let sql = format!("{parts} ORDER BY number DESC LIMIT ?3");
+        rows::all(self.db, &sql, values![self.text, numbers.end, self.limit, numbers.start])
+    }
+
+    fn look_up(&self, statuses: &[RunStatus], before: i64, candidates: &str, pattern: Value) -> Result<Vec<Row>> {
+        let statuses = Vec::from_iter(statuses.iter().map(|status| format!("'{}'", status.name()))).join(", ");
+        let sql = format!(
+            "SELECT * FROM ({candidates}) AS candidates
+            WHERE place < ?2 AND status || '' IN ({statuses}) AND {HAS_TEXT} ORDER BY place DESC LIMIT ?3"
+        );
+        rows::all(self.db, &sql, values![self.text, before, self.limit, pattern])
+    }
+}
