@@ -1,8 +1,9 @@
 //! A run's connection to its orchestrator.
 
+use crate::dialer::Dialer;
 use crate::protocol::{HeldEngine, Hello, ImageUse, Reply, Request, Session, VERSION};
 use crate::tls::RUNS_NAME;
-use crate::transport::{self, Dialer, PING_PERIOD, Reader, SILENCE_MAX, STEP_TIME_MAX, Writer, within};
+use crate::transport::{self, PING_PERIOD, Reader, SILENCE_MAX, STEP_TIME_MAX, Writer, within};
 use offshoot_fleet::{EngineId, Notice, Order};
 use std::collections::BTreeMap;
 use std::io;
@@ -20,6 +21,9 @@ const EXIT_TIME_MAX: Duration = Duration::from_secs(1);
 const CLOSE_TIME_MAX: Duration = Duration::from_secs(10);
 /// How long a run that has ended waits for a sign of life from an orchestrator that outlives it.
 const LEAVE_TIME_MAX: Duration = Duration::from_secs(1);
+/// After this long a ping's answer is overdue, so the run looks for a standby that has taken over. It keeps its
+/// connection meanwhile, since the leader may only be busy.
+const DOUBT_AFTER: Duration = PING_PERIOD.saturating_add(Duration::from_secs(1));
 const ORDERS_PER_WRITE_MAX: usize = 1024;
 
 /// Reconnects for as long as it lives. While the orchestrator is out of reach, starts are refused, and nothing is
@@ -70,7 +74,7 @@ impl Client {
             images: told_images,
             heard_closing: heard_closing.clone(),
             url: url.to_owned(),
-            dialer: Dialer::new(url, token, RUNS_NAME)?,
+            dialer: Dialer::new(url, token, RUNS_NAME)?.into(),
             hello,
             born: Instant::now(),
             orders: receiver,
@@ -117,7 +121,7 @@ impl Client {
 
 struct Task {
     url: String,
-    dialer: Dialer,
+    dialer: Arc<Dialer>,
     hello: Hello,
     born: Instant,
     orders: mpsc::UnboundedReceiver<Option<Order>>,
@@ -200,7 +204,12 @@ impl Task {
         mut orders: Vec<Option<Order>>,
     ) -> io::Result<()> {
         let mut pings = tokio::time::interval_at(Instant::now() + PING_PERIOD, PING_PERIOD);
-        let mut heard = Instant::now();
+        let (mut heard, dialer) = (Instant::now(), self.dialer.clone());
+        let successor_after = async |heard| {
+            sleep_until(heard + DOUBT_AFTER).await;
+            dialer.await_successor().await;
+        };
+        let mut successor = std::pin::pin!(successor_after(heard));
         loop {
             orders
                 .retain(|order| self.wants_news || !matches!(order, Some(Order::Arrived { .. } | Order::Unmet { .. })));
@@ -222,6 +231,7 @@ impl Task {
                 biased;
                 reply = reader.receive::<Reply>() => {
                     heard = Instant::now();
+                    successor.set(successor_after(heard));
                     match reply? {
                         Reply::Machine { engine, machine } => {
                             self.engines.entry(engine).and_modify(|held| held.machine = Some(machine));
@@ -234,6 +244,7 @@ impl Task {
                     orders.push(None);
                 },
                 _ = pings.tick() => writer.send(&[Request::Ping]).await?,
+                () = &mut successor => return Err(io::Error::other("a standby has taken over")),
                 _ = sleep_until(heard + SILENCE_MAX) => return Err(transport::silence(SILENCE_MAX)),
             }
         }

@@ -4,9 +4,10 @@
 //! one engine once, so it is of no use to the commands that later find it.
 
 use crate::backend::Key;
+use crate::dialer::Dialer;
 use crate::protocol::{Reply, Session, VERSION};
 use crate::tls::{self, DESK_NAME};
-use crate::transport::{self, Dialer, PING_PERIOD, Reader, SILENCE_MAX, STEP_TIME_MAX, Writer, within};
+use crate::transport::{self, PING_PERIOD, Reader, SILENCE_MAX, STEP_TIME_MAX, Writer, within};
 use aws_lc_rs::hmac;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use offshoot_fleet::EngineId;

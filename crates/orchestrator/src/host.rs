@@ -3,9 +3,10 @@
 use crate::backend::hosts::{FromHost, HOST_PING_PERIOD, HOST_SILENCE_MAX, Join, Offer, ToHost};
 use crate::backend::process::{Place, Processes};
 use crate::backend::{Key, Launch, Report};
+use crate::dialer::Dialer;
 use crate::protocol::VERSION;
 use crate::tls::HOSTS_NAME;
-use crate::transport::{self, Dialer, Reader, STEP_TIME_MAX, Writer, within};
+use crate::transport::{self, Reader, STEP_TIME_MAX, Writer, within};
 use offshoot_graph::{Lack, Needs};
 use offshoot_lang::parse_size;
 use offshoot_os::supervise::{PASS_ENV_VARIABLE, own_cores, prepare_cgroups, remove_abandoned_cgroups};
@@ -115,7 +116,7 @@ pub async fn run_host(options: HostOptions, token: String, mut departures: Depar
         match outcome {
             Ok((reader, writer, address)) => {
                 log!("joined {}", transport::without_key(&agent.options.url));
-                (welcomed, failures) = (true, 0);
+                (welcomed, failures, agent.address) = (true, 0, dialer.address().to_owned());
                 if let Err(error) = agent.exchange(reader, writer, address, &mut departures).await {
                     log!("lost the orchestrator, and will keep trying: {error}");
                 }

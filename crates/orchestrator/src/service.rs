@@ -6,6 +6,7 @@ use crate::backend::kubernetes::{Kubernetes, KubernetesOptions};
 use crate::backend::process::{LocalBackend, Processes};
 use crate::backend::remote::Remote;
 use crate::backend::{Backend, Report, Reports};
+use crate::leadership::Mandate;
 use crate::scheduler::Scheduler;
 use crate::server::monitor::Monitor;
 use crate::server::{Gate, Server};
@@ -15,6 +16,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -42,6 +44,10 @@ pub struct ServiceOptions {
     /// half, and whoever uses that URL talks to no other
     #[arg(long, value_name = "FILE")]
     pub key_file: Option<PathBuf>,
+    /// Be one of several orchestrators, of which one leads and the others stand by. Give each this same place, and the
+    /// same key and tokens
+    #[arg(long, value_name = "s3://BUCKET/PREFIX")]
+    pub leader_lease: Option<String>,
     /// Where engines run
     #[arg(long, value_enum, default_value = "hosts")]
     pub backend: BackendKind,
@@ -90,17 +96,18 @@ pub struct StockOptions {
     pub warm: f64,
 }
 
-/// Serves until it is dropped. Its engines carry on, and its successor takes them over.
-pub struct Service {
-    address: SocketAddr,
-    public_key: Option<String>,
-    usage: watch::Receiver<Usage>,
-    tasks: JoinSet<()>,
+/// What an orchestrator has before it leads, and keeps when it stands by again.
+pub(crate) struct Premises {
+    options: ServiceOptions,
+    token: String,
+    host_token: String,
+    key: Option<String>,
+    listener: std::net::TcpListener,
+    monitor: Option<std::net::TcpListener>,
 }
 
-impl Service {
-    /// Returns once the back end has said which engines exist. Runs must give `token`, and hosts `host_token`.
-    pub async fn start(options: ServiceOptions, token: String, host_token: String) -> io::Result<Self> {
+impl Premises {
+    pub fn open(options: ServiceOptions, token: String, host_token: String) -> io::Result<Self> {
         if token.len().min(host_token.len()) < TOKEN_BYTES_MIN {
             let advice =
                 format!("a token needs at least {TOKEN_BYTES_MIN} characters: `openssl rand -hex 24` makes one");
@@ -109,21 +116,90 @@ impl Service {
         if options.monitor.is_some_and(|address| !address.ip().is_loopback()) && options.monitor_token.is_none() {
             return Err(io::Error::other("a --monitor beyond loopback needs --monitor-token-file"));
         }
+        match options.backend {
+            BackendKind::Local if options.leader_lease.is_some() => {
+                return Err(io::Error::other("`--backend local` can have no standby: its engines share its machine"));
+            }
+            // A standby's mistakes should show before it is needed.
+            BackendKind::Kubernetes => drop(Kubernetes::new(&options.kubernetes, None)?),
+            _ => {}
+        }
         let listen = |address| {
             offshoot_os::listen(address)
+                .and_then(TcpListener::into_std)
                 .map_err(|error| io::Error::other(format!("cannot listen on {address}: {error}")))
         };
         let (listener, monitor) = (listen(options.listen)?, options.monitor.map(listen).transpose()?);
         let key = options.key_file.as_deref().map(own_key).transpose()?;
-        let public_key = key.as_deref().map(|key| tls::public_key(key, KEY_NAME)).transpose()?;
+        Ok(Self { options, token, host_token, key, listener, monitor })
+    }
+
+    /// It holds the orchestrator's public key, if it has one of its own.
+    pub fn url(&self) -> io::Result<String> {
+        let key = self.key.as_deref().map(|key| tls::public_key(key, KEY_NAME)).transpose()?;
+        Ok(format!("tls://{}{}", key.map(|key| key + "@").unwrap_or_default(), self.listener.local_addr()?))
+    }
+
+    /// The public halves of all that clients know it by.
+    pub fn identity(&self) -> io::Result<String> {
+        self.secrets().map(|(name, secret)| tls::public_key(secret, name)).collect()
+    }
+
+    fn secrets(&self) -> impl Iterator<Item = (&str, &str)> {
+        let own = self.key.as_deref().map(|key| (KEY_NAME, key));
+        [(RUNS_NAME, &*self.token), (HOSTS_NAME, &*self.host_token)].into_iter().chain(own)
+    }
+
+    /// For runs and hosts, and for the monitor, on the current runtime.
+    fn listeners(&self) -> io::Result<(TcpListener, Option<TcpListener>)> {
+        let share = |listener: &std::net::TcpListener| {
+            let copy = listener.try_clone()?;
+            copy.set_nonblocking(true).and_then(|()| TcpListener::from_std(copy))
+        };
+        Ok((share(&self.listener)?, self.monitor.as_ref().map(share).transpose()?))
+    }
+
+    /// Hangs up on runs and hosts, until the result is dropped.
+    pub fn stand_by(&self) -> io::Result<JoinSet<()>> {
+        let ((listener, monitor), mut tasks) = (self.listeners()?, JoinSet::new());
+        monitor.map(|monitor| tasks.spawn(crate::server::monitor::serve_as_standby(monitor)));
+        tasks.spawn(async move {
+            loop {
+                if listener.accept().await.is_err() {
+                    tokio::time::sleep(crate::server::ACCEPT_PAUSE).await;
+                }
+            }
+        });
+        Ok(tasks)
+    }
+}
+
+/// Serves until it is dropped. Its engines carry on, and its successor takes them over.
+pub struct Service {
+    address: SocketAddr,
+    url: String,
+    usage: watch::Receiver<Usage>,
+    tasks: JoinSet<()>,
+}
+
+impl Service {
+    /// Returns once the back end has said which engines exist. Runs must give `token`, and hosts `host_token`.
+    pub async fn start(options: ServiceOptions, token: String, host_token: String) -> io::Result<Self> {
+        Self::lead(&Premises::open(options, token, host_token)?, None).await
+    }
+
+    pub(crate) async fn lead(premises: &Premises, mandate: Option<Mandate>) -> io::Result<Self> {
+        let (options, (listener, monitor)) = (premises.options.clone(), premises.listeners()?);
+        let (token, host_token) = (premises.token.clone(), premises.host_token.clone());
         let desk = Desk::new(options.advertise.clone().unwrap_or_default())?;
-        let identities = [(RUNS_NAME, &token), (HOSTS_NAME, &host_token), (DESK_NAME, &desk.secret)]
-            .into_iter()
-            .chain(key.iter().map(|key| (KEY_NAME, key)));
-        let tls = Some(tls::acceptor(identities.map(|(name, secret)| (name, secret.as_str())))?);
+        let tls = Some(tls::acceptor(premises.secrets().chain([(DESK_NAME, &*desk.secret)]))?);
         let usage = watch::Sender::default();
-        let mut service =
-            Self { address: listener.local_addr()?, public_key, usage: usage.subscribe(), tasks: JoinSet::new() };
+        let mut service = Self {
+            address: listener.local_addr()?,
+            url: premises.url()?,
+            usage: usage.subscribe(),
+            tasks: JoinSet::new(),
+        };
         let (sender, reports) = tokio::sync::mpsc::unbounded_channel();
         let opened = (!options.is_embedded).then(std::time::Instant::now);
         let mut gate = Gate { tls, token, hosts: None, desk: Some(desk.clone()), opened };
@@ -148,7 +224,7 @@ impl Service {
             BackendKind::Kubernetes => crate::ImageUse::Engines,
             BackendKind::Command => crate::ImageUse::Opaque,
         };
-        (server.roaming_desk, server.usage) = (stock, usage);
+        (server.roaming_desk, server.usage, server.mandate) = (stock, usage, mandate);
         server.monitor = monitor.map(|listener| Monitor { listener, token: options.monitor_token });
         service.tasks.spawn(server.run(listener, reports, gate));
         Ok(service)
@@ -164,7 +240,7 @@ impl Service {
 
     /// It holds the orchestrator's public key, if it has one of its own.
     pub fn url(&self) -> String {
-        format!("tls://{}{}", self.public_key.as_ref().map(|key| format!("{key}@")).unwrap_or_default(), self.address)
+        self.url.clone()
     }
 
     fn local(&self, options: &ServiceOptions, reports: Reports) -> io::Result<LocalBackend> {

@@ -1,15 +1,11 @@
 //! Connections that carry JSON lines: plain on loopback, and TLS 1.3 anywhere.
 
 use crate::protocol::Reply;
-use crate::tls::{KEY_NAME, Proof, connector, explain};
-use rustls::pki_types::ServerName;
 use serde::{Serialize, de::DeserializeOwned};
 use std::io;
 use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
-use tokio::net::TcpStream;
 use tokio::sync::mpsc;
-use tokio_rustls::TlsConnector;
 
 /// Room for a greeting that lists tens of thousands of engines.
 const LINE_BYTES_MAX: u64 = 4 << 20;
@@ -121,59 +117,6 @@ pub(crate) async fn pause_before_reconnecting(failures: u32) {
 /// An orchestrator is the same one whether or not its URL holds its key.
 pub(crate) fn without_key(url: &str) -> String {
     url.split_once('@').map_or_else(|| url.to_owned(), |(_, address)| format!("tls://{address}"))
-}
-
-/// How to reach an orchestrator.
-pub(crate) struct Dialer {
-    address: String,
-    /// With the name to ask for.
-    tls: Option<(TlsConnector, &'static str)>,
-}
-
-impl Dialer {
-    /// `name` is the one that the orchestrator's certificate bears for holders of this token.
-    pub fn new(url: &str, token: &str, name: &'static str) -> io::Result<Self> {
-        let invalid =
-            |why| io::Error::new(io::ErrorKind::InvalidInput, format!("the orchestrator's URL `{url}` {why}"));
-        let malformed = || invalid("should look like tls://KEY@HOST:PORT, tls://HOST:PORT or tcp://127.0.0.1:PORT");
-        let (scheme, address) = url.trim_end_matches('/').split_once("://").ok_or_else(malformed)?;
-        let (key, address) = address.split_once('@').map_or((None, address), |(key, address)| (Some(key), address));
-        let (host, port) = address.rsplit_once(':').ok_or_else(malformed)?;
-        port.parse::<u16>().map_err(|_| malformed())?;
-        let host = host.trim_matches(['[', ']']);
-        let loopback = host == "localhost" || host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback());
-        let tls = match (scheme, key) {
-            ("tcp", None) if loopback => None,
-            ("tcp", None) => return Err(invalid("would send keys unencrypted to another machine: use tls://")),
-            ("tls", None) => Some((connector(Proof::Token(token), name)?, name)),
-            ("tls", Some(key)) => Some((connector(Proof::PublicKey(key), KEY_NAME)?, KEY_NAME)),
-            _ => return Err(malformed()),
-        };
-        Ok(Self { address: address.to_owned(), tls })
-    }
-
-    pub fn pinned(address: &str, key: &str, name: &'static str) -> io::Result<Self> {
-        Ok(Self { address: address.to_owned(), tls: Some((connector(Proof::PublicKey(key), name)?, name)) })
-    }
-
-    pub fn address(&self) -> &str {
-        &self.address
-    }
-
-    /// Also gives this machine's address on the way to the orchestrator. A wrong token is `PermissionDenied`.
-    pub async fn dial(&self) -> io::Result<(Reader, Writer, std::net::IpAddr)> {
-        let socket = TcpStream::connect(&self.address).await?;
-        socket.set_nodelay(true)?;
-        let local = socket.local_addr()?.ip();
-        let (reader, writer) = match &self.tls {
-            None => split(socket),
-            Some((connector, name)) => {
-                let server = ServerName::try_from(*name).map_err(io::Error::other)?;
-                split(connector.connect(server, socket).await.map_err(|error| explain(error, name))?)
-            }
-        };
-        Ok((reader, writer, local))
-    }
 }
 
 /// Takes the same time wherever the two differ.

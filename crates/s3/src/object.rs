@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use http::Method;
 use http::header::CONTENT_TYPE;
 use object_store::path::Path;
-use object_store::{Attribute, GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{Attribute, GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use offshoot_graph::{Location, ObjectUrl};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -131,6 +131,12 @@ impl Object {
         Ok(unless(ErrorKind::Missing, self.read_with(GetOptions::default()).await)?.map(|(_, content)| content))
     }
 
+    /// The same, with what [`Self::write_if_unchanged`] takes.
+    pub async fn read_with_etag(&self) -> Result<Option<(String, Bytes)>> {
+        let read = unless(ErrorKind::Missing, self.read_with(GetOptions::default()).await)?;
+        Ok(read.map(|(head, content)| (head.etag.unwrap_or_default(), content)))
+    }
+
     /// Up to `len` bytes from its start. `None` if there is no such object.
     pub async fn read_start(&self, len: u64) -> Result<Option<Bytes>> {
         Ok(unless(ErrorKind::Missing, self.read_range(0..len, None).await)?.map(|(_, content)| content))
@@ -157,6 +163,16 @@ impl Object {
         match self.bucket.client.put_opts(&self.key, pieces.into_iter().collect(), PutMode::Create.into()).await {
             Ok(_) => Ok(true),
             Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            Err(error) => Err(self.cant("write", error)),
+        }
+    }
+
+    /// Gives false if it has another ETag, or is gone. That too may be because of this same call.
+    pub async fn write_if_unchanged(&self, pieces: impl IntoIterator<Item = Bytes>, etag: String) -> Result<bool> {
+        let mode = PutMode::Update(UpdateVersion { e_tag: Some(etag), version: None });
+        match self.bucket.client.put_opts(&self.key, pieces.into_iter().collect(), mode.into()).await {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::Precondition { .. }) => Ok(false),
             Err(error) => Err(self.cant("write", error)),
         }
     }

@@ -22,6 +22,7 @@ mod replicas;
 mod reports;
 mod restoring;
 mod shared_state;
+mod standby;
 mod submit;
 mod support;
 mod teams;

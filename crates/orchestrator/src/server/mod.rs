@@ -5,6 +5,7 @@ mod lobby;
 pub(crate) mod monitor;
 
 use crate::backend::{Backend, Key, Report};
+use crate::leadership::Mandate;
 use crate::protocol::{Hello, Reply, Request, Session};
 use crate::scheduler::{Scheduler, Usage};
 use crate::{Desk, Posting};
@@ -23,7 +24,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 /// Connections stop reading when the scheduler is this far behind.
 const INPUTS_QUEUED_MAX: usize = 4096;
 /// Lets connections end, when the process is out of descriptors.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+pub(crate) const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// This many in a row are no passing trouble.
 const QUIET_ACCEPT_FAILURES_MAX: u64 = 10;
 
@@ -54,6 +55,8 @@ pub(crate) struct Server<B> {
     pub roaming_desk: Option<(f64, Desk)>,
     pub monitor: Option<monitor::Monitor>,
     pub images: crate::ImageUse,
+    /// If it is one of several.
+    pub mandate: Option<Mandate>,
     pub usage: watch::Sender<Usage>,
 }
 
@@ -69,6 +72,7 @@ impl<B: Backend> Server<B> {
             roaming_desk,
             monitor,
             images: crate::ImageUse::Commands,
+            mandate: None,
             usage,
         }
     }
@@ -112,6 +116,9 @@ impl<B: Backend> Server<B> {
                 1.. = inputs.recv_many(&mut input_batch, INPUTS_QUEUED_MAX) => {}
                 () = sleep_until(start + timeout.unwrap_or_default()), if timeout.is_some() => {}
                 else => return,
+            }
+            if let Some(mandate) = &mut self.mandate {
+                mandate.gained().await;
             }
             let now = start.elapsed();
             report_batch.drain(..).for_each(|report| self.scheduler.report(now, report));

@@ -5,7 +5,7 @@ use crate::Usage;
 use crate::backend::hosts::{HostState, Hosts};
 use crate::transport::same_token;
 use axum::extract::State;
-use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
+use axum::http::header::{AUTHORIZATION, CONNECTION, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use axum::routing::get;
@@ -49,7 +49,8 @@ type ByState<M> = Family<[(&'static str, &'static str); 1], M>;
 pub(super) async fn serve(monitor: Option<Monitor>, inputs: mpsc::Sender<Input>, hosts: Option<Hosts>) {
     let Some(Monitor { listener, token }) = monitor else { return };
     let routes = Router::new()
-        .route("/health", get(async |State(site): State<Arc<Site>>| site.snapshot().await.map(|_| "ok\n")))
+        .route("/health", get(health))
+        .route("/leader", get(health))
         .route("/metrics", get(metrics))
         .route(
             "/hosts",
@@ -57,6 +58,17 @@ pub(super) async fn serve(monitor: Option<Monitor>, inputs: mpsc::Sender<Input>,
         )
         .route("/demand", get(demand));
     _ = axum::serve(listener, routes.with_state(Arc::new(Site { token, inputs, hosts }))).await;
+}
+
+/// A standby is healthy, and knows nothing. It closes each connection, since it may soon lead.
+pub(crate) async fn serve_as_standby(listener: TcpListener) {
+    let answer = |status| async move || (status, [(CONNECTION, "close")], "standby\n");
+    let routes = Router::new().route("/health", get(answer(StatusCode::OK)));
+    _ = axum::serve(listener, routes.fallback(answer(StatusCode::SERVICE_UNAVAILABLE))).await;
+}
+
+async fn health(State(site): State<Arc<Site>>) -> Answer<&'static str> {
+    site.snapshot().await.map(|_| "ok\n")
 }
 
 impl Site {
