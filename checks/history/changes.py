@@ -36,6 +36,7 @@ _CHANGED_AFTER = {
         "`s3://` paths together with `on` and a sink": ["s3://", r"\bon \w", _SINK],
         "`image`": [r"\bimage\s*:"],
         "an engine's `memory` or `disk`": [r"\b(memory|disk)\s*:"],
+        "a named pool whose settings wait for a step": [r"\blet \w+ = pool\([^)]*\|"],
         "`parse_csv`": [r"\bparse_csv\b"],
         "a command with an input inside a `try`, beside `stdin()` or `live`": [r"\btry \{", r"\bstdin\(|\blive:"],
     },

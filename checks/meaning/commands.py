@@ -59,3 +59,26 @@ def run_command(scope: Scope, script: str, stdin: Value, env: dict[str, Value], 
         return result(output, env["X"])
     failure = scope.fail()
     return result([*output, failure], failure)
+
+
+def run_steps(
+    scope: Scope, steps: dict[str, dict[str, Value]], shared: dict[str, Value], check: bool | list[int]
+) -> Bundle:
+    """Every step runs `COUNT`."""
+    output: list[str] = []
+    statuses: dict[str, int | None] = dict.fromkeys(steps)
+    has_failed = is_rejected = False
+    for name, step in steps.items():
+        is_due = {None: not is_rejected, "succeeded": not has_failed, "failed": has_failed, "always": True}
+        if not (step.get("if", True) and is_due[step.get("when")]):
+            continue
+        env = shared | step.get("env", {})
+        scope.note_command(f"{env['ID']} {env['N']}", certain=check is not False)
+        output += printed(COUNT, env["N"], [])
+        statuses[name] = env["X"]
+        has_failed |= env["X"] not in (check if isinstance(check, list) else [0])
+        is_rejected = has_failed and check is not False
+    if not is_rejected:
+        return result(output, statuses)
+    failure = scope.fail()
+    return result([*output, failure], failure)

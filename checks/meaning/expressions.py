@@ -11,6 +11,7 @@ from textwrap import indent
 
 from commands import ADD, COUNT, GATHER, HEAD, PAUSE
 from dice import Dice
+from jobs import job
 from rearranging import to_files, to_numbers
 from setting import BOOL, COMMAND, GENERIC, INT, PAIR, POOL, PURE, STREAM, TRIPLE, Setting
 
@@ -30,6 +31,8 @@ def forms(type: str, at: Setting) -> dict[Form, float]:
         lambda dice, at: call(type, dice, at): 4,
         lambda dice, at: f"({handed_off(block(type, dice, at), dice, at)})": 0.5,
     }
+    if type in (INT, STREAM):
+        common[lambda dice, at: of_steps(type, dice, at)] = 1.5 * at.has("jobs")
     early = at.has("early_readers")
     own: dict[str, dict[Form, float]] = {
         INT: {arithmetic: 2, status: 3, summary: 4, fallback: 1, part_n: 0.5, sink: 0.5 * at.has("sink_results")},
@@ -216,6 +219,13 @@ def graph(dice: Dice, at: Setting) -> str:
     options = f"label: {key}l => {key}l.name, after: {key}a => {key}a.needs, width: {dice.number(1, 3)}"
     source = f"items([{', '.join(records)}])"
     return f"(({source} | each(({item}, {needed}) => {body}, {options}{keep_going(dice, at)})){read})"
+
+
+def of_steps(type: str, dice: Dice, at: Setting) -> str:
+    name = at.name("j")
+    text, statuses = job(name, dice, at, lambda type: leaf(type, dice.child(), at))
+    last = statuses if type == INT else f"{name} | parse_json<Int>()"
+    return f"({braces([f'let {name} = {text}{hand_off(dice, at)}', last])})"
 
 
 def status(dice: Dice, at: Setting) -> str:

@@ -7,6 +7,7 @@ from commands import COUNT
 from dice import Dice
 from expressions import braces, expression, hand_off, in_item, keep_going, shell, statements, unsafe
 from interpreter import MAIN
+from jobs import constants
 from setting import BOOL, GENERIC, INT, PAIR, POOL, PURE, STREAM, Known, Setting
 
 # Hides the built-in in the main file, and in no library.
@@ -32,8 +33,8 @@ def generate(seed: int, features: frozenset[str], pruned: frozenset[str] = froze
             texts, at = treatments(library, at)
             if library.rarely(0.3) and at.has("used_finally"):
                 texts.append(clean_up(library.child(), at))
-            sources[path] = file(sources, texts)
-    sources[MAIN] = file(sources, main_file(dice.child(), at))
+            sources[path] = file(sources, constants(library.child()) * at.has("jobs") + texts)
+    sources[MAIN] = file(sources, main_file(dice.child(), at) + constants(dice.child()) * at.has("jobs"))
     return Program(sources, arguments, dice.places)
 
 

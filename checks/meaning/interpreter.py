@@ -56,6 +56,8 @@ def value_of(node: Node, scope: Scope) -> Value:
             return node.text == "true"
         case "text":
             return node.text
+        case "name" if node.text not in scope.names:
+            return evaluate(scope.run.files[scope.file].constants[node.text], replace(scope, names={}))
         case "name":
             known = scope.names[node.text]
             return known.value() if isinstance(known, Deferred) else known

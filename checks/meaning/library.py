@@ -6,12 +6,19 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import chain, islice, product
 
-from commands import GATHER, gather, run_command
+from commands import GATHER, gather, run_command, run_steps
 from scope import Scope
-from values import Failure, Stream, Value, failure_among, file, files_in
+from values import Bundle, Failure, Stream, Value, failure_among, file, files_in
+
+
+def add(left: Value, right: Value) -> Value:
+    if not isinstance(left, dict):
+        return left + right
+    return left | {name: value for name, value in (right or {}).items() if value is not None}
+
 
 OPERATORS: dict[str, Callable[..., Value]] = {
-    "+": operator.add,
+    "+": add,
     "*": operator.mul,
     # No number is negative, so Python rounds as the language does.
     "/": operator.floordiv,
@@ -180,6 +187,11 @@ class Library:
             return len("".join(lines))
 
         return self._whole(stream, save)
+
+    def steps(self, steps: Bundle, env: dict[str, Value], check: bool | list[int] = True) -> Value:
+        settings = {name: step.parts if isinstance(step, Bundle) else {} for name, step in steps.parts.items()}
+        awaited = failure_among(value for step in settings.values() for value in step.values())
+        return awaited or run_steps(self.scope, settings, env, check)
 
     def sh(self, *arguments: Value, env: Value, check: Value = True, **options: Value) -> Value:
         *stdin, script = arguments

@@ -47,6 +47,10 @@ class Parser:
         while self.accept("use"):
             file.uses.append(self.take().strip('"'))
         while self.peek():
+            if self.peek() == "let":
+                constant = self.statement()
+                file.constants[constant.text] = constant.children[0]
+                continue
             self.expect("treatment")
             name = str(self.type())
             self.expect("(")

@@ -6,7 +6,7 @@ from scope import Scope
 from syntax import Node
 from values import Bundle, Failure, Stream, Value, part
 
-EFFECTS = {"sh", "write", "fail"}
+EFFECTS = {"sh", "steps", "write", "fail"}
 FUNCTIONS = {"len", "sum", "at", "parent", "is_some", "unwrap"}
 GIVE_BLOCKS = FUNCTIONS | {"count", "collect", "first", "fold", "write", "fail", "pool"}
 
@@ -82,6 +82,6 @@ def failed_result(callee: str, scope: Scope, failure: Failure) -> Value:
         if isinstance(treatment.result, str):
             return connections.get(treatment.result, failure)
         return Bundle({one.name: connections[str(one.type)] for one in treatment.result})
-    if callee == "sh":
+    if callee in ("sh", "steps"):
         return Bundle({"stdout": connections["Stream"], "files": connections["Stream"], "status": failure})
     return connections["Block" if callee in GIVE_BLOCKS else "Stream"]

@@ -30,6 +30,7 @@ FEATURES = {
     "named_pools": "`let p = pool(...)`, `on p` and `Pool` parameters",
     "labels": "`label` on an `each`",
     "graphs": "an `each` with `after`",
+    "jobs": "`steps` with their own settings, constants, `+` on records, and fields that are left out",
     "pure_treatments": "lambdas that call treatments",
 }
 

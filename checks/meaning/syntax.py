@@ -63,4 +63,5 @@ class Treatment:
 @dataclass
 class File:
     uses: list[str] = field(default_factory=list)
+    constants: dict[str, Node] = field(default_factory=dict)
     treatments: dict[str, Treatment] = field(default_factory=dict)

@@ -90,7 +90,8 @@ def part(owner: Value, name: str) -> Value:
     """An `each` that ran no item gives one stream, which stands for every part of its bundle."""
     if isinstance(owner, Bundle):
         return owner.parts[name]
-    return owner[name] if isinstance(owner, dict) else owner
+    # A field that is left out is `none`.
+    return owner.get(name) if isinstance(owner, dict) else owner
 
 
 def single(value: Value) -> Value:

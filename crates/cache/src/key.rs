@@ -77,6 +77,7 @@ impl Key {
 fn known_as(field: &str) -> String {
     match field {
         "argv" | "later_steps" | "scripts" => "the command".into(),
+        "step_settings" => "a step's own settings".into(),
         "env" | "secrets" => "`env`".into(),
         "read" | "kept_form" => "what is read of it".into(),
         "engine" => "what it asks of its engine".into(),

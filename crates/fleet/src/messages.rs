@@ -149,11 +149,12 @@ fn image_name(needs: &Needs) -> Option<&str> {
     needs.image.as_ref()?.split('@').next()
 }
 
-/// Whether an engine with `needs` has every tag in `among`, its `os` and `image` if given, and GPUs if it has any.
+/// Whether an engine with `needs` has every tag in `among`, its `os`, `arch` and `image` if given, and GPUs if it has any.
 /// Every engine is among the default.
 pub fn is_among(needs: &Needs, among: &Needs) -> bool {
     among.tags.iter().all(|tag| needs.tags.contains(tag))
         && (among.os.is_none() || among.os == needs.os)
+        && (among.arch.is_none() || among.arch == needs.arch)
         && (among.image.is_none() || image_name(among) == image_name(needs))
         && (among.gpus.unwrap_or(0) == 0 || needs.gpus.unwrap_or(0) > 0)
 }

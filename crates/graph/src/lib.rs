@@ -23,8 +23,8 @@ mod value;
 
 pub use command::{
     CacheRequest, CacheTask, Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec,
-    EmitWhen, Lack, Limits, OnFailure, OptionKind, OptionRow, Provenance, Service, ServiceProgram, SharedTree, StepId,
-    Usage, platform, waits_for_miss,
+    EmitWhen, Findings, Lack, Limits, OnFailure, OptionKind, OptionRow, Provenance, Service, ServiceProgram,
+    SharedTree, Standing, StepId, StepSettings, Usage, When, platform, waits_for_miss,
 };
 pub use eval::{Arena, EvalError, Folded, Folding, Items, Lambda, View, drop_borrowed_patterns, eval};
 pub use expr::{BinaryOp, Expr};
@@ -33,7 +33,7 @@ pub use file::{Burst, EachItem, FileForm, FileHeader, FileKind, FileLayout, File
 pub use function::Function;
 pub use image::Image;
 pub use location::{Location, ObjectUrl};
-pub use needs::{Needs, NeedsExpr};
+pub use needs::{Needs, NeedsExpr, architecture, own_architecture};
 pub use piece::Piece;
 pub use program::{Graph, GraphId, Node, Op, Parameter, Place, Program, WireId};
 pub use release::Release;

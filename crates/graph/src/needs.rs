@@ -17,6 +17,8 @@ pub struct Needs {
     pub disk: Option<u64>,
     pub gpus: Option<u64>,
     pub image: Option<String>,
+    /// As [`architecture`] spells it.
+    pub arch: Option<String>,
 }
 
 /// [`Needs`] before it is evaluated. But for `tags`, each may give an optional value.
@@ -29,14 +31,31 @@ pub struct NeedsExpr {
     pub disk: Option<Expr>,
     pub gpus: Option<Expr>,
     pub image: Option<Expr>,
+    pub arch: Option<Expr>,
+}
+
+/// The one name of a kind of processor that goes by several. It is the one that Kubernetes and images use.
+pub fn architecture(name: &str) -> String {
+    match &*name.trim().to_ascii_lowercase() {
+        "x86_64" | "x86-64" | "x64" => "amd64",
+        "aarch64" => "arm64",
+        "x86" | "i386" | "i686" => "386",
+        other => other,
+    }
+    .into()
+}
+
+pub fn own_architecture() -> String {
+    architecture(std::env::consts::ARCH)
 }
 
 impl Needs {
-    /// Of its tags, `os` and `image` together. Every request for an engine carries them.
+    /// Of its tags, `os`, `arch` and `image` together. Every request for an engine carries them.
     const TEXT_BYTES_MAX: usize = 1024;
 
     pub fn is_too_long(&self) -> bool {
-        self.tags.iter().chain(&self.os).chain(&self.image).map(String::len).sum::<usize>() > Self::TEXT_BYTES_MAX
+        self.tags.iter().chain(&self.os).chain(&self.arch).chain(&self.image).map(String::len).sum::<usize>()
+            > Self::TEXT_BYTES_MAX
     }
 }
 
@@ -55,6 +74,7 @@ impl NeedsExpr {
         let needs = Needs {
             tags,
             os: text(&self.os)?,
+            arch: text(&self.arch)?.as_deref().map(architecture),
             image: text(&self.image)?,
             cpus: amount("cpus", &self.cpus)?,
             memory: amount("memory", &self.memory)?,
@@ -63,7 +83,7 @@ impl NeedsExpr {
         };
         if needs.is_too_long() {
             let most = Needs::TEXT_BYTES_MAX;
-            return Err(EvalError::TooLarge(format!("an engine's `tags`, `os` and `image` pass {most} bytes")));
+            return Err(EvalError::TooLarge(format!("an engine's `tags`, `os`, `arch` and `image` pass {most} bytes")));
         }
         Ok(needs)
     }
@@ -73,7 +93,7 @@ impl NeedsExpr {
 impl std::fmt::Display for Needs {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let tags = (!self.tags.is_empty()).then(|| format!("tags: {:?}", self.tags));
-        let texts = [("os", &self.os), ("image", &self.image)];
+        let texts = [("os", &self.os), ("arch", &self.arch), ("image", &self.image)];
         let texts = texts.into_iter().filter_map(|(name, text)| Some(format!("{name}: {:?}", text.as_ref()?)));
         let amounts = [("cpus", self.cpus), ("memory", self.memory), ("disk", self.disk), ("gpus", self.gpus)];
         let amounts = amounts.into_iter().filter_map(|(name, amount)| Some(format!("{name}: {}", amount?)));

@@ -18,3 +18,5 @@ pub const INSTANCES_MAX: usize = 1_000;
 pub const WORK_MAX: usize = 1_000_000;
 /// Later errors are mostly echoes of the first.
 pub const ERRORS_MAX: usize = 50;
+/// Of a constant, and of each value on the way to it.
+pub const CONSTANT_BYTES_MAX: usize = 1 << 20;

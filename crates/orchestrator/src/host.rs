@@ -38,6 +38,9 @@ pub struct HostOptions {
     /// What programs can ask for by `os` [default: linux, macos or windows]
     #[arg(long)]
     pub os: Option<String>,
+    /// What programs can ask for by `arch` [default: its own, such as amd64 or arm64]
+    #[arg(long)]
+    pub arch: Option<String>,
     /// The cores that engines may reserve [default: all that its cgroup allows]
     #[arg(long, value_name = "N")]
     pub cpus: Option<u64>,
@@ -185,7 +188,8 @@ impl Agent {
             options.gpu_devices.len() as u64,
         ];
         let os = options.os.clone().unwrap_or_else(|| std::env::consts::OS.to_owned());
-        let offer = Offer { name, tags: options.tags.clone(), os, amounts };
+        let arch = options.arch.as_deref().map_or_else(offshoot_graph::own_architecture, offshoot_graph::architecture);
+        let offer = Offer { name, tags: options.tags.clone(), os, arch, amounts };
         let join = Join { version: VERSION.to_owned(), token, agent: transport::random()?, offer, engines: Vec::new() };
         let engines =
             processes.adopt().into_iter().map(|(key, record)| (key, (record.needs, record.devices))).collect();

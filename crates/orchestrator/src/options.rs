@@ -23,7 +23,7 @@ pub struct LocalOptions {
     /// The seed for delays and refusals
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,
-    /// The most engines of one kind at once: TAG=N, os:NAME=N, image:NAME=N or gpus:any=N. May be repeated
+    /// The most engines of one kind at once: TAG=N, os:NAME=N, arch:NAME=N, image:NAME=N or gpus:any=N. May be repeated
     #[arg(long = "quota", value_name = "KIND=N")]
     pub quotas: Vec<Quota>,
     /// The most engines started in a second
@@ -53,6 +53,7 @@ impl std::str::FromStr for Quota {
         let mut among = Needs::default();
         match kind.split_once(':') {
             Some(("os", name)) => among.os = Some(name.to_owned()),
+            Some(("arch", name)) => among.arch = Some(offshoot_graph::architecture(name)),
             Some(("image", name)) => among.image = Some(name.to_owned()),
             Some(("gpus", "any")) => among.gpus = Some(1),
             _ => among.tags.push(kind.to_owned()),

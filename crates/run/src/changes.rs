@@ -90,6 +90,16 @@ const CHANGES: &[Change] = &[
         is_used: |run| run.mentions(&["<(", ">("]) && run.mentions(&["coproc", "expand_aliases"]),
     },
     Change { since: Release::V0_3, what: "`image`", is_used: |run| run.asks_for("image", |needs| &needs.image) },
+    // Such settings are saved, and have gained `arch`.
+    Change {
+        since: Release::V0_3,
+        what: "a named pool whose settings wait for a step",
+        is_used: |run| {
+            let is_settings = |fields: &[(String, Type)]| fields.iter().any(|(name, _)| name == "wanted_arch");
+            let mut wires = run.program.graphs.iter().flat_map(|graph| &graph.wires);
+            wires.any(|wire| matches!(wire, Shape::Block(Type::Record(fields)) if is_settings(fields)))
+        },
+    },
     // A run that passes one could be finished by neither release.
     Change {
         since: Release::V0_3,

@@ -36,8 +36,11 @@ impl Attempt {
         };
         let (spec, locale) = (&self.spec, self.resources.locale.get_or_init(offshoot_os::own_locale));
         let locale = Vec::from_iter(locale.iter().filter(|(name, _)| offshoot_os::is_of_locale(name)));
-        let command = postcard::to_stdvec(&(&spec.argv, &spec.later_steps, &spec.env, &spec.services, locale))
+        let mut command = postcard::to_stdvec(&(&spec.argv, &spec.later_steps, &spec.env, &spec.services, locale))
             .expect("plain data");
+        for step in &spec.step_settings {
+            command = postcard::to_extend(&(step.is_wanted, step.when, &step.env), command).expect("plain data");
+        }
         let wish = Wish::new(&self.spec.cache_folders, self.spec.same_path, blake3::hash(&command).into())
             .map_err(CommandOutcome::Failed)?;
         let mut about = postcard::to_stdvec(&(about, offshoot_graph::platform(), wish.folders())).expect("plain data");

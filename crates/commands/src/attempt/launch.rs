@@ -65,20 +65,21 @@ pub struct Launched {
 pub fn prepare(spec: &CommandSpec) -> Result<Vec<Vec<Bytes>>, String> {
     let steps = std::iter::once(&spec.argv).chain(&spec.later_steps).enumerate();
     let argvs = steps.map(|(step, argv)| match spec.scripts.contains(&step) {
-        true => script::argv(script::Author::Command, &argv[0], &spec.env),
+        true => script::argv(script::Author::Command, &argv[0], &spec.env_of(step)),
         false => Ok(argv.clone()),
     });
     let argvs: Vec<_> = argvs.collect::<Result<_, _>>()?;
-    let texts = || argvs.iter().flatten().chain(spec.env.iter().map(|(_, value)| value));
+    let env = || spec.env.iter().chain(spec.step_settings.iter().flat_map(|step| &step.env));
+    let texts = || argvs.iter().flatten().chain(env().map(|(_, value)| value));
     if argvs.iter().any(|argv| argv.first().is_none_or(Bytes::is_empty)) {
         Err("the command names no program".into())
     } else if texts().any(|text| text.contains(&0)) {
         Err("an argument or a value in `env` has a zero byte, which no command can be given".into())
     } else if texts().map(Bytes::len).sum::<usize>() > ARGUMENT_BYTES_MAX {
         Err(format!("its arguments and `env` are over {} MiB: pass large values on `stdin`", ARGUMENT_BYTES_MAX >> 20))
-    } else if let Some((name, _)) = spec.env.iter().find(|(name, _)| name.is_empty() || name.contains(['=', '\0'])) {
+    } else if let Some((name, _)) = env().find(|(name, _)| name.is_empty() || name.contains(['=', '\0'])) {
         Err(format!("{name:?} can't be the name of an environment variable"))
-    } else if spec.worker && argvs.len() > 1 {
+    } else if spec.worker && (argvs.len() > 1 || !spec.step_settings.is_empty()) {
         Err("a worker is one program, and can't have steps".into())
     } else if spec.pipes.len() > NAMED_PIPES_MAX {
         Err(format!("a command can have at most {NAMED_PIPES_MAX} pipes"))
@@ -184,7 +185,7 @@ impl Pipes {
         for (name, logged) in [(CommandOutput::Stdout, spec.log || !spec.read[0]), (CommandOutput::Stderr, true)] {
             let (pipe, end) = PipeReader::new()?;
             // A worker's later items may have a timeout.
-            if spec.timeout.is_some() || spec.worker {
+            if spec.timeout_of(step).is_some() || spec.worker {
                 timer.watch_output(&end)?;
             }
             pipes.outputs.push(Output { name, pipe, logged, step });
@@ -230,7 +231,7 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
         .chain(is_named.then(|| (&emit::PIPE_VARIABLE, emit::pipe_path(folder))))
         .chain(offshoot_os::TEMPORARY_VARIABLES.iter().map(|name| (name, folder.temporary())))
         .map(|(&name, path)| (name.into(), Bytes::copy_from_slice(path_bytes(&attempt.as_seen(path)))));
-    let given = attempt.spec.env.iter().map(|(name, value)| (name.clone().into(), value.clone()));
+    let given = attempt.spec.env_of(step).into_iter().map(|(name, value)| (name.into(), value));
     let env = Vec::from_iter(inherited.chain(own).chain(given));
     let opening = script::opening_variable(argv, &env).map(|name| (name.into(), Bytes::new()));
     // Systems differ on which folder a relative path to a program starts from.

@@ -94,6 +94,8 @@ pub struct Attempt {
     killed: SetOnce<()>,
     /// It can no longer be accepted, so what it prints goes only to the log.
     abandoned: SetOnce<()>,
+    /// Likewise, but its services stay, since it has steps that run after a failure. It is abandoned after those.
+    muted: SetOnce<()>,
     /// For each step: its whole tree is gone, so its pipes hold all that they ever will. It says whether the step passed.
     exited: Vec<SetOnce<bool>>,
     /// Some step has ended with a status other than 0, even if that was accepted.
@@ -186,6 +188,7 @@ impl Attempt {
             meter: Default::default(),
             is_unwanted: SetOnce::new(),
             voided: SetOnce::new(),
+            muted: SetOnce::new(),
             disk_excess: SetOnce::new(),
         });
         let controls = Controls { attempt: attempt.clone(), feeds: feeders, reads: vec![stdout.0, stderr.0, files.0] };
@@ -333,14 +336,18 @@ impl Attempt {
         }
     }
 
-    /// Gives whether it did.
-    fn abandon_if_unwanted(&self, result: &Step<i64>) -> bool {
-        let is_wanted = match result {
+    fn wants_what_it_printed(&self, result: &Step<i64>) -> bool {
+        match result {
             Err(CommandOutcome::Lost | CommandOutcome::Killed) => self.interrupted.initialized(),
             // What it has printed can't be made again.
             Err(CommandOutcome::Rejected(_) | CommandOutcome::TimedOut(_)) if self.spec.live => true,
             _ => self.wants_outputs(result),
-        };
+        }
+    }
+
+    /// Gives whether it did.
+    fn abandon_if_unwanted(&self, result: &Step<i64>) -> bool {
+        let is_wanted = self.wants_what_it_printed(result);
         if !is_wanted {
             self.abandoned.set(()).ok();
         }

@@ -126,6 +126,7 @@ impl Output {
         tokio::select! {
             biased;
             _ = attempt.abandoned.wait() => None,
+            _ = attempt.muted.wait() => None,
             request = reads.recv() => request,
         }
     }

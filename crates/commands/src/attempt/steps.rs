@@ -8,7 +8,7 @@ use super::{Attempt, Feeds, Reads, Step};
 use crate::guard::{CutOff, Exit, Process};
 use crate::script;
 use bytes::Bytes;
-use offshoot_graph::{CommandEvent, CommandOutcome};
+use offshoot_graph::{CommandEvent, CommandOutcome, Findings, Standing};
 use std::sync::Arc;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
@@ -20,8 +20,18 @@ pub async fn drain(tasks: PipeTasks) -> Step<()> {
     tasks.join_all().await.into_iter().collect()
 }
 
+/// The status and the cause of a failure that is the step's own, and not its engine's.
+fn own_failure(outcome: &CommandOutcome) -> Option<(i64, String)> {
+    match outcome {
+        CommandOutcome::Rejected(status) => Some((*status, format!("it ended with status {status}"))),
+        CommandOutcome::TimedOut(status) => Some((*status, "it reached its timeout".into())),
+        CommandOutcome::Failed(why) => Some((1, why.clone())),
+        _ => None,
+    }
+}
+
 impl Attempt {
-    /// Gives the result of the last step that ran. If the attempt was abandoned meanwhile, a status means nothing, and
+    /// Gives the first failure, or else the last status. If the attempt was abandoned meanwhile, a status means nothing, and
     /// whoever abandoned it has the reason.
     pub(super) async fn run_with_services(
         self: &Arc<Self>,
@@ -54,7 +64,7 @@ impl Attempt {
         reads: &[Arc<Mutex<Reads>>; 2],
         tasks: &mut PipeTasks,
     ) -> Step<i64> {
-        let (mut feeds, mut status) = (feeds.into_iter(), 0);
+        let (mut feeds, mut status, mut failure) = (feeds, 0, None);
         for (step, argv) in argvs.iter().enumerate() {
             if step > 0 {
                 drain(std::mem::take(tasks)).await?;
@@ -62,31 +72,87 @@ impl Attempt {
                 if self.abandoned.initialized() {
                     break;
                 }
+                if matches!(failure, Some((failed, _)) if failed + 1 == step) {
+                    self.emit(CommandEvent::Found(Findings { failed_step: Some(step - 1) }.into()));
+                }
                 self.emit(CommandEvent::NextStep(status));
             }
             if self.interrupted.initialized() {
                 return Err(CommandOutcome::Lost);
             }
-            let Launched { process, inputs, outputs, timer } = match launch(self, folder, step, argv).await {
-                Err(super::KILLED) if self.abandoned.initialized() => break,
-                launched => launched?,
+            let standing = match failure {
+                Some(_) => Standing::Failed,
+                None if self.has_succeeded(&Ok(status)) => Standing::Sound,
+                None => Standing::Flawed,
             };
-            for (input, feeds) in inputs.into_iter().zip(&mut feeds) {
-                tasks.spawn(input.run(self.clone(), process.clone(), feeds));
+            let feeds = std::mem::take(&mut feeds);
+            let result = match self.spec.reason_to_skip(step, standing) {
+                Some(why) => Ok(self.skip_step(why, feeds).await),
+                None => self.run_step(folder, (step, argv), feeds, reads, tasks).await,
+            };
+            status = match result {
+                Ok(status) => status,
+                Err(outcome) => {
+                    let Some((status, why)) = own_failure(&outcome) else { return Err(outcome) };
+                    if failure.get_or_insert((step, outcome)).0 < step {
+                        drain(std::mem::take(tasks)).await?;
+                        self.say(&format!("[this step has failed too: {why}]")).await;
+                    }
+                    status
+                }
+            };
+            if failure.is_some() && !self.spec.goes_on_after(step) {
+                break;
             }
-            for (output, reads) in outputs.into_iter().zip(reads) {
-                tasks.spawn(output.run(self.clone(), reads.clone()));
-            }
-            let result = self.await_result(folder, argv, &process, timer).await;
-            self.conclude_step(step, &result);
-            status = result?;
+            // One that could not be started has had no verdict.
+            failure.iter().for_each(|(_, outcome)| self.cut_off_if_unwanted(step, &Err(outcome.clone())));
         }
-        Ok(status)
+        if self.muted.initialized() {
+            self.abandoned.set(()).ok();
+        }
+        failure.map_or(Ok(status), |(_, outcome)| Err(outcome))
     }
 
-    async fn await_result(&self, folder: &Folder, argv: &[Bytes], process: &Process, timer: Timer) -> Step<i64> {
+    /// Gives the status that stands for it.
+    async fn skip_step(&self, why: &str, feeds: Vec<Feeds>) -> i64 {
+        feeds.into_iter().for_each(|feeds| self.emit(CommandEvent::Closed { input: feeds.input }));
+        self.say(&format!("[skipped: {why}]")).await;
+        0
+    }
+
+    async fn run_step(
+        self: &Arc<Self>,
+        folder: &Folder,
+        (step, argv): (usize, &[Bytes]),
+        feeds: Vec<Feeds>,
+        reads: &[Arc<Mutex<Reads>>; 2],
+        tasks: &mut PipeTasks,
+    ) -> Step<i64> {
+        let Launched { process, inputs, outputs, timer } = match launch(self, folder, step, argv).await {
+            Err(super::KILLED) if self.abandoned.initialized() => return Ok(0),
+            launched => launched?,
+        };
+        for (input, feeds) in inputs.into_iter().zip(feeds) {
+            tasks.spawn(input.run(self.clone(), process.clone(), feeds));
+        }
+        for (mut output, reads) in outputs.into_iter().zip(reads) {
+            output.logged |= self.muted.initialized();
+            tasks.spawn(output.run(self.clone(), reads.clone()));
+        }
+        let result = self.await_result(folder, (step, argv), &process, timer).await;
+        self.conclude_step(step, &result);
+        result
+    }
+
+    async fn await_result(
+        &self,
+        folder: &Folder,
+        (step, argv): (usize, &[Bytes]),
+        process: &Process,
+        timer: Timer,
+    ) -> Step<i64> {
         let _running = self.resources.activity.running.one();
-        let mut result = self.await_status(process, timer).await;
+        let mut result = self.await_status(step, process, timer).await;
         if script::may_leave_note(argv) {
             let work = folder.work();
             let noted = self.resources.on_disk(move || script::take_note(&work, script::Author::Command)).await;
@@ -102,12 +168,20 @@ impl Attempt {
         if *result != Ok(0) {
             self.is_flawed.set(()).ok();
         }
-        self.abandon_if_unwanted(result);
+        self.cut_off_if_unwanted(step, result);
         self.exited[step].set(result.is_ok()).ok();
     }
 
+    fn cut_off_if_unwanted(&self, step: usize, result: &Step<i64>) {
+        if !(result.as_ref().is_err_and(|it| own_failure(it).is_some()) && self.spec.goes_on_after(step)) {
+            self.abandon_if_unwanted(result);
+        } else if !self.wants_what_it_printed(result) {
+            self.muted.set(()).ok();
+        }
+    }
+
     /// Stops the process if it must, and gives its status if that is accepted.
-    async fn await_status(&self, process: &Process, timer: Timer) -> Step<i64> {
+    async fn await_status(&self, step: usize, process: &Process, timer: Timer) -> Step<i64> {
         tokio::select! {
             biased;
             exit = process.exited() => return self.judge(exit?),
@@ -118,9 +192,14 @@ impl Attempt {
                 let exit = process.exited().await?;
                 return if exit.was_stopped { Err(CommandOutcome::Lost) } else { self.judge(exit) };
             }
-            () = timer.expired(self.spec.timeout) => {}
+            () = timer.expired(self.spec.timeout_of(step)) => {}
         }
-        let timed_out = self.abandoned.set(()).is_ok();
+        let timed_out = if self.spec.goes_on_after(step) {
+            self.muted.set(()).ok();
+            !self.abandoned.initialized()
+        } else {
+            self.abandoned.set(()).is_ok()
+        };
         process.stop();
         let status = process.exited().await?.status;
         if timed_out { Err(CommandOutcome::TimedOut(status)) } else { Ok(status) }

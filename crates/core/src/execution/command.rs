@@ -84,12 +84,13 @@ pub(crate) struct CommandRun {
     /// When it may start, if it is a retry. It gets ready meanwhile.
     paused_until: Option<Time>,
     on_failure: OnFailure,
-    /// The names of its steps, if it has any, and the statuses of those that have been accepted.
+    /// The names of its steps, if it has any, and the statuses of those that have ended.
     steps: Vec<String>,
     statuses: Vec<Value>,
+    findings: Box<offshoot_graph::Findings>,
     /// Whether a piece of its log is on its way to the root.
     logging: bool,
-    /// The end of the current step's log, if a `try` would catch its failure.
+    /// The end of the current or failed step's log, if a `try` would catch its failure.
     last_logged: Vec<u8>,
     /// Whether that is with the root, which alone knows all of the run's secrets.
     is_masking: bool,
@@ -133,6 +134,11 @@ impl CommandRun {
         self.cache_task.is_some() && !self.has_started()
     }
 
+    /// If later steps have run since.
+    fn failed_step(&self) -> Option<&String> {
+        self.steps.get(self.findings.failed_step?)
+    }
+
     fn is_cached(&self) -> bool {
         self.memento.as_ref().is_some_and(|memento| memento.is_cached())
     }
@@ -145,10 +151,6 @@ impl CommandRun {
 fn retry_pause(failures: i64) -> Option<Time> {
     let doublings = u32::try_from(failures - 1).ok()?;
     Some(RETRY_PAUSE_MIN.saturating_mul(2_u32.saturating_pow(doublings)).min(RETRY_PAUSE_MAX))
-}
-
-fn secret_values<'a>(command: &'a Command, spec: &'a mut CommandSpec) -> impl Iterator<Item = &'a mut Bytes> {
-    spec.env.iter_mut().filter(|(name, _)| command.secrets.contains(name)).map(|(_, value)| value)
 }
 
 impl Execution {
@@ -197,7 +199,7 @@ impl Execution {
             let name = format!("{} {:?}", self.node_name(id), self.item_numbers(id));
             spec.step = Some((name, self.needs_around(id)).into());
         }
-        let places: Vec<Bytes> = secret_values(command, &mut spec).map(|place| place.clone()).collect();
+        let places: Vec<Bytes> = command.secret_values(&mut spec).map(|place| place.clone()).collect();
         let piped = (0..).zip(spec.inputs()).filter(|(_, option)| option.row().kind != OptionKind::FileStream);
         let mut piped = Vec::from_iter(piped.map(|(input, _)| input));
         // It may have a question to ask before such an input comes.
@@ -228,6 +230,7 @@ impl Execution {
             on_failure: command.on_failure,
             steps: command.steps.clone(),
             statuses: Vec::new(),
+            findings: Box::default(),
             stage: Stage::AwaitingSecrets(spec.into()),
             logging: false,
             last_logged: Vec::new(),
@@ -255,7 +258,7 @@ impl Execution {
         let plan = self.nodes[id].plan.clone();
         let Op::Command(command) = &plan.steps[self.nodes[id].index].node.op else { unreachable!("it is a command") };
         let Stage::AwaitingSecrets(spec) = &mut self.command(id).stage else { return };
-        secret_values(command, spec).zip(&values).for_each(|(place, value)| *place = value.clone());
+        command.secret_values(spec).zip(&values).for_each(|(place, value)| *place = value.clone());
         spec.secrets = values;
         self.ask_for_image(id);
     }
@@ -819,16 +822,19 @@ impl Execution {
             CommandEvent::Log(text) => {
                 let run = self.command(id);
                 run.logging = true;
-                if run.on_failure == OnFailure::Catch {
+                if run.on_failure == OnFailure::Catch && run.findings.failed_step.is_none() {
                     let log = [&run.last_logged[..], &text].concat();
                     run.last_logged = log[log.len().saturating_sub(LAST_LOGGED_BYTES_MAX)..].into();
                 }
                 return self.log(id, text);
             }
             CommandEvent::Used(usage) => self.command(id).usage = usage,
+            CommandEvent::Found(findings) => self.command(id).findings = findings,
             CommandEvent::NextStep(status) => {
                 self.command(id).statuses.push(Value::Int(status));
-                self.command(id).last_logged.clear();
+                if self.command(id).findings.failed_step.is_none() {
+                    self.command(id).last_logged.clear();
+                }
                 self.begin_log(id, None);
             }
             CommandEvent::Finished(outcome) => {
@@ -959,7 +965,8 @@ impl Execution {
             String::new()
         };
         let message = &format!("{message}{advice}");
-        let failure = Failure::new(&self.step_name(id), message, exit_code);
+        let failed_step = self.command(id).failed_step().map(|step| format!("{name}/{step}"));
+        let failure = Failure::new(&failed_step.unwrap_or_else(|| self.step_name(id)), message, exit_code);
         let is_followed = self.is_followed(id);
         match self.command(id).on_failure {
             OnFailure::KeepGoing if !is_followed => self.fail_step(id, failure, true),

@@ -58,6 +58,7 @@ pub(super) struct Tape {
     statuses: Vec<i64>,
     has_exited: bool,
     usage: Option<Usage>,
+    findings: Option<Box<offshoot_graph::Findings>>,
     outcome: Option<CommandOutcome>,
     /// As in the present core's [`CommandSpec`].
     reports_exit: bool,
@@ -83,6 +84,7 @@ impl Tape {
             statuses: Vec::new(),
             has_exited: false,
             usage: None,
+            findings: None,
             outcome: None,
             reports_exit: spec.reports_exit,
             salvage: spec.salvage,
@@ -231,6 +233,7 @@ impl Tape {
             .chain(self.statuses.iter().copied().map(CommandEvent::NextStep))
             .chain((self.has_exited && self.reports_exit).then_some(CommandEvent::Exited))
             .chain(self.log.clone().map(CommandEvent::Log))
+            .chain(self.findings.clone().map(CommandEvent::Found))
             .chain(self.usage.map(CommandEvent::Used));
         events.for_each(|event| self.report(event, out));
         self.serve(now, out);
@@ -280,6 +283,7 @@ impl Tape {
             CommandEvent::Log(ref text) => self.log = Some(text.clone()),
             CommandEvent::NextStep(status) => self.statuses.push(status),
             CommandEvent::Exited => (self.has_exited, is_news) = (true, is_news && self.reports_exit),
+            CommandEvent::Found(ref findings) => self.findings = Some(findings.clone()),
             CommandEvent::Used(usage) => self.usage = Some(usage),
             CommandEvent::Ready | CommandEvent::Hit { .. } => {}
             CommandEvent::Output { output, pieces } => {

@@ -28,8 +28,11 @@ pub enum CommandEvent {
     Output { output: CommandOutput, pieces: Vec<Piece> },
     /// Something that it printed. The next waits until this one is confirmed.
     Log(Bytes),
-    /// A step was accepted with this status, after all of its output and log, and the next is about to start.
+    /// A step has ended with this status, after all of its output and log, and the next is about to start. One that was
+    /// skipped has 0.
     NextStep(i64),
+    /// Replaces what was found before.
+    Found(Box<crate::Findings>),
     /// Its last step was accepted, and its processes are gone. Output and log may follow.
     Exited,
     /// What its processes have used. It comes just before `Finished`.

@@ -2,17 +2,21 @@
 
 mod cache_request;
 mod events;
+mod findings;
 mod kinds;
 mod limits;
 mod options;
 mod provenance;
+mod steps;
 
 pub use cache_request::{CacheRequest, CacheTask, StepId, platform, waits_for_miss};
 pub use events::{CommandEvent, CommandOutcome, CommandOutput};
+pub use findings::Findings;
 pub use kinds::{EmitWhen, OptionKind, Service, ServiceProgram};
 pub use limits::{Lack, Limits, Usage};
 pub use options::{CommandOption, CommandSpec, OptionRow, SharedTree};
 pub use provenance::Provenance;
+pub use steps::{Standing, StepSettings, When};
 
 use crate::{EvalError, Expr, FileForm, Value};
 use kinds::held::FromValue;
@@ -26,6 +30,8 @@ pub struct Command {
     pub argv: Expr,
     /// For `steps`, the name of each. They run in order in one folder, and the status is a list of theirs.
     pub steps: Vec<String>,
+    /// A list of each one's [`StepSettings`], if any has some.
+    pub step_settings: Option<Expr>,
     /// As in [`CommandSpec::scripts`].
     pub scripts: Vec<usize>,
     /// Those that are given as anything but their default.
@@ -81,11 +87,11 @@ impl Command {
     }
 
     pub fn expressions(&self) -> impl Iterator<Item = &Expr> {
-        [&self.argv].into_iter().chain(self.options.values())
+        [&self.argv].into_iter().chain(self.options.values()).chain(&self.step_settings)
     }
 
     pub fn expressions_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
-        [&mut self.argv].into_iter().chain(self.options.values_mut())
+        [&mut self.argv].into_iter().chain(self.options.values_mut()).chain(&mut self.step_settings)
     }
 
     /// The option that each of the node's inputs comes from.
@@ -98,6 +104,14 @@ impl Command {
         spec.inputs()
     }
 
+    /// The values in `spec` that are secrets: the command's, and then each step's.
+    pub fn secret_values<'a>(&'a self, spec: &'a mut CommandSpec) -> impl Iterator<Item = &'a mut bytes::Bytes> {
+        let of_steps = spec.step_settings.iter_mut().map(|step| (&mut step.env, &step.secrets));
+        [(&mut spec.env, &self.secrets)].into_iter().chain(of_steps).flat_map(|(env, secrets)| {
+            env.iter_mut().filter(|(name, _)| secrets.contains(name)).map(|(_, value)| value)
+        })
+    }
+
     /// Evaluates the program and its options. A secret's value is still the place where the root finds it.
     pub fn specify(&self, eval: impl Fn(&Expr) -> Result<Value, EvalError>) -> Result<CommandSpec, EvalError> {
         let argv = eval(&self.argv)?;
@@ -106,6 +120,12 @@ impl Command {
         let mut spec = CommandSpec {
             argv: Vec::from_value(&argvs[0]),
             later_steps,
+            step_settings: self
+                .step_settings
+                .as_ref()
+                .map(&eval)
+                .transpose()?
+                .map_or(Vec::new(), |it| Vec::from_value(&it)),
             scripts: self.scripts.clone(),
             kept_form: self.kept_form,
             cache_request: self.cache_request.clone().map(Box::new),
@@ -157,6 +177,7 @@ mod tests {
         let command = Command {
             argv: Expr::List(vec![Expr::Const(Value::string("make"))]),
             steps: Vec::new(),
+            step_settings: None,
             scripts: Vec::new(),
             options: options.iter().map(|(option, value)| (*option, Expr::Const(value.clone()))).collect(),
             secrets: Vec::new(),

@@ -59,6 +59,9 @@ macro_rules! options {
             pub later_steps: Vec<Vec<Bytes>>,
             /// Which of these, counted from 0, are no list of arguments but one text for the shell.
             pub scripts: Vec<usize>,
+            /// One for each of them, if any has settings of its own.
+            #[serde(skip_serializing_if = "Vec::is_empty")]
+            pub step_settings: Vec<crate::StepSettings>,
             /// The values that must not reach the log or `stderr`.
             pub secrets: Vec<Bytes>,
             /// Whether the graph reads `stdout`, `stderr` and `files`. An output that isn't read is never asked for.
@@ -105,6 +108,7 @@ macro_rules! options {
             pub fn keyed(&self) -> Self {
                 let mut key = Self { argv: self.argv.clone(), later_steps: self.later_steps.clone(), ..Self::default() };
                 (key.scripts, key.kept_form, key.image) = (self.scripts.clone(), self.kept_form, self.image.clone());
+                key.step_settings.clone_from(&self.step_settings);
                 $(if $keyed {
                     key.$field.clone_from(&self.$field);
                 })*

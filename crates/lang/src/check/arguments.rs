@@ -35,7 +35,11 @@ pub enum Source<'s> {
     Known(Option<Operand>),
 }
 
-impl Given<'_> {
+impl<'s> Given<'s> {
+    pub fn written(expr: &'s ast::Expr) -> Self {
+        Self { name: None, span: expr.span, piped: false, source: Source::Written(expr) }
+    }
+
     /// What comes down a pipe.
     pub fn known(operand: Option<Operand>, span: Span) -> Self {
         Self { name: None, span, piped: true, source: Source::Known(operand) }

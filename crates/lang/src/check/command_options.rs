@@ -2,13 +2,15 @@
 
 use super::arguments::{Given, Source};
 use super::expressions::part_named;
+use super::merging::if_some;
 use super::operand::Operand;
+use super::steps::SETTINGS;
 use super::types::Ty;
 use super::{Checker, all};
 use crate::diagnostics::{Diagnostic, Span};
 use crate::emit::Symbol;
 use crate::syntax::ast::{self, ExprKind};
-use offshoot_graph::{BinaryOp, CommandOption, EmitWhen, Expr, Function, OptionKind, OptionRow, Value};
+use offshoot_graph::{BinaryOp, CommandOption, EmitWhen, Expr, OptionKind, OptionRow, Value};
 use std::collections::BTreeMap;
 
 const HOW_TO_DECLARE: &str = "give it `emit_when: \"named\"`, and have it print each finished file's path to the pipe \
@@ -23,6 +25,8 @@ pub struct Options {
     pub secrets: Vec<String>,
     pub inputs: Vec<Symbol>,
     pub blocks: Vec<Symbol>,
+    /// Its `check`, if that is a `Bool`.
+    pub is_checked: Option<Expr>,
 }
 
 impl Checker<'_> {
@@ -93,7 +97,8 @@ impl Checker<'_> {
             }
             OptionKind::Statuses => {
                 return match self.one_thing(given, name, steps)?.first_part() {
-                    Operand::Value(ty, expr) if ty == Ty::Bool || ty.fits(&Ty::list(Ty::Int)) => Some(expr),
+                    Operand::Value(Ty::Bool, expr) => Some(options.is_checked.insert(expr).clone()),
+                    Operand::Value(ty, expr) if ty.fits(&Ty::list(Ty::Int)) => Some(expr),
                     other => self.fail(self.mismatch(span, "`Bool` or `List<Int>`", &other)),
                 };
             }
@@ -130,6 +135,9 @@ impl Checker<'_> {
             return Some(operand);
         }
         let help = match by_step {
+            true if SETTINGS.contains(&option) => {
+                "a step can have its own, as in `test: (run: [\"make\"], timeout: 5m)`"
+            }
             true => "it holds for every step: make a step that needs its own a separate command",
             false => "name the part that is meant, or join streams with `concat`",
         };
@@ -152,7 +160,7 @@ impl Checker<'_> {
         Some(Expr::Const(Value::List(names?.into())))
     }
 
-    fn variables(&mut self, env: Given, secrets: &mut Vec<String>) -> Option<Expr> {
+    pub fn variables(&mut self, env: Given, secrets: &mut Vec<String>) -> Option<Expr> {
         let span = env.span;
         let record = match self.argument(env)? {
             written @ Operand::Value(_, Expr::Record(_)) => written,
@@ -166,11 +174,11 @@ impl Checker<'_> {
         let (mut sure, mut optional) = (Vec::new(), Vec::new());
         let values = all(fields.iter().map(|(name, ty)| self.variable(name, ty, &record, span)))?;
         for ((name, ty), value) in fields.iter().zip(values) {
-            let pair = |value| Expr::List(vec![Expr::Const(Value::string(&**name)), value]);
+            let is_text = matches!(ty.required(), Ty::String | Ty::Secret);
+            let text = |value| if is_text { value } else { Expr::Interpolate(vec![value]) };
+            let pair = |value| Expr::List(vec![Expr::Const(Value::string(&**name)), text(value)]);
             if let Ty::Option(_) = ty {
-                let given = Expr::List(vec![pair(Expr::Call(Function::Unwrap, vec![value.clone()]))]);
-                let is_given = Expr::Call(Function::IsSome, vec![value]);
-                optional.push(Expr::If(is_given.into(), given.into(), Expr::List(Vec::new()).into()));
+                optional.push(if_some(value, |value| Expr::List(vec![pair(value)])));
             } else {
                 sure.push(pair(value));
             }
@@ -185,10 +193,7 @@ impl Checker<'_> {
             return self.fail(Diagnostic::at(span, format!("{name:?} can't be the name of an environment variable")));
         }
         let value = part_named(record.clone(), name)?.split().0.pop()?;
-        if *ty == Ty::String || ty.is_secret() {
-            return Some(value);
-        }
-        self.require_printable(ty, span).map(|()| Expr::Interpolate(vec![value]))
+        if ty.is_secret() { Some(value) } else { self.require_printable(ty.required(), span).map(|()| value) }
     }
 
     /// The blocks to wait for. They needn't have one type, and a bundle stands for the blocks in it. `is_gate` says

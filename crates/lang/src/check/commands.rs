@@ -4,12 +4,12 @@ use super::arguments::{Given, Piped, Slots, Source, given};
 use super::command_options::Options;
 use super::drafts::node;
 use super::operand::Operand;
+use super::steps::settings_of;
 use super::types::Ty;
 use super::{Checker, all};
 use crate::diagnostics::Diagnostic;
 use crate::syntax::ast::{self, ExprKind};
 use offshoot_graph::{Command, CommandOption, Expr, Node, OnFailure, Op, Value};
-use std::collections::BTreeMap;
 
 impl Checker<'_> {
     pub fn command(&mut self, call: &ast::Call, piped: Piped) -> Option<Operand> {
@@ -23,18 +23,25 @@ impl Checker<'_> {
         self.no_type_arguments(call)?;
         let mut arguments = self.assign(call, &slots, given(call, piped.input))?.into_iter().map(|mut own| own.pop());
 
-        let (program, mut steps) = (arguments.next()??, Vec::new());
+        let (program, mut steps, mut names) = (arguments.next()??, Vec::new(), Vec::new());
         let mut scripts = Vec::from_iter((first == "script").then_some(0));
         let argv = match first {
             "script" => self.script(program),
             "argv" => self.argv(program),
-            _ => self.steps(program, &mut steps, &mut scripts),
+            _ => self.steps(program).map(|found| {
+                steps = found;
+                names.extend(steps.iter().map(|step| step.name.clone()));
+                scripts.extend((0..steps.len()).filter(|&place| steps[place].is_script));
+                Expr::List(steps.iter().map(|step| step.argv.clone()).collect())
+            }),
         };
         let written = CommandOption::ALL.iter().zip(arguments).filter_map(|(&option, own)| Some((option, own?)));
-        let Options { values, secrets, inputs, blocks } = self.command_options(written.collect(), &steps)?;
+        let Options { values, secrets, inputs, blocks, is_checked } =
+            self.command_options(written.collect(), &names)?;
         let command = Command {
             argv: argv?,
-            steps: steps.clone(),
+            steps: names,
+            step_settings: settings_of(&steps),
             scripts,
             options: values,
             secrets,
@@ -47,28 +54,14 @@ impl Checker<'_> {
         };
         let node = Node { blocks, ..node(&call.name.text, Op::Command(command.into()), Vec::new(), inputs) };
         let like = self.new_parameter(&results(!steps.is_empty()), &mut std::iter::empty());
-        Some(name_statuses(self.emit_at(node, like, piped.place), &steps))
-    }
-
-    /// Gives a list of each step's `argv`, and adds their names to `names`. `scripts` gets the places of the texts.
-    fn steps(&mut self, steps: Given, names: &mut Vec<String>, scripts: &mut Vec<usize>) -> Option<Expr> {
-        let Source::Written(ast::Expr { kind: ExprKind::Bundle(parts), .. }) = steps.source else {
-            let error = Diagnostic::at(steps.span, "the steps must be written out, each with a name");
-            return self.fail(error.help("as in `steps((fetch: '''git pull''', build: [\"make\"]))`"));
-        };
-        let argvs = all(parts.iter().map(|(name, part)| {
-            names.push(name.text.to_string());
-            let (is_script, argv) = self.script_or_argv(part)?;
-            scripts.extend(is_script.then_some(names.len() - 1));
-            Some(argv)
-        }));
-        argvs.map(Expr::List)
+        let mut result = self.emit_at(node, like, piped.place);
+        self.name_statuses(&mut result, &steps, is_checked, call.span).map(|()| result)
     }
 
     /// Says which it is.
-    fn script_or_argv(&mut self, program: &ast::Expr) -> Option<(bool, Expr)> {
-        let given = Given { name: None, span: program.span, piped: false, source: Source::Written(program) };
-        let is_script = matches!(program.kind, ExprKind::Literal(Value::String(_)) | ExprKind::Interpolate(_));
+    pub(super) fn script_or_argv(&mut self, program: &ast::Expr) -> Option<(bool, Expr)> {
+        let given = Given::written(program);
+        let is_script = matches!(program.kind, ExprKind::Interpolate(_)) || self.fixed_text(&given).is_some();
         Some((is_script, if is_script { self.script(given) } else { self.argv(given) }?))
     }
 
@@ -95,12 +88,25 @@ impl Checker<'_> {
         services.map(Expr::List)
     }
 
+    /// A literal or a constant, which no input of the run can have shaped.
+    fn fixed_text(&mut self, given: &Given) -> Option<Value> {
+        let Source::Written(expr) = given.source else { return None };
+        match &expr.kind {
+            ExprKind::Literal(text @ Value::String(_)) => Some(text.clone()),
+            ExprKind::Name(name) if self.names.get(&name.text).is_none() => match self.constant(name)?? {
+                Operand::Value(Ty::String, Expr::Const(text)) => Some(text),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
     fn script(&mut self, script: Given) -> Option<Expr> {
-        let Source::Written(ast::Expr { kind: ExprKind::Literal(Value::String(text)), .. }) = script.source else {
+        let Some(text) = self.fixed_text(&script) else {
             let help = "values go through `env`, so that they can never be run: `sh('''echo \"$NAME\"''', env: { NAME: name })`";
             return self.fail(Diagnostic::at(script.span, "`sh` takes only literal text").help(help));
         };
-        Some(Expr::List(vec![Expr::Const(Value::string(without_indentation(text)))]))
+        Some(Expr::List(vec![Expr::Const(Value::string(without_indentation(text.as_bytes())))]))
     }
 
     fn argv(&mut self, argv: Given) -> Option<Expr> {
@@ -136,17 +142,4 @@ fn results(has_steps: bool) -> Ty {
     let bytes = Ty::stream(Ty::Byte);
     let parts = [("stdout", bytes.clone()), ("stderr", bytes), ("files", Ty::stream(Ty::File)), ("status", status)];
     Ty::Bundle(parts.map(|(name, ty)| (name.into(), ty)).into())
-}
-
-/// Turns the list of statuses that steps give into a record, by their names.
-fn name_statuses(mut result: Operand, steps: &[String]) -> Operand {
-    if let Operand::Bundle(parts) = &mut result
-        && let Some((_, Operand::Value(ty @ Ty::List(_), list))) = parts.last_mut()
-    {
-        let places: BTreeMap<&str, i64> = steps.iter().map(String::as_str).zip(0..).collect();
-        let status = |&place| Expr::Index(list.clone().into(), Expr::Const(Value::Int(place)).into());
-        *list = Expr::Record(places.values().map(status).collect());
-        *ty = Ty::record(places.into_keys().map(|name| (name.into(), Ty::Int)).collect());
-    }
-    result
 }

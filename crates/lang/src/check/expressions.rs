@@ -130,9 +130,16 @@ impl Checker<'_> {
         if text == "none" {
             return Some(Operand::Value(Ty::Option(Ty::Never.into()), Expr::List(Vec::new())));
         }
+        if let Some(constant) = self.constant(name) {
+            return constant;
+        }
+        if self.declarations.broken.contains(text) {
+            return None;
+        }
         let callable =
             || self.callable_names(name).any(|known| known == text).then(|| format!("to call it, write `{text}()`"));
-        let help = suggest(text, self.names.all()).or_else(callable);
+        let constants = self.constants.table.names_in(name.span.file, &self.declarations.visibility);
+        let help = suggest(text, self.names.all().chain(constants.map(|name| -> &str { name }))).or_else(callable);
         self.fail(Diagnostic::at(name.span, format!("unknown name `{text}`")).maybe_help(help))
     }
 
@@ -172,7 +179,7 @@ impl Checker<'_> {
     /// Converts values to the one type that they have in common.
     fn alike(&mut self, items: Vec<(Operand, Span)>) -> Option<(Ty, Vec<Expr>)> {
         let items = all(items.into_iter().map(|(item, span)| Some((self.value(item, span)?, span))))?;
-        let ty = items.iter().fold(Ty::Never, |ty, ((own, _), _)| ty.common(own).unwrap_or(ty));
+        let ty = items.iter().fold(Ty::Never, |ty, ((own, _), _)| ty.common_as_items(own).unwrap_or(ty));
         let items = items.into_iter().map(|((own, expr), span)| self.value_of(Operand::Value(own, expr), &ty, span));
         let items = all(items)?;
         Some((ty, items))

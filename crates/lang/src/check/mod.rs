@@ -8,6 +8,7 @@ mod assertions;
 mod calls;
 mod command_options;
 mod commands;
+mod constants;
 mod control;
 mod declarations;
 mod drafts;
@@ -20,6 +21,7 @@ mod lambdas;
 mod linking;
 mod lints;
 mod locations;
+mod merging;
 mod names;
 mod operand;
 mod operators;
@@ -27,6 +29,7 @@ mod parcels;
 mod placement;
 mod pools;
 mod recursion;
+mod steps;
 mod treatments;
 mod types;
 mod visibility;
@@ -65,6 +68,7 @@ struct Checker<'a> {
     registry: &'a Registry,
     diagnostics: &'a mut Diagnostics,
     declarations: Declarations<'a>,
+    constants: constants::Constants<'a>,
     instances: Instances,
     calls: recursion::Calls,
     builder: Builder,
@@ -100,6 +104,7 @@ pub fn check(files: &[ast::File], path: &str, registry: &Registry, diagnostics: 
         registry,
         diagnostics,
         declarations: Declarations::default(),
+        constants: Default::default(),
         instances: Instances::default(),
         calls: recursion::Calls::default(),
         builder: Builder::default(),
@@ -119,6 +124,7 @@ pub fn check(files: &[ast::File], path: &str, registry: &Registry, diagnostics: 
         work: 0,
     };
     checker.declare(files);
+    checker.declare_constants(files);
     checker.compile_treatments();
     checker.reject_endless_recursion();
     checker.reject_searches_with_effects();

@@ -2,7 +2,7 @@
 
 use super::Checker;
 use super::parcels::Parcel;
-use super::types::Ty;
+use super::types::{Fields, Ty};
 use crate::diagnostics::{Diagnostic, Span};
 use crate::emit::Symbol;
 use offshoot_graph::{Expr, Function, Value};
@@ -198,15 +198,30 @@ pub fn convert(expr: Expr, ty: &Ty, wanted: &Ty) -> Option<Expr> {
         (Expr::List(items), Ty::List(own), Ty::List(item)) | (Expr::List(items), Ty::Option(own), Ty::Option(item)) => {
             Expr::List(items.into_iter().map(|expr| convert(expr, own, item)).collect::<Option<_>>()?)
         }
-        (Expr::Record(values), Ty::Record(own), Ty::Record(fields)) if own.len() == fields.len() => {
-            let values = values.into_iter().zip(own.iter().zip(fields.iter()));
-            let values =
-                values.map(|(expr, (own, field))| convert(expr, &own.1, &field.1).filter(|_| own.0 == field.0));
-            Expr::Record(values.collect::<Option<_>>()?)
+        (Expr::Record(values), Ty::Record(own), Ty::Record(fields)) => convert_fields(values, own, fields)?,
+        (record, Ty::Record(own), Ty::Record(fields)) if own.len() < fields.len() && is_named(&record) => {
+            let values = (0..own.len() as u32).map(|place| Expr::Field(record.clone().into(), place));
+            convert_fields(values.collect(), own, fields)?
         }
         (expr, _, Ty::Option(item)) => Expr::List(vec![convert(expr, ty, item)?]),
         _ => return None,
     })
+}
+
+/// An optional field that is left out is `none`.
+fn convert_fields(values: Vec<Expr>, own: &Fields, wanted: &Fields) -> Option<Expr> {
+    let mut given = own.iter().zip(values).peekable();
+    let values = wanted.iter().map(|(name, wanted)| match given.next_if(|((own, _), _)| own == name) {
+        Some(((_, ty), value)) => convert(value, ty, wanted),
+        None => matches!(wanted, Ty::Option(_)).then(|| Expr::List(Vec::new())),
+    });
+    let values = values.collect::<Option<_>>()?;
+    given.next().is_none().then_some(Expr::Record(values))
+}
+
+/// Whether it is a variable or a part of one, and so costs nothing to repeat.
+fn is_named(expr: &Expr) -> bool {
+    matches!(expr, Expr::Var(_)) || matches!(expr, Expr::Field(whole, _) if is_named(whole))
 }
 
 pub fn file_held(span: Span, title: impl Into<String>) -> Diagnostic {
@@ -248,6 +263,11 @@ fn bridge(found: &Ty, wanted: &Ty) -> Option<String> {
         (Ty::String | Ty::Float, Ty::Int) => "`to_int(...)` converts it",
         (Ty::Int, Ty::Byte) => "`to_byte(...)` converts it",
         (Ty::Int, Ty::Duration) => "a time has a unit, as in `90s` or `5m`",
+        (Ty::List(found), Ty::List(wanted))
+            if matches!(**found, Ty::Record(_)) && found.common(wanted).as_ref() == Some(wanted) =>
+        {
+            "a list's items are converted only where it is written out, so give its `let` this type"
+        }
         (Ty::Pool, _) => super::pools::USES,
         (Ty::Nothing, _) => "a treatment has a result only with `->`, and an `if` only with `else`",
         _ => return None,

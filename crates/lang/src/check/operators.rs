@@ -2,6 +2,7 @@
 
 use super::assertions::{Ground, grounds_of_value};
 use super::control::Branch;
+use super::merging::can_merge;
 use super::operand::{Operand, convert};
 use super::types::Ty;
 use super::{Checker, Context};
@@ -40,6 +41,9 @@ impl Checker<'_> {
         let is_branch = is_apart || (operator == Operator::OrElse && b.1.can_fail());
         if !is_apart {
             self.draft.append(std::mem::take(&mut draft));
+        }
+        if operator == Operator::Plain(BinaryOp::Add) && can_merge(&a.0) && can_merge(&b.0) {
+            return self.merge(a, b, span);
         }
         let result = match operator {
             Operator::Plain(op) => apply(op, a, b),
@@ -102,7 +106,7 @@ fn apply(op: BinaryOp, (left_ty, left): (Ty, Expr), (right_ty, right): (Ty, Expr
 }
 
 /// `optional ?? fallback`. With an optional fallback the result is optional too, so that they can be chained.
-fn or_else((left_ty, left): (Ty, Expr), (right_ty, right): (Ty, Expr)) -> Option<(Ty, Expr)> {
+pub fn or_else((left_ty, left): (Ty, Expr), (right_ty, right): (Ty, Expr)) -> Option<(Ty, Expr)> {
     let Ty::Option(item) = &left_ty else { return None };
     if let Some(ty) = left_ty.join(&right_ty).filter(|_| right_ty != Ty::Never) {
         // An optional value is stored as a list of at most one.

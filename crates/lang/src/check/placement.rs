@@ -33,7 +33,7 @@ impl Checker<'_> {
         if &*call.name.text == "engine" {
             self.require_names(call)?;
             let needs =
-                self.assign_fixed(call, None, ["tags", "os", "cpus", "memory", "disk", "gpus", "image"], 0, 0)?;
+                self.assign_fixed(call, None, ["tags", "os", "cpus", "memory", "disk", "gpus", "image", "arch"], 0, 0)?;
             return Some(Place::Engine(with_plain_image(self.needs(needs)?)));
         }
         if !self.context.in_each {
@@ -47,18 +47,28 @@ impl Checker<'_> {
     /// Its needs, size and slots.
     pub fn pool_settings(&mut self, call: &ast::Call) -> Option<(NeedsExpr, Expr, Expr)> {
         self.require_names(call)?;
-        let names = ["size", "slots", "tags", "os", "cpus", "memory", "disk", "gpus", "image"];
+        let names = ["size", "slots", "tags", "os", "cpus", "memory", "disk", "gpus", "image", "arch"];
         let [size, slots, needs @ ..] = self.assign_fixed(call, None, names, 1, 0)?;
         let (size, slots, needs) =
             (self.count_setting(size, "size"), self.count_setting(slots, "slots"), self.needs(needs));
         Some((needs?, size?, slots?))
     }
 
-    fn needs(&mut self, [tags, os, cpus, memory, disk, gpus, image]: [Option<Given>; 7]) -> Option<NeedsExpr> {
+    fn needs(&mut self, [tags, os, cpus, memory, disk, gpus, image, arch]: [Option<Given>; 8]) -> Option<NeedsExpr> {
         let tags = self.setting(tags, &Ty::list(Ty::String));
         let (os, image) = (self.setting(os, &Ty::String), self.setting(image, &Ty::Option(Ty::String.into())));
         let [cpus, memory, disk, gpus] = [cpus, memory, disk, gpus].map(|amount| self.setting(amount, &Ty::Int));
-        Some(NeedsExpr { tags: tags?, os: os?, cpus: cpus?, memory: memory?, disk: disk?, gpus: gpus?, image: image? })
+        let arch = self.setting(arch, &Ty::String);
+        Some(NeedsExpr {
+            tags: tags?,
+            os: os?,
+            cpus: cpus?,
+            memory: memory?,
+            disk: disk?,
+            gpus: gpus?,
+            image: image?,
+            arch: arch?,
+        })
     }
 
     /// Hands off something that isn't a call, with all that is in it.

@@ -10,10 +10,10 @@ use offshoot_graph::{Expr, NeedsExpr, Place, Value};
 
 pub const USES: &str = "a pool can only follow `on`, or be given to a treatment that takes a `Pool`";
 
-/// Its fields are in the order of their names.
+/// Its fields are in the order of their names. Stored runs know them by their places, so a new one sorts last.
 fn settings_type() -> Ty {
     let optional = |ty: Ty| Ty::Option(ty.into());
-    let texts = ["image", "os"].map(|name| (name.into(), optional(Ty::String)));
+    let texts = ["image", "os", "wanted_arch"].map(|name| (name.into(), optional(Ty::String)));
     let amounts = ["cpus", "disk", "gpus", "memory"].map(|name| (name.into(), optional(Ty::Int)));
     let rest = [("size".into(), Ty::Int), ("slots".into(), Ty::Int), ("tags".into(), Ty::list(Ty::String))];
     Ty::record([&texts[..], &amounts, &rest].concat())
@@ -31,10 +31,11 @@ impl Checker<'_> {
     }
 
     fn declare_pool(&mut self, call: &ast::Call) -> Option<Operand> {
-        let (NeedsExpr { tags, os, cpus, memory, disk, gpus, image }, size, slots) = self.pool_settings(call)?;
+        let (NeedsExpr { tags, os, cpus, memory, disk, gpus, image, arch }, size, slots) = self.pool_settings(call)?;
         let [cpus, disk, gpus, memory, os] = [cpus, disk, gpus, memory, os].map(|it| Expr::List(Vec::from_iter(it)));
         let optional = [cpus, disk, gpus, image.unwrap_or(Expr::List(Vec::new())), memory, os];
         let settings = optional.into_iter().chain([size, slots, tags.unwrap_or(Expr::List(Vec::new()))]);
+        let settings = settings.chain([Expr::List(Vec::from_iter(arch))]);
         let name = self.builder.symbol(None);
         self.draft.values.push((name, Expr::Const(Value::Int(name.into()))));
         Some(self.pool(name, Expr::Record(settings.collect())))
@@ -58,9 +59,9 @@ impl Checker<'_> {
             return self.fail(self.mismatch(name.span, "`Pool`", &operand).help(help));
         };
         let [named, settings] = <[Expr; 2]>::try_from(operand.split().0).ok()?;
-        let [cpus, disk, gpus, image, memory, os, size, slots, tags] =
+        let [cpus, disk, gpus, image, memory, os, size, slots, tags, arch] =
             std::array::from_fn(|at| Some(Expr::Field(settings.clone().into(), at as u32)));
-        let needs = NeedsExpr { tags, os, cpus, memory, disk, gpus, image }.into();
+        let needs = NeedsExpr { tags, os, cpus, memory, disk, gpus, image, arch }.into();
         Some(Place::Pool { needs, size: size?, slots: slots?, named: Some(named) })
     }
 

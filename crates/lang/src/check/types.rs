@@ -1,6 +1,8 @@
 //! Types as the checker sees them, and how they relate.
 
+use crate::limits::TYPE_PARTS_MAX;
 use offshoot_graph::Type;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::rc::Rc;
 
@@ -180,15 +182,43 @@ impl Ty {
 
     /// A type that both might be converted to.
     pub fn common(&self, other: &Self) -> Option<Self> {
+        self.common_with(other, false)
+    }
+
+    /// The same for the items of a literal, where a field that only some records have becomes optional.
+    pub fn common_as_items(&self, other: &Self) -> Option<Self> {
+        self.common_with(other, true)
+    }
+
+    /// What it holds if it is an option, and otherwise itself.
+    pub fn required(&self) -> &Self {
+        if let Self::Option(item) = self { item } else { self }
+    }
+
+    fn common_record(a: &Fields, b: &Fields, makes_options: bool) -> Option<Self> {
+        let mut fields = BTreeMap::<_, Vec<&Self>>::new();
+        a.iter().chain(b.iter()).for_each(|(name, ty)| fields.entry(name.clone()).or_default().push(ty));
+        let common = |types: &[&Self]| match *types {
+            [a, b] => a.common_with(b, makes_options),
+            [optional @ Self::Option(_)] => Some(optional.clone()),
+            _ => makes_options.then(|| Self::Option(types[0].clone().into())),
+        };
+        let fields = fields.into_iter().map(|(name, types)| Some((name, common(&types)?)));
+        fields.collect::<Option<Fields>>().map(Self::Record).filter(|ty| ty.measure().0 <= TYPE_PARTS_MAX)
+    }
+
+    fn common_with(&self, other: &Self, makes_options: bool) -> Option<Self> {
+        let common = |a: &Self, b: &Self| a.common_with(b, makes_options);
         self.join(other).or_else(|| match (self, other) {
+            (Self::Record(a), Self::Record(b)) => Self::common_record(a, b, makes_options),
             (Self::Int | Self::Byte, Self::Float) | (Self::Float, Self::Int | Self::Byte) => Some(Self::Float),
             (Self::Bundle(parts), ty) | (ty, Self::Bundle(parts)) if !matches!(ty, Self::Bundle(_)) => {
-                parts[0].1.common(ty)
+                common(&parts[0].1, ty)
             }
             _ if self.pairs(other).is_some() && !matches!(self, Self::Stream(_)) => {
-                Some(self.with_parts(self.pairs(other)?.map(|(a, b)| a.common(b)).collect::<Option<_>>()?))
+                Some(self.with_parts(self.pairs(other)?.map(|(a, b)| common(a, b)).collect::<Option<_>>()?))
             }
-            (Self::Option(item), ty) | (ty, Self::Option(item)) => Some(Self::Option(item.common(ty)?.into())),
+            (Self::Option(item), ty) | (ty, Self::Option(item)) => Some(Self::Option(common(item, ty)?.into())),
             (Self::File, Self::Stream(item)) | (Self::Stream(item), Self::File) if **item == Self::File => {
                 Some(Self::stream(Self::File))
             }

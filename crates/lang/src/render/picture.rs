@@ -212,10 +212,11 @@ fn place_text(place: &Place) -> String {
         Place::Pool { named: Some(_), .. } => return " on a named pool".into(),
         Place::Pool { needs, size, slots, .. } => ("pool", needs, vec![("size", Some(size)), ("slots", Some(slots))]),
     };
-    let NeedsExpr { tags, os, cpus, memory, disk, gpus, image } = &**needs;
-    let names = ["tags", "os", "cpus", "memory", "disk", "gpus", "image"];
-    let settings =
-        own.into_iter().chain(names.into_iter().zip([tags, os, cpus, memory, disk, gpus, image].map(Option::as_ref)));
+    let NeedsExpr { tags, os, cpus, memory, disk, gpus, image, arch } = &**needs;
+    let names = ["tags", "os", "cpus", "memory", "disk", "gpus", "image", "arch"];
+    let settings = own
+        .into_iter()
+        .chain(names.into_iter().zip([tags, os, cpus, memory, disk, gpus, image, arch].map(Option::as_ref)));
     let settings: Vec<_> = settings.filter_map(|(name, expr)| Some(format!("{name}: {}", constant(expr?)))).collect();
     format!(" on {kind}({})", settings.join(", "))
 }

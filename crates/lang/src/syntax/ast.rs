@@ -18,8 +18,9 @@ pub struct File {
     /// The numbers of the files that `uses` names, once they are loaded.
     pub used: Vec<usize>,
     pub types: Vec<TypeDefinition>,
+    pub constants: Vec<Constant>,
     pub treatments: Vec<Treatment>,
-    /// Treatments and types that could not be parsed. Using one is no further error.
+    /// Definitions that could not be parsed. Using one is no further error.
     pub broken: Vec<Name>,
     /// Where the `<`, `>` and `-` that aren't binary operators start, which spacing depends on.
     pub tight: Vec<usize>,
@@ -29,6 +30,13 @@ pub struct File {
 pub struct TypeDefinition {
     pub name: Name,
     pub ty: Type,
+}
+
+#[derive(Debug)]
+pub struct Constant {
+    pub name: Name,
+    pub ty: Option<Type>,
+    pub value: Expr,
 }
 
 #[derive(Debug)]

@@ -1,7 +1,7 @@
 //! Parses files, signatures, types and blocks.
 
 use super::ast::{Block, Expr, ExprKind, File, Parameter, Signature, Statement, Treatment};
-use super::ast::{Type, TypeDefinition, TypeKind};
+use super::ast::{Constant, Type, TypeDefinition, TypeKind};
 use super::lexer::Kind;
 use super::parser::Parser;
 use crate::diagnostics::{Diagnostic, Diagnostics};
@@ -34,8 +34,15 @@ impl Parser<'_> {
             file.types.push(TypeDefinition { name, ty: self.ty()? });
         } else if self.eat("use") {
             file.uses.push(self.quoted_name()?);
+        } else if self.eat("let") {
+            let name = self.name()?;
+            let ty = if self.eat(":") { Some(self.ty()?) } else { None };
+            self.expect("=")?;
+            file.constants.push(Constant { name, ty, value: self.expr()? });
+            self.eat(";");
         } else {
-            return self.expected("`treatment`, `type` or `use`");
+            let help = self.peek().is("const").then(|| "a constant is written `let name = value`".into());
+            return self.fail(self.unexpected("`treatment`, `type`, `let` or `use`").maybe_help(help));
         }
         Some(())
     }
@@ -49,8 +56,10 @@ impl Parser<'_> {
             let (first, second) = (parser.peek(), parser.ahead(1).kind);
             (first.is("type") && second == Kind::Word) || (first.is("use") && second == Kind::StringStart)
         };
-        while !self.at_item() && !at_definition(self) {
-            self.advance();
+        let mut braces = 0_isize;
+        while !(self.at_item() || at_definition(self) || (braces == 0 && self.peek().is("let"))) {
+            let token = self.advance();
+            braces += isize::from(token.is("{")) - isize::from(token.is("}"));
         }
     }
 

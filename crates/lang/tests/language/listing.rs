@@ -50,6 +50,7 @@ fn node(node: &Node) -> String {
                 (name, value) if value == "true" => name.to_string(),
                 (name, value) => format!("{name}={value}"),
             });
+            let settings = settings.chain(c.step_settings.iter().map(|own| format!("steps={}", expr(own))));
             format!(
                 "command {}{}{}",
                 if c.scripts.is_empty() { "" } else { "script " },
@@ -63,8 +64,8 @@ fn node(node: &Node) -> String {
 }
 
 fn needs(n: &NeedsExpr) -> String {
-    let names = ["tags", "os", "cpus", "memory", "disk", "gpus", "image"];
-    let given = names.into_iter().zip([&n.tags, &n.os, &n.cpus, &n.memory, &n.disk, &n.gpus, &n.image]);
+    let names = ["tags", "os", "cpus", "memory", "disk", "gpus", "image", "arch"];
+    let given = names.into_iter().zip([&n.tags, &n.os, &n.cpus, &n.memory, &n.disk, &n.gpus, &n.image, &n.arch]);
     joined(given.filter_map(|(name, value)| Some(format!("{name}={}", expr(value.as_ref()?)))), |text| text)
 }
 

@@ -86,6 +86,7 @@ impl Provider for UserCommand {
         let env = vec![
             ("OFFSHOOT_TAGS", needs.tags.join(",")),
             ("OFFSHOOT_OS", needs.os.clone().unwrap_or_default()),
+            ("OFFSHOOT_ARCH", needs.arch.clone().unwrap_or_default()),
             ("OFFSHOOT_IMAGE", needs.image.clone().unwrap_or_default()),
             ("OFFSHOOT_CPUS", amount(needs.cpus)),
             ("OFFSHOOT_MEMORY_BYTES", amount(needs.memory)),

@@ -274,11 +274,16 @@ impl Shared {
     }
 }
 
-/// Grants any requirements.
+/// Grants any requirements but another processor, for which a build here would give the wrong files.
 pub(crate) struct LocalBackend(pub Processes);
 
 impl Backend for LocalBackend {
     fn start(&mut self, launch: &Launch, _passed_over: &[Needs]) -> Placement {
+        let own = offshoot_graph::own_architecture();
+        if let Some(arch) = launch.needs.arch.as_ref().filter(|arch| **arch != own) {
+            let reason = format!("this machine is {own}: name an --orchestrator that has {arch} machines");
+            return Placement::Refused { reason, permanent: true };
+        }
         self.0.launch(
             launch.clone(),
             Place {

@@ -24,10 +24,10 @@ async fn engines_go_to_hosts_that_fit_and_have_their_gpus_to_themselves() {
     let (stage, orchestrator) = (Stage::new(), Orchestrator::start(words("--autoscaled", &[])).await);
     let mut run = orchestrator.run();
     assert_refused(run.start(9, Needs::default()).await, "no host has joined", false);
-    let _plain = join(&orchestrator, &stage, "--name plain --os other --disk 1GiB --dial-out");
+    let _plain = join(&orchestrator, &stage, "--name plain --os other --arch AArch64 --disk 1GiB --dial-out");
     let _gpu = join(&orchestrator, &stage, "--name gpu --tags a,b --gpu-devices 0,1,2");
 
-    let other = Needs { os: Some("other".into()), disk: Some(1 << 30), ..Needs::default() };
+    let other = Needs { os: Some("other".into()), arch: Some("arm64".into()), disk: Some(1 << 30), ..Needs::default() };
     for (engine, needs) in
         [(1, gpus(2)), (2, gpus(1)), (3, Needs { tags: vec!["b".into()], ..gpus(0) }), (4, other.clone())]
     {
@@ -40,6 +40,8 @@ async fn engines_go_to_hosts_that_fit_and_have_their_gpus_to_themselves() {
     assert!(matches!(run.start(5, other).await, Notice::Queued { .. }));
     assert!(matches!(run.start(6, gpus(1)).await, Notice::Queued { among, .. } if among == gpus(1)));
     assert_refused(run.start(7, gpus(4)).await, "no host has what it needs", false);
+    let foreign = Needs { arch: Some("s390x".into()), ..Needs::default() };
+    assert_refused(run.start(8, foreign).await, "no host has what it needs", false);
     stage.finish(2);
     run.expect_exit(2).await;
     assert_eq!(stage.started(6).await.devices, "2");

@@ -32,14 +32,25 @@ async fn engines_are_pods() {
     let mut run = orchestrator.run();
 
     let (tags, os, image) = (vec!["gpu".into(), "zone=a".into()], Some("linux".into()), Some("special".into()));
-    let needs =
-        Needs { tags, os, image, cpus: Some(2), memory: Some(1 << 30), disk: Some(5_000_000_000), gpus: Some(1) };
+    let needs = Needs {
+        tags,
+        os,
+        arch: Some("arm64".into()),
+        image,
+        cpus: Some(2),
+        memory: Some(1 << 30),
+        disk: Some(5_000_000_000),
+        gpus: Some(1),
+    };
     assert_eq!(run.start(1, needs).await, Notice::Accepted { engine: 1 });
     let kept = stage.started(1).await;
     assert_eq!(kept.ticket.bootstrap, b"keys");
     let pod = pods(&cluster, 1).await.remove(0);
     let container = &pod["spec"]["containers"][0];
-    assert_eq!(pod["spec"]["nodeSelector"], json!({"offshoot/gpu": "true", "zone": "a", "kubernetes.io/os": "linux"}));
+    assert_eq!(
+        pod["spec"]["nodeSelector"],
+        json!({"offshoot/gpu": "true", "zone": "a", "kubernetes.io/os": "linux", "kubernetes.io/arch": "arm64"})
+    );
     let requests = json!({"cpu": "2", "memory": "1073741824", "ephemeral-storage": "5G", "nvidia.com/gpu": "1"});
     assert_eq!(container["resources"], json!({"requests": requests, "limits": {"nvidia.com/gpu": "1"}}));
     assert_eq!([&container["image"], &container["imagePullPolicy"]], ["special", "Always"]);

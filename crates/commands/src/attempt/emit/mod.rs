@@ -99,7 +99,7 @@ impl Emitter {
         loop {
             let had_ended = has_succeeded.initialized();
             let paths = self.declarations.take();
-            if attempt.abandoned.initialized() {
+            if attempt.abandoned.initialized() || attempt.muted.initialized() {
                 return Ok(());
             }
             match paths.map_err(not_given)? {

@@ -67,6 +67,7 @@ pub(crate) struct HostState {
     pub state: &'static str,
     tags: Vec<String>,
     os: String,
+    arch: String,
     offered: BTreeMap<&'static str, u64>,
     reserved: BTreeMap<&'static str, u64>,
 }
@@ -114,8 +115,8 @@ impl Hosts {
                 Trust::Sound => "ready",
                 Trust::Slow | Trust::Failing => "slow",
             };
-            let Offer { name, tags, os, amounts } = machine.offer.clone();
-            HostState { name, state, tags, os, offered: named(amounts), reserved: named(machine.used) }
+            let Offer { name, tags, os, arch, amounts } = machine.offer.clone();
+            HostState { name, state, tags, os, arch, offered: named(amounts), reserved: named(machine.used) }
         };
         table.hosts.values().map(describe).collect()
     }

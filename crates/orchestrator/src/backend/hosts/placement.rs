@@ -20,6 +20,9 @@ pub(crate) struct Offer {
     pub name: String,
     pub tags: Vec<String>,
     pub os: String,
+    /// A host of an earlier release says none, and is then told that its version differs.
+    #[serde(default)]
+    pub arch: String,
     pub amounts: Amounts,
 }
 
@@ -51,6 +54,7 @@ impl Offer {
     pub fn suits(&self, needs: &Needs) -> bool {
         needs.tags.iter().all(|tag| self.tags.contains(tag))
             && needs.os.as_ref().is_none_or(|os| *os == self.os)
+            && needs.arch.as_ref().is_none_or(|arch| *arch == self.arch)
             && self.has_room(needs, Amounts::default())
     }
 
@@ -201,7 +205,7 @@ fn rivals(full: &[(u64, &Machine)], needs: &Needs) -> Needs {
     });
     let in_the_way: Vec<_> = in_the_way.collect();
     let with_gpus = Needs { gpus: Some(1), ..Needs::default() };
-    let alike = Needs { tags: needs.tags.clone(), os: needs.os.clone(), ..Needs::default() };
+    let alike = Needs { tags: needs.tags.clone(), os: needs.os.clone(), arch: needs.arch.clone(), ..Needs::default() };
     let covers = |among: &Needs| is_among(needs, among) && in_the_way.iter().all(|other| is_among(other, among));
     [with_gpus, alike].into_iter().find(covers).unwrap_or_default()
 }

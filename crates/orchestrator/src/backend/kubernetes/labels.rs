@@ -12,7 +12,8 @@ pub(super) fn wanted(needs: &Needs) -> impl Iterator<Item = (String, &str)> {
         Some((key, value)) => (key.to_owned(), value),
         None => (format!("offshoot/{tag}"), "true"),
     });
-    tags.chain(needs.os.as_deref().map(|os| ("kubernetes.io/os".to_owned(), os)))
+    let platform = [("kubernetes.io/os", &needs.os), ("kubernetes.io/arch", &needs.arch)];
+    tags.chain(platform.into_iter().filter_map(|(key, value)| Some((key.to_owned(), value.as_deref()?))))
 }
 
 /// Why no node can have them all.
