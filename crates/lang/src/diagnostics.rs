@@ -21,9 +21,9 @@ impl Span {
 #[derive(Clone, Debug)]
 pub(crate) struct Diagnostic {
     title: String,
-    span: Option<Span>,
+    pub span: Option<Span>,
     label: Option<String>,
-    related: Option<(Span, String)>,
+    pub related: Option<(Span, String)>,
     help: Option<String>,
 }
 
@@ -46,6 +46,13 @@ impl Diagnostic {
 
     pub fn help(self, help: impl Into<String>) -> Self {
         self.maybe_help(Some(help.into()))
+    }
+
+    /// Without its lines of the program.
+    pub fn in_words(&self) -> String {
+        let label = self.label.iter().map(|label| format!(": {label}"));
+        let help = self.help.iter().map(|help| format!("\nhelp: {help}"));
+        [self.title.clone()].into_iter().chain(label).chain(help).collect()
     }
 
     /// Keeps the earlier help if there is no new one.
@@ -89,6 +96,15 @@ impl Diagnostics {
         if !self.is_full() && !self.errors.iter().any(|known| known.span.is_some() && known.span == error.span) {
             self.errors.push(error);
         }
+    }
+
+    /// Its path and text.
+    pub(crate) fn file(&self, number: usize) -> Option<(&str, &str)> {
+        self.files.get(number).map(|file| (&*file.path, &*file.text))
+    }
+
+    pub(crate) fn errors(&self) -> &[Diagnostic] {
+        &self.errors
     }
 
     pub(crate) fn is_full(&self) -> bool {

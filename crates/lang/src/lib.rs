@@ -6,6 +6,7 @@
 mod arguments;
 mod check;
 mod diagnostics;
+pub mod editor;
 mod emit;
 mod format;
 pub mod limits;
@@ -52,6 +53,6 @@ fn compile_with(
     mut diagnostics: Diagnostics,
 ) -> Result<Program, Diagnostics> {
     let program = load::load_program(path, load, &mut diagnostics)
-        .and_then(|files| check::check(&files, path, registry, &mut diagnostics));
+        .and_then(|files| check::check(&files, path, registry, &mut diagnostics, None));
     program.ok_or(diagnostics)
 }

@@ -10,6 +10,7 @@ mod graph;
 mod hand_off;
 mod host;
 mod logs;
+mod lsp;
 mod new;
 mod orchestrator;
 mod resume;
@@ -34,6 +35,7 @@ pub enum Command {
     Check(check::Args),
     Graph(graph::Args),
     Fmt(fmt::Args),
+    Lsp(lsp::Args),
     New(new::Args),
     View(view::Args),
     Serve(serve::Args),
@@ -61,6 +63,7 @@ impl Command {
             Self::Check(args) => check::run(args, treatments),
             Self::Graph(args) => graph::run(args, treatments),
             Self::Fmt(args) => fmt::run(args),
+            Self::Lsp(_) => lsp::run(treatments),
             Self::New(args) => new::run(args),
             Self::View(args) => view::run(args, treatments),
             Self::Serve(args) => serve::run(args, treatments),

@@ -65,7 +65,7 @@ impl OptionKind {
     }
 
     /// Its type and its default, as the manual gives them.
-    pub(super) fn described(self) -> &'static str {
+    pub fn described(self) -> &'static str {
         match self {
             Self::ByteStream => "`Stream<Byte>`",
             Self::FileStream => "`Stream<File>`",

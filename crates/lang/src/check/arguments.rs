@@ -86,6 +86,7 @@ impl Checker<'_> {
         slots: &Slots,
         arguments: Vec<Given<'s>>,
     ) -> Option<Vec<Vec<Given<'s>>>> {
+        self.note_arguments(call, slots.names);
         let mut filled: Vec<Vec<Given>> = slots.names.iter().map(|_| Vec::new()).collect();
         let (callee, mut sound) = (&call.name.text, true);
         let repeats = |slot: usize| slots.last_repeats && slot + 1 == slots.names.len();

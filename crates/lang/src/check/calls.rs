@@ -18,8 +18,41 @@ use offshoot_graph::{Expr, Function, Op, Place, Value};
 use offshoot_treatment::{Hidden, Role, Takes};
 use std::rc::Rc;
 
-/// The calls that the compiler itself defines.
-const FORMS: [&str; 6] = ["each", "exec", "fail", "sh", "steps", "matrix"];
+/// A call that the compiler itself defines, as an editor shows it.
+pub struct Form {
+    pub signature: &'static str,
+    pub doc: &'static str,
+}
+
+impl Form {
+    pub fn name(&self) -> &'static str {
+        self.signature.split('(').next().unwrap_or_default()
+    }
+}
+
+pub const FORMS: &[Form] = &[
+    Form {
+        signature: "each(items: Stream<T>, body: (T) => ..., width: Int = 1, ...)",
+        doc: "Runs `body` for up to `width` items at once, and gives the results in item order.",
+    },
+    Form {
+        signature: "exec(argv: List<String>, ...) -> (stdout, stderr, files, status)",
+        doc: "Runs a program in a private, empty folder.",
+    },
+    Form { signature: "fail(message: String, after: [blocks])", doc: "Fails with this message." },
+    Form {
+        signature: "sh(script: String, ...) -> (stdout, stderr, files, status)",
+        doc: "Runs literal text with strict `bash`, in a private, empty folder. Values go through `env`.",
+    },
+    Form {
+        signature: "steps(steps: (name: step, ...), ...) -> (stdout, stderr, files, status)",
+        doc: "Runs commands in order, in one folder. Each is a script, a list, or `(run:, if:, when:, env:, timeout:)`.",
+    },
+    Form {
+        signature: "matrix(name: List<T>, ...)",
+        doc: "A stream of records, one for every combination of the lists.",
+    },
+];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Callee {
@@ -31,7 +64,7 @@ pub enum Callee {
 impl Checker<'_> {
     fn built_in_names(&self) -> impl Iterator<Item = &'static str> {
         let builtins = self.registry.iter().filter(|builtin| !builtin.is_hidden()).map(|builtin| builtin.name());
-        builtins.chain(FORMS).chain(Function::ALL.iter().map(|function| function.name()))
+        builtins.chain(FORMS.iter().map(Form::name)).chain(Function::ALL.iter().map(|function| function.name()))
     }
 
     /// What can be called where `name` stands.
@@ -49,9 +82,10 @@ impl Checker<'_> {
 
     pub fn call(&mut self, call: &ast::Call, piped: Piped) -> Option<Operand> {
         let name = &*call.name.text;
+        self.note_callee(&call.name);
         let treatment = self.treatment_named(&call.name).transpose().map_err(|error| self.report(*error)).ok()?;
         let redefined = treatment.is_some();
-        if FORMS.contains(&name) && !redefined {
+        if FORMS.iter().any(|form| form.name() == name) && !redefined {
             self.require_graph(call)?;
             return match name {
                 "each" => self.each(call, piped),

@@ -94,7 +94,10 @@ impl Checker<'_> {
         match &expr.kind {
             ExprKind::Literal(text @ Value::String(_)) => Some(text.clone()),
             ExprKind::Name(name) if self.names.get(&name.text).is_none() => match self.constant(name)?? {
-                Operand::Value(Ty::String, Expr::Const(text)) => Some(text),
+                ref found @ Operand::Value(Ty::String, Expr::Const(ref text)) => {
+                    self.note_name(name, Some(found));
+                    Some(text.clone())
+                }
                 _ => None,
             },
             _ => None,

@@ -40,7 +40,10 @@ impl<'a> Checker<'a> {
                 self.constants.states.push(State::Unresolved(constant));
             }
         }
-        constants().for_each(|constant| _ = self.constant(&constant.name));
+        for ast::Constant { name, .. } in constants() {
+            let operand = self.constant(name).flatten();
+            self.note_value(name, operand.as_ref(), Some(name.span));
+        }
     }
 
     /// The outer `None` says that no constant has this name.

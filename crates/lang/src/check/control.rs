@@ -31,7 +31,7 @@ impl Checker<'_> {
                 Statement::Expr(expr) => self.stage(expr, Piped::none(used)).and_then(|it| self.no_pool(it, expr.span)),
                 Statement::Let { name, ty, value } => {
                     let operand = self.binding(name, ty.as_ref(), value);
-                    self.names.bind(&name.text, operand);
+                    self.bind(name, operand);
                     Some(Operand::Nothing)
                 }
             };

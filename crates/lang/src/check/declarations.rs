@@ -61,7 +61,7 @@ pub struct Declarations<'a> {
     /// Names whose definitions could not be parsed.
     pub broken: HashSet<&'a str>,
     /// Places in `named_types`.
-    types: Table<'a, usize>,
+    pub types: Table<'a, usize>,
     named_types: Vec<NamedType<'a>>,
     /// Those of built-ins and functions, by their text.
     signatures: HashMap<&'static str, Option<Rc<Signature>>>,
@@ -100,6 +100,7 @@ impl<'a> Checker<'a> {
         let signature =
             self.signature(&syntax.signature).filter(|resolved| self.allowed_in_treatment(syntax, resolved));
         self.declarations.definitions.push(Definition { syntax, signature });
+        self.note_callee(&syntax.signature.name);
     }
 
     /// A treatment of the file that holds `main`.
@@ -211,6 +212,12 @@ impl<'a> Checker<'a> {
     }
 
     fn named_type(&mut self, name: &ast::Name) -> Option<Ty> {
+        let ty = self.find_type(name);
+        self.note_type(name, ty.as_ref());
+        ty
+    }
+
+    fn find_type(&mut self, name: &ast::Name) -> Option<Ty> {
         let generic = self.generics.iter().find(|(known, _)| *known == name.text).map(|(_, ty)| ty.clone());
         let plain = || PLAIN_TYPES.into_iter().find(|(known, _)| *known == &*name.text).map(|(_, ty)| ty);
         if let Some(ty) = generic.or_else(plain) {
@@ -234,13 +241,17 @@ impl<'a> Checker<'a> {
         ty
     }
 
+    /// Those that can stand where `name` does.
+    pub fn type_names(&self, name: &ast::Name) -> impl Iterator<Item = &str> {
+        let own = self.declarations.types.names_in(name.span.file, &self.declarations.visibility);
+        built_in_types().chain(own.map(|name| -> &str { name })).chain(self.generics.iter().map(|(name, _)| &**name))
+    }
+
     fn unknown_type(&mut self, name: &ast::Name) -> Option<Ty> {
         if self.declarations.broken.contains(&*name.text) || self.diagnostics.is_full() {
             return None;
         }
-        let own = self.declarations.types.names_in(name.span.file, &self.declarations.visibility);
-        let own = own.map(|name| -> &str { name }).chain(self.generics.iter().map(|(name, _)| &**name));
-        let help = suggest(&name.text, built_in_types().chain(own));
+        let help = suggest(&name.text, self.type_names(name));
         self.fail(Diagnostic::at(name.span, format!("unknown type `{}`", name.text)).maybe_help(help))
     }
 }

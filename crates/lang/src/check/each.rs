@@ -40,8 +40,8 @@ impl Checker<'_> {
         let mark = self.names.mark();
         let own = item.clone().map(|item| if is_linked { own_item(item) } else { item });
         let item_label = label.as_ref().zip(own.clone()).map(|(label, own)| self.item_label(label, own, is_linked));
-        self.names.bind(&names[0].text, own);
-        names[1..].iter().for_each(|name| self.names.bind(&name.text, earlier.clone()));
+        self.bind(&names[0], own);
+        names[1..].iter().for_each(|name| self.bind(name, earlier.clone()));
         let outer = if stop_early == Some(true) { self.catching() } else { self.context };
         let context = Context { conditional: true, in_each: true, ..outer };
         let mut grounds = Vec::new();
@@ -81,7 +81,7 @@ impl Checker<'_> {
     /// Items that wait for one another need their labels anyway, and just keep their numbers if those use a block.
     fn item_label(&mut self, label: &Given, item: Operand, is_linked: bool) -> Option<Option<Expr>> {
         let ((names, body), mark) = (self.lambda_syntax(label, 1)?, self.names.mark());
-        self.names.bind(&names[0].text, Some(item));
+        self.bind(&names[0], Some(item));
         let found = self.pure_value("a label", body);
         self.names.forget(mark);
         let (ty, text) = found?;

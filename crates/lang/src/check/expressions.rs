@@ -38,7 +38,8 @@ impl Checker<'_> {
             ExprKind::On(moved, place) => checker.hand_off(moved, place, piped),
             ExprKind::Field(whole, name) => {
                 let whole = checker.stage(whole, Piped { used: true, ..piped })?;
-                checker.field(whole, name)
+                checker.offer_fields(name, &whole);
+                checker.field(whole, name).inspect(|part| checker.note_value(name, Some(part), None))
             }
             ExprKind::Index(list, index) => {
                 let whole = checker.stage(list, Piped { used: true, ..piped });
@@ -69,7 +70,12 @@ impl Checker<'_> {
     }
 
     fn not_a_call(&mut self, expr: &ast::Expr) -> Option<Operand> {
-        let help = if let ExprKind::Name(name) = &expr.kind { Some(format!("write `{}()`", name.text)) } else { None };
+        let help = if let ExprKind::Name(name) = &expr.kind {
+            self.offer_callables(name);
+            Some(format!("write `{}()`", name.text))
+        } else {
+            None
+        };
         self.fail(Diagnostic::at(expr.span, "only a call can follow `|`").maybe_help(help))
     }
 
@@ -81,7 +87,11 @@ impl Checker<'_> {
                 let parts = all(parts.iter().map(|part| self.printable(part)))?;
                 Some(Operand::Value(Ty::String, Expr::Interpolate(parts)))
             }
-            ExprKind::Name(name) => self.name(name),
+            ExprKind::Name(name) => {
+                let operand = self.name(name);
+                self.note_name(name, operand.as_ref());
+                operand
+            }
             ExprKind::List(items) => self.list(items),
             ExprKind::Map(entries) => self.map(entries),
             ExprKind::Record(fields) => self.record(fields),
@@ -235,11 +245,7 @@ impl Checker<'_> {
             return Some(part);
         }
         let ty = whole.ty();
-        let names: Vec<&str> = match &ty {
-            Ty::Record(fields) | Ty::Bundle(fields) => fields.iter().map(|(name, _)| &**name).collect(),
-            Ty::File => vec!["path", "data", "executable", "kind", "mode", "size", "target"],
-            _ => Vec::new(),
-        };
+        let names = ty.field_names();
         let help = match ty {
             _ if !names.is_empty() => Some(suggest_or_list(&name.text, &names, "fields")),
             _ if self.callable_names(name).any(|known| known == &*name.text) => {

@@ -221,7 +221,7 @@ impl Checker<'_> {
                 let mut operand = self.argument_of(argument, &wanted)?;
                 if shared {
                     operand = self.define(operand, "value");
-                    names.bind(&parameter.name.text, Some(operand.clone()));
+                    names.bind(&parameter.name, Some(operand.clone()));
                 }
                 operands.push(operand);
             }

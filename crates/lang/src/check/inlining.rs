@@ -27,7 +27,7 @@ impl Checker<'_> {
         }
         let mut names = Names::default();
         for (parameter, operand) in signature.parameters.iter().zip(checked.operands) {
-            names.bind(&parameter.name.text, Some(self.define(operand, "value")));
+            names.bind(&parameter.name, Some(self.define(operand, "value")));
         }
         let generics = signature.generics.iter().cloned().zip(checked.types).collect();
         let outer = (std::mem::replace(&mut self.names, names), std::mem::replace(&mut self.generics, generics));

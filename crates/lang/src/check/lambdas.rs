@@ -78,7 +78,7 @@ impl Checker<'_> {
                 }
                 _ => Operand::Value(ty.clone(), Expr::Var(variable)),
             };
-            self.names.bind(&name.text, Some(operand));
+            self.bind(name, Some(operand));
         }
         let result = self.pure_value("a lambda", body);
         self.names.forget(mark);

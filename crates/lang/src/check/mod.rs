@@ -23,6 +23,7 @@ mod lints;
 mod locations;
 mod merging;
 mod names;
+mod noting;
 mod operand;
 mod operators;
 mod parcels;
@@ -35,6 +36,7 @@ mod types;
 mod visibility;
 
 use crate::diagnostics::{Diagnostic, Diagnostics, Span};
+use crate::editor::Notes;
 use crate::emit::{Builder, Draft, finish};
 use crate::limits::{TYPE_NESTING_MAX, TYPE_PARTS_MAX, WORK_MAX};
 use crate::syntax::ast;
@@ -67,6 +69,7 @@ struct Context {
 struct Checker<'a> {
     registry: &'a Registry,
     diagnostics: &'a mut Diagnostics,
+    notes: Option<&'a mut Notes>,
     declarations: Declarations<'a>,
     constants: constants::Constants<'a>,
     instances: Instances,
@@ -99,10 +102,17 @@ struct Checker<'a> {
 }
 
 /// The last of `files` holds `main`. The result means nothing if there are diagnostics.
-pub fn check(files: &[ast::File], path: &str, registry: &Registry, diagnostics: &mut Diagnostics) -> Option<Program> {
+pub fn check(
+    files: &[ast::File],
+    path: &str,
+    registry: &Registry,
+    diagnostics: &mut Diagnostics,
+    notes: Option<&mut Notes>,
+) -> Option<Program> {
     let mut checker = Checker {
         registry,
         diagnostics,
+        notes,
         declarations: Declarations::default(),
         constants: Default::default(),
         instances: Instances::default(),

@@ -12,6 +12,8 @@ use crate::syntax::ast::{self, ExprKind};
 use offshoot_graph::{Expr, NeedsExpr, Node, Op, Place};
 use std::collections::BTreeSet;
 
+const NEEDS: [&str; 8] = ["tags", "os", "cpus", "memory", "disk", "gpus", "image", "arch"];
+
 impl Checker<'_> {
     pub fn hand_off(&mut self, moved: &ast::Expr, place: &ast::Expr, piped: Piped) -> Option<Operand> {
         if let Some((_, outer)) = piped.place {
@@ -23,7 +25,8 @@ impl Checker<'_> {
         self.stage(moved, Piped { place, ..piped })
     }
 
-    fn require_names(&mut self, call: &ast::Call) -> Option<()> {
+    fn require_names(&mut self, call: &ast::Call, names: &[&str]) -> Option<()> {
+        self.note_arguments(call, names);
         let Some(unnamed) = call.arguments.iter().find(|argument| argument.name.is_none()) else { return Some(()) };
         let error = Diagnostic::at(unnamed.value.span, format!("the arguments of `{}` are named", call.name.text));
         self.fail(error.help("as in `engine(cpus: 4)` or `pool(size: 8)`"))
@@ -31,9 +34,8 @@ impl Checker<'_> {
 
     fn place(&mut self, call: &ast::Call) -> Option<Place> {
         if &*call.name.text == "engine" {
-            self.require_names(call)?;
-            let needs =
-                self.assign_fixed(call, None, ["tags", "os", "cpus", "memory", "disk", "gpus", "image", "arch"], 0, 0)?;
+            self.require_names(call, &NEEDS)?;
+            let needs = self.assign_fixed(call, None, NEEDS, 0, 0)?;
             return Some(Place::Engine(with_plain_image(self.needs(needs)?)));
         }
         if !self.context.in_each {
@@ -46,8 +48,8 @@ impl Checker<'_> {
 
     /// Its needs, size and slots.
     pub fn pool_settings(&mut self, call: &ast::Call) -> Option<(NeedsExpr, Expr, Expr)> {
-        self.require_names(call)?;
         let names = ["size", "slots", "tags", "os", "cpus", "memory", "disk", "gpus", "image", "arch"];
+        self.require_names(call, &names)?;
         let [size, slots, needs @ ..] = self.assign_fixed(call, None, names, 1, 0)?;
         let (size, slots, needs) =
             (self.count_setting(size, "size"), self.count_setting(slots, "slots"), self.needs(needs));

@@ -53,6 +53,9 @@ impl Checker<'_> {
 
     /// The place of `on name`.
     pub fn named_pool(&mut self, name: &ast::Expr) -> Option<Place> {
+        if let ExprKind::Name(name) = &name.kind {
+            self.offer_words(name, crate::editor::CompletionKind::Callable, &["engine", "pool"]);
+        }
         let operand = self.expr(name)?;
         let Operand::Pool(_) = operand else {
             let help = "`on` takes `engine(...)`, `pool(...)`, or the name of a `let workers = pool(...)`";

@@ -5,6 +5,7 @@ use super::operand::Operand;
 use super::types::Ty;
 use super::{Checker, all};
 use crate::diagnostics::{Diagnostic, Span, suggest_or_list};
+use crate::editor::CompletionKind;
 use crate::syntax::ast::{self, ExprKind};
 use offshoot_graph::{BinaryOp, Expr, Value, When};
 use std::collections::BTreeMap;
@@ -48,6 +49,7 @@ impl Checker<'_> {
             _ => return self.script_or_argv(step).map(|(is_script, argv)| Step { name, is_script, argv, own: None }),
         };
         all(parts.iter().filter(|(name, _)| !SETTINGS.contains(&&*name.text)).map(|(name, _)| {
+            self.offer_words(name, CompletionKind::Label, &SETTINGS);
             let error = Diagnostic::at(name.span, format!("a step has no setting `{}`", name.text));
             self.fail::<()>(error.help(suggest_or_list(&name.text, &SETTINGS, "settings")))
         }))?;

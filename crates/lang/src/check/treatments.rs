@@ -104,7 +104,7 @@ impl Checker<'_> {
             let (values, streams) = operand.clone().split();
             ports.args.extend(values.iter().flat_map(walk::variables));
             ports.inputs.extend(streams);
-            self.names.bind(&parameter.name.text, Some(operand));
+            self.bind(&parameter.name, Some(operand));
         }
         let (draft, done) = self.drafting(|checker| checker.body(syntax, &signature.result.substitute(&types)));
         let is_called_from_outside = ["main", "finally"].contains(&&*syntax.signature.name.text);
@@ -151,7 +151,7 @@ impl Checker<'_> {
             let default = parameter.default.as_ref().map(|default| self.default_value(default, &parameter.ty));
             let operand = self.new_parameter(&parameter.ty, &mut std::iter::empty());
             variables.extend(operand.symbol());
-            self.names.bind(&parameter.name.text, Some(operand));
+            self.bind(&parameter.name, Some(operand));
             if !parameter.ty.is_value() {
                 let error = Diagnostic::at(parameter.name.span, "`main` takes only values, from the command line");
                 return self.fail(error.help("take a path, and `read` it"));
@@ -171,7 +171,8 @@ impl Checker<'_> {
     }
 
     fn missing_main<T>(&mut self, path: &str) -> Option<T> {
-        if !self.diagnostics.is_empty() {
+        // An editor may have a library open.
+        if !self.diagnostics.is_empty() || self.notes.is_some() {
             return None;
         }
         let names = self.declarations.treatments.names_in(self.declarations.main_file, &self.declarations.visibility);

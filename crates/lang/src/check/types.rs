@@ -76,6 +76,14 @@ impl Ty {
         }
     }
 
+    pub fn field_names(&self) -> Vec<&str> {
+        match self {
+            Self::Record(fields) | Self::Bundle(fields) => fields.iter().map(|(name, _)| &**name).collect(),
+            Self::File => vec!["path", "data", "executable", "kind", "mode", "size", "target"],
+            _ => Vec::new(),
+        }
+    }
+
     pub fn parts(&self) -> Vec<&Self> {
         match self {
             Self::List(item) | Self::Option(item) | Self::Stream(item) => vec![item],

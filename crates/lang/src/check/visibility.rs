@@ -82,6 +82,12 @@ impl<'a, T: Copy> Table<'a, T> {
         }))
     }
 
+    /// Where the nearest definition is.
+    pub fn place_of(&self, name: &ast::Name, sees: &Visibility) -> Option<Span> {
+        let known = self.0.get(&*name.text)?.iter();
+        known.filter_map(|(span, _)| Some((sees.of(&name.text, *span, name.span.file)?, *span))).min().map(|it| it.1)
+    }
+
     pub fn names_in(&self, file: usize, sees: &Visibility) -> impl Iterator<Item = &'a str> {
         let is_seen =
             move |name, known: &[(Span, T)]| known.iter().any(|(span, _)| sees.of(name, *span, file).is_some());

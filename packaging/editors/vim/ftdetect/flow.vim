@@ -1,0 +1,1 @@
+autocmd BufRead,BufNewFile *.flow setlocal filetype=flow
