@@ -157,8 +157,9 @@ class UpgradeSession(Session):
     def _launch(self, arguments: list[str], starved: bool) -> None:
         printed = max((root.stdout_offset + len(root.stdout) for root in self.history.roots), default=0)
         # A file that isn't on record can't be told from a pipe. The first release recorded none, and the others
-        # only as they began to print, with no sync to the disk or the bucket.
-        is_lossy = STATE_IN_BUCKET in self.history.traits or any(it.kind == "power_loss" for it in self.history.faults)
+        # only as they began to print. The second didn't sync that to the disk or the bucket.
+        has_lost_power = any(it.kind == "power_loss" for it in self.history.faults)
+        is_lossy = self._release == "7c2986b" and (STATE_IN_BUCKET in self.history.traits or has_lost_power)
         is_unrecorded = self._prints and (self._release == "e4f34fd" or printed == 0 or is_lossy)
         may_ask = is_unrecorded and self._is_upgraded and not self._has_launched_today
         self._has_launched_today = self._is_upgraded

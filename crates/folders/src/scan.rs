@@ -5,19 +5,20 @@ use crate::{Digest, parallel};
 use bytes::Bytes;
 use offshoot_os::{file_identity, file_mode, os_str_bytes, path_bytes, path_from_bytes};
 use serde::{Deserialize, Serialize};
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
 use std::io::{self, BufReader, ErrorKind};
 use std::path::{Path, PathBuf};
 
 const READ_BYTES: usize = 256 << 10;
+const BATCH_FILES: usize = 2048;
 
 /// A file's inode, length, and times of modification and of change. No program can write to it and keep all four.
 type Stamp = (u64, u64, i64, i64);
 
 /// The hash of each file that was last seen, by its path.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Hashes(HashMap<Bytes, (Stamp, Digest)>);
+pub struct Hashes(BTreeMap<Bytes, (Stamp, Digest)>);
 
 fn stamp(metadata: &Metadata) -> Stamp {
     let identity = file_identity(metadata);
@@ -66,43 +67,78 @@ impl Hashes {
     /// All that is in these folders of `root`, and the folders themselves. Links aren't followed. Sockets, pipes and
     /// devices are left out.
     pub fn scan(&mut self, root: &Path, folders: &[Bytes], entries_max: usize) -> io::Result<Tree> {
-        let (mut tree, mut files, mut open) = (Tree::new(), Vec::new(), folders.to_vec());
-        while let Some(path) = open.pop() {
-            let place = on_disk(root, &path);
-            let metadata = match place.symlink_metadata() {
-                Err(error) if error.kind() == ErrorKind::NotFound => continue,
-                metadata => metadata.map_err(about(&path))?,
-            };
-            let (mode, time) = (file_mode(&metadata), file_identity(&metadata).modified_ns);
-            if metadata.is_dir() {
-                // What is there isn't the command's to save, and bringing the folders back would change it.
-                if offshoot_os::supervise::is_mount_point(&place) {
-                    return Err(io::Error::other(format!("something is mounted at {}", shown(&path))));
-                }
-                for child in fs::read_dir(&place).map_err(about(&path))? {
-                    open.push([&path[..], b"/", os_str_bytes(&child?.file_name())].concat().into());
-                }
-                tree.insert(path, Entry { content: Content::Folder, mode, time });
-            } else if metadata.is_symlink() {
-                let target = Bytes::copy_from_slice(path_bytes(&fs::read_link(&place)?));
-                tree.insert(path, Entry { content: Content::Link { target }, mode: 0, time });
-            } else if metadata.is_file() {
-                files.push((path, mode, stamp(&metadata)));
-            }
-            if tree.len() + files.len() + open.len() > entries_max {
-                return Err(io::Error::other(format!("there are over {entries_max} files, which --memory sets")));
+        let known = std::mem::take(self);
+        let mut scan = Scan {
+            root,
+            entries_max,
+            known,
+            hashes: self,
+            tree: Tree::new(),
+            unlisted: Vec::new(),
+            unhashed: Vec::new(),
+        };
+        folders.iter().try_for_each(|path| scan.add(path.clone()))?;
+        while let Some(path) = scan.unlisted.pop() {
+            for child in fs::read_dir(on_disk(root, &path)).map_err(about(&path))? {
+                scan.add([&path[..], b"/", os_str_bytes(&child?.file_name())].concat().into())?;
             }
         }
-        let digests = parallel::map(&files, |(path, _, stamp)| match self.0.get(path) {
+        scan.hash_batch()?;
+        Ok(scan.tree)
+    }
+}
+
+/// Holds little more than its result, since that alone may take much of `--memory`.
+struct Scan<'a> {
+    root: &'a Path,
+    entries_max: usize,
+    /// Those of the last scan that this one has yet to come to.
+    known: Hashes,
+    hashes: &'a mut Hashes,
+    tree: Tree,
+    unlisted: Vec<Bytes>,
+    /// With their modes.
+    unhashed: Vec<(Bytes, u32, Stamp)>,
+}
+
+impl Scan<'_> {
+    fn add(&mut self, path: Bytes) -> io::Result<()> {
+        let place = on_disk(self.root, &path);
+        let metadata = match place.symlink_metadata() {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            metadata => metadata.map_err(about(&path))?,
+        };
+        if self.tree.len() + self.unhashed.len() >= self.entries_max {
+            return Err(io::Error::other(format!("there are over {} files, which --memory sets", self.entries_max)));
+        }
+        let (mode, time) = (file_mode(&metadata), file_identity(&metadata).modified_ns);
+        if metadata.is_dir() {
+            // What is there isn't the command's to save, and bringing the folders back would change it.
+            if offshoot_os::supervise::is_mount_point(&place) {
+                return Err(io::Error::other(format!("something is mounted at {}", shown(&path))));
+            }
+            self.unlisted.push(path.clone());
+            self.tree.insert(path, Entry { content: Content::Folder, mode, time });
+        } else if metadata.is_symlink() {
+            let target = Bytes::copy_from_slice(path_bytes(&fs::read_link(&place)?));
+            self.tree.insert(path, Entry { content: Content::Link { target }, mode: 0, time });
+        } else if metadata.is_file() {
+            self.unhashed.push((path, mode, stamp(&metadata)));
+        }
+        if self.unhashed.len() == BATCH_FILES { self.hash_batch() } else { Ok(()) }
+    }
+
+    fn hash_batch(&mut self) -> io::Result<()> {
+        let digests = parallel::map(&self.unhashed, |(path, _, stamp)| match self.known.0.get(path) {
             Some((known, digest)) if known == stamp => Ok(*digest),
-            _ => hash(&on_disk(root, path)).map_err(about(path)),
+            _ => hash(&on_disk(self.root, path)).map_err(about(path)),
         })?;
-        self.0.clear();
-        for ((path, mode, stamp @ (_, len, time, _)), digest) in files.into_iter().zip(digests) {
-            self.0.insert(path.clone(), (stamp, digest));
-            tree.insert(path, Entry { content: Content::File { digest, len }, mode, time });
+        for ((path, mode, stamp @ (_, len, time, _)), digest) in self.unhashed.drain(..).zip(digests) {
+            self.known.0.remove(&path);
+            self.hashes.0.insert(path.clone(), (stamp, digest));
+            self.tree.insert(path, Entry { content: Content::File { digest, len }, mode, time });
         }
-        Ok(tree)
+        Ok(())
     }
 }
 

@@ -15,7 +15,7 @@ use crate::Digest;
 use crate::scan::Hashes;
 use offshoot_filetree::remove_tree;
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -104,8 +104,12 @@ impl Slot {
     }
 
     pub fn keep_hashes(&self, hashes: &Hashes) -> io::Result<()> {
-        let encoded = postcard::to_stdvec(&(boot_time(), hashes)).map_err(io::Error::other)?;
-        fs::write(self.folder.join("hashes"), [&blake3::hash(&encoded).as_bytes()[..], &encoded].concat())
+        let path = self.folder.join("hashes");
+        let mut file = File::options().read(true).write(true).create(true).truncate(true).open(path)?;
+        let unsealed = (Digest::default(), boot_time(), hashes);
+        postcard::to_io(&unsealed, io::BufWriter::new(&file)).map_err(io::Error::other)?.flush()?;
+        file.seek(io::SeekFrom::Start(size_of::<Digest>() as u64))?;
+        offshoot_os::write_at(&file, 0, blake3::Hasher::new().update_reader(&file)?.finalize().as_bytes())
     }
 
     pub fn leave(&self, bytes: u64) -> io::Result<()> {

@@ -30,6 +30,9 @@ impl Tail {
 
     pub async fn add(&mut self, resources: &Resources, data: &Bytes) {
         let excess = (self.end.len() + data.len()).saturating_sub(self.lead_bytes + END_BYTES_MAX);
+        // Nothing is logged until a zero byte has left the end, so what is before one needn't stay in it.
+        let staying = excess.saturating_sub(self.end.len());
+        let excess = memchr::memrchr(0, &data[staying..]).map_or(excess, |at| self.end.len() + staying + at);
         let older = self.end.copy_to_bytes(excess.min(self.end.len()));
         let newer = data.slice(..excess - older.len());
         self.end.extend(&data[newer.len()..]);
