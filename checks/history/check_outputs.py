@@ -40,6 +40,8 @@ def right_stdout(history: History) -> Iterator[str]:
         end = root.stdout_offset + len(root.stdout)
         if root.stdout_offset > printed:
             yield f"root {index} continues stdout from {root.stdout_offset}, but only {printed} bytes were printed"
+        if root.stdout and root.given_stdout_offset not in (None, root.stdout_offset):
+            yield f"root {index} continues stdout from {root.stdout_offset}, but was given {root.given_stdout_offset}"
         if root.stdout != wanted[root.stdout_offset : end]:
             yield f"root {index} printed wrong bytes between {root.stdout_offset} and {end}"
         printed = max(printed, end)

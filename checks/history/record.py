@@ -66,6 +66,7 @@ class Root:
     events: list[Json] = field(default_factory=list)
     stdout: bytes = b""
     stdout_offset: int = 0
+    given_stdout_offset: int | None = None
     # Set while a step of the program is sure to fail.
     has_failing_step: bool = False
     # Set for a `resume --again`.

@@ -308,6 +308,7 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("right_stdout", [lambda h: setattr(h.roots[0], "stdout", h.roots[0].stdout * 2)]),
     ("right_stdout", [lambda h: setattr(h.roots[0], "stdout", h.roots[0].stdout[:-1])]),
     ("right_stdout", [lambda h: vars(h.roots[0]).update(stdout=h.roots[0].stdout[5:], stdout_offset=5)]),
+    ("right_stdout", [lambda h: vars(h.roots[0]).update(given_stdout_offset=5)]),
     ("shown_bytes_are_final", [lambda h: h.samples.insert(0, _sample(7, ARTIFACT, h.found[ARTIFACT][:9]))]),
     ("shown_bytes_are_final", [lambda h: h.samples.insert(0, _sample(7, ARTIFACT, _mixture(h)))]),
     ("shown_bytes_are_final", [lambda h: h.samples.insert(0, _sample(7, MASKED, b"other"))]),

@@ -147,7 +147,7 @@ class UpgradeSession(Session):
         # Any other run that is refused breaks `survives`.
         if self._changes and (named := self._await_refusal()):
             after = self._stored()
-            self.refusal_faults = [f"the program doesn't use {name}" for name in sorted(named - self._changes)]
+            self.refusal_faults += [f"the program doesn't use {name}" for name in sorted(named - self._changes)]
             self.refusal_faults += sorted({f"{path} has changed" for path, _ in after ^ before})
             with self.observer.state_lock:
                 self.history.roots.pop()
@@ -165,9 +165,12 @@ class UpgradeSession(Session):
         self._has_launched_today = self._is_upgraded
         super()._launch(arguments, starved)
         if may_ask and "`--stdout-offset BYTES`" in self._await_objection():
+            if Path(f"stdout.{len(self.history.roots) - 1}").read_bytes():
+                self.refusal_faults.append("a root printed although it asked for `--stdout-offset`")
             with self.observer.state_lock:
                 self.history.roots.pop()
             super()._launch([*arguments, f"--stdout-offset={printed}"], starved)
+            self.root.given_stdout_offset = printed
 
     def _await_refusal(self) -> set[str]:
         """The changes that the latest root names, unless it gets to work."""
