@@ -1,7 +1,7 @@
 //! The engine's way in: calls that never block, answered by events.
 
 use crate::attempt::{Attempt, Controls, Events, Feed, SharedTree};
-use crate::guard::Guard;
+use crate::guard::{Guard, Lease};
 use crate::resources::Resources;
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Piece};
 use std::collections::HashMap;
@@ -14,6 +14,9 @@ use tokio::sync::watch;
 const GRACE_DEFAULT: Duration = Duration::from_secs(5);
 /// How much longer than the grace period a shutdown waits for a guard that doesn't answer.
 const SHUTDOWN_SLACK: Duration = Duration::from_secs(5);
+/// A freeze begins when this part of the lease is left, and at most this long before its end.
+const FREEZE_LEAD_PARTS: u32 = 8;
+const FREEZE_LEAD_MAX: Duration = Duration::from_secs(1);
 
 /// Runs commands, each known by an id that the caller chooses.
 ///
@@ -25,7 +28,7 @@ pub struct Runner {
     events: Events,
     resources: Arc<Resources>,
     /// `None` until the first extension: the root has no lease.
-    lease: watch::Sender<Option<Duration>>,
+    lease: watch::Sender<Option<Lease>>,
     /// Each attempt holds a receiver until its processes and folder are gone.
     unfinished: watch::Sender<()>,
     state: Arc<Mutex<State>>,
@@ -175,7 +178,37 @@ impl Runner {
 
     /// Lets commands run until this time on [`offshoot_os::now`]. Before the first call they may run for ever.
     pub fn extend_lease(&self, until: Duration) {
-        self.lease.send_modify(|lease| *lease = (*lease).max(Some(until)));
+        let freeze_at = until - (until.saturating_sub(offshoot_os::now()) / FREEZE_LEAD_PARTS).min(FREEZE_LEAD_MAX);
+        let longer = Some(Lease { until, freeze_at });
+        self.lease.send_modify(|lease| *lease = lease.filter(|lease| lease.until >= until).or(longer));
+    }
+
+    /// Says whether the end of the lease freezes this command, or kills it. One that can't be surely frozen is lost.
+    pub fn protect(&self, id: u64, is_protected: bool) {
+        self.control(id, |controls| controls.account().protect(is_protected));
+    }
+
+    /// Freezes the protected commands until each is thawed, and kills all else without grace. Their pipes stay open, and
+    /// their events may still come. Once nothing runs it ends the lease, and returns.
+    pub async fn freeze(&self) {
+        let still = {
+            let mut state = lock(&self.state);
+            let still = state.guard.as_ref().map(Guard::hold);
+            state.commands.extract_if(|_, it| !it.account().note_hold()).for_each(|(_, controls)| controls.kill());
+            state.trees.clear();
+            still
+        };
+        if let Some(still) = still {
+            still.await;
+        }
+        self.resources.workers.retire_all(&self.resources).await;
+        let now = offshoot_os::now();
+        self.lease.send_replace(Some(Lease { until: now, freeze_at: now }));
+    }
+
+    /// It runs again as soon as there is a lease.
+    pub fn thaw(&self, id: u64) {
+        self.control(id, |controls| controls.account().thaw());
     }
 
     /// Kills every command, and returns once their processes and folders and the guard are gone.

@@ -144,6 +144,10 @@ impl Controls {
         self.stop();
     }
 
+    pub fn account(&self) -> &OpenAccount {
+        &self.attempt.account
+    }
+
     pub fn are_for(&self, attempt: &Arc<Attempt>) -> bool {
         Arc::ptr_eq(&self.attempt, attempt)
     }

@@ -192,7 +192,7 @@ impl Attempt {
                 let exit = process.exited().await?;
                 return if exit.was_stopped { Err(CommandOutcome::Lost) } else { self.judge(exit) };
             }
-            () = timer.expired(self.spec.timeout_of(step)) => {}
+            () = timer.expired(self.spec.timeout_of(step), &self.account) => {}
         }
         let timed_out = if self.spec.goes_on_after(step) {
             self.muted.set(()).ok();

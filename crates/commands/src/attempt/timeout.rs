@@ -1,8 +1,9 @@
-//! Counts the time that a command runs, leaving out what it spends blocked on its input or output.
+//! Counts the time that a command runs, leaving out what it spends frozen, or blocked on its input or output.
 //!
 //! No system says what a tree of processes is waiting for, so the pipes are sampled. While an open input is empty or an
 //! output is full, the command may be waiting for the engine, and only the processor time that it uses counts.
 
+use crate::guard::OpenAccount;
 use offshoot_os::supervise::{PipeEnd, PipeWriter, tree_cpu_time};
 use std::io;
 use std::sync::{Arc, Weak};
@@ -34,7 +35,7 @@ impl Timer {
         Self { pid, ..self }
     }
 
-    pub async fn expired(&self, limit: Option<Duration>) {
+    pub async fn expired(&self, limit: Option<Duration>, account: &OpenAccount) {
         let Some(mut left) = limit else { return std::future::pending().await };
         let period = (left / SAMPLES_PER_TIMEOUT).clamp(SAMPLE_PERIOD_MIN, SAMPLE_PERIOD_MAX);
         let (mut sampled_at, mut cpu_before) = (Instant::now(), Duration::ZERO);
@@ -42,7 +43,7 @@ impl Timer {
             tokio::time::sleep(period.min(left).max(SAMPLE_PERIOD_MIN)).await;
             let (now, cpu) = (Instant::now(), tree_cpu_time(self.pid));
             // After a longer gap the engine itself was held up, and the command may have been waiting for it.
-            let elapsed = (now - sampled_at).min(2 * period);
+            let elapsed = if account.is_frozen() { Duration::ZERO } else { (now - sampled_at).min(2 * period) };
             let counted = if self.may_be_blocked() { elapsed.min(cpu.saturating_sub(cpu_before)) } else { elapsed };
             (left, sampled_at, cpu_before) = (left.saturating_sub(counted), now, cpu);
         }

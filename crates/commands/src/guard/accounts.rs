@@ -62,6 +62,18 @@ impl Accounts {
         open.breach
     }
 
+    pub fn cgroup(&self, tag: u64) -> Option<&Cgroup> {
+        self.open.get(&tag).map(|open| &open.cgroup)
+    }
+
+    /// Even if it is frozen.
+    pub fn kill(&mut self, tag: u64) {
+        if let Some(open) = self.open.get_mut(&tag) {
+            open.has_failed = true;
+            open.cgroup.kill_for_good();
+        }
+    }
+
     pub fn refusal_counters(&self, tag: u64) -> Vec<Vec<u8>> {
         let files = self.open.get(&tag).into_iter().flat_map(|open| open.cgroup.refusal_counters());
         files.map(|file| offshoot_os::path_bytes(&file).to_vec()).collect()

@@ -1,6 +1,6 @@
 //! The engine's handle on one guard process, and on the commands that it runs.
 
-use super::protocol::{Account, Breach, Exit, Launch, Liveness, Report, Request, decode, encode};
+use super::protocol::{Account, Breach, Exit, Launch, Lease, Liveness, Report, Request, decode, encode};
 use crate::resources::on_thread;
 use crate::runner::lock;
 use crate::shortage::{Activity, Shortage};
@@ -23,7 +23,7 @@ const STARTS_IN_FLIGHT_MAX: usize = 4;
 /// How long a guard that is no longer needed may take to exit, before it is killed.
 const EXIT_PATIENCE: Duration = Duration::from_secs(5);
 
-type Lease = watch::Receiver<Option<Duration>>;
+type Leases = watch::Receiver<Option<Lease>>;
 type Outgoing = (Request, Vec<PipeEnd>);
 
 pub struct Guard {
@@ -35,6 +35,7 @@ pub struct Guard {
     started: AtomicU32,
     starts: Semaphore,
     dismissed: Notify,
+    lease: Leases,
     alive: AtomicBool,
     last_breach: Mutex<Option<Breach>>,
     /// Set once the guard and all that it ran are gone: the outcome of the commands that it didn't report.
@@ -53,11 +54,58 @@ pub struct OpenAccount {
     listener: Process,
     limits: Limits,
     refusal_counters: SetOnce<Vec<std::path::PathBuf>>,
+    protection: Mutex<Protection>,
+}
+
+#[derive(Default)]
+struct Protection {
+    is_on: bool,
+    /// The account that has the attempt's processes: its own, or that of the worker which it asks.
+    subject: Option<u64>,
+    is_held: bool,
 }
 
 impl OpenAccount {
     pub fn id(&self) -> Account {
         Account { tag: self.listener.tag, limits: self.limits }
+    }
+
+    pub fn protect(&self, is_on: bool) {
+        self.change_protection(|it| it.is_on = is_on);
+    }
+
+    /// With `None`, its worker is idle again.
+    pub fn work_in(&self, account: Option<u64>) {
+        self.change_protection(|it| it.subject = account);
+    }
+
+    fn change_protection(&self, change: impl FnOnce(&mut Protection)) {
+        let (mut protection, protected) = (lock(&self.protection), |it: &Protection| it.subject.filter(|_| it.is_on));
+        let before = protected(&protection);
+        change(&mut protection);
+        let after = protected(&protection);
+        for (account, is_protected) in [(before, false), (after, true)].into_iter().filter(|_| before != after) {
+            account
+                .inspect(|&account| self.listener.guard.send(Request::Protect { account, is_protected }, Vec::new()));
+        }
+    }
+
+    /// Says whether [`Guard::hold`] will spare it.
+    pub fn note_hold(&self) -> bool {
+        let mut protection = lock(&self.protection);
+        protection.is_held = protection.is_on;
+        protection.is_held
+    }
+
+    pub fn thaw(&self) {
+        let mut protection = lock(&self.protection);
+        protection.is_held = false;
+        protection.subject.inspect(|&account| self.listener.guard.send(Request::Thaw { account }, Vec::new()));
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        let (protection, lease) = (lock(&self.protection), *self.listener.guard.lease.borrow());
+        protection.is_held || protection.is_on && lease.is_some_and(|lease| offshoot_os::now() >= lease.freeze_at)
     }
 
     /// Fails if the kernel has refused it something by now. A command of its must have started.
@@ -95,7 +143,7 @@ pub fn tags_from(first: u64) -> Option<RangeInclusive<u64>> {
 }
 
 impl Guard {
-    pub fn start(runtime: &tokio::runtime::Handle, command: &[OsString], lease: Lease) -> Arc<Self> {
+    pub fn start(runtime: &tokio::runtime::Handle, command: &[OsString], lease: Leases) -> Arc<Self> {
         let (requests, outgoing) = mpsc::unbounded_channel();
         let guard = Arc::new(Self {
             requests,
@@ -104,6 +152,7 @@ impl Guard {
             started: AtomicU32::new(0),
             starts: Semaphore::new(STARTS_IN_FLIGHT_MAX),
             dismissed: Notify::new(),
+            lease: lease.clone(),
             alive: AtomicBool::new(true),
             last_breach: Mutex::default(),
             outcome: SetOnce::new(),
@@ -158,7 +207,15 @@ impl Guard {
     }
 
     pub fn open_account(self: &Arc<Self>, limits: Limits) -> OpenAccount {
-        OpenAccount { listener: self.listen(), limits, refusal_counters: SetOnce::new() }
+        let listener = self.listen();
+        let protection = Protection { subject: Some(listener.tag), ..Protection::default() }.into();
+        OpenAccount { listener, limits, refusal_counters: SetOnce::new(), protection }
+    }
+
+    /// Has it freeze the protected attempts and kill the others. The result waits until it has.
+    pub fn hold(self: &Arc<Self>) -> impl Future<Output = ()> + use<> {
+        let question = self.ask(|tag| Request::Hold { tag }, Vec::new());
+        async move { _ = question.next_report().await }
     }
 
     pub fn last_breach(&self) -> Option<Breach> {
@@ -197,7 +254,7 @@ impl Guard {
         line: GuardLine,
         child: Child,
         outgoing: mpsc::UnboundedReceiver<Outgoing>,
-        lease: Lease,
+        lease: Leases,
     ) -> io::Result<CommandOutcome> {
         tokio::select! {
             _ = send_requests(&line, outgoing, lease) => {}
@@ -254,14 +311,14 @@ fn guard_failure(error: io::Error) -> CommandOutcome {
 async fn send_requests(
     line: &GuardLine,
     mut outgoing: mpsc::UnboundedReceiver<Outgoing>,
-    mut lease: Lease,
+    mut lease: Leases,
 ) -> io::Result<()> {
     lease.mark_changed();
     loop {
         let (request, ends) = tokio::select! {
             biased;
             Ok(()) = lease.changed() => match *lease.borrow_and_update() {
-                Some(until) => (Request::Lease { until }, Vec::new()),
+                Some(lease) => (Request::Lease(lease), Vec::new()),
                 None => continue,
             },
             Some(next) = outgoing.recv() => next,

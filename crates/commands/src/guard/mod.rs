@@ -2,11 +2,12 @@
 
 mod accounts;
 mod client;
+mod freezing;
 mod leftovers;
 mod protocol;
 mod server;
 mod writing_jobs;
 
 pub use client::{Guard, OpenAccount, Process, tags_from};
-pub use protocol::{Breach, CutOff, Exit, Launch, Liveness};
+pub use protocol::{Breach, CutOff, Exit, Launch, Lease, Liveness};
 pub use server::guard_main;

@@ -13,8 +13,19 @@ pub enum Request {
     Folder(Vec<u8>),
     /// Where a command has taken a folder that outlasts the engine.
     Slots(Vec<u8>),
-    Lease {
-        until: Duration,
+    Lease(Lease),
+    /// Whether the end of the lease is to freeze the attempt, and not kill it.
+    Protect {
+        account: u64,
+        is_protected: bool,
+    },
+    /// The engine is an orphan. Freezes the protected attempts until each is thawed, and kills the others. The answer is
+    /// [`Report::Still`].
+    Hold {
+        tag: u64,
+    },
+    Thaw {
+        account: u64,
     },
     /// Comes with the command's `stdin`, `stdout` and `stderr`, and then the writing end of each input. The guard holds
     /// those open, so that the engine's death never looks like the end of an input.
@@ -47,6 +58,13 @@ pub enum Request {
     CountStopSignals {
         tag: u64,
     },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Lease {
+    pub until: Duration,
+    /// A freeze takes a moment, and must be confirmed by the end.
+    pub freeze_at: Duration,
 }
 
 /// The attempt that a command belongs to.
@@ -98,6 +116,8 @@ pub enum Report {
     Lost,
     Looked(Liveness),
     StopSignals(u32),
+    /// Every command is frozen or gone.
+    Still,
 }
 
 /// Why the guard has killed a whole attempt.

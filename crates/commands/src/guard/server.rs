@@ -1,6 +1,7 @@
 //! The guard process: one thread that starts commands, and sees to it that all they started is gone when they are over.
 
 use super::accounts::Accounts;
+use super::freezing::{Frost, Wards};
 use super::leftovers::{Leftovers, Verdict};
 use super::protocol::{CutOff, Exit, Launch, Liveness, Report, Request, decode, encode};
 use super::writing_jobs::WritingJobs;
@@ -19,6 +20,7 @@ const LEASE_CHECK_PERIOD: Duration = Duration::from_millis(100);
 const SWEEP_PERIOD: Duration = Duration::from_millis(20);
 /// How often the kernel is asked whether it has refused a running command something.
 const LIMITS_PERIOD: Duration = Duration::from_millis(250);
+const FREEZING_PERIOD: Duration = Duration::from_millis(2);
 const LAST_SWEEP_PERIOD: Duration = Duration::from_millis(1);
 /// A process that is stuck in the kernel, or belongs to another user, may outlast SIGKILL.
 const KILL_PATIENCE: Duration = Duration::from_secs(3);
@@ -58,6 +60,8 @@ fn serve() -> io::Result<()> {
         postponed,
         accounts,
         limits_due,
+        wards: Wards::default(),
+        hold_question: None,
     };
     let reason = loop {
         if let Err(error) = server.step() {
@@ -80,8 +84,11 @@ struct Server {
     slots: BTreeSet<PathBuf>,
     signals_seen: u32,
     starts_from: Duration,
-    /// The starts that wait for that time.
+    /// The starts that wait for that time, or for a thaw.
     postponed: Vec<(Request, Vec<PipeEnd>)>,
+    wards: Wards,
+    /// The tag of a [`Request::Hold`] that has no answer yet.
+    hold_question: Option<u64>,
 }
 
 #[derive(Default)]
@@ -112,6 +119,12 @@ impl Running {
     fn is_ending(&self) -> bool {
         self.status.is_some() || self.kill_at.is_some()
     }
+
+    /// With no grace: the lease is the promise that nothing here writes any more.
+    fn lose(&mut self, now: Duration) {
+        self.lost |= self.status.is_none() || self.kill_at.is_none();
+        self.kill_at = Some(self.kill_at.unwrap_or(now).min(now));
+    }
 }
 
 impl Server {
@@ -123,15 +136,76 @@ impl Server {
         for (request, ends) in std::mem::take(&mut self.postponed) {
             self.handle(request, ends);
         }
+        self.wards.accounts().into_iter().for_each(|account| self.freeze_or_thaw(account));
         if self.lease_is_over() {
-            self.lose_all();
+            self.lose_all_but(|wards, account| wards.frost(account) == Frost::Frozen);
         }
         if now() >= self.limits_due {
             self.limits_due = now() + LIMITS_PERIOD;
             Vec::from_iter(self.commands.keys().copied()).into_iter().for_each(|tag| self.end_if_refused(tag));
         }
         self.sweep();
+        let is_frozen = |command: &Running| self.wards.frost(command.account) == Frost::Frozen;
+        if let Some(question) = self.hold_question.take_if(|_| self.commands.values().all(is_frozen)) {
+            self.report(question, Report::Still);
+        }
         Ok(())
+    }
+
+    fn freeze_or_thaw(&mut self, account: u64) {
+        let (frost, must_stand_still) = (self.wards.frost(account), self.wards.must_stand_still(account, now()));
+        let Some(cgroup) = self.accounts.cgroup(account).filter(|_| must_stand_still || frost != Frost::Thawed) else {
+            return;
+        };
+        let commands = || self.commands.iter().filter(|(_, command)| command.account == account);
+        let is_ending = commands().any(|(_, command)| command.kill_at.is_some());
+        match frost {
+            Frost::Thawed if is_ending => {}
+            Frost::Thawed if cgroup.set_frozen(true).is_err() => self.unprotect(account),
+            Frost::Thawed => self.wards.note_frost(account, Frost::Freezing),
+            _ if is_ending => self.kill_frozen(account),
+            _ if !must_stand_still => match !self.lease_is_over() && cgroup.set_frozen(false).is_ok() {
+                true => self.note_thaw(account),
+                false => self.kill_frozen(account),
+            },
+            Frost::Freezing if cgroup.is_frozen() => {
+                self.trees.survey();
+                match commands().all(|(&tag, _)| self.trees.is_within(tag, cgroup)) {
+                    true => self.wards.note_frost(account, Frost::Frozen),
+                    false => self.unprotect(account),
+                }
+            }
+            Frost::Freezing | Frost::Frozen => {}
+        }
+    }
+
+    fn note_thaw(&mut self, account: u64) {
+        self.wards.note_frost(account, Frost::Thawed);
+        // What a command had left running gets its whole grace.
+        for command in self.commands.values_mut().filter(|it| it.account == account && it.leftovers.is_some()) {
+            command.leftovers = Some(Leftovers::new(now(), command.grace));
+        }
+    }
+
+    fn unprotect(&mut self, account: u64) {
+        if self.wards.unprotect(account) {
+            self.kill_frozen(account);
+        }
+    }
+
+    fn kill_frozen(&mut self, account: u64) {
+        for command in self.commands.values_mut().filter(|command| command.account == account) {
+            (command.lost, command.kill_at) = (true, Some(now()));
+        }
+        self.accounts.kill(account);
+        self.wards.note_frost(account, Frost::Thawed);
+    }
+
+    /// A worker outlasts its attempt.
+    fn forget_if_closed(&mut self, account: u64) {
+        if self.accounts.cgroup(account).is_none() {
+            self.wards.forget(account);
+        }
     }
 
     fn end_if_refused(&mut self, tag: u64) {
@@ -143,9 +217,16 @@ impl Server {
     }
 
     fn longest_wait(&self) -> Option<Duration> {
-        let lease = self.lease.map(|until| until.saturating_sub(now()).min(LEASE_CHECK_PERIOD));
-        let running = lease.unwrap_or(LIMITS_PERIOD);
-        let waits = self.commands.values().map(|command| if command.is_ending() { SWEEP_PERIOD } else { running });
+        let now = now();
+        let due = self.wards.freeze_at.filter(|&at| at > now).or(self.lease);
+        let running = due.map_or(LIMITS_PERIOD, |due| due.saturating_sub(now).min(LEASE_CHECK_PERIOD));
+        let waits = self.commands.values().map(|command| match self.wards.frost(command.account) {
+            Frost::Frozen if command.kill_at.is_none() => LIMITS_PERIOD,
+            Frost::Freezing => FREEZING_PERIOD,
+            _ if command.is_ending() => SWEEP_PERIOD,
+            _ if self.wards.must_stand_still(command.account, now) => Duration::ZERO,
+            _ => running,
+        });
         waits.chain((!self.postponed.is_empty()).then_some(SWEEP_PERIOD)).min()
     }
 
@@ -168,8 +249,21 @@ impl Server {
         match request {
             Request::Folder(path) => self.folder = Some(path_from_bytes(&path)),
             Request::Slots(path) => _ = self.slots.insert(path_from_bytes(&path)),
-            Request::Lease { until } => self.lease = Some(until),
-            Request::Start { tag, .. } if self.lease_is_over() => self.report(tag, Report::Lost),
+            Request::Lease(lease) => (self.lease, self.wards.freeze_at) = (Some(lease.until), Some(lease.freeze_at)),
+            Request::Protect { account, is_protected: true } => self.wards.protect(account),
+            Request::Protect { account, .. } => self.unprotect(account),
+            Request::Thaw { account } => self.wards.thaw(account),
+            Request::Hold { tag } => {
+                self.wards.hold(tag).into_iter().for_each(|account| self.kill_frozen(account));
+                self.lose_all_but(|wards, account| !wards.is_cut_off(account));
+                self.hold_question = Some(tag);
+            }
+            Request::Start { ref launch, .. } if self.wards.delays_start(launch.account.tag, now()) => {
+                self.postponed.push((request, ends));
+            }
+            Request::Start { tag, launch } if self.lease_is_over() || self.wards.is_cut_off(launch.account.tag) => {
+                self.report(tag, Report::Lost);
+            }
             Request::Start { .. } if now() < self.starts_from => self.postponed.push((request, ends)),
             Request::Start { tag, launch } => {
                 if let Some(breach) = self.accounts.judge(launch.account.tag) {
@@ -212,7 +306,10 @@ impl Server {
                 let report = self.accounts.judge(account).map_or(unrefused, Report::Killed);
                 self.report(question, report);
             }
-            Request::CloseAccount { tag } => self.accounts.close(tag),
+            Request::CloseAccount { tag } => {
+                self.accounts.close(tag);
+                self.forget_if_closed(tag);
+            }
             Request::CountStopSignals { tag } => self.report(tag, Report::StopSignals(self.signals_seen)),
         }
     }
@@ -244,13 +341,9 @@ impl Server {
         Ok(pid)
     }
 
-    /// With no grace: the lease is the promise that nothing here writes any more.
-    fn lose_all(&mut self) {
+    fn lose_all_but(&mut self, is_spared: impl Fn(&Wards, u64) -> bool) {
         let now = now();
-        for command in self.commands.values_mut() {
-            command.lost |= command.status.is_none() || command.kill_at.is_none();
-            command.kill_at = Some(command.kill_at.unwrap_or(now).min(now));
-        }
+        self.commands.values_mut().filter(|it| !is_spared(&self.wards, it.account)).for_each(|it| it.lose(now));
     }
 
     fn note_exits(&mut self) {
@@ -313,6 +406,9 @@ impl Server {
     /// Those of a command that is being stopped keep their grace: a shell dies at once, and its program still cleans up.
     fn judge_leftovers(&mut self, now: Duration) {
         for (&tag, command) in self.commands.iter_mut().filter(|(_, command)| command.kill_at.is_none()) {
+            if self.wards.frost(command.account) != Frost::Thawed {
+                continue;
+            }
             let Some(leftovers) = &mut command.leftovers else { continue };
             let survivors = self.trees.survivors(tag, &command.pipes);
             let held = command.writing_jobs.judge(&survivors, leftovers.has_grace_left(now));
@@ -338,6 +434,7 @@ impl Server {
             ..
         } = self.commands.remove(&tag).expect("it is ending");
         let (breach, usage) = (self.accounts.judge(account), self.accounts.note_end(account, status != Some(0)));
+        self.forget_if_closed(account);
         self.report(account, Report::Used(usage));
         let exit = Exit { status: status.unwrap_or(KILLED_STATUS), cut_off, was_stopped, outlasted_grace };
         let ending = if is_killed_by_another { Report::KilledByAnother } else { Report::Exited(exit) };
@@ -349,7 +446,7 @@ impl Server {
     }
 
     fn clean_up(&mut self) {
-        self.lose_all();
+        self.lose_all_but(|_, _| false);
         self.sweep();
         while !self.commands.is_empty() {
             std::thread::sleep(LAST_SWEEP_PERIOD);

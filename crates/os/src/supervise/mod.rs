@@ -19,7 +19,8 @@ use unix as system;
 use windows as system;
 
 pub use cgroup::{
-    Allotment, Cgroup, CgroupError, Refusal, own_cores, prepare_cgroups, remove_abandoned_cgroups, shows_no_refusal,
+    Allotment, Cgroup, CgroupError, Refusal, may_freeze_commands, own_cores, prepare_cgroups, remove_abandoned_cgroups,
+    shows_no_refusal,
 };
 pub use container::{ContainerPlan, Libraries, become_container, enter_container, loaded_libraries, open_beneath};
 pub use disk_use::{tree_disk_bytes, unnamed_disk_bytes};

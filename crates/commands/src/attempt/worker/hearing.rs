@@ -72,7 +72,7 @@ impl<'a> Hearing<'a> {
                 }
             };
             if tokio::time::timeout(limit.max(START_PATIENCE), started).await.is_ok() {
-                worker.timer.expired(Some(limit)).await;
+                worker.timer.expired(Some(limit), &attempt.account).await;
             }
             expired.set(()).ok()
         };

@@ -54,6 +54,7 @@ impl Attempt {
         let status = loop {
             let idle = self.resources.workers.take(kind);
             let is_new = idle.is_none();
+            self.account.work_in(Some(idle.as_ref().map_or(self.account.id().tag, |worker| worker.account)));
             let worker = if let Some(worker) = idle { worker } else { self.start_worker(folder, argv, kind).await? };
             self.use_meter(worker.meter.clone());
             let heard = hearing.ask(&worker, &line, is_new).await;
@@ -62,6 +63,7 @@ impl Attempt {
             let status = self.check_disk_use(status == Ok(0)).await.and(status);
             let confirmed = self.confirm_image(worker.container.as_ref()).await;
             let is_wanted = confirmed.is_ok() && hearing.has_answer() && !self.abandoned.initialized();
+            self.account.work_in(None);
             let unwanted = if is_wanted { self.resources.workers.keep(worker) } else { vec![worker] };
             if status != Ok(0) {
                 // What it has filled the disk with goes when it is retired.
@@ -115,6 +117,7 @@ impl Attempt {
         let noted_beside = crate::script::may_leave_note(argv).then(|| folder.work());
         Ok(Worker {
             kind,
+            account: self.account.id().tag,
             folder: folder.give_away(),
             noted_beside,
             meter: self.meter(),

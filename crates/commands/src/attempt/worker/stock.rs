@@ -43,6 +43,8 @@ impl FilesHash {
 
 pub struct Worker {
     pub kind: Kind,
+    /// That of the attempt which started it.
+    pub account: u64,
     pub folder: PathBuf,
     /// Its working folder, if it is a script that may leave a note of a failed substitution.
     pub noted_beside: Option<PathBuf>,
@@ -99,6 +101,13 @@ impl IdleWorkers {
         let is_crowded = BTreeSet::from_iter(idle.iter().map(|worker| worker.kind)).len() > KINDS_MAX;
         let oldest = idle[0].kind;
         idle.extract_if(.., |worker| is_crowded && worker.kind == oldest).collect()
+    }
+
+    pub async fn retire_all(&self, resources: &Resources) {
+        let idle = std::mem::take(&mut *lock(&self.0));
+        for worker in idle {
+            worker.retire(resources).await;
+        }
     }
 
     pub async fn stop_all(&self) {

@@ -46,6 +46,23 @@ impl Cgroup {
     }
 
     pub fn kill_for_good(&self) {}
+
+    pub fn set_frozen(&self, _is_frozen: bool) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        false
+    }
+
+    #[cfg(unix)]
+    pub(in crate::supervise) fn freezable(&self) -> std::collections::HashSet<i32> {
+        Default::default()
+    }
+}
+
+pub fn may_freeze_commands() -> bool {
+    false
 }
 
 pub fn own_cores() -> Vec<usize> {

@@ -14,7 +14,7 @@ use absent as system;
 use linux as system;
 #[cfg(target_os = "linux")]
 pub(super) use linux::remove_cgroups_of;
-pub use system::{Allotment, Cgroup, own_cores, prepare_cgroups, remove_abandoned_cgroups};
+pub use system::{Allotment, Cgroup, may_freeze_commands, own_cores, prepare_cgroups, remove_abandoned_cgroups};
 
 /// What the kernel has refused an attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -96,6 +96,14 @@ impl ProcessTrees {
         all.into_iter().filter_map(|pid| kernel::survivor(pid, engines_pipes)).collect()
     }
 
+    /// Whether freezing this group stops all of the tree. A process with the right to do so may have left the group.
+    pub fn is_within(&self, tag: u64, cgroup: &Cgroup) -> bool {
+        let leader = self.trees.get(&tag).and_then(|tree| tree.leader_runs.then_some(tree.leader));
+        let (all, inside) =
+            (with_descendants(self.adopted_with(Some(tag)).chain(leader).collect()), cgroup.freezable());
+        all.into_iter().all(|pid| inside.contains(&pid.as_raw_pid()) || kernel::survivor(pid, &[]).is_none())
+    }
+
     pub fn terminate(&self, tag: u64) {
         self.signal(tag, Signal::TERM);
     }

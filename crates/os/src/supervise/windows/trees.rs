@@ -81,6 +81,10 @@ impl ProcessTrees {
         false
     }
 
+    pub fn is_within(&self, _tag: u64, _: &crate::supervise::Cgroup) -> bool {
+        false
+    }
+
     pub fn is_gone(&self, tag: u64) -> bool {
         self.0.get(&tag).is_none_or(|(job, leader)| {
             let mut totals = JOBOBJECT_BASIC_ACCOUNTING_INFORMATION::default();

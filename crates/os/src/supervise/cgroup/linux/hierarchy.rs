@@ -20,7 +20,7 @@ pub struct Hierarchy {
 }
 
 impl Hierarchy {
-    /// The unified one is first.
+    /// The unified one is first, and then the freezer of version 1, whose processes die only once it lets them go.
     pub fn all() -> io::Result<Vec<Self>> {
         let read = |path| match fs::read(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(String::new()),
@@ -62,7 +62,7 @@ fn parse(groups: &str, mounts: &str) -> Vec<Hierarchy> {
         Some(Hierarchy { base, is_unified, controllers })
     };
     let mut all: Vec<_> = groups.lines().filter_map(locate).collect();
-    all.sort_by_key(|it| !it.is_unified);
+    all.sort_by_key(|it| (!it.is_unified, !it.freezes()));
     all
 }
 

@@ -1,6 +1,7 @@
 mod allotment;
 mod attempt;
 mod cores;
+mod freezer;
 mod hierarchy;
 mod removal;
 mod spawn;
@@ -8,6 +9,7 @@ mod spawn;
 pub use allotment::Allotment;
 pub use attempt::Cgroup;
 pub use cores::own_cores;
+pub use freezer::may_freeze_commands;
 pub use hierarchy::prepare_cgroups;
 pub use removal::{remove_abandoned_cgroups, remove_cgroups_of};
 

@@ -71,7 +71,7 @@ fn tagged_groups() -> impl Iterator<Item = (u64, PathBuf)> {
     })
 }
 
-fn children(group: &Path) -> Vec<PathBuf> {
+pub fn children(group: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(group).into_iter().flatten().flatten();
     entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir())).map(|entry| entry.path()).collect()
 }
@@ -99,5 +99,8 @@ pub fn kill_members(group: &Path) -> bool {
     let members = text(group, "cgroup.procs");
     let members = members.lines().filter_map(|pid| Pid::from_raw(pid.parse().ok()?));
     let killed = members.filter(|&pid| kill_process(pid, Signal::KILL).is_ok()).count();
-    killed + children(group).iter().filter(|child| kill_members(child)).count() > 0
+    let had_any = killed + children(group).iter().filter(|child| kill_members(child)).count() > 0;
+    // In version 1 a frozen process takes no signal, not even this one.
+    _ = had_any.then(|| set(group, "freezer.state", "THAWED"));
+    had_any
 }
