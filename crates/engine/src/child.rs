@@ -1,34 +1,48 @@
-//! An engine that an orchestrator started.
+//! An engine that an orchestrator started. If it is orphaned, its process may lie dormant and become another.
 
 use crate::driver::{Driver, Ending, Wiring};
 use crate::network::Outgoing;
 use crate::network::{Bootstrap, FLUSH_WAIT_MAX};
 use crate::process::Process;
+use crate::tapes::{Mailbox, Tapes};
 use crate::{commands, folders};
-use offshoot_core::{Engine, Input, Setup};
+use offshoot_commands::{FolderLine, Runner};
+use offshoot_core::{Engine, EngineId, Input, Setup};
 use offshoot_folders::Host;
 use offshoot_graph::Lack;
-use offshoot_orchestrator::Ticket;
+use offshoot_link::Network;
+use offshoot_orchestrator::{Posting, Ticket};
 use offshoot_storage::Store;
 use offshoot_treatment::Registry;
+use parking_lot::Mutex;
 use std::fs::{File, TryLockError};
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+const JOBS_WAIT_MAX: Duration = Duration::from_secs(1);
+const JOBS_POLL_PERIOD: Duration = Duration::from_millis(5);
+
+/// Gives a registry whose sources and sinks are those of this store.
+type Treatments<'a> = &'a dyn Fn(Arc<Store>) -> Registry;
 
 /// Serves the ticket's run until it is released, and removes its scratch folder. Gives the reason if it stopped
 /// because it was cut off. The process must then exit, which ends any treatment that is still blocked.
-/// The registry's sources and sinks must be those of `store`.
-pub fn run_child(ticket: &Ticket, store: Arc<Store>, registry: Registry) -> io::Result<Option<String>> {
-    let bootstrap = postcard::from_bytes(&ticket.bootstrap)
-        .map_err(|_| io::Error::other("the ticket's `bootstrap` isn't what a run gave its orchestrator"))?;
+pub fn run_child(ticket: &Ticket, treatments: Treatments<'_>) -> io::Result<Option<String>> {
+    let bootstrap = read_bootstrap(&ticket.bootstrap)?;
     offshoot_os::lead_own_session();
     let mut process = Process::start()?;
     offshoot_filetree::mark_own(&ticket.scratch)?;
     let _sole = occupy(&ticket.scratch)?;
     // Without it, only an engine that its supervisor started directly can be drained.
     let _signature = offshoot_os::sign(&ticket.scratch.join(Ticket::SIGNATURE_FILE));
-    let orphaned = serve(&mut process, ticket, bootstrap, store, registry);
+    let (signalled, stop_signals) = watch::channel(0);
+    process.on_stop_signal(move |_| signalled.send_modify(|count| *count += 1));
+    let (runtime, (mailbox, folder_line)) = (process.runtime().clone(), Default::default());
+    let orphaned = Child { runtime, ticket, treatments, mailbox, folder_line, stop_signals }.serve(bootstrap);
     _ = offshoot_filetree::remove_tree(&ticket.scratch);
     orphaned
 }
@@ -42,57 +56,155 @@ fn occupy(scratch: &Path) -> io::Result<File> {
     }
 }
 
-fn serve(
-    process: &mut Process,
-    ticket: &Ticket,
-    bootstrap: Bootstrap,
-    store: Arc<Store>,
-    registry: Registry,
-) -> io::Result<Option<String>> {
-    let Bootstrap { root, membership, commands, slots, locale, umask } = bootstrap;
-    offshoot_os::set_umask(umask);
-    let driver = Driver::new(&ticket.scratch, store.clone(), membership.memory_bytes);
-    let sender = driver.clone();
-    store.connect_to_root(move |message| sender.send_to_store(root, message));
-    let runner = commands::runner(
-        process.runtime(),
-        &driver,
-        commands.as_ref().unwrap_or(&ticket.scratch),
-        membership.settings.grace,
-    )?;
-    runner.set_locale(locale);
-    if std::env::var_os(Lack::MOVES_VARIABLE).is_some() {
-        // To its run this is a crash like any other. The guard kills its commands, and the host removes its folder.
-        runner.on_shortage(|lack, why| {
-            _ = writeln!(io::stderr(), "an engine leaves this host, since a command's result was void: {why}");
-            std::process::exit(lack.exit_code())
-        });
-    }
-    let above = ticket.scratch.parent().filter(|above| above.parent().is_some()).map(Path::to_owned);
-    let bases = slots.or(above).into_iter().chain([ticket.scratch.clone()]).collect();
-    runner.keep_folders(Host { bases, memory_bytes: membership.memory_bytes }, folders::line(&driver, Some(root)));
-    let (network, me) = membership.join(process.runtime(), &driver, ticket.engine, ticket.listen, Some(root))?;
-    let (settings, scratch) = (membership.settings, ticket.scratch.clone());
-    let setup = Setup {
-        me,
-        pid: std::process::id(),
-        nonce: getrandom::u64()?,
-        settings,
-        registry,
-        archive: crate::archive::in_folder(&scratch),
-        scratch,
-    };
-    let core = Engine::child(setup, root, offshoot_os::now());
-    let signalled = driver.clone();
-    process.on_stop_signal(move |_| signalled.hand_in([Input::Leave]));
+/// What outlasts each engine that this process is.
+struct Child<'a> {
+    runtime: Handle,
+    ticket: &'a Ticket,
+    treatments: Treatments<'a>,
+    mailbox: Arc<Mailbox>,
+    /// To the present root.
+    folder_line: Arc<Mutex<Option<FolderLine>>>,
+    stop_signals: watch::Receiver<u64>,
+}
 
-    let (ending, Wiring { network, runner, .. }) = driver.run(Wiring { core, network, runner, root: None });
-    let Ending::Exit { orphaned, last_word } = ending else { unreachable!("only the root finishes a run") };
-    let grace = orphaned.is_none();
-    process.runtime().block_on(async { tokio::join!(runner.shutdown(grace), network.flush(FLUSH_WAIT_MAX)) });
-    if let Some((to, message)) = last_word {
-        Outgoing::new(to, &message, &mut Default::default()).send(&network);
-        process.runtime().block_on(network.flush(FLUSH_WAIT_MAX));
+fn read_bootstrap(bytes: &[u8]) -> io::Result<Bootstrap> {
+    postcard::from_bytes(bytes)
+        .map_err(|_| io::Error::other("the ticket's `bootstrap` isn't what a run gave its orchestrator"))
+}
+
+impl Child<'_> {
+    fn serve(&self, mut bootstrap: Bootstrap) -> io::Result<Option<String>> {
+        let (mut engine, mut driver_folder) = (self.ticket.engine, self.ticket.scratch.clone());
+        let mut kept = None;
+        loop {
+            offshoot_os::set_umask(bootstrap.umask);
+            let store = Store::detached();
+            let driver = Driver::new(&driver_folder, store.clone(), bootstrap.membership.memory_bytes);
+            let (runner, tapes) = kept.map_or_else(|| self.start_runner(&bootstrap, &driver), Ok)?;
+            let (core, network) = self.join(engine, bootstrap, &driver, store, &driver_folder)?;
+            let core = if tapes.is_some() { core.with_recorder() } else { core };
+            let (ending, Wiring { core, network, runner, mut tapes, .. }) =
+                self.run(&driver, Wiring { core, network, runner, tapes, root: None });
+            let Ending::Exit { orphaned, last_word } = ending else { unreachable!("only the root finishes a run") };
+
+            tapes.take_if(|tapes| orphaned.is_none() || !tapes.has_tokens() || *self.stop_signals.borrow() > 0);
+            let stop = async {
+                match &mut tapes {
+                    Some(tapes) => tapes.freeze(&runner).await,
+                    None => runner.shutdown(orphaned.is_none()).await,
+                }
+            };
+            self.runtime.block_on(async { tokio::join!(stop, network.flush(FLUSH_WAIT_MAX)) });
+            if let Some((to, message)) = last_word {
+                Outgoing::new(to, &message, &mut Default::default()).send(&network);
+                self.runtime.block_on(network.flush(FLUSH_WAIT_MAX));
+            }
+            let Some(mut tapes) = tapes else { return Ok(orphaned) };
+
+            drop((core, network));
+            _ = offshoot_filetree::remove_tree(&driver_folder.join("spool"));
+            let Some(posting) = self.runtime.block_on(self.lie_dormant(engine, &driver, &runner, &mut tapes)) else {
+                self.runtime.block_on(runner.shutdown(false));
+                return Ok(orphaned);
+            };
+            (engine, bootstrap) = (posting.engine, read_bootstrap(&posting.bootstrap)?);
+            (driver_folder, kept) = (self.ticket.scratch.join(format!("engine-{engine}")), Some((runner, Some(tapes))));
+            offshoot_os::create_private_dir(&driver_folder)?;
+        }
     }
-    Ok(orphaned)
+
+    fn start_runner(&self, bootstrap: &Bootstrap, driver: &Driver) -> io::Result<(Runner, Option<Tapes>)> {
+        let (Bootstrap { membership, commands, slots, locale, .. }, scratch) = (bootstrap, &self.ticket.scratch);
+        let (settings, mailbox, driver) = (&membership.settings, self.mailbox.clone(), driver.clone());
+        let is_recorded = self.ticket.badge.is_some() && offshoot_os::supervise::may_freeze_commands();
+        let new_tapes =
+            || Tapes::new(&self.runtime, self.ticket.engine, settings, scratch.join("tapes"), mailbox.clone());
+        let tapes = is_recorded.then(new_tapes);
+        let events = move |id, event| match is_recorded {
+            true => mailbox.post_event(id, event),
+            false => driver.hand_in([Input::Command { id, event }]),
+        };
+        let runner = commands::runner(&self.runtime, events, commands.as_ref().unwrap_or(scratch), settings.grace)?;
+        runner.set_locale(locale.clone());
+        if std::env::var_os(Lack::MOVES_VARIABLE).is_some() {
+            // To its run this is a crash like any other. The guard kills its commands, and the host removes its folder.
+            runner.on_shortage(|lack, why| {
+                _ = writeln!(io::stderr(), "an engine leaves this host, since a command's result was void: {why}");
+                std::process::exit(lack.exit_code())
+            });
+        }
+        let above = scratch.parent().filter(|above| above.parent().is_some()).map(Path::to_owned);
+        let bases = slots.clone().or(above).into_iter().chain([scratch.clone()]).collect();
+        let present = self.folder_line.clone();
+        let line: FolderLine = Arc::new(move |step, request, is_wanted| {
+            let line = present.lock().clone().expect("an engine has a root before it has a command");
+            line(step, request, is_wanted)
+        });
+        runner.keep_folders(Host { bases, memory_bytes: membership.memory_bytes }, line);
+        Ok((runner, tapes))
+    }
+
+    fn join(
+        &self,
+        engine: EngineId,
+        Bootstrap { root, membership, .. }: Bootstrap,
+        driver: &Driver,
+        store: Arc<Store>,
+        scratch: &Path,
+    ) -> io::Result<(Engine, Network)> {
+        let sender = driver.clone();
+        store.connect_to_root(move |message| sender.send_to_store(root, message));
+        *self.folder_line.lock() = Some(folders::line(driver, Some(root)));
+        let (network, me) = membership.join(&self.runtime, driver, engine, self.ticket.listen, Some(root))?;
+        let setup = Setup {
+            me,
+            pid: std::process::id(),
+            nonce: getrandom::u64()?,
+            settings: membership.settings,
+            registry: (self.treatments)(store),
+            archive: crate::archive::in_folder(scratch),
+            scratch: scratch.into(),
+        };
+        Ok((Engine::child(setup, root, offshoot_os::now()), network))
+    }
+
+    fn run(&self, driver: &Driver, wiring: Wiring) -> (Ending, Wiring) {
+        let (signalled, mut signals) = (driver.clone(), self.stop_signals.clone());
+        let relay = self.runtime.spawn(async move {
+            while signals.changed().await.is_ok() {
+                signalled.hand_in([Input::Leave]);
+            }
+        });
+        self.mailbox.set_driver(Some(driver.clone()));
+        let ended = driver.run(wiring);
+        self.mailbox.set_driver(None);
+        relay.abort();
+        ended
+    }
+
+    async fn lie_dormant(
+        &self,
+        engine: EngineId,
+        driver: &Driver,
+        runner: &Runner,
+        tapes: &mut Tapes,
+    ) -> Option<Posting> {
+        let woken = async {
+            // Only the end of the process could stop a treatment that is still at work for the engine that was.
+            let jobs = async {
+                while !driver.is_idle() {
+                    tokio::time::sleep(JOBS_POLL_PERIOD).await;
+                }
+            };
+            tokio::time::timeout(JOBS_WAIT_MAX, jobs).await.ok()?;
+            self.ticket.badge.as_ref()?.wait(engine).await.ok()
+        };
+        let mut signals = self.stop_signals.clone();
+        tokio::select! {
+            biased;
+            _ = signals.changed() => None,
+            () = tapes.run_out(runner) => None,
+            posting = woken => posting,
+        }
+    }
 }

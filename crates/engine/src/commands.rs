@@ -1,8 +1,8 @@
 //! Joins the core to the runner of commands.
 
-use crate::driver::{Driver, Wiring};
+use crate::driver::Wiring;
 use offshoot_commands::Runner;
-use offshoot_core::{CommandOrder, Input};
+use offshoot_core::CommandOrder;
 use offshoot_graph::{CommandEvent, CommandOutcome};
 use std::io;
 use std::path::Path;
@@ -11,9 +11,13 @@ use std::time::Duration;
 use tokio::runtime::Handle;
 
 /// Its guard is this same program, started with `guard`.
-pub fn runner(runtime: &Handle, driver: &Driver, scratch: &Path, grace: Duration) -> io::Result<Runner> {
-    let (driver, guard) = (driver.clone(), vec![std::env::current_exe()?.into(), "guard".into()]);
-    let events = Arc::new(move |id, event| driver.hand_in([Input::Command { id, event }]));
+pub fn runner(
+    runtime: &Handle,
+    events: impl Fn(u64, CommandEvent) + Send + Sync + 'static,
+    scratch: &Path,
+    grace: Duration,
+) -> io::Result<Runner> {
+    let (events, guard) = (Arc::new(events), vec![std::env::current_exe()?.into(), "guard".into()]);
     // A host's engines have their folders there by default, and a path below one would be too long for sockets.
     let shared = scratch.parent().filter(|parent| *parent == offshoot_os::disk_temp_dir());
     if let Some(shared) = shared.map(Path::to_owned) {
@@ -23,7 +27,11 @@ pub fn runner(runtime: &Handle, driver: &Driver, scratch: &Path, grace: Duration
 }
 
 /// Cache requests go to the root's cache. An error is the last event of one that couldn't begin.
-pub fn carry_out(wiring: &Wiring, id: u64, order: CommandOrder) -> Result<(), CommandEvent> {
+pub fn carry_out(wiring: &mut Wiring, id: u64, order: CommandOrder) -> Result<(), CommandEvent> {
+    if let Some(tapes) = &mut wiring.tapes {
+        tapes.order(offshoot_os::now(), id, order, &wiring.runner);
+        return Ok(());
+    }
     let left = match &wiring.root {
         Some(root) => root.cache.obey(id, order),
         None => Ok(Some(order)),
@@ -35,7 +43,7 @@ pub fn carry_out(wiring: &Wiring, id: u64, order: CommandOrder) -> Result<(), Co
     Ok(())
 }
 
-fn run(runner: &Runner, id: u64, order: CommandOrder) {
+pub fn run(runner: &Runner, id: u64, order: CommandOrder) {
     match order {
         CommandOrder::Spawn(spec) => runner.spawn(id, *spec),
         CommandOrder::Go => runner.go(id),
@@ -47,7 +55,7 @@ fn run(runner: &Runner, id: u64, order: CommandOrder) {
         CommandOrder::Unshare => runner.unshare(id),
         CommandOrder::Interrupt => runner.interrupt(id),
         CommandOrder::Stop => runner.stop(id),
-        CommandOrder::Tape(_) => unreachable!("the core has no recorder"),
+        CommandOrder::Tape(_) => unreachable!("a recorder passes none on"),
         // Its cache request has ended.
         CommandOrder::RestsOn(_) => {}
     }

@@ -7,6 +7,7 @@ use crate::resident::Resident;
 use crate::root::Ports;
 use crate::spool::Spool;
 use crate::squeeze::{Squeezes, Trial};
+use crate::tapes::Tapes;
 use crate::workers::{Task, Workers};
 use crate::{commands, network};
 use bytes::Bytes;
@@ -32,6 +33,8 @@ pub struct Wiring {
     pub core: Engine,
     pub network: Network,
     pub runner: Runner,
+    /// Only a child whose commands may lie dormant has them.
+    pub tapes: Option<Tapes>,
     pub root: Option<Ports>,
 }
 
@@ -161,6 +164,11 @@ impl Driver {
         self.0.alarm.notify_one();
     }
 
+    /// Whether no job is under way, as one may be after the core has ended.
+    pub fn is_idle(&self) -> bool {
+        self.0.workers.is_idle()
+    }
+
     pub fn has_ended(&self) -> bool {
         self.0.state.wait().lock().wiring.is_none()
     }
@@ -212,8 +220,9 @@ impl Driver {
         let State { wiring: Some(wiring), ending: ending @ None, alarm_at, resident } = state else { return tasks };
         let now = offshoot_os::now();
         inputs.into_iter().chain(resident.look(now, &wiring.core)).for_each(|input| wiring.core.handle(now, input));
+        wiring.tapes.iter_mut().for_each(|tapes| tapes.catch_up(now, &wiring.runner));
         while ending.is_none()
-            && let Some(action) = wiring.core.poll_action()
+            && let Some(action) = wiring.poll_action(now)
         {
             *ending = self.carry_out(wiring, action, &mut tasks);
         }
@@ -272,7 +281,14 @@ impl Driver {
 
 impl Wiring {
     fn due(&self) -> Time {
-        self.core.poll_timeout()
+        self.core.poll_timeout().min(self.tapes.as_ref().map_or(Time::MAX, Tapes::due))
+    }
+
+    fn poll_action(&mut self, now: Time) -> Option<Action> {
+        while let Some(input) = self.tapes.as_mut().and_then(Tapes::poll_input) {
+            self.core.handle(now, input);
+        }
+        self.core.poll_action()
     }
 
     fn root(&mut self) -> &mut Ports {

@@ -14,6 +14,7 @@ mod resident;
 mod root;
 mod spool;
 mod squeeze;
+mod tapes;
 mod version;
 mod workers;
 

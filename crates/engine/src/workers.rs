@@ -75,6 +75,11 @@ impl Workers {
         result
     }
 
+    pub fn is_idle(&self) -> bool {
+        let state = self.0.state.lock();
+        state.queue.is_empty() && state.free == state.threads
+    }
+
     pub fn submit(&self, task: Task) {
         let mut state = self.0.state.lock();
         state.queue.push_back(task);

@@ -12,7 +12,8 @@ mod policy;
 pub use broker::Broker;
 pub use forecast::{Forecast, forecast};
 pub use messages::{
-    Backlog, Decision, DormancyOrder, EngineId, Milestone, Notice, Order, Priority, RunnerId, Want, is_among,
+    Backlog, DORMANCY_MAX, Decision, DormancyOrder, EngineId, Milestone, Notice, Order, Priority, RunnerId, Want,
+    is_among,
 };
 pub use past::{Past, blank_items};
 pub use policy::Policy;

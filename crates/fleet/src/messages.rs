@@ -9,6 +9,9 @@ pub type EngineId = u64;
 /// A process whose commands can outlast its engine. It is the id of the first engine that the process was.
 pub type RunnerId = EngineId;
 
+/// The longest that an attempt stays frozen. It may hold memory, ports and locks in other systems all that while.
+pub const DORMANCY_MAX: std::time::Duration = std::time::Duration::from_secs(120);
+
 /// A parent's need for one engine.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Want {

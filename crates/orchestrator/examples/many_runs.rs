@@ -53,9 +53,16 @@ async fn run(url: String, token: String, number: u64) -> Vec<Duration> {
     tokio::time::sleep(Duration::from_millis(number)).await;
     let (sender, mut notices) = tokio::sync::mpsc::unbounded_channel();
     let on_notice = Arc::new(move |notice| _ = sender.send(notice));
-    let client =
-        Client::connect(&Handle::current(), &url, &token, number.to_string(), vec![0; 2048], Duration::ZERO, on_notice)
-            .unwrap();
+    let client = Client::connect(
+        &Handle::current(),
+        &url,
+        &token,
+        number.to_string().as_str().into(),
+        vec![0; 2048],
+        Duration::ZERO,
+        on_notice,
+    )
+    .unwrap();
     let mut waits = Vec::new();
     for engine in 0..ENGINES_PER_RUN + REPLACEMENTS {
         if let Some(oldest) = engine.checked_sub(ENGINES_PER_RUN) {

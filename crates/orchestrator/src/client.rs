@@ -4,7 +4,7 @@ use crate::dialer::Dialer;
 use crate::protocol::{HeldEngine, Hello, ImageUse, Reply, Request, Session, VERSION};
 use crate::tls::RUNS_NAME;
 use crate::transport::{self, PING_PERIOD, Reader, SILENCE_MAX, STEP_TIME_MAX, Writer, within};
-use offshoot_fleet::{EngineId, Notice, Order};
+use offshoot_fleet::{DORMANCY_MAX, DormancyOrder, EngineId, Notice, Order, RunnerId};
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -37,6 +37,20 @@ pub struct Client {
     heard_closing: Arc<Notify>,
     /// From its welcome, or why there has been none, and whether there never will be.
     images: watch::Receiver<Result<ImageUse, (String, bool)>>,
+    task: tokio::task::AbortHandle,
+}
+
+pub struct RunNames {
+    /// For people to read.
+    pub name: String,
+    /// As [`Hello::run_id`].
+    pub id: String,
+}
+
+impl From<&str> for RunNames {
+    fn from(name: &str) -> Self {
+        Self { name: name.to_owned(), id: String::new() }
+    }
 }
 
 impl Client {
@@ -50,7 +64,7 @@ impl Client {
         runtime: &Handle,
         url: &str,
         token: &str,
-        run: String,
+        run: RunNames,
         bootstrap: Vec<u8>,
         grace: Duration,
         on_notice: Arc<dyn Fn(Notice) + Send + Sync>,
@@ -59,7 +73,8 @@ impl Client {
             version: VERSION.to_owned(),
             token: token.to_owned(),
             session: Session(transport::random()?),
-            run,
+            run: run.name,
+            run_id: run.id,
             team: std::env::var(crate::protocol::TEAM_VARIABLE).unwrap_or_default(),
             run_priority: std::env::var(crate::protocol::PRIORITY_VARIABLE).map_or(0, |it| it.parse().unwrap_or(0)),
             age_ms: 0,
@@ -82,9 +97,12 @@ impl Client {
             engines: BTreeMap::new(),
             welcomed: false,
             wants_news: false,
+            has_dormancy: false,
+            spared: BTreeMap::new(),
+            calls: BTreeMap::new(),
         };
-        runtime.spawn(task.run());
-        Ok(Self { orders, grace, heard_closing, images })
+        let task = runtime.spawn(task.run()).abort_handle();
+        Ok(Self { orders, grace, heard_closing, images, task })
     }
 
     /// Never blocks.
@@ -110,6 +128,11 @@ impl Client {
         _ = timeout(self.grace + CLOSE_TIME_MAX, self.orders.closed()).await;
     }
 
+    /// Hangs up as a crash would, so that the run's next root can wake the engines that fall dormant.
+    pub fn abandon(&self) {
+        self.task.abort();
+    }
+
     /// Like [`Client::close`], but doesn't wait for a silent orchestrator, which reaps the run's engines later.
     pub async fn leave(&self) {
         tokio::select! {
@@ -128,6 +151,11 @@ struct Task {
     on_notice: Arc<dyn Fn(Notice) + Send + Sync>,
     /// Those whose `Start` may have reached the orchestrator, until they are released.
     engines: BTreeMap<EngineId, HeldEngine>,
+    /// Those that were released to lie dormant, and when.
+    spared: BTreeMap<EngineId, Instant>,
+    /// The wakes that have had no answer.
+    calls: BTreeMap<EngineId, RunnerId>,
+    has_dormancy: bool,
     welcomed: bool,
     wants_news: bool,
     images: watch::Sender<Result<ImageUse, (String, bool)>>,
@@ -164,11 +192,13 @@ impl Task {
 
     async fn greet(&mut self) -> io::Result<(Reader, Writer)> {
         let (mut reader, mut writer, _) = self.dialer.dial().await?;
-        let engines = self.engines.values().cloned().collect();
+        let spared = |&engine| HeldEngine { engine, needs: Default::default(), machine: None, spared: true };
+        let engines = self.spared.keys().filter(|_| self.has_dormancy).map(spared);
+        let engines = engines.chain(self.engines.values().cloned()).collect();
         let age_ms = self.born.elapsed().as_millis() as u64;
         writer.send(&[Hello { engines, age_ms, ..self.hello.clone() }]).await?;
         let images;
-        (self.wants_news, images) = reader.welcome().await?;
+        (self.wants_news, images, self.has_dormancy) = reader.welcome().await?;
         _ = self.images.send(Ok(images));
         self.welcomed = true;
         Ok((reader, writer))
@@ -188,8 +218,8 @@ impl Task {
                 Some(Order::Start { engine, .. }) => {
                     (self.on_notice)(Notice::Refused { engine, reason: reason.clone(), permanent });
                 }
-                Some(Order::Release { engine, .. }) => _ = self.engines.remove(&engine),
-                Some(Order::Arrived { .. } | Order::Unmet { .. } | Order::Dormancy(_)) => {}
+                Some(Order::Release { .. } | Order::Dormancy(_)) => _ = self.request(order),
+                Some(Order::Arrived { .. } | Order::Unmet { .. }) => {}
                 None => return false,
             }
         }
@@ -210,6 +240,8 @@ impl Task {
             dialer.await_successor().await;
         };
         let mut successor = std::pin::pin!(successor_after(heard));
+        let wake = |(engine, runner)| Some(Order::Dormancy(DormancyOrder::Wake { engine, runner }));
+        orders.splice(..0, std::mem::take(&mut self.calls).into_iter().map(wake));
         loop {
             orders
                 .retain(|order| self.wants_news || !matches!(order, Some(Order::Arrived { .. } | Order::Unmet { .. })));
@@ -217,7 +249,11 @@ impl Task {
                 // The answer to `Close` may be long in coming, so a ping goes first.
                 let ping = orders.iter().any(Option::is_none).then_some(Request::Ping);
                 let requests: Vec<_> =
-                    ping.into_iter().chain(orders.drain(..).map(|order| self.request(order))).collect();
+                    ping.into_iter().chain(orders.drain(..).filter_map(|order| self.request(order))).collect();
+                for (engine, _) in self.calls.extract_if(.., |_, _| !self.has_dormancy) {
+                    let reason = "the orchestrator keeps no dormant engines".to_owned();
+                    (self.on_notice)(Notice::Refused { engine, reason, permanent: false });
+                }
                 let sent = writer.send(&requests).await;
                 if requests.contains(&Request::Close) {
                     while sent.is_ok() && reader.receive().await.is_ok_and(|reply: Reply| reply != Reply::Closed) {
@@ -237,7 +273,17 @@ impl Task {
                             self.engines.entry(engine).and_modify(|held| held.machine = Some(machine));
                             writer.send(&[Request::Noted { engine }]).await?;
                         }
-                        reply => reply.into_notice().into_iter().for_each(|notice| (self.on_notice)(notice)),
+                        Reply::Woken { engine, machine, needs } => if self.calls.remove(&engine).is_some() {
+                            let held = HeldEngine { engine, needs, machine: Some(machine), spared: false };
+                            self.engines.insert(engine, held);
+                            writer.send(&[Request::Noted { engine }]).await?;
+                        },
+                        reply => {
+                            if let Reply::Refused { engine, .. } = &reply {
+                                self.calls.remove(engine);
+                            }
+                            reply.into_notice().into_iter().for_each(|notice| (self.on_notice)(notice));
+                        }
                     }
                 }
                 count = self.orders.recv_many(&mut orders, ORDERS_PER_WRITE_MAX) => if count == 0 {
@@ -250,23 +296,42 @@ impl Task {
         }
     }
 
-    fn request(&mut self, order: Option<Order>) -> Request {
-        match order {
+    fn request(&mut self, order: Option<Order>) -> Option<Request> {
+        Some(match order {
             Some(Order::Start { engine, priority, .. }) if self.engines.contains_key(&engine) => {
                 Request::Prioritize { engine, priority }
             }
             Some(Order::Start { engine, needs, priority }) => {
-                self.engines.insert(engine, HeldEngine { engine, needs: needs.clone(), machine: None });
+                self.engines.insert(engine, HeldEngine { engine, needs: needs.clone(), machine: None, spared: false });
                 Request::Start { engine, needs, priority }
             }
             Some(Order::Release { engine, unused, silent }) => {
                 self.engines.remove(&engine);
-                Request::Release { engine, unused, silent }
+                self.calls.remove(&engine);
+                match self.has_dormancy && self.spared.contains_key(&engine) {
+                    true => Request::Spare { engine },
+                    false => Request::Release { engine, unused, silent },
+                }
             }
             Some(Order::Arrived { engine }) => Request::Arrived { engine },
             Some(Order::Unmet { engines }) => Request::Unmet { engines },
-            Some(Order::Dormancy(_)) => unreachable!("no engine offers tokens"),
+            Some(Order::Dormancy(order)) => self.follow(order).filter(|_| self.has_dormancy)?,
             None => Request::Close,
+        })
+    }
+
+    fn follow(&mut self, order: DormancyOrder) -> Option<Request> {
+        match order {
+            DormancyOrder::Spare { engine } => {
+                self.spared.retain(|_, since| since.elapsed() < 2 * DORMANCY_MAX);
+                self.spared.insert(engine, Instant::now());
+                None
+            }
+            DormancyOrder::Wake { engine, runner } => {
+                self.calls.insert(engine, runner);
+                Some(Request::Wake { engine, runner })
+            }
+            DormancyOrder::Discard { runner } => Some(Request::Discard { runner }),
         }
     }
 }

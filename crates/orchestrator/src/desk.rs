@@ -58,6 +58,7 @@ pub struct Posting {
     pub engine: EngineId,
     #[serde(with = "crate::ticket::base64_text")]
     pub bootstrap: Arc<[u8]>,
+    pub badge: Option<crate::Badge>,
 }
 
 impl Desk {
@@ -113,7 +114,7 @@ impl Pass {
 
     async fn ask(&self) -> io::Result<Posting> {
         let (dialer, mut failures) = (Dialer::pinned(&self.address, &self.key, DESK_NAME)?, 0);
-        let (mut reader, mut writer, _) = loop {
+        let (reader, mut writer, _) = loop {
             match within(STEP_TIME_MAX, dialer.dial()).await {
                 Err(error) if failures < DIALS_MAX && error.kind() != io::ErrorKind::PermissionDenied => failures += 1,
                 outcome => break outcome?,
@@ -121,19 +122,24 @@ impl Pass {
             transport::pause_before_reconnecting(failures).await;
         };
         writer.send(&[Wait { version: VERSION.to_owned(), token: self.token.clone(), machine: self.machine }]).await?;
-        within(STEP_TIME_MAX, reader.welcome()).await?;
-        let mut silence = Duration::ZERO;
-        while silence < SILENCE_MAX {
-            let Ok(line) = tokio::time::timeout(PING_PERIOD, reader.receive::<Option<Posting>>()).await else {
-                silence += PING_PERIOD;
-                writer.send(&[()]).await?;
-                continue;
-            };
-            silence = Duration::ZERO;
-            if let Some(posting) = line? {
-                return writer.send(&[posting.engine]).await.map(|()| posting);
-            }
-        }
-        Err(transport::silence(SILENCE_MAX))
+        await_posting(reader, writer).await
     }
+}
+
+/// The other end of [`serve`].
+pub(crate) async fn await_posting(mut reader: Reader, mut writer: Writer) -> io::Result<Posting> {
+    within(STEP_TIME_MAX, reader.welcome()).await?;
+    let mut silence = Duration::ZERO;
+    while silence < SILENCE_MAX {
+        let Ok(line) = tokio::time::timeout(PING_PERIOD, reader.receive::<Option<Posting>>()).await else {
+            silence += PING_PERIOD;
+            writer.send(&[()]).await?;
+            continue;
+        };
+        silence = Duration::ZERO;
+        if let Some(posting) = line? {
+            return writer.send(&[posting.engine]).await.map(|()| posting);
+        }
+    }
+    Err(transport::silence(SILENCE_MAX))
 }

@@ -47,9 +47,14 @@ impl Dialer {
         Ok(Self { addresses, current: 0.into(), tls })
     }
 
-    pub fn pinned(address: &str, key: &str, name: &'static str) -> io::Result<Self> {
+    pub fn pinned(addresses: &str, key: &str, name: &'static str) -> io::Result<Self> {
         let tls = Some((connector(Proof::PublicKey(key), name)?, name));
-        Ok(Self { addresses: vec![address.to_owned()], current: 0.into(), tls })
+        Ok(Self { addresses: addresses.split(',').map(str::to_owned).collect(), current: 0.into(), tls })
+    }
+
+    /// With commas between.
+    pub fn addresses(&self) -> String {
+        self.addresses.join(",")
     }
 
     /// The one that was last reached, as `HOST:PORT`.

@@ -99,7 +99,7 @@ pub type Departures = mpsc::UnboundedReceiver<Departure>;
 /// are gone. It fails if the options are wrong, or if the orchestrator denies it the first time.
 pub async fn run_host(options: HostOptions, token: String, mut departures: Departures) -> io::Result<()> {
     let dialer = Dialer::new(&options.url, &token, HOSTS_NAME)?;
-    let mut agent = Agent::new(options, token, dialer.address())?;
+    let mut agent = Agent::new(options, token, &dialer)?;
     let (mut welcomed, mut failures) = (false, 0u32);
     while !agent.is_done() {
         let join = agent.join_message();
@@ -148,6 +148,8 @@ struct Agent {
     options: HostOptions,
     /// The orchestrator's, as `HOST:PORT`.
     address: String,
+    /// With its standbys'.
+    all_addresses: String,
     join: Join,
     processes: Processes,
     reports: mpsc::UnboundedReceiver<Report>,
@@ -160,7 +162,7 @@ struct Agent {
 }
 
 impl Agent {
-    fn new(mut options: HostOptions, token: String, address: &str) -> io::Result<Self> {
+    fn new(mut options: HostOptions, token: String, dialer: &Dialer) -> io::Result<Self> {
         let name = options.name.clone().unwrap_or_else(offshoot_os::host_name);
         remove_abandoned_cgroups();
         let lacking = prepare_cgroups().join(", ");
@@ -195,7 +197,8 @@ impl Agent {
             processes.adopt().into_iter().map(|(key, record)| (key, (record.needs, record.devices))).collect();
         Ok(Self {
             options,
-            address: address.to_owned(),
+            address: dialer.address().to_owned(),
+            all_addresses: dialer.addresses(),
             join,
             processes,
             reports,
@@ -292,6 +295,7 @@ impl Agent {
 
     fn launch(&mut self, mut launch: Launch, listen: Option<IpAddr>) {
         launch.desk.iter_mut().for_each(|pass| pass.address.clone_from(&self.address));
+        launch.badge.iter_mut().for_each(|badge| badge.address.clone_from(&self.all_addresses));
         let (key, wanted) = (launch.key, self.join.offer.gpus_for(&launch.needs) as usize);
         let is_free = |device: &&String| self.engines.values().all(|(_, taken)| !taken.contains(device));
         let devices: Vec<_> = self.options.gpu_devices.iter().filter(is_free).take(wanted).cloned().collect();

@@ -3,7 +3,7 @@
 use crate::backend::process::{LocalBackend, Processes};
 use crate::scheduler::Scheduler;
 use crate::server::{Gate, Server};
-use crate::{LocalOptions, transport};
+use crate::{Dormitory, LocalOptions, transport};
 use std::io;
 use std::net::Ipv4Addr;
 use tokio::runtime::Handle;
@@ -26,9 +26,18 @@ impl Local {
         let token = transport::random_secret()?;
         let (sender, reports) = tokio::sync::mpsc::unbounded_channel();
         let processes = Processes::new(options.engine_command.clone(), options.scratch.clone(), None, sender)?;
-        let server = Server::new(Scheduler::new(&options, LocalBackend(processes)), true);
-        let gate =
-            Gate { token: token.clone(), tls: None, hosts: None, desk: None, opened: Some(std::time::Instant::now()) };
+        let mut scheduler = Scheduler::new(&options, LocalBackend(processes));
+        let dormitory = Dormitory::on_loopback(&token);
+        scheduler.dormitory = Some(dormitory.clone());
+        let server = Server::new(scheduler, true);
+        let gate = Gate {
+            token: token.clone(),
+            tls: None,
+            hosts: None,
+            desk: None,
+            dormitory,
+            opened: Some(std::time::Instant::now()),
+        };
         let server = runtime.spawn(server.run(listener, reports, gate));
         Ok(Self { url, token, server })
     }

@@ -1,7 +1,7 @@
 //! The messages between a run and its orchestrator: one JSON object a line, named by its `type`.
 
 use crate::backend::Key;
-use offshoot_fleet::{EngineId, Priority};
+use offshoot_fleet::{EngineId, Priority, RunnerId};
 use offshoot_graph::Needs;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -57,6 +57,9 @@ pub struct Hello {
     pub session: Session,
     /// For people to read.
     pub run: String,
+    /// The same for all of a run's roots. Without it, no engine lies dormant.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub run_id: String,
     /// Teams get equal shares of the engines.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub team: String,
@@ -81,6 +84,9 @@ pub struct HeldEngine {
     /// As [`Reply::Machine`] gave it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub machine: Option<Key>,
+    /// It has been released by [`Request::Spare`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub spared: bool,
 }
 
 /// From a run, after its [`Hello`].
@@ -112,7 +118,20 @@ pub enum Request {
     Unmet {
         engines: Vec<(Needs, u32)>,
     },
-    /// Answers [`Reply::Machine`].
+    /// Releases the engine, but lets its process lie dormant. This and the next two are sent only if the welcome has
+    /// `dormancy`.
+    Spare {
+        engine: EngineId,
+    },
+    /// As a start that only this runner can serve. It is sent again on each connection, until it is answered.
+    Wake {
+        engine: EngineId,
+        runner: RunnerId,
+    },
+    Discard {
+        runner: RunnerId,
+    },
+    /// Answers [`Reply::Machine`] or [`Reply::Woken`].
     Noted {
         engine: EngineId,
     },
@@ -143,6 +162,8 @@ pub enum Reply {
         wants_news: bool,
         #[serde(default)]
         images: ImageUse,
+        #[serde(default)]
+        dormancy: bool,
     },
     Denied {
         reason: String,
@@ -179,13 +200,20 @@ pub enum Reply {
         engine: EngineId,
         machine: Key,
     },
+    /// The same for the runner that a [`Request::Wake`] named, once it is dormant.
+    Woken {
+        engine: EngineId,
+        machine: Key,
+        needs: Needs,
+    },
     Closed,
     Pong,
 }
 
 impl Reply {
     /// For all but a run.
-    pub(crate) const PLAIN_WELCOME: Self = Self::Welcome { wants_news: false, images: ImageUse::Opaque };
+    pub(crate) const PLAIN_WELCOME: Self =
+        Self::Welcome { wants_news: false, images: ImageUse::Opaque, dormancy: false };
 
     pub fn into_notice(self) -> Option<offshoot_fleet::Notice> {
         use offshoot_fleet::Notice;
@@ -196,7 +224,12 @@ impl Reply {
             Self::Exited { engine, reason } => Notice::Exited { engine, reason },
             Self::Reclaim { among, up_to } => Notice::Reclaim { among, up_to },
             Self::InTheWay { engines } => Notice::InTheWay { engines },
-            Self::Welcome { .. } | Self::Machine { .. } | Self::Denied { .. } | Self::Closed | Self::Pong => {
+            Self::Welcome { .. }
+            | Self::Machine { .. }
+            | Self::Woken { .. }
+            | Self::Denied { .. }
+            | Self::Closed
+            | Self::Pong => {
                 return None;
             }
         })

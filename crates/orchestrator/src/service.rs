@@ -10,8 +10,8 @@ use crate::leadership::Mandate;
 use crate::scheduler::Scheduler;
 use crate::server::monitor::Monitor;
 use crate::server::{Gate, Server};
-use crate::tls::{self, DESK_NAME, HOSTS_NAME, KEY_NAME, RUNS_NAME};
-use crate::{Desk, LocalOptions, Usage};
+use crate::tls::{self, DESK_NAME, DORMITORY_NAME, HOSTS_NAME, KEY_NAME, RUNS_NAME};
+use crate::{Desk, Dormitory, LocalOptions, Usage};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -58,7 +58,7 @@ pub struct ServiceOptions {
     pub common: LocalOptions,
     #[command(flatten)]
     pub stock: StockOptions,
-    /// Where warm engines reach the orchestrator [default: where the latest run did, or as their host does]
+    /// Where warm and dormant engines reach the orchestrator [default: where the latest run did, or as their host does]
     #[arg(long, value_name = "HOST:PORT")]
     pub advertise: Option<String>,
     /// Serve /health, /metrics, /hosts and /demand here, over HTTP
@@ -192,7 +192,10 @@ impl Service {
         let (options, (listener, monitor)) = (premises.options.clone(), premises.listeners()?);
         let (token, host_token) = (premises.token.clone(), premises.host_token.clone());
         let desk = Desk::new(options.advertise.clone().unwrap_or_default())?;
-        let tls = Some(tls::acceptor(premises.secrets().chain([(DESK_NAME, &*desk.secret)]))?);
+        let lasting_secret = Vec::from_iter(premises.secrets().map(|(_, secret)| secret)).join("\n");
+        let dormitory = Dormitory::with_tls(&lasting_secret, options.advertise.clone())?;
+        let for_engines = [(DESK_NAME, &*desk.secret), (DORMITORY_NAME, &*lasting_secret)];
+        let tls = Some(tls::acceptor(premises.secrets().chain(for_engines))?);
         let usage = watch::Sender::default();
         let mut service = Self {
             address: listener.local_addr()?,
@@ -202,7 +205,7 @@ impl Service {
         };
         let (sender, reports) = tokio::sync::mpsc::unbounded_channel();
         let opened = (!options.is_embedded).then(std::time::Instant::now);
-        let mut gate = Gate { tls, token, hosts: None, desk: Some(desk.clone()), opened };
+        let mut gate = Gate { tls, token, hosts: None, desk: Some(desk.clone()), dormitory: dormitory.clone(), opened };
         let backend: Box<dyn Backend + Send> = match options.backend {
             BackendKind::Hosts => {
                 Box::new(gate.hosts.insert((Hosts::new(sender, options.autoscaled), host_token)).0.clone())
@@ -212,6 +215,7 @@ impl Service {
             BackendKind::Command => Box::new(service.command(&options, sender).await?),
         };
         let mut scheduler = Scheduler::new(&options.common, backend);
+        scheduler.dormitory = Some(dormitory);
         scheduler.reap_after = options.reap_after;
         scheduler.gathering_time = crate::backend::hosts::GATHERING_TIME;
         let mut stock = (options.stock.warm > 0.0).then_some((options.stock.warm, desk));

@@ -1,7 +1,7 @@
 //! What a new engine is told.
 
-use crate::Pass;
 use crate::protocol::VERSION;
+use crate::{Badge, Pass, Posting};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use offshoot_fleet::EngineId;
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,9 @@ pub struct Ticket {
     /// A blank engine has this, and learns its `engine` and `bootstrap` when a run needs it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub desk: Option<Pass>,
+    /// With this, its commands may lie dormant when it is orphaned.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub badge: Option<Badge>,
 }
 
 impl Ticket {
@@ -42,8 +45,10 @@ impl Ticket {
     /// blank engine waits here.
     pub fn receive() -> io::Result<Self> {
         let ticket = Self::find()?;
-        let Some(posting) = ticket.desk.as_ref().map(Pass::wait).transpose()? else { return Ok(ticket) };
-        Ok(Self { engine: posting.engine, bootstrap: posting.bootstrap.to_vec(), desk: None, ..ticket })
+        let Some(pass) = &ticket.desk else { return Ok(ticket) };
+        let Posting { engine, bootstrap, mut badge } = pass.wait()?;
+        badge.iter_mut().for_each(|badge| badge.address.clone_from(&pass.address));
+        Ok(Self { engine, bootstrap: bootstrap.to_vec(), desk: None, badge, ..ticket })
     }
 
     fn find() -> io::Result<Self> {

@@ -18,6 +18,8 @@ pub(crate) const HOSTS_NAME: &str = "hosts.offshoot";
 pub(crate) const KEY_NAME: &str = "key.offshoot";
 /// The one that blank engines expect.
 pub(crate) const DESK_NAME: &str = "desk.offshoot";
+/// The one that dormant engines expect.
+pub(crate) const DORMITORY_NAME: &str = "dormitory.offshoot";
 /// That of a root's control endpoint.
 const ROOT_NAME: &str = "root.offshoot";
 const PUBLIC_KEY_BYTES: usize = 32;

@@ -10,8 +10,7 @@ pub struct Args {}
 
 pub fn run(treatments: Treatments<'_>) -> Result {
     let ticket = Ticket::receive().map_err(Error::invalid)?;
-    let store = offshoot_storage::Store::detached();
-    match offshoot_engine::run_child(&ticket, store.clone(), treatments.on(store)) {
+    match offshoot_engine::run_child(&ticket, &|store| treatments.on(store)) {
         Ok(None) => Ok(()),
         Ok(Some(reason)) => {
             // This may appear among the lines of a run that goes on to succeed, so it isn't called an error.

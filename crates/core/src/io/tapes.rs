@@ -1,6 +1,6 @@
 //! What a core and its [`crate::Recorder`] say to one another. An engine without one has none of it.
 
-use crate::checkpoints::Stamp;
+use crate::checkpoints::Pos;
 use offshoot_fleet::RunnerId;
 use serde::{Deserialize, Serialize};
 
@@ -11,9 +11,15 @@ pub struct TokenId {
     pub number: u64,
 }
 
-/// Of the attempts that a part of an input rests on.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct InputStamp(pub(crate) Stamp);
+/// Where a part of an input ends, with the digest up to there and the attempts that it rests on.
+#[derive(Clone, Copy, Debug)]
+pub struct InputStamp(pub(crate) Pos);
+
+impl Default for InputStamp {
+    fn default() -> Self {
+        Self(Pos::START)
+    }
+}
 
 #[derive(Debug)]
 pub enum TapeOrder {

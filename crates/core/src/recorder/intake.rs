@@ -1,28 +1,31 @@
 //! One input of a recorded attempt: what its process has been given, and whether a later core gives the same.
 
-use crate::checkpoints::Pos;
+use crate::checkpoints::{Pos, Stamp};
 use crate::{CommandOrder, InputStamp};
-use offshoot_graph::{Piece, StreamDigest};
+use offshoot_graph::Piece;
 use std::collections::VecDeque;
 
 /// The start of an input, however it was cut.
 #[derive(Default)]
 struct Prefix {
     length: u64,
-    digest: StreamDigest,
+    /// As in a [`Pos`]. `None` while it is empty.
+    digest: Option<u64>,
     /// That of the first piece shows at once that a producer has started again.
-    first: Option<InputStamp>,
-    last: InputStamp,
-    end: Option<InputStamp>,
+    first: Option<Stamp>,
+    last: Stamp,
+    end: Option<Stamp>,
 }
 
 impl Prefix {
-    fn add(&mut self, piece: &Piece, stamp: InputStamp) {
-        if Pos::length_of(piece) > 0 {
-            self.length += Pos::length_of(piece);
-            self.digest.add(piece);
-            self.first.get_or_insert(stamp);
-            self.last = stamp;
+    /// Their bytes are gone over only if they stop short of the feed's end.
+    fn add(&mut self, pieces: &[Piece], InputStamp(end): InputStamp) {
+        let start = self.digest.map_or(Pos::START, |digest| Pos::at(self.length, digest));
+        self.length += pieces.iter().map(Pos::length_of).sum::<u64>();
+        if self.length > start.offset {
+            let reached = if self.length == end.offset { end } else { pieces.iter().fold(start, Pos::after) };
+            (self.digest, self.last) = (Some(reached.digest), end.rests_on());
+            self.first.get_or_insert(self.last);
         }
     }
 }
@@ -69,15 +72,17 @@ impl Intake {
     pub fn feed(&mut self, pieces: Vec<Piece>) -> bool {
         self.queued = pieces.into();
         let Some(repeated) = &mut self.repeated else { return false };
-        while let missing @ 1.. = self.given.length.saturating_sub(repeated.length) {
-            let Some(piece) = super::reel::take_front(&mut self.queued, missing) else { break };
-            repeated.add(&piece, self.stamp);
+        let (mut known, mut missing) = (Vec::new(), self.given.length.saturating_sub(repeated.length));
+        while let Some(piece) = (missing > 0).then(|| super::reel::take_front(&mut self.queued, missing)).flatten() {
+            missing = missing.saturating_sub(Pos::length_of(&piece));
+            known.push(piece);
         }
+        repeated.add(&known, self.stamp);
         self.queued.is_empty()
     }
 
     pub fn end(&mut self) {
-        self.repeated.iter_mut().for_each(|repeated| repeated.end = Some(self.stamp));
+        self.repeated.iter_mut().for_each(|repeated| repeated.end = Some(self.stamp.0.rests_on()));
         self.is_end_queued = !self.has_ended();
     }
 
@@ -87,7 +92,7 @@ impl Intake {
             let may_agree = repeated.end.is_none() && repeated.first.is_none_or(|first| Some(first) == given.first);
             return if may_agree { Verdict::NotYet } else { Verdict::Differs };
         }
-        let data = |it: &Prefix| (it.length, it.digest.content(), it.first, it.last);
+        let data = |it: &Prefix| (it.length, it.digest, it.first, it.last);
         match (given.end, repeated.end) {
             _ if data(given) != data(repeated) => Verdict::Differs,
             (Some(_), None) if self.queued.is_empty() => Verdict::NotYet,
@@ -102,12 +107,12 @@ impl Intake {
             return None;
         }
         if !self.queued.is_empty() {
-            self.queued.iter().for_each(|piece| self.given.add(piece, self.stamp));
+            self.given.add(self.queued.make_contiguous(), self.stamp);
             (self.is_busy, self.is_awaited) = (true, true);
             return Some(CommandOrder::Feed { input, pieces: std::mem::take(&mut self.queued).into() });
         }
         std::mem::take(&mut self.is_end_queued).then(|| {
-            self.given.end = Some(self.stamp);
+            self.given.end = Some(self.stamp.0.rests_on());
             CommandOrder::EndInput { input }
         })
     }
@@ -122,7 +127,6 @@ impl Intake {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::checkpoints::Stamp;
 
     /// Each part with the attempt that it rests on. `$` is the end.
     type Parts<'a> = &'a [(&'static str, u8)];
@@ -130,7 +134,7 @@ mod tests {
     fn repeat(given: Parts<'_>, repeated: Parts<'_>) -> Intake {
         let mut intake = Intake::default();
         let take = |intake: &mut Intake, &(text, attempt): &(&'static str, u8)| {
-            intake.stamp = InputStamp(Stamp::of(&attempt));
+            intake.stamp = InputStamp(Pos { mark: Stamp::of(&attempt), ..Pos::START });
             if text == "$" { intake.end() } else { _ = intake.feed(vec![Piece::Data(text.into())]) }
         };
         for part in given {

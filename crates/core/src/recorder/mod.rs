@@ -13,8 +13,7 @@ use offshoot_graph::{CommandEvent, CommandSpec, Piece};
 use std::collections::{BTreeMap, VecDeque};
 use tape::Tape;
 
-/// The longest that an attempt stays frozen. It may hold memory, ports and locks in other systems all that while.
-pub const DORMANCY_MAX: Time = Time::from_secs(120);
+pub use offshoot_fleet::DORMANCY_MAX;
 
 /// Each core numbers its commands from 1, so those of each get a range of the runner's numbers.
 const NUMBERS_A_CORE: u64 = 1 << 44;

@@ -14,7 +14,7 @@ use offshoot_cache::{Dispatcher, Hooks, Patron};
 use offshoot_core::{Engine, EngineId, Input, JournalOrder, Outcome, Run, Setup, Status};
 use offshoot_graph::{CommandOption, Op, Program};
 use offshoot_link::RunKeys;
-use offshoot_orchestrator::{Client, Local, LocalOptions};
+use offshoot_orchestrator::{Client, Local, LocalOptions, RunNames};
 use offshoot_os::Stderr;
 use offshoot_run::cache::PastFile;
 use offshoot_run::term::Term;
@@ -76,7 +76,9 @@ impl Live {
         }
 
         let driver = Driver::new(&folder, root.store(), memory_bytes);
-        let runner = commands::runner(runtime, &driver, scratch.commands.as_ref().unwrap_or(&folder), settings.grace)
+        let listener = driver.clone();
+        let events = move |id, event| listener.hand_in([Input::Command { id, event }]);
+        let runner = commands::runner(runtime, events, scratch.commands.as_ref().unwrap_or(&folder), settings.grace)
             .map_err(cannot("find this program's file"))?;
         runner.set_locale(launch.locale.clone());
         let host = offshoot_folders::Host { bases: vec![scratch.slots(), folder.clone()], memory_bytes };
@@ -89,7 +91,8 @@ impl Live {
         let (commands, slots) = (scratch.commands.clone().filter(|_| is_local), is_local.then(|| scratch.slots()));
         let bootstrap =
             Bootstrap { root: me, membership, commands, slots, locale: launch.locale.clone(), umask: launch.umask };
-        let (client, local) = connect(runtime, &driver, launch.orchestrator, name, &bootstrap, &scratch.folder)
+        let names = RunNames { name, id: launch.id.clone() };
+        let (client, local) = connect(runtime, &driver, launch.orchestrator, names, &bootstrap, &scratch.folder)
             .map_err(cannot("use the orchestrator"))?;
 
         let size_of = |path: &[u8]| Some(base.join(offshoot_os::path_from_bytes(path)).metadata().ok()?.len());
@@ -184,7 +187,7 @@ impl Live {
                 has_secrets,
                 past,
             },
-            Wiring { core, network, runner, root: Some(ports) },
+            Wiring { core, network, runner, tapes: None, root: Some(ports) },
         ))
     }
 
@@ -206,7 +209,7 @@ impl Live {
         } = self;
         root.reception.connect(driver.clone(), root.store(), is_served);
 
-        let (ending, Wiring { core, network, runner, root: ports }) = driver.run(wiring);
+        let (ending, Wiring { core, network, runner, root: ports, .. }) = driver.run(wiring);
         let own = if let Ending::Finish(outcome) = ending { Some(outcome) } else { None };
         // With a `finally`, this was asked before it could start.
         own.iter().filter(|_| !has_finally).for_each(|outcome| _ = interruption.judge(outcome));
@@ -224,7 +227,11 @@ impl Live {
         let engines = async {
             network.flush(FLUSH_WAIT_MAX).await;
             drop(network);
-            if local.is_some() { client.close().await } else { client.leave().await }
+            match (&local, loss) {
+                (Some(_), _) => client.close().await,
+                (None, Some(_)) => client.abandon(),
+                (None, None) => client.leave().await,
+            }
         };
         root.process.runtime().block_on(async {
             tokio::join!(runner.shutdown(loss.is_none()), engines, root.presence().control.close())
@@ -408,7 +415,7 @@ fn connect(
     runtime: &Handle,
     driver: &Driver,
     orchestrator: Orchestrator,
-    name: String,
+    names: RunNames,
     bootstrap: &Bootstrap,
     scratch: &Path,
 ) -> io::Result<(Client, Option<Local>)> {
@@ -422,7 +429,7 @@ fn connect(
     let grace = bootstrap.membership.settings.grace;
     let (driver, bootstrap) = (driver.clone(), postcard::to_stdvec(bootstrap).map_err(io::Error::other)?);
     let on_notice = Arc::new(move |notice| driver.hand_in([Input::Notice(notice)]));
-    Ok((Client::connect(runtime, &url, &token, name, bootstrap, grace, on_notice)?, local))
+    Ok((Client::connect(runtime, &url, &token, names, bootstrap, grace, on_notice)?, local))
 }
 
 fn spawn<T: Send + 'static>(

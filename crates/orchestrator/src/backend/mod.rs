@@ -8,7 +8,7 @@ pub(crate) mod process;
 pub(crate) mod remote;
 
 use crate::protocol::{Session, VERSION};
-use crate::{Pass, Ticket};
+use crate::{Badge, Pass, Ticket};
 use offshoot_fleet::EngineId;
 use offshoot_graph::Needs;
 use serde::{Deserialize, Serialize};
@@ -51,6 +51,7 @@ pub struct Launch {
     pub delay: Duration,
     /// For a blank engine, whose `bootstrap` is empty.
     pub desk: Option<Pass>,
+    pub badge: Option<Badge>,
 }
 
 impl Launch {
@@ -63,6 +64,7 @@ impl Launch {
             listen,
             version,
             desk: self.desk.clone(),
+            badge: self.badge.clone(),
         }
     }
 }

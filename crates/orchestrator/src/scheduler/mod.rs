@@ -4,6 +4,7 @@
 //! ([`teams`]). Within it, essential ones go to the oldest run, so that it can gather what it needs to finish, and others
 //! to the run that holds the fewest engines. [`reclaim`] takes engines back when that isn't enough.
 
+mod dormancy;
 mod limits;
 mod reclaim;
 mod run;
@@ -12,7 +13,8 @@ mod teams;
 
 use crate::backend::{Backend, Key, Launch, Placement, Report};
 use crate::protocol::{HeldEngine, Reply, Request, Session};
-use crate::{Desk, LocalOptions, Posting};
+use crate::{Desk, Dormitory, LocalOptions, Posting};
+use dormancy::Dormancy;
 use limits::Limits;
 use offshoot_fleet::{EngineId, Priority};
 use offshoot_graph::Needs;
@@ -40,6 +42,8 @@ pub struct Usage {
     /// Those that runs hold, and those of the stock that have started.
     pub used: u32,
     pub warm: usize,
+    /// Among those that are `used`.
+    pub dormant: usize,
     pub used_time: Duration,
     /// With the starts of those that were never used.
     pub warm_time: Duration,
@@ -51,6 +55,11 @@ pub struct Scheduler<B> {
     pub reap_after: Duration,
     /// After a restart, how long hosts and runs take to come back with the engines that count against its limits.
     pub gathering_time: Duration,
+    /// Without one, no engine lies dormant.
+    pub dormitory: Option<Dormitory>,
+    dormancy: Dormancy,
+    /// The runners that are giving way.
+    evicted: Vec<Key>,
     delay: Range<f64>,
     refuse: f64,
     rng: fastrand::Rng,
@@ -90,6 +99,9 @@ impl<B: Backend> Scheduler<B> {
             backend,
             reap_after: REAP_AFTER,
             gathering_time: Duration::ZERO,
+            dormitory: None,
+            dormancy: Dormancy::default(),
+            evicted: Vec::new(),
             delay: options.delay.clone(),
             refuse: options.refuse,
             rng: options.seed.map_or_else(fastrand::Rng::new, fastrand::Rng::with_seed),
@@ -121,7 +133,7 @@ impl<B: Backend> Scheduler<B> {
         self.stock.on_reported(machine)
     }
 
-    /// What to tell a blank engine.
+    /// What to tell a blank or dormant engine.
     pub fn poll_posting(&mut self) -> Option<(Key, Posting)> {
         self.postings.pop_front()
     }
@@ -137,7 +149,14 @@ impl<B: Backend> Scheduler<B> {
 
     pub fn usage(&self) -> Usage {
         let Stock { used_time, warm_time, .. } = self.stock;
-        Usage { runs: self.runs.len(), used: self.limits.held(), warm: self.stock.ready(), used_time, warm_time }
+        Usage {
+            runs: self.runs.len(),
+            used: self.limits.held(),
+            warm: self.stock.ready(),
+            dormant: self.dormancy.runners.len(),
+            used_time,
+            warm_time,
+        }
     }
 
     /// False if the session is another run's.
@@ -166,13 +185,19 @@ impl<B: Backend> Scheduler<B> {
         if run.born_ms < 0 {
             self.limits.start_nothing_before(self.gathering_time);
         }
-        let claimed: BTreeSet<_> = held_engines.iter().map(|held| held.engine).collect();
+        // A woken engine's machine is named after the engine that it first was.
+        let machines = held_engines.iter().filter_map(|held| held.machine.filter(|it| it.session == session));
+        let claimed = BTreeSet::from_iter(held_engines.iter().map(|it| it.engine).chain(machines.map(|it| it.engine)));
         let unclaimed: Vec<_> = run.engines.keys().copied().filter(|engine| !claimed.contains(engine)).collect();
         for engine in unclaimed {
             self.release(Key { session, engine }, false);
         }
-        for HeldEngine { engine, needs, machine } in held_engines.into_iter().take(ENGINES_PER_RUN_MAX) {
+        for HeldEngine { engine, needs, machine, spared } in held_engines.into_iter().take(ENGINES_PER_RUN_MAX) {
             let key = Key { session, engine };
+            if spared {
+                self.spare(now, key);
+                continue;
+            }
             // A back end may have found it without learning its kind.
             if let Some(found) = self.engine(key).filter(|found| found.needs != needs) {
                 let guessed = std::mem::replace(&mut found.needs, needs.clone());
@@ -184,7 +209,7 @@ impl<B: Backend> Scheduler<B> {
             if self.engine(key).is_none() {
                 // It may be alive where the back end can't see it yet, so it holds a place until it is released.
                 let is_found = machine.is_some_and(|machine| self.adopt(key, machine, &needs));
-                self.hold(key, Engine { needs, confirmed: is_found, stopping: false, granted_at: None });
+                self.hold(key, Engine { needs, confirmed: is_found, stopping: false, runner: None, granted_at: None });
             }
             self.stock.promise_again(key);
             match self.engine(key) {
@@ -214,6 +239,7 @@ impl<B: Backend> Scheduler<B> {
     /// Drops the run's requests. Its engines are kept for `reap_after`.
     pub fn disconnect(&mut self, now: Duration, session: Session) {
         self.edit(session, Run::clear_waiting);
+        self.dormancy.calls.retain(|call, _| call.session != session);
         if let Some(run) = self.runs.get_mut(&session).filter(|run| run.absent_since.is_none()) {
             run.absent_since = Some(now);
             self.absent.insert((now, session));
@@ -252,12 +278,25 @@ impl<B: Backend> Scheduler<B> {
                 }
             }
             Request::Unmet { engines } => _ = self.runs.entry(session).and_modify(|run| run.unmet = engines),
-            Request::Noted { engine } => {
-                let bootstrap = self.runs.get(&session).and_then(|run| run.bootstrap.clone()).unwrap_or_default();
-                let machine = self.stock.confirm(Key { session, engine });
-                self.postings.extend(machine.map(|machine| (machine, Posting { engine, bootstrap })));
+            Request::Spare { engine } => self.spare(now, Key { session, engine }),
+            Request::Wake { engine, runner } => {
+                if self.runs.get(&session).is_some_and(|run| !run.closed && !run.knows(engine)) {
+                    self.wake(now, Key { session, engine }, runner);
+                }
             }
-            Request::Close => self.close(now, session, false),
+            Request::Discard { runner } => self.discard(session, runner),
+            Request::Noted { engine } => {
+                let key = Key { session, engine };
+                if let Some(runner) = self.dormancy.calls.remove(&key) {
+                    self.finish_waking(key, runner);
+                } else if let Some(machine) = self.stock.confirm(key) {
+                    self.post(key, engine, machine);
+                }
+            }
+            Request::Close => {
+                self.close_earlier_roots(now, session);
+                self.close(now, session, false);
+            }
             Request::Ping => self.reply(session, Reply::Pong),
         }
     }
@@ -300,6 +339,7 @@ impl<B: Backend> Scheduler<B> {
     }
 
     fn forget(&mut self, key: Key) {
+        self.forget_runner(key);
         if let Some(Some(engine)) = self.edit(key.session, |run| run.engines.remove(&key.engine)) {
             self.limits.give_back(&engine.needs);
             self.stock.note_gone(&engine.needs);
@@ -311,8 +351,9 @@ impl<B: Backend> Scheduler<B> {
         self.stock.advance(now);
         while let Some(&(since, session)) = self.absent.first().filter(|(since, _)| *since + self.reap_after <= now) {
             self.absent.remove(&(since, session));
-            self.close(now, session, true);
+            self.close_but(now, session, true, |it, key| it.runners.get(key).is_some_and(|it| it.has_reported));
         }
+        self.end_overdue_runners(now);
         self.hear_stock(now);
         if self.changed && self.limits.next_start() <= now {
             self.dispatch(now);
@@ -333,7 +374,10 @@ impl<B: Backend> Scheduler<B> {
         let waiting = !self.queues.is_empty();
         let reap = self.absent.first().map(|(since, _)| *since + self.reap_after);
         let start = (waiting && self.changed).then(|| self.limits.next_start());
-        [reap, start, self.stock.review_at, waiting.then_some(self.review_at)].into_iter().flatten().min()
+        [reap, start, self.stock.review_at, self.dormancy.review_at, waiting.then_some(self.review_at)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Those that are starting, running or ending.
@@ -392,7 +436,8 @@ impl<B: Backend> Scheduler<B> {
         let key = rank.key;
         let run = &self.runs[&key.session];
         let (bootstrap, born_ms) = (run.bootstrap.clone().unwrap_or_default(), run.born_ms);
-        let launch = Launch { key, needs: needs.clone(), bootstrap, delay: run.waiting(key.engine).delay, desk: None };
+        let (delay, badge) = (run.waiting(key.engine).delay, self.badge(key.session, key.engine, key));
+        let launch = Launch { key, needs: needs.clone(), bootstrap, delay, desk: None, badge };
         let placement = match self.limits.full(needs, |among| self.stock.places_among(among)) {
             _ if self.stock.take(key, needs) => Placement::Started,
             Some(full) => full,
@@ -401,6 +446,11 @@ impl<B: Backend> Scheduler<B> {
         match placement {
             // The run isn't told of a shortage that is about to end.
             Placement::Full { among, .. } if self.stock.give_way(&mut self.backend, &among) => return false,
+            Placement::Full { among, .. }
+                if rank.priority.0 > Priority::Ahead && self.end_runner_for(key.session, &among) =>
+            {
+                return false;
+            }
             Placement::Full { reason, among } => {
                 self.block(needs, &reason, among);
                 return false;
@@ -411,7 +461,16 @@ impl<B: Backend> Scheduler<B> {
                 let team = self.runs[&key.session].team.clone();
                 self.teams.entry(team).and_modify(|team| team.share.last_grant = self.grants);
                 self.queues.entry(launch.needs.clone()).and_modify(|queue| queue.granted_at = now);
-                self.hold(key, Engine { needs: launch.needs, confirmed: true, stopping: false, granted_at: Some(now) });
+                self.hold(
+                    key,
+                    Engine {
+                        needs: launch.needs,
+                        confirmed: true,
+                        stopping: false,
+                        runner: Some(key.engine),
+                        granted_at: Some(now),
+                    },
+                );
                 self.reply(key.session, Reply::Accepted { engine: key.engine });
             }
             // A run that is older than this orchestrator may have used machines that have yet to come back.
@@ -450,7 +509,7 @@ impl<B: Backend> Scheduler<B> {
             entry.insert(Run::default());
             self.disconnect(now, key.session);
         }
-        self.hold(key, Engine { needs, confirmed: true, stopping: false, granted_at: None });
+        self.hold(key, Engine { needs, confirmed: true, stopping: false, runner: None, granted_at: None });
         // A run that is here has claimed all the engines that it wants.
         if self.runs.get(&key.session).is_some_and(|run| run.closed || run.absent_since.is_none()) {
             self.release(key, false);
@@ -464,6 +523,7 @@ impl<B: Backend> Scheduler<B> {
     }
 
     fn release(&mut self, key: Key, at_once: bool) {
+        self.forget_runner(key);
         let stop = self.edit(key.session, |run| {
             run.take_waiting(key.engine);
             let engine = run.engines.get_mut(&key.engine).filter(|engine| !engine.stopping)?;
@@ -483,14 +543,21 @@ impl<B: Backend> Scheduler<B> {
     }
 
     fn close(&mut self, now: Duration, session: Session, at_once: bool) {
+        self.close_but(now, session, at_once, |_, _| false);
+    }
+
+    fn close_but(&mut self, now: Duration, session: Session, at_once: bool, is_kept: fn(&Dormancy, &Key) -> bool) {
         self.pass_turn(now, session);
+        self.dormancy.calls.retain(|call, _| call.session != session);
         let engines = self.edit(session, |run| {
             run.closed = true;
             run.clear_waiting();
             run.engines.keys().copied().collect::<Vec<EngineId>>()
         });
-        for engine in engines.unwrap_or_default() {
-            self.release(Key { session, engine }, at_once);
+        for key in engines.into_iter().flatten().map(|engine| Key { session, engine }) {
+            if !is_kept(&self.dormancy, &key) {
+                self.release(key, at_once || self.dormancy.runners.contains_key(&key));
+            }
         }
         self.forget_if_closed(session);
     }

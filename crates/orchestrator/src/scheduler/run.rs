@@ -3,7 +3,7 @@
 use super::TeamName;
 use crate::backend::Key;
 use crate::protocol::Session;
-use offshoot_fleet::{EngineId, Priority, is_among};
+use offshoot_fleet::{EngineId, Priority, RunnerId, is_among};
 use offshoot_graph::Needs;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +18,9 @@ pub(super) struct Run {
     pub priority: i32,
     /// The `born_ms` that it is ranked by, if priorities have given it that of another run of its team.
     pub swapped_ms: Option<i128>,
+    /// That of the run whose root this is, if it is known, and where that root reached the orchestrator.
+    pub id: String,
+    pub reached_at: String,
     /// When an older run of its team last ended, which put it behind other teams' runs.
     pub requeued_ms: Option<i128>,
     /// None for a run that is known only from engines that a back end found.
@@ -45,6 +48,8 @@ pub(super) struct Engine {
     /// Whether the back end knows of it.
     pub confirmed: bool,
     pub stopping: bool,
+    /// The first engine that its process was. It may be unknown after a restart.
+    pub runner: Option<RunnerId>,
     /// When it was granted, until it has arrived.
     pub granted_at: Option<Duration>,
 }

@@ -5,6 +5,7 @@ use super::lobby::Stranger;
 use crate::backend::Key;
 use crate::backend::hosts::Hosts;
 use crate::desk::{self, Desk, Wait};
+use crate::dormitory::{Dormant, Dormitory};
 use crate::protocol::{Credentials, Hello, Reply, Request, Session, VERSION};
 use crate::scheduler::ENGINES_PER_RUN_MAX;
 use crate::ticket::BOOTSTRAP_BYTES_MAX;
@@ -28,6 +29,7 @@ pub(crate) struct Gate {
     /// Where hosts join, and the token that they give.
     pub hosts: Option<(Hosts, String)>,
     pub desk: Option<Desk>,
+    pub dormitory: Dormitory,
     /// `None` if every run of another version has begun before then.
     pub opened: Option<Instant>,
 }
@@ -39,6 +41,7 @@ enum Visitor<'a> {
     /// Any other run of another version, and why it is denied.
     Outdated(Session, String),
     Blank(Key),
+    Dormant(Dormant),
     Host(&'a Hosts, crate::backend::hosts::Join),
 }
 
@@ -70,6 +73,11 @@ impl Gate {
                 }
                 Ok(())
             }
+            Ok(Visitor::Dormant(dormant)) => {
+                let (sender, posting) = oneshot::channel();
+                _ = inputs.send(Input::Dormant(dormant, sender)).await;
+                desk::serve(reader, writer, posting).await
+            }
             Ok(Visitor::Host(hosts, join)) => hosts.serve(reader, writer, join).await,
             Err(error) => writer.send(&[Reply::Denied { reason: error.to_string() }]).await,
         }
@@ -94,8 +102,11 @@ impl Gate {
         let Credentials { kind, version, token } = parse(line)?;
         let blank = self.desk.as_ref().filter(|_| kind == "wait").map(|desk| parse(line).map(|it: Wait| (desk, it)));
         let blank = blank.transpose()?.map(|(desk, wait)| (wait.machine, desk.token_for(wait.machine)));
+        let dormant = (kind == "dormant").then(|| parse::<Dormant>(line)).transpose()?;
+        let dormant = dormant.map(|dormant| (self.dormitory.token_for(&dormant.sleeper), dormant));
         let (who, hosts, expected) = match (kind.as_str(), &self.hosts) {
             _ if let Some((_, token)) = &blank => ("engine", None, token),
+            _ if let Some((token, _)) = &dormant => ("engine", None, token),
             ("hello", _) => ("run", None, &self.token),
             ("join", Some((hosts, token))) => ("host", Some(hosts), token),
             ("join", None) => return deny("the orchestrator takes no hosts: start it with `--backend hosts`"),
@@ -103,6 +114,9 @@ impl Gate {
         };
         if !transport::same_token(&token, expected) {
             return deny("the token is not the orchestrator's");
+        }
+        if let Some((_, dormant)) = dormant.filter(|_| version == VERSION) {
+            return Ok(Visitor::Dormant(dormant));
         }
         if version != VERSION {
             let reason = format!("the {who} is Offshoot {version}, but the orchestrator is Offshoot {VERSION}");

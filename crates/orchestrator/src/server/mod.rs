@@ -36,7 +36,8 @@ enum Input {
     Inspect(oneshot::Sender<monitor::Snapshot>),
     /// A blank engine is at the desk.
     Waiting(Key, oneshot::Sender<Posting>),
-    /// It went without a posting.
+    Dormant(crate::dormitory::Dormant, oneshot::Sender<Posting>),
+    /// A blank engine went without a posting.
     Left(Key, io::Error),
     /// With the connection that it came on. `None` is the end of that connection.
     Request(Session, mpsc::WeakSender<Reply>, Option<Request>),
@@ -140,6 +141,13 @@ impl<B: Backend> Server<B> {
                     self.at_desk.insert(machine, posting);
                 }
             }
+            Input::Dormant(dormant, posting) => {
+                let machine = dormant.sleeper.machine;
+                self.at_desk.retain(|_, waiting| !waiting.is_closed());
+                if self.scheduler.admit_dormant(now, dormant.sleeper, dormant.engine) {
+                    self.at_desk.insert(machine, posting);
+                }
+            }
             Input::Alive(session) => self.scheduler.note_alive(now, session),
             Input::Left(key, error) => {
                 self.at_desk.remove(&key);
@@ -157,7 +165,8 @@ impl<B: Backend> Server<B> {
                 if self.scheduler.connect(now, hello.session, age, grace, hello.bootstrap, hello.engines) {
                     self.scheduler.join_team(hello.session, &hello.team);
                     self.scheduler.set_run_priority(hello.session, hello.run_priority);
-                    _ = replies.try_send(Reply::Welcome { wants_news: true, images: self.images });
+                    self.scheduler.identify(hello.session, hello.run_id, reached_at.to_string());
+                    _ = replies.try_send(Reply::Welcome { wants_news: true, images: self.images, dormancy: true });
                     self.connections.insert(hello.session, replies);
                 } else {
                     _ = replies.try_send(Reply::Denied { reason: "the session is another run's".to_owned() });
@@ -182,7 +191,7 @@ impl<B: Backend> Server<B> {
 
     fn deliver(&mut self, now: Duration) {
         while let Some((machine, posting)) = self.scheduler.poll_posting() {
-            self.at_desk.remove(&machine).map(|engine| engine.send(posting));
+            self.at_desk.remove(&machine).map(|engine| engine.send(posting).ok());
         }
         while let Some((session, reply)) = self.scheduler.poll() {
             let last = reply == Reply::Closed;

@@ -105,6 +105,8 @@ async fn metrics(State(site): State<Arc<Site>>, headers: HeaderMap) -> Answer<im
     let (engines, hosts) = (ByState::<Gauge>::default(), ByState::<Gauge>::default());
     let seconds = ByState::<Counter<f64, AtomicU64>>::default();
     runs.set(usage.runs as i64);
+    let dormant: Gauge = Gauge::default();
+    dormant.set(usage.dormant as i64);
     lacking.set(unmet.values().sum::<u64>() as i64);
     for (state, count, time) in
         [("used", usage.used.into(), usage.used_time), ("warm", usage.warm as i64, usage.warm_time)]
@@ -118,6 +120,7 @@ async fn metrics(State(site): State<Arc<Site>>, headers: HeaderMap) -> Answer<im
     registry.register("runs", "Runs that are connected or hold engines", runs);
     registry.register("engines", "Engines that runs hold, and warm ones", engines);
     registry.register("engine_seconds", "The time of the same", seconds);
+    registry.register("dormant_engines", "Engines among the used ones whose commands are frozen", dormant);
     registry.register("unmet_engines", "Engines that runs wait for, and that aren't on their way", lacking);
     registry.register("hosts", "Hosts that have joined", hosts);
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");

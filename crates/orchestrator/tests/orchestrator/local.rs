@@ -140,7 +140,7 @@ async fn a_wrong_url_is_refused_before_anything_is_sent() {
             &Handle::current(),
             url,
             "",
-            String::new(),
+            "".into(),
             vec![],
             Duration::ZERO,
             std::sync::Arc::new(|_| ()),

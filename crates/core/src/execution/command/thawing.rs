@@ -27,7 +27,7 @@ impl Thawing {
 /// The others share processes or files with other attempts, are watched by their runner, or have rules of their own for
 /// a second start.
 fn may_lie_dormant(spec: &CommandSpec) -> bool {
-    let shares = spec.worker || spec.shared || !spec.cache_folders.is_empty();
+    let shares = spec.worker || spec.shared || spec.same_path || !spec.cache_folders.is_empty();
     let is_watched = !spec.services.is_empty() || !spec.emit.is_empty();
     !(shares || is_watched || spec.once || spec.live || spec.duplicate || spec.cache_request.is_some())
 }
@@ -67,7 +67,7 @@ impl Execution {
     /// For what has just been taken from the input, and is about to be fed.
     pub(super) fn stamp_feed(&mut self, id: NodeId, input: usize) {
         if self.command(id).thawing.is_recorded {
-            let stamp = InputStamp(self.streams.pos(self.nodes[id].inputs()[input]).rests_on());
+            let stamp = InputStamp(self.streams.pos(self.nodes[id].inputs()[input]));
             self.order(id, CommandOrder::Tape(TapeOrder::Stamp { input, stamp }));
         }
     }

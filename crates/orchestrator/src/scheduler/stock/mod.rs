@@ -3,7 +3,7 @@
 //! A *blank* engine has no run's keys. It reports to the orchestrator's desk, and waits there for a ticket. Once a
 //! kind has proved slow to start, and able to reach the desk, all its engines start blank, and whichever reports first
 //! goes to a run that is owed one. So a request that is cancelled leaves its engine for the next run. An engine that has
-//! had a ticket never comes back.
+//! had a ticket never serves another run.
 //!
 //! To the back end, a blank engine keeps the name that it was started under: that of its *machine*. This module stands
 //! between the scheduler and the back end, and translates.
@@ -142,6 +142,20 @@ impl Stock {
         Some(*machine)
     }
 
+    pub fn engine_on(&self, machine: Key) -> Option<Key> {
+        let State::Taken(engine) = self.machines.get(&machine)?.state else { return None };
+        Some(engine)
+    }
+
+    /// A dormant engine's process becomes another engine. Gives its name at the back end, which stays.
+    pub fn rename(&mut self, from: Key, to: Key, needs: Needs) -> Key {
+        let machine = self.machine_of(from).unwrap_or(from);
+        self.engines.remove(&from);
+        self.machines.remove(&machine);
+        self.adopt(to, machine, needs);
+        machine
+    }
+
     /// The places that it holds for no run.
     pub fn places_among(&self, among: &Needs) -> usize {
         let kinds = self.kinds.iter().filter(|(needs, _)| is_among(needs, among));
@@ -175,6 +189,8 @@ impl Stock {
 
     pub fn stop(&mut self, backend: &mut impl Backend, engine: Key, grace: Duration) {
         let machine = match self.engines.get(&engine) {
+            // Its process has been woken as another engine.
+            None if self.machines.contains_key(&engine) => None,
             None => return backend.stop(engine, grace),
             Some(Engine::Owed(needs)) => {
                 self.kind(&needs.clone()).settle(engine);
@@ -283,7 +299,14 @@ impl Stock {
         let desk = self.desk.as_ref().expect("there is a stock only with a desk");
         self.last_machine += 1;
         let key = Key { session: desk.session, engine: self.last_machine };
-        let launch = Launch { key, needs: needs.clone(), bootstrap: [].into(), delay, desk: Some(desk.pass_for(key)) };
+        let launch = Launch {
+            key,
+            needs: needs.clone(),
+            bootstrap: [].into(),
+            delay,
+            desk: Some(desk.pass_for(key)),
+            badge: None,
+        };
         let placement = backend.start(&launch, passed_over);
         if matches!(placement, Placement::Started) {
             let machine = Machine { needs: launch.needs, state: State::Starting, since: self.now, is_speculative };

@@ -1,0 +1,209 @@
+//! Runners: the processes of lost engines, which lie dormant until their run wakes them as other engines.
+//!
+//! A runner keeps the place of the engine that it last was, even if that is an earlier root's. Losing one costs only
+//! the work that is frozen there, so it is the first to give way.
+
+use super::{Engine, Run, Scheduler};
+use crate::backend::{Backend, Key};
+use crate::protocol::{Reply, Session};
+use crate::{Badge, Posting, Sleeper};
+use offshoot_fleet::{DORMANCY_MAX, EngineId, RunnerId, is_among};
+use offshoot_graph::Needs;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+#[derive(Default)]
+pub(super) struct Dormancy {
+    /// By the engines that they last were.
+    pub runners: BTreeMap<Key, Runner>,
+    /// By the engines that they are to be.
+    pub calls: BTreeMap<Key, RunnerId>,
+    /// No runner is overdue before this.
+    pub review_at: Option<Duration>,
+}
+
+pub(super) struct Runner {
+    /// It ends by itself sooner, unless its machine stands still.
+    until: Duration,
+    /// If not, its run has given it up, but it may have yet to notice.
+    pub has_reported: bool,
+    is_spared: bool,
+}
+
+impl<B: Backend> Scheduler<B> {
+    /// Lets a connected run's engines lie dormant. All its roots have the same `id`.
+    pub fn identify(&mut self, session: Session, id: String, reached_at: String) {
+        self.runs.entry(session).and_modify(|run| (run.id, run.reached_at) = (id, reached_at));
+    }
+
+    pub(super) fn badge(&self, session: Session, runner: RunnerId, machine: Key) -> Option<Badge> {
+        let run = self.runs.get(&session).filter(|run| !run.id.is_empty())?;
+        Some(self.dormitory.as_ref()?.badge(Sleeper { run: run.id.clone(), runner, machine }, &run.reached_at))
+    }
+
+    /// A runner that was `last` that engine waits for a posting. False if it is unknown so far, or unwanted.
+    pub fn admit_dormant(&mut self, now: Duration, sleeper: Sleeper, last: EngineId) -> bool {
+        let key = self.stock.engine_on(sleeper.machine).unwrap_or(sleeper.machine);
+        let Some(engine) = self.engine(key).filter(|engine| !engine.stopping) else { return false };
+        let was_known = engine.runner.replace(sleeper.runner).is_some();
+        self.runs.entry(key.session).and_modify(|run| run.id = sleeper.run);
+        if was_known && last != key.engine && !self.dormancy.runners.contains_key(&key) {
+            // Its posting went to a connection that was dead.
+            self.post(key, sleeper.runner, sleeper.machine);
+            return true;
+        }
+        self.runner(now, key).has_reported = true;
+        self.call_for(key).into_iter().for_each(|call| self.answer_call(call, key));
+        true
+    }
+
+    fn runner(&mut self, now: Duration, key: Key) -> &mut Runner {
+        let until = now + self.reap_after + DORMANCY_MAX;
+        self.dormancy.review_at.get_or_insert(until);
+        self.changed = true;
+        self.dormancy.runners.entry(key).or_insert(Runner { until, has_reported: false, is_spared: false })
+    }
+
+    /// Releases the engine, but leaves its process.
+    pub(super) fn spare(&mut self, now: Duration, key: Key) {
+        match self.engine(key) {
+            Some(Engine { stopping: false, .. }) => self.runner(now, key).is_spared = true,
+            _ => self.release(key, true),
+        }
+    }
+
+    pub(super) fn wake(&mut self, now: Duration, call: Key, runner: RunnerId) {
+        let found = self.find_runner(call.session, runner);
+        // After a restart, an engine doesn't say which runner it is until it falls dormant.
+        let is_unsure = |run: &Run| run.engines.values().any(|engine| engine.runner.is_none());
+        let mut candidates =
+            self.roots_of(call.session).map(|it| it.1).chain(self.runs.values().filter(|run| run.id.is_empty()));
+        let is_gone = found.is_none() && now >= self.gathering_time && !candidates.any(is_unsure);
+        drop(candidates);
+        if is_gone || self.dormancy.calls.len() >= super::ENGINES_PER_RUN_MAX {
+            return self.refuse_call(call);
+        }
+        self.dormancy.calls.insert(call, runner);
+        if let Some(key) = found.filter(|key| self.dormancy.runners.get(key).is_some_and(|it| it.has_reported)) {
+            self.answer_call(call, key);
+        }
+    }
+
+    fn refuse_call(&mut self, call: Key) {
+        self.dormancy.calls.remove(&call);
+        self.refuse(call, "the dormant engine is gone".to_owned(), false);
+    }
+
+    /// It gets its posting once the run knows its name, so that the run can claim it after a restart.
+    fn answer_call(&mut self, call: Key, key: Key) {
+        let (machine, needs) = (self.stock.machine_of(key).unwrap_or(key), self.held(key).needs.clone());
+        self.reply(call.session, Reply::Woken { engine: call.engine, machine, needs });
+    }
+
+    /// Gives the runner's place to the engine that it becomes.
+    pub(super) fn finish_waking(&mut self, call: Key, runner: RunnerId) {
+        let Some(key) = self.find_runner(call.session, runner).filter(|key| self.dormancy.runners.contains_key(key))
+        else {
+            return self.refuse_call(call);
+        };
+        self.dormancy.runners.remove(&key);
+        let engine = self.edit(key.session, |run| run.engines.remove(&key.engine)).flatten().expect("it was found");
+        let machine = self.stock.rename(key, call, engine.needs.clone());
+        self.edit(call.session, |run| run.engines.insert(call.engine, Engine { granted_at: None, ..engine }));
+        self.forget_if_closed(key.session);
+        self.post(call, runner, machine);
+    }
+
+    pub(super) fn post(&mut self, Key { session, engine }: Key, runner: RunnerId, machine: Key) {
+        let bootstrap = self.runs.get(&session).and_then(|run| run.bootstrap.clone()).unwrap_or_default();
+        self.postings.push_back((machine, Posting { engine, bootstrap, badge: self.badge(session, runner, machine) }));
+    }
+
+    pub(super) fn discard(&mut self, session: Session, runner: RunnerId) {
+        if let Some(key) = self.find_runner(session, runner) {
+            // One that is still an engine has a last word to send.
+            self.release(key, self.dormancy.runners.get(&key).is_some_and(|runner| runner.has_reported));
+        }
+    }
+
+    /// The engine or request is released, or its process has ended.
+    pub(super) fn forget_runner(&mut self, key: Key) {
+        self.dormancy.runners.remove(&key);
+        self.dormancy.calls.remove(&key);
+        self.call_for(key).into_iter().for_each(|call| self.refuse_call(call));
+    }
+
+    /// A root that ends its run speaks for those before it.
+    pub(super) fn close_earlier_roots(&mut self, now: Duration, session: Session) {
+        let Some(born_ms) = self.runs.get(&session).map(|run| run.born_ms) else { return };
+        let earlier = self.roots_of(session).filter(|(_, run)| run.bootstrap.is_none() || run.born_ms < born_ms);
+        Vec::from_iter(earlier.map(|it| it.0)).into_iter().for_each(|session| self.close(now, session, true));
+    }
+
+    pub(super) fn end_overdue_runners(&mut self, now: Duration) {
+        if self.dormancy.review_at.is_some_and(|at| at <= now) {
+            let overdue = self.dormancy.runners.iter().filter(|(_, runner)| runner.until <= now);
+            Vec::from_iter(overdue.map(|it| *it.0)).into_iter().for_each(|key| self.release(key, true));
+            self.dormancy.review_at = self.dormancy.runners.values().map(|runner| runner.until).min();
+        }
+    }
+
+    /// Ends a runner `among` these for a request that has no room. Says whether a runner's place is about to be free.
+    pub(super) fn end_runner_for(&mut self, session: Session, among: &Needs) -> bool {
+        self.evicted.retain(|key| self.runs.get(&key.session).is_some_and(|run| run.engines.contains_key(&key.engine)));
+        let is_in_the_way = |key: Key| is_among(&self.held(key).needs, among);
+        if self.evicted.iter().copied().any(is_in_the_way) {
+            return true;
+        }
+        let victims = self.dormancy.runners.iter().filter(|it| is_in_the_way(*it.0) && self.call_for(*it.0).is_none());
+        let victim = victims.min_by_key(|(key, runner)| (runner.has_reported, runner.until, **key));
+        let Some((&key, &Runner { is_spared, .. })) = victim.filter(|_| !self.frees_a_place(session, among)) else {
+            return false;
+        };
+        if !is_spared {
+            let reason = "it lay dormant, and its place was needed".to_owned();
+            self.reply(key.session, Reply::Exited { engine: key.engine, reason });
+        }
+        self.release(key, true);
+        self.evicted.push(key);
+        true
+    }
+
+    /// A parent's successor should get the parent's place, and not that of a child which it is about to wake.
+    fn frees_a_place(&self, session: Session, among: &Needs) -> bool {
+        self.roots_of(session).any(|(root, run)| {
+            run.engines.iter().filter(|(_, it)| is_among(&it.needs, among)).any(|(&engine, it)| {
+                let is_orphan = run.absent_since.is_some() && it.confirmed;
+                it.stopping || is_orphan && !self.dormancy.runners.contains_key(&Key { session: root, engine })
+            })
+        })
+    }
+
+    fn held(&self, key: Key) -> &Engine {
+        &self.runs[&key.session].engines[&key.engine]
+    }
+
+    /// The sessions of the same run, with this one.
+    fn roots_of(&self, session: Session) -> impl Iterator<Item = (Session, &Run)> {
+        self.runs.iter().filter(move |(other, _)| self.are_one_run(session, **other)).map(|(&it, run)| (it, run))
+    }
+
+    fn are_one_run(&self, one: Session, other: Session) -> bool {
+        let id = |session| self.runs.get(&session).map(|run| &run.id).filter(|id| !id.is_empty());
+        one == other || id(one).is_some_and(|it| Some(it) == id(other))
+    }
+
+    /// Gives the engine that it last was.
+    fn find_runner(&self, session: Session, runner: RunnerId) -> Option<Key> {
+        self.roots_of(session).find_map(|(session, run)| {
+            let (&engine, _) = run.engines.iter().find(|(_, it)| it.runner == Some(runner) && !it.stopping)?;
+            Some(Key { session, engine })
+        })
+    }
+
+    fn call_for(&self, key: Key) -> Option<Key> {
+        let runner = self.runs.get(&key.session)?.engines.get(&key.engine)?.runner?;
+        let mut calls = self.dormancy.calls.iter().filter(|call| *call.1 == runner).map(|call| *call.0);
+        calls.find(|call| self.are_one_run(call.session, key.session))
+    }
+}
