@@ -23,6 +23,8 @@ pub enum OptionKind {
     Count,
     /// A `Bool` that may be computed.
     Switch,
+    /// The same, but true unless it is given.
+    OptOut,
     /// A `Bool` that shapes the plan, and so must be a literal.
     Flag,
     /// The name of an [`EmitWhen`], as a literal.
@@ -54,7 +56,7 @@ impl OptionKind {
         match self {
             Self::ByteStream | Self::FileStream | Self::Blocks | Self::Switch | Self::Flag => Some(Value::Bool(false)),
             Self::Pipes | Self::Variables | Self::Services | Self::Globs => Some(Value::List([].into())),
-            Self::Statuses => Some(Value::Bool(true)),
+            Self::Statuses | Self::OptOut => Some(Value::Bool(true)),
             Self::Count => Some(Value::Int(0)),
             Self::Duration | Self::EmitWhen => None,
         }
@@ -78,6 +80,7 @@ impl OptionKind {
             Self::Duration => "`Duration`",
             Self::Count => "`Int = 0`",
             Self::Switch => "`Bool = false`",
+            Self::OptOut => "`Bool = true`",
             Self::Flag => "`Bool = false`, a literal",
             Self::EmitWhen => "`\"named\"` or `\"renamed\"`",
         }
@@ -117,6 +120,7 @@ pub(super) mod held {
     pub type Duration = Option<std::time::Duration>;
     pub type Count = i64;
     pub type Switch = bool;
+    pub type OptOut = bool;
     pub type Flag = bool;
     pub type EmitWhen = Option<super::EmitWhen>;
 

@@ -176,4 +176,6 @@ options! {
         not_with(Emit, "may start again part of the way through"), not_with(Worker, "has its folder to itself"),
         not_with(Duplicate, "has one attempt at a time"), not_with(Services, "saves only its own state"),
         "The newest file or folder that it renames to one of these paths is saved, and its next attempt finds it there. It starts once its inputs have ended."
+    Freeze freeze: OptOut, keyed: false,
+        "`false` has it killed, and not frozen for up to two minutes, when its engine's parent is lost. Use it if it holds a lock elsewhere."
 }

@@ -107,7 +107,7 @@ impl Checker<'_> {
             OptionKind::Globs => Ty::list(Ty::String),
             OptionKind::Duration => Ty::Duration,
             OptionKind::Count => Ty::Int,
-            OptionKind::Switch => Ty::Bool,
+            OptionKind::Switch | OptionKind::OptOut => Ty::Bool,
         };
         let operand = self.one_thing(given, name, steps)?;
         match self.coerce(operand, &ty, span)? {

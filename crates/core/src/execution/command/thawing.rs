@@ -29,7 +29,7 @@ impl Thawing {
 fn may_lie_dormant(spec: &CommandSpec) -> bool {
     let shares = spec.worker || spec.shared || spec.same_path || !spec.cache_folders.is_empty();
     let is_watched = !spec.services.is_empty() || !spec.emit.is_empty();
-    !(shares || is_watched || spec.once || spec.live || spec.duplicate || spec.cache_request.is_some())
+    spec.freeze && !(shares || is_watched || spec.once || spec.live || spec.duplicate || spec.cache_request.is_some())
 }
 
 impl Execution {
