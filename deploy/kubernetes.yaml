@@ -64,7 +64,7 @@ spec:
           args:
             - orchestrator
             - --backend=kubernetes
-            - --image=offshoot:0.3.0
+            - --image=offshoot:{version}
             # IPv6 and IPv4. Nodes whose kernel has no IPv6 at all need 0.0.0.0.
             - "--listen=[::]:7400"
             - --token-file=/etc/offshoot/token

@@ -17,10 +17,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import client
-from faults import FAULTS, RESTORE
+from faults import ENGINE_FAULTS, FAULTS, RESTORE
 from fleet import Fleet
 from promises import PROMISES, PROMISES_IF_FORGOTTEN, a_key_gives_one_run, a_once_command_never_starts_twice
 from record import Job
+from upgrade import SPANNING_RUNS, Upgrade
 
 _FORGET_KEYS = """
     CREATE FUNCTION forget() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.idempotency_key = NULL; RETURN NEW; END';
@@ -33,13 +34,18 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--binary", type=lambda text: Path(text).resolve(), required=True)
     parser.add_argument("--seed", type=int, default=1, help="chooses the jobs, and the faults' order and length")
     parser.add_argument("--clients", type=int, default=8)
-    parser.add_argument("--faults", nargs="*", choices=FAULTS, default=list(FAULTS))
+    parser.add_argument("--faults", nargs="*", choices=FAULTS | ENGINE_FAULTS, help="by default, all that apply")
     parser.add_argument("--seconds", nargs="+", type=float, default=[1, 5, 14], help="how long a fault may last")
     parser.add_argument("--rounds", type=int, default=1, help="how often each fault strikes")
-    parser.add_argument("--orchestrator", action="store_true", help="run engines on a machine of their own")
+    parser.add_argument("--orchestrator", action="store_true", help="run engines on hosts, with a standby")
+    parser.add_argument("--later", type=lambda text: Path(text).resolve(), help="upgrade to this binary under load")
     parser.add_argument("--plant", action="store_true", help="make the service forget keys, and pass if that is seen")
     parser.add_argument("--isolated-in", type=Path, help=argparse.SUPPRESS)
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.faults is None:
+        options.faults = [] if options.later else list(FAULTS | ENGINE_FAULTS if options.orchestrator else FAULTS)
+    options.orchestrator |= any(name in ENGINE_FAULTS for name in options.faults)
+    return options
 
 
 def draw_job(seed: int, number: int) -> Job:
@@ -63,7 +69,7 @@ def strike(fleet: Fleet, options: argparse.Namespace) -> list[tuple[float, float
     for name in draw.sample(names, len(names)):
         replica, seconds, began = draw.choice(fleet.replicas), draw.choice(options.seconds), time.time()
         print(f"{time.strftime('%T')} {name}, {replica.name}, {seconds} s", flush=True)
-        with FAULTS[name](fleet, replica):
+        with (FAULTS | ENGINE_FAULTS)[name](fleet, replica):
             time.sleep(seconds)
         if name == RESTORE:
             lost.append((began, time.time()))
@@ -120,10 +126,12 @@ def read_ledgers(fleet: Fleet, jobs: list[Job]) -> None:
 def record(options: argparse.Namespace) -> tuple[list[Job], list[Job]]:
     """Gives the jobs that the database has kept, and those whose acceptance it may have lost."""
     # Fewer places than clients, so that some runs are always queued.
-    fleet = Fleet(options.binary, options.isolated_in, max(1, options.clients * 3 // 4), options.orchestrator)
+    places = max(1, options.clients * 3 // 4) + (SPANNING_RUNS + 1 if options.later else 0)
+    fleet = Fleet(options.binary, options.isolated_in, places, options.orchestrator, bool(options.later))
     if options.plant:
         fleet.sql(_FORGET_KEYS)
         fleet.forgets_keys = True
+    upgrade = Upgrade(fleet, options.later) if options.later else None
     jobs, numbers, is_over = [], itertools.count(), threading.Event()
 
     def keep_submitting() -> None:
@@ -134,13 +142,18 @@ def record(options: argparse.Namespace) -> tuple[list[Job], list[Job]]:
     with ThreadPoolExecutor(options.clients) as pool:
         clients = [pool.submit(keep_submitting) for _ in range(options.clients)]
         try:
+            if upgrade:
+                upgrade.carry_out()
             lost = strike(fleet, options)
         finally:
             is_over.set()
         for ended in clients:
             ended.result()
+    if upgrade and (strays := list(upgrade.a_run_finishes_on_its_release())):
+        sys.exit(f"BROKEN a_run_finishes_on_its_release: {strays}")
     kept = [job for job in jobs if not any(job.sent_at < end and start < job.accepted_at for start, end in lost)]
     for job in kept:
+        job.met_faults = bool(options.faults)
         job.met_restore = any(job.sent_at < end and start < job.left_at for start, end in lost)
     print(
         f"{time.strftime('%T')} {len(jobs)} runs, of which a restore may have lost {len(jobs) - len(kept)}", flush=True

@@ -103,3 +103,15 @@ FAULTS: dict[str, Fault] = {
     "kill-store": _without_store,
     "pause-store": lambda fleet, _: _paused(fleet.store),
 }
+# With --orchestrator.
+ENGINE_FAULTS: dict[str, Fault] = {
+    "kill-leader": lambda fleet, _: _killed(fleet.leader(), _empty_disk(fleet)),
+    "stop-leader": lambda fleet, _: _signalled(fleet.leader(), signal.SIGTERM, b"orchestrator"),
+    "pause-leader": lambda fleet, _: _paused(fleet.leader()),
+    "cut-leader": lambda fleet, _: _cut(fleet.leader(), "store"),
+    "kill-agent": lambda fleet, replica: _signalled(fleet.host_for(replica), signal.SIGKILL, b"host"),
+    "drain-host": lambda fleet, replica: _signalled(fleet.host_for(replica), signal.SIGTERM, b"host"),
+    "kill-host": lambda fleet, replica: _killed(fleet.host_for(replica), _empty_disk(fleet)),
+    "pause-host": lambda fleet, replica: _paused(fleet.host_for(replica)),
+    "old-host-disk": lambda fleet, replica: _with_old_disk(fleet, fleet.host_for(replica)),
+}

@@ -12,7 +12,7 @@ import subprocess
 import threading
 import time
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from record import Ending
@@ -62,6 +62,22 @@ class Machine:
 
     def signal(self, number: int, *verbs: bytes) -> None:
         """Signals those of its processes whose first argument is among `verbs`, or all of them."""
+        for pid in self._processes(verbs):
+            with contextlib.suppress(OSError):
+                os.kill(pid, number)
+
+    def restart(self, *verbs: bytes) -> None:
+        """Stops those, and waits until they have ended."""
+        stopped = set(self._processes(verbs))
+        self.signal(signal.SIGTERM, *verbs)
+        while stopped & set(self._processes(verbs)):
+            time.sleep(0.1)
+
+    def install(self, binary: Path) -> None:
+        self.disk.with_suffix(".new").symlink_to(binary)
+        self.disk.with_suffix(".new").rename(self.disk.with_suffix(".program"))
+
+    def _processes(self, verbs: tuple[bytes, ...]) -> Iterator[int]:
         parents = [self._power.pid]
         for parent in parents:
             with contextlib.suppress(OSError):
@@ -70,7 +86,7 @@ class Machine:
         for pid in parents[1:]:
             with contextlib.suppress(OSError, IndexError):
                 if not verbs or Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")[1] in verbs:
-                    os.kill(pid, number)
+                    yield pid
 
     def replace_disk(self, other: Path) -> None:
         shutil.rmtree(self.disk)
@@ -78,10 +94,13 @@ class Machine:
 
 
 class Fleet:
-    def __init__(self, binary: Path, folder: Path, places: int, has_orchestrator: bool) -> None:
+    def __init__(self, binary: Path, folder: Path, places: int, has_orchestrator: bool, keeps_releases: bool) -> None:
         self.binary, self.folder = binary, folder
         self.notices: list[tuple[str, Ending]] = []
         self.forgets_keys = False
+        self.orchestrators: list[Machine] = []
+        self.hosts: list[Machine] = []
+        self._releases = "--releases releases" if keeps_releases else ""
         (folder / "ledger").mkdir()
         (folder / "token").write_text(TOKEN)
         self._start_store()
@@ -89,7 +108,7 @@ class Fleet:
         eventually(self.probe_store)
         options = f"--webhook {self._start_webhook()} --concurrency {places} "
         if has_orchestrator:
-            options += self._start_orchestrator()
+            options += self._start_engines()
         self.replicas = [self._start_replica(number, options) for number in range(3)]
         for replica in self.replicas:
             self.await_replica(replica)
@@ -99,6 +118,14 @@ class Fleet:
 
     def await_replica(self, replica: Machine) -> None:
         eventually(lambda: urllib.request.urlopen(f"http://{LOOPBACK}:{replica.port}/", timeout=5).close())
+
+    def leader(self) -> Machine:
+        """By the logs. If none leads, any."""
+        logs = {machine: machine.disk.with_suffix(".log").read_text() for machine in self.orchestrators}
+        return max(logs, key=lambda machine: logs[machine].rfind("leading") > logs[machine].rfind("standing by"))
+
+    def host_for(self, replica: Machine) -> Machine:
+        return self.hosts[self.replicas.index(replica) % len(self.hosts)]
 
     def sql(self, statement: str) -> None:
         self.database_tool("psql", "-c", statement, "postgres")
@@ -156,23 +183,33 @@ class Fleet:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         return f"http://{LOOPBACK}:{server.server_port}/"
 
-    def _start_orchestrator(self) -> str:
-        """Gives the options that use it."""
-        address, token = f"{LOOPBACK}:{_ORCHESTRATOR_PORT}", f"'{self.folder}/token'"
-        server = f"'{self.binary}' orchestrator --backend local --listen {address} --token-file {token}"
-        Machine(self.folder / "orchestrator", _ORCHESTRATOR_PORT, server).boot()
-        return f"--orchestrator tls://{address} --orchestrator-token-file {token}"
+    def _start_engines(self) -> str:
+        """Starts a leader, a standby and two hosts. Gives the options that use them."""
+        ports, token = [_ORCHESTRATOR_PORT, _ORCHESTRATOR_PORT + 1], f"'{self.folder}/token'"
+        url = "tls://" + ",".join(f"{LOOPBACK}:{port}" for port in ports)
+        for number, port in enumerate(ports):
+            words = f"orchestrator --listen {LOOPBACK}:{port} --leader-lease s3://test/leader --capacity 100"
+            self.orchestrators.append(self._start_offshoot(f"orchestrator{number}", port, words))
+            words = f"host {url} --name host{number} --tags late --scratch scratch {self._releases}"
+            self.hosts.append(self._start_offshoot(f"host{number}", 0, words))
+        return f"--orchestrator {url} --orchestrator-token-file {token}"
+
+    def _start_offshoot(self, name: str, port: int, words: str, mounted_at: str = "/run/disk") -> Machine:
+        store = Relay(lambda: _STORE_PORT)
+        server = f"""AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=test AWS_REGION=us-east-1 \
+            AWS_ENDPOINT_URL=http://{LOOPBACK}:{store.port} '{self.folder / name}.program' {words} \
+            --token-file '{self.folder}/token'"""
+        machine = Machine(self.folder / name, port, server, mounted_at)
+        machine.links["store"] = store
+        machine.install(self.binary)
+        machine.boot()
+        return machine
 
     def _start_replica(self, number: int, options: str) -> Machine:
-        links = {"database": Relay(lambda: _DATABASE_PORT), "store": Relay(lambda: _STORE_PORT)}
-        port = 7410 + number
-        server = f"""AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=test AWS_REGION=us-east-1 \
-            AWS_ENDPOINT_URL=http://{LOOPBACK}:{links["store"].port} '{self.binary}' serve --data data \
-            --listen {LOOPBACK}:{port} --token-file '{self.folder}/token' --state s3://test/runs \
-            --database postgres://test@{LOOPBACK}:{links["database"].port}/postgres \
-            {options} --resumes 100"""
+        database, port = Relay(lambda: _DATABASE_PORT), 7410 + number
+        words = f"""serve --data data --listen {LOOPBACK}:{port} --state s3://test/runs \
+            --database postgres://test@{LOOPBACK}:{database.port}/postgres {options} {self._releases} --resumes 100"""
         # Two have their data at the same path, and one doesn't.
-        replica = Machine(self.folder / f"replica{number}", port, server, f"/run/disk{number % 2}")
-        replica.links = links
-        replica.boot()
+        replica = self._start_offshoot(f"replica{number}", port, words, f"/run/disk{number % 2}")
+        replica.links["database"] = database
         return replica

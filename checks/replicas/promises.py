@@ -48,7 +48,8 @@ def faults_fail_only_a_once_command(job: Job) -> Iterator[str]:
         is_right = {
             "succeeded": job.code == 0 and bool(job.effects),
             "cancelled": job.cancelled is not None or _may_lose_cancel(job),
-            "failed": "--again" in message or (job.code != 0 and str(job.code) in message and bool(job.effects)),
+            "failed": ("--again" in message and job.met_faults)
+            or (job.code != 0 and str(job.code) in message and bool(job.effects)),
         }
         if not is_right.get(status):
             yield f"it ended as {status}: {message}"

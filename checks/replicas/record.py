@@ -68,6 +68,7 @@ class Job:
     leaks: list[str] = field(default_factory=list)
     # The database went back to a backup that was made before the client left.
     met_restore: bool = False
+    met_faults: bool = True
 
     def upload(self) -> bytes:
         return random.Random(self.name).randbytes(self.upload_bytes)

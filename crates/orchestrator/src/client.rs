@@ -1,7 +1,7 @@
 //! A run's connection to its orchestrator.
 
 use crate::dialer::Dialer;
-use crate::protocol::{HeldEngine, Hello, ImageUse, Reply, Request, Session, VERSION};
+use crate::protocol::{HeldEngine, Hello, ImageUse, PROTOCOL, Reply, Request, Session, VERSION};
 use crate::tls::RUNS_NAME;
 use crate::transport::{self, PING_PERIOD, Reader, SILENCE_MAX, STEP_TIME_MAX, Writer, within};
 use offshoot_fleet::{DORMANCY_MAX, DormancyOrder, EngineId, Notice, Order, RunnerId};
@@ -71,6 +71,7 @@ impl Client {
     ) -> io::Result<Self> {
         let hello = Hello {
             version: VERSION.to_owned(),
+            protocol: PROTOCOL,
             token: token.to_owned(),
             session: Session(transport::random()?),
             run: run.name,

@@ -55,6 +55,7 @@ pub struct Badge {
 #[serde(tag = "type", rename = "dormant")]
 pub(crate) struct Dormant {
     version: String,
+    protocol: u32,
     token: String,
     pub sleeper: Sleeper,
     /// The last that it has been.
@@ -109,7 +110,15 @@ impl Badge {
     async fn ask(&self, dialer: &Dialer, engine: EngineId) -> io::Result<Posting> {
         let (reader, mut writer, _) = within(DIAL_TIME_MAX, dialer.dial()).await?;
         let (token, sleeper) = (self.token.clone(), self.sleeper.clone());
-        writer.send(&[Dormant { version: VERSION.to_owned(), token, sleeper, engine }]).await?;
+        writer
+            .send(&[Dormant {
+                protocol: crate::protocol::PROTOCOL,
+                version: VERSION.to_owned(),
+                token,
+                sleeper,
+                engine,
+            }])
+            .await?;
         let posting = desk::await_posting(reader, writer).await?;
         match &posting.badge {
             Some(badge) if transport::same_token(&badge.countersign, &self.countersign) => Ok(posting),

@@ -4,7 +4,7 @@ use crate::backend::hosts::{FromHost, HOST_PING_PERIOD, HOST_SILENCE_MAX, Join, 
 use crate::backend::process::{Place, Processes};
 use crate::backend::{Key, Launch, Report};
 use crate::dialer::Dialer;
-use crate::protocol::VERSION;
+use crate::protocol::{PROTOCOL, VERSION};
 use crate::tls::HOSTS_NAME;
 use crate::transport::{self, Reader, STEP_TIME_MAX, Writer, within};
 use offshoot_graph::{Lack, Needs};
@@ -68,6 +68,8 @@ pub struct HostOptions {
     /// Where engines get their folders, on a real disk [default: /var/tmp]
     #[arg(long, value_name = "DIR", env = "OFFSHOOT_SCRATCH")]
     pub scratch: Option<PathBuf>,
+    #[command(flatten)]
+    pub releases: crate::Releases,
     /// The command that starts an engine [default: this program, with `engine`]
     #[arg(last = true, value_name = "COMMAND")]
     pub engine_command: Vec<String>,
@@ -173,7 +175,13 @@ impl Agent {
         }
         let (sender, reports) = mpsc::unbounded_channel();
         let owner = Some(format!("host {name} of {}", transport::without_key(&options.url)));
-        let processes = Processes::new(options.engine_command.clone(), options.scratch.clone(), owner, sender)?;
+        let processes = Processes::new(
+            options.engine_command.clone(),
+            options.releases.clone(),
+            options.scratch.clone(),
+            owner,
+            sender,
+        )?;
         let scratch = processes.scratch();
         let free_disk = offshoot_os::create_private_dir(scratch).and_then(|()| offshoot_os::free_disk_bytes(scratch));
         let free_disk =
@@ -192,7 +200,15 @@ impl Agent {
         let os = options.os.clone().unwrap_or_else(|| std::env::consts::OS.to_owned());
         let arch = options.arch.as_deref().map_or_else(offshoot_graph::own_architecture, offshoot_graph::architecture);
         let offer = Offer { name, tags: options.tags.clone(), os, arch, amounts };
-        let join = Join { version: VERSION.to_owned(), token, agent: transport::random()?, offer, engines: Vec::new() };
+        let join = Join {
+            version: VERSION.to_owned(),
+            protocol: PROTOCOL,
+            releases: Vec::new(),
+            token,
+            agent: transport::random()?,
+            offer,
+            engines: Vec::new(),
+        };
         let engines =
             processes.adopt().into_iter().map(|(key, record)| (key, (record.needs, record.devices))).collect();
         Ok(Self {
@@ -212,6 +228,7 @@ impl Agent {
     fn join_message(&self) -> Join {
         Join {
             engines: self.engines.iter().map(|(&key, (needs, _))| (key, needs.clone())).collect(),
+            releases: self.options.releases.versions(),
             ..self.join.clone()
         }
     }

@@ -25,7 +25,8 @@ impl Local {
         let url = format!("tcp://{}", listener.local_addr()?);
         let token = transport::random_secret()?;
         let (sender, reports) = tokio::sync::mpsc::unbounded_channel();
-        let processes = Processes::new(options.engine_command.clone(), options.scratch.clone(), None, sender)?;
+        let processes =
+            Processes::new(options.engine_command.clone(), Default::default(), options.scratch.clone(), None, sender)?;
         let mut scheduler = Scheduler::new(&options, LocalBackend(processes));
         let dormitory = Dormitory::on_loopback(&token);
         scheduler.dormitory = Some(dormitory.clone());

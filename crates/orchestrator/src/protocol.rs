@@ -7,8 +7,11 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::sync::Arc;
 
-/// Runs, hosts, engines and their orchestrator must all have the same.
+/// A run and its engines must have the same.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+/// Runs, hosts and orchestrators of different releases work together if they have the same. It stays as long as all that a
+/// release adds are fields that an earlier one may ignore and leave out.
+pub const PROTOCOL: u32 = 1;
 /// Gives a root its [`Hello::team`].
 pub const TEAM_VARIABLE: &str = "OFFSHOOT_TEAM";
 /// The same for its [`Hello::run_priority`].
@@ -45,6 +48,9 @@ pub(crate) struct Credentials {
     #[serde(rename = "type")]
     pub kind: String,
     pub version: String,
+    /// Releases before 0.3.0 give none.
+    #[serde(default)]
+    pub protocol: u32,
     pub token: String,
 }
 
@@ -53,6 +59,8 @@ pub(crate) struct Credentials {
 #[serde(tag = "type", rename = "hello")]
 pub struct Hello {
     pub version: String,
+    #[serde(default)]
+    pub protocol: u32,
     pub token: String,
     pub session: Session,
     /// For people to read.

@@ -82,6 +82,8 @@ pub struct ServiceOptions {
     /// With `command`: how often to list the engines
     #[arg(long, value_name = "TIME", value_parser = parse_period, default_value = "10s")]
     pub list_every: Duration,
+    #[command(flatten)]
+    pub releases: crate::Releases,
     /// With `local`: the command that starts an engine [default: this program, with `engine`]
     #[arg(last = true, value_name = "COMMAND")]
     pub engine_command: Vec<String>,
@@ -249,7 +251,13 @@ impl Service {
 
     fn local(&self, options: &ServiceOptions, reports: Reports) -> io::Result<LocalBackend> {
         let owner = Some(format!("orchestrator at {}", self.address));
-        let processes = Processes::new(options.engine_command.clone(), options.common.scratch.clone(), owner, reports)?;
+        let processes = Processes::new(
+            options.engine_command.clone(),
+            options.releases.clone(),
+            options.common.scratch.clone(),
+            owner,
+            reports,
+        )?;
         for (key, record) in processes.adopt() {
             processes.report(Report::Found { key, needs: record.needs });
         }

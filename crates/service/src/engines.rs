@@ -22,6 +22,7 @@ pub struct Engines {
 
 impl Engines {
     pub async fn start(options: &ServeOptions) -> Result<Self> {
+        options.releases.keep_own().map_err(|error| Error::Invalid(error.to_string()))?;
         if let (Some(url), Some(token_file)) = (&options.orchestrator, &options.orchestrator_token_file) {
             read_tokens(token_file)?;
             let token_file = std::path::absolute(token_file).map_err(Error::cannot("find the working directory"))?;
@@ -35,6 +36,7 @@ impl Engines {
             listen: (Ipv4Addr::LOCALHOST, choose_port(&options.data.join("orchestrator.port"))?).into(),
             common: options.local.clone(),
             stock: options.stock.clone(),
+            releases: options.releases.clone(),
             is_embedded: true,
             ..ServiceOptions::from_arg_matches(&defaults).expect("every option has a default")
         };

@@ -113,6 +113,8 @@ pub struct ServeOptions {
     /// Runs neither read the cache nor write to it
     #[arg(long, help_heading = "Cache")]
     pub no_cache: bool,
+    #[command(flatten)]
+    pub releases: offshoot_orchestrator::Releases,
     #[command(flatten, next_help_heading = "Local engines")]
     pub local: LocalOptions,
     #[command(flatten)]

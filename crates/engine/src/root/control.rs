@@ -76,7 +76,9 @@ impl Endpoint {
     pub async fn ask(self, request: Request) -> io::Result<Reply> {
         let (mut stream, mut reply) = (timeout(REMOTE_WAIT_MAX, self.call(Some(request))).await??, Vec::new());
         timeout(REPLY_WAIT_MAX, stream.read_to_end(&mut reply)).await??;
-        Ok(serde_json::from_slice(&reply)?)
+        // A root of a later release may say what this one doesn't know, and is alive all the same.
+        let reply = serde_json::from_value(serde_json::from_slice(&reply)?);
+        Ok(reply.unwrap_or_else(|_| Reply::Refused("the run's root is of another release".into())))
     }
 
     /// Tells again and again whether the root's reports have grown, until it ends or falls silent.

@@ -84,6 +84,7 @@ impl Provider for UserCommand {
             launch.ticket(self.scratch.join(&name), self.listen).to_line().map_err(|error| error.to_string())?;
         let amount = |amount: Option<u64>| amount.map(|amount| amount.to_string()).unwrap_or_default();
         let env = vec![
+            (super::VERSION_VARIABLE, launch.version.clone()),
             ("OFFSHOOT_TAGS", needs.tags.join(",")),
             ("OFFSHOOT_OS", needs.os.clone().unwrap_or_default()),
             ("OFFSHOOT_ARCH", needs.arch.clone().unwrap_or_default()),

@@ -7,7 +7,7 @@ pub(crate) mod kubernetes;
 pub(crate) mod process;
 pub(crate) mod remote;
 
-use crate::protocol::{Session, VERSION};
+use crate::protocol::Session;
 use crate::{Badge, Pass, Ticket};
 use offshoot_fleet::EngineId;
 use offshoot_graph::Needs;
@@ -18,6 +18,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::timeout;
+
+/// Tells a program of the operator's which release an engine must be.
+const VERSION_VARIABLE: &str = "OFFSHOOT_VERSION";
 
 /// An engine, among those of all runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -44,6 +47,8 @@ impl Key {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Launch {
     pub key: Key,
+    /// The run's release.
+    pub version: String,
     pub needs: Needs,
     #[serde(with = "crate::ticket::base64_text")]
     pub bootstrap: Arc<[u8]>,
@@ -56,7 +61,7 @@ pub struct Launch {
 
 impl Launch {
     pub(crate) fn ticket(&self, scratch: PathBuf, listen: Option<IpAddr>) -> Ticket {
-        let version = Some(VERSION.to_owned());
+        let version = Some(self.version.clone());
         Ticket {
             engine: self.key.engine,
             bootstrap: self.bootstrap.to_vec(),

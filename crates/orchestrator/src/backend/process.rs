@@ -1,8 +1,8 @@
 //! Engines as processes on this machine.
 
 use super::folder::{self, Orphan, Record};
-use super::{Backend, Key, Launch, Placement, Report, Reports, Wish};
-use crate::{HOST_TOKEN_VARIABLE, TOKEN_VARIABLE, Ticket};
+use super::{Backend, Key, Launch, Placement, Report, Reports, VERSION_VARIABLE, Wish};
+use crate::{HOST_TOKEN_VARIABLE, Releases, TOKEN_VARIABLE, Ticket};
 use offshoot_graph::{Lack, Needs};
 use offshoot_os::supervise::{CORES_VARIABLE, PASS_ENV_VARIABLE};
 use std::collections::HashMap;
@@ -36,6 +36,7 @@ pub(crate) struct Processes(Arc<Shared>);
 
 struct Shared {
     command: Vec<String>,
+    releases: Releases,
     scratch: PathBuf,
     /// The name under which a successor can take the engines over.
     owner: Option<String>,
@@ -67,12 +68,15 @@ pub(crate) struct Place {
 impl Processes {
     pub fn new(
         command: Vec<String>,
+        releases: Releases,
         scratch: Option<PathBuf>,
         owner: Option<String>,
         reports: Reports,
     ) -> io::Result<Self> {
+        releases.keep_own()?;
         Ok(Self(Arc::new(Shared {
             command,
+            releases,
             scratch: std::path::absolute(scratch.unwrap_or_else(offshoot_os::disk_temp_dir))?,
             owner,
             reports,
@@ -163,7 +167,7 @@ impl Processes {
     async fn run(&self, launch: Launch, place: Place, mut wish: watch::Receiver<Wish>) -> io::Result<String> {
         let (key, shared, is_on_host) = (launch.key, self.0.clone(), place.is_on_host);
         let line = launch.ticket(shared.folder(key), place.listen).to_line()?;
-        let (mut child, _supervised) = self.chore(move || shared.spawn(key, launch.needs, place)).await?;
+        let (mut child, _supervised) = self.chore(move || shared.spawn(launch, place)).await?;
         self.set_pid(key, child.id());
         // It outlives `life`, or an engine that is about to be killed would complain of an empty ticket.
         let mut input = child.stdin.take();
@@ -246,18 +250,20 @@ impl Shared {
         offshoot_os::signer(&self.folder(key).join(Ticket::SIGNATURE_FILE))
     }
 
-    fn spawn(&self, key: Key, needs: Needs, place: Place) -> io::Result<(Child, Option<File>)> {
+    fn spawn(&self, Launch { key, needs, version, .. }: Launch, place: Place) -> io::Result<(Child, Option<File>)> {
         let Place { devices, pass_env, is_on_host, cores, .. } = place;
         let about =
             |path: &Path, error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
         let folder = self.folder(key);
         let lock = folder::create(&folder).map_err(|error| about(&folder, error))?;
+        let own = offshoot_os::follow_program(std::env::current_exe()?);
+        let program = self.releases.other(&version).unwrap_or(own);
         let words: Vec<OsString> = match &self.command[..] {
-            [] => vec![offshoot_os::follow_program(std::env::current_exe()?).into(), "engine".into()],
+            [] => vec![program.into(), "engine".into()],
             words => words.iter().map(OsString::from).collect(),
         };
         let mut command = std::process::Command::new(&words[0]);
-        command.args(&words[1..]).stdin(Stdio::piped()).stdout(lock);
+        command.args(&words[1..]).env(VERSION_VARIABLE, version).stdin(Stdio::piped()).stdout(lock);
         command.env_remove(Ticket::FILE_VARIABLE).env_remove(TOKEN_VARIABLE).env_remove(HOST_TOKEN_VARIABLE);
         command.envs(devices.as_ref().map(|devices| ("CUDA_VISIBLE_DEVICES", devices.join(","))));
         command.envs((!pass_env.is_empty()).then(|| (PASS_ENV_VARIABLE, pass_env.join(","))));
@@ -282,6 +288,12 @@ impl Backend for LocalBackend {
         let own = offshoot_graph::own_architecture();
         if let Some(arch) = launch.needs.arch.as_ref().filter(|arch| **arch != own) {
             let reason = format!("this machine is {own}: name an --orchestrator that has {arch} machines");
+            return Placement::Refused { reason, permanent: true };
+        }
+        if !self.0.0.releases.has(&launch.version) {
+            let (run, own) = (&launch.version, crate::protocol::VERSION);
+            let reason =
+                format!("the run is Offshoot {run}, but the orchestrator is Offshoot {own}, and --releases lacks it");
             return Placement::Refused { reason, permanent: true };
         }
         self.0.launch(

@@ -39,7 +39,7 @@ pub(crate) trait Provider: Send + Sync + 'static {
     const MISSING_HAS_ENDED: bool = true;
 
     /// Why it can never create such an engine.
-    fn forbids(&self, _needs: &Needs) -> Option<String> {
+    fn forbids(&self, _launch: &Launch) -> Option<String> {
         None
     }
 
@@ -183,7 +183,7 @@ impl<P: Provider> Remote<P> {
 
 impl<P: Provider> Backend for Arc<Remote<P>> {
     fn start(&mut self, launch: &Launch, _passed_over: &[Needs]) -> Placement {
-        if let Some(reason) = self.provider.forbids(&launch.needs) {
+        if let Some(reason) = self.provider.forbids(launch) {
             return Placement::Refused { reason, permanent: true };
         }
         let mut refusals = self.refusals.lock().unwrap();

@@ -12,7 +12,7 @@ mod stock;
 mod teams;
 
 use crate::backend::{Backend, Key, Launch, Placement, Report};
-use crate::protocol::{HeldEngine, Reply, Request, Session};
+use crate::protocol::{HeldEngine, Reply, Request, Session, VERSION};
 use crate::{Desk, Dormitory, LocalOptions, Posting};
 use dormancy::Dormancy;
 use limits::Limits;
@@ -223,6 +223,11 @@ impl<B: Backend> Scheduler<B> {
     /// Counts a connected run's engines and requests as this team's.
     pub fn join_team(&mut self, session: Session, team: &str) {
         self.edit(session, |run| run.team = team.into());
+    }
+
+    /// A connected run's engines are to be of this release.
+    pub fn set_version(&mut self, session: Session, version: String) {
+        self.runs.entry(session).and_modify(|run| run.other_version = Some(version).filter(|it| it != VERSION));
     }
 
     /// Takes a machine of an earlier stock back for its run. Says whether the back end has found it already.
@@ -436,12 +441,16 @@ impl<B: Backend> Scheduler<B> {
         let key = rank.key;
         let run = &self.runs[&key.session];
         let (bootstrap, born_ms) = (run.bootstrap.clone().unwrap_or_default(), run.born_ms);
+        // Blank engines are of the orchestrator's own release.
+        let (may_be_blank, version) =
+            (run.other_version.is_none(), run.other_version.as_deref().unwrap_or(VERSION).into());
         let (delay, badge) = (run.waiting(key.engine).delay, self.badge(key.session, key.engine, key));
-        let launch = Launch { key, needs: needs.clone(), bootstrap, delay, desk: None, badge };
+        let launch = Launch { key, version, needs: needs.clone(), bootstrap, delay, desk: None, badge };
         let placement = match self.limits.full(needs, |among| self.stock.places_among(among)) {
-            _ if self.stock.take(key, needs) => Placement::Started,
+            _ if may_be_blank && self.stock.take(key, needs) => Placement::Started,
             Some(full) => full,
-            None => self.stock.start(&mut self.backend, &launch, passed_over),
+            None if may_be_blank => self.stock.start(&mut self.backend, &launch, passed_over),
+            None => self.backend.start(&launch, passed_over),
         };
         match placement {
             // The run isn't told of a shortage that is about to end.

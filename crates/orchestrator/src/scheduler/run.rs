@@ -15,6 +15,8 @@ pub(super) struct Run {
     /// On the scheduler's clock, so negative for a run that is older than the scheduler.
     pub born_ms: i128,
     pub team: TeamName,
+    /// Its release, unless that is the orchestrator's.
+    pub other_version: Option<String>,
     pub priority: i32,
     /// The `born_ms` that it is ranked by, if priorities have given it that of another run of its team.
     pub swapped_ms: Option<i128>,

@@ -6,7 +6,7 @@ use crate::backend::Key;
 use crate::backend::hosts::Hosts;
 use crate::desk::{self, Desk, Wait};
 use crate::dormitory::{Dormant, Dormitory};
-use crate::protocol::{Credentials, Hello, Reply, Request, Session, VERSION};
+use crate::protocol::{Credentials, Hello, PROTOCOL, Reply, Request, Session, VERSION};
 use crate::scheduler::ENGINES_PER_RUN_MAX;
 use crate::ticket::BOOTSTRAP_BYTES_MAX;
 use crate::transport::{self, Reader, SILENCE_MAX, STEP_TIME_MAX, Writer, parse, within};
@@ -36,9 +36,9 @@ pub(crate) struct Gate {
 
 enum Visitor<'a> {
     Run(Hello),
-    /// A run of another version that began before this orchestrator did, and why it gets no engines.
+    /// A run of another protocol that began before this orchestrator did, and why it gets no engines.
     Stranded(String),
-    /// Any other run of another version, and why it is denied.
+    /// Any other run of another protocol, and why it is denied.
     Outdated(Session, String),
     Blank(Key),
     Dormant(Dormant),
@@ -99,7 +99,7 @@ impl Gate {
         if !private {
             return deny("a connection from another machine must use TLS");
         }
-        let Credentials { kind, version, token } = parse(line)?;
+        let Credentials { kind, version, protocol, token } = parse(line)?;
         let blank = self.desk.as_ref().filter(|_| kind == "wait").map(|desk| parse(line).map(|it: Wait| (desk, it)));
         let blank = blank.transpose()?.map(|(desk, wait)| (wait.machine, desk.token_for(wait.machine)));
         let dormant = (kind == "dormant").then(|| parse::<Dormant>(line)).transpose()?;
@@ -115,10 +115,11 @@ impl Gate {
         if !transport::same_token(&token, expected) {
             return deny("the token is not the orchestrator's");
         }
-        if let Some((_, dormant)) = dormant.filter(|_| version == VERSION) {
+        let is_understood = version == VERSION || protocol == PROTOCOL;
+        if let Some((_, dormant)) = dormant.filter(|_| is_understood) {
             return Ok(Visitor::Dormant(dormant));
         }
-        if version != VERSION {
+        if !is_understood {
             let reason = format!("the {who} is Offshoot {version}, but the orchestrator is Offshoot {VERSION}");
             // One that claims engines has been welcomed before, and so doesn't take a denial as final.
             let Ok(Hello { session, engines, age_ms, .. }) = parse(line) else { return deny(&reason) };

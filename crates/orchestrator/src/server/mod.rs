@@ -163,6 +163,7 @@ impl<B: Backend> Server<B> {
                 self.deliver(now);
                 let [age, grace] = [hello.age_ms, hello.grace_ms].map(Duration::from_millis);
                 if self.scheduler.connect(now, hello.session, age, grace, hello.bootstrap, hello.engines) {
+                    self.scheduler.set_version(hello.session, hello.version);
                     self.scheduler.join_team(hello.session, &hello.team);
                     self.scheduler.set_run_priority(hello.session, hello.run_priority);
                     self.scheduler.identify(hello.session, hello.run_id, reached_at.to_string());

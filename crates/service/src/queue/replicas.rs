@@ -6,6 +6,7 @@
 use super::database::{Db, values};
 use super::{Queue, rows, supervisor};
 use crate::{Result, blocking};
+use offshoot_orchestrator::Releases;
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,10 +50,20 @@ impl Witness {
 
 /// Renews a replica's claims, and ends those that have expired.
 pub fn heartbeat(db: &dyn Db, replica: &str, now: f64, witness: &mut Witness) -> Result {
-    let sql = "INSERT INTO replicas VALUES (?1, ?2) ON CONFLICT (id) DO UPDATE SET heard_at = ?2";
+    let sql = "INSERT INTO replicas (id, heard_at) VALUES (?1, ?2) ON CONFLICT (id) DO UPDATE SET heard_at = ?2";
     db.execute(sql, values![replica, now])?;
     let expired = witness.heard(now);
     db.execute("DELETE FROM replicas WHERE heard_at >= ?1 AND heard_at < ?2", values![expired.start, expired.end])
+}
+
+pub fn offer_releases(db: &dyn Db, replica: &str, versions: &[String]) -> Result {
+    let sql = "UPDATE replicas SET releases = ?2 WHERE id = ?1 AND releases != ?2";
+    db.execute(sql, values![replica, format!(",{},", versions.join(","))])
+}
+
+pub fn can_another_start(db: &dyn Db, replica: &str, release: &str) -> Result<bool> {
+    let sql = "SELECT id FROM replicas WHERE id != ?1 AND instr(releases, ?2) > 0";
+    Ok(!db.query(sql, values![replica, format!(",{release},")])?.is_empty())
 }
 
 pub fn count(db: &dyn Db) -> Result<u32> {
@@ -73,8 +84,17 @@ pub async fn join(queue: &Arc<Queue>) -> Result {
 }
 
 async fn beat(queue: &Queue, mut witness: Witness) -> Result<Witness> {
-    let replica = queue.replica.clone();
-    queue.database.heartbeat(move |db| heartbeat(db, &replica, db.now()?, &mut witness).map(|()| witness)).await
+    let (replica, takes_runs) = (queue.replica.clone(), queue.options.concurrency > 0);
+    let releases = queue.options.releases.clone();
+    let beat = move |db: &dyn Db| {
+        heartbeat(db, &replica, db.now()?, &mut witness)?;
+        if takes_runs {
+            let versions = Vec::from_iter(releases.versions().into_iter().filter(|it| !Releases::is_later(it)));
+            offer_releases(db, &replica, &versions)?;
+        }
+        Ok(witness)
+    };
+    queue.database.heartbeat(beat).await
 }
 
 /// It alone logs an outage, for all who wait it out.

@@ -54,7 +54,13 @@ impl Root {
         Ok(is_live.then_some(Self::Found { lock, pid }))
     }
 
-    pub fn start(queue: &Queue, row: &Row, submission: Option<Submission>, mode: StartMode) -> Result<Self> {
+    pub fn start(
+        queue: &Queue,
+        row: &Row,
+        submission: Option<Submission>,
+        mode: StartMode,
+        program: &Path,
+    ) -> Result<Self> {
         let run = &row.run;
         let (folder, state) = (queue.folder(&run.id), Path::new(&run.state));
         offshoot_os::create_private_dir(&folder.local_state).map_err(Error::cannot_write("make the run's folder"))?;
@@ -65,7 +71,7 @@ impl Root {
             folder.note_term(&row.term)?;
         }
 
-        let mut command = Command::new(offshoot_os::follow_program(&queue.executable));
+        let mut command = Command::new(program);
         let secrets = submission.as_ref().map(|submission| submission.secrets.clone()).unwrap_or_default();
         let ServeOptions { memory_max, spool_max, .. } = queue.options;
         let mut briefing =

@@ -13,6 +13,7 @@ use crate::model::{Run, RunStatus, Submission};
 use crate::{Error, Result, random_hex};
 use offshoot_core::Status;
 use offshoot_graph::{Location, Release};
+use offshoot_orchestrator::protocol::VERSION;
 use offshoot_run::term::Term;
 use serde_json::{Value, json};
 use std::collections::HashSet;
@@ -26,8 +27,10 @@ pub struct Row {
     pub number: i64,
     pub key: Option<Key>,
     pub digest: String,
-    /// That which accepted it.
+    /// That which accepted it, or this one if that is later.
     pub edition: Release,
+    /// The version that starts its roots.
+    pub release: String,
     /// How many times it has left the queue.
     pub terms: u32,
     /// `ID-TERMS-RANDOM`. A database that has lost its last commits can repeat a count, but never a name.
@@ -131,7 +134,8 @@ fn read(record: &Record) -> Result<Row> {
         number: record.get("number")?,
         key: record.get::<Option<String>>("idempotency_key")?.map(Key),
         digest: record.get("digest")?,
-        edition: record.get("edition")?,
+        edition: record.get("edition").unwrap_or(Release::CURRENT),
+        release: record.get("release")?,
         terms: record.get("turns")?,
         term: record.get("turn")?,
         first_term: record.get("first_turn")?,
@@ -227,6 +231,7 @@ pub fn insert(db: &dyn Db, new: NewRun, queued_max: u32) -> Result<(Row, bool)> 
         sql,
         values![id, key, digest, name, state_url, db.now()?, owner.name, owner.team, Release::CURRENT, priority, group],
     )?;
+    let row = one(db, "UPDATE runs SET release = ?2 WHERE number = ?1 RETURNING *", values![row.number, VERSION])?;
     if !secrets.is_empty() || !parts.is_empty() {
         db.execute("INSERT INTO belongings VALUES (?1, ?2, ?3)", values![id, secrets, json!(parts).to_string()])?;
     }
@@ -258,9 +263,11 @@ pub fn claim(db: &dyn Db, replica: &str, team: &str) -> Result<Row> {
     groups::supersede_older(db, &row).map(|()| row)
 }
 
-/// It is in no living replica's care, and the replica `?1` may take it.
+/// It is in no living replica's care, and the replica `?1` may take it. One that can start its release goes first.
 const IS_ORPHAN: &str =
-    "status = 'running' AND instr(?1, home) = 1 AND NOT EXISTS (SELECT 1 FROM replicas WHERE id = runs.replica)";
+    "status = 'running' AND instr(?1, home) = 1 AND NOT EXISTS (SELECT 1 FROM replicas WHERE id = runs.replica)
+    AND (SELECT coalesce(max(CASE id WHEN ?1 THEN 1 ELSE 0 END), 1) FROM replicas
+        WHERE instr(releases, ',' || runs.release || ',') > 0) = 1";
 
 pub fn count_orphans(db: &dyn Db, replica: &str) -> Result<u32> {
     Ok(db.column(&format!("SELECT count(*) FROM runs WHERE {IS_ORPHAN}"), values![replica])?[0])
@@ -284,6 +291,10 @@ fn set_in_term(db: &dyn Db, row: &Row, columns: &str, values: &[Value]) -> Resul
 /// Ends the term, and leaves the run to whichever replica takes it.
 pub fn abandon(db: &dyn Db, row: &Row) -> Result<Option<Row>> {
     set_in_term(db, row, "replica = NULL, turn = ''", &[])
+}
+
+pub fn take_into_this_release(db: &dyn Db, row: &Row) -> Result<Option<Row>> {
+    set_in_term(db, row, "release = ?3", values![VERSION])
 }
 
 pub fn forget_again(db: &dyn Db, row: &Row) -> Result<Option<Row>> {

@@ -35,6 +35,9 @@ const ORDERS_QUEUED_MAX: usize = 65_536;
 #[serde(tag = "type", rename = "join")]
 pub(crate) struct Join {
     pub version: String,
+    pub protocol: u32,
+    /// Those that it can start engines of.
+    pub releases: Vec<String>,
     pub token: String,
     /// The same on each of one agent's connections.
     pub agent: u64,
@@ -65,6 +68,8 @@ pub(crate) enum FromHost {
 pub(crate) struct HostState {
     name: String,
     pub state: &'static str,
+    version: String,
+    releases: Vec<String>,
     tags: Vec<String>,
     os: String,
     arch: String,
@@ -92,6 +97,8 @@ struct Table {
 
 struct Host {
     agent: u64,
+    version: String,
+    releases: Vec<String>,
     machine: Machine,
     leaving: bool,
     orders: mpsc::Sender<ToHost>,
@@ -108,7 +115,7 @@ impl Hosts {
     pub fn list(&self) -> Vec<HostState> {
         let table = self.0.lock().unwrap();
         let named = |amounts| ["engines", "cpus", "memory", "disk", "gpus"].into_iter().zip(amounts).collect();
-        let describe = |Host { machine, leaving, .. }: &Host| {
+        let describe = |Host { machine, leaving, version, releases, .. }: &Host| {
             let state = match machine.health.trust(table.born.elapsed()) {
                 _ if *leaving => "leaving",
                 _ if machine.health.is_troubled() => "failing",
@@ -116,7 +123,17 @@ impl Hosts {
                 Trust::Slow | Trust::Failing => "slow",
             };
             let Offer { name, tags, os, arch, amounts } = machine.offer.clone();
-            HostState { name, state, tags, os, arch, offered: named(amounts), reserved: named(machine.used) }
+            HostState {
+                name,
+                state,
+                version: version.clone(),
+                releases: releases.clone(),
+                tags,
+                os,
+                arch,
+                offered: named(amounts),
+                reserved: named(machine.used),
+            }
         };
         table.hosts.values().map(describe).collect()
     }
@@ -163,7 +180,10 @@ impl Table {
             machine.add(key, needs.clone());
             self.report(Report::Found { key, needs });
         }
-        self.hosts.insert(self.connections, Host { agent: join.agent, machine, leaving: false, orders });
+        self.hosts.insert(
+            self.connections,
+            Host { agent: join.agent, version: join.version, releases: join.releases, machine, leaving: false, orders },
+        );
         self.report(Report::Room);
         self.connections
     }
@@ -260,12 +280,19 @@ impl Table {
 impl Backend for Hosts {
     fn start(&mut self, launch: &Launch, passed_over: &[Needs]) -> Placement {
         let table = &mut *self.0.lock().unwrap();
-        let fleet = table.fleet();
+        let mut fleet = table.fleet();
+        let would_suit = fleet.hosts.iter().any(|(_, machine)| machine.offer.suits(&launch.needs));
+        fleet.hosts.retain(|(id, _)| table.hosts[id].releases.contains(&launch.version));
         let id = match fleet.place(launch.key.session, &launch.needs, passed_over) {
             Choice::Host(id) => id,
             Choice::Full(count, among) => {
                 let reason = format!("every host that could run it is full ({count} of {})", fleet.hosts.len());
                 return Placement::Full { reason, among };
+            }
+            Choice::Unsuited if would_suit => {
+                let reason =
+                    format!("no host that would do has Offshoot {}, as its own or in --releases", launch.version);
+                return Placement::Refused { reason, permanent: false };
             }
             Choice::Unsuited => return table.refusal(&launch.needs),
         };

@@ -8,9 +8,9 @@ mod refusal;
 
 use super::remote::{Provider, Refusal, Remote};
 use super::{Key, Launch};
+use crate::protocol::VERSION;
 use api::Api;
 use fate::{Fate, fate};
-use offshoot_graph::Needs;
 use reqwest::Method;
 use serde_json::Value;
 use std::collections::HashSet;
@@ -28,11 +28,12 @@ const WATCH_TIME: Duration = Duration::from_secs(120);
 const RELIST_PAUSE: Duration = Duration::from_secs(1);
 /// The API server stores no object over 1.5 MiB.
 const EVENT_BYTES_MAX: usize = 8 << 20;
+const VERSION_MARK: &str = "{version}";
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Kubernetes")]
 pub struct KubernetesOptions {
-    /// The image for engines whose `on` names none. It needs `offshoot` on its PATH
+    /// The image for engines whose `on` names none. It needs `offshoot` on its PATH. `{version}` stands for the run's release
     #[arg(long, required_if_eq("backend", "kubernetes"))]
     pub image: Option<String>,
     /// The API server
@@ -68,9 +69,9 @@ impl Kubernetes {
 
     /// The namespace's rules aren't read, which would take more rights. Each sizing is tried until one is admitted.
     async fn create_pod(&self, launch: &Launch) -> Result<Value, Refusal> {
-        let mut reasons = Vec::new();
+        let (mut reasons, image) = (Vec::new(), self.image.replace(VERSION_MARK, &launch.version));
         for sizing in pod::SIZINGS {
-            match self.api.create("pods", &pod::pod(&self.template, launch, &self.image, sizing)).await {
+            match self.api.create("pods", &pod::pod(&self.template, launch, &image, sizing)).await {
                 Err(Refusal::Lasting(reason)) if !reasons.contains(&reason) => reasons.push(reason),
                 Err(Refusal::Lasting(_)) => {}
                 outcome => return outcome,
@@ -83,7 +84,12 @@ impl Kubernetes {
 impl Provider for Kubernetes {
     const MISSING_HAS_ENDED: bool = false;
 
-    fn forbids(&self, needs: &Needs) -> Option<String> {
+    fn forbids(&self, Launch { needs, version, .. }: &Launch) -> Option<String> {
+        if version != VERSION && !self.image.contains(VERSION_MARK) {
+            return Some(format!(
+                "the run is Offshoot {version}, but the orchestrator is Offshoot {VERSION}, and its --image has no {VERSION_MARK}"
+            ));
+        }
         if needs.image.is_some() && !self.template["spec"]["containers"][0]["envFrom"].is_null() {
             let why =
                 "commands in an `image` would get all of the pod template's `envFrom`: name its variables in `env`";

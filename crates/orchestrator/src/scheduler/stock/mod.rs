@@ -301,6 +301,7 @@ impl Stock {
         let key = Key { session: desk.session, engine: self.last_machine };
         let launch = Launch {
             key,
+            version: crate::protocol::VERSION.into(),
             needs: needs.clone(),
             bootstrap: [].into(),
             delay,

@@ -15,7 +15,8 @@ use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{IsNull, ToSql, Type, to_sql_checked};
 use tokio_postgres::{AsyncMessage, Client, Connection, NoTls, Row, Socket, Statement};
 
-/// Each takes the schema to the next version.
+/// Each takes the schema to the next version. One that only adds columns with defaults, tables or indexes should put
+/// `oldest_version` in `settings`: replicas whose last version is at least that can then still start.
 const MIGRATIONS: [&str; 2] = [include_str!("schema/postgres-1.sql"), include_str!("schema/postgres-2.sql")];
 /// The lock makes writers take turns, as in SQLite. Its number is `offshoot` in ASCII.
 const BEGIN: &str = "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT pg_advisory_xact_lock(8027216031693893492)";
@@ -143,6 +144,10 @@ impl Postgres {
         self.script("INSERT INTO settings VALUES ('version', '0') ON CONFLICT DO NOTHING")?;
         let version = db.column::<usize>("SELECT value::BIGINT FROM settings WHERE name = 'version'", &[])?[0];
         let latest = MIGRATIONS.len();
+        let oldest = db.column::<usize>("SELECT value::BIGINT FROM settings WHERE name = 'oldest_version'", &[])?;
+        if version > latest && oldest.first().is_some_and(|oldest| *oldest <= latest) {
+            return self.script("COMMIT");
+        }
         let missing = MIGRATIONS.get(version..).ok_or_else(|| {
             Error::Invalid(format!(
                 "the queue's database has version {version}, and this offshoot reads up to {latest}"
@@ -247,7 +252,8 @@ fn unavailable(why: &str) -> Error {
 
 /// Otherwise the server is shutting down, is no longer the primary, or has run out of patience.
 fn is_the_statements_own(state: &SqlState) -> bool {
-    !["08", "25", "57"].iter().any(|class| state.code().starts_with(class))
+    // `0A` is for a prepared statement whose table a later release has added to. A new connection prepares it again.
+    !["08", "0A", "25", "57"].iter().any(|class| state.code().starts_with(class))
 }
 
 /// It takes the type that the server expects.

@@ -1,6 +1,7 @@
 //! Sees one run through from its place in the queue to its end, over as many roots as that takes.
 
 mod inheritance;
+mod release;
 
 use super::database::Db;
 use super::root::{Root, StartMode};
@@ -173,6 +174,7 @@ impl Supervisor {
     async fn run(mut self, mut adoption: Option<Adoption>) {
         let mut is_bereft = false;
         if self.queue.is_shared() {
+            self.leave_to_its_release().await;
             if let Some(Outcome { status, message, .. }) = self.inherit().await {
                 return self.finish(status, shortened(message), Some(crate::now())).await;
             }
@@ -348,7 +350,8 @@ impl Supervisor {
         Ok(self.watch(root, false).await)
     }
 
-    async fn launch(&self, mode: StartMode) -> Result<Root> {
+    async fn launch(&mut self, mode: StartMode) -> Result<Root> {
+        let program = self.program().await?;
         let (queue, row) = (self.queue.clone(), self.row.clone());
         let _permit = self.queue.starts.acquire().await;
         let submission = self.submission_with_secrets().await?;
@@ -356,7 +359,7 @@ impl Supervisor {
         if !row.again.is_empty() {
             self.change(rows::forget_again).await;
         }
-        let root = blocking(move || Root::start(&queue, &row, submission, mode)).await?;
+        let root = blocking(move || Root::start(&queue, &row, submission, mode, &program)).await?;
         // The run's folder exists now, for those who follow its files.
         self.queue.changes.raise(&self.row.run.id);
         Ok(root)

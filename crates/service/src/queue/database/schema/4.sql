@@ -36,3 +36,8 @@ CREATE TABLE replicas (id TEXT PRIMARY KEY, heard_at REAL NOT NULL) STRICT;
 
 -- What all replicas must agree on.
 CREATE TABLE settings (name TEXT PRIMARY KEY, value TEXT NOT NULL) STRICT;
+
+-- The version that starts the run's roots. It is empty for the runs of releases before 0.3.0.
+ALTER TABLE runs ADD COLUMN release TEXT NOT NULL DEFAULT '';
+-- The versions whose roots a replica can start, each between commas.
+ALTER TABLE replicas ADD COLUMN releases TEXT NOT NULL DEFAULT '';

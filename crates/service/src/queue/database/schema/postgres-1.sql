@@ -20,6 +20,7 @@ CREATE TABLE runs (
     owner TEXT NOT NULL,
     team TEXT COLLATE "C" NOT NULL,
     edition TEXT NOT NULL,
+    release TEXT NOT NULL DEFAULT '',
     replica TEXT,
     home TEXT NOT NULL DEFAULT '',
     turn TEXT NOT NULL DEFAULT '',
@@ -53,7 +54,7 @@ CREATE TABLE notices (
 );
 CREATE INDEX notices_by_due ON notices (due_at);
 
-CREATE TABLE replicas (id TEXT PRIMARY KEY, heard_at FLOAT8 NOT NULL);
+CREATE TABLE replicas (id TEXT PRIMARY KEY, heard_at FLOAT8 NOT NULL, releases TEXT NOT NULL DEFAULT '');
 
 -- SQLite's name for it.
 CREATE FUNCTION instr(TEXT, TEXT) RETURNS INTEGER LANGUAGE SQL IMMUTABLE AS 'SELECT strpos($1, $2)';
