@@ -7,7 +7,7 @@ use crate::shortage::Activity;
 use crate::workplace::Workplace;
 use std::io;
 use std::path::PathBuf;
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -37,6 +37,10 @@ pub struct Resources {
     pub images: crate::container::Images,
     /// For `cache_folders`.
     pub folders: OnceLock<(offshoot_folders::Host, FolderLine)>,
+    pub checkpoint_line: Mutex<Option<Arc<offshoot_checkpoints::Line>>>,
+    /// The turns to have a checkpoint's packs in memory, on their way out and on their way in.
+    pub checkpoint_saves: Semaphore,
+    pub checkpoint_restores: Semaphore,
     pub locale: OnceLock<offshoot_os::Locale>,
     /// The turn to have the lists of some `cache_folders` in memory.
     pub folder_lists: Semaphore,
@@ -64,6 +68,9 @@ impl Resources {
             leave_host: OnceLock::new(),
             images,
             folders,
+            checkpoint_line: Mutex::default(),
+            checkpoint_saves: Semaphore::new(1),
+            checkpoint_restores: Semaphore::new(1),
             locale,
             folder_lists,
             large_text,

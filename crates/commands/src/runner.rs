@@ -69,6 +69,11 @@ impl Runner {
         _ = self.resources.folders.set((host, line));
     }
 
+    /// Without this, no `checkpoint` is saved. A later call replaces the line, also for commands that are running.
+    pub fn keep_checkpoints(&self, line: Arc<offshoot_checkpoints::Line>) {
+        *lock(&self.resources.checkpoint_line) = Some(line);
+    }
+
     /// Without this, commands get this process's own.
     pub fn set_locale(&self, locale: offshoot_os::Locale) {
         _ = self.resources.locale.set(locale);
@@ -123,6 +128,11 @@ impl Runner {
     /// Answers `Ready`, for a command whose spec says that it is `held`.
     pub fn go(&self, id: u64) {
         self.control(id, Controls::go);
+    }
+
+    /// A command with `checkpoint` waits for this.
+    pub fn give_basis(&self, id: u64, basis: offshoot_graph::Basis) {
+        self.control(id, |controls| controls.give_basis(basis));
     }
 
     pub fn end_input(&self, id: u64, input: usize) {

@@ -5,7 +5,7 @@ use crate::network::Outgoing;
 use crate::network::{Bootstrap, FLUSH_WAIT_MAX};
 use crate::process::Process;
 use crate::tapes::{Mailbox, Tapes};
-use crate::{commands, folders};
+use crate::{commands, questions};
 use offshoot_commands::{FolderLine, Runner};
 use offshoot_core::{Engine, EngineId, Input, Setup};
 use offshoot_folders::Host;
@@ -81,6 +81,7 @@ impl Child<'_> {
             let store = Store::detached();
             let driver = Driver::new(&driver_folder, store.clone(), bootstrap.membership.memory_bytes);
             let (runner, tapes) = kept.map_or_else(|| self.start_runner(&bootstrap, &driver), Ok)?;
+            runner.keep_checkpoints(questions::checkpoint_line(&driver, Some(bootstrap.root)));
             let (core, network) = self.join(engine, bootstrap, &driver, store, &driver_folder)?;
             let core = if tapes.is_some() { core.with_recorder() } else { core };
             let (ending, Wiring { core, network, runner, mut tapes, .. }) =
@@ -154,7 +155,7 @@ impl Child<'_> {
     ) -> io::Result<(Engine, Network)> {
         let sender = driver.clone();
         store.connect_to_root(move |message| sender.send_to_store(root, message));
-        *self.folder_line.lock() = Some(folders::line(driver, Some(root)));
+        *self.folder_line.lock() = Some(questions::folder_line(driver, Some(root)));
         let (network, me) = membership.join(&self.runtime, driver, engine, self.ticket.listen, Some(root))?;
         let setup = Setup {
             me,

@@ -49,6 +49,7 @@ pub fn run(runner: &Runner, id: u64, order: CommandOrder) {
         CommandOrder::Go => runner.go(id),
         CommandOrder::Feed { input, pieces } => runner.feed(id, input, pieces),
         CommandOrder::EndInput { input } => runner.end_input(id, input),
+        CommandOrder::Basis(basis) => runner.give_basis(id, basis),
         CommandOrder::Read { output, bytes_max } => runner.read(id, output, bytes_max),
         CommandOrder::LogSaved => runner.log_saved(id),
         CommandOrder::StopWorkers => runner.stop_workers(id),

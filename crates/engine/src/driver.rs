@@ -56,7 +56,7 @@ struct Shared {
     spool: Spool,
     squeezes: Mutex<Squeezes>,
     store: Arc<Store>,
-    folder_askers: crate::folders::Askers,
+    askers: crate::questions::Askers,
     memory_bytes: u64,
 }
 
@@ -78,7 +78,7 @@ impl Driver {
             squeezes: Mutex::default(),
             spool: Spool::new(scratch.join("spool")),
             store,
-            folder_askers: Default::default(),
+            askers: Default::default(),
             memory_bytes,
         }))
     }
@@ -142,8 +142,8 @@ impl Driver {
         self.0.state.wait().lock().wiring.as_ref().map(work)
     }
 
-    pub fn folder_askers(&self) -> &crate::folders::Askers {
-        &self.0.folder_askers
+    pub fn askers(&self) -> &crate::questions::Askers {
+        &self.0.askers
     }
 
     pub fn send_to_store(&self, to: Peer, message: Vec<u8>) {

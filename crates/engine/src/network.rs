@@ -21,7 +21,7 @@ pub const UNREADABLE: &str = "it sent a message that can't be read";
 const FOR_CORE: u8 = 0;
 const FOR_STORE: u8 = 1;
 const FOR_CORE_COMPRESSED: u8 = 2;
-const FOR_FOLDERS: u8 = 3;
+const FOR_QUESTIONS: u8 = 3;
 
 /// What every engine of a run shares. Holding it makes a process a member of the run.
 #[derive(Serialize, Deserialize)]
@@ -151,8 +151,8 @@ pub fn send_to_store(network: &Network, to: Peer, message: Vec<u8>) {
     network.send(link_peer(to), TrafficClass::Control, vec![message.into(), Bytes::from_static(&[FOR_STORE])]);
 }
 
-pub fn send_for_folders(network: &Network, to: Peer, message: Vec<u8>) {
-    network.send(link_peer(to), TrafficClass::Bulk, vec![message.into(), Bytes::from_static(&[FOR_FOLDERS])]);
+pub fn send_question(network: &Network, to: Peer, message: Vec<u8>) {
+    network.send(link_peer(to), TrafficClass::Bulk, vec![message.into(), Bytes::from_static(&[FOR_QUESTIONS])]);
 }
 
 impl Receiver for Driver {
@@ -169,7 +169,7 @@ impl Receiver for Driver {
                         inputs.push(Input::Message { from: core_peer(from), message });
                     })
                 }
-                Some(FOR_FOLDERS) => crate::folders::receive(self, core_peer(from), &bytes),
+                Some(FOR_QUESTIONS) => crate::questions::receive(self, core_peer(from), &bytes),
                 Some(FOR_STORE) => {
                     self.hand_to_store(core_peer(from), bytes);
                     Some(())

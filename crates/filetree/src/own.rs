@@ -31,6 +31,7 @@ const RUN: &[&str] = &[
     "lock",
     "data",
     "finished-1",
+    "checkpoints-1",
     "scratch",
     "control.*",
     "outcome.*",

@@ -22,7 +22,7 @@ mod types;
 mod value;
 
 pub use command::{
-    CacheRequest, CacheTask, Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec,
+    Basis, CacheRequest, CacheTask, Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec,
     EmitWhen, Findings, Lack, Limits, OnFailure, OptionKind, OptionRow, Provenance, Service, ServiceProgram,
     SharedTree, Standing, StepId, StepSettings, Usage, When, platform, waits_for_miss,
 };

@@ -45,6 +45,9 @@ struct Arguments {
     /// Give this share of the commands `cache: true`, and let each seed's runs share a cache
     #[arg(long, value_name = "PERCENT", default_value_t = 0)]
     cached: u64,
+    /// The share of commands that have `checkpoint`
+    #[arg(long, value_name = "PERCENT", default_value_t = 0)]
+    checkpoints: u64,
     /// Let each of a seed's runs reuse the commands that those before it finished
     #[arg(long)]
     reuse: bool,
@@ -88,6 +91,7 @@ impl Arguments {
         let mut options =
             Options { plant: self.plant, overtaking: self.overtaking, mangled_runs: self.mangle, ..Options::default() };
         (options.recipe.steps_max, options.program) = (self.size, self.program.clone());
+        options.recipe.checkpoint_percent = self.checkpoints;
         (options.recipe.cached_percent, options.reuses) = (self.cached, self.reuse);
         options.recipe.feeds_followers = self.reuse;
         options.dormancy = self.dormancy;

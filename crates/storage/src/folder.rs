@@ -26,15 +26,18 @@ pub const NEXT_JOURNAL: &str = "journal.next";
 pub const LEDGER: &str = "ledger";
 pub const DATA: &str = "data";
 pub const LOCK: &str = "lock";
+/// For those of commands. The number is the version of their format.
+pub const CHECKPOINTS_FOLDER: &str = "checkpoints-1";
 
 /// All that a run keeps in its state folder, the store's names first. Besides these there are `options-*.json`.
-pub const STATE_NAMES: [&str; 13] = [
+pub const STATE_NAMES: [&str; 14] = [
     JOURNAL,
     NEXT_JOURNAL,
     LEDGER,
     LOCK,
     DATA,
     "finished-1",
+    CHECKPOINTS_FOLDER,
     "scratch",
     "outcome.json",
     "outcome.new",

@@ -36,7 +36,7 @@ mod unsaved;
 pub use builtins::register;
 pub use copying::copy_to_store;
 pub use error::Error;
-pub use folder::{STATE_NAMES, STILL_GOING};
+pub use folder::{CHECKPOINTS_FOLDER, STATE_NAMES, STILL_GOING};
 pub use leftovers::{discard_staging, is_unborn};
 pub use own_folder::{BackedUpOutputs, Content, Item, move_own_folder};
 pub use remote::series;

@@ -1,6 +1,7 @@
 //! Runs in images that the tests build and push to a real registry on loopback.
 #![cfg(target_os = "linux")]
 
+mod checkpoints;
 #[path = "../../../orchestrator/tests/orchestrator/cluster.rs"]
 #[allow(dead_code)]
 mod cluster;

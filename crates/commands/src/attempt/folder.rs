@@ -66,6 +66,15 @@ impl Folder {
         self.root.parent().unwrap_or(&self.root)
     }
 
+    /// For snapshots. A container sees all of the attempt's folder, and could put a link in their way.
+    pub fn aside(&self) -> &Path {
+        match (self.container.get(), &self.lasting) {
+            (None, _) => &self.root,
+            (Some(_), Some(lasting)) => &lasting.aside,
+            (Some(container), None) => &container.scratch,
+        }
+    }
+
     pub fn work(&self) -> PathBuf {
         self.root.join("work")
     }

@@ -156,13 +156,14 @@ async fn try_launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
         }
     }
     let mut timer = Timer::default();
-    let Pipes { inputs, outputs, ends } = match Pipes::new(spec, step, named, &mut timer) {
+    let Pipes { inputs, mut outputs, ends } = match Pipes::new(spec, step, named, &mut timer) {
         Ok(pipes) => pipes,
         Err(error) if is_shortage(&error) => return Ok(Err(error)),
         Err(error) => return Err(trouble("its pipes could not be made", error)),
     };
     let process = Arc::new(attempt.guard.launch(describe(attempt, step, argv, folder), ends));
     let started = process.started().await?.inspect(|&pid| attempt.meter().follow(pid));
+    started.iter().for_each(|_| attempt.checkpointing.follow(&mut outputs, spec.read));
     Ok(started.map(|pid| Launched { process, inputs, outputs, timer: timer.for_process(pid) }))
 }
 
@@ -188,7 +189,7 @@ impl Pipes {
             if spec.timeout_of(step).is_some() || spec.worker {
                 timer.watch_output(&end)?;
             }
-            pipes.outputs.push(Output { name, pipe, logged, step });
+            pipes.outputs.push(Output { name, pipe: Arc::new(pipe), logged, step, transcript: None });
             pipes.ends.push(end);
         }
         let stdin = (spec.stdin && step == 0).then_some((None, stdin));

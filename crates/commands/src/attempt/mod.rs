@@ -3,6 +3,7 @@
 //! An attempt is a task, with one more for each of its pipes so that they move in parallel. It has no thread, and holds
 //! no buffer while it waits.
 
+mod checkpoint;
 mod diagnosis;
 mod disk;
 mod emit;
@@ -109,6 +110,7 @@ pub struct Attempt {
     meter: std::sync::Mutex<Arc<meter::Meter>>,
     /// What its engine's commands had on the disk, when that was first seen to be more than their `disk`.
     disk_excess: SetOnce<u64>,
+    checkpointing: checkpoint::Checkpointing,
 }
 
 impl Controls {
@@ -122,6 +124,10 @@ impl Controls {
 
     pub fn go(&self) {
         self.attempt.allowed.set(()).ok();
+    }
+
+    pub fn give_basis(&self, basis: offshoot_graph::Basis) {
+        self.attempt.checkpointing.basis.set(basis).ok();
     }
 
     pub fn log_saved(&self) {
@@ -194,6 +200,7 @@ impl Attempt {
             voided: SetOnce::new(),
             muted: SetOnce::new(),
             disk_excess: SetOnce::new(),
+            checkpointing: Default::default(),
         });
         let controls = Controls { attempt: attempt.clone(), feeds: feeders, reads: vec![stdout.0, stderr.0, files.0] };
         let inbox = Inbox {
@@ -260,6 +267,7 @@ impl Attempt {
             files = folder.lay_out(self, feeds.remove(self.spec.stdin.into())).await?;
         }
         self.bring_back(folder.lasting.as_ref()).await?;
+        let basis = Box::pin(checkpoint::await_basis(self, &mut feeds)).await?;
         // An idle worker has its container.
         if !self.spec.worker {
             self.start_container(folder).await?;
@@ -276,6 +284,8 @@ impl Attempt {
             let asked = self.ask_worker(folder, &argvs[0], files, feeds.pop(), [stdout_reads, stderr_reads]);
             return self.blame_disk(folder, self.watch_disk(folder, Box::pin(asked)).await).await;
         }
+        // Until it had leave, an earlier attempt may still have been saving.
+        let saver = Box::pin(checkpoint::Saver::start(self, folder, basis)).await?;
         let reads = [stdout_reads, stderr_reads].map(|reads| Arc::new(Mutex::new(reads)));
         let (unwanted, has_succeeded) = (SetOnce::new(), SetOnce::new());
         let run = async {
@@ -298,7 +308,12 @@ impl Attempt {
                 _ = unwanted.wait() => Ok(Ok(())),
             }
         };
-        let ((result, tasks, was_cut_short), emitted) = tokio::join!(run, emit);
+        let save = async {
+            if let Some(saver) = &saver {
+                Box::pin(saver.run(folder, &has_succeeded)).await;
+            }
+        };
+        let ((result, tasks, was_cut_short), emitted, ()) = tokio::join!(run, emit, save);
         let is_between_files = emitted.is_ok();
         let mut result = match result {
             // As it dies it may change a declared file, which is then no failure of its own.

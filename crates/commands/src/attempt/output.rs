@@ -2,6 +2,7 @@
 //!
 //! The reader of `stderr` gets what the log does, with secrets masked.
 
+use super::checkpoint::Transcript;
 use super::tail::Tail;
 use super::{Attempt, Reads, Step, broken_pipe};
 use crate::mask::Mask;
@@ -16,9 +17,11 @@ pub const LOG_BYTES_MAX: usize = 64 << 10;
 
 pub struct Output {
     pub name: CommandOutput,
-    pub pipe: PipeReader,
+    pub pipe: Arc<PipeReader>,
     pub logged: bool,
     pub step: usize,
+    /// If it is read, and the command has `checkpoint`.
+    pub transcript: Option<Arc<Transcript>>,
 }
 
 /// What is kept of the bytes for the log.
@@ -41,6 +44,9 @@ impl Output {
         } else {
             Record::Last(Tail::new(&attempt.spec.secrets))
         };
+        if let Some(transcript) = &self.transcript {
+            Box::pin(self.give_inherited(attempt, transcript, reads, &mut record)).await?;
+        }
         let mut growth = attempt.resources.pipe_growth();
         loop {
             tokio::select! {
@@ -74,6 +80,30 @@ impl Output {
         Ok(())
     }
 
+    /// What earlier attempts printed before the checkpoint. It is in their logs.
+    async fn give_inherited(
+        &self,
+        attempt: &Attempt,
+        transcript: &Arc<Transcript>,
+        reads: &mut Reads,
+        record: &mut Record,
+    ) -> io::Result<()> {
+        let mut given = 0;
+        while given < transcript.inherited && !attempt.abandoned.initialized() {
+            let request = if self.is_masked(attempt) { None } else { self.next_request(attempt, reads).await };
+            let data = transcript.recall(&attempt.resources, given, request.unwrap_or(LOG_BYTES_MAX)).await?;
+            given += data.len() as u64;
+            match (request, &mut *record) {
+                (Some(_), _) => {
+                    attempt.emit(CommandEvent::Output { output: self.name, pieces: vec![Piece::Data(data)] })
+                }
+                (None, Record::All(mask)) => self.give_masked(attempt, reads, mask.pass(data)).await,
+                (None, Record::Last(_)) => {}
+            }
+        }
+        Ok(())
+    }
+
     /// Call it only when the pipe holds bytes. They are taken even if nobody wants them, so that a command that is
     /// being stopped can print while it cleans up.
     async fn carry_some(&self, attempt: &Attempt, reads: &mut Reads, record: &mut Record) -> io::Result<usize> {
@@ -82,7 +112,11 @@ impl Output {
             attempt.turn_to_log().await;
         }
         let bytes_max = request.unwrap_or(LOG_BYTES_MAX);
-        let data = Bytes::from(self.pipe.read(if self.logged { bytes_max.min(LOG_BYTES_MAX) } else { bytes_max })?);
+        let bytes_max = if self.logged { bytes_max.min(LOG_BYTES_MAX) } else { bytes_max };
+        let data = match &self.transcript {
+            Some(transcript) => Box::pin(transcript.take(&attempt.resources, bytes_max)).await?,
+            None => self.pipe.read(bytes_max)?.into(),
+        };
         let length = data.len();
         if length == 0 {
             return Err(io::Error::other("another process read its output"));

@@ -1,5 +1,6 @@
 //! Connects one attempt at a command to its streams. A command has no checkpoint but its end.
 
+mod basis;
 mod thawing;
 
 use super::evaluator::Evaluator;
@@ -105,6 +106,8 @@ pub(crate) struct CommandRun {
     /// Whether the root has heard that it started, and not yet how it ended.
     is_announced: bool,
     memento: Option<Box<Memento>>,
+    /// If it has `checkpoint`, until its inputs have ended.
+    basis: Option<Box<[u8; 32]>>,
     thawing: thawing::Thawing,
 }
 
@@ -213,6 +216,7 @@ impl Execution {
             cache_task: spec.cache_request.as_ref().map(|request| request.task),
             is_announced: false,
             memento: None,
+            basis: None,
             thawing,
             id: number,
             stamp: self.new_stamp(id),
@@ -369,6 +373,7 @@ impl Execution {
             unreachable!("it is spawned once")
         };
         self.command(id).memento = self.identify(id, &mut spec);
+        self.command(id).basis = self.begin_basis(id, &spec);
         if !spec.held && spec.cache_request.is_none() {
             self.note_start(id);
         }
@@ -568,6 +573,7 @@ impl Execution {
             }
         }
         (0..self.nodes[id].inputs().len()).for_each(|input| self.feed(id, input));
+        self.give_basis_if_fed(id);
         if matches!(&self.nodes[id].state, State::Command(run) if matches!(run.stage, Stage::Started)) {
             self.count_work(id, self.wait_of(id) == Some(crate::Wait::Nothing));
         }

@@ -108,7 +108,7 @@ impl Memento {
 }
 
 impl Execution {
-    fn step_id(&self, id: NodeId) -> StepId {
+    pub(super) fn step_id(&self, id: NodeId) -> StepId {
         let hash = blake3::hash(&postcard::to_stdvec(&without_keys(&self.node_path(id))).expect("it is plain data"));
         *hash.as_bytes().first_chunk().expect("it is longer")
     }

@@ -3,7 +3,7 @@
 
 use super::rewrite::node;
 use super::{Contents, Copying, Duty, Need, Plan, PlanId, Step, reads};
-use offshoot_graph::{Expr, Graph, Node, Op, Place, Shape, Type, WireId};
+use offshoot_graph::{CommandOption, Expr, Graph, Node, Op, Place, Shape, Type, WireId};
 use offshoot_treatment::Hidden;
 
 /// The graph that copies a connection to the run's state, or replays it. Its arguments are the copy's key, and for a
@@ -77,9 +77,14 @@ fn added(node: Node, duty: Duty, contents: Contents) -> Step {
     }
 }
 
-/// Finds the connections that must be settled because a gate waits for that, in any plan.
+/// A gate waits until what it reads is settled. A command's checkpoints would be of no use if that were made anew.
+fn needs_settled(step: &Step) -> bool {
+    step.duty == Duty::Gate || matches!(&step.node.op, Op::Command(command) if command.has(CommandOption::Checkpoint))
+}
+
+/// Finds the connections that must be settled for such steps, in any plan.
 pub(super) fn find_needs(plans: &mut [Plan]) {
-    plans.iter_mut().for_each(|plan| plan.has_gates = plan.steps.iter().any(|step| step.duty == Duty::Gate));
+    plans.iter_mut().for_each(|plan| plan.has_gates = plan.steps.iter().any(needs_settled));
     let mut spreading = true;
     while std::mem::take(&mut spreading) {
         for id in 0..plans.len() {
@@ -89,8 +94,7 @@ pub(super) fn find_needs(plans: &mut [Plan]) {
     }
     let has_gates: Vec<bool> = plans.iter().map(|plan| plan.has_gates).collect();
     for plan in plans.iter_mut().filter(|plan| plan.has_gates) {
-        let waits =
-            |step: &&Step| step.duty == Duty::Gate || super::bodies(&step.node.op).any(|it| has_gates[it as usize]);
+        let waits = |step: &&Step| needs_settled(step) || super::bodies(&step.node.op).any(|it| has_gates[it as usize]);
         let goals: Vec<WireId> = plan.steps.iter().filter(waits).flat_map(|step| reads(&step.node)).collect();
         goals.into_iter().for_each(|goal| need_cone(plan, goal));
     }

@@ -68,6 +68,8 @@ pub(super) struct Tape {
 impl Tape {
     pub fn new(attempt: u64, id: u64, basis: [u8; 32], spec: &CommandSpec) -> Self {
         let inputs = spec.inputs();
+        let is_awaited =
+            |&input: &usize| inputs[input].row().kind == OptionKind::FileStream || !spec.checkpoint.is_empty();
         Self {
             attempt,
             basis,
@@ -76,7 +78,7 @@ impl Tape {
             bytes: Some(0),
             is_incomplete: false,
             is_held: spec.held,
-            trees: (0..inputs.len()).filter(|&input| inputs[input].row().kind == OptionKind::FileStream).collect(),
+            trees: (0..inputs.len()).filter(is_awaited).collect(),
             started_at: None,
             inputs: inputs.iter().map(|_| Intake::default()).collect(),
             outputs: Default::default(),
@@ -262,6 +264,7 @@ impl Tape {
                     self.report(CommandEvent::Fed { input }, out);
                 }
             }
+            (order @ CommandOrder::Basis(_), _) => self.order(order, out),
             (CommandOrder::EndInput { input }, _) => self.inputs[input].end(),
             (CommandOrder::Read { output, bytes_max }, _) => self.outputs[output as usize].request = Some(bytes_max),
             (order, _) => unreachable!("no recorded command gets {order:?}"),

@@ -1,5 +1,6 @@
 //! Puts a root together, and takes it apart in the order that leaves nothing behind.
 
+use super::checkpoints::Checkpoints;
 use super::events::{EventFile, Line};
 use super::interruption::Interruption;
 use super::logs::{LogInput, LogWriter};
@@ -49,6 +50,7 @@ pub struct Live {
     /// Commands' outputs may then hold one, so a success leaves none in the state.
     has_secrets: bool,
     past: Option<PastFile>,
+    checkpoints: Option<Arc<Checkpoints>>,
 }
 
 /// The threads that write the run's record.
@@ -70,7 +72,9 @@ impl Live {
         marked.map_err(cannot(&format!("make `{}`", scratch.folder.display())))?;
         root.store.set_secrets(launch.secrets.clone());
         root.store.set_spool_quota(settings.limits.spool_bytes);
-        if has_once_command(&program) || offshoot_storage::PipeReader::of(&program, None).exists {
+        if has_command_with(&program, &[CommandOption::Once, CommandOption::Live])
+            || offshoot_storage::PipeReader::of(&program, None).exists
+        {
             let is_a_copy = offshoot_s3::limits::within(settings.timeout, || root.store.is_a_copy());
             settings.is_state_a_copy = is_a_copy.map_err(|fault| Outcome::from(fault).message)?;
         }
@@ -82,7 +86,10 @@ impl Live {
             .map_err(cannot("find this program's file"))?;
         runner.set_locale(launch.locale.clone());
         let host = offshoot_folders::Host { bases: vec![scratch.slots(), folder.clone()], memory_bytes };
-        runner.keep_folders(host, crate::folders::line(&driver, None));
+        runner.keep_folders(host, crate::questions::folder_line(&driver, None));
+        runner.keep_checkpoints(crate::questions::checkpoint_line(&driver, None));
+        let checkpoints = Arc::new(Checkpoints::new(&root.place));
+        let has_checkpoints = has_command_with(&program, &[CommandOption::Checkpoint]);
         let membership = Membership { keys: RunKeys::generate(), settings: settings.clone(), memory_bytes };
         let (network, me) = membership
             .join(runtime, &driver, id, Some(listen), None)
@@ -170,7 +177,8 @@ impl Live {
         if let Some((folder, state)) = launch.outbox.zip(reports_to.as_ref()) {
             start_reporting(root, &driver, &folder, state, listen).map_err(cannot("start reporting"))?;
         }
-        let ports = Ports::new(cache, client, images, root.events.clone(), journal, log, numbering);
+        let ports =
+            Ports::new((cache, checkpoints.clone()), client, images, root.events.clone(), journal, log, numbering);
         Ok((
             Self {
                 driver,
@@ -186,6 +194,7 @@ impl Live {
                 has_finally,
                 has_secrets,
                 past,
+                checkpoints: has_checkpoints.then_some(checkpoints),
             },
             Wiring { core, network, runner, tapes: None, root: Some(ports) },
         ))
@@ -206,6 +215,7 @@ impl Live {
             has_finally,
             has_secrets,
             past,
+            checkpoints,
         } = self;
         root.reception.connect(driver.clone(), root.store(), is_served);
 
@@ -268,6 +278,9 @@ impl Live {
             && let Err(error) = offshoot_run::success::note(&root.place, &run_id, &outcome)
         {
             crate::warn(format!("cannot tell other machines that the run has succeeded: {error}"));
+        }
+        if let Some(Err(error)) = checkpoints.filter(|_| outcome.status == Status::Succeeded).map(|all| all.clear()) {
+            crate::warn(format!("cannot remove the commands' checkpoints: {error}"));
         }
         scratch.remove();
         // A root that is only out of touch leaves the run interrupted, so that a service resumes it.
@@ -395,9 +408,9 @@ fn mark_as_begun(root: &Root, must_be_known: bool) -> Result<(), String> {
     mark().map_err(cannot("write in the state folder"))
 }
 
-fn has_once_command(program: &Program) -> bool {
+fn has_command_with(program: &Program, options: &[CommandOption]) -> bool {
     let mut ops = program.graphs.iter().flat_map(|graph| &graph.nodes).map(|node| &node.op);
-    ops.any(|op| matches!(op, Op::Command(it) if it.has(CommandOption::Once) || it.has(CommandOption::Live)))
+    ops.any(|op| matches!(op, Op::Command(it) if options.iter().any(|&option| it.has(option))))
 }
 
 fn open_cache(settings: offshoot_cache::Settings, patron: Patron<'_>, driver: &Driver, root: &Root) -> Dispatcher {

@@ -1,5 +1,6 @@
 //! A run's first engine, which keeps its record.
 
+mod checkpoints;
 pub mod control;
 pub mod events;
 mod images;

@@ -1,5 +1,6 @@
 //! Where the actions go that only the root has. None of these waits.
 
+use super::checkpoints::Checkpoints;
 use super::events::{Events, Line};
 use super::images::ImageFinder;
 use super::logs::{LogInput, Numbering, Printed};
@@ -18,6 +19,7 @@ use tokio::sync::oneshot;
 /// A queue whose thread has stopped has already reported why, so sending to it can fail unheard.
 pub struct Ports {
     pub cache: Dispatcher,
+    pub checkpoints: Arc<Checkpoints>,
     client: Client,
     images: ImageFinder,
     events: Events,
@@ -30,7 +32,7 @@ pub struct Ports {
 
 impl Ports {
     pub fn new(
-        cache: Dispatcher,
+        (cache, checkpoints): (Dispatcher, Arc<Checkpoints>),
         client: Client,
         images: ImageFinder,
         events: Events,
@@ -38,7 +40,18 @@ impl Ports {
         log: Sender<LogInput>,
         numbering: Arc<Mutex<Numbering>>,
     ) -> Self {
-        Self { cache, client, images, events, journal, log, numbering, askers: HashMap::new(), requests: 0 }
+        Self {
+            cache,
+            checkpoints,
+            client,
+            images,
+            events,
+            journal,
+            log,
+            numbering,
+            askers: HashMap::new(),
+            requests: 0,
+        }
     }
 
     pub fn order(&self, order: Order) {

@@ -51,6 +51,14 @@ pub struct Command {
     pub is_reused: bool,
 }
 
+/// What a command with `checkpoint` rests on. An attempt carries on only from one that had the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Basis {
+    pub step: StepId,
+    /// Of its arguments, its inputs, and the attempts at other commands that it has waited for.
+    pub digest: [u8; 32],
+}
+
 /// What becomes of a command that fails, after its retries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum OnFailure {

@@ -60,6 +60,11 @@ impl Checker<'_> {
                 sound = false;
             }
         }
+        if !steps.is_empty() && options.values.contains_key(&CommandOption::Checkpoint) {
+            let message = "`steps` start again from the first, so they can't have `checkpoint`";
+            let error = Diagnostic::at(spans[&CommandOption::Checkpoint], message);
+            return self.fail(error.help("make the long step a command of its own"));
+        }
         match (spans.get(&CommandOption::Emit), spans.get(&CommandOption::EmitWhen)) {
             (Some(&span), None) if options.values.contains_key(&CommandOption::Emit) => {
                 let error =

@@ -26,7 +26,7 @@ pub use container::{ContainerPlan, Libraries, become_container, enter_container,
 pub use disk_use::{tree_disk_bytes, unnamed_disk_bytes};
 pub use init::leave_an_init_behind;
 pub use privacy::{Exposure, conceal_memory, conceal_variables};
-pub use renames::RenameWatch;
+pub use renames::{Change, RenameWatch};
 pub use system::line::{EngineLine, GuardLine};
 pub use system::pipe::{NamedPipe, PipeEnd, PipeReader, PipeWriter};
 pub use system::trees::{ProcessTrees, kill_tagged, tree_cpu_time};

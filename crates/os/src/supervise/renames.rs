@@ -1,9 +1,27 @@
 //! Reports the files that are renamed into some folders, in order. Only Linux does.
 
+use super::PipeReader;
 use std::io;
 use std::path::{Path, PathBuf};
 
 pub use system::RenameWatch;
+
+pub enum Change {
+    Renamed {
+        path: PathBuf,
+        is_folder: bool,
+    },
+    /// One or more writes to the pipe with this number.
+    Written(i32),
+}
+
+impl RenameWatch {
+    /// The files among the changes, or `None` if there are none.
+    pub fn take(&self) -> io::Result<Option<Vec<PathBuf>>> {
+        let file = |change| if let Change::Renamed { path, is_folder: false } = change { Some(path) } else { None };
+        Ok(Some(Vec::from_iter(self.take_changes()?.into_iter().filter_map(file))).filter(|paths| !paths.is_empty()))
+    }
+}
 
 #[cfg(target_os = "linux")]
 mod system {
@@ -39,29 +57,37 @@ mod system {
             Ok(())
         }
 
+        /// Writes to it are reported under the number that this gives, in order with the renames.
+        pub fn add_pipe(&self, pipe: &PipeReader) -> io::Result<i32> {
+            Ok(inotify::add_watch(&self.queue, format!("/proc/self/fd/{}", pipe.descriptor()), WatchFlags::MODIFY)?)
+        }
+
         /// Returns when there may be renames. Take them until there are none.
         pub async fn readable(&self) -> io::Result<()> {
             self.queue.readable().await.map(|mut readiness| readiness.clear_ready())
         }
 
-        /// `None` if nothing has happened. It doesn't wait, and fails once renames may go unreported.
-        pub fn take(&mut self) -> io::Result<Option<Vec<PathBuf>>> {
-            let (mut buffer, mut paths) = ([MaybeUninit::uninit(); 4096], Vec::new());
+        /// It doesn't wait, and fails once renames may go unreported.
+        pub fn take_changes(&self) -> io::Result<Vec<Change>> {
+            let (mut buffer, mut changes) = ([MaybeUninit::uninit(); 4096], Vec::new());
             let mut reader = inotify::Reader::new(&self.queue, &mut buffer);
-            while paths.len() < BATCH_MAX || !reader.is_buffer_empty() {
+            while changes.len() < BATCH_MAX || !reader.is_buffer_empty() {
                 let event = match reader.next() {
                     Err(Errno::AGAIN) => break,
                     event => event?,
                 };
+                if event.events().contains(ReadFlags::MODIFY) {
+                    changes.push(Change::Written(event.wd()));
+                    continue;
+                }
                 // Only the queue's overflow has no folder.
                 let folder = self.names.get(&event.wd()).ok_or(Errno::NOBUFS)?;
                 let gone = || io::Error::other(format!("the folder `{}` was removed or moved", folder.display()));
                 let name = event.file_name().ok_or_else(gone)?;
-                if !event.events().contains(ReadFlags::ISDIR) {
-                    paths.push(folder.join(crate::path_from_bytes(name.to_bytes())));
-                }
+                let path = folder.join(crate::path_from_bytes(name.to_bytes()));
+                changes.push(Change::Renamed { path, is_folder: event.events().contains(ReadFlags::ISDIR) });
             }
-            Ok(Some(paths).filter(|paths| !paths.is_empty()))
+            Ok(changes)
         }
     }
 }
@@ -81,12 +107,16 @@ mod system {
             Ok(())
         }
 
+        pub fn add_pipe(&self, _pipe: &PipeReader) -> io::Result<i32> {
+            Err(io::ErrorKind::Unsupported.into())
+        }
+
         pub async fn readable(&self) -> io::Result<()> {
             std::future::pending().await
         }
 
-        pub fn take(&mut self) -> io::Result<Option<Vec<PathBuf>>> {
-            Ok(None)
+        pub fn take_changes(&self) -> io::Result<Vec<Change>> {
+            Ok(Vec::new())
         }
     }
 }

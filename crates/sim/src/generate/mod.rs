@@ -4,6 +4,7 @@
 //! A program is `main(dir: String, out: String)`. It reads the files of [`Generated::inputs`] from `dir`, and writes
 //! only directly under `out`.
 
+mod checkpoints;
 mod commands;
 mod duplicates;
 mod failures;
@@ -96,6 +97,8 @@ pub struct Recipe {
     pub steps_max: u64,
     /// How many of the commands have `cache: true`. A seed's program is otherwise the same.
     pub cached_percent: u64,
+    /// Of the commands that could have `checkpoint`.
+    pub checkpoint_percent: u64,
     /// Whether some commands look at what those that they wait for have done to the world outside.
     pub has_followers: bool,
     /// Whether those have an input, so that they can be reused.
@@ -111,6 +114,7 @@ impl Default for Recipe {
             input_bytes_max: 4096,
             steps_max: 40,
             cached_percent: 0,
+            checkpoint_percent: 0,
             has_followers: false,
             feeds_followers: false,
         }
@@ -173,7 +177,9 @@ pub fn generate(seed: u64, recipe: &Recipe) -> Generated {
         dice,
     };
     generator.main();
-    generator.generated
+    let text =
+        checkpoints::add(&generator.generated.text, recipe.checkpoint_percent, &mut Dice::new(seed, "checkpoints"));
+    Generated { text, ..generator.generated }
 }
 
 struct Generator {

@@ -50,7 +50,9 @@ pub struct Command {
     /// With its input, until that has ended.
     shared: Option<(SharedTree, usize)>,
     needs_leave: bool,
-    laid_out: Vec<Piece>,
+    pub laid_out: Vec<Piece>,
+    awaits_basis: bool,
+    pub basis: Option<offshoot_graph::Basis>,
     reports_exit: bool,
     inputs: Vec<Pipe>,
     /// The inputs that it has yet to finish, in order.
@@ -71,7 +73,8 @@ pub struct Command {
 impl Command {
     pub fn new(spec: &CommandSpec, script: Script, leaseholder: EngineId, dice: &mut Dice) -> Self {
         let unread: VecDeque<usize> = reading_order(spec).into();
-        let trees = usize::from(spec.files) + usize::from(spec.shared);
+        let awaits_basis = !spec.checkpoint.is_empty();
+        let trees = if awaits_basis { unread.len() } else { usize::from(spec.files) + usize::from(spec.shared) };
         Self {
             process: Process::start(script, 0),
             witness: Witness::new(spec),
@@ -85,7 +88,9 @@ impl Command {
             events_at: Time::ZERO,
             frozen_at: None,
             leaseholder,
-            hold: (spec.held || trees > 0).then_some(Hold::LayingOut(trees)),
+            awaits_basis,
+            basis: None,
+            hold: (spec.held || awaits_basis || trees > 0).then_some(Hold::LayingOut(trees)),
             shared: spec.shared_tree.map(|tree| (tree, unread[0])),
             needs_leave: spec.held,
             reports_exit: spec.reports_exit,
@@ -112,7 +117,9 @@ impl Command {
 
     /// Lets it start by itself, if it needs no leave and has just had all its files. Says whether it did.
     pub fn go_if_laid_out(&mut self) -> bool {
-        let Some(Hold::LayingOut(trees)) = self.hold.filter(|_| !self.needs_leave) else { return false };
+        let Some(Hold::LayingOut(trees)) = self.hold.filter(|_| !self.needs_leave && !self.awaits_basis) else {
+            return false;
+        };
         let has_all = self.unread.iter().take(trees).all(|&input| self.inputs[input].ended);
         self.hold.take_if(|_| has_all).is_some()
     }
@@ -153,6 +160,10 @@ impl Command {
             CommandOrder::Read { output, bytes_max } => {
                 let index = OUTPUTS.iter().position(|known| *known == output).filter(|index| self.read[*index]);
                 bytes_max > 0 && index.is_some_and(|index| self.requests[index].replace(bytes_max).is_none())
+            }
+            CommandOrder::Basis(basis) => {
+                self.awaits_basis = false;
+                self.basis.get_or_insert(basis).step == basis.step
             }
             CommandOrder::LogSaved => std::mem::take(&mut self.log_unsaved),
             CommandOrder::Go => self.hold.take() == Some(Hold::Ready),
@@ -199,6 +210,9 @@ impl Command {
             }
             self.unread.pop_front_if(|_| self.inputs[input].ended)?;
             self.hold = Some(Hold::LayingOut(left));
+        }
+        if self.awaits_basis {
+            return None;
         }
         self.hold = Some(Hold::Ready);
         Some(CommandEvent::Ready)

@@ -58,7 +58,11 @@ impl World<'_> {
             self.lose_command(engine, id);
             return Ok(());
         }
-        if spec.held || spec.files || spec.shared { Ok(()) } else { self.start_process(engine, id) }
+        if spec.held || spec.files || spec.shared || !spec.checkpoint.is_empty() {
+            Ok(())
+        } else {
+            self.start_process(engine, id)
+        }
     }
 
     fn start_process(&mut self, engine: EngineId, id: u64) -> Checked {
@@ -78,7 +82,8 @@ impl World<'_> {
         let followed = script.follows.and_then(|name| self.history.get(&name)).map_or(0, Vec::len);
         let command = self.machine(engine).commands.get_mut(&id).expect("it is spawned");
         command.followed = followed;
-        command.start(attempt, ends_at);
+        self.swap_checkpoint(engine, id);
+        self.machine(engine).commands.get_mut(&id).expect("it is spawned").start(attempt, ends_at);
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! Drives the cores of one run, as the real driver would, on a virtual clock.
 
 mod cache;
+mod checkpoints;
 mod clean_up;
 mod command;
 mod commands;
@@ -80,6 +81,7 @@ pub struct World<'a> {
     storage: Storage,
     journal: Journal,
     cache: Cache,
+    checkpoints: BTreeMap<offshoot_graph::StepId, checkpoints::Saved>,
     /// The newest root, alive or not.
     root: EngineId,
     incarnation: u64,
@@ -125,6 +127,7 @@ impl<'a> World<'a> {
             storage: Storage::new(scenario.inputs.clone(), scenario.plant == Some(Plant::SwappedPayloads)),
             journal: Journal::default(),
             cache: Cache::default(),
+            checkpoints: BTreeMap::new(),
             root: 0,
             incarnation: 0,
             phase: Phase::Down,

@@ -3,6 +3,7 @@
 mod acknowledging;
 mod capacity;
 mod changed_values;
+mod checkpoints;
 mod costs;
 mod discarded;
 mod dormancy;

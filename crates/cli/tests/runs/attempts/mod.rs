@@ -1,5 +1,6 @@
 //! What one attempt at a command is given, and what counts as its result.
 
+mod checkpoints;
 mod emitted;
 mod forced_ends;
 mod lasting;

@@ -13,6 +13,7 @@ pub const PIPE_VARIABLE: &str = "OFFSHOOT_EMIT";
 /// No system takes a longer path.
 const LINE_BYTES_MAX: usize = 4096;
 const READ_BYTES_MAX: usize = 4096;
+const NEEDS_FOLDER: &str = "`emit_when: \"renamed\"` needs. List each folder, or use \"named\"";
 const REPLACED: &str = "was removed or replaced. Print each path to that pipe. `ffmpeg` does so only with a flat \
     `-segment_list` and no `-segment_list_size`";
 
@@ -48,7 +49,7 @@ impl Declarations {
                 let (path, (pipe, _writer)) = (pipe.to_owned(), PipeReader::named(pipe)?);
                 Source::Named { pipe, _writer, inode: inode_at(&path)?, path, unended_line: Vec::new() }
             }
-            EmitWhen::Renamed => Source::Renamed(make_and_watch(&work, &patterns.fixed_folders()?)?),
+            EmitWhen::Renamed => Source::Renamed(make_and_watch(&work, &patterns.fixed_folders(NEEDS_FOLDER)?)?),
         };
         Ok(Self { source, patterns, work, seen_at })
     }
@@ -123,7 +124,7 @@ fn inode_at(path: &Path) -> io::Result<u64> {
 }
 
 /// The folders on the way are watched too, since moving one moves those in it.
-fn make_and_watch(work: &Path, folders: &[PathBuf]) -> io::Result<RenameWatch> {
+pub fn make_and_watch(work: &Path, folders: &[PathBuf]) -> io::Result<RenameWatch> {
     let mut watch = RenameWatch::new()?;
     for folder in folders.iter().flat_map(|folder| Vec::from_iter(folder.ancestors()).into_iter().rev()) {
         let on_disk = work.join(folder);

@@ -4,7 +4,7 @@ mod declarations;
 mod patterns;
 mod snapshots;
 
-pub use declarations::{PIPE_VARIABLE, pipe_path};
+pub use declarations::{PIPE_VARIABLE, make_and_watch, pipe_path};
 pub use patterns::Patterns;
 pub use snapshots::Version;
 
@@ -38,13 +38,7 @@ impl Emitter {
     /// Call it before the command starts. One without `emit` has none.
     pub async fn start(attempt: &Attempt, folder: &Folder, patterns: Patterns) -> Step<Option<Self>> {
         let Some(when) = attempt.spec.emit_when else { return Ok(None) };
-        // A container sees all of the attempt's folder, and could put a link in the way of the snapshots.
-        let aside = match (folder.container.get(), &folder.lasting) {
-            (None, _) => &folder.root,
-            (Some(_), Some(lasting)) => &lasting.aside,
-            (Some(container), None) => &container.scratch,
-        };
-        let snapshots = Snapshots::new(patterns.glob.clone(), folder.work(), aside.join("emitted"));
+        let snapshots = Snapshots::new(patterns.glob.clone(), folder.work(), folder.aside().join("emitted"));
         let (work, seen_at, pipe) = (folder.work(), attempt.as_seen(folder.work()), pipe_path(folder));
         let declarations =
             attempt.resources.on_disk(move || Declarations::open(when, patterns, work, seen_at, &pipe)).await;

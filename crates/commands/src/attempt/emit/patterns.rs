@@ -21,13 +21,11 @@ impl Patterns {
     }
 
     /// What comes before the last `/` of each glob, which must have no wildcard.
-    pub(super) fn fixed_folders(&self) -> io::Result<Vec<PathBuf>> {
+    pub fn fixed_folders(&self, what_needs: &str) -> io::Result<Vec<PathBuf>> {
         let folder_of = |glob: &Bytes| {
             let folder = &glob[..glob.iter().rposition(|&byte| byte == b'/').unwrap_or(0)];
             if folder.iter().any(|byte| b"*?[\\".contains(byte)) || names(glob).any(|name| name == b"**") {
-                let why =
-                    "has no fixed folder, which `emit_when: \"renamed\"` needs. List each folder, or use \"named\"";
-                return Err(misuse(glob, why));
+                return Err(misuse(glob, &format!("has no fixed folder, which {what_needs}")));
             }
             Ok(names(folder).map(path_from_bytes).collect())
         };

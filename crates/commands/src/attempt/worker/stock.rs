@@ -52,8 +52,8 @@ pub struct Worker {
     pub container: Option<Arc<crate::container::Container>>,
     pub process: Arc<Process>,
     pub stdin: Arc<PipeWriter>,
-    pub stdout: PipeReader,
-    pub stderr: PipeReader,
+    pub stdout: Arc<PipeReader>,
+    pub stderr: Arc<PipeReader>,
     pub timer: Timer,
     pub exit: OnceCell<Step<i64>>,
 }

@@ -122,6 +122,11 @@ impl PipeReader {
         self.0.queued_bytes()
     }
 
+    #[cfg(target_os = "linux")]
+    pub(in crate::supervise) fn descriptor(&self) -> i32 {
+        self.0.pipe.as_raw_fd()
+    }
+
     /// Takes what is there now, up to `bytes_max`, and allocates only that much.
     pub fn read(&self, bytes_max: usize) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::with_capacity(self.queued_bytes().min(bytes_max));

@@ -1,0 +1,155 @@
+//! A command carries on from its newest checkpoint, and its outputs are those of one unbroken attempt.
+
+use crate::seaweed::{keys, with_bucket};
+use crate::support::*;
+
+/// Six steps, each of which prints and leaves a file. The first attempt stops after its third checkpoint, and does `$THEN`.
+/// It renames that until it is saved, since a busy engine may hear of it too late to place it in the output.
+const JOB: &str = r#"
+attempt=$(tally "start$J"); n=$(ls ckpt | sort -n | tail -1); n=${n:-0}; mkdir -p made
+while [ $n -lt 6 ]; do
+    n=$((n + 1)); tally "step$J" > /dev/null; echo "out $n"; echo "err $n" >&2; echo $n > made/$n
+    mkdir -p new/empty; echo $n > new/state; mv new ckpt/$n
+    if [ $attempt$n = 13 ]; then
+        until sleep 0.5; [ -e "$LC_TEST_FOLDER/saved.released" ]; do mv ckpt/3 new; mv new ckpt/3; done
+        echo lost; echo lost >&2; eval "${THEN:-hold never}"
+    fi
+done
+test -d ckpt/3/empty && test "$(cat ckpt/3/state)" = 3"#;
+const CALL: &str = r#"exec(["bash", "job.sh"], checkpoint: ["ckpt/*"]"#;
+const PRINTED: &str = "out 1\nout 2\nout 3\nout 4\nout 5\nout 6\n";
+
+fn start<'a>(folder: &'a Folder, state: &str, body: &str, jobs: usize) -> Run<'a> {
+    folder.write("bin/job.sh", JOB);
+    let mut run = folder.start_in(state, &format!("treatment main() {{ {} }}", body.replace("JOB", CALL)), "");
+    wait_until("the checkpoints were saved", || {
+        assert!(!run.has_ended(), "{}", run.stderr());
+        std::collections::BTreeSet::from_iter(run.stderr().lines().filter(|it| it.contains("saved `ckpt/3`"))).len()
+            == jobs
+    });
+    folder.release("saved");
+    run
+}
+
+fn saved_files(folder: &Folder) -> Vec<String> {
+    folder.files("s/checkpoints-1").iter().map(|name| format!("s/checkpoints-1/{name}")).collect()
+}
+
+#[test]
+fn the_loss_of_its_engine_repeats_no_step_and_no_output_lacks_or_repeats_any() {
+    let folder = Folder::new();
+    let body = r#"let job = JOB, keep: ["made"]) on engine()
+        job.stdout | write("out"); job.stderr | write("err"); job.files | write_files("kept")"#;
+    let mut run = start(&folder, "s", body, 1);
+    run.until_held("never", 1);
+    wait_until("only a manifest and a pack for each port were left", || saved_files(&folder).len() == 4);
+    let engine = run.engine_at(1);
+    run.lose(&engine);
+    assert!(run.succeeds().stderr.contains("carries on from `ckpt/3`"));
+    assert_eq!((folder.text("out"), folder.text("err")), (PRINTED.into(), PRINTED.replace("out", "err")));
+    assert_eq!((folder.tally("step"), folder.files("kept").len()), (6, 6));
+    assert!(!folder.has("s/checkpoints-1"));
+}
+
+fn outlives_the_root(state: &str) {
+    let folder = Folder::new();
+    let body = r#"range(100000) | to_json() | JOB) | write("out")"#;
+    let mut run = start(&folder, state, body, 1);
+    run.until_held("never", 1);
+    run.crash();
+    folder.resume(state, "").succeeds();
+    assert_eq!((folder.text("out"), folder.tally("step")), (PRINTED.into(), 6));
+}
+
+#[test]
+fn it_outlives_the_root_on_a_disk() {
+    outlives_the_root("s");
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn it_outlives_the_root_in_a_bucket() {
+    with_bucket(|| {
+        outlives_the_root("s3://test/carried-on");
+        assert!(!keys("carried-on").iter().any(|key| key.contains("checkpoints")));
+    });
+}
+
+#[test]
+fn damage_or_another_input_means_a_start_from_nothing() {
+    for harm in ["manifest", "pack", "missing", "input"] {
+        let folder = Folder::new();
+        folder.write("input", "one");
+        let body = r#"sh('''cat "$LC_TEST_FOLDER/input"''', repeatable: true) | JOB) | write("out")"#;
+        let mut run = start(&folder, "s", body, 1);
+        run.until_held("never", 1);
+        run.crash();
+        let file =
+            saved_files(&folder).into_iter().find(|it| it.ends_with("manifest") == (harm == "manifest")).unwrap();
+        match harm {
+            "input" => folder.write("input", "two"),
+            "missing" => std::fs::remove_file(folder.path(&file)).unwrap(),
+            _ => folder.write(&file, xor(folder.read(&file), 1)),
+        }
+        assert!(folder.resume("s", "").succeeds().stderr.contains("starts without its last one"));
+        assert_eq!((folder.text("out"), folder.tally("step")), (PRINTED.into(), 9), "{harm}");
+    }
+}
+
+#[test]
+fn each_cached_item_of_a_pool_is_retried_from_its_own() {
+    let folder = Folder::new();
+    let body = r#"range(3) | each(j => JOB, env: { J: j, THEN: "exit 1" }, retries: 1, cache: true) on pool(size: 3), width: 3)
+        | write("out")"#;
+    start(&folder, "s", body, 3).succeeds();
+    folder.start_body(&body.replace("JOB", CALL), "").succeeds();
+    assert_eq!((folder.text("out"), [0, 1, 2].map(|j| folder.tally(&format!("step{j}")))), (PRINTED.repeat(3), [6; 3]));
+}
+
+#[test]
+fn a_try_salvages_what_earlier_attempts_printed_and_reuse_takes_the_whole() {
+    let folder = Folder::new();
+    let body = r#""in" | bytes() | JOB, env: { THEN: "exit 1" }, retries: 1) | write("out")
+        let failing = try { JOB, env: { J: 1, THEN: "exit 1" }, retries: 1, check: [7]) }
+        failing.stdout | write("salvaged"); "{failing.ok}" | bytes() | write("ok")"#;
+    start(&folder, "s", body, 2).succeeds();
+    assert_eq!((folder.text("salvaged"), folder.tally("step1")), (PRINTED.into(), 6));
+    folder.start_body(&body.replace("JOB", CALL), "--reuse s").succeeds();
+    assert_eq!((folder.text("out"), folder.tally("step")), (PRINTED.into(), 6));
+}
+
+#[test]
+fn a_drained_command_is_carried_on_from_what_it_saved_on_sigterm() {
+    let folder = Folder::new();
+    let script = r#"if [ -e state ]; then cat state; exit; fi
+        trap 'echo before; echo after > new; mv new state; exit 143' TERM; hold never || :"#;
+    let mut run = folder
+        .start_body(&format!(r#"sh('''{script}''', checkpoint: ["state"]) on engine() | stdout()"#), "--grace 60s");
+    run.until_held("never", 1);
+    let engine = run.engine_at(1);
+    folder.signal(engine.pid, processes::Signal::TERM);
+    assert_eq!(run.succeeds().text(), "before\nafter\n");
+}
+
+#[test]
+fn a_command_that_never_stops_printing_or_renaming_gives_each_line_once() {
+    let folder = Folder::new();
+    let script = r#"a=$(tally start); n=$(cat state 2>/dev/null || echo 0)
+        while [ $n -lt 400 ]; do
+            n=$((n + 1)); echo $n; echo $n > new; mv new state
+            if [ $n = $((a * 130)) ]; then echo lost; exit 1; fi
+        done"#;
+    let body = format!(r#"sh('''{script}''', checkpoint: ["state"], retries: 3) | stdout()"#);
+    assert_eq!(folder.start_body(&body, "").succeeds().text(), String::from_iter((1..=400).map(|n| format!("{n}\n"))));
+}
+
+#[test]
+fn one_that_is_far_larger_than_memory_comes_back_whole() {
+    let folder = Folder::new();
+    let script = r#"if [ -e state ]; then cksum < state; else
+        head -c 300000000 /dev/urandom | tee new | cksum; mv new state; exit 1; fi"#;
+    let body = format!(r#"sh('''{script}''', checkpoint: ["state"], retries: 1) on engine() | stdout()"#);
+    let ended = folder.start_body(&body, "--memory 96MiB").succeeds();
+    ended.assert_kept_to(96);
+    assert!(matches!(Vec::from_iter(ended.text().lines())[..], [made, found] if made == found));
+}

@@ -1,0 +1,111 @@
+//! Carries what a command's `cache_folders` and `checkpoint` ask of the root, and the answers back.
+//!
+//! This goes round the core. Neither is ever needed, so no rule of recovery bears on them.
+
+use crate::driver::Driver;
+use crate::network;
+use bytes::Bytes;
+use offshoot_commands::FolderLine;
+use offshoot_core::Peer;
+use offshoot_graph::StepId;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
+use std::io::{self, ErrorKind};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+/// Time enough for a few packs on a slow link that many engines share.
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(60);
+/// How soon one who waits notices that the answer is no longer wanted.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Serialize, Deserialize)]
+enum Question {
+    Folders(offshoot_folders::Digest, offshoot_folders::Request),
+    Checkpoint(StepId, u64, offshoot_checkpoints::Request),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Answer {
+    Folders(offshoot_folders::Reply),
+    Checkpoint(offshoot_checkpoints::Reply),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Message {
+    Question { number: u64, question: Question },
+    Answer { number: u64, answer: Result<Answer, String> },
+}
+
+/// Those who wait for an answer, by the number of their question.
+#[derive(Default)]
+pub struct Askers(Mutex<HashMap<u64, mpsc::Sender<Result<Answer, String>>>>);
+
+/// `root` is `None` on the root itself.
+pub fn folder_line(driver: &Driver, root: Option<Peer>) -> FolderLine {
+    let driver = driver.clone();
+    Arc::new(move |step, request, is_wanted| {
+        if !is_wanted() {
+            return Err(ErrorKind::Interrupted.into());
+        }
+        match ask(&driver, root, Question::Folders(*step, request), is_wanted)? {
+            Answer::Folders(reply) => Ok(reply),
+            _ => Err(ErrorKind::InvalidData.into()),
+        }
+    })
+}
+
+pub fn checkpoint_line(driver: &Driver, root: Option<Peer>) -> Arc<offshoot_checkpoints::Line> {
+    let driver = driver.clone();
+    Arc::new(move |step, attempt, request, is_wanted| {
+        match ask(&driver, root, Question::Checkpoint(step, attempt, request), is_wanted)? {
+            Answer::Checkpoint(reply) => Ok(reply),
+            _ => Err(ErrorKind::InvalidData.into()),
+        }
+    })
+}
+
+fn answer(driver: &Driver, question: Question) -> io::Result<Answer> {
+    match question {
+        Question::Folders(step, request) => {
+            let depot = driver.with_wiring(|wiring| Some(wiring.root.as_ref()?.cache.folders())).flatten();
+            depot.ok_or(ErrorKind::NotConnected)?.answer(&step, request).map(Answer::Folders)
+        }
+        Question::Checkpoint(step, attempt, request) => {
+            let all = driver.with_wiring(|wiring| Some(wiring.root.as_ref()?.checkpoints.clone())).flatten();
+            all.ok_or(ErrorKind::NotConnected)?.answer(step, attempt, request).map(Answer::Checkpoint)
+        }
+    }
+}
+
+fn ask(driver: &Driver, root: Option<Peer>, question: Question, is_wanted: &dyn Fn() -> bool) -> io::Result<Answer> {
+    let Some(root) = root else { return answer(driver, question) };
+    let (number, (sender, answers), began) = (offshoot_os::random_id(), mpsc::channel(), Instant::now());
+    driver.askers().0.lock().insert(number, sender);
+    send(driver, root, Message::Question { number, question });
+    let looks = std::iter::from_fn(|| {
+        let may_come = is_wanted() && began.elapsed() < ANSWER_WAIT_MAX && !driver.has_ended();
+        may_come.then(|| answers.recv_timeout(LOOK_EVERY).ok())
+    });
+    let answer = looks.flatten().next();
+    driver.askers().0.lock().remove(&number);
+    answer.unwrap_or_else(|| Err("the root gave no answer in time".into())).map_err(io::Error::other)
+}
+
+fn send(driver: &Driver, to: Peer, message: Message) {
+    let encoded = postcard::to_stdvec(&message).expect("it is plain data");
+    driver.with_wiring(|wiring| network::send_question(&wiring.network, to, encoded));
+}
+
+/// Gives `None` if the message can't be read.
+pub fn receive(driver: &Driver, from: Peer, message: &Bytes) -> Option<()> {
+    match postcard::from_bytes(message).ok()? {
+        Message::Answer { number, answer } => _ = driver.askers().0.lock().get(&number).map(|it| it.send(answer).ok()),
+        Message::Question { number, question } => driver.in_background(move |driver| {
+            let answer = answer(driver, question).map_err(|error| error.to_string());
+            send(driver, from, Message::Answer { number, answer });
+        }),
+    }
+    Some(())
+}
