@@ -34,7 +34,9 @@ impl Served {
         if self.is_served() {
             offshoot_os::watch_room(&offshoot_run::folder::local(state));
         }
-        Ok(self.briefing.as_deref().map(Briefing::take).transpose()?)
+        let briefing = self.briefing.as_deref().map(Briefing::take).transpose()?;
+        briefing.iter().try_for_each(Briefing::confine)?;
+        Ok(briefing)
     }
 
     pub fn is_served(&self) -> bool {

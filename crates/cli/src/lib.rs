@@ -10,6 +10,7 @@ macro_rules! say {
 mod commands;
 mod describe;
 mod error;
+mod isolation;
 mod launch;
 mod next_step;
 mod progress;

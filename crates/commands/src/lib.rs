@@ -14,7 +14,7 @@ mod shortage;
 mod workplace;
 
 pub use attempt::FolderLine;
-pub use container::keeper_main;
+pub use container::{keeper_main, try_sandbox};
 pub use guard::guard_main;
 pub use mask::{MergedMask, SecretForms, masked};
 pub use runner::Runner;

@@ -35,6 +35,8 @@ pub struct Resources {
     /// Ends the engine, if its work could go to another machine.
     pub leave_host: OnceLock<fn(offshoot_graph::Lack, &str)>,
     pub images: crate::container::Images,
+    /// Set if each attempt has a sandbox: the folders that those see, besides the machine's programs.
+    pub exposed: OnceLock<Vec<PathBuf>>,
     /// For `cache_folders`.
     pub folders: OnceLock<(offshoot_folders::Host, FolderLine)>,
     pub checkpoint_line: Mutex<Option<Arc<offshoot_checkpoints::Line>>>,
@@ -67,6 +69,7 @@ impl Resources {
             meters: Meters::default(),
             leave_host: OnceLock::new(),
             images,
+            exposed: OnceLock::new(),
             folders,
             checkpoint_line: Mutex::default(),
             checkpoint_saves: Semaphore::new(1),

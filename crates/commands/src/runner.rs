@@ -74,6 +74,11 @@ impl Runner {
         *lock(&self.resources.checkpoint_line) = Some(line);
     }
 
+    /// Gives every attempt a sandbox, which sees these folders too.
+    pub fn isolate(&self, exposed: Vec<std::path::PathBuf>) {
+        _ = self.resources.exposed.set(exposed);
+    }
+
     /// Without this, commands get this process's own.
     pub fn set_locale(&self, locale: offshoot_os::Locale) {
         _ = self.resources.locale.set(locale);

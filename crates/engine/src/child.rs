@@ -9,7 +9,7 @@ use crate::{commands, questions};
 use offshoot_commands::{FolderLine, Runner};
 use offshoot_core::{Engine, EngineId, Input, Setup};
 use offshoot_folders::Host;
-use offshoot_graph::Lack;
+use offshoot_graph::{Confinement, Lack};
 use offshoot_link::Network;
 use offshoot_orchestrator::{Posting, Ticket};
 use offshoot_storage::Store;
@@ -33,6 +33,10 @@ type Treatments<'a> = &'a dyn Fn(Arc<Store>) -> Registry;
 /// because it was cut off. The process must then exit, which ends any treatment that is still blocked.
 pub fn run_child(ticket: &Ticket, treatments: Treatments<'_>) -> io::Result<Option<String>> {
     let bootstrap = read_bootstrap(&ticket.bootstrap)?;
+    // A host that isolates does so for any run, and chooses what sandboxes see of it.
+    let of_run = bootstrap.confinement.clone();
+    let of_host = ticket.exposed.clone().map(|exposed| Confinement { exposed, ..of_run.clone().unwrap_or_default() });
+    of_host.or(of_run).into_iter().for_each(offshoot_storage::confinement::confine);
     offshoot_os::lead_own_session();
     let mut process = Process::start()?;
     offshoot_filetree::mark_own(&ticket.scratch)?;

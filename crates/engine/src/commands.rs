@@ -23,7 +23,9 @@ pub fn runner(
     if let Some(shared) = shared.map(Path::to_owned) {
         runtime.spawn_blocking(move || offshoot_commands::clear_abandoned(&shared));
     }
-    Ok(Runner::new(runtime.clone(), shared.unwrap_or(scratch).into(), guard, events).with_grace(grace))
+    let runner = Runner::new(runtime.clone(), shared.unwrap_or(scratch).into(), guard, events).with_grace(grace);
+    offshoot_storage::confinement::current().inspect(|confinement| runner.isolate(confinement.exposed.clone()));
+    Ok(runner)
 }
 
 /// Cache requests go to the root's cache. An error is the last event of one that couldn't begin.

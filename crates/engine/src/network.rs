@@ -42,6 +42,7 @@ pub struct Bootstrap {
     pub slots: Option<PathBuf>,
     pub locale: offshoot_os::Locale,
     pub umask: Option<u32>,
+    pub confinement: Option<offshoot_graph::Confinement>,
 }
 
 impl Membership {

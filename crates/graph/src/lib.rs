@@ -4,6 +4,7 @@
 //! order of their fields and variants is part of both formats.
 
 mod command;
+mod confinement;
 mod eval;
 mod expr;
 mod failure;
@@ -26,6 +27,7 @@ pub use command::{
     EmitWhen, Findings, Lack, Limits, OnFailure, OptionKind, OptionRow, Provenance, Service, ServiceProgram,
     SharedTree, Standing, StepId, StepSettings, Usage, When, platform, waits_for_miss,
 };
+pub use confinement::Confinement;
 pub use eval::{Arena, EvalError, Folded, Folding, Items, Lambda, View, drop_borrowed_patterns, eval};
 pub use expr::{BinaryOp, Expr};
 pub use failure::Failure;

@@ -70,6 +70,8 @@ pub struct HostOptions {
     pub scratch: Option<PathBuf>,
     #[command(flatten)]
     pub releases: crate::Releases,
+    #[command(flatten)]
+    pub isolation: crate::IsolationOptions,
     /// The command that starts an engine [default: this program, with `engine`]
     #[arg(last = true, value_name = "COMMAND")]
     pub engine_command: Vec<String>,
@@ -331,7 +333,14 @@ impl Agent {
         let devices = (!self.options.gpu_devices.is_empty()).then_some(devices);
         self.processes.launch(
             launch,
-            Place { listen, devices, pass_env: self.options.pass_env.clone(), is_on_host: true, cores },
+            Place {
+                listen,
+                devices,
+                pass_env: self.options.pass_env.clone(),
+                is_on_host: true,
+                exposed: self.options.isolation.exposed(),
+                cores,
+            },
         );
     }
 }

@@ -37,7 +37,7 @@ pub use desk::{Desk, Pass, Posting};
 pub use dormitory::{Badge, Dormitory, Sleeper};
 pub use host::{Departure, HostOptions, run_host};
 pub use local::Local;
-pub use options::{LocalOptions, Quota};
+pub use options::{IsolationOptions, LocalOptions, Quota};
 pub use protocol::ImageUse;
 pub use releases::Releases;
 pub use scheduler::Usage;

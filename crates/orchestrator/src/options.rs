@@ -100,3 +100,32 @@ mod tests {
         assert!(shown("gpu").is_err() && shown("=2").is_err() && shown("gpu=-1").is_err());
     }
 }
+
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct IsolationOptions {
+    /// Keep teams from each other and from this machine, and refuse what can't be. It needs Linux, root and slirp4netns
+    #[arg(long, help_heading = "Isolation")]
+    pub isolate: bool,
+    /// A folder of this machine that all isolated commands may read, such as /opt/tools. It can be given many times
+    #[arg(long, value_name = "DIR", requires = "isolate", value_parser = parse_exposed, help_heading = "Isolation")]
+    pub expose: Vec<PathBuf>,
+}
+
+impl IsolationOptions {
+    /// `None` without isolation.
+    pub fn exposed(&self) -> Option<Vec<PathBuf>> {
+        self.isolate.then(|| self.expose.clone())
+    }
+}
+
+fn parse_exposed(text: &str) -> Result<PathBuf, &'static str> {
+    match PathBuf::from(text) {
+        path if !path.is_absolute() || !path.is_dir() || path.iter().any(|name| name == "..") => {
+            Err("expected a folder's absolute path, with no `..`")
+        }
+        path if path.parent().is_none() || ["/dev", "/offshoot", "/proc"].iter().any(|own| path.starts_with(own)) => {
+            Err("each sandbox has its own")
+        }
+        path => Ok(path),
+    }
+}

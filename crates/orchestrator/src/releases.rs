@@ -10,9 +10,16 @@ pub struct Releases {
     /// then finish through an upgrade
     #[arg(id = "releases", long, value_name = "DIR", env = "OFFSHOOT_RELEASES")]
     folder: Option<PathBuf>,
+    #[arg(skip)]
+    earliest: &'static str,
 }
 
 impl Releases {
+    /// Leaves out those that know nothing of isolation, and would run commands without it.
+    pub fn require_isolation(&mut self) {
+        self.earliest = "0.3.0";
+    }
+
     /// A copy that is there already is left alone, so the folder may be one that this process can't write.
     pub fn keep_own(&self) -> io::Result<()> {
         let Some(path) = self.path(VERSION).filter(|path| !path.is_file()) else { return Ok(()) };
@@ -43,7 +50,8 @@ impl Releases {
 
     /// The program of a release that isn't this one.
     pub fn other(&self, version: &str) -> Option<PathBuf> {
-        self.path(version).filter(|path| version != VERSION && path.is_file())
+        let is_usable = version != VERSION && numbers(version) >= numbers(self.earliest);
+        self.path(version).filter(|path| is_usable && path.is_file())
     }
 
     pub fn is_later(version: &str) -> bool {
@@ -68,7 +76,7 @@ mod tests {
     #[test]
     fn only_programs_in_folders_named_for_versions_count() {
         let folder = tempfile::tempdir().unwrap();
-        let releases = Releases { folder: Some(folder.path().join("kept")) };
+        let mut releases = Releases { folder: Some(folder.path().join("kept")), earliest: "" };
         for name in ["kept/0.10.0", "kept/0.0.9", "kept/old", "kept", "."] {
             fs::create_dir_all(folder.path().join(name)).unwrap();
             fs::write(folder.path().join(name).join(format!("offshoot{}", std::env::consts::EXE_SUFFIX)), "").unwrap();
@@ -77,5 +85,7 @@ mod tests {
         assert_eq!(releases.versions(), ["0.0.9", VERSION, "0.10.0"]);
         assert!(["..", ".", "", "old", "0.0.8"].iter().all(|version| !releases.has(version)));
         assert!(Releases::is_later("0.10.0") && !Releases::is_later("0.0.9") && !Releases::is_later(""));
+        releases.require_isolation();
+        assert_eq!(releases.versions(), [VERSION, "0.10.0"]);
     }
 }

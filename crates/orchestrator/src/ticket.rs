@@ -33,6 +33,9 @@ pub struct Ticket {
     /// With this, its commands may lie dormant when it is orphaned.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub badge: Option<Badge>,
+    /// Set if every command must have a sandbox: the folders that those see, besides the machine's programs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub exposed: Option<Vec<PathBuf>>,
 }
 
 impl Ticket {

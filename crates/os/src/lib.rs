@@ -4,6 +4,7 @@
 
 mod access;
 mod clock;
+mod cloud;
 mod files;
 mod handle;
 mod heap;
@@ -31,6 +32,7 @@ pub use access::{
     why_irreplaceable,
 };
 pub use clock::now;
+pub use cloud::is_metadata_address;
 pub use files::{
     FileIdentity, HAS_MODES, create_dir, create_private_dir, file_identity, file_mode, free_disk_bytes,
     private_file_options, replace_private_file, set_file_mode, start_writeback, symlink, sync_dir,

@@ -39,6 +39,8 @@ pub struct Briefing {
     /// The most that the operator allows, whatever the run's own options say.
     pub memory_max: Option<u64>,
     pub spool_max: Option<u64>,
+    /// If the run is isolated. It leaves out the run's own folder.
+    pub confinement: Option<offshoot_graph::Confinement>,
 }
 
 impl Briefing {
@@ -69,6 +71,16 @@ impl Briefing {
     /// The run's own folder, if its outputs there are backed up in the store.
     pub fn movable_directory(&self) -> Option<&Path> {
         self.own_directory.as_ref().filter(|_| self.has_own_directory && self.outbox.is_some()).map(|(_, here)| &**here)
+    }
+
+    /// Puts its confinement in force, for this whole process.
+    pub fn confine(&self) -> Result<()> {
+        use offshoot_storage::confinement::{check_links_in, confine};
+        let Some(mut confinement) = self.confinement.clone() else { return Ok(()) };
+        let own = self.own_directory.as_ref().and_then(|(_, here)| here.canonicalize().ok());
+        confinement.places.extend(own.iter().map(|folder| folder.to_string_lossy().into()));
+        confine(confinement);
+        own.iter().try_for_each(|folder| check_links_in(folder)).map_err(|fault| Error::invalid(fault.to_string()))
     }
 
     pub fn cap(&self, options: &mut Options) {

@@ -4,6 +4,7 @@ use crate::error::{Error, Result};
 use offshoot_core::Secrets;
 use offshoot_graph::{Program, Type, Value};
 use offshoot_os::supervise::{Exposure, conceal_memory, conceal_variables};
+use offshoot_storage::confinement;
 use std::collections::BTreeMap;
 use std::io::Read;
 use std::path::Path;
@@ -89,6 +90,14 @@ pub fn check(program: &Program, arguments: &[Value], sent: &Sent) -> Result<()> 
 fn read_one(place: &str, base: &Path) -> std::result::Result<Vec<u8>, String> {
     let mut secret = Vec::new();
     match place.split_once(':').unwrap_or_default() {
+        (kind, path)
+            if confinement::current().is_some()
+                && (kind != "file" || confinement::check_path(&base.join(path)).is_err()) =>
+        {
+            return Err(format!(
+                "`{place}` wasn't sent with the run, and an isolated run can't read its service's own"
+            ));
+        }
         ("file", path) => {
             let read = std::fs::File::open(base.join(path))
                 .and_then(|file| file.take(BYTES_MAX as u64 + 1).read_to_end(&mut secret));

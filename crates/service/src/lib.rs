@@ -15,6 +15,7 @@ mod engines;
 mod error;
 mod folder;
 mod http;
+mod isolation;
 mod metrics;
 pub mod model;
 mod options;

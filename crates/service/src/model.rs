@@ -166,6 +166,7 @@ pub(crate) struct RunFilter {
     /// Only those that ended otherwise than by success or a cancel.
     pub failed: bool,
     pub search: String,
+    pub only_team: Option<String>,
 }
 
 impl RunFilter {
@@ -222,6 +223,9 @@ pub struct About {
     /// Whether it has replicas, so that a run can't rely on one machine's folders.
     #[serde(default)]
     pub is_shared: bool,
+    /// Whether it keeps teams apart, so that a run can use few of its folders.
+    #[serde(default)]
+    pub isolates: bool,
     /// Whether this token may submit, cancel and resume.
     pub may_write: bool,
     /// This token's name and team.

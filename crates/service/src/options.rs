@@ -115,6 +115,8 @@ pub struct ServeOptions {
     pub no_cache: bool,
     #[command(flatten)]
     pub releases: offshoot_orchestrator::Releases,
+    #[command(flatten)]
+    pub teams: crate::isolation::TeamOptions,
     #[command(flatten, next_help_heading = "Local engines")]
     pub local: LocalOptions,
     #[command(flatten)]

@@ -43,6 +43,7 @@ pub fn serve(mut options: ServeOptions, registry: Registry, ready: impl FnOnce(&
         let listener = Listener::bind(options.listen, options.tls_cert.as_deref().zip(options.tls_key.as_deref()))?;
         let _lock;
         (options.data, _lock) = lock_data(&options.data)?;
+        crate::isolation::check_grants(&options)?;
         // Nothing has started if a given file is wrong. The default one may come from the database.
         let mut tokens = given_tokens(&options)?;
         let executable = executable()?;

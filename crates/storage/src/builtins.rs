@@ -179,5 +179,9 @@ fn write(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Treatme
 }
 
 fn location<'a>(start: &Start<'a>) -> Result<Location<'a>> {
-    Location::parse(start.args[0].as_bytes()).map_err(Fault::Failed)
+    let location = Location::parse(start.args[0].as_bytes()).map_err(Fault::Failed)?;
+    if let Location::Object(url) = &location {
+        crate::confinement::check_object(url)?;
+    }
+    Ok(location)
 }

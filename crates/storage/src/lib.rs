@@ -8,6 +8,7 @@
 mod builtins;
 mod claims;
 mod commit;
+pub mod confinement;
 mod copying;
 mod encoding;
 mod error;

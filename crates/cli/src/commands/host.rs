@@ -20,9 +20,10 @@ pub struct Args {
     options: HostOptions,
 }
 
-pub fn run(args: Args) -> Result {
+pub fn run(mut args: Args) -> Result {
     let token = token::find(args.token_file.as_deref(), HOST_TOKEN_VARIABLE)?;
     let token = token.map_or_else(|| token::require(None, "a host"), Ok)?;
     token::hide(args.token_file.as_deref());
+    crate::isolation::prepare(&args.options.isolation, &mut args.options.releases, args.options.scratch.as_deref())?;
     offshoot_orchestrator::host_main(args.options, token).map_err(Error::invalid)
 }

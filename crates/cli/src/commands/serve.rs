@@ -17,7 +17,12 @@ pub struct Args {
     options: Box<ServeOptions>,
 }
 
-pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
+pub fn run(mut args: Args, treatments: Treatments<'_>) -> Result {
+    crate::isolation::prepare(
+        &args.options.teams.isolation,
+        &mut args.options.releases,
+        args.options.local.scratch.as_deref(),
+    )?;
     let ready = |url: &str| _ = crate::print(format!("{url}\n"));
     offshoot_service::serve(*args.options, treatments.detached(), ready).map_err(Error::invalid)
 }

@@ -105,8 +105,12 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
                 if !args.upload.is_empty() {
                     submission.upload = client.upload(packing).await?;
                 }
-                // Another replica may be given the run, and that isn't on this machine.
-                if args.directory.is_none() && submission.directory.is_some() && client.about().await?.is_shared {
+                // Another replica may be given the run, and that isn't on this machine. An isolated run has only its own folder.
+                if args.directory.is_none()
+                    && submission.directory.is_some()
+                    && let about = client.about().await?
+                    && (about.is_shared || about.isolates)
+                {
                     submission.directory = None;
                 }
                 client.submit(&submission, args.key).await

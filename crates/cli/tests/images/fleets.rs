@@ -5,7 +5,7 @@ use crate::pulling::VERSION;
 use crate::site::*;
 
 /// Also gives its URL.
-fn orchestrator(site: &Site, options: &str) -> (Server, String) {
+pub fn orchestrator(site: &Site, options: &str) -> (Server, String) {
     let server = site.offshoot(&format!("orchestrator --listen 127.0.0.1:0 {options}"));
     let url = wait_for(|| server.log().lines().find(|line| line.starts_with("tls://")).map(str::to_owned));
     (server, url)

@@ -16,4 +16,5 @@ mod pulling;
 mod registry;
 mod site;
 mod store;
+mod teams;
 mod tokens;

@@ -50,6 +50,10 @@ impl Server {
         self.log()
     }
 
+    pub fn id(&self) -> u32 {
+        self.child.id()
+    }
+
     pub fn kill(&mut self) {
         _ = self.child.kill();
         _ = self.child.wait();
@@ -103,10 +107,16 @@ impl Site {
         self.push(&[Layer::busybox(), Layer::default().file("version", version)])
     }
 
+    /// `$HERE/` stands for its folder.
     pub fn offshoot(&self, line: &str) -> Server {
+        self.offshoot_with("", line)
+    }
+
+    pub fn offshoot_with(&self, variables: &str, line: &str) -> Server {
         let mut command = Command::new("setpriv");
-        let words = format!("--reuid {0} --regid {0} --clear-groups ./offshoot {line}", self.user);
-        command.args(words.split_whitespace()).current_dir(&self.folder).env_clear().env("PATH", "/usr/bin:/bin");
+        let words = format!("--reuid {0} --regid {0} --clear-groups env {variables} ./offshoot {line}", self.user);
+        let words = words.split_whitespace().map(|word| word.replace("$HERE/", self.path("").to_str().unwrap()));
+        command.args(words).current_dir(&self.folder).env_clear().env("PATH", "/usr/bin:/bin");
         Server::start(command.env("HOME", self.folder.path()).env("OFFSHOOT_TOKEN", "the-token-of-a-test-orchestrator"))
     }
 

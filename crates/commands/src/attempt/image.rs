@@ -18,27 +18,42 @@ impl Attempt {
         self.spec.image.as_ref().filter(|image| !image.is_provided).map(|image| &*image.reference)
     }
 
+    pub(super) fn is_sandboxed(&self) -> bool {
+        self.resources.exposed.get().is_some()
+    }
+
+    pub(super) fn has_container(&self) -> bool {
+        self.is_sandboxed() || self.own_image().is_some()
+    }
+
     /// The path that its commands have for an entry of the attempt's folder, such as the working folder.
     pub(super) fn as_seen(&self, entry: PathBuf) -> PathBuf {
-        self.own_image().and(entry.file_name()).map(|name| Path::new(ATTEMPT_FOLDER).join(name)).unwrap_or(entry)
+        let name = entry.file_name().filter(|_| self.has_container());
+        name.map(|name| Path::new(ATTEMPT_FOLDER).join(name)).unwrap_or(entry)
     }
 
     /// Does nothing if it needs none, or has it. No failure here is the command's own.
     pub(super) async fn start_container(&self, folder: &Folder) -> Step<()> {
-        let Some(reference) = self.own_image() else { return Ok(()) };
-        let start = || Box::pin(self.new_container(reference, folder));
+        if !self.has_container() {
+            return Ok(());
+        }
+        let start = || Box::pin(self.new_container(folder));
         folder.container.get_or_try_init(start).await.map(drop)
     }
 
-    async fn new_container(&self, reference: &str, folder: &Folder) -> Step<Arc<Container>> {
+    async fn new_container(&self, folder: &Folder) -> Step<Arc<Container>> {
         let cannot_run = |why: &dyn std::fmt::Display| {
             let advice = "With --ignore-images, commands use the machine's own programs";
-            CommandOutcome::Trouble(format!("the image `{reference}` can't be run: {why}. {advice}"))
+            CommandOutcome::Trouble(match self.own_image().filter(|_| !self.is_sandboxed()) {
+                Some(reference) => format!("the image `{reference}` can't be run: {why}. {advice}"),
+                None => format!("it must be isolated, and its machine can't make a sandbox: {why}"),
+            })
         };
         if !cfg!(target_os = "linux") {
-            return Err(cannot_run(&"only Linux runs images"));
+            return Err(cannot_run(&"only Linux has containers"));
         }
-        let (image, mut shortage) = (self.get_image(reference).await?, Shortage::new(&self.resources.activity));
+        let image = if let Some(reference) = self.own_image() { Some(self.get_image(reference).await?) } else { None };
+        let mut shortage = Shortage::new(&self.resources.activity);
         loop {
             match self.try_container(image.clone(), folder).await {
                 Ok(container) => return Ok(Arc::new(container)),
@@ -56,16 +71,31 @@ impl Attempt {
         CommandOutcome::Lost
     }
 
-    /// What was done in a container counts only if its image was there to the end.
+    /// What was done in a container counts only if its image and its network were there to the end.
     pub(super) async fn confirm_image(&self, container: Option<&Arc<Container>>) -> Step<()> {
-        if container.is_none_or(|container| container.image.stands()) {
-            return Ok(());
-        }
-        self.say("[image: one of its layers has left the store]").await;
+        let why = match container {
+            Some(it) if it.image.as_ref().is_some_and(|it| !it.stands()) => {
+                "[image: one of its layers has left the store]"
+            }
+            Some(it) if !it.has_network() => "[sandbox: the process that carries its connections was killed]",
+            _ => return Ok(()),
+        };
+        self.say(why).await;
         Err(CommandOutcome::Lost)
     }
 
-    async fn try_container(&self, image: Arc<Unpacked>, folder: &Folder) -> io::Result<Container> {
+    /// Follows its last command.
+    pub(super) async fn end_container(&self, folder: &Folder) -> Step<()> {
+        let Some(container) = folder.container.get() else { return Ok(()) };
+        let confirmed = self.confirm_image(Some(container)).await;
+        let mut shortage = Shortage::new(&self.resources.activity);
+        while let Err(error) = container.empty().await {
+            shortage.wait(&error).await?;
+        }
+        confirmed
+    }
+
+    async fn try_container(&self, image: Option<Arc<Unpacked>>, folder: &Folder) -> io::Result<Container> {
         let (resources, guard) = (self.resources.clone(), self.guard.clone());
         let scratch = self.resources.on_disk(move || tempfile::tempdir_in(resources.workplace(&guard)?)).await?;
         self.meter().cover(scratch.path().to_owned());

@@ -66,7 +66,7 @@ impl Keep {
         let (spec, Self { all, required, emitted }) = (&attempt.spec, self);
         let has_succeeded = attempt.has_succeeded(result);
         let mut matched = Ok(());
-        if attempt.own_image().is_some() && work.is_symlink() {
+        if attempt.has_container() && work.is_symlink() {
             return Err(CommandOutcome::Failed("it has put a link in the place of its working folder".into()));
         }
         if has_succeeded && !required.is_empty() && !attempt.abandoned.initialized() {
@@ -140,7 +140,7 @@ pub async fn send(
     reads: &mut Reads,
 ) -> Step<()> {
     // A file with a version is a snapshot, which no container sees.
-    let beneath = attempt.own_image().and(work.parent()).filter(|_| version.is_none()).map(PathBuf::from);
+    let beneath = work.parent().filter(|_| attempt.has_container() && version.is_none()).map(PathBuf::from);
     let reader = reader.leaving(attempt.as_seen(work));
     let mut kept = Kept { reader, beneath, left_out, version, modes: attempt.modes.clone(), current: None };
     kept = attempt.resources.on_disk(move || kept.find_next().map(|()| kept)).await.map_err(uncollected)?;

@@ -97,7 +97,7 @@ pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
         CommandOutcome::Failed(format!("`{}`{needed} could not be started: {cause}", String::from_utf8_lossy(&argv[0])))
     };
     let is_in_folder = argv[0].contains(&b'/') && !argv[0].starts_with(b"/");
-    let program = Program { name: argv[0].clone(), work, is_in_container: attempt.own_image().is_some() };
+    let program = Program { name: argv[0].clone(), work, is_in_container: attempt.has_container() };
     if argv[0].contains(&b'/') {
         let program = program.clone();
         attempt
@@ -210,7 +210,7 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
     let container = folder.container.get();
     let added = std::env::var(ADDED_ENV_VARIABLE).ok();
     let is_of_image = |name: &str| added.as_ref().is_some_and(|added| added.split(',').all(|it| it != name));
-    let known = [INHERITED, if container.is_some() { &[] } else { INHERITED_OUTSIDE }].concat();
+    let known = [INHERITED, if attempt.own_image().is_some() { &[] } else { INHERITED_OUTSIDE }].concat();
     let inherited = std::env::vars_os().filter_map(|(name, value)| {
         let name = name.into_string().ok()?;
         let passes = known.iter().any(|known| known.eq_ignore_ascii_case(&name))
@@ -221,7 +221,7 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
     let locale = attempt.resources.locale.get_or_init(offshoot_os::own_locale).clone();
     let locale = locale
         .into_iter()
-        .filter(|_| container.is_none() && added.is_none())
+        .filter(|_| attempt.own_image().is_none() && added.is_none())
         .map(|(name, value)| (name.into(), value.into()));
     let of_image = container.into_iter().flat_map(|container| container.variables());
     let of_image = of_image.map(|(name, value)| (name.to_owned().into(), value.to_owned().into()));
@@ -258,6 +258,7 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
         env,
         folder,
         container,
+        is_sandboxed: attempt.is_sandboxed(),
         has_stdin,
         grace: attempt.resources.grace,
         kept,

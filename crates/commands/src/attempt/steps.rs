@@ -52,7 +52,7 @@ impl Attempt {
             }
         };
         let result = self.watch_disk(folder, Box::pin(run)).await;
-        let result = self.confirm_image(folder.container.get()).await.and(result);
+        let result = Box::pin(self.end_container(folder)).await.and(result);
         (if result.is_ok() { result } else { self.blame_disk(folder, result).await }, tasks)
     }
 

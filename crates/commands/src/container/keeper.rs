@@ -1,12 +1,16 @@
 //! The process that makes a container and keeps it in being. An engine has threads, so it can't make namespaces itself.
 //!
-//! It reads a plan, and answers with one line, which is empty unless it has failed. It exits when its input ends.
+//! It reads a plan, and answers with one line: the id of the process to enter, or why it has failed. It exits when its input ends.
 
 use super::{ATTEMPT_FOLDER, own_program};
 use offshoot_os::path_from_bytes;
-use offshoot_os::supervise::{ContainerPlan, become_container};
+use offshoot_os::supervise::{ContainerPlan, become_container, become_sandbox};
 use serde::{Deserialize, Serialize};
 use std::io::{self, Read};
+use std::path::PathBuf;
+
+/// What a sandbox has in place of an image.
+const PROGRAM_FOLDERS: [&str; 6] = ["/bin", "/lib", "/lib32", "/lib64", "/sbin", "/usr"];
 
 /// Its paths are absolute.
 #[derive(Serialize, Deserialize)]
@@ -14,6 +18,8 @@ pub struct Plan {
     pub layers: Vec<Vec<u8>>,
     pub scratch: Vec<u8>,
     pub attempt_folder: Vec<u8>,
+    /// If it is to be a sandbox, more of the machine's folders for that to see.
+    pub exposed: Option<Vec<PathBuf>>,
 }
 
 impl Plan {
@@ -33,20 +39,23 @@ impl Plan {
 
 /// A program that runs images must call this when its one argument is `container`.
 pub fn keeper_main() -> ! {
-    if let Err(error) = make() {
+    let entered = make().unwrap_or_else(|error| {
         println!("{error}");
         std::process::exit(1)
-    }
-    println!();
+    });
+    println!("{entered}");
     _ = io::copy(&mut io::stdin(), &mut io::sink());
     std::process::exit(0)
 }
 
-fn make() -> io::Result<()> {
-    let Plan { layers, scratch, attempt_folder } = Plan::read(io::stdin())?;
+fn make() -> io::Result<u32> {
+    let Plan { layers, scratch, attempt_folder, exposed } = Plan::read(io::stdin())?;
     let scratch = path_from_bytes(&scratch);
-    let binds = own_program::binds(&scratch)?;
+    let mut binds = own_program::binds(&scratch)?;
+    let programs = PROGRAM_FOLDERS.map(PathBuf::from).into_iter().filter(|it| layers.is_empty() && it.exists());
+    binds.extend(programs.chain(exposed.clone().unwrap_or_default()).map(|folder| (folder.clone(), folder)));
     let fixed = (path_from_bytes(&attempt_folder), ATTEMPT_FOLDER.into());
     let layers = layers.iter().map(|layer| path_from_bytes(layer)).collect();
-    become_container(&ContainerPlan { layers, scratch, binds, fixed })
+    let plan = ContainerPlan { layers, scratch, binds, fixed };
+    if exposed.is_some() { become_sandbox(&plan) } else { become_container(&plan).map(|()| std::process::id()) }
 }

@@ -11,11 +11,13 @@ use crate::runner::lock;
 use keeper::Plan;
 use offshoot_images::{Store, Unpacked};
 use offshoot_os::path_bytes;
+use offshoot_os::supervise::{SandboxHandle, is_shortage};
 use std::collections::HashMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{ChildStdin, Command};
 use tokio::sync::{OnceCell, oneshot};
@@ -50,9 +52,12 @@ impl Images {
 }
 
 pub struct Container {
-    /// The keeper's process id.
+    /// The process that its commands join.
     pub keeper: u32,
-    pub image: Arc<Unpacked>,
+    /// Only a sandbox can do without.
+    pub image: Option<Arc<Unpacked>>,
+    /// If it is one, with the process that carries its connections.
+    sandbox: Option<(SandboxHandle, u32)>,
     /// A folder that its commands don't see. It stays for as long as this does, even if the keeper is killed.
     pub scratch: PathBuf,
     _scratch_use: oneshot::Sender<()>,
@@ -63,16 +68,20 @@ impl Container {
     /// `scratch` is an empty folder, which is removed after the container. `BrokenPipe` means that the keeper has died.
     pub async fn start(
         resources: Arc<Resources>,
-        image: Arc<Unpacked>,
+        image: Option<Arc<Unpacked>>,
         attempt_folder: &Path,
         scratch: PathBuf,
     ) -> io::Result<Self> {
-        let layers = image.layers().map(|layer| path_bytes(layer).into()).collect();
-        let plan =
-            Plan { layers, scratch: path_bytes(&scratch).into(), attempt_folder: path_bytes(attempt_folder).into() };
+        let plan = Plan {
+            layers: image.iter().flat_map(|image| image.layers()).map(|layer| path_bytes(layer).into()).collect(),
+            scratch: path_bytes(&scratch).into(),
+            attempt_folder: path_bytes(attempt_folder).into(),
+            exposed: resources.exposed.get().cloned(),
+        };
         let mut command = Command::new(own_program::RUNNING);
-        let mut child = command.arg("container").env_clear().stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
-        let (Some(keeper), Some(mut input), Some(output)) = (child.id(), child.stdin.take(), child.stdout.take())
+        command.arg("container").env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        let (Some(started), Some(mut input), Some(output)) = (child.id(), child.stdin.take(), child.stdout.take())
         else {
             unreachable!("it has just started, with pipes")
         };
@@ -83,22 +92,49 @@ impl Container {
             resources.remove(to_remove).await;
         });
         input.write_all(&plan.encode()).await?;
-        match BufReader::new(output).lines().next_line().await? {
-            Some(failure) if failure.is_empty() => {
-                Ok(Self { keeper, image, scratch, _scratch_use, _keeper_input: input })
-            }
-            Some(failure) => Err(io::Error::other(failure)),
-            None => Err(io::ErrorKind::BrokenPipe.into()),
-        }
+        let answer = BufReader::new(output).lines().next_line().await?.ok_or(io::ErrorKind::BrokenPipe)?;
+        let keeper = answer.parse().map_err(|_| io::Error::other(answer))?;
+        let open = |_| match SandboxHandle::open(keeper) {
+            Err(error) if !is_shortage(&error) => Err(io::ErrorKind::BrokenPipe.into()),
+            opened => opened.map(|handle| (handle, started)),
+        };
+        let sandbox = plan.exposed.map(open).transpose()?;
+        Ok(Self { keeper, image, sandbox, scratch, _scratch_use, _keeper_input: input })
     }
 
     pub fn stands(&self) -> bool {
         Path::new(&format!("/proc/{}/ns/mnt", self.keeper)).exists()
     }
 
+    /// A dying process loses its descriptors before its connections break.
+    pub fn has_network(&self) -> bool {
+        self.sandbox.as_ref().is_none_or(|(_, carrier)| Path::new(&format!("/proc/{carrier}/fd/0")).is_symlink())
+    }
+
+    /// Returns once no process is left in a sandbox, however it has hidden. Only then can the engine trust what it finds
+    /// in the attempt's folder to stay as it is.
+    pub async fn empty(&self) -> io::Result<()> {
+        if let Some((handle, _)) = &self.sandbox { handle.empty().await } else { Ok(()) }
+    }
+
     /// What its commands' environment starts from. Of two with one name, the later counts.
     pub fn variables(&self) -> impl Iterator<Item = (&str, &str)> {
         let own = own_program::variables().chain([("PATH", USUAL_PATH)]);
-        Vec::from_iter(own).into_iter().chain(self.image.env.iter().map(|(name, value)| (&**name, &**value)))
+        let of_image = self.image.iter().flat_map(|image| &image.env);
+        Vec::from_iter(own).into_iter().chain(of_image.map(|(name, value)| (&**name, &**value)))
     }
+}
+
+/// Makes one below `scratch`, to find out whether this machine can. It blocks.
+pub fn try_sandbox(scratch: &Path, exposed: Vec<PathBuf>) -> io::Result<()> {
+    if !cfg!(target_os = "linux") {
+        return Err(io::Error::other("only Linux has sandboxes"));
+    }
+    offshoot_os::create_private_dir(scratch)?;
+    let (folder, own) = (tempfile::tempdir_in(scratch)?, tempfile::tempdir_in(scratch)?);
+    let resources = Resources::new(scratch.into(), Duration::ZERO);
+    _ = resources.exposed.set(exposed);
+    let trial =
+        async { Container::start(resources.into(), None, folder.path(), own.path().into()).await?.empty().await };
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(trial)
 }

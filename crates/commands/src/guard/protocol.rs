@@ -83,6 +83,7 @@ pub struct Launch {
     pub folder: Vec<u8>,
     /// The process that keeps the container which it runs in, and in which `folder` has another path.
     pub container: Option<u32>,
+    pub is_sandboxed: bool,
     /// If not, it gets the null device in place of that pipe.
     pub has_stdin: bool,
     /// How long its processes have to end, once they are asked to or its own has.

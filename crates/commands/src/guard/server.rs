@@ -6,7 +6,7 @@ use super::leftovers::{Leftovers, Verdict};
 use super::protocol::{CutOff, Exit, Launch, Liveness, Report, Request, decode, encode};
 use super::writing_jobs::WritingJobs;
 use crate::container::WORK_FOLDER;
-use offshoot_os::supervise::{CgroupError, EngineLine, PipeEnd, ProcessTrees, enter_container};
+use offshoot_os::supervise::{CgroupError, EngineLine, Entrance, PipeEnd, ProcessTrees};
 use offshoot_os::{now, os_string_from_bytes, path_from_bytes};
 use std::collections::{BTreeSet, HashMap};
 use std::io;
@@ -327,8 +327,9 @@ impl Server {
             .stdin(Some(next_end()?).filter(|_| launch.has_stdin).map_or_else(Stdio::null, Stdio::from))
             .stdout(next_end()?)
             .stderr(next_end()?);
-        launch.container.map(|keeper| enter_container(&mut command, keeper, WORK_FOLDER)).transpose()?;
-        let pid = self.accounts.start(launch.account, |cgroup| self.trees.spawn(tag, command, cgroup))?;
+        let entrance =
+            launch.container.map(|keeper| Entrance { keeper, is_sandbox: launch.is_sandboxed, folder: WORK_FOLDER });
+        let pid = self.accounts.start(launch.account, |cgroup| self.trees.spawn(tag, command, cgroup, entrance))?;
         let account = launch.account.tag;
         let input_writers = ends.map(Some).collect();
         let seen_at = launch.container.map(|_| WORK_FOLDER.into());

@@ -28,6 +28,7 @@ impl ImageFinder {
             let reference = match usage {
                 _ if is_ignoring => Ok(None),
                 Err(why) => Err(why),
+                _ if let Err(why) = offshoot_storage::confinement::check_registry(&name) => Err(why),
                 Ok(ImageUse::Opaque) => Ok(Some(name.clone())),
                 Ok(_) if pinned.is_some() => Ok(pinned),
                 Ok(_) => offshoot_images::pin(&name).await.map(Some).map_err(|error| error.to_string()),

@@ -96,13 +96,24 @@ impl Live {
             .map_err(cannot(&format!("listen on {listen}")))?;
         let is_local = matches!(launch.orchestrator, Orchestrator::Local(_));
         let (commands, slots) = (scratch.commands.clone().filter(|_| is_local), is_local.then(|| scratch.slots()));
-        let bootstrap =
-            Bootstrap { root: me, membership, commands, slots, locale: launch.locale.clone(), umask: launch.umask };
+        let bootstrap = Bootstrap {
+            root: me,
+            membership,
+            commands,
+            slots,
+            locale: launch.locale.clone(),
+            umask: launch.umask,
+            confinement: offshoot_storage::confinement::current().cloned(),
+        };
         let names = RunNames { name, id: launch.id.clone() };
         let (client, local) = connect(runtime, &driver, launch.orchestrator, names, &bootstrap, &scratch.folder)
             .map_err(cannot("use the orchestrator"))?;
 
-        let size_of = |path: &[u8]| Some(base.join(offshoot_os::path_from_bytes(path)).metadata().ok()?.len());
+        let size_of = |path: &[u8]| {
+            let path = base.join(offshoot_os::path_from_bytes(path));
+            offshoot_storage::confinement::check_path(&path).ok()?;
+            Some(path.metadata().ok()?.len())
+        };
         let mut forecast =
             if settings.single { Default::default() } else { offshoot_fleet::forecast(&program, &arguments, &size_of) };
         let past = launch.past.filter(|_| forecast.can_learn());

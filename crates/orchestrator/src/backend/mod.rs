@@ -70,6 +70,7 @@ impl Launch {
             version,
             desk: self.desk.clone(),
             badge: self.badge.clone(),
+            exposed: None,
         }
     }
 }

@@ -63,6 +63,8 @@ pub(crate) struct Place {
     pub cores: Vec<usize>,
     /// Other machines could take its work.
     pub is_on_host: bool,
+    /// As in its [`Ticket`].
+    pub exposed: Option<Vec<PathBuf>>,
 }
 
 impl Processes {
@@ -166,7 +168,8 @@ impl Processes {
     /// Says how the engine ended.
     async fn run(&self, launch: Launch, place: Place, mut wish: watch::Receiver<Wish>) -> io::Result<String> {
         let (key, shared, is_on_host) = (launch.key, self.0.clone(), place.is_on_host);
-        let line = launch.ticket(shared.folder(key), place.listen).to_line()?;
+        let line =
+            Ticket { exposed: place.exposed.clone(), ..launch.ticket(shared.folder(key), place.listen) }.to_line()?;
         let (mut child, _supervised) = self.chore(move || shared.spawn(launch, place)).await?;
         self.set_pid(key, child.id());
         // It outlives `life`, or an engine that is about to be killed would complain of an empty ticket.
@@ -303,6 +306,7 @@ impl Backend for LocalBackend {
                 devices: None,
                 pass_env: Vec::new(),
                 is_on_host: false,
+                exposed: None,
                 cores: Vec::new(),
             },
         );

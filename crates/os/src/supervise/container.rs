@@ -1,24 +1,37 @@
 //! A root file system made of an image's layers, which commands enter as they start. Only Linux has it.
 //!
 //! A container is a mount namespace, inside a user namespace unless this is root. It shares the machine's processes and
-//! network, so a guard watches and ends its commands like any others. It is no security boundary.
+//! network, so a guard watches and ends its commands like any others. It is no security boundary, unless it is a *sandbox*.
 
 use std::path::PathBuf;
 
 #[cfg(target_os = "linux")]
-pub use super::unix::container::{become_container, enter_container, loaded_libraries, open_beneath};
+pub(super) use super::unix::container::spawn_inside;
+#[cfg(target_os = "linux")]
+pub use super::unix::container::{become_container, loaded_libraries, open_beneath};
+#[cfg(target_os = "linux")]
+pub use super::unix::sandbox::{SandboxHandle, become_sandbox};
 #[cfg(not(target_os = "linux"))]
 pub use unsupported::*;
 
 pub struct ContainerPlan {
-    /// From the top down.
+    /// From the top down. A sandbox may have none.
     pub layers: Vec<PathBuf>,
     /// An empty folder, for what is written to the image's files.
     pub scratch: PathBuf,
-    /// Each of these folders and files is seen at a second path. The files are read-only.
+    /// Each of these folders and files is seen at a second path, read-only.
     pub binds: Vec<(PathBuf, PathBuf)>,
-    /// Like those, but the folders that are in it now can't be moved or removed there, so no link can take their place.
+    /// Like those, but writable. The folders that are in it now can't be moved or removed there, so no link can take their place.
     pub fixed: (PathBuf, PathBuf),
+}
+
+/// Where a command starts.
+#[derive(Clone, Copy)]
+pub struct Entrance {
+    /// The process that has become the container.
+    pub keeper: u32,
+    pub is_sandbox: bool,
+    pub folder: &'static str,
 }
 
 /// What this program needs beside it to run in any image. A static one needs nothing.
@@ -36,7 +49,28 @@ mod unsupported {
         Err(io::ErrorKind::Unsupported.into())
     }
 
-    pub fn enter_container(_command: &mut std::process::Command, _keeper: u32, _folder: &str) -> io::Result<()> {
+    pub fn become_sandbox(_plan: &super::ContainerPlan) -> io::Result<u32> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    pub struct SandboxHandle;
+
+    impl SandboxHandle {
+        pub fn open(_first: u32) -> io::Result<Self> {
+            Err(io::ErrorKind::Unsupported.into())
+        }
+
+        pub async fn empty(&self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[cfg(unix)]
+    pub fn spawn_inside<T>(
+        _command: std::process::Command,
+        _entrance: super::Entrance,
+        _spawn: impl FnOnce(std::process::Command) -> io::Result<T>,
+    ) -> io::Result<T> {
         Err(io::ErrorKind::Unsupported.into())
     }
 

@@ -22,7 +22,9 @@ pub use cgroup::{
     Allotment, Cgroup, CgroupError, Refusal, may_freeze_commands, own_cores, prepare_cgroups, remove_abandoned_cgroups,
     shows_no_refusal,
 };
-pub use container::{ContainerPlan, Libraries, become_container, enter_container, loaded_libraries, open_beneath};
+pub use container::{
+    ContainerPlan, Entrance, Libraries, SandboxHandle, become_container, become_sandbox, loaded_libraries, open_beneath,
+};
 pub use disk_use::{tree_disk_bytes, unnamed_disk_bytes};
 pub use init::leave_an_init_behind;
 pub use privacy::{Exposure, conceal_memory, conceal_variables};

@@ -67,6 +67,8 @@ async fn accept(app: &App, Holder { name, team, .. }: Holder, headers: &HeaderMa
         Some(Ok(key)) if (1..=KEY_BYTES_MAX).contains(&key.len()) => Some(Key::of_team(&team, key)),
         Some(_) => return Err(Error::Invalid(format!("an idempotency key has 1 to {KEY_BYTES_MAX} ASCII characters"))),
     };
+    let submission = if let Request::Submit(submission) = &request { Some(submission) } else { None };
+    app.runs.queue()?.options.teams.admit(&team, submission)?;
     let (run, is_new) = app.runs.queue()?.accept(request, Owner { name, team }, key).await?;
     Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(run)))
 }

@@ -41,6 +41,7 @@ pub async fn about(State(app): Shared, Extension(holder): Extension<Holder>) -> 
         version,
         has_queue: queue.is_some(),
         is_shared: queue.is_some_and(|queue| queue.is_shared()),
+        isolates: queue.is_some_and(|queue| queue.options.teams.isolation.isolate),
         may_write: right == Right::Write,
         name,
         team,
@@ -50,9 +51,18 @@ pub async fn about(State(app): Shared, Extension(holder): Extension<Holder>) -> 
 
 /// List runs
 #[utoipa::path(get, path = "/v1/runs", params(Paging), responses((status = 200, description = "A page", body = RunPage)))]
-pub async fn list(State(app): Shared, Query(paging): Query<Paging>) -> Result<Json<RunPage>> {
+pub async fn list(
+    State(app): Shared,
+    Extension(holder): Extension<Holder>,
+    Query(paging): Query<Paging>,
+) -> Result<Json<RunPage>> {
     let Paging { status, failed, search, before, limit } = paging;
-    let filter = RunFilter { status, failed: failed.unwrap_or_default(), search: search.unwrap_or_default() };
+    let filter = RunFilter {
+        status,
+        failed: failed.unwrap_or_default(),
+        search: search.unwrap_or_default(),
+        only_team: app.only_team(&holder).map(String::from),
+    };
     match limit.unwrap_or(PAGE_RUNS_DEFAULT) {
         limit @ 1..=PAGE_RUNS_MAX => app.runs.list(filter, before, limit).await.map(Json),
         _ => Err(Error::Invalid(format!("`limit` is from 1 to {PAGE_RUNS_MAX}"))),

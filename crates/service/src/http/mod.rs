@@ -16,13 +16,13 @@ pub use listener::Listener;
 use crate::Error;
 use crate::model::Problem;
 use crate::runs::Runs;
-use crate::tokens::{Right, Tokens};
-use axum::extract::{DefaultBodyLimit, Request, State};
+use crate::tokens::{Holder, Right, Tokens};
+use axum::extract::{DefaultBodyLimit, RawPathParams, Request, State};
 use axum::http::{HeaderName, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use offshoot_treatment::Registry;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -73,6 +73,10 @@ impl App {
             downloads: Semaphore::new(DOWNLOADS_AT_ONCE_MAX).into(),
         }
     }
+
+    fn only_team<'a>(&self, holder: &'a Holder) -> Option<&'a str> {
+        self.runs.queue().ok()?.options.teams.only_team(holder)
+    }
 }
 
 fn router(app: App) -> Router {
@@ -95,6 +99,7 @@ fn router(app: App) -> Router {
         .route("/v1/uploads", post(transfer::upload))
         .route("/v1/openapi.json", get(openapi::document))
         .route(METRICS_PATH, get(inspect::metrics))
+        .route_layer(middleware::from_fn_with_state(app.clone(), hide_other_teams))
         .layer(DefaultBodyLimit::max(REQUEST_BYTES_MAX))
         .layer(middleware::from_fn_with_state(app.clone(), admit))
         .merge(page::router())
@@ -127,6 +132,23 @@ async fn admit(State(app): Shared, mut request: Request, next: Next) -> Response
     };
     let late = |_| problem(StatusCode::SERVICE_UNAVAILABLE, format!("there was no answer in {REQUEST_TIME_MAX:?}"));
     tokio::time::timeout(REQUEST_TIME_MAX, answer).await.unwrap_or_else(late)
+}
+
+/// For every path that has a run's `{id}`.
+async fn hide_other_teams(
+    State(app): Shared,
+    Extension(holder): Extension<Holder>,
+    path: RawPathParams,
+    request: Request,
+    next: Next,
+) -> crate::Result<Response> {
+    if let Some(team) = app.only_team(&holder)
+        && let Some((_, id)) = path.iter().find(|(name, _)| *name == "id")
+        && app.runs.find(id).await?.0.team != team
+    {
+        return Err(Error::NotFound);
+    }
+    Ok(next.run(request).await)
 }
 
 fn header_text(request: &Request, name: HeaderName) -> Option<&str> {

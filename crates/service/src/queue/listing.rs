@@ -12,7 +12,7 @@ pub const RUNS_READ_MAX: i64 = if cfg!(test) { 50 } else { 20_000 };
 /// Newest first. Also gives the `before` of the next page, if there may be one.
 pub fn page(db: &dyn Db, filter: &RunFilter, before: i64, limit: u32) -> Result<(Vec<Row>, Option<i64>)> {
     let (statuses, text) = (filter.statuses(), filter.search.to_ascii_lowercase());
-    let query = Query { db, text: &text, limit: limit + 1 };
+    let query = Query { db, text: &text, only_team: filter.only_team.as_deref(), limit: limit + 1 };
     let (mut found, mut next) = match &*text {
         "" => (query.read(&statuses, 0..before)?, None),
         _ => query.search(statuses, before)?,
@@ -30,9 +30,11 @@ pub fn page(db: &dyn Db, filter: &RunFilter, before: i64, limit: u32) -> Result<
 struct Query<'a> {
     db: &'a dyn Db,
     text: &'a str,
+    only_team: Option<&'a str>,
     limit: u32,
 }
 
+const IS_OF_TEAM: &str = "team = coalesce(?5, team)";
 const HAS_TEXT: &str = "instr(lower(concat_ws('\n', name, id, owner, team, group_name, message)), ?1) > 0";
 
 impl Query<'_> {
@@ -60,7 +62,7 @@ impl Query<'_> {
         let part = |status: &RunStatus| {
             format!(
                 "SELECT * FROM (SELECT * FROM runs WHERE (status, number) >= ('{0}', ?4) AND (status, number) < ('{0}', ?2)
-                    AND {HAS_TEXT} ORDER BY status DESC, number DESC LIMIT ?3) AS part",
+                    AND {IS_OF_TEAM} AND {HAS_TEXT} ORDER BY status DESC, number DESC LIMIT ?3) AS part",
                 status.name()
             )
         };
@@ -69,15 +71,15 @@ impl Query<'_> {
         }
         let parts = Vec::from_iter(statuses.iter().map(part)).join(" UNION ALL ");
         let sql = format!("{parts} ORDER BY number DESC LIMIT ?3");
-        rows::all(self.db, &sql, values![self.text, numbers.end, self.limit, numbers.start])
+        rows::all(self.db, &sql, values![self.text, numbers.end, self.limit, numbers.start, self.only_team])
     }
 
     fn look_up(&self, statuses: &[RunStatus], before: i64, candidates: &str, pattern: Value) -> Result<Vec<Row>> {
         let statuses = Vec::from_iter(statuses.iter().map(|status| format!("'{}'", status.name()))).join(", ");
         let sql = format!(
             "SELECT * FROM ({candidates}) AS candidates
-            WHERE place < ?2 AND status || '' IN ({statuses}) AND {HAS_TEXT} ORDER BY place DESC LIMIT ?3"
+            WHERE place < ?2 AND status || '' IN ({statuses}) AND {IS_OF_TEAM} AND {HAS_TEXT} ORDER BY place DESC LIMIT ?3"
         );
-        rows::all(self.db, &sql, values![self.text, before, self.limit, pattern])
+        rows::all(self.db, &sql, values![self.text, before, self.limit, pattern, self.only_team])
     }
 }

@@ -77,6 +77,7 @@ impl Root {
         let mut briefing =
             Briefing { secrets, term: row.term_in_store(), memory_max, spool_max, ..Briefing::default() };
         briefing.is_in_group = run.group.is_some();
+        briefing.confinement = queue.options.teams.confinement_of(&run.team);
         // A state in object storage is named after the run that began it.
         let first_id = state
             .file_name()

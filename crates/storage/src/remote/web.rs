@@ -10,6 +10,7 @@
 use super::looks::{self, Look, NARROW_WINDOW_BYTES, WideWindow};
 use super::registrar::{Question, ask};
 use super::wait;
+use crate::confinement::{self, CLOSED_ADDRESS, OpenAddresses};
 use crate::encoding::{decode_state, encode, key_of};
 use crate::error::{Result, fail};
 use crate::prefix::Prefix;
@@ -53,11 +54,13 @@ fn client(is_narrow: bool) -> Result<&'static Client> {
             match next.url().scheme() {
                 "http" if was_secure => next.error("it redirects to an address without TLS"),
                 _ if next.previous().len() > REDIRECTS_MAX => next.error("it redirects too often"),
+                _ if let Err(why) = confinement::check_url(next.url()) => next.error(why),
                 _ => next.follow(),
             }
         });
         // A `Referer` would show the query, which may be a secret, to whichever server it is redirected to.
         let builder = Client::builder().user_agent("offshoot").redirect(redirects).referer(false);
+        let builder = if confinement::current().is_some() { builder.dns_resolver(OpenAddresses) } else { builder };
         let builder = builder.no_gzip().no_brotli().no_zstd().no_deflate();
         // On a shared HTTP/2 connection, downloads that wait their turn would leave no room for the one that is wanted.
         let window = if is_narrow { NARROW_WINDOW_BYTES } else { ANSWER_BYTES_MAX };
@@ -67,6 +70,15 @@ fn client(is_narrow: bool) -> Result<&'static Client> {
         builder.tls_backend_preconfigured(tls).build().map_err(|error| explain(&error))
     });
     client.as_ref().map_err(|why| Fault::Failed(format!("can't make web requests: {why}")))
+}
+
+fn get(url: &str, is_narrow: bool) -> Result<reqwest::RequestBuilder> {
+    Url::parse(url).iter().try_for_each(confinement::check_url).map_err(closed)?;
+    Ok(client(is_narrow)?.get(url))
+}
+
+fn closed(why: String) -> Fault {
+    Fault::Trouble(format!("can't read a URL: {why}"))
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -177,7 +189,7 @@ pub fn is_absent(url: &str, name: &str, start: &Start) -> Result<bool> {
 /// The head of an answer. Not every server takes `HEAD`, and a signed URL doesn't.
 async fn look(url: &str, name: &str, is_narrow: bool) -> Result<Response> {
     let once = || async {
-        let answer = client(is_narrow)?.get(url).header(ACCEPT_ENCODING, "identity").send().await?;
+        let answer = get(url, is_narrow)?.header(ACCEPT_ENCODING, "identity").send().await?;
         if is_passing(answer.status()) { Err(Trouble::of_busy(&answer)) } else { Ok(answer) }
     };
     with_retries(name, once).await
@@ -260,6 +272,9 @@ impl From<reqwest::Error> for Trouble {
     fn from(error: reqwest::Error) -> Self {
         let is_unanswered = error.is_request();
         let why = explain(&error.without_url());
+        if why.contains(CLOSED_ADDRESS) {
+            return Self::Final(closed(why));
+        }
         // The library has no other sign of a certificate that isn't trusted.
         if is_unanswered && !why.contains("certificate") { Self::Outage(why, None) } else { Self::Broken(why) }
     }
@@ -279,7 +294,7 @@ impl Download {
         self.has_source_failed = redirected.is_some();
         let url = redirected.clone().unwrap_or_else(|| self.url.clone());
         // Without this header a server may compress as it likes.
-        let mut request = client(false)?.get(url.clone()).header(ACCEPT_ENCODING, "identity");
+        let mut request = get(url.as_str(), false)?.header(ACCEPT_ENCODING, "identity");
         if let Some((from, etag)) = &range {
             request = request.header(RANGE, format!("bytes={from}-")).header(IF_MATCH, etag);
         }

@@ -251,6 +251,7 @@ impl Layout {
         let ready = if header.kind == FileKind::Symlink {
             let target =
                 if is_staged(header) { fs::read(&body).cant("read", &body)? } else { header.layout.target.to_vec() };
+            crate::confinement::check_link(&self.place(&header.path), &path_from_bytes(&target))?;
             self.make_link(|link| symlink(&path_from_bytes(&target), link))?
         } else if header.layout.holes.is_empty() {
             body

@@ -165,6 +165,7 @@ impl Placing<'_> {
     /// or if it would open the path to someone who can't use the file that is there.
     pub fn publish_link(&self, syncs: &mut Syncs) -> Result<bool> {
         let (root, folder) = (self.root, folder_of(self.path));
+        fs::read_link(self.staged).map_or(Ok(()), |target| crate::confinement::check_link(self.path, &target))?;
         let link = folder.join(hidden_name(root.run_id, LINK));
         found(fs::remove_file(&link)).cant("write", self.path)?;
         // An empty file shows which rights a copy would get.

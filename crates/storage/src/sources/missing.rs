@@ -102,6 +102,9 @@ fn look(
         Ok(location) => location,
         Err(why) => return Ok(Box::new(Report(Some(Failure::new(start.name, &why, None))))),
     };
+    if let Location::Object(url) = &location {
+        crate::confinement::check_object(url)?;
+    }
     if !matches!(location, Location::Path(_)) {
         let message = crate::remote::look_out(store, location, is_glob, start)?;
         return Ok(Box::new(Report(message.map(|message| Failure::new(start.name, &message, None)))));

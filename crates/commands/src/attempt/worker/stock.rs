@@ -80,6 +80,9 @@ impl Worker {
 
     pub async fn retire(self, resources: &Resources) {
         self.stop().await.ok();
+        if let Some(container) = &self.container {
+            _ = container.empty().await;
+        }
         resources.remove(self.folder).await;
     }
 }

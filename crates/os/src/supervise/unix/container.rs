@@ -1,22 +1,20 @@
 //! Linux's namespaces and overlayfs, for [`crate::supervise::ContainerPlan`].
 
-use crate::supervise::{ContainerPlan, Libraries};
-use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags};
+use crate::supervise::{ContainerPlan, Entrance, Libraries};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
-use rustix::mount::{self, MountFlags, MountPropagationFlags, UnmountFlags};
+use rustix::mount::{self, MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags};
 use rustix::process::{self, Pid, PidfdFlags};
 use rustix::thread::{self, CapabilitySet, ThreadNameSpaceType, UnshareFlags};
 use std::ffi::{CStr, CString};
 use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::fd::{AsFd, AsRawFd};
+use std::io::{self, Read, Write};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 const SYSTEM_FOLDERS: [&str; 3] = ["/proc", "/sys", "/dev"];
-/// In `/etc`. The network is the machine's, so its names are too.
-const NETWORK_FILES: [&str; 2] = ["hosts", "resolv.conf"];
 /// What images expect of their root. It can't mount, or change the machine's clock, network or kernel modules.
 const CAPABILITIES: CapabilitySet = CapabilitySet::AUDIT_WRITE
     .union(CapabilitySet::CHOWN)
@@ -34,39 +32,54 @@ const CAPABILITIES: CapabilitySet = CapabilitySet::AUDIT_WRITE
 
 /// Moves this process, which must have one thread, into a new container. From then on only SIGKILL ends it.
 pub fn become_container(plan: &ContainerPlan) -> io::Result<()> {
+    block_signals();
+    leave_namespaces().map_err(about("this machine doesn't let this user make namespaces"))?;
+    let (top, root) = (make_mount_points(plan)?, plan.scratch.join("root"));
+    stack(plan, &top, &root)?;
+    put_network_files(&root, &fs::read("/etc/resolv.conf").unwrap_or_default(), None)?;
+    for folder in SYSTEM_FOLDERS.map(Path::new) {
+        // That one holds the limits of cgroups.
+        bind(folder, &below(&root, folder), folder == "/sys")?;
+    }
+    plan.binds.iter().try_for_each(|(source, target)| bind(source, &below(&root, target), true))?;
+    fix_folders(plan, &root)?;
+    pivot(&root)
+}
+
+pub(super) fn block_signals() {
     // SAFETY: the set is filled before it is read.
     unsafe {
         let mut all = std::mem::zeroed();
         libc::sigfillset(&mut all);
         libc::sigprocmask(libc::SIG_BLOCK, &all, std::ptr::null_mut());
     }
+}
+
+/// They are in a layer above the image's, which this gives, so that no link of the image's can lead a mount elsewhere.
+pub(super) fn make_mount_points(plan: &ContainerPlan) -> io::Result<PathBuf> {
     process::umask(Mode::from_raw_mode(0o022));
-    leave_namespaces().map_err(about("this machine doesn't let this user make namespaces"))?;
-    let system = SYSTEM_FOLDERS.map(|folder| (folder.into(), folder.into()));
-    let binds = || system.iter().chain(&plan.binds).chain([&plan.fixed]);
-    // Mount points are in a layer above the image's, so that no link of the image's can lead a mount elsewhere.
-    let [top, root] = ["top", "root"].map(|name| plan.scratch.join(name));
+    let (top, system) = (plan.scratch.join("top"), SYSTEM_FOLDERS.map(|folder| (folder.into(), folder.into())));
     fs::create_dir(&top)?;
     mount::mount("tmpfs", &top, "tmpfs", MountFlags::empty(), c"mode=755")?;
-    for (source, target) in binds() {
+    for (source, target) in system.iter().chain(&plan.binds).chain([&plan.fixed]) {
         let point = below(&top, target);
         point.parent().map_or(Ok(()), fs::create_dir_all)?;
-        if source.is_dir() { fs::create_dir(point)? } else { drop(File::create(point)?) }
+        if source.is_dir() { fs::create_dir_all(point)? } else { drop(File::create(point)?) }
     }
-    stack(plan, &top, &root).map_err(about(&format!("overlayfs can't be mounted in `{}`", plan.scratch.display())))?;
-    copy_network_files(&root).map_err(about("its `/etc` can't take `hosts` and `resolv.conf`"))?;
-    for (source, target) in binds() {
-        bind(source, &below(&root, target)).map_err(about(&format!("`{}` can't be mounted", source.display())))?;
-    }
-    fix_folders(&plan.fixed.0, &below(&root, &plan.fixed.1))?;
-    process::chdir(&root)?;
+    Ok(top)
+}
+
+pub(super) fn pivot(root: &Path) -> io::Result<()> {
+    process::chdir(root)?;
     process::pivot_root(".", ".")?;
     Ok(mount::unmount(".", UnmountFlags::DETACH)?)
 }
 
 /// A mount point stays where it is, even if a later mount hides it. Behind that one, files can still be renamed from
 /// one of these folders to another.
-fn fix_folders(source: &Path, point: &Path) -> io::Result<()> {
+pub(super) fn fix_folders(plan: &ContainerPlan, root: &Path) -> io::Result<()> {
+    let (source, point) = (&plan.fixed.0, &below(root, &plan.fixed.1));
+    bind(source, point, false)?;
     for entry in fs::read_dir(point)? {
         let entry = entry?;
         if entry.file_type()?.is_dir() {
@@ -76,11 +89,11 @@ fn fix_folders(source: &Path, point: &Path) -> io::Result<()> {
     Ok(mount::mount_bind(source, point)?)
 }
 
-fn about(context: &str) -> impl Fn(io::Error) -> io::Error {
+pub(super) fn about(context: &str) -> impl Fn(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("{context}: {error}"))
 }
 
-fn below(root: &Path, absolute: &Path) -> std::path::PathBuf {
+pub(super) fn below(root: &Path, absolute: &Path) -> PathBuf {
     root.join(absolute.strip_prefix("/").unwrap_or(absolute))
 }
 
@@ -98,7 +111,7 @@ fn leave_namespaces() -> io::Result<()> {
 }
 
 /// Folders are named by their descriptors, since the options must fit in a page and can't quote every path.
-fn stack(plan: &ContainerPlan, top: &Path, root: &Path) -> io::Result<()> {
+pub(super) fn stack(plan: &ContainerPlan, top: &Path, root: &Path) -> io::Result<()> {
     let [upper, work] = ["upper", "work"].map(|name| plan.scratch.join(name));
     [&upper, &work, root].into_iter().try_for_each(fs::create_dir)?;
     let folders = [&upper, &work, top].into_iter().chain(plan.layers.iter().map(AsRef::as_ref));
@@ -108,11 +121,17 @@ fn stack(plan: &ContainerPlan, top: &Path, root: &Path) -> io::Result<()> {
     // Unless it is `volatile`, unmounting it syncs the whole disk.
     let options = CString::new(format!("upperdir={upper},workdir={work},lowerdir={lower},userxattr,volatile"))?;
     process::chdir("/proc/self/fd")?;
-    Ok(mount::mount("overlay", root, "overlay", MountFlags::NODEV, &*options)?)
+    let mounted = mount::mount("overlay", root, "overlay", MountFlags::NODEV, &*options).map_err(io::Error::from);
+    mounted.map_err(about(&format!("overlayfs can't be mounted in `{}`", plan.scratch.display())))
+}
+
+pub(super) fn put_network_files(root: &Path, name_servers: &[u8], owner: Option<u32>) -> io::Result<()> {
+    let files = [("hosts", &*fs::read("/etc/hosts").unwrap_or_default()), ("resolv.conf", name_servers)];
+    put_in_etc(root, files, owner).map_err(about("its `/etc` can't take `hosts` and `resolv.conf`"))
 }
 
 /// The image's `/etc` may be a link. It is followed within `root`, where nothing of the machine's may be mounted yet.
-fn copy_network_files(root: &Path) -> io::Result<()> {
+fn put_in_etc(root: &Path, files: [(&str, &[u8]); 2], owner: Option<u32>) -> io::Result<()> {
     let unless = |harmless| move |error| if error == harmless { Ok(()) } else { Err(error) };
     let (root, rules) = (File::open(root)?, ResolveFlags::IN_ROOT);
     rustix::fs::mkdirat(&root, "etc", Mode::from_raw_mode(0o755)).or_else(unless(Errno::EXIST))?;
@@ -123,45 +142,53 @@ fn copy_network_files(root: &Path) -> io::Result<()> {
             opened => break opened?,
         }
     };
-    NETWORK_FILES.into_iter().try_for_each(|name| {
+    files.into_iter().try_for_each(|(name, content)| {
         rustix::fs::unlinkat(&etc, name, AtFlags::empty()).or_else(unless(Errno::NOENT))?;
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
         let mut copy = File::from(rustix::fs::openat(&etc, name, flags, Mode::from_raw_mode(0o644))?);
-        copy.write_all(&fs::read(Path::new("/etc").join(name)).unwrap_or_default())
+        std::os::unix::fs::fchown(&copy, owner, owner)?;
+        copy.write_all(content)
     })
 }
 
-/// Files are read-only, and so is `/sys`, which holds the limits of cgroups.
-fn bind(source: &Path, point: &Path) -> io::Result<()> {
-    mount::mount_bind_recursive(source, point)?;
-    if source.is_dir() && source != "/sys" {
-        return Ok(());
-    }
-    let point = CString::new(crate::path_bytes(point))?;
-    let change = libc::mount_attr { attr_set: libc::MOUNT_ATTR_RDONLY, attr_clr: 0, propagation: 0, userns_fd: 0 };
-    // SAFETY: the path and the record outlive the call, which only reads them.
-    match unsafe {
-        libc::syscall(
-            libc::SYS_mount_setattr,
-            libc::AT_FDCWD,
-            point.as_ptr(),
-            libc::AT_RECURSIVE,
-            &change,
-            size_of_val(&change),
-        )
-    } {
+pub(super) fn bind(source: &Path, point: &Path, is_read_only: bool) -> io::Result<()> {
+    let bind = || {
+        let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC | OpenTreeFlags::AT_RECURSIVE;
+        let tree = mount::open_tree(CWD, source, flags)?;
+        if is_read_only {
+            change_mounts(tree.as_fd(), libc::MOUNT_ATTR_RDONLY, None)?;
+        }
+        Ok(mount::move_mount(&tree, "", CWD, point, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?)
+    };
+    bind().map_err(about(&format!("`{}` can't be mounted", source.display())))
+}
+
+pub(super) fn change_mounts(tree: BorrowedFd, attr_set: u64, users: Option<BorrowedFd>) -> io::Result<()> {
+    let userns_fd = users.map_or(0, |users| users.as_raw_fd() as u64);
+    let change = libc::mount_attr { attr_set, attr_clr: 0, propagation: 0, userns_fd };
+    let (tree, flags) = (tree.as_raw_fd(), libc::AT_EMPTY_PATH | libc::AT_RECURSIVE);
+    // SAFETY: the record outlives the call, which only reads it.
+    match unsafe { libc::syscall(libc::SYS_mount_setattr, tree, c"".as_ptr(), flags, &change, size_of_val(&change)) } {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
     }
 }
 
-/// Has the command start in `folder`, in the container that the process `keeper` has become. Its program is looked for there.
-pub fn enter_container(command: &mut Command, keeper: u32, folder: &str) -> io::Result<()> {
+/// Has `spawn` start the command in a container, as a child of this process. Its program is looked for there.
+pub fn spawn_inside(
+    mut command: Command,
+    Entrance { keeper, is_sandbox, folder }: Entrance,
+    spawn: impl FnOnce(Command) -> io::Result<Pid>,
+) -> io::Result<Pid> {
     let keeper = process::pidfd_open(Pid::from_raw(keeper as i32).ok_or(Errno::SRCH)?, PidfdFlags::empty())?;
     let users = if process::geteuid().is_root() { ThreadNameSpaceType::empty() } else { ThreadNameSpaceType::USER };
-    let folder = CString::new(folder)?;
+    let (folder, (successor, names_successor)) =
+        (CString::new(folder)?, is_sandbox.then(io::pipe).transpose()?.unzip());
     let enter = move || {
-        thread::move_into_thread_name_spaces(keeper.as_fd(), users | ThreadNameSpaceType::MOUNT)?;
+        match &names_successor {
+            Some(pipe) => super::sandbox::enter(keeper.as_fd(), pipe)?,
+            None => thread::move_into_thread_name_spaces(keeper.as_fd(), users | ThreadNameSpaceType::MOUNT)?,
+        }
         let all = (0..u64::BITS).map(|number| CapabilitySet::from_bits_retain(1 << number));
         match all.filter(|&it| !CAPABILITIES.contains(it)).try_for_each(thread::remove_capability_from_bounding_set) {
             // That is past the last one that this kernel has.
@@ -171,7 +198,12 @@ pub fn enter_container(command: &mut Command, keeper: u32, folder: &str) -> io::
     };
     // SAFETY: the closure only makes system calls, and allocates nothing.
     unsafe { command.pre_exec(enter) };
-    Ok(())
+    let child = spawn(command)?;
+    let Some(mut successor) = successor else { return Ok(child) };
+    _ = process::waitpid(Some(child), process::WaitOptions::empty());
+    let mut id = [0; size_of::<i32>()];
+    successor.read_exact(&mut id).map_err(|_| Errno::AGAIN)?;
+    Ok(Pid::from_raw(i32::from_ne_bytes(id)).ok_or(Errno::SRCH)?)
 }
 
 /// Opens a file whose path starts with `folder`, through no link below that. A link that was made in a container leads

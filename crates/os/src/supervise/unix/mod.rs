@@ -2,6 +2,8 @@
 pub mod container;
 pub mod line;
 pub mod pipe;
+#[cfg(target_os = "linux")]
+pub mod sandbox;
 pub mod trees;
 
 #[cfg_attr(target_os = "linux", path = "linux.rs")]

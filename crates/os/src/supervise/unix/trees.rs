@@ -4,9 +4,10 @@
 //! and on Linux afterwards too, because this process adopts it.
 
 use super::kernel;
-use crate::supervise::{Cgroup, Survivor};
+use crate::supervise::container::spawn_inside;
+use crate::supervise::{Cgroup, Entrance, Survivor};
 use rustix::process::{self, Pid, Signal, WaitOptions};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -26,6 +27,8 @@ pub struct ProcessTrees {
 struct Tree {
     leader: Pid,
     leader_runs: bool,
+    /// The first process of its sandbox, which inherits its orphans in place of this one.
+    adopter: Option<Pid>,
     /// Once the group is empty, the system may give its number to a stranger.
     has_group: bool,
     _tripwire: kernel::Tripwire,
@@ -39,22 +42,33 @@ impl ProcessTrees {
 
     /// Gives the process id. The tag must be below 2^63, and unlikely to be in use elsewhere on the machine. All
     /// tags must have the same high half.
-    pub fn spawn(&mut self, tag: u64, mut command: Command, cgroup: &Cgroup) -> io::Result<u32> {
+    pub fn spawn(
+        &mut self,
+        tag: u64,
+        command: Command,
+        cgroup: &Cgroup,
+        entrance: Option<Entrance>,
+    ) -> io::Result<u32> {
         let low_half = u64::from(u32::MAX);
         self.sweeper = self.sweeper.or_else(|| kernel::start_sweeper(tag & !low_half..=tag | low_half));
         let tripwire = kernel::Tripwire::new()?;
         let arm = tripwire.arming();
-        // SAFETY: the closure only makes system calls, and allocates nothing.
-        unsafe {
-            command.pre_exec(move || {
-                let leader = process::setsid()?;
-                kernel::set_own_tag(tag);
-                arm(leader);
-                Ok(())
-            })
+        let spawn = |mut command: Command| {
+            // SAFETY: the closure only makes system calls, and allocates nothing.
+            unsafe {
+                command.pre_exec(move || {
+                    let leader = process::setsid()?;
+                    kernel::set_own_tag(tag);
+                    arm(leader);
+                    Ok(())
+                })
+            };
+            cgroup.spawn(command)
         };
-        let leader = cgroup.spawn(command)?;
-        self.trees.insert(tag, Tree { leader, leader_runs: true, has_group: true, _tripwire: tripwire });
+        let leader =
+            if let Some(entrance) = entrance { spawn_inside(command, entrance, spawn) } else { spawn(command) }?;
+        let adopter = entrance.filter(|it| it.is_sandbox).and_then(|it| Pid::from_raw(it.keeper as i32));
+        self.trees.insert(tag, Tree { leader, adopter, leader_runs: true, has_group: true, _tripwire: tripwire });
         self.tags_by_leader.insert(leader, tag);
         Ok(leader.as_raw_pid() as u32)
     }
@@ -88,6 +102,10 @@ impl ProcessTrees {
         };
         self.adopted =
             orphans.filter(|pid| !self.tags_by_leader.contains_key(pid)).map(|pid| (pid, tag_of(pid))).collect();
+        // One with no tag ends with its sandbox. It may also be the child of a stranger that has got a dead adopter's id.
+        let adopters = HashSet::<Pid>::from_iter(self.trees.values().filter_map(|tree| tree.adopter));
+        let in_sandboxes = adopters.into_iter().flat_map(kernel::children);
+        self.adopted.extend(in_sandboxes.filter_map(|pid| Some((pid, Some(tag_of(pid)?)))));
     }
 
     /// The living processes of a tree whose first one has exited. Parents come before their children.

@@ -32,7 +32,13 @@ impl ProcessTrees {
     }
 
     /// The process starts suspended, so that it is in its job before it can start another.
-    pub fn spawn(&mut self, tag: u64, mut command: Command, _: &crate::supervise::Cgroup) -> io::Result<u32> {
+    pub fn spawn(
+        &mut self,
+        tag: u64,
+        mut command: Command,
+        _: &crate::supervise::Cgroup,
+        _entrance: Option<crate::supervise::Entrance>,
+    ) -> io::Result<u32> {
         let job = new_job()?;
         let mut child = command.creation_flags(CREATE_SUSPENDED).spawn()?;
         // SAFETY: both handles are open.

@@ -224,8 +224,10 @@ async fn a_search_takes_any_text_as_text([database, _]: Both<'_>) -> Result {
         add_failed(db, "second", "plain")?;
         add(db, "third")?;
         let found = |status, failed, search: &str| {
-            ids(&listing::page(db, &RunFilter { status, failed, search: search.into() }, i64::MAX, 10).unwrap().0)
-                .join(" ")
+            ids(&listing::page(db, &RunFilter { status, failed, search: search.into(), only_team: None }, i64::MAX, 10)
+                .unwrap()
+                .0)
+            .join(" ")
         };
         for search in ["%", "'s ?1", "BROKEN", "Étage"] {
             assert_eq!(found(None, false, search), "first", "{search}");
@@ -295,7 +297,7 @@ async fn the_pages_of_any_search_hold_just_the_runs_that_match([database, _]: Bo
         }
         let searches = ["", "run1", "run17", "0% of \"it", "a_b\\c Éta", "byte", "x.", "disk FULL", "anew", "absent"];
         for (search, failed) in searches.into_iter().flat_map(|search| [(search, false), (search, true)]) {
-            let filter = RunFilter { status: None, failed, search: search.into() };
+            let filter = RunFilter { status: None, failed, search: search.into(), only_team: None };
             let (mut found, mut next) = (Vec::new(), Some(i64::MAX));
             while let Some(before) = next {
                 let page = listing::page(db, &filter, before, 20)?;

@@ -39,6 +39,7 @@ impl Destination {
             });
         }
         let Ok(Location::Object(url)) = Location::parse(&self.url) else { return None };
+        crate::confinement::check_object(&url).ok()?;
         let Some(file) = &header else { return Some((Object::exactly_at(&url).ok()?, None)) };
         offshoot_filetree::check_relative(&file.path).ok()?;
         let object = Object::at(&url).ok()?.below(std::str::from_utf8(&file.path).ok()?).ok()?;
