@@ -42,8 +42,10 @@ command then had `fallback` acknowledged. The engine now reads the counters betw
 
 ## Disk
 
-It is only measured. The kernel at hand has no project quotas, and a file system on a loop device was not tried. Either, for each attempt, would
-refuse the hard links that lay out `shared` files. And a refused write leaves no trace, so a hard limit would need slack and the same measuring.
+It is measured, and on a host that runs as root each engine also gets an ext4 on a loop device. The kernel at hand has no project quotas. One for each
+attempt would refuse the hard links that lay out `shared` files. A refused write leaves no trace, so the file system has the usual reserve as slack, and
+measuring still gives the verdict. Its file is allocated whole: with holes, a full host would lose writes that had seemed to succeed. It has no name, and
+is mounted in the engine's own namespace, so nothing is left to sweep after a kill.
 
 ## Found on the way
 

@@ -14,6 +14,7 @@ mod shortage;
 mod workplace;
 
 pub use attempt::FolderLine;
+pub use attempt::make_own_disk;
 pub use container::{keeper_main, try_sandbox};
 pub use guard::guard_main;
 pub use mask::{MergedMask, SecretForms, masked};

@@ -27,6 +27,8 @@ const GROWN_PIPES_MAX: usize = 8;
 pub struct Resources {
     /// Where the first command makes the workplace.
     pub scratch: PathBuf,
+    /// Unless it has this file system for that.
+    pub own_disk: OnceLock<PathBuf>,
     workplace: Mutex<Option<Workplace>>,
     pub grace: Duration,
     pub activity: Activity,
@@ -69,6 +71,7 @@ impl Resources {
             meters: Meters::default(),
             leave_host: OnceLock::new(),
             images,
+            own_disk: OnceLock::new(),
             exposed: OnceLock::new(),
             folders,
             checkpoint_line: Mutex::default(),
@@ -88,7 +91,8 @@ impl Resources {
     pub fn workplace(&self, guard: &Guard) -> io::Result<PathBuf> {
         let mut kept = lock(&self.workplace);
         let standing = kept.take().filter(Workplace::stands);
-        let workplace = kept.insert(standing.map_or_else(|| Workplace::create(&self.scratch), Ok)?);
+        let workplace =
+            kept.insert(standing.map_or_else(|| Workplace::create(self.own_disk.get().unwrap_or(&self.scratch)), Ok)?);
         if workplace.note_guard(guard.first_tag())? {
             guard.entrust(&workplace.folder);
         }

@@ -74,6 +74,11 @@ impl Runner {
         *lock(&self.resources.checkpoint_line) = Some(line);
     }
 
+    /// Takes what [`crate::make_own_disk`] gave.
+    pub fn work_on(&self, own_disk: std::path::PathBuf) {
+        _ = self.resources.own_disk.set(own_disk);
+    }
+
     /// Gives every attempt a sandbox, which sees these folders too.
     pub fn isolate(&self, exposed: Vec<std::path::PathBuf>) {
         _ = self.resources.exposed.set(exposed);

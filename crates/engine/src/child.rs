@@ -38,15 +38,17 @@ pub fn run_child(ticket: &Ticket, treatments: Treatments<'_>) -> io::Result<Opti
     let of_host = ticket.exposed.clone().map(|exposed| Confinement { exposed, ..of_run.clone().unwrap_or_default() });
     of_host.or(of_run).into_iter().for_each(offshoot_storage::confinement::confine);
     offshoot_os::lead_own_session();
-    let mut process = Process::start()?;
     offshoot_filetree::mark_own(&ticket.scratch)?;
     let _sole = occupy(&ticket.scratch)?;
+    // Without one, `disk` is only measured.
+    let own_disk = ticket.disk.and_then(|bytes| offshoot_commands::make_own_disk(&ticket.scratch, bytes).ok());
+    let mut process = Process::start()?;
     // Without it, only an engine that its supervisor started directly can be drained.
     let _signature = offshoot_os::sign(&ticket.scratch.join(Ticket::SIGNATURE_FILE));
     let (signalled, stop_signals) = watch::channel(0);
     process.on_stop_signal(move |_| signalled.send_modify(|count| *count += 1));
     let (runtime, (mailbox, folder_line)) = (process.runtime().clone(), Default::default());
-    let orphaned = Child { runtime, ticket, treatments, mailbox, folder_line, stop_signals }.serve(bootstrap);
+    let orphaned = Child { runtime, ticket, own_disk, treatments, mailbox, folder_line, stop_signals }.serve(bootstrap);
     _ = offshoot_filetree::remove_tree(&ticket.scratch);
     orphaned
 }
@@ -64,6 +66,7 @@ fn occupy(scratch: &Path) -> io::Result<File> {
 struct Child<'a> {
     runtime: Handle,
     ticket: &'a Ticket,
+    own_disk: Option<std::path::PathBuf>,
     treatments: Treatments<'a>,
     mailbox: Arc<Mailbox>,
     /// To the present root.
@@ -131,6 +134,7 @@ impl Child<'_> {
         };
         let runner = commands::runner(&self.runtime, events, commands.as_ref().unwrap_or(scratch), settings.grace)?;
         runner.set_locale(locale.clone());
+        self.own_disk.iter().for_each(|disk| runner.work_on(disk.clone()));
         if std::env::var_os(Lack::MOVES_VARIABLE).is_some() {
             // To its run this is a crash like any other. The guard kills its commands, and the host removes its folder.
             runner.on_shortage(|lack, why| {

@@ -36,6 +36,9 @@ pub struct Ticket {
     /// Set if every command must have a sandbox: the folders that those see, besides the machine's programs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub exposed: Option<Vec<PathBuf>>,
+    /// The bytes that its host has reserved for its commands.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disk: Option<u64>,
 }
 
 impl Ticket {

@@ -60,3 +60,22 @@ fn a_pod_has_the_digest() {
     assert!(copy("/bin/bash").contains("needs a static offshoot"));
     assert_eq!(copy("/bin/busybox") + &site.shell("cmp /bin/busybox pod/offshoot"), "");
 }
+
+#[test]
+#[ignore = "needs root, mkfs.ext4, slirp4netns, docker-registry and a static busybox"]
+fn a_host_holds_disk_with_a_file_system() {
+    let site = Site::new(ROOT);
+    site.push_version("one");
+    let (_orchestrator, url) = orchestrator(&site, "");
+    let host = site.offshoot_with("PATH=/usr/bin:/usr/sbin", &format!("host {url} --scratch scratch --isolate"));
+    wait_for(|| host.log().find("joined"));
+    let options = format!("--orchestrator {url}");
+    let step = |script| format!(r#"exec(["sh", "-c", '''{script}''']).stdout on engine(image: image, disk: 10MiB)"#);
+    for blocks in site.output(&step("stat -f -c %b . /"), &options).lines() {
+        assert!((1034..1200).contains(&(blocks.parse::<u64>().unwrap() >> 8)), "{blocks}");
+    }
+    let greedy = format!("({}) | stdout()", step("fallocate -l 2000000000 /large || :"));
+    assert!(site.start(&greedy, &options).ends_with(5).contains("`disk` of 10 MiB"));
+    let folder = site.path("").display().to_string();
+    wait_for(|| (!site.shell("cat /sys/block/loop*/loop/backing_file 2>&- || :").contains(&folder)).then_some(()));
+}

@@ -7,8 +7,10 @@ mod checkpoints;
 mod cluster;
 mod commands;
 mod emit;
+mod example;
 mod faults;
 mod fleets;
+mod gpus;
 mod layers;
 #[path = "../places/mod.rs"]
 mod places;

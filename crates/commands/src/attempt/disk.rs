@@ -4,7 +4,7 @@ use super::folder::Folder;
 use super::{Attempt, Step, failure};
 use offshoot_filetree::Glob;
 use offshoot_graph::CommandOutcome::{Failed, Killed, Lost, OverLimit, Rejected, Trouble};
-use offshoot_os::supervise::is_shortage;
+use offshoot_os::supervise::{is_shortage, mount_own_disk};
 use std::io::{self, Write};
 use std::path::Path;
 use std::time::Duration;
@@ -12,10 +12,19 @@ use std::time::Duration;
 /// About what a command can fill, and free again, between two looks.
 const RESERVE_BYTES: u64 = 1 << 30;
 const RESERVE_INODES: u64 = 32 << 10;
+/// What engines' own file systems leave of a host's disk, for spools, images and commands that ask for no `disk`.
+const SPARED_BYTES: u64 = 4 << 30;
 /// Many programs remove what they have written when they fail, so the disk is also looked at while they run.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Only a write tells of a quota, or of a disk that has died.
 const PROBE_BYTES: usize = 256 << 10;
+
+/// Gives an engine's commands a file system in `scratch`, which holds their `disk` and the reserve. A refused write leaves
+/// no trace, so they are still measured. Call it before any thread starts.
+pub fn make_own_disk(scratch: &Path, asked_bytes: u64) -> io::Result<std::path::PathBuf> {
+    let folder = scratch.join("d");
+    mount_own_disk(&folder, asked_bytes.saturating_add(RESERVE_BYTES), SPARED_BYTES).map(|()| folder)
+}
 
 impl Attempt {
     /// Looks at the disk before and during some work, and stops that if it takes more than its `disk`.

@@ -2,6 +2,7 @@
 
 use super::folder::Folder;
 use super::{Attempt, KILLED, Step, trouble};
+use crate::container::cdi::Edits;
 use crate::container::{ATTEMPT_FOLDER, Container};
 use crate::shortage::Shortage;
 use offshoot_graph::CommandOutcome;
@@ -53,9 +54,12 @@ impl Attempt {
             return Err(cannot_run(&"only Linux has containers"));
         }
         let image = if let Some(reference) = self.own_image() { Some(self.get_image(reference).await?) } else { None };
+        let (asks, is_on_host) = (self.spec.has_gpus, self.resources.leave_host.get().is_some());
+        let gpus = self.resources.on_disk(move || Edits::for_own_gpus(asks, is_on_host)).await;
+        let gpus = gpus.map_err(|error| trouble("its container would have no GPU driver", error))?;
         let mut shortage = Shortage::new(&self.resources.activity);
         loop {
-            match self.try_container(image.clone(), folder).await {
+            match self.try_container(image.clone(), gpus.clone(), folder).await {
                 Ok(container) => return Ok(Arc::new(container)),
                 Err(error) if is_shortage(&error) => shortage.wait(&error).await?,
                 // A guard that fails removes its engine's folders.
@@ -95,11 +99,11 @@ impl Attempt {
         confirmed
     }
 
-    async fn try_container(&self, image: Option<Arc<Unpacked>>, folder: &Folder) -> io::Result<Container> {
+    async fn try_container(&self, image: Option<Arc<Unpacked>>, gpus: Edits, folder: &Folder) -> io::Result<Container> {
         let (resources, guard) = (self.resources.clone(), self.guard.clone());
         let scratch = self.resources.on_disk(move || tempfile::tempdir_in(resources.workplace(&guard)?)).await?;
         self.meter().cover(scratch.path().to_owned());
-        Container::start(self.resources.clone(), image, &folder.root, scratch.keep()).await
+        Container::start(self.resources.clone(), image, gpus, &folder.root, scratch.keep()).await
     }
 
     async fn get_image(&self, reference: &str) -> Step<Arc<Unpacked>> {

@@ -7,6 +7,7 @@ use super::input::Input;
 use super::output::Output;
 use super::timeout::Timer;
 use super::{Attempt, KILLED, Step, failure, trouble};
+use crate::container::cdi::DEVICES_VARIABLE;
 use crate::guard::{Launch, Process};
 use crate::script;
 use crate::shortage::Shortage;
@@ -211,8 +212,10 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
     let added = std::env::var(ADDED_ENV_VARIABLE).ok();
     let is_of_image = |name: &str| added.as_ref().is_some_and(|added| added.split(',').all(|it| it != name));
     let known = [INHERITED, if attempt.own_image().is_some() { &[] } else { INHERITED_OUTSIDE }].concat();
+    // The machine's numbers for them then mean nothing.
+    let has_only_own_gpus = attempt.is_sandboxed() && container.is_some_and(|it| !it.gpus.device_nodes.is_empty());
     let inherited = std::env::vars_os().filter_map(|(name, value)| {
-        let name = name.into_string().ok()?;
+        let name = name.into_string().ok().filter(|name| !(has_only_own_gpus && name == DEVICES_VARIABLE))?;
         let passes = known.iter().any(|known| known.eq_ignore_ascii_case(&name))
             || is_of_image(&name)
             || passed.split(',').any(|listed| listed.trim() == name);

@@ -28,6 +28,7 @@ mod timeout;
 mod untying;
 mod worker;
 
+pub use disk::make_own_disk;
 pub use feeds::Feed;
 pub use lasting::FolderLine;
 pub use meter::Meters;

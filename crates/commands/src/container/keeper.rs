@@ -2,12 +2,13 @@
 //!
 //! It reads a plan, and answers with one line: the id of the process to enter, or why it has failed. It exits when its input ends.
 
+use super::cdi::{Edits, Mount, Node};
 use super::{ATTEMPT_FOLDER, own_program};
 use offshoot_os::path_from_bytes;
 use offshoot_os::supervise::{ContainerPlan, become_container, become_sandbox};
 use serde::{Deserialize, Serialize};
 use std::io::{self, Read};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// What a sandbox has in place of an image.
 const PROGRAM_FOLDERS: [&str; 6] = ["/bin", "/lib", "/lib32", "/lib64", "/sbin", "/usr"];
@@ -20,6 +21,7 @@ pub struct Plan {
     pub attempt_folder: Vec<u8>,
     /// If it is to be a sandbox, more of the machine's folders for that to see.
     pub exposed: Option<Vec<PathBuf>>,
+    pub gpus: Edits,
 }
 
 impl Plan {
@@ -49,13 +51,20 @@ pub fn keeper_main() -> ! {
 }
 
 fn make() -> io::Result<u32> {
-    let Plan { layers, scratch, attempt_folder, exposed } = Plan::read(io::stdin())?;
+    let Plan { layers, scratch, attempt_folder, exposed, gpus } = Plan::read(io::stdin())?;
     let scratch = path_from_bytes(&scratch);
     let mut binds = own_program::binds(&scratch)?;
     let programs = PROGRAM_FOLDERS.map(PathBuf::from).into_iter().filter(|it| layers.is_empty() && it.exists());
     binds.extend(programs.chain(exposed.clone().unwrap_or_default()).map(|folder| (folder.clone(), folder)));
     let fixed = (path_from_bytes(&attempt_folder), ATTEMPT_FOLDER.into());
+    // Without an image, it has the machine's own driver.
+    let (mounts, hooks) = if layers.is_empty() { Default::default() } else { (gpus.mounts, gpus.hooks) };
+    let drivers = mounts.into_iter().map(|Mount { host_path, container_path }| (host_path, container_path)).collect();
+    let devices =
+        gpus.device_nodes.into_iter().map(|Node { path, host_path }| (host_path.unwrap_or(path.clone()), path));
+    let bundle = scratch.clone();
+    let finish = Box::new(move |root: &Path| hooks.iter().try_for_each(|hook| hook.run(&bundle, root)));
     let layers = layers.iter().map(|layer| path_from_bytes(layer)).collect();
-    let plan = ContainerPlan { layers, scratch, binds, fixed };
+    let plan = ContainerPlan { layers, scratch, binds, fixed, drivers, devices: devices.collect(), finish };
     if exposed.is_some() { become_sandbox(&plan) } else { become_container(&plan).map(|()| std::process::id()) }
 }

@@ -1,6 +1,7 @@
 //! An attempt's container, which its steps, services and probes share. What they write outside the attempt's folder ends
 //! with it.
 
+pub mod cdi;
 mod keeper;
 mod own_program;
 
@@ -56,6 +57,7 @@ pub struct Container {
     pub keeper: u32,
     /// Only a sandbox can do without.
     pub image: Option<Arc<Unpacked>>,
+    pub gpus: cdi::Edits,
     /// If it is one, with the process that carries its connections.
     sandbox: Option<(SandboxHandle, u32)>,
     /// A folder that its commands don't see. It stays for as long as this does, even if the keeper is killed.
@@ -69,6 +71,7 @@ impl Container {
     pub async fn start(
         resources: Arc<Resources>,
         image: Option<Arc<Unpacked>>,
+        gpus: cdi::Edits,
         attempt_folder: &Path,
         scratch: PathBuf,
     ) -> io::Result<Self> {
@@ -76,6 +79,7 @@ impl Container {
             layers: image.iter().flat_map(|image| image.layers()).map(|layer| path_bytes(layer).into()).collect(),
             scratch: path_bytes(&scratch).into(),
             attempt_folder: path_bytes(attempt_folder).into(),
+            gpus,
             exposed: resources.exposed.get().cloned(),
         };
         let mut command = Command::new(own_program::RUNNING);
@@ -99,7 +103,7 @@ impl Container {
             opened => opened.map(|handle| (handle, started)),
         };
         let sandbox = plan.exposed.map(open).transpose()?;
-        Ok(Self { keeper, image, sandbox, scratch, _scratch_use, _keeper_input: input })
+        Ok(Self { keeper, image, gpus: plan.gpus, sandbox, scratch, _scratch_use, _keeper_input: input })
     }
 
     pub fn stands(&self) -> bool {
@@ -121,7 +125,8 @@ impl Container {
     pub fn variables(&self) -> impl Iterator<Item = (&str, &str)> {
         let own = own_program::variables().chain([("PATH", USUAL_PATH)]);
         let of_image = self.image.iter().flat_map(|image| &image.env);
-        Vec::from_iter(own).into_iter().chain(of_image.map(|(name, value)| (&**name, &**value)))
+        let of_gpus = self.gpus.env.iter().filter_map(|variable| variable.split_once('='));
+        Vec::from_iter(own).into_iter().chain(of_image.map(|(name, value)| (&**name, &**value))).chain(of_gpus)
     }
 }
 
@@ -134,7 +139,11 @@ pub fn try_sandbox(scratch: &Path, exposed: Vec<PathBuf>) -> io::Result<()> {
     let (folder, own) = (tempfile::tempdir_in(scratch)?, tempfile::tempdir_in(scratch)?);
     let resources = Resources::new(scratch.into(), Duration::ZERO);
     _ = resources.exposed.set(exposed);
-    let trial =
-        async { Container::start(resources.into(), None, folder.path(), own.path().into()).await?.empty().await };
+    let trial = async {
+        Container::start(resources.into(), None, Default::default(), folder.path(), own.path().into())
+            .await?
+            .empty()
+            .await
+    };
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(trial)
 }

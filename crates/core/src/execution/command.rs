@@ -194,6 +194,7 @@ impl Execution {
         spec.shared_tree = self.shared_tree(id);
         spec.limits =
             self.needs_around(id).filter(|_| !self.single).map(offshoot_graph::Limits::of).unwrap_or_default();
+        spec.has_gpus = self.needs_around(id).and_then(|needs| needs.gpus) > Some(0);
         spec.reports_exit = self.is_in_lane(id) || self.is_contested(self.top_of(id));
         if let Some(request) = &mut spec.cache_request {
             (request.name, request.needs) = (self.node_name(id), self.needs_around(id));
@@ -275,14 +276,9 @@ impl Execution {
 
     pub(super) fn on_image(&mut self, command: u64, image: Result<Option<offshoot_graph::Image>, String>) {
         let Some(id) = self.commands.node_of(command) else { return };
-        let has_gpus = self.needs_around(id).and_then(|needs| needs.gpus) > Some(0);
         let Stage::AwaitingSecrets(spec) = &mut self.command(id).stage else { return };
         match image {
             Err(why) => self.check(id, Err(Fault::Trouble(why))),
-            Ok(Some(image)) if has_gpus && !image.is_provided => {
-                let why = "`gpus` and `image` go together only on Kubernetes: here an image gets no GPU driver";
-                self.check(id, Err(Fault::Trouble(why.into())));
-            }
             Ok(image) => {
                 spec.image = image;
                 self.spawn(id);

@@ -81,6 +81,9 @@ macro_rules! options {
             /// What it asks of its engine, and is held to.
             #[serde(serialize_with = "crate::Limits::leave_out")]
             pub limits: crate::Limits,
+            /// Its nearest `on` asks for some.
+            #[serde(skip)]
+            pub has_gpus: bool,
             #[serde(skip_serializing_if = "Option::is_none")]
             pub image: Option<crate::Image>,
             /// If so, nothing is run: it is for the root's cache.

@@ -71,6 +71,7 @@ impl Launch {
             desk: self.desk.clone(),
             badge: self.badge.clone(),
             exposed: None,
+            disk: None,
         }
     }
 }

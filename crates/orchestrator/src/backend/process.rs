@@ -168,8 +168,12 @@ impl Processes {
     /// Says how the engine ended.
     async fn run(&self, launch: Launch, place: Place, mut wish: watch::Receiver<Wish>) -> io::Result<String> {
         let (key, shared, is_on_host) = (launch.key, self.0.clone(), place.is_on_host);
-        let line =
-            Ticket { exposed: place.exposed.clone(), ..launch.ticket(shared.folder(key), place.listen) }.to_line()?;
+        let line = Ticket {
+            exposed: place.exposed.clone(),
+            disk: launch.needs.disk.filter(|&bytes| is_on_host && bytes > 0),
+            ..launch.ticket(shared.folder(key), place.listen)
+        }
+        .to_line()?;
         let (mut child, _supervised) = self.chore(move || shared.spawn(launch, place)).await?;
         self.set_pid(key, child.id());
         // It outlives `life`, or an engine that is about to be killed would complain of an empty ticket.

@@ -3,7 +3,7 @@
 //! A container is a mount namespace, inside a user namespace unless this is root. It shares the machine's processes and
 //! network, so a guard watches and ends its commands like any others. It is no security boundary, unless it is a *sandbox*.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[cfg(target_os = "linux")]
 pub(super) use super::unix::container::spawn_inside;
@@ -14,6 +14,9 @@ pub use super::unix::sandbox::{SandboxHandle, become_sandbox};
 #[cfg(not(target_os = "linux"))]
 pub use unsupported::*;
 
+/// Is given the container's root once all is mounted there, while the machine's files can still be reached.
+type Finish = Box<dyn Fn(&Path) -> std::io::Result<()>>;
+
 pub struct ContainerPlan {
     /// From the top down. A sandbox may have none.
     pub layers: Vec<PathBuf>,
@@ -23,6 +26,11 @@ pub struct ContainerPlan {
     pub binds: Vec<(PathBuf, PathBuf)>,
     /// Like those, but writable. The folders that are in it now can't be moved or removed there, so no link can take their place.
     pub fixed: (PathBuf, PathBuf),
+    /// Like `binds`, but among the image's own files, where its links lead.
+    pub drivers: Vec<(PathBuf, PathBuf)>,
+    /// More of the machine's devices for a sandbox, each with its path there. Any other container has them all.
+    pub devices: Vec<(PathBuf, PathBuf)>,
+    pub finish: Finish,
 }
 
 /// Where a command starts.

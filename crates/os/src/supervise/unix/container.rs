@@ -6,10 +6,11 @@ use rustix::io::Errno;
 use rustix::mount::{self, MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags};
 use rustix::process::{self, Pid, PidfdFlags};
 use rustix::thread::{self, CapabilitySet, ThreadNameSpaceType, UnshareFlags};
+use std::collections::BTreeSet;
 use std::ffi::{CStr, CString};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -37,12 +38,14 @@ pub fn become_container(plan: &ContainerPlan) -> io::Result<()> {
     let (top, root) = (make_mount_points(plan)?, plan.scratch.join("root"));
     stack(plan, &top, &root)?;
     put_network_files(&root, &fs::read("/etc/resolv.conf").unwrap_or_default(), None)?;
+    add_drivers(plan, &root)?;
     for folder in SYSTEM_FOLDERS.map(Path::new) {
         // That one holds the limits of cgroups.
         bind(folder, &below(&root, folder), folder == "/sys")?;
     }
     plan.binds.iter().try_for_each(|(source, target)| bind(source, &below(&root, target), true))?;
     fix_folders(plan, &root)?;
+    (plan.finish)(&root)?;
     pivot(&root)
 }
 
@@ -127,38 +130,60 @@ pub(super) fn stack(plan: &ContainerPlan, top: &Path, root: &Path) -> io::Result
 
 pub(super) fn put_network_files(root: &Path, name_servers: &[u8], owner: Option<u32>) -> io::Result<()> {
     let files = [("hosts", &*fs::read("/etc/hosts").unwrap_or_default()), ("resolv.conf", name_servers)];
-    put_in_etc(root, files, owner).map_err(about("its `/etc` can't take `hosts` and `resolv.conf`"))
+    let put = |(name, content)| {
+        let mut file = make_file(&File::open(root)?, &Path::new("/etc").join(name))?;
+        std::os::unix::fs::fchown(&file, owner, owner).and_then(|()| file.write_all(content))
+    };
+    files.into_iter().try_for_each(put).map_err(about("its `/etc` can't take `hosts` and `resolv.conf`"))
 }
 
-/// The image's `/etc` may be a link. It is followed within `root`, where nothing of the machine's may be mounted yet.
-fn put_in_etc(root: &Path, files: [(&str, &[u8]); 2], owner: Option<u32>) -> io::Result<()> {
-    let unless = |harmless| move |error| if error == harmless { Ok(()) } else { Err(error) };
-    let (root, rules) = (File::open(root)?, ResolveFlags::IN_ROOT);
-    rustix::fs::mkdirat(&root, "etc", Mode::from_raw_mode(0o755)).or_else(unless(Errno::EXIST))?;
-    let etc = loop {
-        match rustix::fs::openat2(&root, "etc", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty(), rules) {
+/// Makes a folder of the image's, if need be. Links are followed within `root`, and into none of its mounts.
+fn make_folder(root: &File, path: &Path) -> io::Result<OwnedFd> {
+    let (flags, rules) = (OFlags::DIRECTORY | OFlags::CLOEXEC, ResolveFlags::IN_ROOT | ResolveFlags::NO_XDEV);
+    loop {
+        match (rustix::fs::openat2(root, path, flags, Mode::empty(), rules), path.parent().zip(path.file_name())) {
             // Something on the machine was renamed or mounted while a link's `..` was followed.
-            Err(Errno::AGAIN) => {}
-            opened => break opened?,
+            (Err(Errno::AGAIN), _) => {}
+            (Err(Errno::NOENT), Some((parent, name))) => {
+                rustix::fs::mkdirat(make_folder(root, parent)?, name, Mode::from_raw_mode(0o755))?;
+            }
+            (opened, _) => return Ok(opened?),
         }
-    };
-    files.into_iter().try_for_each(|(name, content)| {
-        rustix::fs::unlinkat(&etc, name, AtFlags::empty()).or_else(unless(Errno::NOENT))?;
-        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-        let mut copy = File::from(rustix::fs::openat(&etc, name, flags, Mode::from_raw_mode(0o644))?);
-        std::os::unix::fs::fchown(&copy, owner, owner)?;
-        copy.write_all(content)
+    }
+}
+
+/// The same for a file, which replaces any of the image's.
+fn make_file(root: &File, path: &Path) -> io::Result<File> {
+    let (parent, name) = path.parent().zip(path.file_name()).ok_or(Errno::INVAL)?;
+    let (folder, flags) =
+        (make_folder(root, parent)?, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC);
+    _ = rustix::fs::unlinkat(&folder, name, AtFlags::empty());
+    Ok(rustix::fs::openat(&folder, name, flags, Mode::from_raw_mode(0o644))?.into())
+}
+
+pub(super) fn add_drivers(plan: &ContainerPlan, root: &Path) -> io::Result<()> {
+    // Several devices may need one file.
+    BTreeSet::from_iter(&plan.drivers).into_iter().try_for_each(|(source, target)| {
+        let root = File::open(root)?;
+        let point =
+            if source.is_dir() { make_folder(&root, target) } else { make_file(&root, target).map(OwnedFd::from) };
+        bind_at(source, point.map_err(about(&format!("`{}` can't be made in it", target.display())))?, true)
     })
 }
 
 pub(super) fn bind(source: &Path, point: &Path, is_read_only: bool) -> io::Result<()> {
+    bind_at(source, File::open(point)?.into(), is_read_only)
+}
+
+fn bind_at(source: &Path, point: OwnedFd, is_read_only: bool) -> io::Result<()> {
     let bind = || {
         let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC | OpenTreeFlags::AT_RECURSIVE;
         let tree = mount::open_tree(CWD, source, flags)?;
         if is_read_only {
             change_mounts(tree.as_fd(), libc::MOUNT_ATTR_RDONLY, None)?;
         }
-        Ok(mount::move_mount(&tree, "", CWD, point, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?)
+        let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_T_EMPTY_PATH;
+        Ok(mount::move_mount(&tree, "", &point, "", flags)?)
     };
     bind().map_err(about(&format!("`{}` can't be mounted", source.display())))
 }

@@ -7,7 +7,8 @@
 //! with whose end the kernel kills all the others.
 
 use super::container::{
-    about, below, bind, block_signals, change_mounts, fix_folders, make_mount_points, pivot, put_network_files, stack,
+    about, add_drivers, below, bind, block_signals, change_mounts, fix_folders, make_mount_points, pivot,
+    put_network_files, stack,
 };
 use crate::supervise::ContainerPlan;
 use rustix::fs::{FileType, Gid, Mode, Uid};
@@ -145,11 +146,16 @@ fn furnish(plan: &ContainerPlan, users: &Users, mut ready: PipeReader) -> io::Re
     if plan.layers.is_empty() {
         stand_in_for_image(&root)?;
     }
+    add_drivers(plan, &root)?;
     mount::mount("proc", root.join("proc"), "proc", MountFlags::NOSUID | MountFlags::NODEV, None)?;
     bind("/sys".as_ref(), &root.join("sys"), true)?;
     make_devices(&root.join("dev"))?;
+    for (source, target) in &plan.devices {
+        copy_device(source, target, &root).map_err(about(&format!("it can't be given `{}`", source.display())))?;
+    }
     plan.binds.iter().try_for_each(|(source, target)| bind(source, &below(&root, target), true))?;
     fix_folders(plan, &root)?;
+    (plan.finish)(&root)?;
     set_up_network().map_err(about("its network can't be set up"))?;
     if ready.read_exact(&mut [0]).is_err() {
         let said = fs::read_to_string(plan.scratch.join(NETWORK_LOG)).unwrap_or_default();
@@ -199,6 +205,23 @@ fn make_devices(dev: &Path) -> io::Result<()> {
         mount::mount(kind, dev.join(name), kind, MountFlags::NOSUID, options)?;
     }
     Ok(())
+}
+
+/// Any of its users may open the copy.
+fn copy_device(source: &Path, target: &Path, root: &Path) -> io::Result<()> {
+    let (device, copy) =
+        (rustix::fs::stat(source)?, root.join("dev").join(target.strip_prefix("/dev").map_err(io::Error::other)?));
+    copy.parent().map_or(Ok(()), fs::create_dir_all)?;
+    match rustix::fs::mknodat(
+        rustix::fs::CWD,
+        &copy,
+        FileType::from_raw_mode(device.st_mode),
+        Mode::empty(),
+        device.st_rdev,
+    ) {
+        Err(Errno::EXIST) => Ok(()),
+        made => made.map_err(io::Error::from).and_then(|()| crate::set_file_mode(&copy, 0o666)),
+    }
 }
 
 fn set_up_network() -> io::Result<()> {
