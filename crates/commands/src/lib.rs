@@ -15,6 +15,7 @@ mod workplace;
 
 pub use attempt::FolderLine;
 pub use attempt::make_own_disk;
+pub use attempt::{Surroundings, unpack_folders};
 pub use container::{keeper_main, try_sandbox};
 pub use guard::guard_main;
 pub use mask::{MergedMask, SecretForms, masked};

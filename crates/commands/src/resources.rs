@@ -52,6 +52,10 @@ pub struct Resources {
     pub large_text: Semaphore,
     /// An attempt needs one from before it counts as finished until its folder is gone.
     pub unremoved: Semaphore,
+    /// The turn to send reports, or a failed command's folders.
+    pub attaching: Semaphore,
+    /// The failures so far that didn't end the run, and whose folders were worth sending.
+    pub spare_failures: std::sync::atomic::AtomicUsize,
     disk_jobs: Semaphore,
     removals: Semaphore,
     grown_pipes: Semaphore,
@@ -81,6 +85,8 @@ impl Resources {
             folder_lists,
             large_text,
             unremoved,
+            attaching: Semaphore::new(1),
+            spare_failures: 0.into(),
             disk_jobs,
             removals,
             grown_pipes,

@@ -514,7 +514,12 @@ fn serves_log(action: &Action) -> bool {
             use crate::Event::{CommandFinished, CommandStarted, StepStarted};
             matches!(event, CommandStarted { .. } | StepStarted { .. } | CommandFinished { .. })
         }
-        Action::Advise(_) | Action::Log { .. } | Action::Reply { .. } | Action::Forget(_) | Action::Exit { .. } => true,
+        Action::Advise(_)
+        | Action::Log { .. }
+        | Action::Attach { .. }
+        | Action::Reply { .. }
+        | Action::Forget(_)
+        | Action::Exit { .. } => true,
         _ => false,
     }
 }

@@ -21,7 +21,7 @@ mod workers;
 pub use child::run_child;
 pub use root::control::{Endpoint, ask_root, is_live};
 pub use root::events::EventFile;
-pub use root::logs::{LogEntry, LogReader};
+pub use root::logs::{LogEntry, LogReader, Remains};
 pub use root::reporting;
 pub use root::{Launch, Orchestrator, REPLACED, Root, Successor};
 pub use version::note_own_treatments;

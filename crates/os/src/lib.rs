@@ -65,4 +65,4 @@ pub use stderr::Stderr;
 pub use stdio::{
     Patient, file_behind, grow_stdin_pipe, is_stdout_piped, reopen_stdout, stdout_has_room, write_what_fits,
 };
-pub use trees::{may_have_holes, name_count, next_data, set_modified};
+pub use trees::{may_have_holes, name_count, next_data, set_modified, time_of_last_change};

@@ -68,3 +68,18 @@ mod system {
         from..length
     }
 }
+
+/// Of a file's content or attributes. No program can set it. Windows doesn't tell.
+pub fn time_of_last_change(metadata: &std::fs::Metadata) -> Option<std::time::SystemTime> {
+    #[cfg(unix)]
+    {
+        use std::os::unix::fs::MetadataExt;
+        let since = std::time::Duration::new(metadata.ctime().try_into().ok()?, metadata.ctime_nsec().try_into().ok()?);
+        std::time::UNIX_EPOCH.checked_add(since)
+    }
+    #[cfg(not(unix))]
+    {
+        _ = metadata;
+        None
+    }
+}

@@ -13,6 +13,9 @@ pub const SERVICE: &str = ".offshoot/service";
 pub const CONTROL: &str = "control.json";
 pub const EVENTS: &str = "events.jsonl";
 pub const LOG: &str = "commands.log";
+pub const REPORTS: &str = "commands.reports";
+/// What the latest failed commands have left, for `offshoot shell`.
+pub const FAILED: &str = "commands.failed";
 pub(crate) const OUTCOME: &str = "outcome.json";
 /// The engines' scratch folders, unless the user puts them elsewhere.
 pub const SCRATCH: &str = "scratch";

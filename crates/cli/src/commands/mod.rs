@@ -16,6 +16,7 @@ mod orchestrator;
 mod resume;
 mod run;
 mod serve;
+mod shell;
 mod status;
 mod submit;
 mod view;
@@ -29,6 +30,7 @@ pub enum Command {
     Resume(resume::Args),
     Status(status::Args),
     Logs(logs::Args),
+    Shell(shell::Args),
     Cancel(cancel::Args),
     HandOff(hand_off::Args),
     Drain(drain::Args),
@@ -57,6 +59,7 @@ impl Command {
             Self::Resume(args) => resume::run(args, treatments),
             Self::Status(args) => status::run(args),
             Self::Logs(args) => logs::run(args),
+            Self::Shell(args) => shell::run(args),
             Self::Cancel(args) => cancel::run(args, treatments),
             Self::HandOff(args) => hand_off::run(args),
             Self::Drain(args) => drain::run(args),

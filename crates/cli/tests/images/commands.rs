@@ -203,3 +203,16 @@ fn the_file_in_an_images_bash_env_knows_its_name() {
     let step = "sh('''echo $TOOLS; source /library''').stdout on engine(image: image)";
     assert_eq!(site.output(step, ""), "/opt\nsourced\n");
 }
+
+#[test]
+#[ignore = "needs root, docker-registry and a static busybox"]
+fn a_shell_has_the_image_that_the_step_failed_in() {
+    let body = r#"sh('''echo 'cat /version; echo "$PWD $HOME $FROM $GIVEN"' > look; exit 1''', env: { GIVEN: "given" })
+        on engine(image: image)"#;
+    for_each_user(|site| {
+        site.start(body, "--state state").ends_with(1);
+        site.push_version("two");
+        let said = site.offshoot("shell state -- sh look").ends_with(0);
+        assert!(said.contains("one\n/offshoot/work /offshoot/home image given\n"), "{said}");
+    });
+}

@@ -45,6 +45,7 @@ mod contract {
     mod programs;
     mod refusals;
     mod rejections;
+    mod reports;
     mod results;
     mod reuse;
     mod rights;

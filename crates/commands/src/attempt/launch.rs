@@ -107,6 +107,7 @@ pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
             .await
             .map_or(Ok(()), |cause| Err(not_started(cause)))?;
     }
+    attempt.note_launch(step).await;
     let _turn = attempt.guard.turn_to_start().await;
     let mut shortage = Shortage::new(&attempt.resources.activity);
     while !attempt.abandoned.initialized() {
@@ -206,21 +207,27 @@ impl Pipes {
     }
 }
 
-fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> Launch {
-    let passed = std::env::var(PASS_ENV_VARIABLE).unwrap_or_default();
-    let container = folder.container.get();
-    let added = std::env::var(ADDED_ENV_VARIABLE).ok();
-    let is_of_image = |name: &str| added.as_ref().is_some_and(|added| added.split(',').all(|it| it != name));
-    let known = [INHERITED, if attempt.own_image().is_some() { &[] } else { INHERITED_OUTSIDE }].concat();
-    // The machine's numbers for them then mean nothing.
-    let has_only_own_gpus = attempt.is_sandboxed() && container.is_some_and(|it| !it.gpus.device_nodes.is_empty());
-    let inherited = std::env::vars_os().filter_map(|(name, value)| {
-        let name = name.into_string().ok().filter(|name| !(has_only_own_gpus && name == DEVICES_VARIABLE))?;
+/// This process's variables that a command gets.
+pub fn inherited(has_image: bool) -> impl Iterator<Item = (String, std::ffi::OsString)> {
+    let (passed, added) = (std::env::var(PASS_ENV_VARIABLE).unwrap_or_default(), std::env::var(ADDED_ENV_VARIABLE));
+    let is_of_image = move |name: &str| added.as_ref().is_ok_and(|added| added.split(',').all(|it| it != name));
+    let known = [INHERITED, if has_image { &[] } else { INHERITED_OUTSIDE }].concat();
+    std::env::vars_os().filter_map(move |(name, value)| {
+        let name = name.into_string().ok()?;
         let passes = known.iter().any(|known| known.eq_ignore_ascii_case(&name))
             || is_of_image(&name)
             || passed.split(',').any(|listed| listed.trim() == name);
-        passes.then(|| (name.into(), Bytes::copy_from_slice(os_str_bytes(&value))))
-    });
+        passes.then_some((name, value))
+    })
+}
+
+fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> Launch {
+    let (container, added) = (folder.container.get(), std::env::var(ADDED_ENV_VARIABLE).ok());
+    // The machine's numbers for them then mean nothing.
+    let has_only_own_gpus = attempt.is_sandboxed() && container.is_some_and(|it| !it.gpus.device_nodes.is_empty());
+    let inherited = inherited(attempt.own_image().is_some())
+        .filter(|(name, _)| !(has_only_own_gpus && name == DEVICES_VARIABLE))
+        .map(|(name, value)| (name.into(), Bytes::copy_from_slice(os_str_bytes(&value))));
     let locale = attempt.resources.locale.get_or_init(offshoot_os::own_locale).clone();
     let locale = locale
         .into_iter()

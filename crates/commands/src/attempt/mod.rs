@@ -3,6 +3,7 @@
 //! An attempt is a task, with one more for each of its pipes so that they move in parallel. It has no thread, and holds
 //! no buffer while it waits.
 
+mod attaching;
 mod checkpoint;
 mod diagnosis;
 mod disk;
@@ -19,8 +20,11 @@ mod modes;
 mod moving;
 mod output;
 mod records;
+mod remains;
+mod reports;
 mod services;
 mod shared;
+mod shell;
 mod spill;
 mod steps;
 mod tail;
@@ -32,7 +36,9 @@ pub use disk::make_own_disk;
 pub use feeds::Feed;
 pub use lasting::FolderLine;
 pub use meter::Meters;
+pub use remains::Surroundings;
 pub use shared::SharedTree;
+pub use shell::unpack_folders;
 pub use worker::IdleWorkers;
 
 use crate::guard::{Guard, OpenAccount};
@@ -43,7 +49,8 @@ use feeds::Feeds;
 use folder::Folder;
 use offshoot_graph::{CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec};
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::SystemTime;
 use tokio::sync::{Mutex, Notify, SetOnce, mpsc};
 
 pub type Events = Arc<dyn Fn(u64, CommandEvent) + Send + Sync>;
@@ -103,6 +110,11 @@ pub struct Attempt {
     /// Some step has ended with a status other than 0, even if that was accepted.
     is_flawed: SetOnce<()>,
     has_cut_service: SetOnce<()>,
+    /// The first step whose failure was its own.
+    failed_step: OnceLock<usize>,
+    /// When its first program started, and the first with a secret.
+    began: OnceLock<SystemTime>,
+    exposed: OnceLock<SystemTime>,
     /// Why some of its output was dropped.
     voided: SetOnce<CommandOutcome>,
     /// What its scratch disk had, when that was first seen to be too little.
@@ -200,6 +212,9 @@ impl Attempt {
             is_unwanted: SetOnce::new(),
             voided: SetOnce::new(),
             muted: SetOnce::new(),
+            failed_step: OnceLock::new(),
+            began: OnceLock::new(),
+            exposed: OnceLock::new(),
             disk_excess: SetOnce::new(),
             checkpointing: Default::default(),
         });
@@ -228,6 +243,9 @@ impl Attempt {
             Ok(folder) => self.run_with_shared(folder, inbox).await,
             Err(outcome) => Err(outcome.clone()),
         };
+        if let Ok(folder) = &folder {
+            self.explain(folder, &result).await;
+        }
         if let Some(lasting) = folder.as_ref().ok().and_then(|folder| folder.lasting.clone()) {
             let is_whole = result == Ok(0) && !self.is_flawed.initialized() && !self.has_cut_service.initialized();
             self.leave_lasting(lasting, is_whole).await;
@@ -262,6 +280,7 @@ impl Attempt {
         let Inbox { mut feeds, reads: [stdout_reads, stderr_reads, mut file_reads], .. } = inbox;
         let emitted = emit::Patterns::new(&self.spec.emit).map_err(CommandOutcome::Failed)?;
         let keep = keep::Keep::new(&self.spec, emitted.glob.clone())?;
+        reports::glob(&self.spec).map_err(CommandOutcome::Failed)?;
         let argvs = launch::prepare(&self.spec).map_err(CommandOutcome::Failed)?;
         let mut files = None;
         if self.spec.files {

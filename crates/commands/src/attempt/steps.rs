@@ -8,7 +8,7 @@ use super::{Attempt, Feeds, Reads, Step};
 use crate::guard::{CutOff, Exit, Process};
 use crate::script;
 use bytes::Bytes;
-use offshoot_graph::{CommandEvent, CommandOutcome, Findings, Standing};
+use offshoot_graph::{CommandEvent, CommandOutcome, Standing};
 use std::sync::Arc;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
@@ -73,7 +73,7 @@ impl Attempt {
                     break;
                 }
                 if matches!(failure, Some((failed, _)) if failed + 1 == step) {
-                    self.emit(CommandEvent::Found(Findings { failed_step: Some(step - 1) }.into()));
+                    self.tell_findings(None);
                 }
                 self.emit(CommandEvent::NextStep(status));
             }
@@ -94,6 +94,7 @@ impl Attempt {
                 Ok(status) => status,
                 Err(outcome) => {
                     let Some((status, why)) = own_failure(&outcome) else { return Err(outcome) };
+                    self.failed_step.get_or_init(|| step);
                     if failure.get_or_insert((step, outcome)).0 < step {
                         drain(std::mem::take(tasks)).await?;
                         self.say(&format!("[this step has failed too: {why}]")).await;

@@ -121,7 +121,11 @@ impl Bench {
         loop {
             match self.next() {
                 CommandEvent::Ready => self.runner.go(id),
-                CommandEvent::Exited | CommandEvent::Used(_) | CommandEvent::Found(_) | CommandEvent::Hit { .. } => {}
+                CommandEvent::Exited
+                | CommandEvent::Used(_)
+                | CommandEvent::Found(_)
+                | CommandEvent::Attached(_)
+                | CommandEvent::Hit { .. } => {}
                 CommandEvent::NextStep(_) => panic!("these commands have one step"),
                 CommandEvent::Fed { input } => feed(input),
                 CommandEvent::Closed { input } => record.closed.push(input),

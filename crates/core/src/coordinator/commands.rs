@@ -1,8 +1,9 @@
 //! The events about commands. Each attempt that starts finishes once, whatever becomes of its engine.
 
 use super::Coordinator;
-use crate::wire::Begun;
+use crate::wire::{Begun, FromRoot};
 use crate::{Action, CommandEnding, EngineId, Event, Finished, Memo, Time};
+use offshoot_graph::{Attachment, Findings, Usage};
 
 pub(super) struct RunningCommand {
     name: String,
@@ -52,7 +53,7 @@ impl Coordinator {
         id: u64,
         outcome: CommandEnding,
         reason: Option<String>,
-        (exit_code, usage): (Option<i64>, offshoot_graph::Usage),
+        (exit_code, usage, mut findings): (Option<i64>, Usage, Box<Findings<String>>),
         finished: Option<Box<Finished>>,
     ) {
         let Some(RunningCommand { name, attempt, since, is_remembered }) = self.commands.remove(&(engine, id)) else {
@@ -65,9 +66,22 @@ impl Coordinator {
             self.outbox.act(Action::Remember((engine, id), Memo::Ended { finished }));
         }
         let seconds = (self.now - since).as_micros() as f64 / 1e6;
-        let reason = reason.map(|reason| String::from_utf8_lossy(&(self.mask)(reason.into())).into());
-        let event = Event::CommandFinished { name, attempt, engine, outcome, reason, exit_code, seconds, usage };
+        let masked = |text: String| String::from_utf8_lossy(&(self.mask)(text.into())).into();
+        let reason = reason.map(masked);
+        for test in findings.tests.iter_mut().flat_map(|tests| &mut tests.failures) {
+            [&mut test.name, &mut test.message].into_iter().for_each(|text| *text = masked(std::mem::take(text)));
+        }
+        let event =
+            Event::CommandFinished { name, attempt, engine, outcome, reason, exit_code, seconds, usage, findings };
         self.outbox.act(Action::Event(event));
+    }
+
+    pub(super) fn on_attachment(&mut self, from: super::Peer, command: u64, piece: Box<Attachment>) {
+        let receipt = FromRoot::Logged { id: command };
+        let running = self.commands.get(&(from.id, command)).map(|it| (it.name.clone(), it.attempt));
+        let Some((name, attempt)) = running else { return self.tell(from, receipt) };
+        let id = self.on_receipt(from, receipt);
+        self.outbox.act(Action::Attach { id, name, attempt, piece });
     }
 
     pub(super) fn has_commands_on(&self, engine: EngineId) -> bool {

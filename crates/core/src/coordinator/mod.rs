@@ -279,10 +279,11 @@ impl Coordinator {
                 self.on_command_started(from.id, &name, begun);
                 step_of.into_iter().for_each(|id| self.on_step_started(from.id, id, &name));
             }
-            ToRoot::CommandFinished { id, outcome, reason, exit_code, finished, usage } => {
-                self.on_command_finished(from.id, id, outcome, reason, (exit_code, *usage), finished)
+            ToRoot::CommandFinished { id, outcome, reason, exit_code, finished, usage, findings } => {
+                self.on_command_finished(from.id, id, outcome, reason, (exit_code, *usage, findings), finished)
             }
             ToRoot::Log { id, name, text } => self.on_log(from, id, name, text),
+            ToRoot::Attach { id, piece } => self.on_attachment(from, id, piece),
             ToRoot::Mask { id, text } => self.tell(from, FromRoot::Masked { id, text: (self.mask)(text) }),
             ToRoot::Saved { had_live_command } => self.on_last_output_saved(from.id, had_live_command),
             ToRoot::CommandsStopped => self.on_gone(from.id),

@@ -52,6 +52,7 @@ impl Coordinator {
             | ToRoot::CommandStarted { .. }
             | ToRoot::CommandFinished { .. }
             | ToRoot::Log { .. }
+            | ToRoot::Attach { .. }
             | ToRoot::Mask { .. }
             | ToRoot::Saved { .. }
             | ToRoot::Leaving

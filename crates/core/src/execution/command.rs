@@ -17,8 +17,8 @@ use crate::{Action, CommandEnding, CommandOrder, Outcome, Status, Time};
 use bytes::Bytes;
 use offshoot_fleet::Milestone;
 use offshoot_graph::{
-    CacheTask, Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec, Failure, OnFailure,
-    Op, OptionKind, Piece, Provenance, Value, eval, item,
+    CacheTask, Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec, Failure, Findings,
+    OnFailure, Op, OptionKind, Piece, Provenance, Value, eval, item,
 };
 use offshoot_treatment::Fault;
 
@@ -88,7 +88,7 @@ pub(crate) struct CommandRun {
     /// The names of its steps, if it has any, and the statuses of those that have ended.
     steps: Vec<String>,
     statuses: Vec<Value>,
-    findings: Box<offshoot_graph::Findings>,
+    findings: Box<Findings>,
     /// Whether a piece of its log is on its way to the root.
     logging: bool,
     /// The end of the current or failed step's log, if a `try` would catch its failure.
@@ -137,7 +137,6 @@ impl CommandRun {
         self.cache_task.is_some() && !self.has_started()
     }
 
-    /// If later steps have run since.
     fn failed_step(&self) -> Option<&String> {
         self.steps.get(self.findings.failed_step?)
     }
@@ -183,6 +182,7 @@ impl Execution {
         self.recall_failures(id);
         spec.salvage =
             command.on_failure == OnFailure::Catch && !command.is_searched && self.nodes[id].failures >= retries;
+        spec.on_last_failure = (self.nodes[id].failures >= retries).then_some(command.on_failure);
         let paused_until =
             retry_pause(self.nodes[id].failures).filter(|_| spec.cache_request.is_none()).map(|it| self.now + it);
         paused_until.into_iter().for_each(|due| self.set_alarm(due, id));
@@ -416,9 +416,19 @@ impl Execution {
             let memento =
                 run.memento.take().filter(|_| is_success && run.statuses.iter().all(|it| *it == Value::Int(0)));
             let (provenance, usage) = (run.provenance, Box::new(run.usage));
+            let findings =
+                Findings { failed_step: run.failed_step().cloned(), tests: run.findings.tests.clone() }.into();
             let memento = memento.filter(|_| !predates_blocks);
             let (id, finished) = (run.id, memento.and_then(|memento| self.remember(id, *memento, provenance)));
-            self.outbox.tell_root(ToRoot::CommandFinished { id, outcome, reason, exit_code, finished, usage });
+            self.outbox.tell_root(ToRoot::CommandFinished {
+                id,
+                outcome,
+                reason,
+                exit_code,
+                finished,
+                usage,
+                findings,
+            });
         }
     }
 
@@ -517,7 +527,15 @@ impl Execution {
 
     fn announce_stop(&mut self, id: u64) {
         let (outcome, exit_code, finished, usage) = (CommandEnding::Stopped, None, None, Box::default());
-        self.outbox.tell_root(ToRoot::CommandFinished { id, outcome, reason: None, exit_code, finished, usage });
+        self.outbox.tell_root(ToRoot::CommandFinished {
+            id,
+            outcome,
+            reason: None,
+            exit_code,
+            finished,
+            usage,
+            findings: Box::default(),
+        });
     }
 
     pub fn has_stopped_commands(&self) -> bool {
@@ -533,7 +551,9 @@ impl Execution {
         let Some(name) = self.commands.stopped(id).cloned() else { return Some(event) };
         match (event, name) {
             (CommandEvent::Log(text), Some(name)) => self.outbox.tell_root(ToRoot::Log { id, name, text }),
-            (CommandEvent::Log(_), None) => self.outbox.act(Action::Command { id, order: CommandOrder::LogSaved }),
+            (CommandEvent::Log(_), None) | (CommandEvent::Attached(_), _) => {
+                self.outbox.act(Action::Command { id, order: CommandOrder::LogSaved })
+            }
             (CommandEvent::Finished(_), _) => {
                 self.commands.note_gone(id);
                 self.placement.remove_remnant(Remnant::Command(id));
@@ -831,6 +851,10 @@ impl Execution {
                 return self.log(id, text);
             }
             CommandEvent::Used(usage) => self.command(id).usage = usage,
+            CommandEvent::Attached(piece) => {
+                self.command(id).logging = true;
+                return self.outbox.tell_root(ToRoot::Attach { id: command, piece });
+            }
             CommandEvent::Found(findings) => self.command(id).findings = findings,
             CommandEvent::NextStep(status) => {
                 self.command(id).statuses.push(Value::Int(status));
@@ -966,7 +990,8 @@ impl Execution {
         } else {
             String::new()
         };
-        let message = &format!("{message}{advice}");
+        let tests = run.findings.tests.as_ref().and_then(|tests| tests.failures_in_words());
+        let message = &format!("{message}{}{advice}", tests.map(|words| format!(". {words}")).unwrap_or_default());
         let failed_step = self.command(id).failed_step().map(|step| format!("{name}/{step}"));
         let failure = Failure::new(&failed_step.unwrap_or_else(|| self.step_name(id)), message, exit_code);
         let is_followed = self.is_followed(id);

@@ -147,6 +147,13 @@ pub enum Action {
         attempt: u32,
         text: Bytes,
     },
+    /// Root only: save a piece of a command's file. It is answered as a log is.
+    Attach {
+        id: u64,
+        name: String,
+        attempt: u32,
+        piece: Box<offshoot_graph::Attachment>,
+    },
     /// Root only.
     Reply {
         id: u64,

@@ -57,6 +57,7 @@ pub enum Event {
         exit_code: Option<i64>,
         seconds: f64,
         usage: offshoot_graph::Usage,
+        findings: Box<offshoot_graph::Findings<String>>,
     },
 }
 

@@ -162,7 +162,7 @@ impl Recorder {
             self.change(attempt, |tape, out| tape.on_event(now, event, room, out));
         } else if let Some(id) = attempt.checked_sub(self.base) {
             self.actions.push_back(RecorderAction::Input(Input::Command { id, event }));
-        } else if let CommandEvent::Log(_) = event {
+        } else if let CommandEvent::Log(_) | CommandEvent::Attached(_) = event {
             self.actions.push_back(RecorderAction::Order { attempt, order: CommandOrder::LogSaved });
         }
     }

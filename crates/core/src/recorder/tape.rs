@@ -5,7 +5,6 @@ use super::reel::{Reel, Step};
 use super::{Actions, Clip, RecorderAction, TapeLimits, tell};
 use crate::checkpoints::Pos;
 use crate::{CommandOrder, Input, TapeNews, TapeOrder, Time, TokenId};
-use bytes::Bytes;
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, OptionKind, Piece, Usage};
 
 const OUTPUTS: [CommandOutput; 3] = [CommandOutput::Stdout, CommandOutput::Stderr, CommandOutput::Files];
@@ -53,7 +52,7 @@ pub(super) struct Tape {
     inputs: Vec<Intake>,
     outputs: [Reel; 3],
     /// The piece of its log that no core has confirmed.
-    log: Option<Bytes>,
+    log: Option<CommandEvent>,
     /// Of the steps that have been accepted.
     statuses: Vec<i64>,
     has_exited: bool,
@@ -234,7 +233,7 @@ impl Tape {
             .map(|input| CommandEvent::Closed { input })
             .chain(self.statuses.iter().copied().map(CommandEvent::NextStep))
             .chain((self.has_exited && self.reports_exit).then_some(CommandEvent::Exited))
-            .chain(self.log.clone().map(CommandEvent::Log))
+            .chain(self.log.clone())
             .chain(self.findings.clone().map(CommandEvent::Found))
             .chain(self.usage.map(CommandEvent::Used));
         events.for_each(|event| self.report(event, out));
@@ -279,11 +278,11 @@ impl Tape {
         let mut is_news = matches!(self.stage, Stage::Live { .. });
         match event {
             CommandEvent::Finished(_) if is_stopping => return self.end_as(CommandOutcome::Lost, out),
-            CommandEvent::Log(_) | CommandEvent::Used(_) if is_stopping => is_news = true,
+            CommandEvent::Log(_) | CommandEvent::Attached(_) | CommandEvent::Used(_) if is_stopping => is_news = true,
             _ if is_stopping => {}
             CommandEvent::Fed { input } => is_news &= self.inputs[input].on_fed(),
             CommandEvent::Closed { input } => self.inputs[input].is_closed = true,
-            CommandEvent::Log(ref text) => self.log = Some(text.clone()),
+            CommandEvent::Log(_) | CommandEvent::Attached(_) => self.log = Some(event.clone()),
             CommandEvent::NextStep(status) => self.statuses.push(status),
             CommandEvent::Exited => (self.has_exited, is_news) = (true, is_news && self.reports_exit),
             CommandEvent::Found(ref findings) => self.findings = Some(findings.clone()),

@@ -66,6 +66,7 @@ impl Body {
             Self::ToRoot(
                 ToRoot::CommandStarted { .. }
                     | ToRoot::Log { .. }
+                    | ToRoot::Attach { .. }
                     | ToRoot::CommandFinished { .. }
                     | ToRoot::CommandsStopped
             ) | Self::FromRoot(FromRoot::Logged { .. })
@@ -552,6 +553,7 @@ pub(crate) enum ToRoot {
         exit_code: Option<i64>,
         finished: Option<Box<crate::Finished>>,
         usage: Box<offshoot_graph::Usage>,
+        findings: Box<offshoot_graph::Findings<String>>,
     },
     Log {
         id: u64,
@@ -600,6 +602,11 @@ pub(crate) enum ToRoot {
     SinksAbandoned {
         path: Path,
         first: u64,
+    },
+    /// [`FromRoot::Logged`] answers.
+    Attach {
+        id: u64,
+        piece: Box<offshoot_graph::Attachment>,
     },
 }
 

@@ -84,6 +84,10 @@ impl Ports {
         _ = self.log.send(LogInput::Printed(Printed { id, name, attempt, text }));
     }
 
+    pub fn attach(&self, id: u64, name: String, attempt: u32, piece: Box<offshoot_graph::Attachment>) {
+        _ = self.log.send(LogInput::Attached { id, name, attempt, piece });
+    }
+
     /// Gives the id for a request.
     pub fn expect_reply(&mut self, asker: oneshot::Sender<Reply>) -> u64 {
         self.requests += 1;

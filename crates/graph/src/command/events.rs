@@ -28,6 +28,8 @@ pub enum CommandEvent {
     Output { output: CommandOutput, pieces: Vec<Piece> },
     /// Something that it printed. The next waits until this one is confirmed.
     Log(Bytes),
+    /// It takes turns with the log, and is confirmed as that is.
+    Attached(Box<crate::Attachment>),
     /// A step has ended with this status, after all of its output and log, and the next is about to start. One that was
     /// skipped has 0.
     NextStep(i64),

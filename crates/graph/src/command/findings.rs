@@ -1,9 +1,67 @@
-//! What an attempt tells of itself, so that its failure can be understood.
+//! What an attempt tells of itself, so that its failure can be understood. No result of a run rests on any of it.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Findings {
-    /// The place of the step that failed the command, if others ran after it.
-    pub failed_step: Option<usize>,
+pub struct Findings<Step = usize> {
+    /// The one that failed the command, by its place or its name.
+    pub failed_step: Option<Step>,
+    pub tests: Option<Tests>,
+}
+
+/// What a command's `reports` say.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tests {
+    pub passed: u64,
+    pub failed: u64,
+    pub skipped: u64,
+    /// The first [`Self::LISTED_MAX`].
+    pub failures: Vec<FailedTest>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FailedTest {
+    pub name: String,
+    /// One line, which may be empty.
+    pub message: String,
+}
+
+impl Tests {
+    pub const LISTED_MAX: usize = 20;
+
+    /// A sentence that names as many failed tests as leave room for the rest of a failure's message.
+    pub fn failures_in_words(&self) -> Option<String> {
+        const NAMES_BYTES_MAX: usize = 500;
+        let mut bytes = 0;
+        let fits = |name: &String| {
+            bytes += name.len();
+            bytes <= NAMES_BYTES_MAX
+        };
+        let names = Vec::from_iter(self.failures.iter().map(|test| format!("`{}`", test.name)).take_while(fits));
+        let more = match self.failed.saturating_sub(names.len() as u64) {
+            0 => String::new(),
+            more => format!(" and {more} more"),
+        };
+        let (failed, all) = (self.failed, self.failed.saturating_add(self.passed));
+        (failed > 0).then(|| format!("{failed} of {all} tests failed: {}{more}", names.join(", ")))
+    }
+}
+
+/// A piece of a file for the run's state folder. An attempt sends one file after another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Attachment {
+    pub file: AttachedFile,
+    pub offset: u64,
+    pub data: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AttachedFile {
+    /// With its path in the working folder.
+    Report(String),
+    /// The folders of a command that has failed, as a `.tar.zst`.
+    Folders,
+    /// What else a shell in those needs. It comes last, in one piece.
+    Surroundings,
 }

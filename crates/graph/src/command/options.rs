@@ -68,6 +68,9 @@ macro_rules! options {
             pub read: [bool; 3],
             /// Whether what it printed and kept is wanted even if it is rejected or times out.
             pub salvage: bool,
+            /// What its failure would lead to, unless that is another attempt.
+            #[serde(skip)]
+            pub on_last_failure: Option<crate::OnFailure>,
             /// Whether it waits for leave to start, once its files are laid out.
             pub held: bool,
             /// Whether [`crate::CommandEvent::Exited`] is wanted.
@@ -181,4 +184,6 @@ options! {
         "The newest file or folder that it renames to one of these paths is saved, and its next attempt finds it there. It starts once its inputs have ended."
     Freeze freeze: OptOut, keyed: false,
         "`false` has it killed, and not frozen for up to two minutes, when its engine's parent is lost. Use it if it holds a lock elsewhere."
+    Reports reports: Globs, keyed: false, not_with(Worker, "has its folder to itself"),
+        "JUnit files, which the run [keeps](reports.md) whether it succeeds or fails. Its failure names the tests that failed."
 }

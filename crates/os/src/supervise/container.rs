@@ -42,6 +42,28 @@ pub struct Entrance {
     pub folder: &'static str,
 }
 
+/// Runs a command to its end in a container that is no sandbox.
+pub fn run_inside(
+    command: std::process::Command,
+    keeper: u32,
+    folder: &'static str,
+) -> std::io::Result<std::process::ExitStatus> {
+    let entrance = Entrance { keeper, is_sandbox: false, folder };
+    #[cfg(target_os = "linux")]
+    {
+        let mut child = None;
+        spawn_inside(command, entrance, |mut command| {
+            Ok(rustix::process::Pid::from_child(child.insert(command.spawn()?)))
+        })?;
+        child.expect("it has started").wait()
+    }
+    #[cfg(not(target_os = "linux"))]
+    {
+        _ = (command, entrance);
+        Err(std::io::ErrorKind::Unsupported.into())
+    }
+}
+
 /// What this program needs beside it to run in any image. A static one needs nothing.
 #[derive(Default)]
 pub struct Libraries {

@@ -67,6 +67,10 @@ pub enum Line {
         peak_memory_bytes: Option<u64>,
         #[serde(skip_serializing_if = "Option::is_none")]
         reason: Option<String>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        failed_step: Option<String>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        tests: Option<offshoot_graph::Tests>,
     },
     CacheMissed {
         name: String,
@@ -107,7 +111,7 @@ impl From<Event> for Line {
                 Self::CommandStarted { name, attempt, engine, log_attempt: None, origin: Some(origin), once }
             }
             Event::StepStarted { name, attempt, engine, step } => Self::StepStarted { name, attempt, engine, step },
-            Event::CommandFinished { name, attempt, engine, outcome, exit_code, seconds, reason, usage } => {
+            Event::CommandFinished { name, attempt, engine, outcome, exit_code, seconds, reason, usage, findings } => {
                 let (cpu_seconds, peak_memory_bytes) =
                     (usage.cpu_time.map(|time| time.as_micros() as f64 / 1e6), usage.peak_memory_bytes);
                 Self::CommandFinished {
@@ -120,6 +124,8 @@ impl From<Event> for Line {
                     cpu_seconds,
                     peak_memory_bytes,
                     reason,
+                    failed_step: findings.failed_step,
+                    tests: findings.tests,
                 }
             }
         }

@@ -1,5 +1,6 @@
 //! What commands print: saved in the state folder by attempt, and echoed as it arrives.
 
+mod attachments;
 mod echo;
 mod file;
 mod limit;
@@ -8,6 +9,7 @@ mod numbering;
 mod reader;
 mod writer;
 
+pub use attachments::Remains;
 pub use file::Entry as LogEntry;
 pub(super) use file::{MAGIC as LOG_MAGIC, whole_records_bytes};
 pub(super) use masks::masked_message;

@@ -1,5 +1,6 @@
 //! Adds to the run's log, on a thread of its own.
 
+use super::attachments::Attachments;
 use super::echo::Echo;
 use super::file::{Entry, MAGIC, Records};
 use super::limit::{Limit, Part, is_log_of};
@@ -32,6 +33,7 @@ pub struct Printed {
 
 pub enum LogInput {
     Printed(Printed),
+    Attached { id: u64, name: String, attempt: u32, piece: Box<offshoot_graph::Attachment> },
     Ended { command: String, attempt: u32, has_failed: bool },
 }
 
@@ -39,6 +41,7 @@ pub struct LogWriter {
     file: File,
     pub(crate) numbering: Arc<Mutex<Numbering>>,
     masks: Masks,
+    attachments: Attachments,
     limit: Limit,
     /// The echo shows only what is saved.
     limits_echo: bool,
@@ -68,6 +71,7 @@ impl LogWriter {
             file,
             numbering: Arc::new(numbering.into()),
             masks,
+            attachments: Attachments::new(state),
             limit: Limit::new(bytes_max, end),
             limits_echo,
             clock: || 0,
@@ -107,6 +111,13 @@ impl LogWriter {
                     LogInput::Printed(printed) => {
                         ids.push(printed.id);
                         let part = self.part(printed);
+                        self.admit([part], &mut parts, &mut kept);
+                    }
+                    LogInput::Attached { id, name, attempt, piece } => {
+                        ids.push(id);
+                        let number = self.numbering.lock().number(&name, attempt);
+                        let text = self.attachments.save(&name, number, &piece).into();
+                        let part = self.part(Printed { id, name, attempt, text });
                         self.admit([part], &mut parts, &mut kept);
                     }
                     LogInput::Ended { command, attempt, has_failed } => {

@@ -1,0 +1,79 @@
+//! Test reports, and the shell among a failed step's files.
+
+use crate::support::*;
+
+const PYTEST: &str = include_str!("../../../../commands/src/attempt/reports/samples/pytest.xml");
+
+fn message(ended: &Ended) -> &str {
+    ended.outcome["message"].as_str().unwrap()
+}
+
+#[test]
+fn reports_are_kept_however_the_command_ends() {
+    let long = format!("{PYTEST}{}", "\n".repeat(1 << 20));
+    for (end, status) in [("true", "succeeded"), ("exit 1", "failed"), ("sleep 1000", "failed")] {
+        let (folder, timeout) = (Folder::new(), if end.starts_with("sleep") { "100ms" } else { "1h" });
+        folder.write("made", &long);
+        let body = format!(
+            r#"let ci = steps((
+                test: '''mkdir out; cp made out/junit.xml; echo hello > out/other.xml; ln -s ../made out/link.xml''',
+                end: (run: '''{end}''', timeout: {timeout}),
+                tidy: (run: '''true''', when: "always"),
+            ), files: read_files("made"), reports: ["out/*.xml"], retries: 1) on engine()"#
+        );
+        let ended = folder.start_body(&body, "").ends(status);
+        let (attempts, kept) = (1 + usize::from(status == "failed"), format!("{}/commands.reports", ended.state));
+        assert_eq!(folder.files(&kept).len(), 2 * attempts);
+        assert!(folder.text(&format!("{kept}/ci/steps/{attempts}/out/junit.xml")) == long);
+        assert_eq!(message(&ended).contains(". 2 of 3 tests failed: `test_cart::test_label["), status == "failed");
+        assert!(folder.ask(&format!("logs {}", ended.state)).contains("[reports: `out/other.xml`: it isn't JUnit"));
+        let events = folder.text(&format!("{}/events.jsonl", ended.state));
+        let event: serde_json::Value =
+            events.lines().rfind(|it| it.contains("command_finished")).unwrap().parse().unwrap();
+        assert_eq!(event["failed_step"].as_str(), (status == "failed").then_some("end"));
+        assert_eq!(event["tests"]["failures"][1]["message"], r#"failed on setup with "RuntimeError: no database""#);
+    }
+}
+
+#[test]
+fn a_shell_has_the_failed_steps_files_and_variables() {
+    let body = r#"let ci = steps((
+        build: '''mkdir -p out/empty; echo 'cat given "$HOME/h"' > out/test; chmod +x out/test; chmod 555 out; ln -s out/test link
+            mkfifo pipe; truncate -s 1G large; echo home > "$HOME/h"; tally build''',
+        test: (run: '''exit 3''', env: { B: "own" }),
+        logs: (run: '''true''', when: "failed", env: { B: "later" }),
+    ), env: { A: "a", B: "b" }, files: "in\n" | bytes() | file("given")) on engine()"#;
+    let folder = Folder::new();
+    let state = folder.start_body(body, "").ends("failed").state;
+    folder.write("look.sh", r#"set -e; ./link; echo "$A $B"; test -d out/empty; rm given; exit 7"#);
+    for name in ["ci/steps/test", "ci"] {
+        let typed = std::fs::File::open(folder.path("look.sh")).unwrap();
+        let ran =
+            folder.command(env!("CARGO_BIN_EXE_offshoot")).args(["shell", &state, name]).stdin(typed).output().unwrap();
+        let [printed, said] = [ran.stdout, ran.stderr].map(|text| String::from_utf8(text).unwrap());
+        assert_eq!((&*printed, ran.status.code()), ("in\nhome\na own\n", Some(7)), "{said}");
+        assert!(said.contains("exit 3") && said.contains("only 256 MiB are saved"), "{said}");
+    }
+    let refused = folder.offshoot(&format!("shell {state} c"));
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("no failure of `c`, but has those of `ci/steps`"));
+    assert_eq!(folder.tally("build"), 1);
+}
+
+#[test]
+fn no_secret_is_kept_with_a_failure() {
+    let folder = Folder::new();
+    folder.write("token", "hunter2-hunter2");
+    let program = r#"treatment main(token: Secret) {
+        steps((
+            build: '''echo built > made''',
+            publish: (env: { TOKEN: token }, run: '''
+                echo "$TOKEN" | tr a-z A-Z > key; touch -d 2001-01-01 key
+                echo "<testsuite><testcase name='$TOKEN'><error/></testcase></testsuite>" > junit.xml; exit 1'''),
+        ), reports: ["junit.xml"]) on engine()
+    }"#;
+    let ended = folder.start(program, "token=file:token").ends("failed");
+    assert!(message(&ended).ends_with("1 of 1 tests failed: `***`"), "{}", ended.outcome);
+    assert_eq!(folder.ask(&format!("shell {} -- ls", ended.state)), "made\n");
+    assert!(!folder.ask(&format!("shell {} -- env", ended.state)).contains("hunter2"));
+    assert_eq!(folder.command("grep").args(["-r", "hunter2", &ended.state]).status().unwrap().code(), Some(1));
+}

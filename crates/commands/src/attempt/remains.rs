@@ -1,0 +1,180 @@
+//! What a failed command leaves for `offshoot shell`: its folders, and the surroundings of the step that failed.
+//!
+//! No secret may reach the state folder, in any form. So a file that has changed since a program with a secret started
+//! is left out, whatever it holds.
+
+use super::Attempt;
+use super::attaching::Courier;
+use bytes::Bytes;
+use offshoot_graph::{AttachedFile, OnFailure};
+use offshoot_os::time_of_last_change;
+use serde::{Deserialize, Serialize};
+use std::fs::{self, Metadata};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant, SystemTime};
+
+pub const FOLDERS: [&str; 3] = ["work", "home", "tmp"];
+const BYTES_MAX: u64 = 256 << 20;
+/// The failure is known only afterwards. No file is begun after this long, and one is broken off after twice that.
+const TIME_MAX: Duration = Duration::from_secs(5);
+/// Of an engine's failures that don't end the run.
+const SPARE_FAILURES_MAX: usize = 4;
+const DEPTH_MAX: usize = 64;
+/// Files get their times from a clock that may be this far behind.
+const CLOCK_TICK: Duration = Duration::from_millis(11);
+
+#[derive(Serialize, Deserialize)]
+pub struct Surroundings {
+    /// Its script or arguments, for people to read.
+    pub program: String,
+    pub env: Vec<(String, Bytes)>,
+    /// The variables that are missing from `env`.
+    pub secrets: Vec<String>,
+    pub image: Option<String>,
+    /// Why some files are missing.
+    pub gaps: Vec<String>,
+}
+
+impl Attempt {
+    /// Call it just before any of its programs starts.
+    pub(super) async fn note_launch(&self, step: usize) {
+        let (spec, now) = (&self.spec, SystemTime::now());
+        self.began.get_or_init(|| now);
+        let has_secret = !spec.secrets.is_empty() && spec.env_of(step).iter().any(|it| spec.secrets.contains(&it.1));
+        if has_secret && self.exposed.get().is_none() {
+            let has_files = spec.on_last_failure.is_some() && (spec.files || spec.shared || step > 0);
+            self.exposed.get_or_init(|| if has_files { now } else { SystemTime::UNIX_EPOCH });
+            if has_files {
+                tokio::time::sleep(CLOCK_TICK).await;
+            }
+        }
+    }
+
+    pub(super) async fn send_remains(&self, root: PathBuf, step: usize) {
+        let spec = &self.spec;
+        let is_wanted = match spec.on_last_failure {
+            None => false,
+            Some(OnFailure::EndRun) => true,
+            // A lone command in a `try` is mostly a question.
+            Some(OnFailure::Catch) if spec.later_steps.is_empty() && spec.reports.is_empty() => false,
+            Some(_) => self.resources.spare_failures.fetch_add(1, Ordering::Relaxed) < SPARE_FAILURES_MAX,
+        };
+        if !is_wanted {
+            return;
+        }
+        let (mut surroundings, deadline) = (self.surroundings(step), Instant::now() + TIME_MAX);
+        let (began, exposed) = (self.began.get().copied(), self.exposed.get().copied());
+        let send = move |courier: Courier| {
+            let mut packer = Packer { root, began, exposed, deadline, room: BYTES_MAX, gaps: Vec::new() };
+            packer.pack(&courier).unwrap_or_else(|error| packer.note_gap(format!("saving them broke off: {error}")));
+            surroundings.gaps = packer.gaps;
+            let mut output = courier.begin(AttachedFile::Surroundings);
+            serde_json::to_writer(&mut output, &surroundings).map_err(io::Error::from).and_then(|()| output.flush())
+        };
+        self.attach(send).await;
+    }
+
+    fn surroundings(&self, step: usize) -> Surroundings {
+        let (spec, locale) = (&self.spec, self.resources.locale.get_or_init(offshoot_os::own_locale));
+        let argv = step.checked_sub(1).map_or(&spec.argv, |later| &spec.later_steps[later]);
+        let words = Vec::from_iter(argv.iter().map(|word| String::from_utf8_lossy(word)));
+        let locale = locale.iter().filter(|_| spec.image.is_none()).map(|it| (it.0.clone(), it.1.clone().into()));
+        let env = std::collections::BTreeMap::from_iter(locale.chain(spec.env_of(step)));
+        let (secrets, env): (Vec<_>, _) = env.into_iter().partition(|(_, value)| spec.secrets.contains(value));
+        Surroundings {
+            program: if spec.scripts.contains(&step) { words[0].trim().into() } else { format!("{words:?}") },
+            env,
+            secrets: secrets.into_iter().map(|(name, _)| name).collect(),
+            image: spec.image.as_ref().map(|image| image.reference.clone()),
+            gaps: Vec::new(),
+        }
+    }
+}
+
+struct Packer {
+    root: PathBuf,
+    began: Option<SystemTime>,
+    exposed: Option<SystemTime>,
+    deadline: Instant,
+    room: u64,
+    gaps: Vec<String>,
+}
+
+/// Fails from a time on.
+struct Until<W>(Instant, W);
+
+impl<W: Write> Write for Until<W> {
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        if Instant::now() < self.0 { self.1.write(data) } else { Err(io::ErrorKind::TimedOut.into()) }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.1.flush()
+    }
+}
+
+fn has_changed_since(time: Option<SystemTime>, metadata: &Metadata) -> bool {
+    time.is_some_and(|time| time_of_last_change(metadata).is_none_or(|changed| changed > time))
+}
+
+impl Packer {
+    /// Its inputs go first, since the rest can be made again from them.
+    fn pack(&mut self, courier: &Courier) -> io::Result<()> {
+        let output = Until(self.deadline + TIME_MAX, courier.begin(AttachedFile::Folders));
+        let mut archive = tar::Builder::new(zstd::Encoder::new(output, 1)?);
+        archive.follow_symlinks(false);
+        archive.sparse(false);
+        for wants_new in [false, true] {
+            for folder in FOLDERS.map(Path::new) {
+                if !self.root.join(folder).is_symlink() {
+                    self.add_folder(&mut archive, folder, wants_new)?;
+                }
+            }
+        }
+        archive.into_inner()?.finish()?.flush()
+    }
+
+    fn add_folder(&mut self, archive: &mut tar::Builder<impl Write>, folder: &Path, wants_new: bool) -> io::Result<()> {
+        const UNREADABLE: &str = "some could not be read";
+        let entries = fs::read_dir(self.root.join(folder)).ok().filter(|_| folder.iter().count() <= DEPTH_MAX);
+        let Some(entries) = entries else {
+            self.note_gap(UNREADABLE);
+            return Ok(());
+        };
+        for entry in entries {
+            if Instant::now() >= self.deadline {
+                self.note_gap(format!("saving them stopped after {TIME_MAX:?}"));
+                break;
+            }
+            let entry = entry?;
+            let (name, metadata) = (folder.join(entry.file_name()), entry.metadata()?);
+            if metadata.is_dir() {
+                if !wants_new && !has_changed_since(self.exposed, &metadata) {
+                    archive.append_dir(&name, entry.path())?;
+                }
+                self.add_folder(archive, &name, wants_new)?;
+            } else if has_changed_since(self.began, &metadata) != wants_new
+                || !(metadata.is_file() || metadata.is_symlink())
+            {
+                continue;
+            } else if has_changed_since(self.exposed, &metadata) {
+                self.note_gap("what has changed since a step was given a secret isn't saved");
+            } else if metadata.len() > self.room {
+                self.note_gap(format!("only {} MiB are saved", BYTES_MAX >> 20));
+            } else if metadata.is_file() && fs::File::open(entry.path()).is_err() {
+                self.note_gap(UNREADABLE);
+            } else {
+                self.room -= metadata.len();
+                archive.append_path_with_name(entry.path(), &name)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn note_gap(&mut self, why: impl Into<String>) {
+        let why = why.into();
+        self.gaps.extend((!self.gaps.contains(&why)).then_some(why));
+    }
+}

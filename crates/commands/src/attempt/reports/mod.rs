@@ -1,0 +1,103 @@
+//! Sends the files of `reports` to the root, and finds the failed tests in them. Trouble with them is only logged.
+
+mod junit;
+
+use super::Attempt;
+use super::attaching::Courier;
+use crate::mask::{Mask, SecretForms, masked};
+use bytes::Bytes;
+use offshoot_filetree::{Found, Glob};
+use offshoot_graph::{AttachedFile, CommandSpec, Tests};
+use offshoot_os::supervise::open_beneath;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read, Seek, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+/// Of one attempt's reports together. Those past it are read, but not kept.
+const KEPT_BYTES_MAX: u64 = 64 << 20;
+const FILES_MAX: usize = 10_000;
+const COMPLAINTS_MAX: usize = 10;
+
+pub fn glob(spec: &CommandSpec) -> Result<Option<Glob>, String> {
+    (!spec.reports.is_empty()).then(|| Glob::kept(&spec.reports)).transpose()
+}
+
+struct Collector {
+    work: PathBuf,
+    is_from_container: bool,
+    secrets: Arc<SecretForms>,
+    tests: Option<Tests>,
+    kept_bytes: u64,
+    complaints: Vec<String>,
+}
+
+impl Attempt {
+    pub(super) async fn send_reports(&self, work: PathBuf) -> Option<Tests> {
+        let glob = glob(&self.spec).ok()??;
+        let (secrets, is_from_container) = (self.secrets.clone(), self.has_container());
+        let mut collector =
+            Collector { work, is_from_container, secrets, tests: None, kept_bytes: 0, complaints: vec![] };
+        let collect = move |courier: Courier| {
+            collector.collect(&glob, &courier);
+            collector
+        };
+        let Collector { mut tests, complaints, .. } = self.attach(collect).await?;
+        for complaint in complaints {
+            self.say(&format!("[reports: {complaint}]")).await;
+        }
+        for test in tests.iter_mut().flat_map(|tests| &mut tests.failures) {
+            for text in [&mut test.name, &mut test.message] {
+                *text = String::from_utf8_lossy(&masked(std::mem::take(text).into(), &self.secrets)).into();
+            }
+        }
+        tests
+    }
+}
+
+impl Collector {
+    fn collect(&mut self, glob: &Glob, courier: &Courier) {
+        let walk = (!self.work.is_symlink()).then(|| glob.walk(&self.work, None)).into_iter().flatten();
+        let mut files = walk.filter(|found| found.as_ref().map_or(true, |found| found.metadata.is_file()));
+        for found in files.by_ref().take(FILES_MAX).take_while(|_| courier.is_wanted()) {
+            let read = found.map_err(|error| error.to_string()).and_then(|found| {
+                let path = String::from_utf8_lossy(&found.path);
+                self.read(&found, &path, courier).map_err(|error| format!("`{path}`: {error}"))
+            });
+            self.complaints.extend(read.err());
+            self.complaints.truncate(COMPLAINTS_MAX);
+        }
+        if files.next().is_some() {
+            self.complaints.push(format!("only the first {FILES_MAX} files were read"));
+        } else if self.tests.is_none() && self.complaints.is_empty() {
+            self.complaints.push("no file matches".into());
+        }
+    }
+
+    fn read(&mut self, found: &Found, path: &str, courier: &Courier) -> io::Result<()> {
+        let file = match self.work.parent().filter(|_| self.is_from_container) {
+            Some(folder) => open_beneath(folder, &found.on_disk)?,
+            None => File::open(&found.on_disk)?,
+        };
+        let length = found.metadata.len();
+        let parsed = junit::add_tests(BufReader::new((&file).take(length)), self.tests.get_or_insert_default());
+        if self.kept_bytes + length > KEPT_BYTES_MAX {
+            return Err(io::Error::other(format!(
+                "it isn't kept, since a command's may have {} MiB",
+                KEPT_BYTES_MAX >> 20
+            )));
+        }
+        self.kept_bytes += length;
+        (&file).rewind()?;
+        let (mut input, mut output) =
+            (BufReader::new(file.take(length)), courier.begin(AttachedFile::Report(path.into())));
+        let mut mask = Mask::new(self.secrets.clone());
+        while let data @ [_, ..] = input.fill_buf()? {
+            let data = Bytes::copy_from_slice(data);
+            input.consume(data.len());
+            output.write_all(&mask.pass(data))?;
+        }
+        output.write_all(&mask.flush())?;
+        output.flush().and(parsed)
+    }
+}
