@@ -14,11 +14,11 @@ _FILL = """
 WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < {runs})
 INSERT INTO runs (id, digest, name, owner, team, edition, status, message, submitted_at, queued_at, started_at, finished_at)
 SELECT {hex}, '',
-    CASE WHEN n < {runs} / 7 AND n % 5 = 1 THEN 'legacy' ELSE 'project' || n % 211 END || ' test ' || substr({hex}, 1, 7),
-    'user' || n % 997, 'team' || n % 40, 'Third',
+    CASE WHEN n < {runs} / 7 AND n % 5 = 1 THEN 'legacy' ELSE 'project' || (n % 211) END || ' test ' || substr({hex}, 1, 7),
+    'user' || (n % 997), 'team' || (n % 40), 'Third',
     CASE WHEN n % ({runs} / 50) = 3 THEN 'no_engine' WHEN n % 10 = 0 THEN 'failed' ELSE 'succeeded' END,
     CASE WHEN n % ({runs} / 50) = 3 THEN 'no engine with a gpu came within the deadline'
-        WHEN n % 10 = 0 THEN 'tests[' || n % 16 || ']/sh: the command exited with status 1' ELSE '' END,
+        WHEN n % 10 = 0 THEN 'tests[' || (n % 16) || ']/sh: the command exited with status 1' ELSE '' END,
     {time}, {time}, {time}, {time}
 FROM numbers;"""
 _INDEX = "INSERT INTO run_trigrams (rowid, text) SELECT * FROM run_texts;"

@@ -7,6 +7,7 @@ mod binary;
 mod failures;
 mod files;
 mod keyed;
+pub mod own_run;
 mod reference;
 mod streams;
 mod support;
@@ -20,6 +21,7 @@ use support::Started;
 
 /// Adds every pure built-in.
 pub fn register(registry: &mut Registry) {
+    own_run::register(registry);
     for &Entry { signature, doc, cost, fails, takes, reads, start } in entries() {
         let start = Arc::new(move |given: Start<'_>| start(&given));
         registry.add(Builtin { signature, doc, role: Role::Pure, cost, fails, takes, reads, start });

@@ -30,7 +30,7 @@ pub fn wait(wait: &Wait) -> String {
         Wait::Engine(reason) => format!("waits for an engine: {reason}"),
         Wait::Delegate(engine) => format!("runs on engine {engine}"),
         Wait::Command(name) => format!("waits for `{name}` to end. If that is meant to keep running, make it `live`"),
-        Wait::Input => "waits for an input".into(),
+        Wait::Input | Wait::Source => "waits for an input".into(),
         Wait::Reader => "waits for a reader".into(),
         Wait::RestOfInput => Wait::REST_OF_INPUT.into(),
         Wait::Retry => "pauses before a retry".into(),

@@ -13,6 +13,7 @@ mod error;
 mod isolation;
 mod launch;
 mod next_step;
+mod own_run;
 mod progress;
 mod relative_names;
 mod state;

@@ -17,7 +17,8 @@ pub struct Program {
     /// It has no inputs or outputs, and its arguments are `parameters`, in order.
     pub main: GraphId,
     pub parameters: Vec<Parameter>,
-    /// Runs once `main` has ended in any way. Its arguments are `main`'s, and then the name of the run's status.
+    /// Runs once `main` has ended in any way. Its arguments are `main`'s, and then a record of three texts: the
+    /// step that failed, the reason, and the name of the run's status.
     pub finally: Option<GraphId>,
     /// The one that began its run.
     pub release: Release,

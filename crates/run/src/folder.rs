@@ -10,6 +10,7 @@ pub const RUNS: &str = ".offshoot/runs";
 /// The same for a service.
 pub const SERVICE: &str = ".offshoot/service";
 
+pub(crate) const APPROVALS: &str = "approvals-1";
 pub const CONTROL: &str = "control.json";
 pub const EVENTS: &str = "events.jsonl";
 pub const LOG: &str = "commands.log";
@@ -31,6 +32,7 @@ pub fn taken_name(state: &Path) -> Option<&'static str> {
     let is_free = |name: &str| matches!(name, "journal" | "lock") && offshoot_storage::is_unborn(state);
     STATE_NAMES
         .into_iter()
+        .chain([APPROVALS])
         .filter(|name| *name != EVENTS)
         .find(|name| local(state).join(name).symlink_metadata().is_ok() && !is_free(name))
 }
@@ -42,5 +44,5 @@ pub fn remove_run(state: &Path) {
         let path = local(state).join(name);
         offshoot_filetree::remove_tree(&path).is_ok()
     };
-    _ = STATE_NAMES.into_iter().rev().all(is_gone);
+    _ = STATE_NAMES.into_iter().chain([APPROVALS]).rev().all(is_gone);
 }

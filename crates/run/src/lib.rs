@@ -1,6 +1,7 @@
 //! A run as others see it: its record, options, folder and outcome. The command line, the root and the service share
 //! these, so none of them guesses what another has written.
 
+pub mod approvals;
 mod briefing;
 pub mod cache;
 mod changes;
@@ -18,6 +19,6 @@ pub mod term;
 pub use briefing::Briefing;
 pub use error::Error;
 pub use options::{GivenOptions, Options, parse_log_limit, parse_memory};
-pub use outcome::{Cause, Ending, is_interrupted};
+pub use outcome::{Cause, Ending, as_parked, begin_parking, is_interrupted, is_parking};
 pub use record::Record;
 pub use sources::Sources;

@@ -4,6 +4,7 @@ use crate::folder::{self, OUTCOME};
 use offshoot_core::{Outcome, Status};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{SystemTime, UNIX_EPOCH};
 use std::{fs, io};
 
@@ -29,6 +30,29 @@ pub enum Cause {
     FullDisk,
     /// Of the store that holds the state.
     Outage,
+    /// The run had nothing left to do but to wait for one.
+    Approval,
+}
+
+static IS_PARKING: AtomicBool = AtomicBool::new(false);
+
+/// Says that this root is about to stop itself, for [`Cause::Approval`].
+pub fn begin_parking() {
+    IS_PARKING.store(true, Ordering::SeqCst);
+}
+
+pub fn is_parking() -> bool {
+    IS_PARKING.load(Ordering::SeqCst)
+}
+
+/// Explains a cancel that was this root's own.
+pub fn as_parked(outcome: Outcome) -> Outcome {
+    match outcome.status {
+        Status::Cancelled if is_parking() => {
+            Outcome { message: "the run has given up its engines until it has an answer".into(), ..outcome }
+        }
+        _ => outcome,
+    }
 }
 
 impl Cause {
@@ -96,7 +120,7 @@ pub fn is_interrupted(state: &Path) -> bool {
     Ending::last(state).map_or_else(|| folder::local(state).join(folder::LOG).exists(), |ending| ending.owes_finally)
 }
 
-fn seconds(time: SystemTime) -> f64 {
+pub(crate) fn seconds(time: SystemTime) -> f64 {
     time.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as f64 / 1e6
 }
 

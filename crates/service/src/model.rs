@@ -46,6 +46,37 @@ pub struct Submission {
     /// Cancel the group's older runs.
     #[serde(default, skip_serializing_if = "is_default")]
     pub supersede: bool,
+    /// The id of an ended run of the team, whose finished commands are taken where nothing has changed.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub reuse: Option<String>,
+    /// How `run_url()` starts. The service sets it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(read_only)]
+    pub service_url: Option<String>,
+}
+
+/// How a new run differs from the one whose submission it repeats.
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Rerun {
+    /// They replace all of the earlier run's.
+    pub parameters: Option<BTreeMap<String, String>>,
+    /// Those that were sent with the earlier run. Its own submitter may leave them out, unless it has succeeded.
+    pub secrets: BTreeMap<String, String>,
+    /// Take the commands that the earlier run finished, where nothing has changed.
+    pub reuse: bool,
+}
+
+/// An answer to an approval.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Decision {
+    /// The approval's.
+    pub name: String,
+    /// False rejects it.
+    pub approve: bool,
+    #[serde(default)]
+    pub comment: String,
 }
 
 /// Such a field is left out, so that a request has the digest that earlier releases gave it.
@@ -67,8 +98,13 @@ impl Submission {
     /// Tells a repeat from another use of its key. An upload differs with its files' times, and with what an earlier
     /// download has added.
     pub(crate) fn digest(&self) -> String {
-        let request = Self { secrets: BTreeMap::new(), upload: Vec::new(), umask: None, ..self.clone() };
+        let request =
+            Self { secrets: BTreeMap::new(), upload: Vec::new(), umask: None, service_url: None, ..self.clone() };
         blake3::hash(&serde_json::to_vec(&request).expect("a submission is plain data")).to_string()
+    }
+
+    pub(crate) fn without_secret_values(&self) -> Self {
+        Self { secrets: self.secrets.keys().map(|place| (place.clone(), String::new())).collect(), ..self.clone() }
     }
 
     pub(crate) fn given_options(&self) -> crate::Result<GivenOptions> {
@@ -91,6 +127,7 @@ pub struct Resumption {
     pub again: Vec<String>,
 }
 
+/// A `waiting` run has no place until an approval is answered.
 /// `interrupted` is a state folder whose root died. Only `offshoot view` gives it, since the service resumes such runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -98,6 +135,7 @@ pub enum RunStatus {
     #[default]
     Queued,
     Running,
+    Waiting,
     Interrupted,
     #[serde(untagged)]
     Ended(Status),
@@ -105,11 +143,11 @@ pub enum RunStatus {
 
 impl RunStatus {
     fn all() -> impl Iterator<Item = Self> {
-        [Self::Queued, Self::Running, Self::Interrupted].into_iter().chain(Status::ALL.map(Self::Ended))
+        [Self::Queued, Self::Running, Self::Waiting, Self::Interrupted].into_iter().chain(Status::ALL.map(Self::Ended))
     }
 
     pub fn is_over(self) -> bool {
-        !matches!(self, Self::Queued | Self::Running)
+        !matches!(self, Self::Queued | Self::Running | Self::Waiting)
     }
 
     pub fn name(self) -> String {
@@ -198,6 +236,8 @@ pub struct RunProgram {
     pub parameters: Option<Vec<String>>,
     /// The same for those that were left to their defaults, if the program still compiles.
     pub defaults: Option<Vec<String>>,
+    /// The places of the secrets that were sent with it, such as `env:API_TOKEN`.
+    pub secrets: Vec<String>,
 }
 
 /// Something that one attempt at a command printed.

@@ -35,7 +35,7 @@ pub struct ServeOptions {
     #[arg(long, hide = true, value_parser = parse_duration)]
     pub take_over_after: Option<Duration>,
     /// Where each run that ends is sent, in a POST
-    #[arg(long, value_name = "URL", env = WEBHOOK_VARIABLE, hide_env_values = true, value_parser = parse_webhook)]
+    #[arg(long, value_name = "URL", env = WEBHOOK_VARIABLE, hide_env_values = true, value_parser = parse_web_url)]
     pub webhook: Option<reqwest::Url>,
     /// A file that holds a bearer token for the webhook
     #[arg(long, value_name = "FILE", requires = "webhook")]
@@ -44,6 +44,9 @@ pub struct ServeOptions {
     /// Where the API and the page are served. Any address but loopback needs --tls-cert
     #[arg(long, value_name = "IP:PORT", default_value = &LOCAL_URL["http://".len()..], help_heading = "Access")]
     pub listen: SocketAddr,
+    /// The URL at which people reach the service, for `run_url()` [default: the one that a run was submitted to]
+    #[arg(long, value_name = "URL", value_parser = parse_web_url, help_heading = "Access")]
+    pub public_url: Option<reqwest::Url>,
     /// The server's certificate chain, in PEM
     #[arg(long, value_name = "FILE", requires = "tls_key", help_heading = "Access")]
     pub tls_cert: Option<PathBuf>,
@@ -144,7 +147,7 @@ fn parse_team_limit(text: &str) -> Result<(Option<String>, u32), &'static str> {
     Ok((team, limit.parse().map_err(|_| "expected a number, or TEAM=NUMBER")?))
 }
 
-fn parse_webhook(text: &str) -> Result<reqwest::Url, &'static str> {
+fn parse_web_url(text: &str) -> Result<reqwest::Url, &'static str> {
     let url = text.parse().ok().filter(|url: &reqwest::Url| ["http", "https"].contains(&url.scheme()));
     url.ok_or("expected an http:// or https:// URL")
 }

@@ -23,6 +23,7 @@ macro_rules! hidden {
 }
 
 hidden! {
+    Approval "_approval"
     Content "_content"
     Copy "_copy"
     Digest "_digest"
@@ -51,6 +52,7 @@ hidden! {
     Stored "_stored"
     Unless "_unless"
     Until "_until"
+    Verdict "_verdict"
     WholeFiles "_whole_files"
     Widen "_widen"
 }

@@ -1,5 +1,6 @@
 //! One module for each command.
 
+mod answering;
 mod cancel;
 mod check;
 mod completions;
@@ -16,6 +17,7 @@ mod orchestrator;
 mod resume;
 mod run;
 mod serve;
+mod service;
 mod shell;
 mod status;
 mod submit;

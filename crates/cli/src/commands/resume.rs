@@ -51,7 +51,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
         .map_err(|error| reject(events_to_end(state, events, &error).as_deref(), true, error))
         .map_err(|error| args.served.reject(state, error))
         .map_err(|error| advise(error, state, &args.served))?;
-    conclude(outcome, state, &args.served)
+    conclude(offshoot_run::as_parked(outcome), state, &args.served)
 }
 
 /// How the run has succeeded, if that is known. Whatever keeps this from being read also refuses the `resume`.
@@ -131,6 +131,7 @@ pub fn resume(
              old path a link to it"
         )));
     }
+    crate::own_run::begin(state, &record, briefing.is_some());
     let prepared = Prepared {
         arguments: record.bind_arguments(&program)?,
         record: record.clone(),

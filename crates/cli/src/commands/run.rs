@@ -28,6 +28,9 @@ pub struct Args {
     state: Option<PathBuf>,
     #[command(flatten)]
     options: GivenOptions,
+    /// The run's page at its service
+    #[arg(long, hide = true, requires = "briefing")]
+    url: Option<String>,
     #[command(flatten)]
     served: Served,
 }
@@ -44,7 +47,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
         folder::remove_run(&state);
         _ = fs::remove_dir(&state);
     }
-    conclude(outcome, &state, &args.served)
+    conclude(offshoot_run::as_parked(outcome), &state, &args.served)
 }
 
 fn prepare(args: &Args, options: Options, id: String, state: &Path, treatments: Treatments<'_>) -> Result<Prepared> {
@@ -70,7 +73,9 @@ fn prepare(args: &Args, options: Options, id: String, state: &Path, treatments: 
         umask,
         sent_secrets,
         is_movable: movable.is_some(),
+        url: args.url.clone().unwrap_or_default(),
     };
+    crate::own_run::begin(state, &record, briefing.is_some());
     record.check_unchanged(&program)?;
     Ok(Prepared { arguments: record.bind_arguments(&program)?, record, program, options, briefing, ended: None })
 }

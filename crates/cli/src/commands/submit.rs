@@ -1,5 +1,7 @@
 //! `offshoot submit`: gives a run to a service.
 
+use super::answering::Answering;
+use super::service::ServiceArgs;
 use crate::Treatments;
 use crate::error::{Error, Result};
 use crate::relative_names::relative_names;
@@ -7,9 +9,9 @@ use clap::parser::ValueSource;
 use clap::{ArgMatches, Command};
 use offshoot_core::Status;
 use offshoot_os::Patient;
-use offshoot_run::{Options, Sources, folder, secrets};
+use offshoot_run::{Options, Sources, secrets};
 use offshoot_service::model::{Run, RunStatus, Submission};
-use offshoot_service::{Client, Destination, LOCAL_URL, Packing, RunFile, TOKEN_FILE, TOKEN_VARIABLE, read_tokens};
+use offshoot_service::{Client, Packing, RunFile};
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -24,9 +26,9 @@ Examples:
   offshoot submit --resume 3f9c2a7be01d4c55 --wait";
 
 /// The requests that concern a run which exists.
-const ON_A_RUN: [&str; 2] = ["resume", "cancel"];
+const ON_A_RUN: [&str; 3] = ["resume", "cancel", "answer"];
 
-/// Give a program to `offshoot serve`, or resume or cancel a run there
+/// Give a program to `offshoot serve`, or resume, cancel or approve a run there
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES, group = clap::ArgGroup::new("what").required(true))]
 pub struct Args {
@@ -40,7 +42,7 @@ pub struct Args {
     #[arg(long, value_name = "ID", group = "what", conflicts_with_all = RunOptions::ids())]
     resume: Option<String>,
     /// With --resume ID: let this `once` or `live` command run another time. It may be repeated
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["program", "cancel"])]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["program", "cancel", "answer"])]
     again: Vec<String>,
     /// Cancel the run with this id
     #[arg(long, value_name = "ID", group = "what", conflicts_with_all = RunOptions::ids())]
@@ -59,11 +61,14 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     directory: Option<String>,
     /// Send this file or folder, and start the run in a folder of its own that holds it. It can be given many times
-    #[arg(long, value_name = "PATH", conflicts_with_all = ["directory", "resume", "cancel"])]
+    #[arg(long, value_name = "PATH", conflicts_with_all = ["directory", "resume", "cancel", "answer"])]
     upload: Vec<PathBuf>,
     /// Wait, and then fetch the finished outputs from the run's own folder into this one
     #[arg(long, value_name = "DIR", conflicts_with = "directory")]
     download: Option<PathBuf>,
+    /// Take the commands that this earlier run finished, where they and their inputs are unchanged
+    #[arg(long, value_name = "ID", conflicts_with_all = ON_A_RUN, help_heading = "Cache")]
+    reuse: Option<String>,
 
     /// Among your team's runs, a higher one leaves the queue first, and gets engines first [default: 0]
     #[arg(long, value_name = "N", allow_negative_numbers = true, conflicts_with_all = ON_A_RUN, help_heading = "Queue")]
@@ -75,30 +80,26 @@ pub struct Args {
     #[arg(long, requires = "group", conflicts_with_all = ON_A_RUN, help_heading = "Queue")]
     supersede: bool,
 
-    /// The service's URL
-    #[arg(long, value_name = "URL", env = "OFFSHOOT_SERVICE", default_value = LOCAL_URL)]
-    #[arg(help_heading = "Service")]
-    service: Destination,
-    /// A file that holds its token [default: OFFSHOOT_SERVICE_TOKEN, or else that of a service started here]
-    #[arg(long, value_name = "FILE", help_heading = "Service")]
-    token_file: Option<PathBuf>,
-    /// The certificates to trust instead of the system's, in PEM
-    #[arg(long, value_name = "FILE", env = "OFFSHOOT_SERVICE_CA", help_heading = "Service")]
-    ca_file: Option<PathBuf>,
+    #[command(flatten)]
+    answering: Answering,
+    #[command(flatten)]
+    service: ServiceArgs,
     #[command(flatten)]
     options: RunOptions,
 }
 
 pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
+    let is_state = |run: &&str| Path::new(run).is_dir() || offshoot_graph::Location::is_object(run.as_bytes());
+    if let Some(state) = args.answering.run().filter(is_state) {
+        return args.answering.save(state.as_ref());
+    }
     let submission = args.program.as_deref().map(|program| submission(program, &args, treatments)).transpose()?;
     let mut packing = Packing::default();
     let packed = args.upload.iter().try_for_each(|path| packing.add_given(path));
     packed.map_err(|error| Error::invalid(format!("cannot upload {error}")))?;
     let made = args.download.iter().try_for_each(std::fs::create_dir_all);
     made.map_err(|error| Error::invalid(format!("cannot make the folder for --download: {error}")))?;
-    let client = Client::new(args.service.clone(), token(&args)?, args.ca_file.as_deref())?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    runtime.map_err(Error::failed_to("start"))?.block_on(async {
+    args.service.with_client(async |client| {
         let (mut printed, is_submitted) = ([0; 2], submission.is_some());
         let Run { id, .. } = match (submission, args.resume, args.cancel) {
             (Some(mut submission), ..) => {
@@ -129,6 +130,10 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
                     printed[0] = 0;
                 }
                 resumed
+            }
+            _ if let Some(id) = args.answering.run() => {
+                args.answering.send(&client, id).await?;
+                client.run(id).await
             }
             (.., id) => client.cancel(&id.unwrap_or_default()).await,
         }?;
@@ -177,21 +182,11 @@ async fn wait(client: &Client, id: &str, printed: [usize; 2], download: Option<&
     }
 }
 
-fn token(args: &Args) -> Result<String> {
-    let local = Path::new(folder::SERVICE).join(TOKEN_FILE);
-    match (&args.token_file, std::env::var(TOKEN_VARIABLE)) {
-        (Some(path), _) => Ok(read_tokens(path)?.swap_remove(0)),
-        (_, Ok(token)) if !token.trim().is_empty() => Ok(token.trim().into()),
-        _ if args.service.is_this_machine() && local.exists() => Ok(read_tokens(&local)?.swap_remove(0)),
-        _ => Err(Error::invalid(format!("the service needs a token: set {TOKEN_VARIABLE} or give --token-file"))),
-    }
-}
-
 fn submission(path: &str, args: &Args, treatments: Treatments<'_>) -> Result<Submission> {
     let (sources, program) = Sources::read(path, &treatments.detached())?;
     let arguments = offshoot_lang::bind_arguments(&program, &args.arguments).map_err(Error::invalid)?;
     let here = std::env::current_dir().map_err(Error::failed_to("find the working directory"))?;
-    let directory = match (&args.directory, args.service.is_this_machine()) {
+    let directory = match (&args.directory, args.service.destination()?.is_this_machine()) {
         _ if !args.upload.is_empty() || args.download.is_some() => None,
         (given, true) => Some(here.join(given.as_deref().unwrap_or_default()).to_string_lossy().into()),
         (given, false) => given.clone(),
@@ -201,18 +196,18 @@ fn submission(path: &str, args: &Args, treatments: Treatments<'_>) -> Result<Sub
     let rename = relative_names(&here, sources.files.keys());
     let parameters = args.arguments.iter().filter_map(|argument| argument.split_once('='));
     Ok(Submission {
-        umask: None,
         program: rename(&sources.main),
         files: sources.files.iter().map(|(name, text)| (rename(name), text.clone())).collect(),
         parameters: parameters.map(|(name, value)| (name.into(), value.into())).collect(),
         options: args.options.0.clone(),
         directory,
         name: args.name.clone(),
-        upload: Vec::new(),
         secrets,
         priority: args.priority.unwrap_or_default(),
         group: args.group.clone(),
         supersede: args.supersede,
+        reuse: args.reuse.clone(),
+        ..Submission::default()
     })
 }
 
@@ -237,7 +232,7 @@ impl RunOptions {
 
 impl clap::Args for RunOptions {
     fn augment_args(command: Command) -> Command {
-        command.args(Options::submittable())
+        command.args(Options::submittable().into_iter().map(|option| option.conflicts_with("answer")))
     }
 
     fn augment_args_for_update(command: Command) -> Command {

@@ -14,7 +14,7 @@ use screen::Screen;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use tally::Tally;
+pub use tally::Tally;
 
 /// The pause before each look. Every engine has to answer, so each adds to it.
 const PAUSE: Duration = Duration::from_millis(500);

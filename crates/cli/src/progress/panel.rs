@@ -142,7 +142,7 @@ fn activity(report: &EngineReport, subgraph: Option<&str>) -> String {
         Wait::Disk | Wait::Memory | Wait::Retry => 1,
         Wait::Engine(_) => 2,
         Wait::Credit => 3,
-        Wait::Input | Wait::RestOfInput | Wait::Command(_) => 4,
+        Wait::Input | Wait::Source | Wait::RestOfInput | Wait::Command(_) => 4,
         Wait::Reader | Wait::Turn | Wait::Delegate(_) => 5,
     };
     // An `each` counts as working while it has items, and their own steps say more.

@@ -2,7 +2,7 @@
 
 use offshoot_core::EngineId;
 use serde::Deserialize;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Seek, SeekFrom};
 use std::path::PathBuf;
@@ -13,11 +13,39 @@ const NEWS_MAX: usize = 5;
 #[derive(Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 enum Event {
-    EngineStarted { engine: EngineId, subgraph: String, attempt: u32 },
-    EngineLost { engine: EngineId, reason: String },
-    EngineFinished { engine: EngineId },
-    OutputProgress { path: String, bytes: u64 },
-    OutputAcknowledged { path: String, bytes: u64, complete: bool },
+    EngineStarted {
+        engine: EngineId,
+        subgraph: String,
+        attempt: u32,
+    },
+    EngineLost {
+        engine: EngineId,
+        reason: String,
+    },
+    EngineFinished {
+        engine: EngineId,
+    },
+    CommandStarted {
+        name: String,
+        attempt: u32,
+        engine: EngineId,
+        #[serde(default)]
+        once: bool,
+    },
+    CommandFinished {
+        name: String,
+        attempt: u32,
+        engine: EngineId,
+    },
+    OutputProgress {
+        path: String,
+        bytes: u64,
+    },
+    OutputAcknowledged {
+        path: String,
+        bytes: u64,
+        complete: bool,
+    },
 }
 
 #[derive(Default)]
@@ -32,6 +60,8 @@ pub struct Tally {
     bytes_read: u64,
     /// The latest subgraph that each live engine took, and which attempt at it that is.
     pub subgraphs: HashMap<EngineId, (String, u32)>,
+    /// The attempts at `once` and `live` commands that have yet to finish.
+    pub running_once: HashSet<(EngineId, String, u32)>,
     pub engines_lost: u64,
     pub unfinished_outputs: BTreeMap<String, Output>,
     pub complete_outputs: u64,
@@ -39,6 +69,10 @@ pub struct Tally {
 }
 
 impl Tally {
+    pub fn of(path: PathBuf) -> Self {
+        Self { path, ..Self::default() }
+    }
+
     /// What is in the file already belongs to an earlier root.
     pub fn from_end_of(path: PathBuf) -> Self {
         Self { bytes_read: path.metadata().map_or(0, |file| file.len()), path, ..Self::default() }
@@ -69,6 +103,10 @@ impl Tally {
                 let subgraph = self.subgraphs.remove(&engine).map(|(name, _)| format!(" ({name})")).unwrap_or_default();
                 return Some(format!("lost engine {engine}{subgraph}: {reason}"));
             }
+            Event::CommandStarted { name, attempt, engine, once } => {
+                self.running_once.extend(once.then_some((engine, name, attempt)))
+            }
+            Event::CommandFinished { name, attempt, engine } => _ = self.running_once.remove(&(engine, name, attempt)),
             Event::OutputProgress { path, bytes } => {
                 self.unfinished_outputs.entry(path).or_default().received_bytes = bytes;
             }

@@ -2,6 +2,8 @@
 #![cfg(unix)]
 
 mod api;
+mod approvals;
+mod by_id;
 mod database_faults;
 mod downloads;
 mod endings;

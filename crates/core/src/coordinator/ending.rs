@@ -19,6 +19,7 @@ const WINDING_UP_MAX: Time = Time::from_secs(5);
 /// How long the last output of a `live` command is given to get from the store to its sinks.
 const LIVE_DELIVERY: Time = Time::from_millis(500);
 
+const REASON_BYTES_MAX: usize = 8 << 10;
 const FINALLY_PLAN: PlanId = 1;
 /// No step of `main` has this number, so the checkpoints of `finally` are apart from its.
 const FINALLY_STEP: u64 = u32::MAX as u64;
@@ -56,10 +57,19 @@ impl Coordinator {
     pub(super) fn start_main(&mut self) {
         let (mut plan, mut path, mut arguments) = (0, Path::new(), self.arguments.clone());
         if let Stage::Finally(outcome) = &self.stage {
-            arguments.push(Value::string(outcome.status.name()));
+            let reason = if outcome.status == Status::Succeeded { "" } else { &outcome.message };
+            let texts = [outcome.subgraph.as_deref().unwrap_or_default(), reason, outcome.status.name()];
+            arguments.push(Value::Record(texts.map(|text| self.for_finally(text)).into()));
             (plan, path) = (FINALLY_PLAN, vec![FINALLY_STEP, self.outbox.me.id]);
         }
         self.direct(Directive::StartMain { plan, path, arguments });
+    }
+
+    /// It may be posted anywhere, and must fit in a command's variable.
+    fn for_finally(&self, text: &str) -> Value {
+        let masked = (self.mask)(text.to_owned().into());
+        let text = String::from_utf8_lossy(&masked).replace('\0', "");
+        Value::string(&text[..text.floor_char_boundary(REASON_BYTES_MAX)])
     }
 
     /// Drops the outermost frame, and lets go of every engine that works for it.

@@ -198,7 +198,17 @@ impl Coordinator {
         let Some(member) = self.members.get_mut(&engine) else { return };
         member.has_had_others |= member.subgraph.replace(subgraph.clone()).is_some();
         let (parent, depth, pid) = (member.parent.expect("it has a parent"), member.depth, member.pid);
-        self.outbox.act(Action::Event(Event::EngineStarted { engine, parent, depth, pid, subgraph, attempt, origin }));
+        let host = member.peer.address.ip().to_canonical();
+        self.outbox.act(Action::Event(Event::EngineStarted {
+            engine,
+            parent,
+            depth,
+            host,
+            pid,
+            subgraph,
+            attempt,
+            origin,
+        }));
     }
 
     /// Tells the orchestrator what is lacking, has pools let go of idle engines if it is room, and tells them who only

@@ -74,7 +74,7 @@ impl BuiltinRun {
     pub(super) fn job_wait(&self) -> Option<Wait> {
         self.job.map(|_| match self.role {
             Role::Pure => Wait::Nothing,
-            Role::Source => Wait::Input,
+            Role::Source => Wait::Source,
             Role::Sink { .. } => Wait::Disk,
         })
     }

@@ -16,6 +16,7 @@ pub enum Event {
         engine: EngineId,
         parent: EngineId,
         depth: u32,
+        host: std::net::IpAddr,
         pid: u32,
         subgraph: String,
         attempt: u32,
@@ -279,6 +280,8 @@ pub enum Wait {
     Retry,
     /// It is a command that has ended before an input that could still fail.
     RestOfInput,
+    /// It is a source, and waits for the outside world.
+    Source,
 }
 
 impl Wait {

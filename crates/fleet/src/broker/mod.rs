@@ -332,10 +332,12 @@ impl Broker {
         self.allocations.queued_kinds().filter_map(unmet).take(UNMET_KINDS_MAX).collect()
     }
 
+    pub const HELD_BACK: &str = "it will get one when its inputs are about to come";
+
     /// Each want that has no engine yet, and why.
     pub fn waiting(&self) -> impl Iterator<Item = (&Want, String)> {
         let held = self.schedule.later.values().flat_map(|later| later.held.values());
-        let held = held.map(|want| (want, "it will get one when its inputs are about to come".to_owned()));
+        let held = held.map(|want| (want, Self::HELD_BACK.to_owned()));
         let waking =
             self.waking.held_wants().map(|want| (want, "it waits for the machine that has its commands".to_owned()));
         self.allocations

@@ -1,5 +1,7 @@
 //! Finds what a call names: a treatment, a built-in or a plain function.
 
+mod approval;
+
 use super::arguments::{Given, Piped, Source, given};
 use super::assertions::{Ground, grounds_of_expr};
 use super::declarations::Signature;
@@ -31,6 +33,10 @@ impl Form {
 }
 
 pub const FORMS: &[Form] = &[
+    Form {
+        signature: "approval(name: String, timeout: Duration = 7d, by: List<String> = [], after: [blocks]) -> String",
+        doc: "Waits for a person's approval, and gives their name. A rejection or a timeout fails.",
+    },
     Form {
         signature: "each(items: Stream<T>, body: (T) => ..., width: Int = 1, ...)",
         doc: "Runs `body` for up to `width` items at once, and gives the results in item order.",
@@ -88,6 +94,7 @@ impl Checker<'_> {
         if FORMS.iter().any(|form| form.name() == name) && !redefined {
             self.require_graph(call)?;
             return match name {
+                "approval" => self.approval(call, piped),
                 "each" => self.each(call, piped),
                 "fail" => self.failure(call, piped),
                 "matrix" => self.matrix(call, piped),

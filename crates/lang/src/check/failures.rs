@@ -100,7 +100,7 @@ impl Checker<'_> {
         })
     }
 
-    /// The graph that calls the program's `finally`, if it has one, given `main`'s parameters and then the status.
+    /// The graph that calls the program's `finally`, if it has one, given `main`'s parameters and then the ending.
     pub fn finally(&mut self, given: &[Parameter]) -> Option<Option<GraphId>> {
         let Some(treatment) = self.entry_point("finally") else { return Some(None) };
         let definition = &self.declarations.definitions[treatment];
@@ -108,13 +108,16 @@ impl Checker<'_> {
         if !syntax.generics.is_empty() || syntax.result.is_some() {
             return self.fail(Diagnostic::at(syntax.name.span, "`finally` can't be generic or have a result"));
         }
-        let known = given.iter().map(|parameter| (&*parameter.name, Ty::from(&parameter.ty)));
-        let known: Vec<_> = known.chain([("status", Ty::String)]).collect();
+        let of_main = (0..).zip(given).map(|(place, it)| (&*it.name, Ty::from(&it.ty), Expr::Var(place)));
+        let of_ending = |name, field| (name, Ty::String, Expr::Field(Expr::Var(given.len() as u32).into(), field));
+        // The last of a name counts, so that a parameter of `main` hides only the first two.
+        let known = [of_ending("failed_step", 0), of_ending("reason", 1)].into_iter().chain(of_main);
+        let known: Vec<_> = known.chain([of_ending("status", 2)]).collect();
         let args = all(signature.parameters.iter().map(|parameter| {
-            let place = known.iter().rposition(|(name, ty)| **name == *parameter.name.text && *ty == parameter.ty);
-            let help = "it may take `status: String`, and any parameter of `main` with the same name and type";
+            let found = known.iter().rfind(|(name, ty, _)| **name == *parameter.name.text && *ty == parameter.ty);
+            let help = "it may take `status`, `reason` and `failed_step`, each a `String`, and any parameter of `main` with the same name and type";
             let error = Diagnostic::at(parameter.name.span, "`finally` can't be given this").help(help);
-            place.map(|place| Expr::Var(place as u32)).or_else(|| self.fail(error))
+            found.map(|(.., value)| value.clone()).or_else(|| self.fail(error))
         }))?;
         let body = self.instantiate(Instance::plain(treatment), syntax.name.span)?;
         if self.builder.reaches(body, |op| is_sink(op, self.registry)) {

@@ -2,10 +2,10 @@
 
 use super::{App, Shared};
 use crate::client::UMASK_HEADER;
-use crate::model::{Problem, Resumption, Run, Submission, TakeOver};
+use crate::model::{Problem, Rerun, Resumption, Run, Submission, TakeOver};
 use crate::queue::{Key, Owner, Request};
 use crate::tokens::Holder;
-use crate::{Error, Result};
+use crate::{Error, Result, ServeOptions};
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
@@ -38,6 +38,37 @@ pub async fn submit(
             Some(umask.ok_or_else(|| Error::Invalid(format!("`{UMASK_HEADER}` takes an octal number")))?);
     }
     submission.umask = submission.umask.map(|umask| umask & 0o077);
+    submission.service_url = service_url(&app.runs.queue()?.options, &headers);
+    accept(&app, holder, &headers, Request::Submit(submission)).await
+}
+
+fn service_url(options: &ServeOptions, headers: &HeaderMap) -> Option<String> {
+    let scheme = if options.tls_cert.is_some() { "https" } else { "http" };
+    let asked = || format!("{scheme}://{}", headers.get("host")?.to_str().ok()?).parse().ok();
+    options.public_url.clone().or_else(asked).map(String::from)
+}
+
+/// Submit a run's program again, as a new run
+///
+/// It has the same upload, options, priority and group, but supersedes nothing.
+#[utoipa::path(post, path = "/v1/runs/{id}/rerun", request_body = Rerun,
+    params(("id" = String, Path),
+        ("Idempotency-Key" = Option<String>, Header, description = "A repeat with this key gives the same run")),
+    responses(
+        (status = 201, description = "The new run", body = Run),
+        (status = 200, description = "The run that this key made before", body = Run),
+        (status = 422, description = "A parameter is wrong, a secret is lacking, or the upload has expired", body = Problem),
+        (status = 429, description = "The queue is full", body = Problem)))]
+pub async fn rerun(
+    State(app): Shared,
+    Extension(holder): Extension<Holder>,
+    Path(id): Path<String>,
+    headers: HeaderMap,
+    Json(rerun): Json<Rerun>,
+) -> Accepted {
+    let (queue, owner) = (app.runs.queue()?, Owner { name: holder.name.clone(), team: holder.team.clone() });
+    let mut submission = queue.rerun(id, rerun, &owner).await?;
+    submission.service_url = service_url(&queue.options, &headers);
     accept(&app, holder, &headers, Request::Submit(submission)).await
 }
 

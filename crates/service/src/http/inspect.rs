@@ -79,24 +79,34 @@ pub async fn run(State(app): Shared, Path(id): Path<String>) -> Result<Json<Run>
     }
 }
 
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Form {
+    /// Give the outputs and the engines as text for people.
+    #[serde(default)]
+    text: bool,
+}
+
 /// Get what is saved, what runs where, and what each part waits for
-#[utoipa::path(get, path = "/v1/runs/{id}/status", params(("id" = String, Path)),
+#[utoipa::path(get, path = "/v1/runs/{id}/status", params(("id" = String, Path), Form),
     responses(
         (status = 200, description = "What `offshoot status --json` prints", body = Object),
         (status = 409, description = "The run has saved nothing yet", body = Problem)))]
-pub async fn status(State(app): Shared, Path(id): Path<String>) -> Result<impl IntoResponse> {
+pub async fn status(State(app): Shared, Path(id): Path<String>, Query(form): Query<Form>) -> Result<impl IntoResponse> {
     let (run, folder) = app.runs.find(&id).await?;
     let _permit = app.inspections.acquire().await;
     // A process of its own can be stopped when a frozen root doesn't answer, and takes its memory with it.
     let mut command = tokio::process::Command::new(offshoot_os::follow_program(&app.executable));
-    command.args(["status", "--json", "--"]).arg(run.state).kill_on_drop(true);
+    let (option, kind) =
+        if form.text { ("--details", "text/plain; charset=utf-8") } else { ("--json", "application/json") };
+    command.args(["status", option, "--"]).arg(run.state).kill_on_drop(true);
     command.env(offshoot_run::folder::LOCAL_STATE_VARIABLE, folder.local_state);
     let output = command.output().await.map_err(Error::cannot("ask for the status"))?;
     if !output.status.success() {
         let reason = String::from_utf8_lossy(&output.stderr);
         return Err(Error::Conflict(format!("the run has no status: {}", reason.trim_start_matches("error: ").trim())));
     }
-    Ok(([(CONTENT_TYPE, "application/json")], output.stdout))
+    Ok(([(CONTENT_TYPE, kind)], output.stdout))
 }
 
 /// Get the program's files and parameters
@@ -110,20 +120,28 @@ pub async fn program(
     Path(id): Path<String>,
 ) -> Result<Json<RunProgram>> {
     let (run, _) = app.runs.find(&id).await?;
-    let (parameters, program, files) = match submission_of(&app, &id).await? {
-        Some(submission) => (submission.arguments(), submission.program, submission.files),
+    let (parameters, program, files, secrets) = match submission_of(&app, &id).await? {
+        Some(submission) => {
+            (submission.arguments(), submission.program, submission.files, submission.secrets.into_keys().collect())
+        }
         None => {
             let _permit = app.inspections.acquire().await;
             let record = blocking(move || record_of(&run).map_err(|error| Error::Conflict(error.to_string()))).await?;
-            (record.arguments, record.sources.main, record.sources.files)
+            (record.arguments, record.sources.main, record.sources.files, record.sent_secrets)
         }
     };
     if holder.right != Right::Write {
-        return Ok(Json(RunProgram { program, files, parameters: None, defaults: None }));
+        return Ok(Json(RunProgram { program, files, parameters: None, defaults: None, secrets: Vec::new() }));
     }
     let given = parameters.clone();
     let defaults = with_compiled(&app, &id, move |compiled| offshoot_lang::default_arguments(compiled, &given).ok());
-    Ok(Json(RunProgram { program, files, parameters: Some(parameters), defaults: defaults.await.ok().flatten() }))
+    Ok(Json(RunProgram {
+        program,
+        files,
+        parameters: Some(parameters),
+        defaults: defaults.await.ok().flatten(),
+        secrets,
+    }))
 }
 
 /// A run that was started elsewhere has none.

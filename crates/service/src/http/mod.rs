@@ -1,5 +1,6 @@
 //! The HTTP API. Every path but the page's own files needs a token.
 
+mod approvals;
 mod control;
 mod follow;
 mod growth;
@@ -88,6 +89,8 @@ fn router(app: App) -> Router {
         .route("/v1/runs/{id}", get(inspect::run))
         .route("/v1/runs/{id}/cancel", post(control::cancel))
         .route("/v1/runs/{id}/resume", post(control::resume))
+        .route("/v1/runs/{id}/rerun", post(control::rerun))
+        .route("/v1/runs/{id}/approvals", get(approvals::approvals).post(approvals::answer))
         .route("/v1/runs/{id}/status", get(inspect::status))
         .route("/v1/runs/{id}/program", get(inspect::program))
         .route("/v1/runs/{id}/graph", get(inspect::graph))

@@ -1,6 +1,6 @@
 //! The API's description, made from its handlers and types.
 
-use super::{control, follow, inspect, logs, transfer};
+use super::{approvals, control, follow, inspect, logs, transfer};
 use axum::Json;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -11,7 +11,8 @@ use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
     info(title = "Offshoot run service"),
     security(("token" = [])),
     paths(
-        control::submit, control::take_over, control::cancel, control::resume,
+        control::submit, control::take_over, control::cancel, control::resume, control::rerun,
+        approvals::approvals, approvals::answer,
         inspect::about, inspect::list, inspect::run, inspect::status, inspect::program, inspect::graph,
         inspect::metrics,
         follow::events, follow::stdout, follow::stderr, logs::logs, transfer::upload, transfer::outputs,

@@ -6,7 +6,7 @@ use crate::Result;
 use crate::model::{RunFilter, RunStatus};
 use serde_json::Value;
 
-/// A search reads this many of the latest runs itself. That fills a page for any common text, for which the index is slow.
+/// A search reads this many of the latest runs of a status itself. That fills a page for any common text, for which the index is slow.
 pub const RUNS_READ_MAX: i64 = if cfg!(test) { 50 } else { 20_000 };
 
 /// Newest first. Also gives the `before` of the next page, if there may be one.
@@ -40,12 +40,15 @@ const HAS_TEXT: &str = "instr(lower(concat_ws('\n', name, id, owner, team, group
 impl Query<'_> {
     /// For a text that the index can't find, it also says where it has stopped.
     fn search(&self, statuses: Vec<RunStatus>, before: i64) -> Result<(Vec<Row>, Option<i64>)> {
-        let sql = "SELECT coalesce((SELECT min(number) FROM runs), 0),
-            coalesce((SELECT max(number) FROM runs WHERE number < ?1), 0)";
-        let (oldest, newest): (i64, i64) = self.db.tuples(sql, values![before])?[0];
-        let edge = newest + 1 - RUNS_READ_MAX;
+        let mut edge = 0;
+        for status in statuses.iter().map(|status| status.name()) {
+            let sql = format!(
+                "SELECT number FROM runs WHERE status = '{status}' AND number < ?1 ORDER BY number DESC LIMIT 1 OFFSET {RUNS_READ_MAX}"
+            );
+            edge = self.db.column(&sql, values![before])?.into_iter().fold(edge, i64::max);
+        }
         let mut found = self.read(&statuses, edge..before)?;
-        if found.len() >= self.limit as usize || edge <= oldest {
+        if found.len() >= self.limit as usize || edge == 0 {
             return Ok((found, None));
         }
         let Some((candidates, pattern)) = self.db.ended_runs_with(self.text) else { return Ok((found, Some(edge))) };
@@ -61,8 +64,8 @@ impl Query<'_> {
     fn read(&self, statuses: &[RunStatus], numbers: std::ops::Range<i64>) -> Result<Vec<Row>> {
         let part = |status: &RunStatus| {
             format!(
-                "SELECT * FROM (SELECT * FROM runs WHERE (status, number) >= ('{0}', ?4) AND (status, number) < ('{0}', ?2)
-                    AND {IS_OF_TEAM} AND {HAS_TEXT} ORDER BY status DESC, number DESC LIMIT ?3) AS part",
+                "SELECT * FROM (SELECT * FROM runs WHERE status = '{}' AND number >= ?4 AND number < ?2
+                    AND {IS_OF_TEAM} AND {HAS_TEXT} ORDER BY number DESC LIMIT ?3) AS part",
                 status.name()
             )
         };

@@ -2,6 +2,7 @@
 
 mod admission;
 mod database;
+mod earlier;
 mod expiry;
 mod groups;
 mod key_notes;
@@ -22,11 +23,13 @@ mod supervisor;
 #[cfg(test)]
 mod tests;
 mod uploads;
+mod waiting;
 mod webhook;
 
 pub use admission::compile;
 pub use database::Address;
 pub use rows::{Key, Owner};
+pub use waiting::approvals;
 
 use crate::changes::Signals;
 use crate::engines::Engines;
@@ -150,6 +153,7 @@ impl Queue {
         tokio::spawn(queue.clone().keep_dispatching());
         tokio::spawn(retention::keep_expiring(queue.clone()));
         tokio::spawn(uploads::keep_sweeping(queue.clone()));
+        tokio::spawn(waiting::keep_waking(queue.clone()));
         tokio::spawn(webhook::keep_telling(queue.clone()));
         Ok(queue)
     }
@@ -237,6 +241,9 @@ impl Queue {
         if let Some(row) = self.database.read(repeat).await? {
             return Ok((self.located(row).run, false));
         }
+        if let Request::Submit(submission) = &request {
+            self.check_reuse(submission, &owner.team).await?;
+        }
         let request = Arc::new(request);
         let (queue, checked) = (self.clone(), request.clone());
         let has_effects = blocking(move || match &*checked {
@@ -294,10 +301,7 @@ impl Queue {
             Request::Submit(submission) => (
                 submission.name.as_ref().unwrap_or(&submission.program).clone(),
                 self.options.state.as_ref().map(|prefix| format!("{prefix}/{id}")),
-                Some(
-                    serde_json::to_string(&Submission { secrets: Default::default(), ..submission.clone() })
-                        .expect("a submission is plain data"),
-                ),
+                Some(serde_json::to_string(&submission.without_secret_values()).expect("a submission is plain data")),
             ),
             Request::TakeOver(TakeOver { state }) => (state.clone(), Some(state.trim_end_matches('/').into()), None),
         };

@@ -12,6 +12,7 @@ use crate::packed_outputs::PackedOutputs;
 use crate::{Error, Result, blocking};
 use futures::{StreamExt, TryStreamExt, stream};
 use offshoot_core::Status;
+use offshoot_run::approvals::Approvals;
 use offshoot_run::term::Term;
 use serde_json::Value;
 use std::path::Path;
@@ -146,6 +147,7 @@ fn move_state(row: &Row, term: &Term) -> Result {
     };
     offshoot_storage::copy_to_store(local, url).map_err(Error::cannot("copy its state"))?;
     record.save_options(url, &record.latest_options(local)?).map_err(Error::cannot("copy its options"))?;
+    Approvals::of(local).copy_to(&Approvals::of(url)).map_err(Error::cannot("copy its approvals"))?;
     let ending = offshoot_run::Ending::last(local).filter(|it| it.cause.is_none() && !it.owes_finally);
     let note = || {
         term.begin()?;

@@ -124,6 +124,7 @@ impl Root {
                     .args(submission.given_options()?.words());
                 (briefing.arguments, briefing.edition) = (submission.arguments(), Some(row.edition));
                 briefing.umask = submission.umask;
+                command.args(queue.options_for_first_root(run, &submission));
                 let seal = seal::path(&queue.options.data, &run.id);
                 briefing.may_have_begun = briefing.term.is_none()
                     && (is_copied_since(queue, run.submitted_at)

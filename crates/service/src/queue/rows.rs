@@ -1,7 +1,7 @@
 //! The operations on runs. A run's status changes only here.
 //!
 //! `queued` leads to `running` or `cancelled`, and `running` to any ending. Any ending but `succeeded` may lead back
-//! to `queued`.
+//! to `queued`. So does `waiting`, to which `running` may lead.
 //!
 //! A running run is in one replica's care, for a *term* with a random name. Whatever that replica changes is
 //! conditional on the term, and can be repeated, since an answer may be lost after its commit.
@@ -42,6 +42,8 @@ pub struct Row {
     /// It came with a queue that was moved, and only that queue's replica runs it.
     pub has_home: bool,
     pub has_run: bool,
+    /// For an approval, since it last ended. So it is owed a `finally`.
+    pub has_waited: bool,
     pub known_ending: Option<f64>,
 }
 
@@ -119,7 +121,7 @@ fn read(record: &Record) -> Result<Row> {
         group: record.get("group_name")?,
         superseded_by: record.get("superseded_by")?,
         status: record.get("status")?,
-        waits_for: None,
+        waits_for: record.get("waits_for")?,
         message: record.get("message")?,
         cancelling: record.flag("cancelling"),
         submitted_at: record.get("submitted_at")?,
@@ -141,6 +143,7 @@ fn read(record: &Record) -> Result<Row> {
         first_term: record.get("first_turn")?,
         again: from_json(&record.get::<String>("again")?)?,
         has_home: !record.get::<String>("home")?.is_empty(),
+        has_waited: record.flag("has_waited"),
         has_run: record.flag("has_run"),
         known_ending: record.get("known_ending")?,
     })
@@ -253,7 +256,7 @@ fn check_unused(db: &dyn Db, state_url: &str) -> Result {
 /// Gives a place to the oldest of a team's runs with the highest priority, among those that may start.
 pub fn claim(db: &dyn Db, replica: &str, team: &str) -> Result<Row> {
     let sql = format!(
-        "UPDATE runs SET status = 'running', started_at = ?1, replica = ?2, turns = turns + 1,
+        "UPDATE runs SET status = 'running', started_at = ?1, replica = ?2, turns = turns + 1, wake_at = NULL,
         turn = id || '-' || (turns + 1) || '-' || ?3, first_turn = id || '-' || (turns + 1) || '-' || ?3
         WHERE number = (SELECT number FROM runs AS candidate WHERE status = 'queued' AND team = ?4
             AND instr(?2, home) = 1 AND {IS_FIRST} ORDER BY priority DESC, number LIMIT 1)
@@ -306,7 +309,7 @@ pub fn count_death(db: &dyn Db, row: &Row, ending: Option<f64>) -> Result<Option
 }
 
 pub fn finish(db: &dyn Db, row: &Row, status: Status, message: &str, ending: Option<f64>) -> Result<Option<Row>> {
-    let columns = "status = ?3, message = ?4, finished_at = ?5, cancelling = FALSE, replica = NULL,
+    let columns = "status = ?3, message = ?4, finished_at = ?5, cancelling = FALSE, replica = NULL, has_waited = FALSE,
         known_ending = coalesce(?6, known_ending), has_run = has_run OR ?7";
     let message = match row.run.superseded_by.as_ref().filter(|_| status == Status::Cancelled) {
         Some(later) => format!("run {later} superseded it: {message}"),
@@ -316,6 +319,16 @@ pub fn finish(db: &dyn Db, row: &Row, status: Status, message: &str, ending: Opt
     let message = message.replace('\0', "\u{fffd}");
     let has_run = ending.is_some() && status != Status::Invalid;
     set_in_term(db, row, columns, values![status.name(), message, db.now()?, ending, has_run])
+}
+
+/// Frees the run's place while it [waits](super::waiting), unless it is being cancelled.
+pub fn park(db: &dyn Db, row: &Row, waits_for: &str, until: f64, ending: Option<f64>) -> Result<Option<Row>> {
+    if get(db, &row.run.id)?.run.cancelling {
+        return Ok(None);
+    }
+    let columns = "status = 'waiting', waits_for = ?3, wake_at = coalesce(wake_at, ?4), replica = NULL,
+        known_ending = ?5, has_run = TRUE, has_waited = TRUE";
+    set_in_term(db, row, columns, values![waits_for, until, ending])
 }
 
 /// What a cancel has done.
@@ -332,9 +345,11 @@ pub fn cancel(db: &dyn Db, replica: &str, id: &str, may_have_begun: bool) -> Res
     let row = get(db, id)?;
     Ok(match row.run.status {
         // Its earlier root may still run, and is owed a `finally`.
-        RunStatus::Queued if may_have_begun || row.terms == 0 && submission(db, id)?.is_none() => {
+        RunStatus::Queued | RunStatus::Waiting
+            if may_have_begun || row.has_waited || row.terms == 0 && submission(db, id)?.is_none() =>
+        {
             let sql = "UPDATE runs SET status = 'running', cancelling = TRUE, started_at = ?1, replica = ?2,
-                turns = turns + 1, turn = ?3, first_turn = ?3 WHERE id = ?4 RETURNING *";
+                turns = turns + 1, turn = ?3, first_turn = ?3, waits_for = NULL WHERE id = ?4 RETURNING *";
             let term = format!("{id}-{}-{}", row.terms + 1, random_hex(TERM_BYTES)?);
             (one(db, sql, values![db.now()?, replica, term, id])?, Cancel::Dequeued)
         }
@@ -357,6 +372,7 @@ pub fn resume(db: &dyn Db, id: &str, again: &[String], queued_max: u32) -> Resul
     match row.run.status {
         RunStatus::Ended(Status::Succeeded) => return Err(Error::Conflict("the run has already succeeded".into())),
         _ if row.run.cancelling => return Err(Error::Conflict("the run is still being cancelled".into())),
+        RunStatus::Waiting => return super::waiting::wake(db, id).and_then(|()| get(db, id)),
         status if !status.is_over() => return Ok(row),
         _ => groups::check_not_superseded(&row.run)?,
     }

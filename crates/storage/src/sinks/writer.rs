@@ -22,7 +22,8 @@ const TINY_BYTES_MAX: u64 = 1024;
 pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Treatment>> {
     let root = store.root()?;
     let path = start.args.first().map_or(Bytes::from_static(b"stdout"), |path| path.as_bytes().clone());
-    let id = if kind == Kind::Stored { super::stored::id(&path) } else { key_of(&start.path) };
+    // Nothing replays what is stored without a key.
+    let id = if kind == Kind::Stored && !path.is_empty() { super::stored::id(&path) } else { key_of(&start.path) };
     store.note_sink(start.path);
     let first = SinkState::new(id, kind, path);
     let state = decode_state(start.state)?.unwrap_or_else(|| first.clone());

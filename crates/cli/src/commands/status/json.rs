@@ -22,6 +22,9 @@ pub fn render(report: &Report) -> String {
     run["status"] = report.phase.name().into();
     run["engines"] = engines.iter().map(engine).collect();
     run["cache"] = report.cache.to_json();
+    if !report.approvals.is_empty() {
+        run["approvals"] = json!(report.approvals);
+    }
     let whole = Whole { run, outputs: report.outputs.iter().map(Output::from).collect() };
     serde_json::to_string(&whole).expect("a status is plain data") + "\n"
 }
@@ -63,7 +66,7 @@ fn part(Part { name, wait, bytes_in, bytes_out }: &Part) -> Value {
             part["runs_on"] = json!(engine);
             Value::Null
         }
-        Wait::Input => "input".into(),
+        Wait::Input | Wait::Source => "input".into(),
         Wait::Command(command) => {
             part["command"] = json!(command);
             "command".into()

@@ -3,29 +3,40 @@
 mod cache;
 mod json;
 mod reported;
+mod served;
 mod text;
 
+use super::service::{ServiceArgs, run_id};
 use crate::error::{Error, Result};
-use crate::state::StateArg;
 use offshoot_core::{EngineReport, Outcome, Reply, Request, Status};
 use offshoot_run::Ending;
+use offshoot_run::approvals::{Approval, Approvals};
 use offshoot_storage::OutputStatus;
 
 /// Show what is saved, what runs where, and what each part waits for
 #[derive(clap::Args)]
-#[command(after_help = "It also works on a run that has ended or died.\n\nExample:\n  offshoot status state --json")]
+#[command(
+    after_help = "It also works on a run that has ended or died.\n\nExamples:\n  offshoot status state --json\n  offshoot status 3f9c2a7be01d4c55"
+)]
 pub struct Args {
-    #[command(flatten)]
-    state: StateArg,
+    /// The run's state folder, or its id at a service
+    #[arg(value_name = "DIR|ID")]
+    state: std::path::PathBuf,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
+    /// Leave out the first lines, which a service knows better
+    #[arg(long, hide = true)]
+    details: bool,
+    #[command(flatten)]
+    service: ServiceArgs,
 }
 
 struct Report {
     phase: Phase,
     outputs: Vec<OutputStatus>,
     cache: cache::Lookups,
+    approvals: Vec<Approval>,
 }
 
 enum Phase {
@@ -48,7 +59,10 @@ impl Phase {
 }
 
 pub fn run(args: Args) -> Result {
-    let state = &args.state.state;
+    let state = &args.state;
+    if let Some(id) = run_id(state) {
+        return args.service.with_client(async |client| served::show(client, id, args.json).await);
+    }
     // A root records its outcome before it stops being live, so these are read in the opposite order.
     let answer = offshoot_engine::ask_root(state, Request::Status);
     let is_live = offshoot_engine::is_live(state).unwrap_or(false);
@@ -68,6 +82,11 @@ pub fn run(args: Args) -> Result {
         // The journals of earlier releases still list the outputs of abandoned attempts.
         outputs.retain(|output| output.complete || output.needed_bytes > 0);
     }
-    let report = Report { phase, cache, outputs };
-    crate::print(if args.json { json::render(&report) } else { text::render(&report, state) })
+    let approvals = Approvals::of(state).all().map_err(Error::failed_to("read the run's approvals"))?;
+    let report = Report { phase, cache, outputs, approvals };
+    crate::print(match args {
+        Args { json: true, .. } => json::render(&report),
+        Args { details: true, .. } => text::details(&report),
+        _ => text::render(&report, state),
+    })
 }

@@ -3,6 +3,7 @@
 use super::{Phase, Report};
 use crate::describe::{self, size};
 use offshoot_core::{EngineReport, Part, Status};
+use offshoot_run::approvals::Approval;
 use offshoot_storage::OutputStatus;
 use std::path::Path;
 
@@ -18,7 +19,17 @@ pub fn render(report: &Report, state: &Path) -> String {
         }
         Phase::Interrupted => vec![format!("{name}: the root engine died"), resume],
     };
-    lines.push(if report.outputs.is_empty() { "\nOutputs: none" } else { "\nOutputs:" }.into());
+    lines.extend(approvals(&report.approvals));
+    lines.join("\n") + "\n" + &details(report)
+}
+
+pub fn approvals(all: &[Approval]) -> impl Iterator<Item = String> {
+    let line = |it: &Approval| format!("  {it}{}", if it.answer.is_none() { " is still to come" } else { "" });
+    all.first().map(|_| "\nApprovals:".into()).into_iter().chain(all.iter().map(line))
+}
+
+pub fn details(report: &Report) -> String {
+    let mut lines = vec![if report.outputs.is_empty() { "\nOutputs: none" } else { "\nOutputs:" }.into()];
     lines.extend(report.outputs.iter().map(output));
     lines.extend(report.cache.lines());
     if let Phase::Running(engines) = &report.phase {

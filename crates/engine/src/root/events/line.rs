@@ -17,6 +17,9 @@ pub enum Line {
         engine: EngineId,
         parent: EngineId,
         depth: u32,
+        /// Its machine's address. Earlier releases recorded none.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        host: Option<std::net::IpAddr>,
         pid: u32,
         subgraph: String,
         attempt: u32,
@@ -101,8 +104,17 @@ impl From<Event> for Line {
     fn from(event: Event) -> Self {
         match event {
             Event::EngineRequested { subgraph, parent, attempt } => Self::EngineRequested { subgraph, parent, attempt },
-            Event::EngineStarted { engine, parent, depth, pid, subgraph, attempt, origin } => {
-                Self::EngineStarted { engine, parent, depth, pid, subgraph, attempt, origin: Some(origin) }
+            Event::EngineStarted { engine, parent, depth, host, pid, subgraph, attempt, origin } => {
+                Self::EngineStarted {
+                    engine,
+                    parent,
+                    depth,
+                    host: Some(host),
+                    pid,
+                    subgraph,
+                    attempt,
+                    origin: Some(origin),
+                }
             }
             Event::EngineLost { engine, reason } => Self::EngineLost { engine, reason },
             Event::EngineFinished { engine } => Self::EngineFinished { engine },

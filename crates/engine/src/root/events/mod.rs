@@ -71,7 +71,7 @@ impl Events {
     /// Adds the last event.
     pub fn close(&self, outcome: Outcome) {
         let mut backlog = self.0.backlog.lock();
-        Line::from(outcome).encode(&mut backlog.lines);
+        Line::from(offshoot_run::as_parked(outcome)).encode(&mut backlog.lines);
         backlog.closed = true;
         self.0.closed.notify_one();
         self.0.added.notify_one();

@@ -105,7 +105,9 @@ impl Postgres {
         match &self.purpose {
             Purpose::Writes => self.migrate(),
             Purpose::Heartbeats(hear) => self.script("LISTEN offshoot").map(|()| hear(News::Connected)),
-            Purpose::Reads | Purpose::Searches => Ok(()),
+            // The best plan depends on what is looked for.
+            Purpose::Searches => self.script("SET plan_cache_mode = force_custom_plan; SET work_mem = '32MB'"),
+            Purpose::Reads => Ok(()),
         }
     }
 

@@ -6,7 +6,7 @@ mod release;
 use super::database::Db;
 use super::root::{Root, StartMode};
 use super::rows::{self, Row};
-use super::{Queue, RETRY_PAUSE, compile, has_left, persist};
+use super::{Queue, RETRY_PAUSE, compile, has_left, persist, waiting};
 use crate::changes::Listener;
 use crate::folder::RunFolder;
 use crate::model::{RunStatus, Submission};
@@ -130,6 +130,7 @@ enum Verdict {
     /// These cost none.
     Retry,
     AwaitRoom,
+    AwaitApproval,
 }
 
 fn verdict(row: &Row, stop: &Stop, resumes_max: u32) -> Verdict {
@@ -147,6 +148,7 @@ fn verdict(row: &Row, stop: &Stop, resumes_max: u32) -> Verdict {
         }
         _ if row.run.cancelling => Verdict::WindUp(Status::Cancelled, "it was cancelled".into()),
         (_, Some(Cause::FullDisk)) => Verdict::AwaitRoom,
+        (_, Some(Cause::Approval)) => Verdict::AwaitApproval,
         (_, Some(Cause::Outage)) if status == Some(Status::Invalid) => Verdict::Retry,
         _ if stop.is_untried => Verdict::Retry,
         _ if row.run.deaths >= resumes_max => {
@@ -211,6 +213,8 @@ impl Supervisor {
                 }
                 Verdict::AwaitRoom => self.wait_for_room().await,
                 _ if self.has_left().await => return self.finish(Status::Failed, TAKEN_OVER.into(), time).await,
+                // The next look at the row ends this supervisor, unless a cancel has come first.
+                Verdict::AwaitApproval => self.park(time).await,
                 Verdict::Mourn => self.mourn(&stop.message(), time).await,
                 Verdict::Retry if stop.cause.is_some() => sleep(RETRY_PAUSE).await,
                 Verdict::Retry => {}
@@ -377,7 +381,7 @@ impl Supervisor {
 
     /// Ends a run whose root has stopped, with one more that runs only its `finally`.
     async fn wind_up(mut self, status: Status, message: String, last: &Stop) {
-        if !(self.has_root_to_replace() || self.owes_finally().await) {
+        if !(self.row.has_waited || self.has_root_to_replace() || self.owes_finally().await) {
             let refusal = last.ending.as_ref().filter(|ending| ending.cause.is_none());
             return self.finish(status, message, refusal.map(|ending| ending.time)).await;
         }
@@ -484,6 +488,12 @@ impl Supervisor {
         let folder = self.folder.clone();
         let ending = blocking(move || Ok(folder.ending())).await.ok()??;
         (![self.row.known_ending, self.seen_ending].contains(&Some(ending.time))).then_some(ending)
+    }
+
+    async fn park(&self, ending: Option<f64>) {
+        let approvals = persist(|| waiting::approvals(self.row.run.state.clone())).await;
+        let (waits_for, until) = waiting::describe(&approvals);
+        self.change(move |db, row| rows::park(db, row, &waits_for, until, ending)).await;
     }
 
     async fn mourn(&mut self, how: &str, ending: Option<f64>) {

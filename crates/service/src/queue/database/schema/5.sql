@@ -24,3 +24,10 @@ END;
 CREATE TRIGGER run_forgotten AFTER DELETE ON runs BEGIN
     DELETE FROM run_trigrams WHERE rowid = old.number;
 END;
+
+-- For a run with the status `waiting`: its approvals in words, and when it is to join the queue again.
+ALTER TABLE runs ADD COLUMN waits_for TEXT;
+ALTER TABLE runs ADD COLUMN wake_at REAL;
+CREATE INDEX runs_by_wake ON runs (status, wake_at) WHERE status = 'waiting';
+-- It has been `waiting` since it last ended, so it is owed a `finally`.
+ALTER TABLE runs ADD COLUMN has_waited INTEGER NOT NULL DEFAULT 0;

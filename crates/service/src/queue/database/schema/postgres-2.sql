@@ -16,3 +16,6 @@ DO $$ BEGIN
             WITH (gin_pending_list_limit = 256) WHERE finished_at IS NOT NULL',
         (SELECT extnamespace::regnamespace FROM pg_extension WHERE extname = 'pg_trgm'));
 END $$;
+
+ALTER TABLE runs ADD COLUMN waits_for TEXT, ADD COLUMN wake_at FLOAT8, ADD COLUMN has_waited BOOLEAN NOT NULL DEFAULT FALSE;
+CREATE INDEX runs_by_wake ON runs (wake_at) WHERE status = 'waiting';

@@ -1,10 +1,13 @@
 //! The API's client. Every request that it makes can be repeated, so it waits out a restart of the service.
 
+mod logs;
+
 use crate::archive::Packing;
 use crate::download::Delivery;
-use crate::model::{About, Problem, Resumption, Run, Submission, TakeOver, UploadedPart};
+use crate::model::{About, Decision, Problem, Resumption, Run, Submission, TakeOver, UploadedPart};
 use crate::{Error, Result, blocking, random_hex};
 use backon::{ExponentialBuilder, Retryable};
+use offshoot_run::approvals::Approval;
 use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use std::io::Write;
@@ -182,9 +185,27 @@ impl Client {
         self.json_from(|| self.request(Method::GET, &["runs", id]), OUTAGE_MAX).await
     }
 
+    /// The same from a service that may not be there at all.
+    pub async fn glance(&self, id: &str) -> Result<Run> {
+        self.json_from(|| self.request(Method::GET, &["runs", id]), FIRST_OUTAGE_MAX).await
+    }
+
+    pub async fn status(&self, id: &str, as_json: bool) -> Result<String> {
+        let request = || self.request_with(Method::GET, &["runs", id, "status"], (!as_json).then_some("text=true"));
+        self.exchange(request, FIRST_OUTAGE_MAX, async |response: Response| response.text().await).await
+    }
+
+    pub async fn approvals(&self, id: &str) -> Result<Vec<Approval>> {
+        self.json_from(|| self.request(Method::GET, &["runs", id, "approvals"]), FIRST_OUTAGE_MAX).await
+    }
+
+    pub async fn answer(&self, id: &str, decision: &Decision) -> Result<Approval> {
+        self.json_from(|| self.request(Method::POST, &["runs", id, "approvals"]).json(decision), FIRST_OUTAGE_MAX).await
+    }
+
     /// How much `stdout` and `stderr` hold from terms that are over. Nothing, while one is under way.
     pub async fn printed(&self, id: &str) -> Result<[usize; 2]> {
-        let run: Run = self.json_from(|| self.request(Method::GET, &["runs", id]), FIRST_OUTAGE_MAX).await?;
+        let run = self.glance(id).await?;
         let mut lengths = [0; 2];
         for (length, file) in
             lengths.iter_mut().zip([RunFile::Stdout, RunFile::Stderr]).filter(|_| run.status.is_over())

@@ -1,0 +1,72 @@
+//! The steps of an `approval`. An answer never changes, so the one that gives it is a source like any file.
+
+use super::{OwnRun, parking};
+use offshoot_builtins::own_run::Word;
+use offshoot_graph::Value;
+use offshoot_run::approvals::{Approval, Approvals, Verdict};
+use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
+use std::time::{Duration, Instant};
+
+const NAME_BYTES_MAX: usize = 200;
+const LOOK_PERIOD: Duration = Duration::from_secs(1);
+/// A run that ends waits for the step that is under way.
+const STEP_TIME: Duration = Duration::from_millis(100);
+
+struct Asking {
+    run: &'static OwnRun,
+    approval: Approval,
+    looked_at: Instant,
+    /// `None` once it has given the answer.
+    waiter: Option<parking::Waiter>,
+}
+
+pub fn ask(run: &'static OwnRun, start: Start) -> Result<Box<dyn Treatment>, Fault> {
+    let [Value::Duration(timeout), name, by] = start.args else { unreachable!("the compiler gives these") };
+    let (name, by) = (name.to_text().to_string(), by.as_slice().iter().map(|it| it.to_text().to_string()).collect());
+    if name.is_empty() || name.len() > NAME_BYTES_MAX || name.contains(char::is_control) {
+        return Err(Fault::Trouble(format!("an approval's name is one line of 1 to {NAME_BYTES_MAX} bytes")));
+    }
+    let approval =
+        Approvals::of(&run.state).ask(&run.id, name, Vec::clone(&by), timeout.as_secs_f64()).map_err(trouble)?;
+    if approval.by != by {
+        return Err(Fault::Trouble(format!("two approvals are called `{}`, but their `by` differs", approval.name)));
+    } else if approval.answer.is_none() {
+        let id = run.url.rsplit_once("#run=").filter(|_| run.is_served);
+        let run = id.map_or_else(|| crate::shell_word(&run.state).to_string(), |(_, id)| id.into());
+        say!("the run waits for {approval}. To give it: offshoot submit --approve {run}");
+    }
+    Ok(Box::new(Asking {
+        run,
+        approval,
+        looked_at: Instant::now(),
+        waiter: Some(parking::Waiter::new(run, start.name)),
+    }))
+}
+
+impl Treatment for Asking {
+    fn wants(&self) -> Want {
+        if self.waiter.is_some() { Want::Room } else { Want::Nothing }
+    }
+
+    fn step(&mut self, _: Input, out: &mut Output) -> Result<(), Fault> {
+        let approval = &mut self.approval;
+        if let Some(answer) = &approval.answer
+            && self.waiter.take_if(|waiter| waiter.try_leave()).is_some()
+        {
+            say!("{approval}");
+            let word: Word =
+                if answer.verdict == Verdict::Approved { Ok(answer.by.clone()) } else { Err(approval.to_string()) };
+            out.data(serde_json::to_vec(&word).expect("it is text"));
+        } else if self.looked_at.elapsed() < LOOK_PERIOD {
+            std::thread::sleep(STEP_TIME);
+        } else {
+            Approvals::of(&self.run.state).refresh(approval).map_err(trouble)?;
+            self.looked_at = Instant::now();
+        }
+        Ok(())
+    }
+}
+
+fn trouble(error: std::io::Error) -> Fault {
+    Fault::Trouble(format!("cannot keep an approval in the run's state: {error}"))
+}

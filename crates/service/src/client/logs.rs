@@ -1,0 +1,61 @@
+//! Reads a run's log, and carries on exactly where it was if the connection breaks.
+
+use super::{Client, FIRST_OUTAGE_MAX, OUTAGE_MAX, RETRY_PAUSE_MAX, VAIN_DOWNLOADS_MAX, explain};
+use crate::model::LogLine;
+use crate::{Error, Result};
+use offshoot_engine::LogEntry;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::Method;
+use std::collections::HashMap;
+use std::io;
+
+impl Client {
+    /// A reader that stops early is no error.
+    pub async fn logs(
+        &self,
+        id: &str,
+        name: &str,
+        follows: bool,
+        mut show: impl FnMut(LogEntry<'_>) -> io::Result<()>,
+    ) -> Result {
+        let query = format!("follow={follows}&name={}", utf8_percent_encode(name, NON_ALPHANUMERIC));
+        let request = || self.request_with(Method::GET, &["runs", id, "logs"], Some(&query));
+        let (mut outage_max, mut breaks) = (FIRST_OUTAGE_MAX, 0);
+        // By command and attempt, the bytes in this answer, and the most that any answer has had.
+        let mut lengths = HashMap::<_, (usize, usize)>::new();
+        loop {
+            let (mut response, mut pending) = (self.send(request, outage_max).await?, Vec::new());
+            let error = loop {
+                match response.chunk().await {
+                    Ok(Some(chunk)) => pending.extend(chunk),
+                    Ok(None) => return Ok(()),
+                    Err(error) => break error,
+                }
+                let whole = pending.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
+                for line in serde_json::Deserializer::from_slice(pending.drain(..whole).as_slice()).into_iter() {
+                    let LogLine { name, attempt, text, hex, .. } = line.map_err(Error::cannot("understand the log"))?;
+                    let text = hex.as_deref().and_then(from_hex).unwrap_or(text.into());
+                    let (received, shown) = lengths.entry((name.clone(), attempt)).or_default();
+                    let new = &text[(*shown - *received).min(text.len())..];
+                    (*received, *shown) = (*received + text.len(), *shown + new.len());
+                    match show(LogEntry { name: &name, attempt, text: new }) {
+                        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),
+                        shown => shown.map_err(Error::cannot("print"))?,
+                    }
+                }
+            };
+            // A quiet run outlasts the limit on silence.
+            breaks += u32::from(!follows || self.run(id).await?.status.is_over());
+            if breaks > VAIN_DOWNLOADS_MAX {
+                return Err(explain(error));
+            }
+            lengths.values_mut().for_each(|(received, _)| *received = 0);
+            outage_max = OUTAGE_MAX;
+            tokio::time::sleep(RETRY_PAUSE_MAX.mul_f64(fastrand::f64())).await;
+        }
+    }
+}
+
+fn from_hex(hex: &str) -> Option<Vec<u8>> {
+    (0..hex.len()).step_by(2).map(|at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok()).collect()
+}

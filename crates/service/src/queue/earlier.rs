@@ -1,0 +1,64 @@
+//! What a new run takes from an earlier one of its team.
+
+use super::{Owner, Queue, rows};
+use crate::model::{Rerun, Run, Submission};
+use crate::{Error, Result};
+use std::ffi::OsString;
+
+impl Queue {
+    /// Another team's run looks like none.
+    async fn run_of_team(&self, id: &str, team: &str) -> Result<Run> {
+        match self.run(id).await {
+            Ok(run) if run.team == team => Ok(run),
+            Ok(_) | Err(Error::NotFound) => Err(Error::Invalid(format!("your team has no run `{id}`"))),
+            failure => failure,
+        }
+    }
+
+    pub(super) async fn check_reuse(&self, submission: &Submission, team: &str) -> Result {
+        match &submission.reuse {
+            Some(id) if !self.run_of_team(id, team).await?.status.is_over() => {
+                Err(Error::Invalid(format!("run {id} can be reused only once it has ended")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn options_for_first_root(&self, run: &Run, submission: &Submission) -> Vec<OsString> {
+        let service = submission.service_url.as_deref().unwrap_or_default().trim_end_matches('/');
+        let mut words = vec![format!("--url={service}/#run={}", run.id).into()];
+        // The earlier run may have expired since, or never have begun.
+        let reused = submission.reuse.as_ref().map(|id| self.folder(id).local_state);
+        if let Some(state) = reused.filter(|state| offshoot_storage::recorded_run(state).is_ok_and(|it| it.is_some())) {
+            words.extend(["--reuse".into(), state.into()]);
+        }
+        words
+    }
+
+    /// It supersedes nothing, since it may be of an older version than the group's other runs.
+    pub async fn rerun(
+        &self,
+        id: String,
+        Rerun { parameters, mut secrets, reuse }: Rerun,
+        owner: &Owner,
+    ) -> Result<Submission> {
+        let run = self.run_of_team(&id, &owner.team).await?;
+        let (earlier, kept) =
+            self.database.read(move |db| Ok((rows::submission(db, &id)?, rows::secrets(db, &id)?))).await?;
+        let earlier = earlier.ok_or_else(|| Error::Conflict("another service has this run's submission".into()))?;
+        // Other parameters could send a secret anywhere.
+        let mut kept =
+            if run.owner == owner.name { self.keys.decrypt_secrets(&run.id, &kept)? } else { Default::default() };
+        let parameters = parameters.unwrap_or_else(|| earlier.parameters.clone());
+        let is_dropped = |place: &String| {
+            earlier.parameters.values().any(|it| it == place) && !parameters.values().any(|it| it == place)
+        };
+        for place in earlier.secrets.keys().filter(|place| !is_dropped(place)) {
+            let value = secrets.remove(place).or(kept.remove(place));
+            let lacking =
+                || Error::Invalid(format!("the secret `{place}` was sent with that run, and must be given again"));
+            secrets.insert(place.clone(), value.ok_or_else(lacking)?);
+        }
+        Ok(Submission { parameters, secrets, reuse: reuse.then_some(run.id), supersede: false, ..earlier })
+    }
+}

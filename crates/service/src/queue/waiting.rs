@@ -1,0 +1,83 @@
+//! Runs that only wait for approvals. Such a run has no root and no place, and joins the queue again at its `wake_at`.
+//!
+//! An answer is saved in the run's state, and then makes that time 0. That also holds for a run which is still running, so
+//! one whose root has just missed the answer doesn't wait.
+
+use super::database::{Db, values};
+use super::{Queue, log_failure};
+use crate::{Error, Result, blocking};
+use offshoot_run::approvals::{Approval, Approvals, Verdict};
+use std::sync::Arc;
+use std::time::Duration;
+
+const WAKE_PERIOD: Duration = Duration::from_secs(1);
+const IS_DUE: &str = "status = 'waiting' AND wake_at <= ?1";
+
+pub fn wake(db: &dyn Db, id: &str) -> Result {
+    db.execute("UPDATE runs SET wake_at = 0 WHERE id = ?1 AND finished_at IS NULL", values![id])?;
+    wake_due(db)
+}
+
+/// The queue has accepted them before, so its limit doesn't count.
+fn wake_due(db: &dyn Db) -> Result {
+    let sql = format!(
+        "UPDATE runs SET status = 'queued', queued_at = ?1, started_at = NULL, waits_for = NULL, deaths = 0
+        WHERE {IS_DUE} RETURNING id"
+    );
+    db.column::<String>(&sql, values![db.now()?])?.iter().try_for_each(|id| db.announce(id))
+}
+
+pub async fn keep_waking(queue: Arc<Queue>) {
+    let look =
+        |db: &dyn Db| db.column::<String>(&format!("SELECT id FROM runs WHERE {IS_DUE} LIMIT 1"), values![db.now()?]);
+    loop {
+        tokio::time::sleep(WAKE_PERIOD).await;
+        for id in queue.database.read(look).await.unwrap_or_default() {
+            _ = queue.change(&id, |db, _| wake_due(db)).await.inspect_err(log_failure);
+        }
+    }
+}
+
+pub async fn approvals(state: String) -> Result<Vec<Approval>> {
+    blocking(move || Approvals::of(state.as_ref()).all().map_err(unavailable)).await
+}
+
+/// What the run waits for, in words, and until when. That is 0 if an answer has come since its root last looked.
+pub fn describe(approvals: &[Approval]) -> (String, f64) {
+    let open = Vec::from_iter(approvals.iter().filter(|approval| approval.answer.is_none()));
+    let deadline = open.iter().map(|approval| approval.deadline).reduce(f64::min).unwrap_or_default();
+    let others = if open.len() > 1 { format!(", and {} more", open.len() - 1) } else { String::new() };
+    (open.first().map(|first| format!("{first}{others}")).unwrap_or_default(), deadline)
+}
+
+impl Queue {
+    pub async fn answer(
+        self: &Arc<Self>,
+        id: String,
+        name: String,
+        verdict: Verdict,
+        by: String,
+        comment: String,
+    ) -> Result<Approval> {
+        let (queue, run) = (self.clone(), self.run(&id).await?);
+        if run.cancelling || run.status.is_over() {
+            // The request may be a repeat of the one that let the run end.
+            let is_same = |it: &Approval| it.name == name && it.answer.as_ref().is_some_and(|it| it.verdict == verdict);
+            let same = approvals(run.state).await?.into_iter().find(is_same);
+            return same.ok_or_else(|| Error::Conflict("the run has ended, or is being cancelled".into()));
+        }
+        // A task of its own, since the caller may hang up.
+        let task = tokio::spawn(async move {
+            let save =
+                move || Approvals::of(run.state.as_ref()).answer(&name, verdict, &by, &comment).map_err(unavailable);
+            let approval = blocking(save).await?.map_err(Error::Conflict)?;
+            super::persist(|| queue.change(&id, wake)).await;
+            Ok(approval)
+        });
+        task.await.map_err(Error::cannot("save the answer"))?
+    }
+}
+
+fn unavailable(error: std::io::Error) -> Error {
+    Error::Unavailable(format!("cannot use the run's approvals: {error}"))
+}
