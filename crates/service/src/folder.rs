@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `program/` | The submitted files. |
 //! | `state/` | The state folder, or the local part of one in object storage. |
+//! | `reused/` | A copy of the state of the run that it reuses, if that is in object storage. |
 //! | `work/` | The working directory, if the submission names none. It starts with the upload. |
 //! | `events.jsonl`, `stdout`, `stderr` | What all of its roots wrote or, beside `reported.json`, what the last one did. |
 //! | `reported.json` | How much of those and of the log has been sent to [the store](crate::reports). |

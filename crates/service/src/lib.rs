@@ -23,6 +23,7 @@ mod outputs;
 mod packed_outputs;
 mod queue;
 mod reports;
+mod reuse;
 mod runs;
 mod start;
 mod tokens;

@@ -14,12 +14,21 @@ const PIECE_BYTES_MAX: usize = 8 << 20;
 pub fn copy_to_store(local: &Path, url: &Path) -> Result<(), Error> {
     let original = Recalled::read(Folder::lock(local)?, Arc::new(drop))?.root;
     let folder = Folder::mirrored(Mirror::overwriting(url, local)?)?;
-    [DATA, LEDGER, JOURNAL].iter().try_for_each(|name| copy(&local.join(name), &folder.path.join(name), &folder))?;
+    [DATA, LEDGER, JOURNAL]
+        .iter()
+        .try_for_each(|name| copy(&local.join(name), &folder.path.join(name), Some(&folder)))?;
     let moved = Recalled::read(folder, Arc::new(drop))?.root;
     Ok(crate::seal::hand_over(&original, &moved)?)
 }
 
-fn copy(from: &Path, to: &Path, folder: &Folder) -> Result<()> {
+impl crate::Store {
+    /// Fills a folder with a state that is in object storage, to be read and never resumed.
+    pub fn fetch_copy(url: &Path, to: &Path) -> Result<(), Error> {
+        Ok(Mirror::peek(url, true)?.map_or(Ok(()), |fetched| copy(fetched.path(), to, None))?)
+    }
+}
+
+fn copy(from: &Path, to: &Path, folder: Option<&Folder>) -> Result<()> {
     if from.is_dir() {
         offshoot_os::create_private_dir(to).cant("make", to)?;
         return from.read_dir().cant("read", from)?.try_for_each(|entry| {
@@ -27,7 +36,7 @@ fn copy(from: &Path, to: &Path, folder: &Folder) -> Result<()> {
             copy(&from.join(&name), &to.join(&name), folder)
         });
     }
-    let Some(len) = found(fs::copy(from, to)).cant("copy", from)? else { return Ok(()) };
+    let Some((len, folder)) = found(fs::copy(from, to)).cant("copy", from)?.zip(folder) else { return Ok(()) };
     let mut starts = (0..len.max(1)).step_by(PIECE_BYTES_MAX);
     starts.try_for_each(|start| folder.mirror(to, start..len.min(start + PIECE_BYTES_MAX as u64)))
 }

@@ -1,9 +1,12 @@
 //! What can be done with a run's id.
 
+use crate::object_storage::{seaweed, settings};
+use crate::relay::relay;
 use crate::replicas::with_shared;
 use crate::support::{Process, Service, answer, assert_contains, eventually};
 use reqwest::Method;
 use serde_json::{Value, json};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 const JOB: &str = r#"
 treatment main(place: String, code: Int, key: Option<Secret>) {
@@ -34,6 +37,9 @@ fn fail_and_mend(service: &Service, url: &str) {
     let logged = service.offshoot(&["logs", &failed, "build"]).output().unwrap().stdout;
     assert_eq!(logged, b"==> build/sh, attempt 1 <==\ncaf\xe9\n");
 
+    if service.get("/v1/about")["is_shared"] == true {
+        std::fs::remove_dir_all(service.run_path(&failed, "")).unwrap();
+    }
     let mended = job(service, &["code=0", "--reuse", &failed]);
     service.expect(&mended, "succeeded");
     assert_eq!(service.read("posted"), format!("{url}/#run={mended} succeeded [] []\n"));
@@ -95,4 +101,45 @@ fn a_rerun_has_other_parameters_and_only_its_submitters_own_secrets() {
     let succeeded = rerun(&failed, "ana", json!({}), 201);
     assert_contains(rerun(succeeded["id"].as_str().unwrap(), "ana", json!({}), 422), "`env:KEY`");
     assert_eq!(service.read("keys"), "first-key\nother-key\nfirst-key\n");
+}
+
+/// Gives the run's id, once it has logged 6.9 MB.
+fn log_much(service: &Service) -> String {
+    let program = r#"treatment main() {
+        let early = sh('''echo first''')
+        let long = sh('''seq 1000000''', after: [early])
+        let late = sh('''sleep 2; echo last''', after: [long])
+    }"#;
+    let id = service.submit(&json!({ "program": "p.flow", "files": { "p.flow": program } }));
+    service.expect(&id, "succeeded");
+    assert_eq!(tail(service, &id, "tail=100&name=early"), "first\n");
+    assert_eq!(tail(service, &id, "tail=99999999"), tail(service, &id, ""));
+    assert_eq!(tail(service, &id, "tail=5"), "last\n");
+    id
+}
+
+fn tail(service: &Service, id: &str, query: &str) -> String {
+    let text = |line: &str| serde_json::from_str::<Value>(line).unwrap()["text"].as_str().unwrap().to_owned();
+    service.text(&format!("/v1/runs/{id}/logs?{query}")).lines().map(text).collect()
+}
+
+#[test]
+fn the_end_of_a_log_can_be_had_alone() {
+    log_much(&Service::new(&[]));
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn only_the_end_of_a_log_is_fetched_for_its_tail() {
+    seaweed::with_bucket(|| {
+        static FETCHED: AtomicUsize = AtomicUsize::new(0);
+        let (mut service, (name, url)) =
+            (Service::stopped(), settings().into_iter().find(|it| it.0.contains("ENDPOINT")).unwrap());
+        service.environment.push((name, relay(&url, |_, piece| FETCHED.fetch_add(piece.len(), SeqCst) < usize::MAX)));
+        service.start(&["--state=s3://test/tails"]);
+        let id = log_much(&service);
+        FETCHED.store(0, SeqCst);
+        assert!(tail(&service, &id, "tail=20&name=long").ends_with("999999\n1000000\n"));
+        assert!(FETCHED.load(SeqCst) < 2_500_000, "{FETCHED:?}");
+    });
 }

@@ -23,6 +23,9 @@ use tokio::sync::mpsc;
 
 /// A read holds a thread, so a client that takes nothing for this long is dropped.
 const STALL_TIME_MAX: Duration = Duration::from_secs(10);
+/// A tail is looked for in this much of the log's end, and then in ever more.
+const FIRST_WINDOW_BYTES: u64 = 64 << 10;
+const WINDOW_GROWTH: u64 = 16;
 
 #[derive(Deserialize, utoipa::IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -32,6 +35,9 @@ pub struct Selection {
     name: Option<String>,
     /// Only this attempt of each command.
     attempt: Option<u32>,
+    /// Start with the fewest last entries that hold this many bytes of text.
+    #[param(maximum = 9007199254740991_u64)]
+    tail: Option<u64>,
     /// Keep sending until the run ends.
     follow: Option<bool>,
 }
@@ -78,6 +84,9 @@ struct Reading {
 
 impl Reading {
     async fn run(mut self, app: Arc<App>, mut follower: Follower) -> Result {
+        if let Some(bytes) = self.selection.tail {
+            self = self.skip_to_last(bytes, &app, &mut follower.source).await?;
+        }
         loop {
             self.fetch_new(&mut follower.source).await?;
             let (permit, folder) = (app.inspections.acquire().await, follower.source.folder.clone());
@@ -88,6 +97,27 @@ impl Reading {
                 _ = self.sender.send(Ok(self.encoder.finish())).await;
                 return Ok(());
             }
+        }
+    }
+
+    async fn skip_to_last(mut self, bytes: u64, app: &App, source: &mut Source) -> Result<Self> {
+        let mut window = FIRST_WINDOW_BYTES.saturating_add(bytes);
+        loop {
+            (self.reader, self.copy) = (None, None);
+            let is_whole = source.seek_last_segments(window).await?;
+            self.fetch_new(source).await?;
+            let (_permit, folder, attempt) =
+                (app.inspections.acquire().await, source.folder.clone(), self.selection.attempt);
+            let skip = move || -> io::Result<_> {
+                self.open(&folder)?;
+                Ok((self.reader.as_mut().map_or(Ok(true), |reader| reader.skip_to_last(bytes, attempt))?, self))
+            };
+            let has_enough;
+            (has_enough, self) = blocking(move || skip().map_err(Error::cannot("read the log"))).await?;
+            if has_enough || is_whole {
+                return Ok(self);
+            }
+            window = window.saturating_mul(WINDOW_GROWTH);
         }
     }
 
@@ -111,13 +141,18 @@ impl Reading {
         Ok(())
     }
 
-    fn send_new(&mut self, folder: &RunFolder) -> io::Result<()> {
-        let Self { selection, reader, copy, is_local, encoder, sender } = self;
+    fn open(&mut self, folder: &RunFolder) -> io::Result<()> {
+        let Self { selection, reader, copy, is_local, .. } = self;
         if reader.is_none() && (copy.is_some() || *is_local && folder.file(Report::Log).exists()) {
             let file = copy.as_ref().map_or_else(|| File::open(folder.file(Report::Log)), File::try_clone)?;
             *reader = Some(LogReader::of_file(file, selection.name.as_deref().unwrap_or_default())?);
         }
-        let Some(reader) = reader else { return Ok(()) };
+        Ok(())
+    }
+
+    fn send_new(&mut self, folder: &RunFolder) -> io::Result<()> {
+        self.open(folder)?;
+        let Self { selection, reader: Some(reader), encoder, sender, .. } = self else { return Ok(()) };
         let send = |encoder: &mut Encoder| {
             let sent = sender.send_timeout(Ok(std::mem::take(&mut encoder.lines)), STALL_TIME_MAX);
             Handle::current().block_on(sent).map_err(|_| io::Error::other("the client has stopped reading"))

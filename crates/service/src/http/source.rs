@@ -51,6 +51,14 @@ impl Source {
         Ok(self.series.is_some())
     }
 
+    /// In the store, goes to the last segments that hold this much. Says whether those are all.
+    pub async fn seek_last_segments(&mut self, bytes: u64) -> Result<bool> {
+        (self.series, self.offset) = (None, self.length.saturating_sub(bytes));
+        self.is_in_store().await?;
+        self.offset -= self.series.as_mut().map_or(self.offset, SeriesReader::align);
+        Ok(self.offset == 0)
+    }
+
     /// Empty if there is nothing more yet.
     pub async fn read(&mut self) -> Result<Vec<u8>> {
         self.is_in_store().await?;

@@ -1,10 +1,11 @@
 // The service's API. The token stays in this site's storage in the browser and goes in a header, so no other site can use it.
 
 /**
- * @typedef {{ has_queue: boolean, may_write: boolean }} About
+ * @typedef {{ has_queue: boolean, may_write: boolean, name: string }} About
  * @typedef {{
  *   id: string, name: string, owner: string, status: string, message: string | null, cancelling: boolean, deaths: number,
  *   submitted_at: number, queued_at: number, started_at: number | null, finished_at: number | null, state: string,
+ *   priority: number, group: string | null, superseded_by: string | null, waits_for: string | null,
  * }} Run
  * @typedef {{ runs: Run[], next: number | null }} RunPage
  * @typedef {{ name: string, bytes_in: number, bytes_out: number, waits_for: string | null, reason?: string,
@@ -15,20 +16,25 @@
  * @typedef {{ from: number, to: number, kind: string, label: string }} GraphEdge
  * @typedef {{ parts: GraphPart[], edges: GraphEdge[] }} Graph
  * @typedef {{ program: string, files: Record<string, string>, parameters: string[] | null,
- *   defaults?: string[] | null }} Program
+ *   defaults?: string[] | null, secrets: string[] }} Program
+ * @typedef {{ name: string, by: string[], deadline: number,
+ *   answer: { verdict: string, by: string, comment: string, at: number } | null }} Approval
+ * @typedef {{ passed: number, failed: number, skipped: number, failures: { name: string, message: string }[] }} Tests
  * @typedef {{ name: string, attempt: number, time?: number, text: string, hex?: string }} LogLine
  * @typedef {{ name: string, items: number[], what: "value" | "files" | "stream" | "place" }} Dependency
  * @typedef {{ items?: number[], waits_for?: Dependency[] | null }} Origin Earlier releases recorded neither.
  * @typedef {{ time: number } & (
  *   | { event: "engine_requested", subgraph: string, parent: number, attempt: number }
- *   | { event: "engine_started", subgraph: string, parent: number, attempt: number, engine: number } & Origin
+ *   | { event: "engine_started", subgraph: string, parent: number, attempt: number, engine: number,
+ *       host?: string } & Origin
  *   | { event: "engine_lost", engine: number, reason: string }
  *   | { event: "engine_finished", engine: number }
  *   | { event: "command_started", name: string, attempt: number, log_attempt?: number, engine: number,
  *       once?: boolean } & Origin
  *   | { event: "step_started", name: string, attempt: number, engine: number, step: string }
  *   | { event: "command_finished", name: string, attempt: number, engine: number, outcome: string,
- *       exit_code: number | null, seconds: number, reason?: string, cpu_seconds?: number, peak_memory_bytes?: number }
+ *       exit_code: number | null, seconds: number, reason?: string, cpu_seconds?: number, peak_memory_bytes?: number,
+ *       failed_step?: string, tests?: Tests }
  *   | { event: "output_progress" | "output_acknowledged", path: string, bytes: number }
  *   | { event: "run_finished", status: string, subgraph?: string, engine_seconds: number, bytes_redone: number }
  * )} RunEvent
@@ -60,8 +66,12 @@ export function hasToken() {
 }
 
 /** @param {string} path @param {AbortSignal} signal @param {object} [body] */
-export async function request(path, signal, method = "GET", body) {
-  const headers = { authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}`, "content-type": "application/json" };
+export async function request(path, signal, method = "GET", body, moreHeaders = {}) {
+  const headers = {
+    ...moreHeaders,
+    authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}`,
+    "content-type": "application/json",
+  };
   const response = await fetch(`v1/${path}`, { method, headers, signal, body: JSON.stringify(body) });
   if (response.ok) return response;
   // A proxy's answer may not be JSON.

@@ -6,6 +6,7 @@
 export const STATUS_TONES = {
   queued: "wait",
   running: "busy",
+  waiting: "wait",
   succeeded: "good",
   failed: "bad",
   invalid: "bad",
@@ -18,6 +19,11 @@ export const STATUS_TONES = {
 /** @param {Run} run @returns {[text: string, tone: string]} */
 export function statusOf({ status, cancelling }) {
   return cancelling ? ["cancelling", "wait"] : [status, STATUS_TONES[status] ?? "bad"];
+}
+
+/** Why it waits, or how it has ended. @param {Run} run */
+export function messageOf({ status, waits_for, message }) {
+  return waits_for ? `It waits for ${waits_for}.` : status === "succeeded" ? "" : (message ?? "");
 }
 
 /** @param {number} bytes */

@@ -1,6 +1,6 @@
 // Works out each engine's life, and each command's attempts, from a run's events.
 
-/** @import { Dependency, RunEvent } from "./api.js" */
+/** @import { Dependency, RunEvent, Tests } from "./api.js" */
 import { withoutItems } from "./format.js";
 
 /**
@@ -12,6 +12,7 @@ import { withoutItems } from "./format.js";
  * @property {number} [started]
  * @property {number} [ended]
  * @property {boolean} [isHeldBack] Whether the root keeps an engine from the request until its inputs are due.
+ * @property {string} [host]
  * @property {string} [loss] Why it was given up.
  * @property {string} [outcome] The status of a run that didn't succeed, on its root and on the engine at fault.
  * @property {Work} [outer] Its parent's hand-off, in which its first one is.
@@ -32,6 +33,7 @@ import { withoutItems } from "./format.js";
  * @typedef {Work & {
  *   number: number, inRun: number, inLog: number | null, engine: number, steps: string[], once?: boolean,
  *   exitCode?: number | null, seconds?: number, reason?: string, cpuSeconds?: number, peakBytes?: number,
+ *   failedStep?: string, tests?: Tests, lastLine?: string,
  * }} Attempt At a command. `number` counts under its root, and `inRun` over all roots.
  */
 
@@ -175,6 +177,7 @@ export class History {
     const { time: ended, outcome, exit_code: exitCode, seconds, reason } = event;
     Object.assign(attempt, { ended, outcome, exitCode, seconds, reason });
     Object.assign(attempt, { cpuSeconds: event.cpu_seconds, peakBytes: event.peak_memory_bytes });
+    Object.assign(attempt, { failedStep: event.failed_step, tests: event.tests });
     // Of two duplicates, the one that succeeded counts, although the other may have started later.
     if (outcome === "succeeded") attempts.push(...attempts.splice(attempts.lastIndexOf(attempt), 1));
   }
@@ -204,6 +207,7 @@ export class History {
       1,
     );
     const life = { ...newLife(event.subgraph, event.attempt, request?.requested ?? event.time), started: event.time };
+    life.host = event.host;
     life.handOffs.push({ name, items, waitsFor, life, requested: life.requested, started });
     const parent = this.#lives.get(event.parent) ?? root;
     life.outer = parent.handOffs.findLast((outer) => isWithin({ name, items }, outer));

@@ -4,7 +4,7 @@
 import { amend, here, linkTo, queryOf } from "./address.js";
 import { call, keepRefreshing, report } from "./api.js";
 import { badge, empty, html, searchBox, show, table } from "./dom.js";
-import { STATUS_TONES, moment, statusOf, timeTaken } from "./format.js";
+import { STATUS_TONES, messageOf, moment, statusOf, timeTaken } from "./format.js";
 
 const MESSAGE_LETTERS_MAX = 160;
 
@@ -22,7 +22,11 @@ export async function showList(main, signal) {
     /** @type {RunPage} */
     const { runs, next } = await call(`runs?${queryOf({ ...which, search, before })}`, signal);
     if (asked !== location.hash) return;
-    const nothing = status || search || before ? "No runs match." : "No runs. `offshoot submit` adds one.";
+    const nothing = next
+      ? "None of these runs match, but older ones may."
+      : status || search || before
+        ? "No runs match."
+        : "No runs. `offshoot submit` adds one.";
     const headings = ["Run", "Status", "Owner", "Submitted", "Took"];
     show(body, runs.length ? table(headings, runs.map(row), (index) => runs[index].id) : empty(nothing));
     show(
@@ -48,7 +52,7 @@ export async function showList(main, signal) {
 
 /** @param {Run} run */
 function row(run) {
-  const message = run.status === "succeeded" ? "" : (run.message ?? "");
+  const message = messageOf(run);
   const short = message.length > MESSAGE_LETTERS_MAX ? `${message.slice(0, MESSAGE_LETTERS_MAX)}…` : message;
   return [
     html(

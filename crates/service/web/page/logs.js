@@ -158,9 +158,12 @@ export class LogView {
   /** One for each of a command's `steps` that began in the chosen attempt. */
   #sections() {
     const [begun, inLog] = [this.#chosen()?.steps.map((step) => `${this.name}/${step}`) ?? [], this.#inLog()];
+    const failed = this.#chosen()?.failedStep;
     return [...new Set([...begun, ...this.#parts.keys()])].flatMap((name) => {
       const transcript = this.#parts.get(name)?.get(inLog) ?? (begun.includes(name) && new Transcript());
-      return transcript ? [{ name, transcript, isLast: name === begun.at(-1) }] : [];
+      return transcript
+        ? [{ name, transcript, isLast: name === (failed ? `${this.name}/${failed}` : begun.at(-1)) }]
+        : [];
     });
   }
 

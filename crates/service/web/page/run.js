@@ -4,12 +4,16 @@
 import { Activity, heldBack } from "./activity.js";
 import { amend, here, linkTo } from "./address.js";
 import { Refusal, call, keepRefreshing, readLines, request } from "./api.js";
+import { ApprovalsView } from "./approvals.js";
 import { action, badge, button, card, empty, html, legend, save, searchBox, show, table } from "./dom.js";
-import { duration, moment, now, size, statusOf, timeTaken } from "./format.js";
+import { duration, messageOf, moment, now, size, statusOf, timeTaken } from "./format.js";
 import { drawGraph } from "./graph.js";
 import { History } from "./history.js";
 import { LogView } from "./logs.js";
+import { readLastLines } from "./reasons.js";
+import { offerNewRun } from "./rerun.js";
 import { askToRunAgain, spentCommands } from "./resuming.js";
+import { StdoutView } from "./stdout.js";
 import { inOrder, stepRow, tally } from "./steps.js";
 import { drawTimeline } from "./timeline.js";
 import { Waits } from "./waits.js";
@@ -17,6 +21,7 @@ import { Waits } from "./waits.js";
 /** How many more rows of a table each click shows. */
 const ROWS_AT_ONCE = 200;
 const LEFT_OUT_NAMES_MAX = 3;
+const HOSTS_NAMED_MAX = 4;
 
 /** @param {HTMLElement} main @param {string} id @param {About} about @param {AbortSignal} signal */
 export async function showRun(main, id, about, signal) {
@@ -46,7 +51,8 @@ class RunView {
   resume = action("Resume", () => this.confirmAndResume(), this.trouble);
   cancel = action("Cancel", () => this.order("cancel"), this.trouble);
   orders = html("div", { class: "bar", hidden: "" }, this.resume, this.cancel);
-  heading = html("div", { class: "bar heading" }, this.title, this.trouble, this.orders);
+  rerun = action("New run…", () => offerNewRun(this.path, this.signal), this.trouble);
+  heading = html("div", { class: "bar heading" }, this.title, this.trouble, this.rerun, this.orders);
   steps = html("div", { class: "scroll steps" });
   tally = html("div", { class: "bar" });
   rowsShown = { steps: ROWS_AT_ONCE, outputs: ROWS_AT_ONCE };
@@ -83,6 +89,8 @@ class RunView {
     this.about = about;
     this.signal = signal;
     this.id = id;
+    this.approvals = new ApprovalsView(this.path, signal);
+    this.stdout = about.has_queue ? new StdoutView(this.path, id, signal) : undefined;
     const { step } = here();
     this.logs = step ? new LogView(this.path, step, signal) : undefined;
   }
@@ -98,7 +106,9 @@ class RunView {
     const waits = { starved: "waiting for input", wait: "waiting for an engine" };
     const fates = { busy: "running", good: "finished", stopped: "stopped", bad: "lost or failed" };
     return [
+      this.approvals.element,
       card("Steps", this.steps, this.tally, search("steps")),
+      this.stdout?.element ?? "",
       card("Outputs", this.outputs, search("outputs"), ...download),
       card("Timeline", this.timeline, legend({ ...waits, ...fates, critical: "critical path" })),
       card("Graph", this.graph, legend({ cut: "on another engine", busy: "working", wait: "waiting" })),
@@ -191,6 +201,12 @@ class RunView {
     show(this.timeline, drawTimeline(history, this.waits, run, this.isLive ? now() : run.finished_at, requests));
     show(this.graph, this.program ? drawGraph(this.program, steps, this.graph.clientWidth) : empty("Not known yet."));
     if (!this.source.hasChildNodes()) this.drawSource(await this.ifSaved("program"));
+    await this.approvals.refresh(
+      this.about.may_write && run.finished_at === null && !run.cancelling && this.about.name,
+    );
+    await this.stdout?.refresh();
+    await readLastLines(inOrder(history.commands, this.isLive), this.path, this.signal, !this.isLive);
+    this.drawSteps();
   }
 
   /** @param {Program} [source] */
@@ -223,15 +239,16 @@ class RunView {
   /** @param {Run} run */
   drawHeading(run) {
     const [status, tone] = statusOf(run);
-    const isOver = !["queued", "running"].includes(run.status);
+    const isOver = !["queued", "running", "waiting"].includes(run.status);
     this.orders.hidden = !this.about.may_write || run.status === "succeeded";
     this.cancel.disabled = (isOver || run.cancelling) && !this.isCancelUnconfirmed;
-    this.resume.disabled = !isOver;
+    this.resume.disabled = !isOver || Boolean(run.superseded_by);
+    this.rerun.hidden = !this.about.may_write;
     const place = html("code", { class: "faint" }, this.about.has_queue ? run.id : "");
     const name = this.logs ? html("a", { href: linkTo({ run: this.id }) }, `← ${run.name}`) : run.name;
     show(this.title, html("h1", {}, name), badge(status, tone), place);
-    show(this.message, html("p", { class: `card message ${tone}` }, run.message ?? ""));
-    this.message.hidden = !run.message || run.status === "succeeded";
+    show(this.message, html("p", { class: `card message ${tone}` }, messageOf(run)));
+    this.message.hidden = !messageOf(run);
     document.title = [this.logs?.name, run.name, status, "Offshoot"].filter(Boolean).join(" · ");
   }
 
@@ -239,6 +256,7 @@ class RunView {
   drawFacts(run) {
     const { engines, roots } = this.history;
     const lost = engines.filter((engine) => engine.loss).length;
+    const hosts = [...new Set(engines.flatMap(({ host }) => host ?? []))];
     const totals = run.finished_at === null ? undefined : this.history.totals;
     const isResumed = run.queued_at > run.submitted_at && run.started_at !== null;
     const earlier = roots.filter(({ ended }) => isResumed && ended !== undefined && ended < run.queued_at);
@@ -246,10 +264,14 @@ class RunView {
     const facts = {
       [this.about.has_queue ? "Submitted" : "Started"]: moment(run.submitted_at),
       Owner: run.owner,
+      Priority: run.priority,
+      Group: run.group,
+      "Superseded by": run.status !== "succeeded" && run.superseded_by,
       "In the queue": this.about.has_queue && run.started_at !== null && duration(run.started_at - run.queued_at),
       [run.status === "running" ? "Running for" : "Took"]: timeTaken(run),
       "Before it was resumed": earlier.length > 0 && duration(secondsBefore),
       Engines: engines.length,
+      Hosts: hosts.length > HOSTS_NAMED_MAX ? hosts.length : hosts.join(", "),
       Lost: lost,
       "Roots replaced": run.deaths,
       "Engine time": totals?.engineSeconds && duration(totals.engineSeconds),
@@ -270,7 +292,7 @@ class RunView {
   drawSteps() {
     const steps = inOrder(this.history.commands, this.isLive);
     show(this.tally, ...tally(steps));
-    const headings = ["Command", "Outcome", "Took", "Earlier attempts"];
+    const headings = ["Command", "Outcome", "Took", "Earlier attempts", "Host"];
     this.drawTable(
       "steps",
       headings,

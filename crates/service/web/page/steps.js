@@ -36,7 +36,7 @@ export function verdictOf(attempt, isLive) {
 export function drawOutcome(attempts, isLive) {
   const last = attempts.at(-1);
   const tone = TONES[outcomeOf(last, isLive)] ?? "";
-  const step = tone !== "good" && last?.steps.at(-1);
+  const step = tone !== "good" && (last?.failedStep ?? last?.steps.at(-1));
   const why = [step && `in ${step}`, last?.reason].filter(Boolean).join(": ");
   return html("span", { class: "outcome" }, badge(verdictOf(last, isLive), tone), why && ` ${why}`);
 }
@@ -98,5 +98,21 @@ export function tally(steps) {
 export function stepRow(run, { name, which, attempts }, isLive) {
   const link = html("a", { href: linkTo({ run, step: name, which }) }, name);
   const title = html("span", {}, link, html("span", { class: "faint" }, which && ` ${which}`));
-  return [title, drawOutcome(attempts, isLive), timeOf(attempts, isLive), earlierOutcomes(attempts)];
+  const last = attempts.at(-1);
+  const host = last?.life.host ?? (last?.life.handOffs.length === 0 ? "the root's" : "");
+  const outcome = html("div", {}, drawOutcome(attempts, isLive), ...(last ? findings(last) : []));
+  return [title, outcome, timeOf(attempts, isLive), earlierOutcomes(attempts), host];
+}
+
+/** What its reports say or, unless they name a failure, its last line. @param {Attempt} attempt */
+function findings({ tests, lastLine }) {
+  const failures = tests?.failures ?? [];
+  const unnamed = (tests?.failed ?? 0) - failures.length;
+  const lines = [
+    tests && `Tests: ${tests.failed} failed, ${tests.passed} passed, ${tests.skipped} skipped`,
+    ...failures.map(({ name, message }) => (message ? `${name}: ${message}` : name)),
+    unnamed > 0 && `And ${unnamed} more.`,
+    failures.length === 0 && lastLine,
+  ];
+  return lines.flatMap((line) => (line ? [html("code", { class: "finding faint" }, line)] : []));
 }

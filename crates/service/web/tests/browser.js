@@ -21,6 +21,7 @@ import {
   withPage,
 } from "./harness.js";
 import "./explanations.js";
+import "./orders.js";
 
 const MARKUP = "<img src=x onerror=alert(1)><b>é</b>";
 

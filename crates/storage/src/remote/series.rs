@@ -123,6 +123,11 @@ pub struct SeriesReader {
 }
 
 impl SeriesReader {
+    /// Starts where its first segment does. Gives how many more bytes that is.
+    pub fn align(&mut self) -> u64 {
+        std::mem::replace(&mut self.first, self.next).saturating_sub(self.next)
+    }
+
     /// Whole segments, but for the start of the first. Empty if there is nothing more yet.
     pub async fn read(&mut self) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();

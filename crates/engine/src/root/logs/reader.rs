@@ -30,6 +30,25 @@ impl LogReader {
         Ok(Self { records, next: Records::START, prefix: prefix.trim_end_matches('/').into(), time: 0 })
     }
 
+    /// Passes over all but the fewest last records that hold this much text. Says whether there is so much.
+    pub fn skip_to_last(&mut self, bytes: u64, attempt: Option<u32>) -> io::Result<bool> {
+        let counted = |entry: &Entry<'_>| {
+            let is_wanted = is_within(entry.name, &self.prefix) && attempt.is_none_or(|it| it == entry.attempt);
+            if is_wanted { entry.text.len() as u64 } else { 0 }
+        };
+        let (mut offset, mut left) = (self.next, 0);
+        while let Some((entry, next)) = self.records.at(offset)? {
+            (offset, left) = (next, left + counted(&entry));
+        }
+        while let Some((entry, next)) = self.records.at(self.next)?
+            && left >= bytes.saturating_add(counted(&entry))
+        {
+            self.time = if entry.is_clock() { entry.attempt } else { self.time };
+            (self.next, left) = (next, left - counted(&entry));
+        }
+        Ok(left >= bytes)
+    }
+
     /// Visits what has been logged since the last call: the commands in the order in which they first printed, and
     /// each one's attempts in turn.
     pub fn read_new(&mut self, mut visit: impl FnMut(Entry<'_>) -> io::Result<()>) -> io::Result<()> {

@@ -492,6 +492,7 @@ impl Supervisor {
 
     async fn park(&self, ending: Option<f64>) {
         let approvals = persist(|| waiting::approvals(self.row.run.state.clone())).await;
+        self.queue.save_for_reuse(&self.row, false).await;
         let (waits_for, until) = waiting::describe(&approvals);
         self.change(move |db, row| rows::park(db, row, &waits_for, until, ending)).await;
     }
@@ -513,6 +514,7 @@ impl Supervisor {
             _ if self.was_replaced_by_replica(&message).await => return drop(self.change(rows::abandon).await),
             _ => (status, message),
         };
+        self.queue.save_for_reuse(&self.row, status == Status::Succeeded).await;
         if self.row.has_home {
             let pack = || {
                 let (run, folder) = (self.row.run.clone(), self.folder.clone());

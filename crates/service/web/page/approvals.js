@@ -1,0 +1,59 @@
+// A run's approvals, and the buttons that answer them.
+
+/** @import { Approval } from "./api.js" */
+import { call } from "./api.js";
+import { action, badge, card, html, show, table } from "./dom.js";
+import { moment } from "./format.js";
+
+export class ApprovalsView {
+  #rows = html("div", { class: "scroll approvals" });
+  #trouble = html("span", { class: "trouble", role: "alert" });
+  #comment = html("input", { placeholder: "Comment", "aria-label": "Comment" });
+  element = card("Approvals", this.#rows, this.#trouble, this.#comment);
+
+  /** @param {string} path @param {AbortSignal} signal */
+  constructor(path, signal) {
+    this.path = `${path}/approvals`;
+    this.signal = signal;
+    this.element.hidden = true;
+  }
+
+  /** @param {string | false} answerer This token's name, if it may answer for this run now. */
+  async refresh(answerer) {
+    /** @type {Approval[]} */
+    const approvals = await call(this.path, this.signal);
+    const mayAnswer = (/** @type {Approval} */ { by, answer }) =>
+      answerer !== false && !answer && (by.length === 0 || by.includes(answerer));
+    const rows = approvals.map((approval) => [
+      approval.name,
+      stateOf(approval),
+      html("div", { class: "bar" }, ...(mayAnswer(approval) ? this.#buttons(approval.name) : [])),
+    ]);
+    this.element.hidden = approvals.length === 0;
+    this.#comment.hidden = !approvals.some(mayAnswer);
+    show(
+      this.#rows,
+      table(["Name", "Answer", ""], rows, (index) => approvals[index].name),
+    );
+  }
+
+  /** @param {string} name */
+  #buttons(name) {
+    const send = async (/** @type {boolean} */ approve) => {
+      await call(this.path, this.signal, "POST", { name, approve, comment: this.#comment.value });
+      this.#comment.value = "";
+    };
+    return [action("Approve", () => send(true), this.#trouble), action("Reject", () => send(false), this.#trouble)];
+  }
+}
+
+/** @param {Approval} approval */
+function stateOf({ by, deadline, answer }) {
+  const [verdict, tone] = answer
+    ? [answer.verdict.replace("_", " "), answer.verdict === "approved" ? "good" : "bad"]
+    : ["unanswered", "wait"];
+  const words = answer
+    ? [answer.by && `by ${answer.by}`, moment(answer.at), answer.comment]
+    : [by.length > 0 && `for ${by.join(" or ")}`, `until ${moment(deadline)}`];
+  return html("span", { class: "outcome" }, badge(verdict, tone), ` ${words.filter(Boolean).join(" · ")}`);
+}

@@ -1,0 +1,67 @@
+// Submits a run's program again, with other parameters.
+
+/** @import { Program, Run } from "./api.js" */
+import { linkTo } from "./address.js";
+import { call, request } from "./api.js";
+import { action, button, html } from "./dom.js";
+
+/** @param {string} path @param {AbortSignal} signal */
+export async function offerNewRun(path, signal) {
+  /** @type {Program} */
+  const { parameters, defaults, secrets } = await call(`${path}/program`, signal);
+  const given = (parameters ?? []).map((parameter) => field(parameter, true));
+  const fields = [...given, ...(defaults ?? []).map((parameter) => field(parameter, false))];
+  const hidden = secrets.map((name) => ({ name, input: html("input", { type: "password", autocomplete: "off" }) }));
+  const reuse = html("input", { type: "checkbox" });
+  const trouble = html("p", { class: "trouble", role: "alert" });
+  // So that a second click makes no second run.
+  const headers = { "idempotency-key": crypto.randomUUID() };
+
+  async function start() {
+    const body = {
+      parameters: Object.fromEntries(fields.flatMap(({ entries }) => entries())),
+      secrets: Object.fromEntries(hidden.flatMap(({ name, input }) => (input.value ? [[name, input.value]] : []))),
+      reuse: reuse.checked,
+    };
+    /** @type {Run} */
+    const run = await (await request(`${path}/rerun`, signal, "POST", body, headers)).json();
+    location.hash = linkTo({ run: run.id });
+  }
+
+  /** @type {HTMLDialogElement} */
+  const dialog = html(
+    "dialog",
+    { class: "rerun", "aria-label": "New run" },
+    html("h2", {}, "Run this program again"),
+    ...[...fields, ...hidden].map(({ name, input }) => html("label", {}, html("code", {}, name), input)),
+    hidden.length
+      ? html("p", { class: "faint" }, "A secret may stay empty if you sent it, and the run hasn't succeeded.")
+      : "",
+    html("label", { class: "bar" }, reuse, "Reuse the commands that this run has finished"),
+    trouble,
+    html(
+      "div",
+      { class: "bar" },
+      action("Start", start, trouble),
+      button("Close", () => dialog.close()),
+    ),
+  );
+  dialog.addEventListener("close", () => dialog.remove());
+  document.querySelector("main")?.append(dialog);
+  dialog.showModal();
+}
+
+/** A default counts for as long as its field is empty. @param {string} parameter `NAME=VALUE` @param {boolean} isGiven */
+function field(parameter, isGiven) {
+  const [name] = parameter.split("=", 1);
+  const value = parameter.slice(name.length + 1);
+  const input = html(
+    "textarea",
+    { rows: 1, "aria-label": name, placeholder: isGiven ? "" : value },
+    isGiven ? value : "",
+  );
+  // The field has changed any line ends.
+  const untouched = input.value;
+  const entries = () => (input.value !== untouched ? [[name, input.value]] : isGiven ? [[name, value]] : []);
+  return { name, input, entries };
+}

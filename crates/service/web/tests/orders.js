@@ -1,0 +1,61 @@
+// Answering approvals and running a program again, and what the page shows for deciding on those.
+
+import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { folder, photograph, see, service, submit, token, withPage } from "./harness.js";
+
+/** @param {string} name @param {string} program @param {...string} words @returns {string} Its page. */
+function submitText(name, program, ...words) {
+  writeFileSync(join(folder, `${name}.flow`), program);
+  return `${service}/#token=${token}&run=${submit(`${name}.flow`, ...words)}`;
+}
+
+test("a failed step shows its last line and its host, and a new run has the changed parameters", async () => {
+  const program = `treatment main(code: Int, word: String, key: Secret, lines: Int = 1, end: String = "end") {
+    sh('''seq "$LINES"; echo "$WORD \${#KEY} $END"''',
+      env: { WORD: word, KEY: key, LINES: lines, END: end }) | stdout()
+    sh('''printf 'noise\\n\\033[31m<b>no disk\\033[0m\\n\\n' >&2; exit "$CODE"''', env: { CODE: code }) on engine()
+  }`;
+  writeFileSync(join(folder, "key"), "eight ch");
+  await withPage(submitText("again", program, "code=3", "word=<i>a=b", "key=file:key"), async (page) => {
+    await see(page, ".steps .finding", /^<b>no disk$/);
+    await see(page, ".steps td", "127.0.0.1");
+    await page.getByRole("button", { name: "New run" }).click();
+    await page.getByLabel("code", { exact: true }).fill("none");
+    await page.getByRole("button", { name: "Start" }).click();
+    await see(page, "dialog .trouble", "not a whole number");
+    await page.getByLabel("code", { exact: true }).fill("0");
+    await page.getByLabel("lines", { exact: true }).fill("30000");
+    await photograph(page, "rerun");
+    await page.getByRole("button", { name: "Start" }).click();
+    await see(page, ".heading .badge", "succeeded");
+    await see(page, ".stdout", /30000\s<i>a=b 8 end/);
+    await see(page, "[aria-label=stdout]", "The last 64.0 kB of 169 kB");
+    const [saved] = await Promise.all([
+      page.waitForEvent("download"),
+      page.getByRole("button", { name: "Save" }).click(),
+    ]);
+    assert.match(readFileSync(await saved.path(), "utf8"), /^1\n2\n[^]* end\n$/);
+  });
+});
+
+test("a waiting run is approved on its page, and the next of its group says why it waits", async () => {
+  const program = `treatment main() { approval("<b>live") | bytes() | stdout() }`;
+  const [first, second] = [0, 1].map(() => submitText("gated", program, "--group=main"));
+  await withPage(second, (page) => see(page, ".message", "ahead of it in the group `main`"));
+  for (const [address, answer, status] of [
+    [first, "Approve", "succeeded"],
+    [second, "Reject", "failed"],
+  ]) {
+    await withPage(address, async (page) => {
+      await see(page, ".message", "It waits for the approval of `<b>live`");
+      await page.getByLabel("Comment").fill("<i>looked at it");
+      await photograph(page, "approval");
+      await page.getByRole("button", { name: answer }).click();
+      await see(page, ".heading .badge", status);
+      await see(page, ".approvals td", /by token-.*<i>looked at it/);
+    });
+  }
+});
