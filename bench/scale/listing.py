@@ -31,7 +31,11 @@ def fill(database: str, runs: int) -> None:
     times = f"{time.time() - 600_000} + n * {600_000 / runs}"
     if database.startswith("postgres"):
         statement = _FILL.format(runs=runs, time=times, hex="substr(md5(random()::TEXT), 1, 16)")
-        subprocess.run(["psql", "-qc", statement, "-c", "VACUUM ANALYZE", database], check=True, env=os.environ | {"PGOPTIONS": "-csearch_path=offshoot"})
+        subprocess.run(
+            ["psql", "-qc", statement, "-c", "VACUUM ANALYZE", database],
+            check=True,
+            env=os.environ | {"PGOPTIONS": "-csearch_path=offshoot"},
+        )
     else:
         statement = _FILL.format(runs=runs, time=times, hex="lower(hex(randomblob(8)))")
         subprocess.run(["sqlite3", database, "PRAGMA cache_size = -500000", statement + _INDEX], check=True)
@@ -56,7 +60,9 @@ def main() -> None:
     assert ask(f"search={old}")[1] == [old]
     for query in [*_QUERIES, f"search={old[:7]}"]:
         times, answers = zip(*(ask(query) for _ in range(7)), strict=True)
-        print(f"{query:30} {len(answers[0]):4} runs, median {statistics.median(times):5.0f} ms, at most {max(times):5.0f}")
+        print(
+            f"{query:30} {len(answers[0]):4} runs, median {statistics.median(times):5.0f} ms, at most {max(times):5.0f}"
+        )
 
 
 if __name__ == "__main__":

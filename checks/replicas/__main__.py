@@ -19,8 +19,10 @@ from pathlib import Path
 import client
 from faults import ENGINE_FAULTS, FAULTS, RESTORE
 from fleet import Fleet
+from groups import Deployer, Spans
 from promises import PROMISES, PROMISES_IF_FORGOTTEN, a_key_gives_one_run, a_once_command_never_starts_twice
 from record import Job
+from take_overs import TAKE_OVERS
 from upgrade import SPANNING_RUNS, Upgrade
 
 _FORGET_KEYS = """
@@ -61,9 +63,9 @@ def draw_job(seed: int, number: int) -> Job:
     )
 
 
-def strike(fleet: Fleet, options: argparse.Namespace) -> list[tuple[float, float]]:
-    """Gives the spans of time whose commits the database has lost."""
-    draw, lost = random.Random(options.seed), []
+def strike(fleet: Fleet, options: argparse.Namespace) -> dict[str, Spans]:
+    """Gives the spans of time of each fault."""
+    draw, spans = random.Random(options.seed), collections.defaultdict(list)
     names = options.faults * options.rounds
     time.sleep(3)
     for name in draw.sample(names, len(names)):
@@ -71,10 +73,9 @@ def strike(fleet: Fleet, options: argparse.Namespace) -> list[tuple[float, float
         print(f"{time.strftime('%T')} {name}, {replica.name}, {seconds} s", flush=True)
         with (FAULTS | ENGINE_FAULTS)[name](fleet, replica):
             time.sleep(seconds)
-        if name == RESTORE:
-            lost.append((began, time.time()))
+        spans[name].append((began, time.time()))
         time.sleep(draw.uniform(0, 2))
-    return lost
+    return spans
 
 
 def look_again(fleet: Fleet, jobs: list[Job]) -> None:
@@ -123,8 +124,8 @@ def read_ledgers(fleet: Fleet, jobs: list[Job]) -> None:
         job.cleanings = cleanings.read_text().split() if cleanings.exists() else []
 
 
-def record(options: argparse.Namespace) -> tuple[list[Job], list[Job]]:
-    """Gives the jobs that the database has kept, and those whose acceptance it may have lost."""
+def record(options: argparse.Namespace) -> tuple[list[Job], list[Job], list[str]]:
+    """Gives the jobs that the database has kept, those whose acceptance it may have lost, and what other runs broke."""
     # Fewer places than clients, so that some runs are always queued.
     places = max(1, options.clients * 3 // 4) + (SPANNING_RUNS + 1 if options.later else 0)
     fleet = Fleet(options.binary, options.isolated_in, places, options.orchestrator, bool(options.later))
@@ -139,18 +140,28 @@ def record(options: argparse.Namespace) -> tuple[list[Job], list[Job]]:
             jobs.append(job := draw_job(options.seed, next(numbers)))
             client.see_through(fleet, job)
 
-    with ThreadPoolExecutor(options.clients) as pool:
+    with ThreadPoolExecutor(options.clients + 1) as pool:
         clients = [pool.submit(keep_submitting) for _ in range(options.clients)]
+        deployer = Deployer(fleet, options.seed)
+        clients.append(pool.submit(deployer.keep_deploying, is_over))
         try:
             if upgrade:
                 upgrade.carry_out()
-            lost = strike(fleet, options)
+            spans, broken = strike(fleet, options), []
+            for take_over in TAKE_OVERS if options.faults else []:
+                print(f"{time.strftime('%T')} {take_over.__name__}", flush=True)
+                began = time.time()
+                broken += [f"{take_over.__name__}: {how}" for how in take_over(fleet)]
+                spans["pause-machine"].append((began, time.time()))
         finally:
             is_over.set()
         for ended in clients:
             ended.result()
     if upgrade and (strays := list(upgrade.a_run_finishes_on_its_release())):
         sys.exit(f"BROKEN a_run_finishes_on_its_release: {strays}")
+    lost, pauses = spans[RESTORE], spans["pause-machine"] + spans["pause-host"]
+    disorders = deployer.an_older_version_never_follows_a_newer(lost, pauses)
+    broken += [f"an_older_version_never_follows_a_newer: {how}" for how in disorders]
     kept = [job for job in jobs if not any(job.sent_at < end and start < job.accepted_at for start, end in lost)]
     for job in kept:
         job.met_faults = bool(options.faults)
@@ -162,21 +173,23 @@ def record(options: argparse.Namespace) -> tuple[list[Job], list[Job]]:
     look_again(fleet, kept)
     gather_traces(fleet, kept)
     read_ledgers(fleet, jobs)
-    return kept, [job for job in jobs if job not in kept]
+    return kept, [job for job in jobs if job not in kept], broken
 
 
 def check(options: argparse.Namespace) -> bool:
-    jobs, forgotten = record(options)
+    jobs, forgotten, others = record(options)
     (options.isolated_in / "jobs.pickle").write_bytes(pickle.dumps(jobs + forgotten))
     endings = collections.Counter(job.views[0].ending.status for job in jobs if job.views)
     broken = [(promise, job, how) for job in jobs for promise in PROMISES for how in promise(job)]
     broken += [(promise, job, how) for job in forgotten for promise in PROMISES_IF_FORGOTTEN for how in promise(job)]
     for promise, job, how in broken:
         print(f"BROKEN {promise.__name__}: {job.name} {job.ids[:1]}: {how}")
-    print(f"Endings: {dict(endings)}. Broken promises: {len(broken)}")
+    for other in others:
+        print(f"BROKEN {other}")
+    print(f"Endings: {dict(endings)}. Broken promises: {len(broken) + len(others)}")
     if options.plant:
         return {a_key_gives_one_run, a_once_command_never_starts_twice} <= {promise for promise, _, _ in broken}
-    return not broken and endings["succeeded"] > 0
+    return not broken and not others and endings["succeeded"] > 0
 
 
 def main() -> int:

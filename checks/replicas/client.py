@@ -10,6 +10,7 @@ import time
 import urllib.error
 import urllib.request
 from pathlib import Path
+from typing import Any
 
 from fleet import TOKEN, Fleet, eventually
 from record import Ending, Job, View
@@ -22,12 +23,13 @@ class Trouble(Exception):
     pass
 
 
-def request(url: str, method: str = "GET") -> bytes:
+def request(url: str, method: str = "GET", body: object = None, key: str = "") -> bytes:
     """Waits out whatever isn't a refusal."""
     deadline = time.monotonic() + PATIENCE_SECONDS
+    headers = {"Authorization": f"Bearer {TOKEN}", "Content-Type": "application/json", "Idempotency-Key": key}
     while True:
         try:
-            asked = urllib.request.Request(url, method=method, headers={"Authorization": f"Bearer {TOKEN}"})
+            asked = urllib.request.Request(url, json.dumps(body).encode() if body else None, headers, method=method)
             with urllib.request.urlopen(asked, timeout=60) as answer:
                 return bytes(answer.read())
         except (OSError, http.client.HTTPException) as error:
@@ -39,13 +41,18 @@ def request(url: str, method: str = "GET") -> bytes:
             time.sleep(0.3)
 
 
-def view(service: str, run_id: str) -> View:
+def await_ending(service: str, run_id: str) -> dict[str, Any]:
     url = f"{service}/v1/runs/{run_id}"
     deadline = time.monotonic() + PATIENCE_SECONDS
     while (run := json.loads(request(url)))["status"] in ("queued", "running"):
         if time.monotonic() > deadline:
             raise Trouble(f"it is still {run['status']}")
         time.sleep(0.3)
+    return dict(run)
+
+
+def view(service: str, run_id: str) -> View:
+    url, run = f"{service}/v1/runs/{run_id}", await_ending(service, run_id)
     with tarfile.open(fileobj=io.BytesIO(request(f"{url}/outputs"))) as archive:
         outputs = {entry.name: file.read() for entry in archive if (file := archive.extractfile(entry))}
     stdout, stderr, logs, events = (request(f"{url}/{name}") for name in ("stdout", "stderr", "logs", "events"))
