@@ -89,7 +89,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
-    let is_state = |run: &&str| Path::new(run).is_dir() || offshoot_graph::Location::is_object(run.as_bytes());
+    let is_state = |run: &&str| Path::new(run).is_dir() || run.contains('/');
     if let Some(state) = args.answering.run().filter(is_state) {
         return args.answering.save(state.as_ref());
     }

@@ -17,7 +17,7 @@ const PROJECT: &str = r#"
     script 'mkdir -p reports; echo passed | tee report.xml reports/a' test.sh
     script : configure deploy.sh publish.sh
     cp test.sh ..; cd ../tools
-    script : announce cloud ctest curl deploy
+    script : announce cloud ctest curl deploy post-status
     script cat encode xz
     script 'cat before > /dev/null & cat after > /dev/null; wait; echo 95' score
     script 'mkdir out; cp *.png out' render
@@ -52,7 +52,15 @@ fn run(folder: &Folder, program: &str) -> Result<(), String> {
     });
     let path = format!("{}:{}", folder.path("tools").display(), std::env::var("PATH").unwrap());
     let mut command = folder.command(env!("CARGO_BIN_EXE_offshoot"));
-    let output = command.args(["run", "main.flow"]).args(arguments).env("PATH", path).output().unwrap();
+    command.args(["run", "main.flow"]).args(arguments).env("PATH", path);
+    let asks = program.contains("approval(");
+    let root = std::thread::spawn(move || command.args(asks.then_some("--state=state")).output().unwrap());
+    while asks && !root.is_finished() {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        let mut approve = folder.command(env!("CARGO_BIN_EXE_offshoot"));
+        approve.args(["submit", "--approve=./state"]).env("USER", "ana").output().unwrap();
+    }
+    let output = root.join().unwrap();
     if output.status.success() { Ok(()) } else { Err(String::from_utf8_lossy(&output.stderr).into()) }
 }
 
