@@ -114,7 +114,7 @@ function label({ life, depth }, run) {
   const notes = [taken > 1 ? ` and ${taken - 1} more` : "", attempt > 1 ? ` attempt ${attempt}` : ""];
   return html(
     "div",
-    { title: life.host ? `${subgraph}, on ${life.host}` : subgraph, class: tone },
+    { title: subgraph, class: tone },
     "  ".repeat(depth) + subgraph,
     html("span", { class: "faint" }, ...notes),
   );
