@@ -31,7 +31,7 @@ struct Open {
 
 impl Accounts {
     /// Starts one of the attempt's commands. [`Self::note_end`] must follow if it succeeds.
-    pub fn start(&mut self, account: Account, start: impl FnOnce(&Cgroup) -> io::Result<u32>) -> io::Result<u32> {
+    pub fn start<T>(&mut self, account: Account, start: impl FnOnce(&Cgroup) -> io::Result<T>) -> io::Result<T> {
         let Account { tag, limits } = account;
         let memory = limits.memory.map(|bytes| bytes.max(MEMORY_BYTES_MIN));
         let allotment = match self.allotments.entry(limits) {

@@ -19,7 +19,7 @@ use tokio::process::{Child, Command};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, SetOnce, mpsc, watch};
 
 /// Few, so that a lease never waits behind a queue of starts.
-const STARTS_IN_FLIGHT_MAX: usize = 4;
+const STARTS_IN_FLIGHT_MAX: usize = 8;
 /// How long a guard that is no longer needed may take to exit, before it is killed.
 const EXIT_PATIENCE: Duration = Duration::from_secs(5);
 

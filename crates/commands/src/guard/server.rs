@@ -6,7 +6,7 @@ use super::leftovers::{Leftovers, Verdict};
 use super::protocol::{CutOff, Exit, Launch, Liveness, Report, Request, decode, encode};
 use super::writing_jobs::WritingJobs;
 use crate::container::WORK_FOLDER;
-use offshoot_os::supervise::{CgroupError, EngineLine, Entrance, PipeEnd, ProcessTrees};
+use offshoot_os::supervise::{CgroupError, EngineLine, Entrance, PipeEnd, ProcessTrees, Starting};
 use offshoot_os::{now, os_string_from_bytes, path_from_bytes};
 use std::collections::{BTreeSet, HashMap};
 use std::io;
@@ -51,6 +51,7 @@ fn serve() -> io::Result<()> {
     let mut server = Server {
         line,
         trees,
+        starts: HashMap::new(),
         commands,
         lease,
         folder,
@@ -79,6 +80,8 @@ struct Server {
     line: EngineLine,
     trees: ProcessTrees,
     commands: HashMap<u64, Running>,
+    /// Those of them whose start hasn't been reported, with their process ids.
+    starts: HashMap<u64, (u32, Starting)>,
     lease: Option<Duration>,
     folder: Option<PathBuf>,
     slots: BTreeSet<PathBuf>,
@@ -129,13 +132,15 @@ impl Running {
 
 impl Server {
     fn step(&mut self) -> io::Result<()> {
-        let messages = self.line.wait(self.longest_wait())?;
+        let longest_wait = self.longest_wait();
+        let messages = self.line.wait(longest_wait, self.starts.values_mut().map(|(_, start)| start).collect())?;
         for message in messages {
             self.handle(decode(&message.bytes)?, message.ends);
         }
         for (request, ends) in std::mem::take(&mut self.postponed) {
             self.handle(request, ends);
         }
+        self.report_starts(|_, start| !start.is_under_way());
         self.wards.accounts().into_iter().for_each(|account| self.freeze_or_thaw(account));
         if self.lease_is_over() {
             self.lose_all_but(|wards, account| wards.frost(account) == Frost::Frozen);
@@ -160,7 +165,8 @@ impl Server {
         let commands = || self.commands.iter().filter(|(_, command)| command.account == account);
         let is_ending = commands().any(|(_, command)| command.kill_at.is_some());
         match frost {
-            Frost::Thawed if is_ending => {}
+            // Until its exec, a command holds all of the guard's descriptors open.
+            Frost::Thawed if is_ending || commands().any(|(tag, _)| self.starts.contains_key(tag)) => {}
             Frost::Thawed if cgroup.set_frozen(true).is_err() => self.unprotect(account),
             Frost::Thawed => self.wards.note_frost(account, Frost::Freezing),
             _ if is_ending => self.kill_frozen(account),
@@ -269,14 +275,9 @@ impl Server {
                 if let Some(breach) = self.accounts.judge(launch.account.tag) {
                     return self.report(tag, Report::Killed(breach));
                 }
-                let report = match self.start(tag, *launch, ends) {
-                    Ok(pid) => Report::Started { pid },
-                    Err(error) if error.get_ref().is_some_and(|it| it.is::<CgroupError>()) => {
-                        Report::Trouble(error.to_string())
-                    }
-                    Err(error) => Report::NotStarted { os_error: error.raw_os_error(), message: error.to_string() },
-                };
-                self.report(tag, report);
+                if let Err(error) = self.start(tag, *launch, ends) {
+                    self.report(tag, not_started(&error));
+                }
             }
             Request::EndInput { tag, writer } => {
                 self.commands.get_mut(&tag).and_then(|command| command.input_writers.get_mut(writer)?.take());
@@ -314,7 +315,7 @@ impl Server {
         }
     }
 
-    fn start(&mut self, tag: u64, launch: Launch, ends: Vec<PipeEnd>) -> io::Result<u32> {
+    fn start(&mut self, tag: u64, launch: Launch, ends: Vec<PipeEnd>) -> io::Result<()> {
         let pipes = ends.iter().map(PipeEnd::identity).collect();
         let mut ends = ends.into_iter();
         let mut next_end = || ends.next().ok_or(io::ErrorKind::InvalidInput);
@@ -329,7 +330,8 @@ impl Server {
             .stderr(next_end()?);
         let entrance =
             launch.container.map(|keeper| Entrance { keeper, is_sandbox: launch.is_sandboxed, folder: WORK_FOLDER });
-        let pid = self.accounts.start(launch.account, |cgroup| self.trees.spawn(tag, command, cgroup, entrance))?;
+        let (pid, starting) =
+            self.accounts.start(launch.account, |cgroup| self.trees.spawn(tag, command, cgroup, entrance))?;
         let account = launch.account.tag;
         let input_writers = ends.map(Some).collect();
         let seen_at = launch.container.map(|_| WORK_FOLDER.into());
@@ -339,7 +341,21 @@ impl Server {
             tag,
             Running { account, input_writers, pipes, writing_jobs, grace: launch.grace, ..Running::default() },
         );
-        Ok(pid)
+        self.starts.insert(tag, (pid, starting));
+        Ok(())
+    }
+
+    fn report_starts(&mut self, is_over: impl Fn(u64, &Starting) -> bool) {
+        for (tag, (pid, start)) in Vec::from_iter(self.starts.extract_if(|&tag, (_, start)| is_over(tag, start))) {
+            let started = start.wait();
+            if started.is_err() {
+                let account = self.commands.remove(&tag).expect("it was starting").account;
+                self.trees.forget(tag);
+                self.accounts.note_end(account, true);
+                self.forget_if_closed(account);
+            }
+            self.report(tag, started.map_or_else(|error| not_started(&error), |()| Report::Started { pid }));
+        }
     }
 
     fn lose_all_but(&mut self, is_spared: impl Fn(&Wards, u64) -> bool) {
@@ -350,6 +366,7 @@ impl Server {
     fn note_exits(&mut self) {
         let now = now();
         for (tag, status, was_killed) in self.trees.reap() {
+            self.report_starts(|other, _| other == tag);
             if let Some(command) = self.commands.get_mut(&tag) {
                 command.status = Some(status);
                 command.leftovers = Some(Leftovers::new(now, command.grace));
@@ -424,6 +441,7 @@ impl Server {
     fn finish(&mut self, tag: u64) {
         self.heed_signals();
         self.trees.forget(tag);
+        self.starts.remove(&tag);
         let Running {
             account,
             lost,
@@ -460,5 +478,12 @@ impl Server {
             offshoot_filetree::remove_tree(folder).ok();
         }
         self.slots.iter().for_each(|base| offshoot_folders::clear_abandoned(base));
+    }
+}
+
+fn not_started(error: &io::Error) -> Report {
+    match error.get_ref().is_some_and(|it| it.is::<CgroupError>()) {
+        true => Report::Trouble(error.to_string()),
+        false => Report::NotStarted { os_error: error.raw_os_error(), message: error.to_string() },
     }
 }

@@ -53,7 +53,7 @@ pub fn run_inside(
     {
         let mut child = None;
         spawn_inside(command, entrance, |mut command| {
-            Ok(rustix::process::Pid::from_child(child.insert(command.spawn()?)))
+            Ok((rustix::process::Pid::from_child(child.insert(command.spawn()?)), super::Starting::default()))
         })?;
         child.expect("it has started").wait()
     }

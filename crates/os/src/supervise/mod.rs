@@ -9,6 +9,7 @@ mod init;
 mod own_disk;
 mod privacy;
 mod renames;
+mod starting;
 #[cfg(unix)]
 mod unix;
 #[cfg(windows)]
@@ -32,6 +33,7 @@ pub use init::leave_an_init_behind;
 pub use own_disk::mount_own_disk;
 pub use privacy::{Exposure, conceal_memory, conceal_variables};
 pub use renames::{Change, RenameWatch};
+pub use starting::Starting;
 pub use system::line::{EngineLine, GuardLine};
 pub use system::pipe::{NamedPipe, PipeEnd, PipeReader, PipeWriter};
 pub use system::trees::{ProcessTrees, kill_tagged, tree_cpu_time};

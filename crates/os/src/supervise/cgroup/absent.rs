@@ -21,8 +21,11 @@ impl Allotment {
 
 impl Cgroup {
     #[cfg(unix)]
-    pub(in crate::supervise) fn spawn(&self, mut command: std::process::Command) -> io::Result<rustix::process::Pid> {
-        command.spawn().map(|child| rustix::process::Pid::from_child(&child))
+    pub(in crate::supervise) fn spawn(
+        &self,
+        mut command: std::process::Command,
+    ) -> io::Result<(rustix::process::Pid, crate::supervise::Starting)> {
+        command.spawn().map(|child| (rustix::process::Pid::from_child(&child), Default::default()))
     }
 
     pub fn refusal(&self, _allotment: &mut Allotment) -> Option<Refusal> {

@@ -1,6 +1,6 @@
 //! Linux's namespaces and overlayfs, for [`crate::supervise::ContainerPlan`].
 
-use crate::supervise::{ContainerPlan, Entrance, Libraries};
+use crate::supervise::{ContainerPlan, Entrance, Libraries, Starting};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
 use rustix::mount::{self, MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags};
@@ -203,8 +203,8 @@ pub(super) fn change_mounts(tree: BorrowedFd, attr_set: u64, users: Option<Borro
 pub fn spawn_inside(
     mut command: Command,
     Entrance { keeper, is_sandbox, folder }: Entrance,
-    spawn: impl FnOnce(Command) -> io::Result<Pid>,
-) -> io::Result<Pid> {
+    spawn: impl FnOnce(Command) -> io::Result<(Pid, Starting)>,
+) -> io::Result<(Pid, Starting)> {
     let keeper = process::pidfd_open(Pid::from_raw(keeper as i32).ok_or(Errno::SRCH)?, PidfdFlags::empty())?;
     let users = if process::geteuid().is_root() { ThreadNameSpaceType::empty() } else { ThreadNameSpaceType::USER };
     let (folder, (successor, names_successor)) =
@@ -223,12 +223,14 @@ pub fn spawn_inside(
     };
     // SAFETY: the closure only makes system calls, and allocates nothing.
     unsafe { command.pre_exec(enter) };
-    let child = spawn(command)?;
-    let Some(mut successor) = successor else { return Ok(child) };
+    let (child, starting) = spawn(command)?;
+    let Some(mut successor) = successor else { return Ok((child, starting)) };
     _ = process::waitpid(Some(child), process::WaitOptions::empty());
     let mut id = [0; size_of::<i32>()];
-    successor.read_exact(&mut id).map_err(|_| Errno::AGAIN)?;
-    Ok(Pid::from_raw(i32::from_ne_bytes(id)).ok_or(Errno::SRCH)?)
+    match successor.read_exact(&mut id).ok().and_then(|()| Pid::from_raw(i32::from_ne_bytes(id))) {
+        Some(successor) => Ok((successor, starting)),
+        None => starting.wait().and(Err(Errno::AGAIN.into())),
+    }
 }
 
 /// Opens a file whose path starts with `folder`, through no link below that. A link that was made in a container leads

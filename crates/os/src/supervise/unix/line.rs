@@ -1,7 +1,7 @@
 //! The line between an engine and its guard: a socket, which is the guard's standard input.
 
 use super::pipe::PipeEnd;
-use crate::supervise::{MESSAGE_ENDS_MAX, Message, frame};
+use crate::supervise::{MESSAGE_ENDS_MAX, Message, Starting, frame};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, FdFlags};
 use rustix::net::{
@@ -105,8 +105,8 @@ impl EngineLine {
         self.outbox.extend(frame::encode(bytes, &[]));
     }
 
-    /// Waits at most `timeout` for messages or a child's exit. Fails once the engine is gone.
-    pub fn wait(&mut self, timeout: Option<Duration>) -> io::Result<Vec<Message>> {
+    /// Waits at most `timeout` for messages, a child's exit or the end of one of `starts`. Fails once the engine is gone.
+    pub fn wait(&mut self, timeout: Option<Duration>, starts: Vec<&mut Starting>) -> io::Result<Vec<Message>> {
         let mut wanted = PollFlags::IN;
         if !self.outbox.is_empty() {
             // A broken socket shows when it is read.
@@ -115,10 +115,15 @@ impl EngineLine {
             wanted.set(PollFlags::OUT, !self.outbox.is_empty());
         }
         let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
-        let mut watched = [PollFd::new(&self.socket, wanted), PollFd::new(&self.signals, PollFlags::IN)];
+        let mut watched = vec![PollFd::new(&self.socket, wanted), PollFd::new(&self.signals, PollFlags::IN)];
+        watched.extend(starts.iter().flat_map(|start| &start.failure).map(|pipe| PollFd::new(pipe, PollFlags::IN)));
         match poll(&mut watched, timeout.as_ref()) {
             Ok(_) | Err(Errno::INTR) => {}
             Err(error) => return Err(error.into()),
+        }
+        let are_quiet = Vec::from_iter(watched[2..].iter().map(|pipe| pipe.revents().is_empty()));
+        for (start, is_quiet) in starts.into_iter().filter(|start| start.failure.is_some()).zip(are_quiet) {
+            start.is_under_way = is_quiet;
         }
         let _ = self.signals.read(&mut [0; READ_BYTES]);
         while self.read_some()? {}

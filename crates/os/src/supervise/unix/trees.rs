@@ -5,7 +5,7 @@
 
 use super::kernel;
 use crate::supervise::container::spawn_inside;
-use crate::supervise::{Cgroup, Entrance, Survivor};
+use crate::supervise::{Cgroup, Entrance, Starting, Survivor};
 use rustix::process::{self, Pid, Signal, WaitOptions};
 use std::collections::{HashMap, HashSet};
 use std::io;
@@ -48,7 +48,7 @@ impl ProcessTrees {
         command: Command,
         cgroup: &Cgroup,
         entrance: Option<Entrance>,
-    ) -> io::Result<u32> {
+    ) -> io::Result<(u32, Starting)> {
         let low_half = u64::from(u32::MAX);
         self.sweeper = self.sweeper.or_else(|| kernel::start_sweeper(tag & !low_half..=tag | low_half));
         let tripwire = kernel::Tripwire::new()?;
@@ -65,12 +65,12 @@ impl ProcessTrees {
             };
             cgroup.spawn(command)
         };
-        let leader =
+        let (leader, starting) =
             if let Some(entrance) = entrance { spawn_inside(command, entrance, spawn) } else { spawn(command) }?;
         let adopter = entrance.filter(|it| it.is_sandbox).and_then(|it| Pid::from_raw(it.keeper as i32));
         self.trees.insert(tag, Tree { leader, adopter, leader_runs: true, has_group: true, _tripwire: tripwire });
         self.tags_by_leader.insert(leader, tag);
-        Ok(leader.as_raw_pid() as u32)
+        Ok((leader.as_raw_pid() as u32, starting))
     }
 
     /// The trees whose first process has exited since the last call, with its status, which is 128 + N after signal N, and

@@ -88,7 +88,11 @@ impl EngineLine {
         self.outbox.extend(frame::encode(bytes, &[]));
     }
 
-    pub fn wait(&mut self, _timeout: Option<Duration>) -> io::Result<Vec<Message>> {
+    pub fn wait(
+        &mut self,
+        _timeout: Option<Duration>,
+        _starts: Vec<&mut crate::supervise::Starting>,
+    ) -> io::Result<Vec<Message>> {
         if !self.outbox.is_empty() {
             let sent = self.reports.try_write(&self.outbox).unwrap_or(0);
             self.outbox.drain(..sent);

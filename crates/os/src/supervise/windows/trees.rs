@@ -38,7 +38,7 @@ impl ProcessTrees {
         mut command: Command,
         _: &crate::supervise::Cgroup,
         _entrance: Option<crate::supervise::Entrance>,
-    ) -> io::Result<u32> {
+    ) -> io::Result<(u32, crate::supervise::Starting)> {
         let job = new_job()?;
         let mut child = command.creation_flags(CREATE_SUSPENDED).spawn()?;
         // SAFETY: both handles are open.
@@ -52,7 +52,7 @@ impl ProcessTrees {
         }
         let pid = child.id();
         self.0.insert(tag, (job, Some(child)));
-        Ok(pid)
+        Ok((pid, Default::default()))
     }
 
     pub fn reap(&mut self) -> Vec<(u64, i64, bool)> {

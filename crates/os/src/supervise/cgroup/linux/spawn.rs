@@ -4,16 +4,15 @@
 //! its unified group, and its only thread moves itself into those of version 1.
 
 use super::{Cgroup, about, set};
-use rustix::process::{Pid, WaitOptions, waitpid};
+use crate::supervise::Starting;
+use rustix::process::Pid;
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 const CLONE_INTO_CGROUP: u64 = 1 << 33;
-/// In place of a group's index, in what a child that failed tells its parent.
-const PROGRAM: u8 = u8::MAX;
 
 /// The kernel's `clone_args`.
 #[repr(C)]
@@ -28,29 +27,20 @@ struct CloneArguments {
 
 impl Cgroup {
     /// The caller's other threads, if it has any, must hold no lock.
-    pub(in crate::supervise) fn spawn(&self, mut command: Command) -> io::Result<Pid> {
+    pub(in crate::supervise) fn spawn(&self, mut command: Command) -> io::Result<(Pid, Starting)> {
         if self.groups.is_empty() {
-            return command.spawn().map(|child| Pid::from_child(&child));
+            return command.spawn().map(|child| (Pid::from_child(&child), Starting::default()));
         }
-        let (mut failures, mut failure) = io::pipe()?;
+        let (failures, mut failure) = io::pipe()?;
         let (child, is_born_inside) = self.fork()?;
         let Some(child) = child else {
-            let (culprit, error) = self.enter(is_born_inside).err().unwrap_or_else(|| (PROGRAM, command.exec()));
-            _ = failure.write_all(&[culprit, error.raw_os_error().unwrap_or(libc::EINVAL) as u8]);
+            let (by_cgroup, error) =
+                self.enter(is_born_inside).map_or_else(|error| (1, error), |()| (0, command.exec()));
+            _ = failure.write_all(&[by_cgroup, error.raw_os_error().unwrap_or(libc::EINVAL) as u8]);
             // SAFETY: it ends the copy, without running what its parent has yet to.
             unsafe { libc::_exit(127) }
         };
-        drop(failure);
-        let mut said = [0; 2];
-        if failures.read_exact(&mut said).is_err() {
-            return Ok(child);
-        }
-        _ = waitpid(Some(child), WaitOptions::empty());
-        let error = io::Error::from_raw_os_error(said[1].into());
-        Err(match self.groups.get(usize::from(said[0])) {
-            Some((_, group)) => about(group, error),
-            None => error,
-        })
+        Ok((child, Starting { failure: Some(failures), is_under_way: true }))
     }
 
     /// Gives the child, or `None` in the child, and whether that is in the unified group.
@@ -71,15 +61,15 @@ impl Cgroup {
         Ok((forked(unsafe { libc::fork() })?, false))
     }
 
-    fn enter(&self, is_born_inside: bool) -> Result<(), (u8, io::Error)> {
+    fn enter(&self, is_born_inside: bool) -> io::Result<()> {
         _ = self.cores.map(|cores| rustix::thread::sched_setaffinity(None, &cores));
         if self.is_killed_first {
             _ = set("/proc/self".as_ref(), "oom_score_adj", 1000);
         }
-        self.groups.iter().zip(0..).try_for_each(|((hierarchy, group), index)| match hierarchy.is_unified {
+        self.groups.iter().try_for_each(|(hierarchy, group)| match hierarchy.is_unified {
             true if is_born_inside => Ok(()),
-            true => set(group, "cgroup.procs", 0).map_err(|error| (index, error)),
-            false => set(group, "tasks", 0).map_err(|error| (index, error)),
+            true => set(group, "cgroup.procs", 0),
+            false => set(group, "tasks", 0),
         })
     }
 }
