@@ -108,7 +108,7 @@ impl Allotment {
 
     /// Takes back one that [`Self::add`] gave, and that was never killed, for a later attempt.
     pub fn recycle(&mut self, cgroup: Cgroup) {
-        if self.spares.len() < SPARES_MAX && self.groups.iter().any(|(at, _)| at.is_unified && !at.has("memory")) {
+        if self.spares.len() < SPARES_MAX && self.groups.iter().any(|(at, _)| at.is_unified) {
             self.spares.push(cgroup);
         }
     }

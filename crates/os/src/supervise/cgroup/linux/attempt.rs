@@ -9,6 +9,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
+/// An attempt's peak of memory, and the files cached for it, count in the peak of the next in its group.
+const INHERITED_PEAK_BYTES_MAX: u64 = 8 << 20;
+
 /// It has a group that can be frozen: the unified one, or else one of version 1's `freezer`. Dropping it removes its
 /// groups if they are empty. If not, they go with the allotment.
 pub struct Cgroup {
@@ -48,14 +51,14 @@ impl Cgroup {
         if at.has("pids") { set(&path, "pids.max", processes_max) } else { Ok(()) }
     }
 
-    /// Readies it for another attempt, unless that could tell it from a new one. A group for memory is always made anew,
-    /// because the files cached for one attempt would count in the peak of the next.
+    /// Readies it for another attempt, unless that could tell it from a new one.
     pub(super) fn renew(mut self, processes_max: u64) -> Option<Self> {
+        let has_used_little = self.peak_memory_bytes().is_some_and(|peak| peak <= INHERITED_PEAK_BYTES_MAX);
         for (at, group) in self.groups.iter().filter(|(at, _)| !is_shared(at)) {
-            if !at.is_unified && at.controllers == ["memory"] {
+            if at.is_unified || at.controllers != ["memory"] {
+                (is_as_new(at, group, processes_max) && (has_used_little || !at.has("memory"))).then_some(())?;
+            } else if !has_used_little {
                 fs::remove_dir(group).and_then(|()| fs::create_dir(group)).ok()?;
-            } else if at.has("memory") || !is_as_new(at, group, processes_max) {
-                return None;
             }
         }
         self.earlier_cpu_time += self.cpu_time()?;

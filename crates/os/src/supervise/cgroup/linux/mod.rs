@@ -15,7 +15,7 @@ pub use removal::{remove_abandoned_cgroups, remove_cgroups_of};
 
 use super::CgroupError;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::Path;
 
 fn set(group: &Path, file: &str, value: impl ToString) -> io::Result<()> {
@@ -29,7 +29,10 @@ fn text(group: &Path, file: &str) -> String {
 
 /// The number after `key` on a line of the file. A file that is one number has the empty key.
 fn number(group: &Path, file: &str, key: &str) -> Option<u64> {
-    text(group, file).lines().find_map(|line| line.strip_prefix(key)?.trim().parse().ok())
+    // Such a file is short, and comes in one read.
+    let mut bytes = [0; 1024];
+    let length = File::open(group.join(file)).ok()?.read(&mut bytes).ok()?;
+    str::from_utf8(&bytes[..length]).ok()?.lines().find_map(|line| line.strip_prefix(key)?.trim().parse().ok())
 }
 
 /// A shortage stays as it is, to be waited out.
