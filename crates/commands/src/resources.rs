@@ -1,6 +1,6 @@
 //! What the commands of one engine share, each with its limit.
 
-use crate::attempt::{FolderLine, IdleWorkers, Meters};
+use crate::attempt::{FolderLine, IdleWorkers, Meters, SpareFolders};
 use crate::guard::Guard;
 use crate::runner::lock;
 use crate::shortage::Activity;
@@ -34,6 +34,7 @@ pub struct Resources {
     pub activity: Activity,
     pub workers: IdleWorkers,
     pub meters: Meters,
+    pub spare_folders: SpareFolders,
     /// Ends the engine, if its work could go to another machine.
     pub leave_host: OnceLock<fn(offshoot_graph::Lack, &str)>,
     pub images: crate::container::Images,
@@ -73,6 +74,7 @@ impl Resources {
             activity,
             workers,
             meters: Meters::default(),
+            spare_folders: SpareFolders::default(),
             leave_host: OnceLock::new(),
             images,
             own_disk: OnceLock::new(),
@@ -118,8 +120,17 @@ impl Resources {
     }
 
     pub async fn remove(&self, folder: PathBuf) {
+        self.remove_unless(folder, |_| false).await;
+    }
+
+    /// `is_spared` may block.
+    pub async fn remove_unless(
+        &self,
+        folder: PathBuf,
+        is_spared: impl FnOnce(&std::path::Path) -> bool + Send + 'static,
+    ) {
         let _turn = self.removals.acquire().await;
-        on_thread(move || offshoot_filetree::remove_tree(&folder)).await.ok();
+        on_thread(move || is_spared(&folder) || offshoot_filetree::remove_tree(&folder).is_ok()).await;
     }
 
     pub fn pipe_growth(&self) -> PipeGrowth<'_> {

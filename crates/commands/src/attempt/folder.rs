@@ -1,10 +1,12 @@
 //! An attempt's private folder: where it works, its `HOME` and its `TMPDIR`, side by side.
 
 use super::lasting::Lasting;
+use super::spare_folders::Condition;
 use super::untying::Untying;
 use super::worker::{FilesHash, Kind};
 use super::{Attempt, Feed, Feeds, Step, failure, trouble};
 use crate::container::Container;
+use crate::resources::Resources;
 use crate::shortage::Shortage;
 use offshoot_filetree::TreeWriter;
 use offshoot_graph::Piece;
@@ -22,6 +24,7 @@ pub struct Folder {
     /// Once it has started, if the attempt runs in one.
     pub container: OnceCell<Arc<Container>>,
     is_given_away: AtomicBool,
+    when_new: Option<Condition>,
 }
 
 impl Folder {
@@ -35,9 +38,13 @@ impl Folder {
                 let root = own.resources.workplace(&own.guard)?.join(NEXT.fetch_add(1, Ordering::Relaxed).to_string());
                 let root = lasting.as_ref().map_or(root, |lasting| lasting.root.clone());
                 let is_given_away = AtomicBool::new(lasting.is_some());
-                let folder = Self { root, is_given_away, lasting, container: OnceCell::new() };
-                let parts = [folder.work(), folder.home(), folder.temporary()];
-                parts.iter().try_for_each(|part| offshoot_os::create_private_dir(part)).map(|()| folder)
+                let mut folder = Self { root, is_given_away, lasting, container: OnceCell::new(), when_new: None };
+                if folder.lasting.is_some() || !own.resources.spare_folders.take(&folder.root) {
+                    let parts = [folder.work(), folder.home(), folder.temporary()];
+                    parts.iter().try_for_each(|part| offshoot_os::create_private_dir(part))?;
+                }
+                folder.when_new = Condition::of(&folder.root);
+                io::Result::Ok(folder)
             };
             match attempt.resources.on_disk(create).await {
                 Ok(folder) => return Ok(folder),
@@ -56,9 +63,15 @@ impl Folder {
         self.root.clone()
     }
 
-    /// What the attempt has to remove.
-    pub fn into_own(self) -> Option<PathBuf> {
-        (!self.is_given_away.into_inner()).then_some(self.root)
+    pub async fn dispose(self, resources: &Arc<Resources>, has_ended_well: bool) {
+        let Self { root, when_new, container, is_given_away, .. } = self;
+        let (own, when_new) = (resources.clone(), when_new.filter(|_| has_ended_well && !container.initialized()));
+        drop(container);
+        if !is_given_away.into_inner() {
+            resources
+                .remove_unless(root, move |root| when_new.is_some_and(|it| own.spare_folders.offer(root, it)))
+                .await;
+        }
     }
 
     /// A folder on its disk that stays when a worker's is removed.

@@ -25,6 +25,7 @@ mod reports;
 mod services;
 mod shared;
 mod shell;
+mod spare_folders;
 mod spill;
 mod steps;
 mod tail;
@@ -39,6 +40,7 @@ pub use meter::Meters;
 pub use remains::Surroundings;
 pub use shared::SharedTree;
 pub use shell::unpack_folders;
+pub use spare_folders::SpareFolders;
 pub use worker::IdleWorkers;
 
 use crate::guard::{Guard, OpenAccount};
@@ -261,9 +263,10 @@ impl Attempt {
         }
         self.account.usage().await.into_iter().for_each(|usage| self.emit(CommandEvent::Used(usage)));
         let _place = self.resources.unremoved.acquire().await;
+        let has_ended_well = outcome == CommandOutcome::Accepted(0);
         self.emit(CommandEvent::Finished(outcome));
-        if let Some(root) = folder.ok().and_then(Folder::into_own) {
-            self.resources.remove(root).await;
+        if let Ok(folder) = folder {
+            folder.dispose(&self.resources, has_ended_well).await;
         }
     }
 

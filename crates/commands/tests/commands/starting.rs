@@ -153,3 +153,18 @@ fn a_script_is_strict_and_has_no_pipe_for_a_missing_input() {
         assert_ne!(outcome, Accepted(0), "{script}");
     }
 }
+
+#[test]
+fn no_command_finds_a_trace_of_an_earlier_one() {
+    let bench = Bench::new();
+    for trace in [":", "touch a", "touch ~/a", "touch \"$TMPDIR/a\"", "touch ../a", "chmod 755 ~", "rmdir ~", ":"] {
+        for _ in 0..4 {
+            let (outcome, record) = bench.run(sh(&format!("find .. -printf '%m %P,\\n' | sort; {trace}")), vec![]);
+            assert_eq!(
+                (outcome, record.stdout().as_str()),
+                (Accepted(0), "700 ,\n700 home,\n700 tmp,\n700 work,\n"),
+                "{trace}"
+            );
+        }
+    }
+}
