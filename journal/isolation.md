@@ -36,3 +36,8 @@ descriptors at the end.
 A path is checked when its step starts, and a run can save a link at any time. Opening every file beneath a handle would have meant rewriting
 storage. A `nosymfollow` mount fails, since `realpath` reads links itself. So a run may have no link that could lead out. Resolving the
 target isn't enough, because `a/..` changes its meaning when `a` becomes a link.
+
+## Figures
+
+From a debug build, on 32 cores with a load of about 43. Fifty runs of `true`, one after another, took 62, 70 and 58 ms each in sandboxes. One download of
+500 MB from the same machine ran at 202 MB/s in a sandbox, and at 942 MB/s outside. Streams don't take that way, since the engine carries them.
