@@ -306,6 +306,8 @@ pub fn draw_program(seed: u64, options: &Options) -> (Limits, Generated) {
         checkpoint_every_bytes: dice.magnitude(chunk / 2..=chunk * 32),
         whole_bytes_max: dice.magnitude(1..=(chunk * 4).min(512)),
         copy_bytes_a_worked_second: dice.one_of([1, 1000, 5_000_000]),
+        fleeting_bytes_min: u64::MAX,
+        fleeting_bytes_a_second_min: 0,
         lend_bytes_min: (chunk / 4).min(window_bytes_min).max(1),
     };
     if let Some(program) = &options.program {

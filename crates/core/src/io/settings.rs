@@ -61,6 +61,9 @@ pub struct Limits {
     pub whole_bytes_max: u64,
     /// A finished command's output is copied to the run's state if it is at most this much for each second of its work.
     pub copy_bytes_a_worked_second: u64,
+    /// A stream between two commands is no longer kept for a loss once it is this long, and has come at this rate.
+    pub fleeting_bytes_min: u64,
+    pub fleeting_bytes_a_second_min: u64,
     /// The smallest piece that travels by reference.
     pub lend_bytes_min: u64,
 }
@@ -90,6 +93,8 @@ impl Limits {
             checkpoint_every_bytes: (spool / 16).clamp(MIB, 4 * MIB),
             whole_bytes_max: 4 * KIB,
             copy_bytes_a_worked_second: 5_000_000,
+            fleeting_bytes_min: 64 * MIB,
+            fleeting_bytes_a_second_min: 100_000_000,
             lend_bytes_min: 2 * KIB,
         }
     }

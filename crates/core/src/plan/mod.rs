@@ -72,6 +72,9 @@ pub(crate) struct Wire {
     pub is_dealt_out: bool,
     /// Whether to keep what has been read, because it is costly and its reader may be lost.
     pub retained: bool,
+    /// Whether it needn't be retained if it comes fast. Its one reader would start from the beginning anyway, and its producer
+    /// can do so too without taking any other step back.
+    pub may_be_fleeting: bool,
     /// Whether a retry may have it read again.
     pub is_reread: bool,
     /// Whether it may go round this engine when both of its ends are elsewhere.

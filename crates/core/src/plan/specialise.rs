@@ -9,6 +9,8 @@ use offshoot_treatment::{Hidden, Registry, Role};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+const SCOPES_FOLLOWED_MAX: usize = 16;
+
 /// What a graph's surroundings mean for its plan.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Context {
@@ -48,6 +50,8 @@ struct Demand {
     at_risk: bool,
     /// Whether it must outlive the engine that makes it.
     stays: bool,
+    /// Whether a reader passes it to one plain command, and to nothing else.
+    feeds_a_command: bool,
     setback: Setback,
     nondeterministic_outside: bool,
     is_dealt_out: bool,
@@ -126,6 +130,7 @@ impl Planner<'_> {
                 costly: false,
                 is_dealt_out: demand.is_dealt_out,
                 retained: false,
+                may_be_fleeting: false,
                 is_reread: demand.setback.is_reread(),
                 opened: false,
                 sifted: false,
@@ -336,14 +341,32 @@ impl Planner<'_> {
             }
             // `each` keeps what its items may need again.
             if !matches!(node.op, Op::Each { .. }) {
-                for &wire in &node.inputs {
+                for (port, &wire) in (0..).zip(&node.inputs) {
                     let demand = &mut demands[wire as usize];
+                    demand.feeds_a_command |= self.leads_to_one_command(node, port);
                     demand.at_risk |= contents.has(Contents::RESTARTS);
                     demand.stays |= contents.has(Contents::HAND_OFF) && contents.has(Contents::COMMAND);
                 }
             }
         }
         demands
+    }
+
+    /// Whether only a command reads this input, once and from its start.
+    fn leads_to_one_command<'a>(&'a self, mut node: &'a Node, mut port: u32) -> bool {
+        let is_special = Contents::CACHED.with(Contents::SHARED, true).with(Contents::ONCE, true);
+        // A graph may call itself.
+        for _ in 0..SCOPES_FOLLOWED_MAX {
+            let Op::Scope { body, .. } = node.op else { break };
+            let body = &self.graphs[body as usize];
+            let ports = body.nodes.iter().flat_map(|inner| (0..).zip(&inner.inputs).map(move |it| (inner, it)));
+            let mut readers = ports.filter(|(_, (_, wire))| **wire == port);
+            match (readers.next(), readers.next()) {
+                (Some((inner, (at, _))), None) if !body.outputs.contains(&port) => (node, port) = (inner, at),
+                _ => return false,
+            }
+        }
+        matches!(node.op, Op::Command(_)) && !self.inventory.of(&node.op).has(is_special)
     }
 
     /// Works forwards: annotates a node's outputs, and asks for plans of its bodies.
@@ -366,6 +389,7 @@ impl Planner<'_> {
         let costly_in = node.inputs.iter().any(|&wire| wires[wire as usize].costly);
         let costly = contents.has(Contents::COMMAND) || (costly_in && !contents.has(Contents::HAND_OFF));
         let itemised = contents.has(Contents::EACH) || node.inputs.iter().any(|&wire| wires[wire as usize].itemised);
+        let readers: u32 = node.outputs.iter().map(|&wire| demands[wire as usize].readers).sum();
         let mut uses = Vec::new();
         for (port, &id) in node.outputs.iter().enumerate() {
             let risks = risks.with(self.inventory.hazards(&node, port, wires, varies), true);
@@ -379,6 +403,7 @@ impl Planner<'_> {
             let fragile = fragile || (is_shared && wire.is_reread);
             let is_kept = demand.setback.is_kept();
             (wire.costly, wire.retained) = (costly, (costly && demand.at_risk) || fragile || is_kept);
+            wire.may_be_fleeting = readers == 1 && demand.feeds_a_command && !fragile && !is_kept;
             // A build's output stays with the parent, so that losing a test doesn't redo the build.
             wire.direct &= !((costly && demand.stays) || is_kept);
             let at_risk = demand.at_risk && wire.direct && demand.readers == 1 && !matches!(node.op, Op::Each { .. });

@@ -12,6 +12,7 @@ mod appetite;
 mod buffer;
 mod downloads;
 mod firmness;
+mod fleeting;
 mod large;
 mod parcels;
 mod reading;
@@ -296,7 +297,11 @@ impl Streams {
         // It may have its place from an earlier attempt, and is then about to be sent back.
         let is_doubtful = |&it: &ReaderId| self.readers[it].check != Check::Good && !self.is_idle(it);
         let has_doubt = stream.nondeterministic && stream.readers.iter().any(is_doubtful);
-        if stream.retained || is_tentative || has_doubt || keeps_fetched || stream.may_be_copied(self.now, &self.limits)
+        if stream.is_retained()
+            || is_tentative
+            || has_doubt
+            || keeps_fetched
+            || stream.may_be_copied(self.now, &self.limits)
         {
             Some(0)
         } else if stream.nondeterministic {

@@ -215,7 +215,7 @@ impl Streams {
     /// more, before a command runs again for the rest of a stream that was stopped with them.
     fn may_go_unneeded(&mut self, id: StreamId) -> bool {
         let stream = &mut self.streams[id];
-        let is_costly_rest = stream.head.end == End::Short && stream.retained;
+        let is_costly_rest = stream.head.end == End::Short && stream.is_retained();
         is_costly_rest && self.now < *stream.missed_since.get_or_insert(self.now) + RESTART_PATIENCE
     }
 

@@ -86,6 +86,7 @@ impl Streams {
     /// A command begins the work that this stream comes from. It is kept for as long as a copy may be worth making.
     pub fn begin_work(&mut self, id: StreamId) {
         let stream = &mut self.streams[id];
+        stream.began_at = Some(self.now);
         stream.worked_since = (stream.nondeterministic && stream.fixed.is_none()).then_some(self.now);
     }
 

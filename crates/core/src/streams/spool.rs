@@ -102,6 +102,7 @@ impl Streams {
     /// Lets go of what no reader needs.
     pub(super) fn trim(&mut self, id: StreamId) {
         self.abandon_late_sharers(id);
+        self.streams[id].review_pace(self.now, &self.limits);
         let pin = self.pin(id);
         let retained_from = self.retained_from(&self.streams[id]);
         let stream = &mut self.streams[id];

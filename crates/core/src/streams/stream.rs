@@ -77,6 +77,10 @@ pub(super) struct Stream {
     pub has_costly_readers: bool,
     pub remaking: Remaking,
     pub retained: bool,
+    /// The same, until it has proved to come fast. See [`super::fleeting`].
+    pub is_retained_if_slow: bool,
+    /// When its producer last began, or was sent for.
+    pub began_at: Option<Time>,
     /// Whether nothing could make it again. What is unread then stays in memory, since the spool is only a cache.
     pub is_only_copy: bool,
     pub deposit: Deposit,
@@ -233,6 +237,8 @@ impl Stream {
             ever_settled: 0,
             fixed: None,
             worked_since: None,
+            is_retained_if_slow: false,
+            began_at: None,
             has_costly_readers: false,
             remaking: Remaking::Cheap,
             retained: matches!(*wire.shape, Shape::Block(_)),
@@ -278,7 +284,8 @@ impl Stream {
         self.is_perishable |= wire.risks.has(Contents::PERISHABLE);
         self.is_endless |= wire.risks.has(Contents::ENDLESS);
         self.remaking = self.remaking.max(if wire.costly { Remaking::Costly } else { Remaking::Cheap });
-        self.retained |= wire.retained;
+        self.retained |= wire.retained && !wire.may_be_fleeting;
+        self.is_retained_if_slow |= wire.retained && wire.may_be_fleeting;
         self.opened |= wire.opened;
         self.sifted |= wire.sifted;
         self.has_costly_readers |= wire.is_dealt_out && !wire.itemised;

@@ -74,6 +74,9 @@ impl World<'_> {
         settings.attempts = self.weather.attempts.unwrap_or(settings.attempts);
         settings.policy.deadline = self.weather.deadline.unwrap_or(settings.policy.deadline);
         settings.limits.spool_bytes = self.weather.spool_bytes.unwrap_or(settings.limits.spool_bytes);
+        // A stream that isn't kept costs a loss what one does that a small spool has dropped.
+        settings.limits.fleeting_bytes_min =
+            self.weather.spool_bytes.map_or(settings.limits.fleeting_bytes_min, |bytes| bytes / 64);
         settings
     }
 
