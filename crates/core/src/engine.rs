@@ -152,6 +152,7 @@ impl Engine {
                 if let Some(event) = self.execution.on_stopped_command_event(id, event).filter(|_| !is_shutting_down) {
                     self.execution.on_command_event(id, event);
                 }
+                self.execution.streams_mut().set_digests(Default::default());
             }
             Input::Logged { id } => self.coordinator().on_saved(id),
             Input::Notice(notice) => self.coordinator().on_notice(notice),

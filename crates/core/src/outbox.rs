@@ -37,6 +37,14 @@ impl Outbox {
         self.actions.push_back(action);
     }
 
+    /// A stream may drop thousands at once, and an action for each would take megabytes.
+    pub fn drop_page(&mut self, page: u64) {
+        match self.actions.back_mut() {
+            Some(Action::DropPages { pages }) => pages.push(page),
+            _ => self.act(Action::DropPages { pages: vec![page] }),
+        }
+    }
+
     pub fn send(&mut self, to: Peer, body: Body) {
         self.act(Action::Send { to, message: Message(body) });
     }

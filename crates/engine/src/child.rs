@@ -130,7 +130,7 @@ impl Child<'_> {
         let tapes = is_recorded.then(new_tapes);
         let events = move |id, event| match is_recorded {
             true => mailbox.post_event(id, event),
-            false => driver.hand_in([Input::Command { id, event }]),
+            false => driver.hand_in_event(id, event),
         };
         let runner = commands::runner(&self.runtime, events, commands.as_ref().unwrap_or(scratch), settings.grace)?;
         runner.set_locale(locale.clone());

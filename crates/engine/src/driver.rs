@@ -12,8 +12,8 @@ use crate::workers::{Task, Workers};
 use crate::{commands, network};
 use bytes::Bytes;
 use offshoot_commands::Runner;
-use offshoot_core::{Action, Engine, Input, Message, Outcome, Peer, Reply, Request, Time};
-use offshoot_graph::Piece;
+use offshoot_core::{Action, Digests, Engine, Input, Message, Outcome, Peer, Reply, Request, Time};
+use offshoot_graph::{CommandEvent, Piece};
 use offshoot_link::{Network, Receiver};
 use offshoot_storage::Store;
 use offshoot_treatment::Fault;
@@ -120,6 +120,14 @@ impl Driver {
         self.submit(tasks);
     }
 
+    /// The caller has just read any output, and so has it in its cache.
+    pub fn hand_in_event(&self, id: u64, event: CommandEvent) {
+        let digests =
+            if let CommandEvent::Output { pieces, .. } = &event { Digests::of(pieces) } else { Digests::default() };
+        let digests = Some(digests).filter(|digests| !digests.is_empty()).map(Input::Digests);
+        self.hand_in(digests.into_iter().chain([Input::Command { id, event }]));
+    }
+
     /// Takes a message from another engine's store.
     pub fn hand_to_store(&self, from: Peer, message: Bytes) {
         self.in_background(move |driver| match driver.0.store.answer(&message) {
@@ -131,10 +139,7 @@ impl Driver {
     /// For work that may block.
     pub fn in_background(&self, work: impl FnOnce(&Self) + Send + 'static) {
         let driver = self.clone();
-        self.submit([Task::new(move || {
-            work(&driver);
-            None
-        })]);
+        self.submit([Task::last(move || work(&driver))]);
     }
 
     /// Under the lock, unless the core has ended.
@@ -249,6 +254,7 @@ impl Driver {
                 wiring.network.forget(engine);
             }
             Action::Run(job) => tasks.push(self.task(move |_| [Input::JobDone(job.run())])),
+            Action::Hash(hashing) => tasks.push(Task::last(move || hashing.run())),
             Action::Command { id, order } => {
                 if let Err(event) = commands::carry_out(wiring, id, order) {
                     tasks.push(self.task(move |_| [Input::Command { id, event }]));
@@ -259,12 +265,13 @@ impl Driver {
             Action::ReadPage { page } => {
                 tasks.push(self.task(move |spool| [Input::PageRead { page, pieces: spool.read(page) }]));
             }
-            Action::DropPage { page } => tasks.extend(self.0.spool.forget(page).into_iter().map(|file| {
-                Task::new(move || {
-                    _ = std::fs::remove_file(file);
-                    None
-                })
-            })),
+            Action::DropPages { pages } => {
+                let files = Vec::from_iter(pages.into_iter().flat_map(|page| self.0.spool.forget(page)));
+                if !files.is_empty() {
+                    let driver = self.clone();
+                    tasks.push(Task::last(move || driver.0.spool.remove(files)));
+                }
+            }
             Action::Finish(outcome) => return Some(Ending::Finish(outcome)),
             Action::Exit { orphaned, last_word } => return Some(Ending::Exit { orphaned, last_word }),
             Action::Order(order) => wiring.root().order(order),

@@ -24,6 +24,14 @@ impl Task {
     pub fn new(work: impl FnOnce() -> Option<Task> + Send + 'static) -> Self {
         Self(Box::new(work))
     }
+
+    /// Work that gives no more.
+    pub fn last(work: impl FnOnce() + Send + 'static) -> Self {
+        Self::new(move || {
+            work();
+            None
+        })
+    }
 }
 
 #[derive(Clone)]

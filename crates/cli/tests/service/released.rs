@@ -154,17 +154,22 @@ fn a_run_that_uses_what_has_changed_is_left_as_it_is() {
 #[test]
 fn any_other_run_goes_on_as_it_began() {
     for name in ["caught_let", "eager", "files", "kept", "result", "untar"] {
-        let place = Service::stopped();
-        restore(&format!("runs-3/{name}"), &place.path("run"));
-        assert_eq!(place.command(&["resume", "run/state"], 0).0, place.read("run/rest"), "{name}");
+        assert_prints_its_rest(name);
     }
 }
 
 #[test]
 fn a_half_printed_gzip_stream_goes_on_as_it_began() {
+    assert_prints_its_rest("gzip");
+}
+
+/// To a file, since a copied state can't know what a pipe has taken.
+fn assert_prints_its_rest(name: &str) {
     let place = Service::stopped();
-    restore("runs-3/gzip", &place.path("run"));
-    let output = place.offshoot(&["resume", "run/state"]).output().unwrap();
+    restore(&format!("runs-3/{name}"), &place.path("run"));
+    let printed = std::fs::File::create(place.path("printed")).unwrap();
+    let output = place.offshoot(&["resume", "run/state"]).stdout(printed).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    assert!(output.stdout == std::fs::read(place.path("run/rest")).unwrap());
+    let [printed, rest] = ["printed", "run/rest"].map(|file| std::fs::read(place.path(file)).unwrap());
+    assert!(printed == rest, "{name}");
 }

@@ -17,6 +17,12 @@ fn large(piece: &Piece) -> Option<&Bytes> {
 }
 
 impl Digests {
+    pub fn of(pieces: &[Piece]) -> Self {
+        let mut digests = Self::default();
+        digests.learn(pieces);
+        digests
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

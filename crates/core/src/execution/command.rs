@@ -105,7 +105,7 @@ pub(crate) struct CommandRun {
     cache_task: Option<CacheTask>,
     /// Whether the root has heard that it started, and not yet how it ended.
     is_announced: bool,
-    memento: Option<Box<Memento>>,
+    pub(super) memento: Option<Box<Memento>>,
     /// If it has `checkpoint`, until its inputs have ended.
     basis: Option<Box<[u8; 32]>>,
     thawing: thawing::Thawing,
@@ -156,7 +156,7 @@ fn retry_pause(failures: i64) -> Option<Time> {
 }
 
 impl Execution {
-    fn command(&mut self, id: NodeId) -> &mut CommandRun {
+    pub(super) fn command(&mut self, id: NodeId) -> &mut CommandRun {
         let State::Command(run) = &mut self.nodes[id].state else { unreachable!("it is a command") };
         run
     }
@@ -221,11 +221,7 @@ impl Execution {
             thawing,
             id: number,
             stamp: self.new_stamp(id),
-            provenance: if spec.cache_request.is_some() {
-                Provenance::NONE
-            } else {
-                Provenance::unique(self.nonce, number)
-            },
+            provenance: if spec.cache_request.is_some() { Provenance::NONE } else { self.new_provenance(id, number) },
             feeds: vec![Feed::Ready; self.nodes[id].inputs().len()],
             reading: [false; 3],
             usage: Default::default(),
@@ -690,13 +686,6 @@ impl Execution {
         }
     }
 
-    fn note_input(&mut self, id: NodeId, input: usize, pieces: &[(Piece, Pos)]) {
-        let (end, pieces) = (pieces[pieces.len() - 1].1.offset, pieces.iter().map(|(piece, _)| piece));
-        if let Some(memento) = &mut self.command(id).memento {
-            memento.add_input(input, pieces, end);
-        }
-    }
-
     /// Its digests, if it has been read to a good end.
     fn close_input(&mut self, id: NodeId, input: usize) -> Option<InputDigests> {
         let pos = Some(self.streams.pos(self.nodes[id].inputs()[input])).filter(|pos| pos.end == End::Full)?;
@@ -833,7 +822,7 @@ impl Execution {
                 }
                 self.command(id).reading[output as usize] = false;
                 let offset = self.streams.head(out).offset;
-                self.command(id).memento.iter_mut().for_each(|it| it.add_output(output as usize, offset, &pieces));
+                self.note_output(id, output as usize, offset, &pieces);
                 let out = self.nodes[id].outs[output as usize];
                 if self.is_live(id) {
                     self.produce_live(id, out, pieces, output == CommandOutput::Files);

@@ -154,6 +154,7 @@ pub(crate) struct Execution {
     /// The guests that have each lane's turn or wait for it, in order.
     lanes: BTreeMap<u64, Vec<FrameId>>,
     commands: commands::Commands,
+    hash_backlog: crate::io::HashBacklog,
     commits: BTreeMap<u64, groups::Committing>,
     freezes: BTreeMap<NodeId, freezing::Freeze>,
     /// Frames in which a command has finished, and when to see whether it is worth settling.
@@ -197,6 +198,8 @@ impl Execution {
             placement: Placement::new(outbox(), setup.settings.lease, now),
             outbox: outbox(),
             checkpoints,
+            // Its pieces are mostly in the buffer too. At the least memory this comes to 1 MiB.
+            hash_backlog: crate::io::HashBacklog::new(8 * setup.settings.limits.chunk_bytes_max),
             limits: setup.settings.limits,
             single: setup.settings.single,
             registry: setup.registry,

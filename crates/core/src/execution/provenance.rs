@@ -27,7 +27,7 @@ pub(super) fn of_item(last: &Checkpoint) -> Provenance {
 impl Execution {
     /// For what no other run can stand in for: a sink, a `live` command, and `finally`.
     fn only_this_run(&self) -> Provenance {
-        Provenance::unique(self.nonce, 0)
+        Provenance::unique(self.nonce, 0).transient_if(true)
     }
 
     pub(super) fn provenance_of(&self, first: Provenance, readers: &[ReaderId]) -> Provenance {

@@ -1,10 +1,11 @@
 //! Has an attempt at a command give its own account of what it read and gave, for the cache and for `--reuse`.
 //!
-//! Small outputs go with the account. `--reuse` finds a larger one again by its digest, if it was settled.
+//! Small outputs go with the account. `--reuse` finds a larger one again by its digest, if it was settled. A command
+//! that rests on a transient attempt can never be reused, so its long streams aren't hashed.
 
 use super::{Execution, NodeId};
-use crate::checkpoints::{End, without_keys};
-use crate::{Finished, Subject};
+use crate::checkpoints::{End, Pos, without_keys};
+use crate::{Action, Finished, Hashing, Subject};
 use bytes::Bytes;
 use offshoot_graph::{
     CommandOption, CommandSpec, Needs, Op, Piece, Provenance, StepId, StreamDigest, digest_on_this_platform,
@@ -12,6 +13,8 @@ use offshoot_graph::{
 
 /// An output up to this size goes with the word that its command has finished.
 const SMALL_BYTES_MAX: u64 = 64 << 10;
+/// Up to here even a command that can't be reused is noted, so that a later run can say why it wasn't.
+const FUTILE_BYTES_MAX: u64 = 1 << 20;
 /// About what the rest of a record takes.
 const RECORD_BYTES: u64 = 200;
 
@@ -21,15 +24,16 @@ pub(super) struct Memento {
     pub subject: Option<Subject>,
     inputs: Vec<Intake>,
     /// `None` for one that isn't read.
-    outputs: [Option<Box<StreamDigest>>; 3],
+    outputs: [Option<Hashing>; 3],
     small: [Option<Vec<Piece>>; 3],
     /// Nothing is noted for `--reuse` that has a secret in it.
     secrets: SecretSearch,
+    is_given_up: bool,
 }
 
 enum Intake {
     Ignored,
-    Reading { digest: Box<StreamDigest>, offset: u64 },
+    Reading { digest: Hashing, offset: u64, is_shared: bool },
     Whole(InputDigests),
 }
 
@@ -71,19 +75,27 @@ impl Memento {
         self.subject.as_ref().is_some_and(|subject| subject.cached_on.is_some())
     }
 
-    /// `end` is the offset after the pieces.
-    pub fn add_input<'a>(&mut self, input: usize, pieces: impl Iterator<Item = &'a Piece>, end: u64) {
-        if let Intake::Reading { digest, offset } = &mut self.inputs[input] {
-            pieces.for_each(|piece| digest.add(piece));
-            *offset = end;
+    /// `offset` is how far one of its streams has come.
+    fn give_up_if_futile(&mut self, provenance: Provenance, offset: u64) {
+        if provenance.is_transient() && offset > FUTILE_BYTES_MAX {
+            (self.is_given_up, self.outputs, self.small) = (true, Default::default(), Default::default());
+            let own = self.inputs.iter_mut().filter(|it| matches!(it, Intake::Reading { is_shared: false, .. }));
+            own.for_each(|intake| *intake = Intake::Ignored);
         }
+    }
+
+    fn add_input(&mut self, input: usize, pieces: &[(Piece, Pos)]) -> Option<Hashing> {
+        let Intake::Reading { digest, offset, .. } = &mut self.inputs[input] else { return None };
+        *offset = pieces.last()?.1.offset;
+        pieces.iter().fold(None, |offer, (piece, _)| digest.add(piece).or(offer))
     }
 
     /// The digests of an input, if all of it up to `end` has been added.
     pub fn close_input(&mut self, input: usize, end: u64) -> Option<InputDigests> {
-        if let Intake::Reading { digest, offset } = &mut self.inputs[input]
+        if let Intake::Reading { digest, offset, .. } = &mut self.inputs[input]
             && *offset == end
         {
+            let mut digest = std::mem::take(&mut *digest.caught_up());
             let digests = InputDigests { content: digest.content(), with_order: digest.with_order() };
             self.inputs[input] = Intake::Whole(digests);
         }
@@ -91,10 +103,10 @@ impl Memento {
     }
 
     /// `offset` is where the pieces start. Small ones are copied, so that they keep no larger buffer alive.
-    pub fn add_output(&mut self, output: usize, offset: u64, pieces: &[Piece]) {
-        let Some(digest) = &mut self.outputs[output] else { return };
+    fn add_output(&mut self, output: usize, offset: u64, pieces: &[Piece]) -> Option<Hashing> {
+        let (digest, mut offer) = (self.outputs[output].as_ref()?, None);
         for piece in pieces {
-            digest.add(piece);
+            offer = digest.add(piece).or(offer);
             self.secrets.look_at(output, piece.parts().1);
         }
         let small = &mut self.small[output];
@@ -104,10 +116,34 @@ impl Memento {
             other => other.clone(),
         };
         small.iter_mut().for_each(|small| small.extend(pieces.iter().map(copy)));
+        offer
     }
 }
 
 impl Execution {
+    pub(super) fn note_input(&mut self, id: NodeId, input: usize, pieces: &[(Piece, Pos)]) {
+        let (end, run) = (pieces[pieces.len() - 1].1, self.command(id));
+        let Some(memento) = &mut run.memento else { return };
+        run.provenance = run.provenance.transient_if(end.provenance.is_transient() && !memento.is_cached());
+        memento.give_up_if_futile(run.provenance, end.offset);
+        memento.add_input(input, pieces).into_iter().for_each(|offer| self.outbox.act(Action::Hash(offer)));
+    }
+
+    /// `offset` is where the pieces start.
+    pub(super) fn note_output(&mut self, id: NodeId, output: usize, offset: u64, pieces: &[Piece]) {
+        let run = self.command(id);
+        let Some(memento) = &mut run.memento else { return };
+        memento.give_up_if_futile(run.provenance, offset);
+        memento.add_output(output, offset, pieces).into_iter().for_each(|offer| self.outbox.act(Action::Hash(offer)));
+    }
+
+    /// Of an attempt that is about to begin.
+    pub(super) fn new_provenance(&self, id: NodeId, number: u64) -> Provenance {
+        let Op::Command(command) = &self.nodes[id].step().node.op else { unreachable!("it is a command") };
+        let may_last = command.is_cached() || command.may_be_reused() && !self.body_provenance(id).is_transient();
+        Provenance::unique(self.nonce, number).transient_if(!may_last)
+    }
+
     pub(super) fn step_id(&self, id: NodeId) -> StepId {
         let hash = blake3::hash(&postcard::to_stdvec(&without_keys(&self.node_path(id))).expect("it is plain data"));
         *hash.as_bytes().first_chunk().expect("it is longer")
@@ -129,22 +165,24 @@ impl Execution {
         } else if subject.is_none() && !command.has(CommandOption::Shared) {
             return None;
         }
-        let reading = |digest: StreamDigest| Intake::Reading { digest: digest.into(), offset: 0 };
+        let hashing = |digest| Hashing::new(digest, self.hash_backlog.clone());
+        let reading = |digest, is_shared| Intake::Reading { digest: hashing(digest), offset: 0, is_shared };
         let intake = |option| match option {
             CommandOption::Shared => {
-                self.shared_digests(id).map_or_else(|| reading(StreamDigest::dating()), Intake::Whole)
+                self.shared_digests(id).map_or_else(|| reading(StreamDigest::dating(), true), Intake::Whole)
             }
-            _ if command.is_cached() => reading(StreamDigest::dating()),
-            _ if subject.is_some() => reading(StreamDigest::default()),
+            _ if command.is_cached() => reading(StreamDigest::dating(), false),
+            _ if subject.is_some() => reading(StreamDigest::default(), false),
             _ => Intake::Ignored,
         };
         let secrets = spec.secrets.iter().filter(|secret| command.may_be_reused() && !secret.is_empty());
         Some(Box::new(Memento {
             inputs: spec.inputs().into_iter().map(intake).collect(),
-            outputs: spec.read.map(|is_read| (is_read && subject.is_some()).then(Box::default)),
+            outputs: spec.read.map(|is_read| (is_read && subject.is_some()).then(|| hashing(StreamDigest::default()))),
             small: [(); 3].map(|()| command.may_be_reused().then(Vec::new)),
             secrets: SecretSearch { secrets: secrets.cloned().collect(), ..SecretSearch::default() },
             subject,
+            is_given_up: false,
         }))
     }
 
@@ -156,7 +194,8 @@ impl Execution {
         provenance: Provenance,
     ) -> Option<Box<Finished>> {
         let (node, is_cached) = (&self.nodes[id], memento.is_cached());
-        let identity = memento.subject.as_ref().filter(|_| !memento.secrets.has_found)?.identity;
+        let identity =
+            memento.subject.as_ref().filter(|_| !memento.secrets.has_found && !memento.is_given_up)?.identity;
         let input = |(input, &reader)| {
             let end = Some(self.streams.head(self.streams.stream_of(reader))).filter(|head| head.end == End::Full);
             let digests = memento.close_input(input, end.map_or(u64::MAX, |end| end.offset))?;
@@ -168,7 +207,9 @@ impl Execution {
             let small_bytes: usize = memento.small.iter().flatten().flatten().map(Piece::size).sum();
             self.commands.spend_allowance(node.worked, RECORD_BYTES + small_bytes as u64)?;
         }
-        let outputs = memento.outputs.map(|digest| digest.unwrap_or_default().content());
+        let outputs = memento
+            .outputs
+            .map(|digest| digest.map_or_else(|| StreamDigest::default().content(), |it| it.caught_up().content()));
         let (rests_on, worked) = (self.command_rests_on(id), node.worked);
         Some(Box::new(Finished { identity, provenance, rests_on, worked, inputs, outputs, small: memento.small }))
     }

@@ -2,6 +2,7 @@
 
 mod archive;
 mod finished;
+mod hashing;
 mod job;
 mod report;
 mod settings;
@@ -9,6 +10,8 @@ mod tapes;
 
 pub use archive::{Archive, Record};
 pub use finished::{AttemptId, Finished, Memo, Subject};
+pub(crate) use hashing::HashBacklog;
+pub use hashing::Hashing;
 pub use job::{Job, JobDone};
 pub(crate) use job::{Reserved, Stepped, Unstarted, Work};
 pub use report::{
@@ -44,7 +47,7 @@ pub enum Input {
         from: Peer,
         message: Message,
     },
-    /// May come just before a message, to save time.
+    /// May come just before a message or a command's output, to save time.
     Digests(crate::Digests),
     JobDone(JobDone),
     Command {
@@ -107,6 +110,8 @@ pub enum Action {
     Forget(EngineId),
     /// Call [`Job::run`] on a thread that may block, and hand in the result.
     Run(Job),
+    /// Call [`Hashing::run`] on another thread. Without that, the core does the work itself later.
+    Hash(Hashing),
     Command {
         id: u64,
         order: CommandOrder,
@@ -121,8 +126,8 @@ pub enum Action {
     ReadPage {
         page: u64,
     },
-    DropPage {
-        page: u64,
+    DropPages {
+        pages: Vec<u64>,
     },
     /// Root only: for the orchestrator.
     Order(Order),

@@ -171,7 +171,7 @@ impl Streams {
     fn free_page(&mut self, page: u64) {
         self.spool.bytes -= self.spool.pages.remove(&page).expect("the page exists").bytes;
         (self.spool.fruitless_at, self.spool.refused) = (None, false);
-        self.outbox.act(Action::DropPage { page });
+        self.outbox.drop_page(page);
     }
 
     /// Spills, if the memory is filling up, and lets in what has waited for that.

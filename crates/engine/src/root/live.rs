@@ -81,7 +81,7 @@ impl Live {
 
         let driver = Driver::new(&folder, root.store(), memory_bytes);
         let listener = driver.clone();
-        let events = move |id, event| listener.hand_in([Input::Command { id, event }]);
+        let events = move |id, event| listener.hand_in_event(id, event);
         let runner = commands::runner(runtime, events, scratch.commands.as_ref().unwrap_or(&folder), settings.grace)
             .map_err(cannot("find this program's file"))?;
         runner.set_locale(launch.locale.clone());
@@ -427,7 +427,7 @@ fn has_command_with(program: &Program, options: &[CommandOption]) -> bool {
 fn open_cache(settings: offshoot_cache::Settings, patron: Patron<'_>, driver: &Driver, root: &Root) -> Dispatcher {
     let (driver, events) = (driver.clone(), root.events.clone());
     let hooks = Hooks {
-        event: Box::new(move |id, event| driver.hand_in([Input::Command { id, event }])),
+        event: Box::new(move |id, event| driver.hand_in_event(id, event)),
         missed: Box::new(move |name, reason| events.add(Line::CacheMissed { name, reason })),
         warn: crate::warn,
     };

@@ -95,8 +95,8 @@ impl Spool {
         page::read(&mut File::open(self.path(number)).ok()?, seal)
     }
 
-    /// Forgets a page without touching the disk. The caller removes the files that this gives.
-    pub fn forget(&self, page: u64) -> Vec<PathBuf> {
+    /// Forgets a page without touching the disk. It gives the files that the caller is to [`Self::remove`].
+    pub fn forget(&self, page: u64) -> Vec<u64> {
         let mut state = self.state.lock();
         let Some((number, Seal { bytes, .. })) = state.pages.remove(&page) else { return Vec::new() };
         state.page_bytes -= bytes;
@@ -106,9 +106,13 @@ impl Spool {
         while state.spares.len() > SPARE_FILES_MAX || spare_bytes > SPARE_BYTES_MIN + state.page_bytes * SPARES_A_PAGE {
             let spare = state.spares.pop().expect("there are too many");
             spare_bytes -= spare.bytes;
-            files.push(self.path(spare.number));
+            files.push(spare.number);
         }
         files
+    }
+
+    pub fn remove(&self, files: Vec<u64>) {
+        files.into_iter().for_each(|number| _ = fs::remove_file(self.path(number)));
     }
 
     /// True once, when a disk that had room runs short. One that was short from the start doesn't count, or engines
@@ -176,7 +180,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let spool = Spool::new(folder.path().join("spool"));
         let (mut random, mut model) = (fastrand::Rng::with_seed(1), Vec::new());
-        let drop_page = |page| spool.forget(page).into_iter().for_each(|file| fs::remove_file(file).unwrap());
+        let drop_page = |page| spool.remove(spool.forget(page));
         for page in 0..300 {
             model.push((page, random_page(&mut random)));
             assert!(spool.write(page, &model.last().unwrap().1));

@@ -2,13 +2,16 @@
 
 use serde::{Deserialize, Serialize};
 
-/// A 63-bit hash of some attempts, and a bit that says whether only a part of what they gave was waited for.
+/// A 62-bit hash of some attempts. One more bit says whether only a part of what they gave was waited for, and another
+/// whether no later run can rest on them all.
 ///
 /// A step that only passes data on leaves it as it is. So it is the same however a run is planned and placed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Provenance(u64);
 
 const PARTIAL: u64 = 1;
+const TRANSIENT: u64 = 2;
+const FLAGS: u64 = PARTIAL | TRANSIENT;
 
 impl Provenance {
     pub const NONE: Self = Self(0);
@@ -20,12 +23,12 @@ impl Provenance {
 
     /// Of what rests on both, in this order.
     pub fn and(self, other: Self) -> Self {
-        let whole = match (self.0 & !PARTIAL, other.0 & !PARTIAL) {
+        let whole = match (self.0 & !FLAGS, other.0 & !FLAGS) {
             (0, only) | (only, 0) => only,
             (first, second) if first == second => first,
             (first, second) => Self::hash(first, second).0,
         };
-        Self(whole | (self.0 | other.0) & PARTIAL)
+        Self(whole | (self.0 | other.0) & FLAGS)
     }
 
     /// Of what didn't wait for the end.
@@ -35,7 +38,16 @@ impl Provenance {
 
     /// Of what waited for a value with this digest. Another value may have been cut from another part of an output.
     pub fn by_way_of(self, digest: u64) -> Self {
-        if self == Self::NONE { self } else { Self::hash(self.0, digest) }
+        if self == Self::NONE { self } else { Self::hash(self.0, digest).transient_if(self.is_transient()) }
+    }
+
+    /// Of an attempt whose result no later run can take.
+    pub fn transient_if(self, is_transient: bool) -> Self {
+        if is_transient && self != Self::NONE { Self(self.0 | TRANSIENT) } else { self }
+    }
+
+    pub fn is_transient(self) -> bool {
+        self.0 & TRANSIENT != 0
     }
 
     pub fn to_bytes(self) -> [u8; 8] {
@@ -54,7 +66,7 @@ impl Provenance {
             let bits = (bits ^ bits >> 27).wrapping_mul(0x94D0_49BB_1331_11EB);
             bits ^ bits >> 31
         };
-        Self((mix(mix(first) ^ second) & !PARTIAL).max(2))
+        Self((mix(mix(first) ^ second) & !FLAGS).max(FLAGS + 1))
     }
 }
 
@@ -72,5 +84,8 @@ mod tests {
         let values = [a.by_way_of(1), a.by_way_of(2), a.partial().by_way_of(1)];
         let all = [&[none, a, b, a.and(b), a.and(b.partial()), a.partial()][..], &values].concat();
         assert_eq!(BTreeSet::from_iter(&all).len(), all.len());
+        let transient = b.transient_if(true);
+        assert!([a.and(transient), transient.by_way_of(1), transient.partial()].iter().all(|it| it.is_transient()));
+        assert!(!all.iter().any(|it| it.is_transient()));
     }
 }

@@ -276,7 +276,10 @@ impl World<'_> {
             }
             Action::WritePage { page, pieces } => self.write_page(id, page, pieces)?,
             Action::ReadPage { page } => self.read_page(id, page)?,
-            Action::DropPage { page } => self.machine(id).spool.drop_page(page)?,
+            Action::DropPages { pages } => {
+                pages.into_iter().try_for_each(|page| self.machine(id).spool.drop_page(page))?
+            }
+            Action::Hash(hashing) => hashing.run(),
             Action::Exit { orphaned, last_word } if id != self.root => {
                 last_word.into_iter().for_each(|(to, message)| self.send(id, to.id, message));
                 self.count(if orphaned.is_some() { "engines orphaned" } else { "engines ended" });

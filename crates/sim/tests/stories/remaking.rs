@@ -69,3 +69,32 @@ fn a_copy_that_only_saves_work_is_given_up_when_its_data_is_lost() {
             assert_eq!(run.starts("make"), starts);
         });
 }
+
+#[test]
+fn a_stream_between_two_commands_is_made_again_only_if_it_came_fast_and_has_one_reader() {
+    for (bytes_a_second, other_reader, starts) in [(1, "", 2), (u64::MAX, "", 1), (1, r#"data | write("copy")"#, 1)] {
+        story(&format!(
+            r#"
+            let data = random_bytes(3000) | exec(["make"]) on engine()
+            data | exec(["sum"]) on engine() | write("sum")
+            {other_reader}
+            "#
+        ))
+        .with(move |it| {
+            let limits = &mut it.settings.limits;
+            (limits.fleeting_bytes_min, limits.fleeting_bytes_a_second_min) = (1, bytes_a_second);
+            (limits.copy_bytes_a_worked_second, limits.whole_bytes_max) = (1, 1);
+        })
+        .tell_once(|run| {
+            run.keep_running("sum");
+            run.until(|run| run.successes("make") == 1);
+            run.wait_ms(500);
+            let reader = run.place_of("sum").unwrap();
+            run.kill(reader);
+            run.until(|run| run.starts("sum") >= 2);
+            run.let_exit("sum");
+            run.finish();
+            assert_eq!(run.starts("make"), starts, "at {bytes_a_second} bytes a second, with `{other_reader}`");
+        });
+    }
+}

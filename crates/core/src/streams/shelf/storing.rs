@@ -293,7 +293,7 @@ impl Shelf {
     }
 
     pub fn drop_pages(&mut self, outbox: &mut Outbox) {
-        self.storage.dropped.drain(..).for_each(|page| outbox.act(Action::DropPage { page }));
+        self.storage.dropped.drain(..).for_each(|page| outbox.drop_page(page));
     }
 
     pub fn on_page_read(&mut self, id: u64, pieces: Option<Vec<Piece>>) {
