@@ -260,6 +260,10 @@ impl Driver {
                     tasks.push(self.task(move |_| [Input::Command { id, event }]));
                 }
             }
+            Action::CheckUploads { id, states } => {
+                let store = self.0.store.clone();
+                tasks.push(self.task(move |_| [Input::UploadsChecked { id, are_there: store.has_uploads(&states) }]));
+            }
             Action::LeaseUntil(time) => wiring.runner.extend_lease(time),
             Action::WritePage { page, pieces } => tasks.push(self.task(move |spool| write_page(spool, page, pieces))),
             Action::ReadPage { page } => {

@@ -31,6 +31,8 @@ pub(super) struct GroupState {
     accepted: Choice,
     pub committing: Option<u64>,
     not_before: Time,
+    /// Whether the uploads that its next cut names have just been found in their store.
+    is_checked: bool,
     /// Whether its final cut is acknowledged, or never will be because a member failed.
     acknowledged: bool,
 }
@@ -39,11 +41,21 @@ impl GroupState {
     pub fn new(group: &Group, now: Time) -> Self {
         let not_before = if group.live { now } else { now + COMMIT_INTERVAL };
         let (reported, committed, accepted, dirty, eager) = Default::default();
-        Self { dirty, eager, reported, committed, accepted, committing: None, not_before, acknowledged: false }
+        Self {
+            dirty,
+            eager,
+            reported,
+            committed,
+            accepted,
+            committing: None,
+            not_before,
+            is_checked: false,
+            acknowledged: false,
+        }
     }
 }
 
-/// A commit that the root has yet to answer.
+/// A commit that the root has yet to answer, or the check before one.
 #[derive(Debug)]
 pub(super) struct Committing {
     frame: FrameId,
@@ -206,6 +218,7 @@ impl Execution {
     }
 
     fn commit_cut(&mut self, frame: FrameId, number: usize) {
+        let is_checked = std::mem::take(&mut self.frames[frame].groups[number].is_checked);
         let (running, plan) = (Running(self, frame), self.frames[frame].plan.clone());
         let (group, state) = (&plan.groups[number], &self.frames[frame].groups[number]);
         let search = Search::run(&running, group, Use::Commit);
@@ -220,7 +233,32 @@ impl Execution {
             self.frames[frame].groups[number].dirty = true;
             return self.review_later(frame);
         }
+        let mut inputs = group.members.iter().flat_map(|&step| &plan.steps[step as usize].node.inputs);
+        let may_have_waited = acknowledges && group.members.len() > 1;
+        if may_have_waited && !is_checked && inputs.any(|&it| plan.wires[it as usize].risks.has(Contents::PERISHABLE)) {
+            return self.check_uploads(frame, number, self.flatten(frame, group, &choice, true));
+        }
         self.send_commit(frame, number, choice, kept, is_final && !group.open);
+    }
+
+    /// A sink's state may have waited long for the rest of its cut, and a commit that fails would end the run.
+    fn check_uploads(&mut self, frame: FrameId, group: usize, cut: Cut) {
+        let id = self.outbox.new_id();
+        self.frames[frame].groups[group].committing = Some(id);
+        self.commits.insert(id, Committing { frame, group, is_final: false, kept: Vec::new(), frozen: Vec::new() });
+        let states = cut.iter().filter(|(_, it)| it.sink.is_some()).map(|(_, it)| it.state.clone()).collect();
+        self.outbox.act(crate::Action::CheckUploads { id, states });
+    }
+
+    pub fn on_uploads_checked(&mut self, id: u64, are_there: bool) {
+        let Some(Committing { frame, group, .. }) = self.commits.remove(&id) else { return };
+        let (plan, state) = (self.frames[frame].plan.clone(), &mut self.frames[frame].groups[group]);
+        (state.committing, state.dirty, state.is_checked) = (None, true, are_there);
+        self.review(frame);
+        self.wake_each_of(frame);
+        for &step in plan.groups[group].members.iter().filter(|_| !are_there) {
+            self.node_at(frame, step).into_iter().for_each(|member| self.restage(member));
+        }
     }
 
     /// Commits again what an earlier attempt at the frame sent to be committed, so that its copies can be relied on.

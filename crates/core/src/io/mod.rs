@@ -65,6 +65,10 @@ pub enum Input {
         page: u64,
         pieces: Option<Vec<Piece>>,
     },
+    UploadsChecked {
+        id: u64,
+        are_there: bool,
+    },
     /// The machine is going away: move everything off this engine. The root ignores it.
     Leave,
     /// The same, unless the work has moved for this reason before.
@@ -115,6 +119,11 @@ pub enum Action {
     Command {
         id: u64,
         order: CommandOrder,
+    },
+    /// Find out whether the store still has the uploads that these states of sinks name. In doubt, it has.
+    CheckUploads {
+        id: u64,
+        states: Vec<Bytes>,
     },
     /// Commands may run until then.
     LeaseUntil(Time),

@@ -260,6 +260,13 @@ impl World<'_> {
         match action {
             Action::Send { to, message } => self.send(id, to.id, message),
             Action::Advise(_) => {}
+            Action::CheckUploads { id: check, .. } => {
+                self.later(
+                    self.scenario.timing.job,
+                    id,
+                    Task::Input(Input::UploadsChecked { id: check, are_there: true }),
+                );
+            }
             Action::Forget(other) => self.may_lose_letters(id, other),
             Action::Run(job) => self.later(self.scenario.timing.job, id, Task::Run(job)),
             Action::Command { id: request, order } if self.is_cache_request(id, request, &order) => {

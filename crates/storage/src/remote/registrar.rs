@@ -63,6 +63,8 @@ pub(super) enum Question {
     Acknowledged(Box<SinkState>),
     /// Gives how many of them the journal durably says are completed.
     Published(Box<SinkState>),
+    /// Gives 1 if the sink is to make some of the uploads that this state names again.
+    HasLost(Box<SinkState>),
     /// Gives a hash of the endpoint at which the root would look for this object.
     Endpoint {
         object: String,
@@ -186,6 +188,7 @@ fn reply(store: &Arc<Store>, question: Question) -> Result<Vec<u8>> {
         Question::Acknowledged(state) => {
             Sinks::find(root, &state.first())?.map_or(u64::MAX, |sink| sink.lock().acknowledged().files())
         }
+        Question::HasLost(state) => super::upload::has_lost(store, &state)?.into(),
         Question::Published(state) => {
             Sinks::find(root, &state.first())?.map_or(u64::MAX, |sink| sink.lock().published_files())
         }

@@ -82,6 +82,22 @@ fn check_staged(store: &Arc<Store>, target: &Object, state: &SinkState) -> Resul
     })
 }
 
+/// A store that keeps losing them is left to fail the commit.
+pub(super) fn has_lost(store: &Arc<Store>, state: &SinkState) -> Result<bool> {
+    let target = Object::parse(&state.path)?;
+    let checked = check_staged(store, &target, state);
+    Ok(checked.is_err_and(|fault| try_again(!state.id, state.boundaries, &target, fault) == Fault::StaleState))
+}
+
+impl Store {
+    /// False if the root finds that an upload has gone which one of these states of sinks names.
+    pub fn has_uploads(self: &Arc<Self>, states: &[Bytes]) -> bool {
+        let states = states.iter().filter_map(|state| crate::encoding::decode::<SinkState>(state).ok());
+        let is_lost = |state: SinkState| wait(ask(self.clone(), Question::HasLost(state.into()))) == Ok(1);
+        !states.filter(|state| state.kind == Kind::Uploads).any(is_lost)
+    }
+}
+
 struct Uploader {
     store: Arc<Store>,
     target: Object,

@@ -354,3 +354,24 @@ fn an_upload_that_seaweed_has_revived_is_made_again() {
         assert_eq!(rig.count(|it| it.starts_with("POST") && query(it, "uploadId").is_some_and(|id| id == "1")), 0);
     }
 }
+
+/// The second item ends only once the first's object is there, so the sink hasn't ended when that is acknowledged.
+#[test]
+fn an_upload_that_expires_before_its_acknowledgement_is_made_again_while_the_sink_goes_on() {
+    let rig = Rig::new(
+        r#"items(["a", "b"]) | each(name => {
+            sh('''seq 9000 > $NAME; echo $NAME > "$OFFSHOOT_EMIT"
+                until [ -e "$LC_TEST_FOLDER/$NAME.go" ]; do sleep 0.03; done
+            ''', env: { NAME: name }, emit: ["*"], emit_when: "named").files
+        } on engine()) | write_files("s3://test/out")"#,
+    );
+    let run = rig.start("run p.flow");
+    rig.until_adopted(1);
+    rig.expire_uploads();
+    rig.folder.write("a.go", "");
+    wait_until("the first object has appeared", || !rig.keys().is_empty());
+    rig.folder.write("b.go", "");
+    assert_ends(run, 0);
+    let wanted = String::from_iter((1..=9000).map(|number| format!("{number}\n")));
+    assert!(Vec::from_iter(rig.keys().iter().map(|key| rig.object(key))) == [wanted.as_bytes(); 2]);
+}
