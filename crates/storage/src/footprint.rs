@@ -185,7 +185,9 @@ pub fn check_outputs(root: &Root) -> Result<()> {
             since_ns = root.created_ns.min(*changed_ns);
             Ok(())
         }
-        Entry::Written(paths) => paths.iter().try_for_each(|(path, it)| check_output(root, &path, it, since_ns)),
+        Entry::Written(paths) => crate::syncs::in_shares(&Vec::from_iter(paths.iter()), |share| {
+            share.iter().try_for_each(|(path, it)| check_output(root, path, *it, since_ns))
+        }),
         Entry::Remote(fact) => remote.check_outputs(fact),
         _ => Ok(()),
     })?;

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 /// Beyond this many paths, whole disks are synced where that works. It also waits for other programs' writes, so it isn't
 /// done sooner.
@@ -15,6 +16,10 @@ const PATHS_MAX: usize = 256;
 const WAITING_FILES_MAX: usize = 4096;
 /// Concurrent syncs share the disk's flushes.
 const THREADS_MAX: usize = 16;
+/// Work on this many files is worth a thread.
+const SHARE_ITEMS_MIN: usize = 32;
+/// More threads would mostly wait for the locks of the same folders.
+const SHARES_MAX: usize = 8;
 
 #[derive(Default)]
 pub struct Syncs {
@@ -48,6 +53,25 @@ impl Syncs {
         if !self.folders.contains(folder) && !self.is_covered(folder) {
             self.folders.insert(folder.to_owned());
         }
+    }
+
+    /// Does work on many files at once, which may ask for syncs.
+    pub fn gather<T: Sync>(&mut self, items: &[T], work: impl Fn(&T, &mut Self) -> Result<()> + Sync) -> Result<()> {
+        let (is_crowded, all) = (self.is_crowded, Mutex::new(self));
+        in_shares(items, |share| {
+            let mut own = Self { is_crowded, ..Self::default() };
+            let outcome = share.iter().try_for_each(|item| work(item, &mut own));
+            all.lock().absorb(own);
+            outcome
+        })
+    }
+
+    fn absorb(&mut self, other: Self) {
+        self.is_crowded |= other.is_crowded;
+        self.disks.extend(other.disks);
+        self.folders.extend(other.folders);
+        self.fault = self.fault.take().or(other.fault);
+        other.files.iter().for_each(|file| self.content(file));
     }
 
     /// Whether the folder's whole disk will be synced.
@@ -91,6 +115,14 @@ fn sync_file(path: &Path) -> std::io::Result<()> {
 /// A folder that has been removed since has nothing to keep.
 fn sync_folder(path: &Path) -> std::io::Result<()> {
     found(sync_dir(path)).map(drop)
+}
+
+/// Deals out work on files among as many threads as it is worth. Its error is that of the earliest share to have one.
+pub fn in_shares<T: Sync>(items: &[T], work: impl Fn(&[T]) -> Result<()> + Sync) -> Result<()> {
+    let shares = items.chunks(items.len().div_ceil(SHARES_MAX).max(SHARE_ITEMS_MIN));
+    let shares = Vec::from_iter(shares.map(|share| (share, OnceLock::new())));
+    in_parallel(&shares, |(share, outcome)| outcome.set(work(share)).or(Ok(())))?;
+    shares.into_iter().filter_map(|(_, outcome)| outcome.into_inner()).collect()
 }
 
 /// Runs jobs that mostly wait, on this thread and a few more.

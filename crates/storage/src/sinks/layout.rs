@@ -60,20 +60,20 @@ impl Layout {
         new
     }
 
-    /// Claims a record's path, and fails if anything would stop it from being published.
-    pub fn check(
-        &self,
-        root: &Root,
-        index: u64,
-        record: &Record,
-        last: &mut LastFolder,
-        syncs: &mut Syncs,
-    ) -> Result<()> {
-        self.claim(root, index, record, last)?;
-        if record.header.kind == FileKind::Folder { Ok(()) } else { self.prepare(root, index, record, syncs) }
+    /// Fails if anything would stop a claimed record from being published. False if its body isn't staged as it says.
+    pub fn check(&self, root: &Root, index: u64, record: &Record, syncs: &mut Syncs) -> Result<bool> {
+        if record.header.kind != FileKind::Folder {
+            self.prepare(root, index, record, syncs)?;
+        }
+        if !is_staged(&record.header) {
+            return Ok(true);
+        }
+        let body = self.body(index);
+        syncs.content(&body);
+        Ok(found(body.metadata()).cant("read", &body)?.is_some_and(|file| file.len() == record.body.len))
     }
 
-    /// The same for a commit that an earlier root left unfinished, having begun to name `reached` files.
+    /// Claims and checks a record of a commit that an earlier root left unfinished, having begun to name `reached` files.
     pub fn check_again(
         &self,
         root: &Root,
@@ -99,7 +99,7 @@ impl Layout {
         self.prepare(root, index, record, syncs)
     }
 
-    fn claim(&self, root: &Root, index: u64, record: &Record, last: &mut LastFolder) -> Result<()> {
+    pub fn claim(&self, root: &Root, index: u64, record: &Record, last: &mut LastFolder) -> Result<()> {
         let path = self.place(&record.header.path);
         let header = &record.header;
         Addition::note_if_missing(root, &path, self.sink)?;

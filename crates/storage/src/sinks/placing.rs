@@ -10,6 +10,7 @@ use crate::root::Root;
 use crate::staging::{GROWING, Label, Linkers, Occupant, hidden_name, is_of_a_rival, occupant};
 use crate::syncs::{Syncs, folder_of};
 use offshoot_os::{file_mode, path_bytes, read_at};
+use std::collections::VecDeque;
 use std::fs::{self, File, Metadata};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -18,6 +19,8 @@ use std::path::{Path, PathBuf};
 const PROBE: u64 = u64::MAX;
 /// The same for a hard link that is about to be named.
 const LINK: u64 = u64::MAX - 1;
+/// A few for each thread that prepares files.
+const TRIALS_KEPT: usize = 16;
 /// A staged file has to be read and synced.
 const OWNER_USE: u32 = 0o600;
 
@@ -68,14 +71,14 @@ pub struct Trial {
     group: Option<u32>,
 }
 
-/// The last pair of folders that was tried in this commit.
+/// The last pairs of folders that were tried in this commit. Its lock also covers every use of a [`PROBE`].
 #[derive(Default)]
-pub struct Route(Option<(PathBuf, PathBuf, Trial)>);
+pub struct Route(VecDeque<(PathBuf, PathBuf, Trial)>);
 
 impl Route {
     /// Fails if nothing can be made in `to`.
     pub fn try_out(&mut self, root: &Root, from: &Path, to: &Path) -> Result<Trial> {
-        if let Some((.., trial)) = self.0.as_ref().filter(|last| last.0 == from && last.1 == to) {
+        if let Some((.., trial)) = self.0.iter().find(|last| last.1 == to && last.0 == from) {
             return Ok(*trial);
         }
         let [there, here] = [to, from].map(|folder| folder.join(hidden_name(root.run_id, PROBE)));
@@ -88,7 +91,8 @@ impl Route {
             Err(error) if error.kind() == ErrorKind::CrossesDevices => false,
             moved => moved.map(|()| true).cant("write in", to)?,
         };
-        self.0 = Some((from.into(), to.into(), Trial { is_direct, allowed, group }));
+        self.0.truncate(TRIALS_KEPT - 1);
+        self.0.push_front((from.into(), to.into(), Trial { is_direct, allowed, group }));
         Ok(Trial { is_direct, allowed, group })
     }
 }
@@ -207,6 +211,7 @@ impl Placing<'_> {
     fn give_rights_of_new(&self, folder: &Path, mode: u32, syncs: &mut Syncs) -> Result<()> {
         let probe = folder.join(hidden_name(self.root.run_id, PROBE));
         let pass_on = || {
+            let _probing = self.root.route.lock();
             offshoot_os::create_most_open_file(&probe)?;
             let has_group = probe.metadata().and_then(|new| {
                 offshoot_os::pass_access_on(&probe, &new, self.staged, mode)?;

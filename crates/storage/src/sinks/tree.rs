@@ -27,6 +27,8 @@ const NAMING_MARK: &str = "named";
 /// A finished body keeps its checkpoints if reading it again would be slow, and only the last few do.
 const REMEMBERED_BODY_BYTES_MIN: u64 = 1 << 20;
 const REMEMBERED_BODIES_MAX: usize = 64;
+/// Their records are in memory meanwhile.
+const PREPARED_TOGETHER_MAX: usize = 1024;
 
 pub struct Tree {
     layout: Layout,
@@ -189,21 +191,30 @@ impl Tree {
         root.make_folder(&self.layout.dir)?;
         let mut last_folder = LastFolder::default();
         let spellings = Spellings::if_needed(&self.layout.staging, MANIFEST);
+        let prepare = |(index, record): &(u64, Record), syncs: &mut Syncs| {
+            if self.layout.check(root, *index, record, syncs)? { Ok(()) } else { not_staged(to, &self.layout.staging) }
+        };
+        let mut plain = Vec::new();
         let check = |index, record: Record| {
             if let Some(spellings) = spellings.as_ref().filter(|_| record.header.kind != FileKind::Folder) {
                 spellings.add(&self.layout.dir, &record.header.path)?;
             }
-            self.layout.check(root, index, &record, &mut last_folder, syncs)?;
-            if !is_staged(&record.header) {
-                return Ok(true);
+            self.layout.claim(root, index, &record, &mut last_folder)?;
+            // Links are all made under one name.
+            if record.header.kind == FileKind::File && is_staged(&record.header) {
+                plain.push((index, record));
+            } else {
+                prepare(&(index, record), syncs)?;
             }
-            let body = self.layout.body(index);
-            syncs.content(&body);
-            Ok(found(body.metadata()).cant("read", &body)?.is_some_and(|file| file.len() == record.body.len))
+            if plain.len() == PREPARED_TOGETHER_MAX {
+                syncs.gather(&std::mem::take(&mut plain), prepare)?;
+            }
+            Ok(true)
         };
         if !is_held || !manifest::visit(&self.manifest, &mut place_of(from), to.log.len, check)? {
             return not_staged(to, &self.layout.staging);
         }
+        syncs.gather(&plain, prepare)?;
         if to.open_file.as_ref().is_some_and(|(_, body)| body.len > 0) {
             syncs.content(&self.layout.body(place_of(to).files));
         }
