@@ -355,6 +355,9 @@ impl Planner<'_> {
     /// Whether only a command reads this input, once and from its start.
     fn leads_to_one_command<'a>(&'a self, mut node: &'a Node, mut port: u32) -> bool {
         let is_special = Contents::CACHED.with(Contents::SHARED, true).with(Contents::ONCE, true);
+        // One in a named pool may give way, and a duplicate is sent only what is at hand.
+        let contents = self.inventory.of(&node.op);
+        let is_plain = contents.has(Contents::EXCLUSIVE) && !contents.has(is_special.with(Contents::POOLED, true));
         // A graph may call itself.
         for _ in 0..SCOPES_FOLLOWED_MAX {
             let Op::Scope { body, .. } = node.op else { break };
@@ -366,7 +369,7 @@ impl Planner<'_> {
                 _ => return false,
             }
         }
-        matches!(node.op, Op::Command(_)) && !self.inventory.of(&node.op).has(is_special)
+        is_plain && matches!(node.op, Op::Command(_))
     }
 
     /// Works forwards: annotates a node's outputs, and asks for plans of its bodies.
@@ -403,7 +406,8 @@ impl Planner<'_> {
             let fragile = fragile || (is_shared && wire.is_reread);
             let is_kept = demand.setback.is_kept();
             (wire.costly, wire.retained) = (costly, (costly && demand.at_risk) || fragile || is_kept);
-            wire.may_be_fleeting = readers == 1 && demand.feeds_a_command && !fragile && !is_kept;
+            let is_bytes = *wire.shape == Shape::Stream(Type::Byte);
+            wire.may_be_fleeting = is_bytes && readers == 1 && demand.feeds_a_command && !fragile && !is_kept;
             // A build's output stays with the parent, so that losing a test doesn't redo the build.
             wire.direct &= !((costly && demand.stays) || is_kept);
             let at_risk = demand.at_risk && wire.direct && demand.readers == 1 && !matches!(node.op, Op::Each { .. });
