@@ -49,10 +49,15 @@ def start_daemon(stack: ExitStack, trial: Trial, command: Sequence[str | Path], 
 
 @contextmanager
 def cluster(
-    trial: Trial, root: Machine, hosts: Sequence[Machine], *host_flags: str, orchestrator_flags: Sequence[str] = ()
+    trial: Trial,
+    root: Machine,
+    hosts: Sequence[Machine],
+    *host_flags: str,
+    orchestrator_flags: Sequence[str] = (),
+    on_disk: bool = False,
 ) -> Iterator[Cluster]:
     with ExitStack() as stack:
-        folder = stack.enter_context(temporary_folder(trial.fast))
+        folder = stack.enter_context(temporary_folder(trial.disk if on_disk else trial.fast))
         (folder / "token").write_text(secrets.token_hex(24))
         listen, token = f"{root.address}:{PORT}", ["--token-file", str(folder / "token")]
         url, binary, pids = f"tls://{listen}", str(trial.binary), []

@@ -75,6 +75,24 @@ def incremental(_: Random) -> Workload:
     return workload
 
 
+def branched(random: Random) -> Workload:
+    names, is_shared, slots = items_named(6), random.choice(["true", "false"]), random.choice([1, 2])
+    earlier = {f"{n // 20}/{n}": random.randbytes(random.randrange(9000)) for n in range(100)}
+    earlier["large"] = noise(random, 2 * MIB, 12 * MIB)
+    changed = {path: data[::-1] if random.random() < 0.2 else data for path, data in earlier.items()}
+    tree = {path + ".new" * (random.random() < 0.1): data for path, data in changed.items()}
+    seen = sha256([sha256([tree[path]]) + f"  {path}\n".encode() for path in sorted(tree)]) + b"  -\n"
+
+    def files(stamps: dict[str, str]) -> dict[str, bytes]:
+        return {"out/report": b"".join(seen + emitted(name, stamps[name], 2, 1) for name in names)}
+
+    workload = with_kit("branched", {"out/report": "append"}, with_stamps(names, files), 0.8, 1)
+    workload.inputs = {f"branch-{n}/{path}": it[path] for n, it in enumerate([earlier, tree], 1) for path in it}
+    workload.arguments += [f"is_shared={is_shared}", f"slots={slots}", "--scratch={here}/scratch"]
+    workload.earlier, workload.rules = ["edition=1"], Rules(width=4, slots=slots, pool=2)
+    return workload
+
+
 # The slow and the heavy ones come up less often.
-_WEIGHTS = {mended: 12.0, incremental: 12.0, packed: 6.0, trimmed: 6.0, logged: 6.0}
+_WEIGHTS = {mended: 12.0, incremental: 12.0, branched: 12.0, packed: 6.0, trimmed: 6.0, logged: 6.0}
 WORKLOADS = {make.__name__: (make, weight) for make, weight in _WEIGHTS.items()}

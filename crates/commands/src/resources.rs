@@ -40,6 +40,7 @@ pub struct Resources {
     pub images: crate::container::Images,
     /// Set if each attempt has a sandbox: the folders that those see, besides the machine's programs.
     pub exposed: OnceLock<Vec<PathBuf>>,
+    pub snapshots: crate::attempt::Snapshots,
     /// For `cache_folders`.
     pub folders: OnceLock<(offshoot_folders::Host, FolderLine)>,
     pub checkpoint_line: Mutex<Option<Arc<offshoot_checkpoints::Line>>>,
@@ -79,6 +80,7 @@ impl Resources {
             images,
             own_disk: OnceLock::new(),
             exposed: OnceLock::new(),
+            snapshots: Default::default(),
             folders,
             checkpoint_line: Mutex::default(),
             checkpoint_saves: Semaphore::new(1),

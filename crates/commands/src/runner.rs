@@ -84,6 +84,11 @@ impl Runner {
         _ = self.resources.exposed.set(exposed);
     }
 
+    /// Without this, no command can be given a snapshot.
+    pub fn take_snapshots(&self, exchange: Arc<offshoot_blobs::Exchange>) {
+        self.runtime.spawn(self.resources.snapshots.connect(exchange));
+    }
+
     /// Without this, commands get this process's own.
     pub fn set_locale(&self, locale: offshoot_os::Locale) {
         _ = self.resources.locale.set(locale);

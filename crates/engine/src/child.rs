@@ -89,7 +89,7 @@ impl Child<'_> {
             let driver = Driver::new(&driver_folder, store.clone(), bootstrap.membership.memory_bytes);
             let (runner, tapes) = kept.map_or_else(|| self.start_runner(&bootstrap, &driver), Ok)?;
             runner.keep_checkpoints(questions::checkpoint_line(&driver, Some(bootstrap.root)));
-            let (core, network) = self.join(engine, bootstrap, &driver, store, &driver_folder)?;
+            let (core, network) = self.join(engine, bootstrap, &driver, &runner, store, &driver_folder)?;
             let core = if tapes.is_some() { core.with_recorder() } else { core };
             let (ending, Wiring { core, network, runner, mut tapes, .. }) =
                 self.run(&driver, Wiring { core, network, runner, tapes, root: None });
@@ -156,20 +156,23 @@ impl Child<'_> {
     fn join(
         &self,
         engine: EngineId,
-        Bootstrap { root, membership, .. }: Bootstrap,
+        bootstrap: Bootstrap,
         driver: &Driver,
+        runner: &Runner,
         store: Arc<Store>,
         scratch: &Path,
     ) -> io::Result<(Engine, Network)> {
-        let sender = driver.clone();
+        let (sender, root) = (driver.clone(), bootstrap.root);
         store.connect_to_root(move |message| sender.send_to_store(root, message));
         *self.folder_line.lock() = Some(questions::folder_line(driver, Some(root)));
-        let (network, me) = membership.join(&self.runtime, driver, engine, self.ticket.listen, Some(root))?;
+        let (network, me) = bootstrap.membership.join(&self.runtime, driver, engine, self.ticket.listen, Some(root))?;
+        let base = bootstrap.slots.as_deref().or(self.ticket.scratch.parent().filter(|above| above.parent().is_some()));
+        crate::blobs::connect((&self.runtime, driver, runner), &bootstrap, me, base, store.clone());
         let setup = Setup {
             me,
             pid: std::process::id(),
             nonce: getrandom::u64()?,
-            settings: membership.settings,
+            settings: bootstrap.membership.settings,
             registry: (self.treatments)(store),
             archive: crate::archive::in_folder(scratch),
             scratch: scratch.into(),

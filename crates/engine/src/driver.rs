@@ -57,6 +57,7 @@ struct Shared {
     squeezes: Mutex<Squeezes>,
     store: Arc<Store>,
     askers: crate::questions::Askers,
+    blobs: crate::blobs::Desk,
     memory_bytes: u64,
 }
 
@@ -79,6 +80,7 @@ impl Driver {
             spool: Spool::new(scratch.join("spool")),
             store,
             askers: Default::default(),
+            blobs: Default::default(),
             memory_bytes,
         }))
     }
@@ -145,6 +147,14 @@ impl Driver {
     /// Under the lock, unless the core has ended.
     pub fn with_wiring<T>(&self, work: impl FnOnce(&Wiring) -> T) -> Option<T> {
         self.0.state.wait().lock().wiring.as_ref().map(work)
+    }
+
+    pub fn blobs(&self) -> &crate::blobs::Desk {
+        &self.0.blobs
+    }
+
+    pub fn squeezes(&self) -> MutexGuard<'_, Squeezes> {
+        self.0.squeezes.lock()
     }
 
     pub fn askers(&self) -> &crate::questions::Askers {

@@ -4,6 +4,7 @@
 //! journal, events, logs, the orchestrator and the control endpoint. [`run_child`] is every other engine.
 
 mod archive;
+mod blobs;
 mod child;
 mod commands;
 mod driver;

@@ -22,6 +22,8 @@ const FOR_CORE: u8 = 0;
 const FOR_STORE: u8 = 1;
 const FOR_CORE_COMPRESSED: u8 = 2;
 const FOR_QUESTIONS: u8 = 3;
+const FOR_BLOBS: u8 = 4;
+const FOR_BLOBS_COMPRESSED: u8 = 5;
 
 /// What every engine of a run shares. Holding it makes a process a member of the run.
 #[derive(Serialize, Deserialize)]
@@ -40,6 +42,8 @@ pub struct Bootstrap {
     pub commands: Option<PathBuf>,
     /// Where they keep `cache_folders`. Other engines use the folder that holds their own.
     pub slots: Option<PathBuf>,
+    /// The run's part of each host's store, unless it is to keep nothing there.
+    pub store_scope: Option<String>,
     pub locale: offshoot_os::Locale,
     pub umask: Option<u32>,
     pub confinement: Option<offshoot_graph::Confinement>,
@@ -87,12 +91,12 @@ fn address_towards(other: SocketAddr) -> io::Result<IpAddr> {
     Ok(socket.local_addr()?.ip())
 }
 
-/// A message for the core of another engine.
+/// A message for the core of another engine, or about a snapshot.
 pub struct Outgoing {
     to: Peer,
     class: TrafficClass,
     asks_for_lease: bool,
-    parts: Vec<Bytes>,
+    pub parts: Vec<Bytes>,
     addressee: &'static [u8],
     /// For stream data that leaves this machine.
     squeeze: Option<Squeeze>,
@@ -100,15 +104,13 @@ pub struct Outgoing {
 
 impl Outgoing {
     pub fn new(to: Peer, message: &Message, squeezes: &mut Squeezes) -> Self {
-        // An engine that only dials out has no address to go by.
-        let is_near = to.address.ip().is_loopback() && to.address.port() != 0;
         let class = match () {
             _ if message.is_bulk() => TrafficClass::Bulk,
             _ if message.moves_data() => TrafficClass::Either,
             _ if message.renews_lease() => TrafficClass::Urgent,
             _ => TrafficClass::Control,
         };
-        let squeeze = (message.is_bulk() && !is_near).then(|| squeezes.towards(to.id));
+        let squeeze = (message.is_bulk() && !is_near(to)).then(|| squeezes.towards(to.id));
         Self {
             to,
             class,
@@ -119,6 +121,12 @@ impl Outgoing {
         }
     }
 
+    pub fn for_blobs(to: Peer, message: Vec<u8>, is_bulk: bool, squeezes: &mut Squeezes) -> Self {
+        let class = if is_bulk { TrafficClass::Bulk } else { TrafficClass::Control };
+        let squeeze = (is_bulk && !is_near(to)).then(|| squeezes.towards(to.id));
+        Self { to, class, asks_for_lease: false, parts: vec![message.into()], addressee: &[FOR_BLOBS], squeeze }
+    }
+
     /// Stream data may be reordered, so it can wait for a worker to compress it.
     pub fn trial(&self) -> Option<Trial> {
         self.squeeze.as_ref()?.trial(&self.parts)
@@ -126,7 +134,9 @@ impl Outgoing {
 
     pub fn compress(&mut self, trial: Trial) {
         if let Some(packed) = self.squeeze.as_ref().and_then(|squeeze| squeeze.compress(&self.parts, trial)) {
-            (self.parts, self.addressee) = (vec![packed], &[FOR_CORE_COMPRESSED]);
+            self.parts = vec![packed];
+            self.addressee =
+                if self.addressee == [FOR_CORE] { &[FOR_CORE_COMPRESSED] } else { &[FOR_BLOBS_COMPRESSED] };
         }
     }
 
@@ -146,6 +156,11 @@ impl Outgoing {
         }
         network.send(link_peer(self.to), self.class, self.parts);
     }
+}
+
+/// An engine that only dials out has no address to go by.
+fn is_near(peer: Peer) -> bool {
+    peer.address.ip().is_loopback() && peer.address.port() != 0
 }
 
 pub fn send_to_store(network: &Network, to: Peer, message: Vec<u8>) {
@@ -171,6 +186,10 @@ impl Receiver for Driver {
                     })
                 }
                 Some(FOR_QUESTIONS) => crate::questions::receive(self, core_peer(from), &bytes),
+                Some(FOR_BLOBS) => crate::blobs::receive(self, core_peer(from), &bytes),
+                Some(FOR_BLOBS_COMPRESSED) => {
+                    squeeze::expand(&bytes).and_then(|plain| crate::blobs::receive(self, core_peer(from), &plain))
+                }
                 Some(FOR_STORE) => {
                     self.hand_to_store(core_peer(from), bytes);
                     Some(())

@@ -26,6 +26,7 @@ mod stderr;
 mod stdio;
 pub mod supervise;
 mod trees;
+mod unchanged;
 
 pub use access::{
     create_most_open_file, group_without_acl, have_one_group, have_one_owner, is_user_name, pass_access_on,
@@ -66,3 +67,4 @@ pub use stdio::{
     Patient, file_behind, grow_stdin_pipe, is_stdout_piped, reopen_stdout, stdout_has_room, write_what_fits,
 };
 pub use trees::{may_have_holes, name_count, next_data, set_modified, time_of_last_change};
+pub use unchanged::{dates_every_change, own_user};

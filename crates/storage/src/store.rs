@@ -46,11 +46,12 @@ pub struct Store {
     root: Option<Root>,
     pub(crate) line: OnceLock<Line>,
     pub(crate) reach: Reach,
+    pub(crate) snapshots: crate::sources::snapshot::Snapshots,
 }
 
 impl Store {
     pub(crate) fn with(root: Option<Root>) -> Self {
-        Self { root, line: OnceLock::new(), reach: Reach::default() }
+        Self { root, line: OnceLock::new(), reach: Reach::default(), snapshots: Default::default() }
     }
 
     /// A store with no folder, for checking programs and for engines other than the root.

@@ -24,16 +24,25 @@ pub struct Feeds {
     /// Whether the end follows that.
     pub is_all_aside: bool,
     is_confirmation_owed: bool,
+    put_back: Option<Feed>,
 }
 
 impl Feeds {
     pub fn new(input: usize, receiver: mpsc::UnboundedReceiver<Feed>) -> Self {
         let (aside, replayed, is_all_aside, is_confirmation_owed) = Default::default();
-        Self { input, receiver, aside, replayed, is_all_aside, is_confirmation_owed }
+        Self { input, receiver, aside, replayed, is_all_aside, is_confirmation_owed, put_back: None }
+    }
+
+    /// Has [`Self::next`] give this first.
+    pub fn put_back(&mut self, feed: Feed) {
+        self.put_back = Some(feed);
     }
 
     /// Confirms the last pieces, and gives the next. The error is [`KILLED`] if the caller has gone.
     pub async fn next(&mut self, attempt: &Attempt) -> Step<Feed> {
+        if let Some(feed) = self.put_back.take() {
+            return Ok(feed);
+        }
         if std::mem::take(&mut self.is_confirmation_owed) {
             attempt.emit(CommandEvent::Fed { input: self.input });
         }

@@ -118,6 +118,7 @@ impl Attempt {
         {
             self.say(&format!("[cache_folders: {report}]")).await;
         }
+        Box::pin(self.return_files()).await;
         on_thread(move || drop(lock(&lasting.visit).take())).await;
     }
 

@@ -25,6 +25,7 @@ mod reports;
 mod services;
 mod shared;
 mod shell;
+mod snapshot;
 mod spare_folders;
 mod spill;
 mod steps;
@@ -40,6 +41,7 @@ pub use meter::Meters;
 pub use remains::Surroundings;
 pub use shared::SharedTree;
 pub use shell::unpack_folders;
+pub use snapshot::Snapshots;
 pub use spare_folders::SpareFolders;
 pub use worker::IdleWorkers;
 
@@ -91,6 +93,8 @@ pub struct Attempt {
     events: Events,
     secrets: Arc<SecretForms>,
     modes: Arc<modes::Modes>,
+    /// The snapshot among its `files`.
+    borrowed: std::sync::OnceLock<snapshot::Tree>,
     /// As in [`offshoot_graph::FileNotes::origin`], for all the files that it gives.
     origin: u64,
     /// The caller lets a `held` command start.
@@ -200,6 +204,7 @@ impl Attempt {
             events,
             secrets,
             modes: Arc::default(),
+            borrowed: Default::default(),
             origin,
             allowed,
             log_is_free,
@@ -251,6 +256,8 @@ impl Attempt {
         if let Some(lasting) = folder.as_ref().ok().and_then(|folder| folder.lasting.clone()) {
             let is_whole = result == Ok(0) && !self.is_flawed.initialized() && !self.has_cut_service.initialized();
             self.leave_lasting(lasting, is_whole).await;
+        } else {
+            Box::pin(self.return_files()).await;
         }
         let mut outcome = result.map_or_else(|outcome| outcome, CommandOutcome::Accepted);
         if let CommandOutcome::Failed(why) | CommandOutcome::OverLimit(why) | CommandOutcome::Trouble(why) =
@@ -268,6 +275,9 @@ impl Attempt {
         if let Ok(folder) = folder {
             folder.dispose(&self.resources, has_ended_well).await;
         }
+        if let Some(tree) = self.borrowed.get().cloned() {
+            tree.clear_up(&self.resources).await;
+        }
     }
 
     async fn run_with_shared(self: &Arc<Self>, folder: &Folder, mut inbox: Inbox) -> Step<i64> {
@@ -276,7 +286,7 @@ impl Attempt {
         };
         let tree = shared::link(self, &mut shared, inbox.take_feeds(&self.spec, CommandOption::Shared), folder).await?;
         let result = self.run_in(folder, inbox).await;
-        tree.verify(&self.resources).await.and(result)
+        tree.end(self).await.and(result)
     }
 
     async fn run_in(self: &Arc<Self>, folder: &Folder, inbox: Inbox) -> Step<i64> {
@@ -287,6 +297,7 @@ impl Attempt {
         let argvs = launch::prepare(&self.spec).map_err(CommandOutcome::Failed)?;
         let mut files = None;
         if self.spec.files {
+            Box::pin(self.borrow_files(folder, &mut feeds[usize::from(self.spec.stdin)])).await?;
             files = folder.lay_out(self, feeds.remove(self.spec.stdin.into())).await?;
         }
         self.bring_back(folder.lasting.as_ref()).await?;

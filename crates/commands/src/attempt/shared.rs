@@ -4,8 +4,7 @@
 //! and no result counts that may rest on a changed one.
 
 use super::folder::{Folder, Layer};
-use super::{Attempt, Feed, Feeds, KILLED, Step, failure, records, trouble};
-use crate::resources::Resources;
+use super::{Attempt, Feed, Feeds, KILLED, Step, failure, records, snapshot, trouble};
 use offshoot_filetree::hard_link;
 use offshoot_graph::CommandOutcome;
 use offshoot_os::{file_identity, file_mode, path_bytes, path_from_bytes, set_file_mode, set_modified};
@@ -24,7 +23,19 @@ const CLOCK_TICK: Duration = Duration::from_millis(20);
 pub type SharedTree = watch::Receiver<Option<Step<Arc<Tree>>>>;
 pub type TreeMaker = watch::Sender<Option<Step<Arc<Tree>>>>;
 
-pub struct Tree {
+pub enum Tree {
+    Listed(Arc<Listed>),
+    Snapshot(snapshot::Tree),
+}
+
+/// One attempt's use of a tree.
+pub struct Use {
+    tree: Arc<Tree>,
+    /// Whether it has the tree's own folders.
+    borrows: bool,
+}
+
+pub struct Listed {
     root: PathBuf,
     /// A file of its entries by their relative paths, with each folder before what is in it.
     list: PathBuf,
@@ -54,14 +65,21 @@ pub async fn keep_tree(attempt: Arc<Attempt>, feeds: Feeds, maker: TreeMaker) {
         Err(outcome) => Err(outcome.clone()),
     };
     drop(attempt);
-    maker.send_replace(Some(made));
+    maker.send_replace(Some(made.clone()));
     maker.closed().await;
+    if let Ok(Tree::Snapshot(tree)) = made.as_deref() {
+        tree.keep(&resources).await;
+        tree.clone().clear_up(&resources).await;
+    }
     if let Ok(folder) = folder {
         resources.remove(folder.root).await;
     }
 }
 
-async fn lay_out(attempt: &Attempt, folder: &Folder, mut feeds: Feeds) -> Step<Arc<Tree>> {
+async fn lay_out(attempt: &Arc<Attempt>, folder: &Folder, mut feeds: Feeds) -> Step<Arc<Tree>> {
+    if let Some(tree) = snapshot::Tree::check_out(attempt, folder, &mut feeds, true).await? {
+        return Ok(Tree::Snapshot(tree).into());
+    }
     let (failed, root) = (|error| failure("its shared files could not be laid out", error), folder.work());
     // A cached command may be among its users.
     let mut writer = Layer::new(folder, true);
@@ -71,33 +89,37 @@ async fn lay_out(attempt: &Attempt, folder: &Folder, mut feeds: Feeds) -> Step<A
     }
     attempt
         .resources
-        .on_disk(move || writer.finish().and_then(|()| Tree::seal(root)))
+        .on_disk(move || writer.finish().and_then(|()| Listed::seal(root)))
         .await
-        .map(Arc::new)
+        .map(|listed| Tree::Listed(listed.into()).into())
         .map_err(failed)
 }
 
 /// Waits for the tree and links it into `folder`. An attempt that doesn't make it is fed only the end of its stream.
-pub async fn link(
-    attempt: &Attempt,
-    shared: &mut SharedTree,
-    feeds: Option<Feeds>,
-    folder: &Folder,
-) -> Step<Arc<Tree>> {
+pub async fn link(attempt: &Attempt, shared: &mut SharedTree, feeds: Option<Feeds>, folder: &Folder) -> Step<Use> {
     if let Some(mut feeds) = feeds {
         feeds.next(attempt).await?;
     }
     let made = shared.wait_for(Option::is_some).await.map_err(|_| KILLED)?.clone();
     let tree = made.expect("it was waited for")?;
-    let (own, work) = (tree.clone(), folder.work());
-    match attempt.resources.on_disk(move || own.link_into(&work)).await {
+    let work = folder.work();
+    let borrows = match &*tree {
+        Tree::Listed(listed) => {
+            let listed = listed.clone();
+            attempt.resources.on_disk(move || listed.link_into(&work).map(|()| false)).await
+        }
+        Tree::Snapshot(tree) => tree.share(&attempt.resources, &work).await,
+    };
+    match borrows {
         // A guard that failed has removed it, or a cleaner of temporary files.
         Err(error) if error.kind() == io::ErrorKind::NotFound => Err(CommandOutcome::Lost),
-        linked => linked.map(|()| tree).map_err(|error| failure("its shared files could not be linked", error)),
+        linked => linked
+            .map(|borrows| Use { tree, borrows })
+            .map_err(|error| failure("its shared files could not be linked", error)),
     }
 }
 
-impl Tree {
+impl Listed {
     /// Makes the files read-only, and notes how they are.
     fn seal(root: PathBuf) -> io::Result<Self> {
         let (list, mut unlisted, mut has_new_file) = (root.with_file_name("list"), vec![PathBuf::new()], false);
@@ -150,30 +172,45 @@ impl Tree {
         })
     }
 
-    /// Any command that uses the tree may have made the change, so it is no failure that one of them could be tried
+    fn find_changed(&self) -> io::Result<Option<PathBuf>> {
+        let mut changed = None;
+        let looked = self.for_each(|path, entry| {
+            if let Entry::File(sealed) = entry
+                && outline(&fs::metadata(self.root.join(path))?) != sealed
+            {
+                changed.get_or_insert(path.to_owned());
+            }
+            Ok(())
+        });
+        if changed.is_some() { Ok(changed) } else { looked.map(|()| None) }
+    }
+}
+
+impl Use {
+    /// Any command that uses the tree may have made a change, so it is no failure that one of them could be tried
     /// again or caught for.
-    pub async fn verify(self: &Arc<Self>, resources: &Resources) -> Step<()> {
-        let tree = self.clone();
-        let look = move || {
-            let mut changed = None;
-            let looked = tree.for_each(|path, entry| {
-                if let Entry::File(sealed) = entry
-                    && outline(&fs::metadata(tree.root.join(path))?) != sealed
-                {
-                    changed.get_or_insert(path.to_owned());
+    pub async fn end(self, attempt: &Attempt) -> Step<()> {
+        let changed = match &*self.tree {
+            Tree::Listed(listed) => {
+                let listed = listed.clone();
+                attempt.resources.on_disk(move || listed.find_changed()).await
+            }
+            Tree::Snapshot(tree) => {
+                let changed = tree.look(&attempt.resources, |checkout| checkout.find_changed()).await;
+                if self.borrows {
+                    tree.reclaim(attempt).await;
                 }
-                Ok(())
-            });
-            match (changed, looked) {
-                (Some(path), _) => Err(CommandOutcome::Trouble(format!(
-                    "the shared file `{}` has been changed, by this command or another on its engine. \
-                     Give a command in `files` whatever it may write, `touch` or `chmod`",
-                    path.display()
-                ))),
-                (None, Err(error)) if error.kind() == io::ErrorKind::NotFound => Err(CommandOutcome::Lost),
-                (None, looked) => looked.map_err(|error| trouble("its shared files could not be checked", error)),
+                changed
             }
         };
-        resources.on_disk(look).await
+        match changed {
+            Ok(Some(path)) => Err(CommandOutcome::Trouble(format!(
+                "the shared file `{}` has been changed, by this command or another on its engine. \
+                 Give a command in `files` whatever it may write, `touch` or `chmod`",
+                path.display()
+            ))),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Err(CommandOutcome::Lost),
+            looked => looked.map(drop).map_err(|error| trouble("its shared files could not be checked", error)),
+        }
     }
 }

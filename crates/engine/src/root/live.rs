@@ -96,8 +96,10 @@ impl Live {
             .map_err(cannot(&format!("listen on {listen}")))?;
         let is_local = matches!(launch.orchestrator, Orchestrator::Local(_));
         let (commands, slots) = (scratch.commands.clone().filter(|_| is_local), is_local.then(|| scratch.slots()));
+        let store_scope = crate::blobs::scope(&launch.cache);
         let bootstrap = Bootstrap {
             root: me,
+            store_scope,
             membership,
             commands,
             slots,
@@ -106,6 +108,7 @@ impl Live {
             confinement: offshoot_storage::confinement::current().cloned(),
         };
         let names = RunNames { name, id: launch.id.clone() };
+        crate::blobs::connect((runtime, &driver, &runner), &bootstrap, me, Some(&scratch.slots()), root.store());
         let (client, local) = connect(runtime, &driver, launch.orchestrator, names, &bootstrap, &scratch.folder)
             .map_err(cannot("use the orchestrator"))?;
 

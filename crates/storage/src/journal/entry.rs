@@ -96,6 +96,8 @@ pub enum Entry<'a> {
     },
     /// Kept in the ledger.
     Added(crate::misses::Addition),
+    /// A source has given a snapshot. Kept in the ledger.
+    Snapshot(crate::sources::snapshot::Call),
 }
 
 impl Entry<'_> {
@@ -114,6 +116,7 @@ impl Entry<'_> {
                 | Self::Glob(_)
                 | Self::Missed(_)
                 | Self::Added(_)
+                | Self::Snapshot(_)
                 | Self::GlobBase { .. }
                 | Self::Uploaded(_)
                 | Self::BackedUp(_)
@@ -200,7 +203,7 @@ impl Summary {
             Entry::Piped(offset, piping) => (self.printed, self.piping) = (self.printed.max(*offset), Some(*piping)),
             Entry::Revoked => self.sinks.values_mut().for_each(|sink| sink.acknowledged = sink.published.clone()),
             Entry::Record(_) | Entry::Source { .. } | Entry::Listed { .. } | Entry::Folders(_) => {}
-            Entry::WrittenSince(_) | Entry::BackedUp(_) | Entry::Missed(_) | Entry::Added(_) => {}
+            Entry::WrittenSince(_) | Entry::BackedUp(_) | Entry::Missed(_) | Entry::Added(_) | Entry::Snapshot(_) => {}
             Entry::Glob(_) | Entry::GlobBase { .. } | Entry::Uploaded(_) | Entry::Relinked { .. } => {}
             Entry::Area(_) | Entry::Read(_) | Entry::Written(_) | Entry::Remote(_) | Entry::Placed { .. } => {}
         }

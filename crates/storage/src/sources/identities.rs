@@ -17,12 +17,14 @@ pub struct Identities {
     matches: Table,
     /// How many matches of each glob are known.
     counts: HashMap<u64, u64>,
+    /// By the ids of their snapshots.
+    pub calls: HashMap<u64, super::snapshot::Call>,
 }
 
 impl Identities {
     pub fn new(state_folder: &Path) -> Self {
         let [files, versions, matches] = std::array::from_fn(|_| Table::new(state_folder));
-        Self { files, versions, matches, counts: HashMap::new() }
+        Self { files, versions, matches, counts: HashMap::new(), calls: HashMap::new() }
     }
 
     pub fn recall(&mut self, entry: &Entry) {
@@ -36,6 +38,7 @@ impl Identities {
                     *count += 1;
                 }
             }
+            Entry::Snapshot(call) => _ = self.calls.insert(call.id(), call.clone()),
             Entry::Read(paths) => {
                 for (path, version) in paths.iter() {
                     version.inspect(|&version| self.versions.insert(key_of(&path_bytes(&path)), version.into()));

@@ -50,7 +50,7 @@ pub fn files(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let name = start.args[0].to_text();
     let unreadable = format!("can't read `{name}`: it leads to a file or folder that this user may not read");
     look(store, start, true, [no_match(&name), unreadable], |root| {
-        let source = LocalGlob::new(root, &start)?;
+        let source = LocalGlob::new(root, start.args)?;
         let mut so_far = if is_optional(start.args) { Finding::Readable } else { Finding::Missing };
         for found in (!source.is_absent()).then(|| source.walk(None)).into_iter().flatten() {
             so_far = match found {
@@ -128,7 +128,7 @@ fn look(
 
 fn sought(root: &Root, start: &Start, is_glob: bool) -> Result<Sought> {
     if is_glob {
-        return Ok(Sought::Glob(LocalGlob::new(root, start)?.noted()));
+        return Ok(Sought::Glob(LocalGlob::new(root, start.args)?.noted()));
     }
     // A sink writes through a link whose file doesn't exist yet, unless that leads nowhere.
     let path = canonical_so_far(&root.locate(start.args[0].as_bytes()));

@@ -7,6 +7,7 @@ mod intake;
 pub mod missing;
 pub mod pattern;
 mod relinked;
+pub mod snapshot;
 pub mod stdin;
 pub mod stored;
 mod tape;

@@ -5,7 +5,7 @@ use crate::root::Root;
 use bytes::Bytes;
 use offshoot_filetree::Glob;
 use offshoot_graph::{Release, Value};
-use offshoot_treatment::{Fault, Start};
+use offshoot_treatment::Fault;
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
 use std::path::PathBuf;
@@ -42,7 +42,7 @@ impl Pattern {
     }
 
     /// From the arguments of a call that reads the root's own disk.
-    pub fn local(root: &Root, &Start { args, .. }: &Start) -> Result<Self> {
+    pub fn local(root: &Root, args: &[Value]) -> Result<Self> {
         let excluded = args.get(1).into_iter().flat_map(Value::as_slice).map(|text| text.as_bytes().clone());
         Self::among(args[0].as_bytes().clone(), excluded, |path| root.locate(path).is_dir())
     }

@@ -10,7 +10,7 @@ use crate::encoding::key_of;
 use crate::error::{Context, Result};
 use crate::footprint::{self, Paths};
 use crate::journal::Entry;
-use crate::locators::{Locator, extra_argument, record_of_bytes};
+use crate::locators::{Locator, extra_argument};
 use crate::root::Root;
 use crate::store::Store;
 use crate::syncs::folder_of;
@@ -18,12 +18,14 @@ use bytes::Bytes;
 use offshoot_filetree::{self as filetree, Glob, TreeReader, Walk};
 use offshoot_graph::file::digested_part;
 use offshoot_graph::{FileForm, FileKind, FileLayout, Value};
-use offshoot_os::{path_bytes, path_from_bytes};
+use offshoot_os::{file_identity, path_bytes, path_from_bytes};
 use offshoot_treatment::{Memory, Start, Treatment};
 use serde::{Deserialize, Serialize};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+const UNRECORDED_MAX: usize = 1024;
 
 /// The glob of a call, and where it starts on disk.
 pub struct LocalGlob {
@@ -37,8 +39,8 @@ pub struct LocalGlob {
 }
 
 impl LocalGlob {
-    pub fn new(root: &Root, start: &Start) -> Result<Self> {
-        let (mut pattern, args) = (Pattern::local(root, start)?, start.args);
+    pub fn new(root: &Root, args: &[Value]) -> Result<Self> {
+        let mut pattern = Pattern::local(root, args)?;
         let given = root.locate_for_reading(path_bytes(&pattern.base))?;
         let base = canonical_so_far(&given);
         // A walk passes over these anyway, but the run may then write beside them.
@@ -70,6 +72,10 @@ impl LocalGlob {
     /// Fails if a link among its fixed folders has been turned since the run first went through it.
     fn note_base(&self, root: &Root) -> Result<()> {
         if self.given_base == self.base { Ok(()) } else { note_link(root, &self.given_base, &self.base) }
+    }
+
+    pub fn base(&self) -> &Path {
+        &self.base
     }
 
     pub fn noted(&self) -> NotedGlob {
@@ -143,8 +149,8 @@ impl NotedGlob {
 }
 
 pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
-    let (root, name, form) = (store.root()?, start.args[0].to_text(), FileForm::of_arguments(start.args));
-    let (source, key) = (LocalGlob::new(root, &start)?, key_of(&&start.args[..2]));
+    let (root, name) = (store.root()?, start.args[0].to_text());
+    let (source, key) = (LocalGlob::new(root, start.args)?, key_of(&&start.args[..2]));
     let is_absent = source.is_absent();
     if is_absent && !is_optional(start.args) {
         let missing = source.only.as_ref().unwrap_or(&source.base);
@@ -160,34 +166,46 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
             root.identities.lock().note_once(&root.journal, &Entry::Glob(noted))?;
         }
     }
-    files::start(&start, |position| {
-        let key_bytes_max = filetree::KEY_BYTES_MAX.min(start.value_bytes_max);
-        let walk = source.walk(position.after.as_deref()).with_memory_bytes(key_bytes_max);
-        let asked = store.clone();
-        let walk = walk.remembering(Arc::new(move |path| {
-            asked.root().is_ok_and(|root| root.identities.lock().is_known(empty_key(key, path)) == Ok(true))
-        }));
-        let reader = (!is_absent).then(|| TreeReader::new(walk, form, key));
-        let (store, body, first) = (store.clone(), Body::Held(Bytes::new()), position.files);
-        // Both keys are in the journal. Each form has other headers.
-        let matches = Matches::new(key_of(&(key, false)), first);
-        let (glob_key, key) = (key, key_of(&(key, form as u32)));
-        Ok(LocalListing {
-            store,
-            key,
-            glob_key,
-            name,
-            is_located: extra_argument(start.args, 4).is_some(),
-            reader,
-            listing_bytes: if source.only_file().is_some() { 0 } else { key_bytes_max },
-            body,
-            base: source.base.clone(),
-            last_folder: PathBuf::new(),
-            first,
-            matches,
-            unrecorded: Vec::new(),
-            opened: Paths::default(),
-        })
+    if let Some(snapshot) = super::snapshot::start(store, &start, &source)? {
+        return Ok(snapshot);
+    }
+    files::start(&start, |position| list(store, start.args, &source, start.value_bytes_max, position))
+}
+
+pub fn list(
+    store: &Arc<Store>,
+    args: &[Value],
+    source: &LocalGlob,
+    value_bytes_max: usize,
+    position: &files::Position,
+) -> Result<LocalListing> {
+    let (name, form, key) = (args[0].to_text(), FileForm::of_arguments(args), key_of(&&args[..2]));
+    let (key_bytes_max, is_absent) = (filetree::KEY_BYTES_MAX.min(value_bytes_max), source.is_absent());
+    let walk = source.walk(position.after.as_deref()).with_memory_bytes(key_bytes_max);
+    let asked = store.clone();
+    let walk = walk.remembering(Arc::new(move |path| {
+        asked.root().is_ok_and(|root| root.identities.lock().is_known(empty_key(key, path)) == Ok(true))
+    }));
+    let reader = (!is_absent).then(|| TreeReader::new(walk, form, key));
+    let (store, body, first) = (store.clone(), Body::Held(Bytes::new()), position.files);
+    // Both keys are in the journal. Each form has other headers.
+    let matches = Matches::new(key_of(&(key, false)), first);
+    let (glob_key, key) = (key, key_of(&(key, form as u32)));
+    Ok(LocalListing {
+        store,
+        key,
+        glob_key,
+        name,
+        is_located: extra_argument(args, 4).is_some(),
+        reader,
+        listing_bytes: if source.only_file().is_some() { 0 } else { key_bytes_max },
+        body,
+        base: source.base.clone(),
+        last_folder: PathBuf::new(),
+        first,
+        matches,
+        unrecorded: Vec::new(),
+        opened: Paths::default(),
     })
 }
 
@@ -196,7 +214,7 @@ fn empty_key(glob_key: u64, path: &[u8]) -> u64 {
     key_of(&("empty", glob_key, path))
 }
 
-struct LocalListing {
+pub struct LocalListing {
     store: Arc<Store>,
     key: u64,
     /// That of every call with this glob.
@@ -246,54 +264,85 @@ impl LocalListing {
         note_link(self.store.root()?, link, &fs::canonicalize(link).cant("read", link)?)
     }
 
-    fn open(&mut self, filetree::Entry { header, body }: filetree::Entry) -> Result<Match> {
+    /// Claims a match, and gives the version of its content if it has any.
+    fn claim(&mut self, filetree::Entry { header, body }: &filetree::Entry) -> Result<Option<u64>> {
+        self.note_way_to(&header.path)?;
+        let root = self.store.root()?;
         if header.kind == FileKind::Folder {
-            let root = self.store.root()?;
             root.identities.lock().first_seen(&root.journal, empty_key(self.glob_key, &header.path), 0)?;
         }
-        self.note_way_to(&header.path)?;
-        let (identity, len) = match body {
-            filetree::Body::OnDisk(path, metadata) => {
-                // The glob's own claim doesn't reach where a link leads.
-                let claim = if header.kind == FileKind::Symlink { Claims::read } else { Claims::check_unwritten };
-                claim(&mut self.store.root()?.claims.lock(), &path)?;
-                let identity = identity_in(self.store.root()?, &path, &metadata);
-                let file = OpenFile::open(self.store.root()?, &path, identity)?;
-                self.store.root()?.identities.lock().check_version(&path, identity as u32)?;
-                self.opened.push(&path, Some(identity as u32));
-                let len = file.len - header.layout.hole_bytes();
-                let holes = header.layout.holes.clone();
-                if self.is_located {
-                    let path = Bytes::copy_from_slice(path_bytes(crate::own_folder::portable(&path)));
-                    (identity, self.hold(Locator::File { path, identity, holes, range: 0..len }.to_record()))
-                } else {
-                    self.body = Body::File(file, FileLayout { holes, ..FileLayout::default() });
-                    (identity, len)
-                }
-            }
-            filetree::Body::Empty => {
-                let body = Bytes::new();
-                (key_of(&(&body, header.mode)), self.hold(if self.is_located { record_of_bytes(&body) } else { body }))
-            }
+        let filetree::Body::OnDisk(path, metadata) = body else { return Ok(None) };
+        // The glob's own claim doesn't reach where a link leads.
+        let claim = if header.kind == FileKind::Symlink { Claims::read } else { Claims::check_unwritten };
+        claim(&mut root.claims.lock(), path)?;
+        let version = identity_in(root, path, metadata);
+        root.identities.lock().check_version(path, version as u32)?;
+        Ok(Some(version))
+    }
+
+    fn next_entry(&mut self) -> Result<Option<filetree::Entry>> {
+        let found = self.reader.as_mut().and_then(Iterator::next).transpose().cant("read", self.name.as_ref())?;
+        if found.is_none() {
+            self.note_listed(None)?;
+        }
+        Ok(found)
+    }
+
+    /// Gives the match's identity.
+    fn note(&mut self, filetree::Entry { header, body }: &filetree::Entry, version: Option<u64>) -> Result<u64> {
+        if let filetree::Body::OnDisk(path, _) = body {
+            self.opened.push(path, version.map(|version| version as u32));
+        }
+        let content = version.unwrap_or_else(|| key_of(&(&Bytes::new(), header.mode)));
+        let identity = key_of(&(content, digested_part(header.to_piece().parts().1)));
+        self.note_listed(Some((&header.path, identity))).map(|()| identity)
+    }
+
+    /// `None` is the end.
+    fn note_listed(&mut self, file: Option<(&Bytes, u64)>) -> Result<()> {
+        let (hash, index) = (key_of(&file) as u32, self.first + self.unrecorded.len() as u64);
+        if self.store.root()?.identities.lock().listed(self.key, index)?.is_some_and(|known| known != hash) {
+            return listing_changed(&self.name, file.map(|(path, _)| &path[..]));
+        }
+        self.unrecorded.push(hash);
+        self.matches.push(file.map(|(path, _)| path));
+        Ok(())
+    }
+
+    /// For a snapshot, which reads few of the files.
+    pub fn next_unopened(&mut self) -> Result<Option<offshoot_blobs::Found>> {
+        let Some(entry) = self.next_entry()? else { return self.record().map(|()| None) };
+        let version = self.claim(&entry)?;
+        self.note(&entry, version)?;
+        if self.unrecorded.len() >= UNRECORDED_MAX {
+            self.record()?;
+        }
+        let file = if let filetree::Body::OnDisk(_, file) = &entry.body { Some(file_identity(file)) } else { None };
+        Ok(Some(offshoot_blobs::Found { header: entry.header, file: file.zip(version) }))
+    }
+
+    /// Gives the length of its body.
+    fn open(&mut self, filetree::Entry { header, body }: &filetree::Entry, version: Option<u64>) -> Result<u64> {
+        let (filetree::Body::OnDisk(path, _), Some(identity)) = (body, version) else {
+            return Ok(self.hold(Bytes::new()));
         };
-        let identity = key_of(&(identity, digested_part(header.to_piece().parts().1)));
-        Ok(Match { identity, len, header })
+        let file = OpenFile::open(self.store.root()?, path, identity)?;
+        let (len, holes) = (file.len - header.layout.hole_bytes(), header.layout.holes.clone());
+        if self.is_located {
+            let path = Bytes::copy_from_slice(path_bytes(crate::own_folder::portable(path)));
+            return Ok(self.hold(Locator::File { path, identity, holes, range: 0..len }.to_record()));
+        }
+        self.body = Body::File(file, FileLayout { holes, ..FileLayout::default() });
+        Ok(len)
     }
 }
 
 impl Listing for LocalListing {
     fn next(&mut self) -> Result<Option<Match>> {
-        let found = self.reader.as_mut().and_then(Iterator::next).transpose();
-        let found = found.cant("read", self.name.as_ref())?;
-        let file = found.map(|entry| self.open(entry)).transpose()?;
-        let hash = key_of(&file.as_ref().map(|file| (&file.header.path, file.identity))) as u32;
-        let index = self.first + self.unrecorded.len() as u64;
-        if self.store.root()?.identities.lock().listed(self.key, index)?.is_some_and(|known| known != hash) {
-            return listing_changed(&self.name, file.as_ref().map(|file| &file.header.path[..]));
-        }
-        self.unrecorded.push(hash);
-        self.matches.push(file.as_ref().map(|file| &file.header.path));
-        Ok(file)
+        let Some(entry) = self.next_entry()? else { return Ok(None) };
+        let version = self.claim(&entry)?;
+        let len = self.open(&entry, version)?;
+        Ok(Some(Match { identity: self.note(&entry, version)?, len, header: entry.header }))
     }
 
     fn read(&mut self, offset: u64, room: usize) -> Result<Bytes> {

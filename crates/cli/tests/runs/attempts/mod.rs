@@ -5,5 +5,6 @@ mod emitted;
 mod forced_ends;
 mod lasting;
 mod scripts;
+mod snapshots;
 mod surroundings;
 mod workers;

@@ -8,6 +8,7 @@
 
 mod known_text;
 mod reading;
+mod snapshots;
 mod wiring;
 mod writing;
 
@@ -23,7 +24,8 @@ pub fn introduce(program: &mut Program, entries: &[(GraphId, Vec<Option<Value>>)
     // Staging gives graphs new variables.
     let texts = if is_staged { KnownTexts::find(&wiring.graphs, entries) } else { texts };
     let local = LocalPaths::find(&wiring.graphs, entries.iter().cloned());
-    if reading::fetch_late(&mut wiring, &texts, &local) || is_staged {
+    let snapshots = snapshots::allow(&mut wiring, &local, &Vec::from_iter(entries.iter().map(|(id, _)| *id as usize)));
+    if reading::fetch_late(&mut wiring, &texts, &local, &snapshots) || is_staged || !snapshots.is_empty() {
         program.graphs = wiring.graphs;
     }
 }

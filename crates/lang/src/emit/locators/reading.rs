@@ -58,7 +58,7 @@ struct Findings {
 }
 
 /// Says whether it changed anything.
-pub fn fetch_late(wiring: &mut Wiring, texts: &KnownTexts, local: &LocalPaths) -> bool {
+pub fn fetch_late(wiring: &mut Wiring, texts: &KnownTexts, local: &LocalPaths, snapshots: &[Step]) -> bool {
     let origin = |step: Step| {
         let (node, known) = (wiring.node(step), texts.of(step.0, &wiring.node(step).args[0]));
         let place = match Location::is_object(known.folder()) {
@@ -71,7 +71,12 @@ pub fn fetch_late(wiring: &mut Wiring, texts: &KnownTexts, local: &LocalPaths) -
             Origin { source: step, place, is_sure: true, is_batched: false, distance: 0 },
         ))
     };
-    let sources: Vec<_> = wiring.calls_of(&["read", "read_files"]).into_iter().filter_map(origin).collect();
+    let sources: Vec<_> = wiring
+        .calls_of(&["read", "read_files"])
+        .into_iter()
+        .filter(|it| !snapshots.contains(it))
+        .filter_map(origin)
+        .collect();
     let Findings { located, fetched, sifted } = Search::run(wiring, &sources);
     for (_, origin) in sources.iter().filter(|(wire, _)| located.contains_key(wire)) {
         let (step, node) = (origin.source, wiring.node_mut(origin.source));

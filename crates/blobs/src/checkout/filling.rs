@@ -1,0 +1,190 @@
+//! Makes the entries that a tree is missing.
+
+use super::fetching::{Chunks, Pages};
+use super::tree::{FILES, Note, SPARE, Tree, hex, hex_of_path};
+use crate::entry::{Entry, Kind};
+use crate::exchange::{Offer, REPLY_BYTES};
+use crate::stamps::Stamp;
+use crate::store::NAME_BYTES;
+use crate::{Hash, damaged, parallel};
+use bytes::Bytes;
+use offshoot_filetree::{check_link_target, check_relative, hard_link, real_place};
+use offshoot_os::path_from_bytes;
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+const BATCH_CHUNKS_MAX: usize = 512;
+
+struct Wanted {
+    number: u64,
+    entry: Entry,
+    /// Of its file's first chunk.
+    first_hash: Hash,
+}
+
+/// Goes through the listing as it comes, makes what has no content, and gathers the rest.
+struct Planner<'a> {
+    tree: &'a Tree,
+    files: &'a Path,
+    pages: &'a Pages<'a>,
+    next_page: usize,
+    first_hash: Hash,
+    wanted: VecDeque<Wanted>,
+    note: Note,
+}
+
+impl Tree {
+    pub fn fill(&mut self, pages: &Pages, chunks: &Chunks, offer: &Offer) -> io::Result<()> {
+        let (files, note) = (&self.folder.join(FILES), self.note.clone());
+        let mut planner =
+            Planner { tree: self, files, pages, next_page: 0, first_hash: [0; 32], wanted: VecDeque::new(), note };
+        let batches = std::iter::from_fn(|| planner.next_batch().transpose());
+        parallel::in_order(
+            chunks.window(),
+            batches,
+            |batch| self.write_batch(batch, files, chunks),
+            |filled| {
+                offer.set_filled(filled);
+                Ok(())
+            },
+        )?;
+        offer.set_filled(u64::MAX);
+        self.note = planner.note;
+        if self.note.has_hard_links {
+            self.for_each(|entry| {
+                let Kind::HardLink(first) = &entry.kind else { return Ok(()) };
+                let place = entry.place_in(files);
+                hard_link(&real_place(files, first)?, &place).map_err(explain_clash)?;
+                self.link_of(entry).map_or(Ok(()), |link| hard_link(&place, &link))
+            })?;
+        }
+        Ok(())
+    }
+
+    pub fn for_each(&self, mut visit: impl FnMut(&Entry) -> io::Result<()>) -> io::Result<()> {
+        self.pages().try_for_each(|page| {
+            self.listing.page(page?)?.entries.iter().try_for_each(|entry| visit(entry).map_err(entry.blame()))
+        })
+    }
+
+    /// Gives the number that follows its last entry's.
+    fn write_batch(&self, batch: Vec<Wanted>, files: &Path, chunks: &Chunks) -> io::Result<u64> {
+        let spares = Vec::from_iter(batch.iter().map(|wanted| self.find_spare(wanted)));
+        let absent = Vec::from_iter(batch.iter().zip(&spares).filter(|(_, it)| it.is_none()).map(|(it, _)| it.number));
+        let mut fetched = if absent.is_empty() { Vec::new() } else { chunks.get(&absent)? }.into_iter();
+        for (Wanted { entry, .. }, spare) in batch.iter().zip(spares) {
+            let Some(bytes) = spare.or_else(|| fetched.next()) else { return damaged() };
+            self.write_chunk(entry, &entry.place_in(files), &bytes).map_err(entry.blame())?;
+        }
+        Ok(batch.last().map_or(0, |last| last.number + 1))
+    }
+
+    fn find_spare(&self, Wanted { entry, first_hash, .. }: &Wanted) -> Option<Bytes> {
+        let chunk = entry.chunk()?;
+        let look = |key| chunk.read_from(&self.folder.join(SPARE).join(key)).ok()?;
+        match () {
+            _ if chunk.len == 0 => Some(Bytes::new()),
+            _ if self.note.spare_bytes == 0 => None,
+            _ => look(hex(first_hash)).or_else(|| look(Some(entry).filter(|it| !it.is_whole_file()).map(hex_of_path)?)),
+        }
+    }
+
+    fn create(&self, entry: &Entry, place: &Path) -> io::Result<File> {
+        let file = File::create_new(place).map_err(explain_clash)?;
+        // Where there can be none, a copy is made later.
+        _ = self.link_of(entry).map(|link| fs::hard_link(place, link));
+        Ok(file)
+    }
+
+    fn write_chunk(&self, entry: &Entry, place: &Path, bytes: &[u8]) -> io::Result<()> {
+        let Some(chunk) = entry.chunk().filter(|chunk| chunk.len as usize == bytes.len()) else { return damaged() };
+        let file =
+            if entry.is_whole_file() { self.create(entry, place) } else { File::options().write(true).open(place) }?;
+        if cfg!(unix) && entry.mode & 0o111 != 0 {
+            // `finish` waits for this.
+            _ = file.lock_shared();
+        }
+        offshoot_os::write_at(&file, chunk.offset, bytes)?;
+        if let (true, Ok(time)) = (entry.is_whole_file(), entry.time.try_into()) {
+            // It saves `finish` two calls.
+            _ = file.set_modified(SystemTime::UNIX_EPOCH + Duration::from_nanos(time));
+        }
+        Ok(())
+    }
+}
+
+impl Planner<'_> {
+    fn next_batch(&mut self) -> io::Result<Option<Vec<Wanted>>> {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while bytes < REPLY_BYTES && batch.len() < BATCH_CHUNKS_MAX {
+            if let Some(wanted) = self.wanted.pop_front() {
+                bytes += wanted.entry.chunk().map_or(0, |chunk| chunk.len as usize);
+                batch.push(wanted);
+            } else if !self.plan_page()? {
+                break;
+            }
+        }
+        Ok((!batch.is_empty()).then_some(batch))
+    }
+
+    /// Says whether there was one.
+    fn plan_page(&mut self) -> io::Result<bool> {
+        let Some(page) = self.pages.get(self.next_page)? else { return Ok(false) };
+        let mut stamps = self.tree.stamps.of(&page)?;
+        for ((number, entry), stamp) in (page.first..).zip(page.entries).zip(&mut stamps) {
+            self.note.whole.add(&entry);
+            self.note.has_hard_links |= matches!(entry.kind, Kind::HardLink(_));
+            self.note.bytes +=
+                entry.chunk().map_or(0, |it| u64::from(it.len)).next_multiple_of(NAME_BYTES).max(NAME_BYTES);
+            if let Kind::File { first, .. } = entry.kind {
+                self.first_hash = first.hash;
+            }
+            if *stamp == Stamp::MISSING {
+                *stamp = Stamp::UNFINISHED;
+                self.begin(&entry).map_err(entry.blame())?;
+                self.wanted.extend(entry.chunk().is_some().then_some(Wanted {
+                    number,
+                    entry,
+                    first_hash: self.first_hash,
+                }));
+            }
+        }
+        if self.next_page == 0 {
+            self.note.opening = self.note.whole.clone();
+        }
+        self.next_page += 1;
+        self.tree.stamps.write(page.first, &stamps).map(|()| true)
+    }
+
+    /// Each folder is made before what it holds, and nothing is replaced, so nothing is written through a link.
+    fn begin(&self, entry: &Entry) -> io::Result<()> {
+        let refusal = |why| io::Error::new(ErrorKind::InvalidInput, why);
+        check_relative(entry.name()).map_err(refusal)?;
+        let place = entry.place_in(self.files);
+        match &entry.kind {
+            Kind::Folder => match fs::create_dir(&place) {
+                Err(_) if place.symlink_metadata().is_ok_and(|found| found.is_dir()) => Ok(()),
+                made => made.map_err(explain_clash),
+            },
+            Kind::Symlink(target) => {
+                check_link_target(target).map_err(refusal)?;
+                offshoot_os::symlink(&path_from_bytes(target), &place).map_err(explain_clash)
+            }
+            &Kind::File { len, .. } if !entry.is_whole_file() => {
+                let file = self.tree.create(entry, &place)?;
+                _ = cfg!(unix).then(|| file.lock_shared());
+                file.set_len(len)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// No listing has a path twice.
+fn explain_clash(error: io::Error) -> io::Error {
+    let why = "it and another would be one file, since this file system ignores case";
+    if error.kind() == ErrorKind::AlreadyExists { io::Error::new(error.kind(), why) } else { error }
+}

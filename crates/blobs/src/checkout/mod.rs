@@ -1,0 +1,236 @@
+//! A snapshot on an engine's disk, from the taking of an earlier tree to its own return to the store.
+
+mod fetching;
+mod filling;
+mod revision;
+mod salvage;
+mod sharing;
+mod tree;
+
+use crate::entry::Kind;
+use crate::exchange::{Exchange, Offer};
+use crate::listing::Listing;
+use crate::sketch::Sketch;
+use crate::stamps::{Stamp, Stamps};
+use crate::store::{self, LISTING, STAMPS};
+use fetching::{Asker, Chunks, Pages};
+use offshoot_filetree::remove_tree;
+use offshoot_graph::{FileHeader, FileKind, FileTime, TIME_STEP_NS};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+use tree::{FILES, LINKS, Note, SPARE, Tree};
+
+const TREE: &str = "tree";
+const TRASH: &str = "trash";
+/// A tree that has a smaller percentage in common with a snapshot is left for another.
+const LIKENESS_MIN: usize = 10;
+/// The listings of this many trees are searched for pages.
+const LISTINGS_LEARNT_MAX: usize = 4;
+
+/// Every method blocks.
+pub struct Checkout {
+    place: PathBuf,
+    tree: Tree,
+    offer: Arc<Offer>,
+    membership: Membership,
+}
+
+struct Membership {
+    exchange: Arc<Exchange>,
+    snapshot: u64,
+    checkout: u64,
+}
+
+impl Drop for Membership {
+    fn drop(&mut self) {
+        self.exchange.withdraw(self.snapshot, self.checkout);
+    }
+}
+
+impl Checkout {
+    /// `place` is a new folder's path, which the caller must remove in the end. [`Self::conclude`] must follow.
+    ///
+    /// An error of the kind [`io::ErrorKind::Interrupted`] is the root's refusal, and `TimedOut` means that it gave no answer.
+    pub fn make(
+        exchange: &Arc<Exchange>,
+        snapshot: u64,
+        place: &Path,
+        is_read_only: bool,
+        is_wanted: &(dyn Fn() -> bool + Sync),
+    ) -> io::Result<Self> {
+        let (asker, note) =
+            (Asker { exchange, snapshot, is_wanted }, Note { snapshot, is_read_only, ..Note::default() });
+        let last = exchange.last_tree.lock().clone();
+        let noted = last.into_iter().chain(exchange.store.trees()).filter_map(|tree| Some((Note::read(&tree)?, tree)));
+        let earlier = noted.filter(|(note, _)| note.is_read_only == is_read_only).collect();
+        match Self::make_from(earlier, exchange, asker, place, note.clone()) {
+            // The earlier tree may be to blame, or the room that the others take.
+            Err(error) if !matches!(error.kind(), io::ErrorKind::Interrupted | io::ErrorKind::TimedOut) => {
+                exchange.give_way();
+                remove_tree(place)?;
+                Self::make_from(Vec::new(), exchange, asker, place, note)
+            }
+            made => made,
+        }
+    }
+
+    fn make_from(
+        earlier: Vec<(Note, PathBuf)>,
+        exchange: &Arc<Exchange>,
+        asker: Asker,
+        place: &Path,
+        note: Note,
+    ) -> io::Result<Self> {
+        offshoot_os::create_private_dir(&place.join(TRASH))?;
+        let (listing, stamps) = (Arc::new(Listing::create(&place.join(LISTING))?), Stamps::open(&place.join(STAMPS))?);
+        let (mut pages, mut lack) = (Pages::new(asker, &listing), None);
+        let mut tree = Tree { folder: place.join(TREE), listing: listing.clone(), stamps, note };
+        if rank(earlier, asker.snapshot, &mut pages)?.iter().any(|it| fs::rename(it, &tree.folder).is_ok()) {
+            lack = Some(take_over(&mut tree, &place.join(TRASH))?);
+        }
+        [FILES, LINKS, SPARE].iter().try_for_each(|part| offshoot_os::create_private_dir(&tree.folder.join(part)))?;
+        let (checkout, offer) =
+            (offshoot_os::random_id(), Arc::new(Offer::new(listing.clone(), tree.folder.join(FILES))));
+        exchange.offers.lock().insert(checkout, offer.clone());
+        let membership = Membership { exchange: exchange.clone(), snapshot: asker.snapshot, checkout };
+        tree.fill(&pages, &Chunks::join(asker, checkout, lack)?, &offer)?;
+        if tree.note.spare_bytes > tree.note.bytes / 2 {
+            remove_tree(&tree.folder.join(SPARE))?;
+            fs::create_dir(tree.folder.join(SPARE))?;
+            tree.note.spare_bytes = 0;
+        }
+        Ok(Self { place: place.into(), tree, offer, membership })
+    }
+
+    /// If it `unties`, each file gets a later time than the one before.
+    pub fn conclude(&mut self, unties: bool) -> io::Result<()> {
+        if unties {
+            self.untie()?;
+        }
+        self.tree.finish(&self.files())?;
+        self.tree.note.boot = offshoot_os::boot_id();
+        if self.tree.note.is_read_only { self.note_outlines() } else { Ok(()) }
+    }
+
+    fn untie(&mut self) -> io::Result<()> {
+        let (untied, mut last) = (Listing::create(&self.place.join("untied"))?, FileTime::MIN);
+        for page in self.tree.pages() {
+            let mut page = self.tree.listing.page(page?)?;
+            let mut stamps = self.tree.stamps.of(&page)?;
+            for (entry, stamp) in page.entries.iter_mut().zip(&mut stamps) {
+                if !entry.is_more() && entry.kind != Kind::Folder {
+                    last = entry.time.max(last.saturating_add(TIME_STEP_NS));
+                    if std::mem::replace(&mut entry.time, last) != last {
+                        *stamp = Stamp::UNFINISHED;
+                    }
+                }
+            }
+            untied.push(&page.entries)?;
+            self.tree.stamps.write(page.first, &stamps)?;
+        }
+        self.tree.listing = untied.into();
+        fs::rename(self.place.join("untied"), self.place.join(LISTING))
+    }
+
+    fn files(&self) -> PathBuf {
+        self.tree.folder.join(FILES)
+    }
+
+    /// Gives the path, kind and mode of each file and folder.
+    pub fn describe(&self, mut visit: impl FnMut(FileHeader)) -> io::Result<()> {
+        self.tree.for_each(|entry| {
+            let kind = match entry.kind {
+                Kind::Folder => FileKind::Folder,
+                Kind::File { .. } | Kind::HardLink(_) => FileKind::File,
+                Kind::Symlink(_) | Kind::More(_) => return Ok(()),
+            };
+            visit(FileHeader::new(entry.path.slice_ref(entry.name()), kind, entry.mode));
+            Ok(())
+        })
+    }
+
+    /// Moves the files into an empty folder.
+    pub fn lend(&mut self, work: &Path) -> io::Result<()> {
+        self.relocate(&self.files(), work, false)
+    }
+
+    /// Takes back those that are still as they were. Nothing may be using that folder.
+    pub fn reclaim(&mut self) -> io::Result<()> {
+        let work = self.offer.place.read().clone();
+        self.relocate(&work, &self.files(), true)
+    }
+
+    fn relocate(&mut self, from: &Path, to: &Path, may_have_changed: bool) -> io::Result<()> {
+        let mut place = self.offer.place.write();
+        place.clear();
+        self.tree.salvage(from, to, &self.place.join(TRASH), may_have_changed)?;
+        self.tree.finish(to)?;
+        if !self.tree.await_tick() {
+            self.tree.note.boot = None;
+        }
+        *place = to.into();
+        Ok(())
+    }
+
+    fn is_home(&self) -> bool {
+        *self.offer.place.read() == self.files()
+    }
+
+    /// Leaves the tree for a later checkout, unless it is still lent.
+    pub fn keep(self) -> io::Result<()> {
+        if !self.is_home() {
+            return Ok(());
+        }
+        let Self { place, tree: Tree { folder, listing, stamps, mut note }, offer, membership } = self;
+        let exchange = membership.exchange.clone();
+        note.listing = listing.digest();
+        drop((membership, offer, listing, stamps));
+        [LISTING, STAMPS].iter().try_for_each(|part| fs::rename(place.join(part), folder.join(part)))?;
+        note.write(&folder)?;
+        if exchange.store.keep_tree(&folder, note.bytes + note.spare_bytes).is_err() {
+            let idle = place.with_extension("idle");
+            fs::rename(folder, &idle)?;
+            let replaced = exchange.last_tree.lock().replace(idle);
+            replaced.inspect(|tree| store::remove(tree));
+        }
+        Ok(())
+    }
+}
+
+/// The trees that are worth starting from, best first. It waits for the whole listing only if one may be.
+fn rank(mut trees: Vec<(Note, PathBuf)>, snapshot: u64, pages: &mut Pages) -> io::Result<Vec<PathBuf>> {
+    trees.sort_by_key(|(note, _)| note.snapshot != snapshot);
+    let listings = trees.iter().filter_map(|(_, tree)| Listing::open(&tree.join(LISTING)).ok());
+    listings.take(LISTINGS_LEARNT_MAX).for_each(|listing| pages.learn(listing));
+    let (mut sketch, mut next) = (Sketch::default(), 0);
+    while !trees.is_empty()
+        && let Some(page) = pages.get(next)?
+    {
+        page.entries.iter().for_each(|entry| sketch.add(entry));
+        if next == 0 {
+            trees.retain(|(note, _)| note.snapshot == snapshot || note.opening.likeness(&sketch) > 0);
+        }
+        next += 1;
+    }
+    trees.retain(|(note, _)| note.whole.likeness(&sketch) >= LIKENESS_MIN);
+    trees.sort_by_cached_key(|(note, _)| std::cmp::Reverse(note.whole.likeness(&sketch)));
+    Ok(trees.into_iter().map(|(_, tree)| tree).collect())
+}
+
+/// Has `tree` inherit from the earlier one that is in its folder.
+fn take_over(tree: &mut Tree, trash: &Path) -> io::Result<u64> {
+    let (folder, unchecked, files) = (tree.folder.clone(), trash.join(FILES), tree.folder.join(FILES));
+    let is_folder = |path: &PathBuf| path.symlink_metadata().is_ok_and(|it| it.is_dir());
+    let is_whole = [folder.clone(), folder.join(LINKS), folder.join(SPARE)].iter().all(is_folder)
+        && !folder.join(STAMPS).is_symlink();
+    let listing = Arc::new(Listing::open(&folder.join(LISTING))?);
+    let Some(note) = Note::read(&folder).filter(|note| is_whole && note.listing == listing.digest()) else {
+        return crate::damaged();
+    };
+    let old = Tree { stamps: Stamps::open(&folder.join(STAMPS))?, folder, listing, note };
+    fs::rename(&files, &unchecked)?;
+    fs::create_dir(&files)?;
+    old.salvage(&unchecked, &files, trash, true)?;
+    tree.inherit(&old, old.note.boot.is_some() && old.note.boot == offshoot_os::boot_id())
+}

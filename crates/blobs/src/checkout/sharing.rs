@@ -1,0 +1,84 @@
+//! Lets several commands use one read-only checkout. One at a time may borrow its folders, and the others get hard links.
+
+use super::Checkout;
+use crate::entry::{Entry, Kind};
+use crate::parallel;
+use crate::stamps::{Stamp, Stamps};
+use offshoot_filetree::hard_link;
+use offshoot_os::{FileIdentity, file_identity, file_mode, path_from_bytes, set_file_mode, set_modified};
+use std::io;
+use std::path::{Path, PathBuf};
+
+const OUTLINES: &str = "outlines";
+
+/// A file's size, time and mode. Its time of change says nothing here, since each new link moves it.
+fn outline(link: &Path) -> io::Result<Stamp> {
+    let found = link.symlink_metadata()?;
+    Ok(Stamp::of(&FileIdentity { device: 0, inode: 0, changed_ns: file_mode(&found).into(), ..file_identity(&found) }))
+}
+
+impl Checkout {
+    pub(super) fn note_outlines(&self) -> io::Result<()> {
+        let (outlines, files) = (Stamps::open(&self.place.join(OUTLINES))?, self.files());
+        let look = |entry: &Entry| {
+            let Some(link) = self.tree.link_of(entry) else { return Ok(Stamp::MISSING) };
+            // On a disk with no hard links, this makes a copy.
+            outline(&link).or_else(|_| hard_link(&entry.place_in(&files), &link).and_then(|()| outline(&link)))
+        };
+        let note_page = |page| {
+            let page = self.tree.listing.page(page)?;
+            outlines.write(page.first, &page.entries.iter().map(look).collect::<io::Result<Vec<_>>>()?)
+        };
+        parallel::in_order(parallel::cores(), self.tree.pages(), note_page, Ok)
+    }
+
+    /// The first file whose size, time or mode has changed, under any of its names.
+    pub fn find_changed(&self) -> io::Result<Option<PathBuf>> {
+        let (outlines, mut changed) = (Stamps::open(&self.place.join(OUTLINES))?, None);
+        let search_page = |page| {
+            let page = self.tree.listing.page(page)?;
+            for (entry, then) in page.entries.iter().zip(outlines.of(&page)?) {
+                if self.tree.link_of(entry).map(|link| outline(&link)).transpose()?.is_some_and(|now| now != then) {
+                    return Ok(Some(path_from_bytes(&entry.path)));
+                }
+            }
+            Ok(None)
+        };
+        parallel::in_order(parallel::cores(), self.tree.pages(), search_page, |found| {
+            changed = changed.take().or(found);
+            Ok(())
+        })?;
+        Ok(changed)
+    }
+
+    /// Whether all its files are back, and as they were.
+    pub fn can_be_lent(&self) -> bool {
+        let is_whole = |page: io::Result<usize>| {
+            let stamps = page.and_then(|page| self.tree.stamps.of(&self.tree.listing.page(page)?));
+            stamps.is_ok_and(|stamps| !stamps.contains(&Stamp::MISSING) && !stamps.contains(&Stamp::SUSPECT))
+        };
+        self.is_home() && self.tree.pages().all(is_whole)
+    }
+
+    /// Must precede [`Self::link_into`]. From then on a file may change while it is stamped, so the next checkout reads them all.
+    pub fn distrust_stamps(&mut self) {
+        self.tree.note.boot = None;
+    }
+
+    pub fn link_into(&self, work: &Path) -> io::Result<()> {
+        self.tree.for_each(|entry| {
+            let place = entry.place_in(work);
+            match &entry.kind {
+                Kind::Folder => offshoot_os::create_dir(&place),
+                // Not every file system has times for links.
+                Kind::Symlink(target) => offshoot_os::symlink(&path_from_bytes(target), &place)
+                    .map(|()| _ = set_modified(&place, entry.time)),
+                _ => self.tree.link_of(entry).map_or(Ok(()), |link| hard_link(&link, &place)),
+            }
+        })?;
+        self.tree.for_each(|entry| {
+            let (Kind::Folder, place) = (&entry.kind, entry.place_in(work)) else { return Ok(()) };
+            set_file_mode(&place, self.tree.mode_of(entry)).and_then(|()| set_modified(&place, entry.time))
+        })
+    }
+}

@@ -1,0 +1,159 @@
+//! The folder of one tree, in a store or with the engine that uses it.
+//!
+//! | Entry | Holds |
+//! |---|---|
+//! | `files` | The tree itself, unless it is lent |
+//! | `listing`, `stamps` | What should be there, and how each entry was when it was last known to be right |
+//! | `note` | A [`Note`], after its hash |
+//! | `spare` | Files that have been displaced, under the hashes of their first chunks, and large ones of their paths too |
+//! | `links` | In a read-only tree, a second name for each file, from which further commands get theirs |
+
+use crate::entry::{Entry, Kind};
+use crate::listing::Listing;
+use crate::sketch::Sketch;
+use crate::stamps::{Stamp, Stamps};
+use crate::{Hash, encode, parallel};
+use offshoot_os::{HAS_MODES, file_identity, file_mode, set_file_mode, set_modified};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub const FILES: &str = "files";
+pub const SPARE: &str = "spare";
+pub const LINKS: &str = "links";
+const NOTE: &str = "note";
+/// A disk whose clock doesn't tick within this many milliseconds is too coarse for stamps.
+const TICK_WAITS_MAX: usize = 30;
+
+pub struct Tree {
+    pub folder: PathBuf,
+    pub listing: Arc<Listing>,
+    pub stamps: Stamps,
+    pub note: Note,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Note {
+    /// The same for every source with the same arguments.
+    pub snapshot: u64,
+    pub listing: Hash,
+    /// The start of the machine during which the stamps hold. Nothing is synced, so they say nothing after another.
+    pub boot: Option<String>,
+    pub is_read_only: bool,
+    pub has_hard_links: bool,
+    /// Of its first page.
+    pub opening: Sketch,
+    pub whole: Sketch,
+    pub bytes: u64,
+    pub spare_bytes: u64,
+}
+
+impl Note {
+    pub fn read(folder: &Path) -> Option<Self> {
+        let stored = fs::read(folder.join(NOTE)).ok()?;
+        let (_, note) = stored.split_at_checked(32).filter(|(hash, note)| blake3::hash(note) == **hash)?;
+        postcard::from_bytes(note).ok()
+    }
+
+    pub fn write(&self, folder: &Path) -> io::Result<()> {
+        let note = encode(self);
+        // So that the folder's own time is that of its last use.
+        _ = fs::remove_file(folder.join(NOTE));
+        fs::write(folder.join(NOTE), [&blake3::hash(&note).as_bytes()[..], &note].concat())
+    }
+}
+
+pub fn hex(hash: &Hash) -> String {
+    blake3::Hash::from_bytes(*hash).to_hex()[..32].into()
+}
+
+pub fn hex_of_path(entry: &Entry) -> String {
+    hex(blake3::hash(&entry.path).as_bytes())
+}
+
+impl Tree {
+    /// The second name of a file in a read-only tree.
+    pub fn link_of(&self, entry: &Entry) -> Option<PathBuf> {
+        let is_file = matches!(entry.kind, Kind::File { .. } | Kind::HardLink(_));
+        (self.note.is_read_only && is_file).then(|| self.folder.join(LINKS).join(hex_of_path(entry)))
+    }
+
+    pub fn mode_of(&self, entry: &Entry) -> u32 {
+        match entry.kind {
+            _ if !self.note.is_read_only => entry.mode,
+            // Its owner may always replace the links in it.
+            Kind::Folder => entry.mode | 0o700,
+            _ => entry.mode & !0o222,
+        }
+    }
+
+    pub fn pages(&self) -> impl Iterator<Item = io::Result<usize>> + use<> {
+        (0..self.listing.page_count()).map(Ok)
+    }
+
+    /// Gives folders, and what is unfinished, their modes, times and stamps. Nothing else may have had the files since their
+    /// stamps were compared.
+    pub fn finish(&self, files: &Path) -> io::Result<()> {
+        let finish_page = |page| {
+            let (page, mut closed) = (self.listing.page(page)?, Vec::new());
+            let mut stamps = self.stamps.of(&page)?;
+            for (entry, stamp) in page.entries.iter().zip(&mut stamps).filter(|(entry, _)| !entry.is_more()) {
+                // What is done to one name of a file shows in the stamps of all.
+                let may_have_changed = entry.kind == Kind::Folder || self.note.has_hard_links;
+                if *stamp == Stamp::UNFINISHED || may_have_changed && ![Stamp::MISSING, Stamp::SUSPECT].contains(stamp)
+                {
+                    let (place, mut mode) = (entry.place_in(files), self.mode_of(entry));
+                    if entry.kind == Kind::Folder && mode & 0o100 == 0 {
+                        closed.push((place.clone(), mode));
+                        mode |= 0o100;
+                    }
+                    *stamp = finish_entry(entry, &place, mode).map_err(entry.blame())?;
+                }
+            }
+            self.stamps.write(page.first, &stamps).map(|()| closed)
+        };
+        let mut closed = Vec::new();
+        parallel::in_order(parallel::cores(), self.pages(), finish_page, |more| {
+            closed.extend(more);
+            Ok(())
+        })?;
+        closed.into_iter().rev().try_for_each(|(folder, mode)| set_file_mode(&folder, mode))
+    }
+
+    /// Waits until any further change would show in a stamp. Says whether it does.
+    pub fn await_tick(&self) -> bool {
+        let now = || {
+            let clock = File::create(self.folder.with_file_name("clock")).ok()?;
+            Some(file_identity(&clock.metadata().ok()?).changed_ns)
+        };
+        let Some(first) = now().filter(|_| offshoot_os::dates_every_change(&self.folder)) else { return false };
+        (0..TICK_WAITS_MAX).any(|waits| {
+            std::thread::sleep(Duration::from_millis(waits.min(1) as u64));
+            now() > Some(first)
+        })
+    }
+}
+
+fn finish_entry(entry: &Entry, place: &Path, mode: u32) -> io::Result<Stamp> {
+    let found = place.symlink_metadata()?;
+    if found.is_file() && mode & 0o111 != 0 {
+        // It can't be run while it is open for writing, and a process that another thread is starting holds a copy of every
+        // descriptor for a moment. Its writers' locks last until the last copy is closed.
+        _ = File::open(place).and_then(|file| file.lock().and_then(|()| file.unlock()));
+    }
+    let has_time = file_identity(&found).modified_ns == entry.time;
+    let has_mode = found.is_symlink() || HAS_MODES && file_mode(&found) == mode;
+    if has_time && has_mode {
+        return Ok(Stamp::of(&file_identity(&found)));
+    }
+    let dated = if has_time { Ok(()) } else { set_modified(place, entry.time) };
+    let finished = dated.and(if has_mode { Ok(()) } else { set_file_mode(place, mode) });
+    // Not every file system has these for links and folders.
+    if found.is_file() {
+        finished?;
+    }
+    Ok(Stamp::of(&file_identity(&place.symlink_metadata()?)))
+}

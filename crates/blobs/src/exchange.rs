@@ -1,0 +1,241 @@
+//! What the engines of a run ask each other about snapshots, and how they answer.
+//!
+//! Whoever gives a chunk has just checked its hash. Only the root's refusal is final.
+
+use crate::lines::{Line, Member};
+use crate::listing::{Listing, Page};
+use crate::{Hash, Store, damaged, store};
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A reply has about this much, or one chunk or page more.
+pub const REPLY_BYTES: usize = 512 << 10;
+const HASHES_MAX: usize = 4096;
+/// How long a request may wait for what it asks for, before it is told to come again.
+const HOLD_MAX: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Peer {
+    pub id: u64,
+    pub address: SocketAddr,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Request {
+    pub(crate) snapshot: u64,
+    pub(crate) wish: Wish,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Wish {
+    /// Of the pages from this one on.
+    Hashes(usize),
+    /// The reply may have only the first of them.
+    Pages(Vec<usize>),
+    /// By the numbers of their entries, from that checkout or else from the source.
+    Chunks(Option<u64>, Vec<Range<u64>>),
+    /// With a checkout that has been of no help.
+    Join(Member, Option<u64>),
+    Leave(u64),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Reply {
+    /// With whether they are the last.
+    Hashes(Vec<Hash>, bool),
+    Parts(Vec<Bytes>),
+    Provider(Option<Member>),
+    NotYet,
+    Refused(String),
+}
+
+impl Request {
+    pub fn has_large_reply(&self) -> bool {
+        matches!(self.wish, Wish::Pages(_) | Wish::Chunks(..))
+    }
+}
+
+/// Takes requests to [`Exchange::answer`] on other engines.
+pub trait Carrier: Send + Sync {
+    /// It waits for as long as `is_wanted`, which it asks several times a second.
+    fn ask(&self, to: Peer, request: &Request, is_wanted: &dyn Fn() -> bool) -> Option<Reply>;
+
+    /// It doesn't wait.
+    fn tell(&self, to: Peer, request: &Request);
+}
+
+/// On the root, gives the snapshot with an id, or says why it can't be had.
+pub type Origin = Box<dyn Fn(u64) -> Result<Snapshot, String> + Send + Sync>;
+
+#[derive(Clone)]
+pub struct Snapshot {
+    pub base: PathBuf,
+    pub listing: Arc<Listing>,
+}
+
+/// A checkout as others fetch from it.
+pub struct Offer {
+    pub listing: Arc<Listing>,
+    /// Where its files are. Whoever moves them holds this for writing.
+    pub place: RwLock<PathBuf>,
+    /// How many of its first entries have their content.
+    filled: Mutex<u64>,
+    has_filled_more: Condvar,
+}
+
+impl Offer {
+    pub fn new(listing: Arc<Listing>, place: PathBuf) -> Self {
+        Self { listing, place: place.into(), filled: 0.into(), has_filled_more: Condvar::new() }
+    }
+
+    pub fn set_filled(&self, entries: u64) {
+        *self.filled.lock() = entries;
+        self.has_filled_more.notify_all();
+    }
+}
+
+/// One engine's side.
+pub struct Exchange {
+    pub(crate) store: Store,
+    pub(crate) me: Peer,
+    pub(crate) is_reachable: bool,
+    /// How many requests for chunks are under way at once.
+    pub window: usize,
+    pub(crate) offers: Mutex<HashMap<u64, Arc<Offer>>>,
+    /// The last tree that the store didn't take, which this engine's next command may want.
+    pub(crate) last_tree: Mutex<Option<PathBuf>>,
+    root: Peer,
+    carrier: Box<dyn Carrier>,
+    origin: Origin,
+    lines: Mutex<HashMap<u64, Line>>,
+}
+
+impl Exchange {
+    pub fn new(
+        store: Store,
+        [me, root]: [Peer; 2],
+        memory_bytes: u64,
+        carrier: Box<dyn Carrier>,
+        origin: Origin,
+    ) -> Self {
+        let (window, (offers, last_tree, lines)) = ((memory_bytes >> 24).clamp(2, 16) as usize, Default::default());
+        // An engine that only dials out has no port.
+        let is_reachable = me.address.port() != 0;
+        Self { store, me, is_reachable, window, offers, last_tree, root, carrier, origin, lines }
+    }
+
+    /// Has other engines fetch only from the root, if `is_relayed`.
+    pub fn relayed(self, is_relayed: bool) -> Self {
+        Self { is_reachable: self.is_reachable && !is_relayed, ..self }
+    }
+
+    /// It blocks.
+    pub fn trim_store(&self) {
+        self.store.trim();
+    }
+
+    /// Gives up what takes room that running work may need. It blocks.
+    pub fn give_way(&self) {
+        self.store.trim();
+        let is_cramped =
+            |tree: &mut PathBuf| offshoot_os::free_disk_bytes(tree).is_ok_and(|it| it < store::RESERVE_BYTES);
+        let cramping = self.last_tree.lock().take_if(is_cramped);
+        cramping.inspect(|tree| store::remove(tree));
+    }
+
+    pub(crate) fn ask(&self, to: Peer, request: &Request, is_wanted: &dyn Fn() -> bool) -> Option<Reply> {
+        if to == self.me { Some(self.answer(request.clone())) } else { self.carrier.ask(to, request, is_wanted) }
+    }
+
+    pub(crate) fn ask_root(&self, snapshot: u64, wish: Wish, is_wanted: &dyn Fn() -> bool) -> io::Result<Reply> {
+        match is_wanted().then(|| self.ask(self.root, &Request { snapshot, wish }, is_wanted)).flatten() {
+            Some(Reply::Refused(why)) => Err(io::Error::new(io::ErrorKind::Interrupted, why)),
+            reply => reply.ok_or(io::ErrorKind::TimedOut.into()),
+        }
+    }
+
+    pub(crate) fn withdraw(&self, snapshot: u64, checkout: u64) {
+        let (offer, request) =
+            (self.offers.lock().remove(&checkout), Request { snapshot, wish: Wish::Leave(checkout) });
+        match offer {
+            Some(_) if self.root == self.me => _ = self.answer(request),
+            Some(_) => self.carrier.tell(self.root, &request),
+            None => {}
+        }
+    }
+
+    /// It blocks.
+    pub fn answer(&self, request: Request) -> Reply {
+        self.try_to_answer(request).unwrap_or_else(|error| Reply::Refused(error.to_string()))
+    }
+
+    fn try_to_answer(&self, Request { snapshot, wish }: Request) -> io::Result<Reply> {
+        let source = || (self.origin)(snapshot).map_err(io::Error::other);
+        Ok(match wish {
+            Wish::Hashes(first) => {
+                let (hashes, are_last) = source()?.listing.hashes(first..first.saturating_add(HASHES_MAX), HOLD_MAX);
+                Reply::Hashes(hashes, are_last)
+            }
+            Wish::Pages(pages) => {
+                let listing = source()?.listing;
+                reply_with(pages.into_iter().map(|page| listing.text(page)))?
+            }
+            Wish::Chunks(None, numbers) => source().and_then(|it| read_chunks(&it.listing, &it.base, numbers))?,
+            Wish::Chunks(Some(checkout), numbers) => {
+                let offer = self.offers.lock().get(&checkout).cloned().ok_or(io::ErrorKind::NotFound)?;
+                let is_early = |filled: &mut u64| numbers.last().is_some_and(|last| *filled < last.end);
+                if offer.has_filled_more.wait_while_for(&mut offer.filled.lock(), is_early, HOLD_MAX).timed_out() {
+                    return Ok(Reply::NotYet);
+                }
+                read_chunks(&offer.listing, &offer.place.read(), numbers)?
+            }
+            Wish::Join(member, useless) => {
+                let mut lines = self.lines.lock();
+                let line = lines.entry(snapshot).or_default();
+                useless.inspect(|&checkout| line.pass_over(checkout));
+                Reply::Provider(line.join(member))
+            }
+            Wish::Leave(checkout) => {
+                self.lines.lock().entry(snapshot).and_modify(|line| line.leave(checkout));
+                Reply::Provider(None)
+            }
+        })
+    }
+}
+
+fn reply_with(mut parts: impl Iterator<Item = io::Result<Bytes>>) -> io::Result<Reply> {
+    let (mut taken, mut bytes) = (Vec::new(), 0);
+    while bytes < REPLY_BYTES
+        && let Some(part) = parts.next().transpose()?
+    {
+        bytes += part.len();
+        taken.push(part);
+    }
+    Ok(Reply::Parts(taken))
+}
+
+fn read_chunks(listing: &Listing, tree: &Path, numbers: Vec<Range<u64>>) -> io::Result<Reply> {
+    let mut page = Page { first: 0, entries: Vec::new() };
+    reply_with(numbers.into_iter().flatten().map(|number| {
+        if page.get(number).is_none() {
+            page = listing.page_with(number)?;
+        }
+        let Some((entry, chunk)) = page.get(number).and_then(|it| Some((it, it.chunk()?))) else { return damaged() };
+        let path = entry.place_in(tree);
+        Err(io::Error::other(match chunk.read_from(&path) {
+            Ok(Some(bytes)) => return Ok(bytes),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                format!("can't read `{}`: {error}", path.display())
+            }
+            _ => format!("`{}` has changed since the run first read it. Start a new run", path.display()),
+        }))
+    }))
+}

@@ -1,0 +1,47 @@
+//! Keeps laid-out trees on a host, and moves only the content that they lack.
+//!
+//! A large local source that only commands read travels as a *snapshot*: two `markers` in place of its files. The root
+//! `scan`s it into a `listing` of names and hashes. An engine makes a `checkout` of that from the likest tree in its host's
+//! `store`, with the chunks that are missing from the root or another engine, by the `exchange`. It lends the files to a
+//! command by renaming them, and afterwards puts back what is untouched.
+//!
+//! Nothing in a store is trusted. A file counts if its `stamp` shows that it hasn't changed since it was written, and a
+//! chunk if it has the right hash.
+
+mod checkout;
+mod entry;
+mod exchange;
+mod lines;
+mod listing;
+pub mod markers;
+mod parallel;
+mod scan;
+mod sketch;
+mod stamps;
+mod store;
+
+pub use checkout::Checkout;
+pub use exchange::{Carrier, Exchange, Origin, Peer, Reply, Request, Snapshot};
+pub use listing::Listing;
+pub use scan::{Found, Scan};
+pub use store::{LIMIT_VARIABLE, Store};
+
+use std::io;
+
+type Hash = [u8; 32];
+
+fn short_hash(bytes: &[u8]) -> u64 {
+    shortened(blake3::hash(bytes).as_bytes())
+}
+
+fn shortened(hash: &Hash) -> u64 {
+    u64::from_le_bytes(*hash.first_chunk().expect("it is longer"))
+}
+
+fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("it is plain data")
+}
+
+fn damaged<T>() -> io::Result<T> {
+    Err(io::Error::new(io::ErrorKind::InvalidData, "a list of files is damaged"))
+}

@@ -1,0 +1,145 @@
+//! The folder in which one user's engines on a host keep idle trees, and roots keep the indexes of their sources.
+//!
+//! Each item is a folder named `KIND-KEY-ID-BYTES`, whose time is that of its last use. There are no locks: an item comes
+//! and goes by a rename, and whoever has renamed it away has it alone.
+
+use crate::{encode, short_hash};
+use offshoot_filetree::remove_tree;
+use offshoot_os::random_id;
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+pub const LIMIT_VARIABLE: &str = "OFFSHOOT_STORE_LIMIT";
+pub const LISTING: &str = "listing";
+pub const STAMPS: &str = "stamps";
+
+/// The number is the version of this layout.
+const PREFIX: &str = "osb1-";
+const TREE: &str = "tree";
+const INDEX: &str = "index";
+/// An index that is being written.
+const DRAFT: &str = "draft";
+const REMOVED: &str = "removed";
+const UNUSED_AGE_MAX: Duration = Duration::from_hours(7 * 24);
+/// Twice what commands need free for their failures to count.
+pub const RESERVE_BYTES: u64 = 2 << 30;
+/// What each name counts for, besides its content.
+pub const NAME_BYTES: u64 = 4096;
+
+#[derive(Clone, Default)]
+pub struct Store {
+    /// `None` if nothing is to be kept.
+    folder: Option<PathBuf>,
+    scope: String,
+    bytes_max: Option<u64>,
+}
+
+struct Item {
+    path: PathBuf,
+    kind: String,
+    key: u64,
+    bytes: u64,
+    used: SystemTime,
+}
+
+impl Store {
+    /// `base` may be a folder that anybody can write in. Runs see only the items of their own `scope`.
+    pub fn new(base: &Path, scope: String, bytes_max: Option<u64>) -> Self {
+        Self { folder: Some(base.join(format!("{PREFIX}{}", offshoot_os::own_user()))), scope, bytes_max }
+    }
+
+    fn existing(&self) -> Option<&Path> {
+        let is_own = |it: fs::Metadata| it.is_dir() && offshoot_os::is_own_file(&it);
+        self.folder.as_deref().filter(|folder| folder.symlink_metadata().is_ok_and(is_own))
+    }
+
+    fn scoped(&self, key: u64) -> u64 {
+        short_hash(&encode(&(&self.scope, key)))
+    }
+
+    /// Where a new item goes, if there is room for it.
+    fn place(&self, kind: &str, key: u64, bytes: u64) -> Option<PathBuf> {
+        let folder = self.folder.as_ref().filter(|_| self.bytes_max != Some(0))?;
+        if offshoot_os::supervise::create_new_private_dir(folder).is_ok() {
+            offshoot_filetree::mark_own(folder).ok()?;
+        }
+        let held = self.items().iter().fold(bytes, |sum, item| sum.saturating_add(item.bytes));
+        (bytes <= self.limit(held))
+            .then(|| folder.join(format!("{kind}-{:x}-{:x}-{bytes}", self.scoped(key), random_id())))
+    }
+
+    /// Unless a limit is set, it takes a quarter of the room that there would be without it. So it shrinks as work grows.
+    fn limit(&self, held_bytes: u64) -> u64 {
+        let Some(folder) = self.existing() else { return 0 };
+        let by_names = offshoot_os::inodes(folder).map_or(u64::MAX, |it| it.free.saturating_mul(4 * NAME_BYTES));
+        let free = offshoot_os::free_disk_bytes(folder).unwrap_or(0).min(by_names);
+        let room = free.saturating_add(held_bytes).saturating_sub(RESERVE_BYTES);
+        self.bytes_max.map_or(room / 4, |bytes_max| bytes_max.min(room))
+    }
+
+    /// Of every scope, the last used first.
+    fn items(&self) -> Vec<Item> {
+        let describe = |entry: fs::DirEntry| {
+            let name = entry.file_name().into_string().ok()?;
+            let [kind, key, _, bytes] = Vec::from_iter(name.split('-'))[..] else { return None };
+            let (key, used) = (u64::from_str_radix(key, 16).ok()?, entry.metadata().ok()?.modified().ok()?);
+            Some(Item { path: entry.path(), kind: kind.into(), key, bytes: bytes.parse().ok()?, used })
+        };
+        let entries = self.existing().and_then(|folder| folder.read_dir().ok()).into_iter().flatten();
+        let mut items = Vec::from_iter(entries.map_while(Result::ok).filter_map(describe));
+        items.sort_by_key(|item| std::cmp::Reverse(item.used));
+        items
+    }
+
+    fn find(&self, kind: &'static str, key: u64) -> impl Iterator<Item = PathBuf> + use<> {
+        let key = self.scoped(key);
+        self.items().into_iter().filter(move |item| item.kind == kind && item.key == key).map(|item| item.path)
+    }
+
+    pub(crate) fn trees(&self) -> impl Iterator<Item = PathBuf> + use<> {
+        self.find(TREE, 0)
+    }
+
+    pub(crate) fn keep_tree(&self, tree: &Path, bytes: u64) -> io::Result<()> {
+        fs::rename(tree, self.place(TREE, 0, bytes).ok_or(io::ErrorKind::StorageFull)?)
+    }
+
+    pub(crate) fn index(&self, key: u64) -> Option<PathBuf> {
+        self.find(INDEX, key).next()
+    }
+
+    pub(crate) fn begin_index(&self) -> Option<PathBuf> {
+        self.place(DRAFT, 0, NAME_BYTES).filter(|draft| fs::create_dir(draft).is_ok())
+    }
+
+    pub(crate) fn keep_index(&self, draft: &Path, key: u64, bytes: u64) {
+        self.find(INDEX, key).for_each(|earlier| remove(&earlier));
+        if self.place(INDEX, key, bytes + 3 * NAME_BYTES).is_none_or(|place| fs::rename(draft, place).is_err()) {
+            remove(draft);
+        }
+        self.trim();
+    }
+
+    /// Removes what is long unused, and the least recently used beyond the limit.
+    pub fn trim(&self) {
+        let items = self.items();
+        let mut room = self.limit(items.iter().fold(0, |sum, item| sum.saturating_add(item.bytes)));
+        for item in items {
+            let is_wanted = item.kind != REMOVED && !item.used.elapsed().is_ok_and(|age| age > UNUSED_AGE_MAX);
+            match room.checked_sub(item.bytes).filter(|_| is_wanted) {
+                Some(left) => room = left,
+                None => remove(&item.path),
+            }
+        }
+    }
+}
+
+/// It loses its name first, so nobody takes an item from which files are still going.
+pub fn remove(item: &Path) {
+    let unnamed = item.with_file_name(format!("{REMOVED}-0-{:x}-0", random_id()));
+    if fs::rename(item, &unnamed).is_ok() {
+        _ = remove_tree(&unnamed);
+    }
+}

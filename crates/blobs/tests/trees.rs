@@ -1,0 +1,216 @@
+//! Whatever is done to a source, to lent files or to the store, a checkout is a copy of the source.
+#![cfg(target_os = "linux")]
+
+use fastrand::Rng;
+use offshoot_blobs::{Carrier, Checkout, Exchange, Found, Listing, Peer, Reply, Request, Scan, Snapshot, Store};
+use offshoot_filetree::{Body, Glob, TreeReader, remove_tree};
+use offshoot_graph::FileForm;
+use offshoot_os::{file_identity, file_mode, read_at, set_file_mode, set_modified, symlink, write_at};
+use std::collections::{BTreeMap, HashMap};
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+/// Counts the bytes of the root's replies.
+struct Wire(Exchange, Arc<AtomicUsize>);
+struct NoWire;
+
+impl Carrier for Wire {
+    fn ask(&self, _: Peer, request: &Request, _: &dyn Fn() -> bool) -> Option<Reply> {
+        let reply = self.0.answer(request.clone());
+        self.1.fetch_add(postcard::to_stdvec(&reply).unwrap().len(), Relaxed);
+        Some(reply)
+    }
+
+    fn tell(&self, _: Peer, request: &Request) {
+        self.0.answer(request.clone());
+    }
+}
+
+impl Carrier for NoWire {
+    fn ask(&self, _: Peer, _: &Request, _: &dyn Fn() -> bool) -> Option<Reply> {
+        None
+    }
+
+    fn tell(&self, _: Peer, _: &Request) {}
+}
+
+struct World {
+    folder: tempfile::TempDir,
+    is_read_only: bool,
+}
+
+impl World {
+    fn new(is_read_only: bool) -> Self {
+        let world = Self { folder: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), is_read_only };
+        ["source", "outside", "host"].into_iter().for_each(|name| fs::create_dir(world.path(name)).unwrap());
+        world
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    fn scan(&self, store: &Store) -> Snapshot {
+        let (base, listing) = (self.path("source"), Listing::new(tempfile::tempfile().unwrap()));
+        let walk = Glob::new(["**"], |_| false).unwrap().walk(&base, None);
+        let matches = TreeReader::new(walk, FileForm::Tree, 0).map(|entry| {
+            entry.map(|entry| Found {
+                header: entry.header,
+                file: if let Body::OnDisk(_, file) = entry.body { Some((file_identity(&file), 0)) } else { None },
+            })
+        });
+        let read = &|path: &Path, _, offset, len| read_at(&File::open(path)?, offset, len);
+        let scan = Scan { base: &base, name: 0, store, listing: &listing, read, fail: |it| it, order_bytes_max: None };
+        scan.run(matches).unwrap();
+        listing.end();
+        Snapshot { base, listing: listing.into() }
+    }
+
+    /// Gives how many bytes were fetched.
+    fn run(&self, scope: &str, bytes_max: u64, command: impl FnOnce(&Path)) -> usize {
+        let store = Store::new(&self.path("host"), scope.into(), Some(bytes_max));
+        let [root, me] = [0, 1].map(|id| Peer { id, address: ([127, 0, 0, 1], 1).into() });
+        let (snapshot, bytes) = (self.scan(&store), Arc::new(AtomicUsize::new(0)));
+        let origin =
+            Exchange::new(store.clone(), [root; 2], 0, Box::new(NoWire), Box::new(move |_| Ok(snapshot.clone())));
+        let wire = Box::new(Wire(origin, bytes.clone()));
+        let exchange = Arc::new(Exchange::new(store, [me, root], 0, wire, Box::new(|_| Err("not the root".into()))));
+        let (place, work) = (self.path("engine/place"), self.path("engine/work"));
+        fs::create_dir_all(&work).unwrap();
+        let mut checkout = Checkout::make(&exchange, 7, &place, self.is_read_only, &|| true).unwrap();
+        checkout.conclude(false).and_then(|()| checkout.lend(&work)).unwrap();
+        let (got, expected) = (describe(&work, false), describe(&self.path("source"), self.is_read_only));
+        got.keys().chain(expected.keys()).for_each(|path| assert_eq!(got.get(path), expected.get(path), "{path:?}"));
+        command(&work);
+        let outside = describe(&self.path("outside"), false);
+        checkout.reclaim().and_then(|()| checkout.keep()).unwrap();
+        assert_eq!(describe(&self.path("outside"), false), outside);
+        remove_tree(&self.path("engine")).unwrap();
+        exchange.trim_store();
+        bytes.load(Relaxed)
+    }
+
+    /// Makes one random change somewhere in `top`, if that is possible.
+    fn change(&self, top: &Path, dice: &mut Rng) -> io::Result<()> {
+        let all = paths_in(top);
+        let old = dice.choice(&all).cloned().unwrap_or(top.join("none"));
+        let folder =
+            dice.choice(&all).and_then(|it| if is_folder(it) { Some(&**it) } else { it.parent() }).unwrap_or(top);
+        let new = folder.join(dice.choice(["a", "a.b", "a0", "b", "c", "d", "e", "f"]).unwrap());
+        let len = dice.choice([0, 1, 10, 10, 5000, 5000, 256 << 10, 700_000]).unwrap();
+        match dice.u8(..16) {
+            0..=2 => fs::create_dir(new),
+            3..=6 => write_at(&File::create_new(new)?, dice.choice([0, 0, 0, 1 << 20]).unwrap(), &noise(len, dice)),
+            7 => symlink(Path::new("nowhere"), &new),
+            8 => fs::hard_link(old, new),
+            9 => fs::rename(old, new),
+            10 => remove_tree(&old),
+            11 => set_modified(&old, dice.i64(0..1 << 60)),
+            _ if old.is_symlink() => Ok(()),
+            12 => set_file_mode(&old, 0o700 | dice.u32(..0o100)),
+            13 if *top != self.path("source") => {
+                let moved = self.path("outside").join(dice.u64(..).to_string());
+                fs::rename(&old, &moved).and_then(|()| symlink(&moved, &old))
+            }
+            _ => edit_unseen(&old, dice),
+        }
+    }
+}
+
+fn noise(len: usize, dice: &mut Rng) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    dice.fill(&mut bytes);
+    bytes
+}
+
+/// Keeps the size and the time.
+fn edit_unseen(file: &Path, dice: &mut Rng) -> io::Result<()> {
+    let before = file_identity(&file.metadata()?);
+    let bytes = noise(before.size.min(8) as usize, dice);
+    write_at(&File::options().write(true).open(file)?, dice.u64(..=before.size - bytes.len() as u64), &bytes)?;
+    set_modified(file, before.modified_ns)
+}
+
+fn is_folder(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|it| it.is_dir())
+}
+
+fn paths_in(folder: &Path) -> Vec<PathBuf> {
+    let mut own = Vec::from_iter(folder.read_dir().into_iter().flatten().map(|entry| entry.unwrap().path()));
+    own.sort();
+    let below = Vec::from_iter(own.iter().filter(|it| is_folder(it)).flat_map(|it| paths_in(it)));
+    [own, below].concat()
+}
+
+fn describe(top: &Path, as_read_only: bool) -> BTreeMap<PathBuf, String> {
+    let mut first_names = HashMap::new();
+    let describe = |path: PathBuf| {
+        let (found, name) = (path.symlink_metadata().unwrap(), path.strip_prefix(top).unwrap().to_owned());
+        let (identity, mode) = (file_identity(&found), file_mode(&found));
+        let rest = if found.is_symlink() {
+            format!("to {:?}", path.read_link().unwrap())
+        } else if found.is_dir() {
+            format!("{mode:o}")
+        } else {
+            let (first, hash) =
+                (first_names.entry(identity.inode).or_insert(name.clone()), blake3::hash(&fs::read(&path).unwrap()));
+            format!("{:o} {first:?} {hash}", if as_read_only { mode & !0o222 } else { mode })
+        };
+        (name, format!("{} {rest}", identity.modified_ns))
+    };
+    paths_in(top).into_iter().map(describe).collect()
+}
+
+#[test]
+fn a_checkout_is_a_copy_of_its_source() {
+    for seed in 0..std::env::var("SEEDS").map_or(40, |seeds| seeds.parse().unwrap()) {
+        println!("seed {seed}");
+        let (world, dice) = (World::new(seed % 2 == 1), &mut Rng::with_seed(seed));
+        for round in 0..8 {
+            (0..if round == 0 { 60 } else { dice.u8(..8) }).for_each(|_| _ = world.change(&world.path("source"), dice));
+            world.run("", u64::MAX, |work| (0..dice.u8(..6)).for_each(|_| _ = world.change(work, dice)));
+            (0..dice.u8(..4)).for_each(|_| _ = world.change(&world.path("host"), dice));
+        }
+    }
+}
+
+/// 600 files of 5,000 bytes, and one of 3 MB.
+fn project(is_read_only: bool, dice: &mut Rng) -> World {
+    let world = World::new(is_read_only);
+    for number in 0..600 {
+        fs::create_dir_all(world.path(&format!("source/{}", number / 20))).unwrap();
+        fs::write(world.path(&format!("source/{}/{number}", number / 20)), noise(5000, dice)).unwrap();
+    }
+    fs::write(world.path("source/tool"), noise(3_000_000, dice)).unwrap();
+    world
+}
+
+#[test]
+fn only_new_content_is_fetched() {
+    const LISTING: usize = 50_000;
+    for is_read_only in [false, true] {
+        let dice = &mut Rng::with_seed(1);
+        let world = project(is_read_only, dice);
+        let run = || world.run("", u64::MAX, |work| fs::write(work.join("3/output"), "x").unwrap());
+        assert!(run() > 6_000_000);
+        assert!(run() < 1000);
+        paths_in(&world.path("source")).iter().for_each(|path| set_modified(path, 5).unwrap());
+        assert!(run() < LISTING);
+        for name in ["source/7", "source/tool"] {
+            fs::rename(world.path(name), world.path(name).with_extension("moved")).unwrap();
+        }
+        assert!(run() < LISTING);
+        edit_unseen(&world.path("source/tool.moved"), dice).unwrap();
+        assert!((100_000..600_000).contains(&run()));
+    }
+}
+
+#[test]
+fn scopes_share_no_trees_but_one_limit() {
+    let world = project(false, &mut Rng::with_seed(2));
+    let is_fetched = |scope| world.run(scope, 20 << 20, |_| {}) > 6_000_000;
+    assert_eq!(["a", "b", "a", "c", "a", "b"].map(is_fetched), [true, true, false, true, false, true]);
+}

@@ -1,0 +1,140 @@
+//! Carries requests about snapshots between engines, and the replies back.
+//!
+//! This goes round the core. What a snapshot holds is fixed by its hashes, so no rule of recovery bears on who gives it.
+
+use crate::driver::Driver;
+use crate::network::{Bootstrap, Outgoing};
+use bytes::Bytes;
+use offshoot_blobs::{Carrier, Exchange, LIMIT_VARIABLE, Reply, Request, Store};
+use offshoot_commands::Runner;
+use offshoot_core::Peer;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::{Arc, OnceLock, Weak, mpsc};
+use std::time::{Duration, Instant};
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// A message is lost only if its connection is dropped, and a reply may wait for many others on a slow link.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(60);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Serialize, Deserialize)]
+enum Message {
+    Request(u64, Request),
+    Reply(u64, Reply),
+}
+
+#[derive(Default)]
+pub struct Desk {
+    /// Those who wait for a reply, by the number of their request.
+    askers: Mutex<HashMap<u64, mpsc::Sender<Reply>>>,
+    server: OnceLock<Server>,
+}
+
+#[derive(Clone)]
+struct Server {
+    exchange: Weak<Exchange>,
+    runtime: Handle,
+    /// A large reply holds one of these until its asker has it.
+    buffers: Arc<Semaphore>,
+}
+
+/// Lets this engine's commands take snapshots. The host's store is in `base`.
+pub fn connect(
+    (runtime, driver, runner): (&Handle, &Driver, &Runner),
+    Bootstrap { root, membership, store_scope, .. }: &Bootstrap,
+    me: Peer,
+    base: Option<&Path>,
+    sources: Arc<offshoot_storage::Store>,
+) {
+    let store = base.zip(store_scope.clone()).map(|(base, scope)| Store::new(base, scope, limit())).unwrap_or_default();
+    sources.keep_indexes_in(store.clone());
+    let origin = Box::new(move |id| sources.snapshot(id).map_err(|it| offshoot_storage::Error::from(it).to_string()));
+    let peers = [me, *root].map(|Peer { id, address }| offshoot_blobs::Peer { id, address });
+    let exchange = Exchange::new(store, peers, membership.memory_bytes, Box::new(driver.clone()), origin);
+    let exchange = Arc::new(exchange.relayed(!membership.settings.direct));
+    let buffers = Arc::new(Semaphore::new(2 * exchange.window));
+    _ = driver.blobs().server.set(Server { exchange: Arc::downgrade(&exchange), runtime: runtime.clone(), buffers });
+    runner.take_snapshots(exchange);
+}
+
+/// Runs share what hosts keep only within a team and a cache's scope.
+pub fn scope(cache: &offshoot_cache::Settings) -> Option<String> {
+    let team = std::env::var(offshoot_orchestrator::protocol::TEAM_VARIABLE).unwrap_or_default();
+    cache.place.as_ref().map(|_| format!("{team}\0{}", cache.scope))
+}
+
+fn limit() -> Option<u64> {
+    let given = std::env::var(LIMIT_VARIABLE).ok().filter(|text| !text.is_empty())?;
+    let warn = |why: &String| crate::warn(format!("this machine keeps no files between runs. {LIMIT_VARIABLE}: {why}"));
+    Some(offshoot_lang::parse_size(&given).inspect_err(warn).unwrap_or(0))
+}
+
+impl Carrier for Driver {
+    fn ask(&self, to: offshoot_blobs::Peer, request: &Request, is_wanted: &dyn Fn() -> bool) -> Option<Reply> {
+        let (number, (sender, replies)) = (offshoot_os::random_id(), mpsc::channel());
+        let (mut due, mut patience) = (Instant::now(), ASK_AGAIN_AFTER);
+        self.blobs().askers.lock().insert(number, sender);
+        let reply = loop {
+            if due <= Instant::now() {
+                send(self, Peer { id: to.id, address: to.address }, &Message::Request(number, request.clone()), None);
+                (due, patience) = (Instant::now() + patience, 2 * patience);
+            }
+            match replies.recv_timeout(LOOK_EVERY) {
+                Err(_) if !self.has_ended() && is_wanted() => {}
+                reply => break reply.ok(),
+            }
+        };
+        self.blobs().askers.lock().remove(&number);
+        reply
+    }
+
+    fn tell(&self, to: offshoot_blobs::Peer, request: &Request) {
+        send(self, Peer { id: to.id, address: to.address }, &Message::Request(0, request.clone()), None);
+    }
+}
+
+fn send(driver: &Driver, to: Peer, message: &Message, buffer: Option<OwnedSemaphorePermit>) {
+    let encoded = postcard::to_stdvec(message).expect("it is plain data");
+    let mut outgoing = Outgoing::for_blobs(to, encoded, buffer.is_some(), &mut driver.squeezes());
+    if let Some(trial) = outgoing.trial() {
+        outgoing.compress(trial);
+    }
+    outgoing.parts[0] = Bytes::from_owner(Buffered { bytes: outgoing.parts[0].clone(), _buffer: buffer });
+    driver.with_wiring(|wiring| outgoing.send(&wiring.network));
+}
+
+/// The link drops it once it has been acknowledged.
+struct Buffered {
+    bytes: Bytes,
+    _buffer: Option<OwnedSemaphorePermit>,
+}
+
+impl AsRef<[u8]> for Buffered {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Gives `None` if the message can't be read.
+pub fn receive(driver: &Driver, from: Peer, message: &Bytes) -> Option<()> {
+    match postcard::from_bytes(message).ok()? {
+        Message::Reply(number, reply) => _ = driver.blobs().askers.lock().get(&number).map(|asker| asker.send(reply)),
+        Message::Request(number, request) => {
+            let (Server { exchange, runtime, buffers }, driver) =
+                (driver.blobs().server.get()?.clone(), driver.clone());
+            runtime.spawn(async move {
+                let buffer = if request.has_large_reply() { buffers.acquire_owned().await.ok() } else { None };
+                driver.in_background(move |driver| {
+                    if let Some(exchange) = exchange.upgrade() {
+                        send(driver, from, &Message::Reply(number, exchange.answer(request)), buffer);
+                    }
+                });
+            });
+        }
+    }
+    Some(())
+}

@@ -1,0 +1,175 @@
+//! `read_files` as a snapshot: it gives two markers, and engines fetch from the root's disk what their hosts lack.
+//!
+//! A thread scans the source once for each root. The markers may be all that the journal has of it, so it has the call's
+//! arguments too. A later root scans again when an engine asks, and the matches must then be as they were.
+
+use super::file::OpenFile;
+use super::tree::{self, LocalGlob, LocalListing};
+use crate::encoding::key_of;
+use crate::error::{Context, Result, fail};
+use crate::journal::Entry;
+use crate::store::Store;
+use offshoot_blobs::markers::{self, Seal};
+use offshoot_blobs::{Listing, Scan, Snapshot};
+use offshoot_graph::Value;
+use offshoot_treatment::{Fault, Input, Memory, Output, Start, Treatment, Want};
+use parking_lot::{Condvar, Mutex};
+use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+/// A tree of less than this is sent as quickly as it is asked about.
+const WEIGHT_MIN: u64 = 1 << 20;
+const NAME_WEIGHT: u64 = 4096;
+const STEP_TIME_MAX: Duration = Duration::from_millis(100);
+
+/// The order of its fields is part of the journal's format.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Call {
+    args: Vec<Value>,
+    value_bytes_max: usize,
+}
+
+#[derive(Default)]
+pub struct Snapshots {
+    scans: Mutex<HashMap<u64, Arc<Scanning>>>,
+    /// Held by the one scan that is at work, which bounds their memory.
+    turn: Mutex<()>,
+    indexes: OnceLock<offshoot_blobs::Store>,
+}
+
+struct Scanning {
+    snapshot: Snapshot,
+    outcome: Mutex<Option<Result<Seal>>>,
+    has_ended: Condvar,
+}
+
+/// `None` unless the compiler lets the call give a snapshot. It says whether a cached command reads that.
+fn is_keyed(args: &[Value]) -> Option<bool> {
+    if let Some(Value::List(mark)) = args.get(4) { Some(mark[..] == [Value::Bool(true)]) } else { None }
+}
+
+/// `None` if the call is to give its files as usual.
+pub fn start(store: &Arc<Store>, start: &Start, source: &LocalGlob) -> Result<Option<Box<dyn Treatment>>> {
+    let is_heavy = || {
+        let mut weight = 0;
+        source.walk(None).with_memory_bytes(0).map_while(Result::ok).any(|found| {
+            weight += found.metadata.len().min(WEIGHT_MIN) + NAME_WEIGHT;
+            weight >= WEIGHT_MIN
+        })
+    };
+    let markers_given = match start.state {
+        // The usual state is longer.
+        Some(&[markers_given]) => markers_given,
+        None if is_keyed(start.args).is_some() && is_heavy() => 0,
+        _ => return Ok(None),
+    };
+    let (root, call) = (store.root()?, Call { args: start.args.into(), value_bytes_max: start.value_bytes_max });
+    let (id, entry, mut known) = (call.id(), Entry::Snapshot(call), root.identities.lock());
+    known.note_once(&root.journal, &entry)?;
+    known.recall(&entry);
+    Ok(Some(Box::new(Source { store: store.clone(), id, markers_given })))
+}
+
+impl Call {
+    pub fn id(&self) -> u64 {
+        key_of(&self.args)
+    }
+
+    fn scan(&self, store: &Store, mut matches: LocalListing, Snapshot { base, listing }: &Snapshot) -> Result<Seal> {
+        let root = store.root()?;
+        let _turn = store.snapshots.turn.lock();
+        let scan = Scan {
+            base,
+            name: key_of(&&self.args[..2]),
+            store: store.snapshots.indexes.get_or_init(Default::default),
+            listing,
+            read: &|path, version, offset, len| OpenFile::open(root, path, version)?.read(offset, len),
+            fail: unlisted,
+            order_bytes_max: (is_keyed(&self.args) == Some(true)).then_some(self.value_bytes_max),
+        };
+        scan.run(std::iter::from_fn(|| matches.next_unopened().transpose())).inspect(|_| listing.end())
+    }
+}
+
+fn unlisted(error: io::Error) -> Fault {
+    Fault::OverLimit(match error.kind() {
+        io::ErrorKind::OutOfMemory => "the list of a cached command's files is too large. Raise --memory".into(),
+        _ => format!("can't make the list of a source's files: {error}"),
+    })
+}
+
+impl Store {
+    /// Without this, each scan reads every file.
+    pub fn keep_indexes_in(&self, store: offshoot_blobs::Store) {
+        _ = self.snapshots.indexes.set(store);
+    }
+
+    /// Its listing may still be growing.
+    pub fn snapshot(self: &Arc<Self>, id: u64) -> Result<Snapshot> {
+        let scanning = self.scanning(id)?;
+        let outcome = scanning.outcome.lock().clone();
+        outcome.transpose().map(|_| scanning.snapshot.clone())
+    }
+
+    fn scanning(self: &Arc<Self>, id: u64) -> Result<Arc<Scanning>> {
+        let root = self.root()?;
+        let mut scans = self.snapshots.scans.lock();
+        if let Some(scanning) = scans.get(&id) {
+            return Ok(scanning.clone());
+        }
+        let Some(call) = root.identities.lock().calls.get(&id).cloned() else {
+            return fail("no source has those files");
+        };
+        let source = LocalGlob::new(root, &call.args)?;
+        let matches = tree::list(self, &call.args, &source, call.value_bytes_max, &Default::default())?;
+        let file = tempfile::tempfile_in(&root.folder.path).cant("write in", &root.folder.path)?;
+        let snapshot = Snapshot { base: Path::to_owned(source.base()), listing: Listing::new(file).into() };
+        let scanning = Arc::new(Scanning { snapshot, outcome: Mutex::default(), has_ended: Condvar::new() });
+        let (store, own) = (self.clone(), scanning.clone());
+        let work = move || {
+            let outcome = call.scan(&store, matches, &own.snapshot);
+            *own.outcome.lock() = Some(outcome);
+            own.has_ended.notify_all();
+        };
+        std::thread::Builder::new().name("scan".into()).spawn(work).map_err(unlisted)?;
+        Ok(scans.entry(id).or_insert(scanning).clone())
+    }
+}
+
+struct Source {
+    store: Arc<Store>,
+    id: u64,
+    markers_given: u8,
+}
+
+impl Treatment for Source {
+    fn wants(&self) -> Want {
+        if self.markers_given < 2 { Want::Room } else { Want::Nothing }
+    }
+
+    fn step(&mut self, _: Input, out: &mut Output) -> Result<()> {
+        let scanning = self.store.scanning(self.id)?;
+        if self.markers_given == 0 {
+            markers::opening(self.id).into_iter().for_each(|piece| out.piece(piece));
+        } else {
+            let mut outcome = scanning.outcome.lock();
+            scanning.has_ended.wait_while_for(&mut outcome, |outcome| outcome.is_none(), STEP_TIME_MAX);
+            let Some(seal) = outcome.clone().transpose()? else { return Ok(()) };
+            markers::closing(seal).into_iter().for_each(|piece| out.piece(piece));
+        }
+        self.markers_given += 1;
+        Ok(())
+    }
+
+    fn memory(&self, _: usize) -> Memory {
+        Memory { working: offshoot_filetree::KEY_BYTES_MAX, ..Memory::default() }
+    }
+
+    fn save(&self) -> Option<Vec<u8>> {
+        Some(vec![self.markers_given])
+    }
+}
