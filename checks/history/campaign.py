@@ -99,6 +99,7 @@ def summarise(verdicts: list[Json], seconds: float) -> None:
     faults = Counter(kind for verdict in verdicts for kind in verdict["faults"])
     faulty = sum(bool(verdict["faults"]) for verdict in verdicts)
     print(f"{len(verdicts)} runs in {seconds:.0f} s. {faults.total()} faults landed, in {faulty} of them.")
+    print(f"Commands thawed: {sum(verdict.get('thaws', 0) for verdict in verdicts)}")
     tables = {
         "Programs": Counter(verdict["workload"] for verdict in verdicts),
         "Faults": faults,

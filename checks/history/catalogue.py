@@ -5,6 +5,7 @@ from pathlib import Path
 from random import Random
 
 import workloads_control
+import workloads_dormancy
 import workloads_holding
 import workloads_keeping
 import workloads_order
@@ -31,4 +32,4 @@ def lowered(random: Random) -> Workload:
     return workload
 
 
-PROGRAMS = WORKLOADS | _OF_COMMANDS | {"lowered": (lowered, 60)}
+PROGRAMS = WORKLOADS | _OF_COMMANDS | workloads_dormancy.WORKLOADS | {"lowered": (lowered, 60)}

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator
+from itertools import groupby
 
 from check_engines import CLOCK_SKEW_SECONDS_MAX, KILL_SLACK_SECONDS
 from kinds import CANCELS, HARMFUL, MOVES, REWINDS
@@ -72,7 +73,7 @@ def retries_pause(history: History) -> Iterator[str]:
 
 def width_is_kept(history: History) -> Iterator[str]:
     """An engine never runs more commands than its `slots`. Without orphans, an `each` keeps to its `width`."""
-    attempts = [attempt for attempt in attempts_of(history) if attempt[0].name.startswith("work[")]
+    attempts = [stint for stint in all_stints(history) if stint[0].name.startswith("work[")]
     rules = history.rules
     for first, *_ in attempts:
         running = [other[0] for other in attempts if other[0].time <= first.time <= other[-1].time]
@@ -133,6 +134,16 @@ def attempts_of(history: History) -> list[list[Trace]]:
             # All attempts at a repeatable command have one stamp.
             attempts.setdefault((trace.name, trace.stamp, trace.pid), []).append(trace)
     return list(attempts.values())
+
+
+def stints_of(history: History, attempt: list[Trace]) -> list[list[Trace]]:
+    """Its traces under each engine that ran it. Between two of those it was frozen."""
+    wakings = [event["time"] for event in history.wakings(attempt[0].engine)]
+    return [list(stint) for _, stint in groupby(attempt, lambda trace: sum(at < trace.time for at in wakings))]
+
+
+def all_stints(history: History) -> list[list[Trace]]:
+    return [stint for attempt in attempts_of(history) for stint in stints_of(history, attempt)]
 
 
 def noted(history: History, what: str) -> list[Trace]:

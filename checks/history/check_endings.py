@@ -176,7 +176,7 @@ def _once_was_lost(history: History, root: Root) -> bool:
     was_shown = "live" not in history.traits and name in history.shown
     was_shown |= any(saved.path == "out/receipt" and saved.length for saved in history.acknowledgements)
     starts = [event for event in history.events("engine_started") if event["subgraph"] == blamed]
-    hosts = {event["engine"] for event in starts}
+    hosts = {event["engine"] for event in starts} | {event["parent"] for event in starts if event["depth"] > 1}
     # A fault may take a lease to be felt, but no longer.
     exposed = min((event["time"] for event in starts), default=0) - history.settings.lease - STORING_SLACK_SECONDS
     struck = any(

@@ -13,6 +13,9 @@ KILL_SLACK_SECONDS = 0.25
 # An engine that has stopped working may take this much longer to exit.
 EXIT_SLACK_SECONDS = 2.0
 CLOCK_SKEW_SECONDS_MAX = 0.1
+# A command that has run for this long may be frozen, for at most the longer time.
+PROTECTED_AFTER_SECONDS = 2.0
+DORMANCY_SECONDS_MAX = 120
 REDONE_BYTES_MAX = 256_000_000
 _CUTS = ENGINE_LOSSES | ROOT_KILLS | ROOT_ABSENCES
 
@@ -30,18 +33,43 @@ def memory_bounded(history: History) -> Iterator[str]:
 
 
 def orphans_stop(history: History) -> Iterator[str]:
-    """Below an engine that is killed, frozen or cut off, commands stop writing within the lease, and engines exit."""
+    """Below an engine that is killed, frozen or cut off, commands stop writing within the lease.
+
+    They write again only once they are thawed on a new engine. An engine exits, unless it has such a command.
+    """
     for fault in history.faults_of(_CUTS):
         doomed = pids_below(history, fault)
         expiry = fault.time + history.settings.lease
         for trace in history.traces:
             writer = history.processes.get(trace.pid)
-            if writer and writer.engine in doomed and trace.time > expiry + KILL_SLACK_SECONDS:
+            if not writer or writer.engine not in doomed or trace.time <= expiry + KILL_SLACK_SECONDS:
+                continue
+            if not _has_new_leave(history, fault, writer.engine, trace):
                 yield f"command {trace.pid} wrote {trace.time - fault.time:.2f} s after {fault.kind} {fault.engines}"
         thawed = max(other.until for other in history.faults)
         for pid in doomed & history.processes.keys():
-            if history.processes[pid].last_seen > max(expiry, thawed) + EXIT_SLACK_SECONDS:
+            dormancy = DORMANCY_SECONDS_MAX * _may_lie_dormant(history, pid, expiry)
+            if history.processes[pid].last_seen > max(expiry, thawed) + EXIT_SLACK_SECONDS + dormancy:
                 yield f"engine with pid {pid} outlived {fault.kind} {fault.engines}"
+
+
+def _has_new_leave(history: History, fault: Fault, pid: int, trace: Trace) -> bool:
+    """Whether the process had become a new engine, on which this command was thawed or started."""
+    woken = [event for event in history.wakings(pid) if fault.time < event["time"] <= trace.time + KILL_SLACK_SECONDS]
+    if not woken:
+        return False
+    is_old = any(other.pid == trace.pid and other.time < fault.time for other in history.traces)
+    starts = [event for event in history.events("command_started") if event["engine"] == woken[-1]["engine"]]
+    # Word of the start is lost with an engine that is struck just then.
+    is_untold = any(other.time > woken[0]["time"] - KILL_SLACK_SECONDS for other in history.faults if other != fault)
+    return is_untold or any(start.get("thawed") or not is_old for start in starts)
+
+
+def _may_lie_dormant(history: History, pid: int, expiry: float) -> bool:
+    engines = {event["engine"] for event in history.events("engine_started") if event["pid"] == pid}
+    times = [event["time"] for event in history.events("command_started") if event["engine"] in engines]
+    times += [trace.time for trace in history.traces if trace.engine == pid]
+    return min(times, default=math.inf) + PROTECTED_AFTER_SECONDS < expiry + KILL_SLACK_SECONDS
 
 
 def redone_through_parent(history: History) -> Iterator[str]:

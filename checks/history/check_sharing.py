@@ -4,7 +4,7 @@ import re
 from collections import Counter
 from collections.abc import Iterator
 
-from check_commands import attempts_of, is_calm, noted
+from check_commands import all_stints, attempts_of, is_calm, noted
 from check_engines import KILL_SLACK_SECONDS, pids_below
 from kinds import ENGINE_LOSSES
 from record import History, Root
@@ -29,7 +29,7 @@ def pools_keep_their_size(history: History) -> Iterator[str]:
     size, names = history.rules.pool, ("work[", *history.rules.pooled)
     if not size:
         return
-    pooled = [attempt for attempt in attempts_of(history) if attempt[0].name.startswith(names)]
+    pooled = [stint for stint in all_stints(history) if stint[0].name.startswith(names)]
     for root in history.roots:
         own = [attempt for attempt in pooled if attempt[0].engine in _pids(root)]
         for first, *_ in own:

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import TypeVar
 
 import check_commands
+import check_dormancy
 import check_endings
 import check_engines
 import check_failures
@@ -53,6 +54,7 @@ CLAIMS: list[Callable[[History], Iterator[str]]] = [
     check_sharing.services_come_first,
     check_engines.memory_bounded,
     check_engines.orphans_stop,
+    check_dormancy.only_the_latest_thaws,
     check_engines.redone_through_parent,
     check_losses.no_false_death,
     check_engines.once_runs_once,

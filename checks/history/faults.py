@@ -75,6 +75,18 @@ class Injector:
         time.sleep(self._random.uniform(0, 0.02))
         self._signal("kill_replacement", newcomers()[:1], signal.SIGKILL)
 
+    def kill_parent(self) -> None:
+        self._signal("kill", self._parent(), signal.SIGKILL)
+
+    def freeze_parent(self) -> None:
+        self._stop("freeze", self._parent(), self._past_the_lease())
+
+    def cut_off_parent(self) -> None:
+        self._cut("partition", self._past_the_lease(), self._parent)
+
+    def drain_parent(self) -> None:
+        self._signal("sigterm", self._parent(), signal.SIGTERM)
+
     def kill_guard(self) -> None:
         live = self._session.observer.sample_processes()
         # A command that hasn't reached `exec` yet looks like its guard, and killing it would be its own failure.
@@ -242,6 +254,10 @@ class Injector:
         engines = [engine for engine in self._holders or self._session.engines() if not self._is_stopped(engine["pid"])]
         return self._random.sample(engines, min(most, len(engines)))
 
+    def _parent(self) -> list[Json]:
+        parents = {engine["parent"] for engine in self._session.engines()}
+        return [engine for engine in self._victims(len(self._session.engines())) if engine["engine"] in parents][:1]
+
     def _root_engine(self) -> Json:
         return {"engine": (len(self._session.history.roots) - 1) * 10**9, "pid": self._session.root.pid}
 
@@ -264,11 +280,11 @@ class Injector:
                 self._record(kind, [victim], seconds)
                 self._thaws[victim["pid"]] = _later(seconds, processes.send, victim["pid"], signal.SIGCONT)
 
-    def _cut(self, kind: str, seconds: float) -> None:
+    def _cut(self, kind: str, seconds: float, choose: Callable[[], list[Json]] | None = None) -> None:
         network = self._network
         if self._healing:
             self._healing.join()
-        victims = self._victims(1)
+        victims = choose() if choose else self._victims(1)
         if not network or not victims:
             return
         network.cut_off(victims[0]["pid"])

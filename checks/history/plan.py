@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from random import Random
 
 from catalogue import PROGRAMS
+from check_engines import PROTECTED_AFTER_SECONDS
 from kinds import ENGINE_MOVES, GENTLE, NETWORK, REWINDS
 from record import Settings
 from workloads import MIB, Workload
@@ -25,7 +26,10 @@ _THEMES = {
     "root": (_ROOT_FAULTS, 4),
     "mixed": (sorted(GENTLE | ENGINE_MOVES) + _ENGINE_FAULTS + _ROOT_FAULTS, 6),
 }
-FAULTS = sorted(set(_THEMES["mixed"][0]))
+# These leave the machines of the commands alone.
+_ABOVE_COMMANDS = ["kill_parent", "freeze_parent", "cut_off_parent", "drain_parent", "kill_root", "freeze_root"]
+_RECOVERY_CUES = ["engine_requested", "engine_started", "engine_started", "command_started", None]
+FAULTS = sorted({*_THEMES["mixed"][0], *_ABOVE_COMMANDS})
 
 
 @dataclass
@@ -56,7 +60,8 @@ def make_plan(seed: int, only: list[str], faults: list[str], has_network: bool) 
     name = random.choices(names, [PROGRAMS[name][1] for name in names])[0]
     workload = PROGRAMS[name][0](random)
     theme = random.choices(list(_THEMES), [weight for _, weight in _THEMES.values()])[0]
-    kinds = [kind for kind in faults or _THEMES[theme][0] if _applies(kind, workload, has_network)]
+    aimed = _ABOVE_COMMANDS * ("dormant" in workload.traits)
+    kinds = [kind for kind in faults or _THEMES[theme][0] + aimed * 2 if _applies(kind, workload, has_network)]
     settings = Settings(
         lease=2.0 if set(kinds) <= GENTLE | ENGINE_MOVES else random.choice([1.0, 1.0, 1.5]),
         memory=random.choice([64, 64, 256]) * MIB,
@@ -69,6 +74,10 @@ def make_plan(seed: int, only: list[str], faults: list[str], has_network: bool) 
     steps = [Step(random.choice(kinds), random.uniform(0, span), random.choice(_CUES)) for span in spans]
     for step in steps:
         step.at_holder = step.kind in _FOR_HOLDERS and random.random() < (0.6 if "holds" in workload.traits else 0.1)
+    if first_kinds := [kind for kind in aimed if kind in kinds]:
+        first = Step(random.choice(first_kinds), random.uniform(PROTECTED_AFTER_SECONDS, workload.seconds), None)
+        recovery = (Step(step.kind, random.choice([0, step.wait]), random.choice(_RECOVERY_CUES)) for step in steps[1:])
+        steps = [first, *recovery]
     if "damaged_cache" in kinds and random.random() < 0.5:
         steps.insert(0, Step("damaged_cache", random.uniform(0, workload.seconds / 4), None))
     refuse = random.choice([0, 0, 0, 0, 0.2])
@@ -87,7 +96,7 @@ def _applies(kind: str, workload: Workload, has_network: bool) -> bool:
         return "cached" in workload.traits or "folders" in workload.traits
     if kind == "starve":
         # Only the built-in orchestrator can be told to refuse one root.
-        return "warm" not in workload.traits
+        return not {"warm", "own_orchestrator"} & {*workload.traits}
     if kind == "changed_source":
         return "source" in workload.inputs
     return has_network or kind not in NETWORK

@@ -217,6 +217,7 @@ class History:
     # With reuses or folders, it builds on an earlier run through `--reuse` or `cache_folders`.
     # With outgrows_spool, it always has its small spool, and more `stdin()` or `live` output than that.
     # With warm, it has an orchestrator of its own that keeps warm engines.
+    # With own_orchestrator, it has one that outlives its roots. With dormant, its commands can be frozen.
     # With shares_capacity, other runs compete for its engines.
     traits: list[str] = field(default_factory=list)
     command: list[str] = field(default_factory=list)
@@ -256,6 +257,14 @@ class History:
 
     def events(self, name: str) -> list[Json]:
         return [event for root in self.roots for event in root.events if event.get("event") == name]
+
+    def wakings(self, pid: int) -> list[Json]:
+        """The first `engine_started` of each later engine that a process became."""
+        firsts: dict[int, Json] = {}
+        for event in self.events("engine_started"):
+            if event["pid"] == pid:
+                firsts.setdefault(event["engine"], event)
+        return list(firsts.values())[1:]
 
     def faults_of(self, kinds: frozenset[str]) -> list[Fault]:
         return [fault for fault in self.faults if fault.kind in kinds]

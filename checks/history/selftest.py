@@ -97,6 +97,15 @@ def _restart(history: History, name: str, time: float = 0.6) -> None:
     history.traces += [Trace(201, time, name, OTHER, "start")] * 2
 
 
+def _wake(history: History, thawed: bool = True) -> None:
+    """Its parent is killed, and the command carries on at 3 s on a new engine."""
+    _strike(history, "kill")
+    woken = _started(3, 0, 1, "work[0]/sh") | {"pid": ENGINE_PID, "time": 2.5}
+    thaw = _event("command_started", 3, attempt=2, engine=3, thawed=thawed) | {"name": "build"}
+    history.roots[0].events[-1:-1] = [woken, thaw]
+    history.traces.append(Trace(COMMAND_PID, 3, "build", SAVED, "tick", ENGINE_PID))
+
+
 def _start_early(history: History, seconds: float, machine: str) -> None:
     history.traces += [Trace(0, 5, "deploy", SAVED, "end"), Trace(0, 5 - seconds, "smoke", SAVED, "start", 0, machine)]
 
@@ -271,6 +280,7 @@ def _fail_input(history: History, outcome: str) -> None:
 
 # Histories that come close to breaking a claim, and don't.
 _NEAR_MISSES: list[Edits] = [
+    [_wake],
     [],
     [_give_back, lambda h: _restart(h, "work[1]")],
     [lambda h: _clean_up(h, "succeeded")],
@@ -333,6 +343,10 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("memory_bounded", [lambda h: h.processes.update({9: Process(9, "guard", ENGINE_PID, 1, 250 << 20)})]),
     ("orphans_stop", [lambda h: _strike(h, "kill"), lambda h: h.traces.append(Trace(COMMAND_PID, 1.8))]),
     ("orphans_stop", [lambda h: _strike(h, "kill_root"), lambda h: setattr(h.processes[ENGINE_PID], "last_seen", 4)]),
+    ("orphans_stop", [lambda h: _wake(h, thawed=False)]),
+    ("orphans_stop", [_wake, lambda h: h.traces.append(Trace(COMMAND_PID, 2))]),
+    ("only_the_latest_thaws", [_wake, lambda h: _restart(h, "build", 2)]),
+    ("only_the_latest_thaws", [_wake, lambda h: h.roots[0].events[-1].update(time=2)]),
     ("redone_through_parent", [lambda h: _lose(h, 1, 3)]),
     ("redone_through_parent", [lambda h: h.roots[0].events.pop(2)]),
     ("no_false_death", [lambda h: _strike(h, "reset"), lambda h: _lose(h, 2, 4)]),

@@ -65,7 +65,8 @@ class Session:
     def finish(self) -> None:
         """Whatever follows the last fault's last root."""
         if "live" in self.history.traits and self.root.exit_code == 1:
-            self._launch(["resume", self.history.state, "--again=work"], False)
+            part = "lowered/work" if "dormant" in self.history.traits else "work"
+            self._launch(["resume", self.history.state, f"--again={part}"], False)
             self.root.again = True
             self.await_root()
 

@@ -46,7 +46,7 @@ def main() -> None:
         )
     else:
         plan = make_plan(seed, only, arguments.faults, arguments.network)
-        session = (WarmSession if "warm" in plan.workload.traits else Session)(binary, plan)
+        session = (WarmSession if {"warm", "own_orchestrator"} & {*plan.workload.traits} else Session)(binary, plan)
     if network and session.plan.workload.link_mbit:
         network.cap(session.plan.workload.link_mbit)
     try:
@@ -71,6 +71,7 @@ def main() -> None:
         "workload": history.workload,
         "faults": [fault.kind + "@holder" * fault.on_holder for fault in history.faults],
         "exit_code": history.roots[-1].exit_code,
+        "thaws": sum(bool(event.get("thawed")) for event in history.events("command_started")),
         "is_refused": is_refused,
         "violations": broken,
     }

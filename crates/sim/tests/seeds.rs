@@ -196,6 +196,28 @@ fn they_hold_when_most_commands_are_thawed() {
 }
 
 #[test]
+fn they_hold_when_once_and_live_commands_are_thawed() {
+    let program = r#"treatment main(dir: String, out: String) {
+  let parent = {
+    let a = exec(["a", "prelude=60", "differs_from=0", "works_ms=1000"]) on engine()
+    let o = a.stdout | exec(["o", "differs_from=20", "works_ms=25000", "once=1"], once: true) on engine()
+    let l = random_bytes(9000) | exec(["l", "prelude=500", "differs_from=0", "works_ms=25000", "once=1"], live: true) on engine()
+    let j = range(4) | each(n => exec(["job{n}", "prelude=40", "works_ms=12000", "once=1"], once: true) on pool(size: 2), width: 3)
+    concat(l.stdout, o.stdout, j)
+  } on engine()
+  parent | append("{out}/a")
+}
+"#;
+    let (options, mut thaws) = (Options { program: Some(Generated::written(program)), ..dormancy() }, 0);
+    for seed in 0..SEEDS / 5 {
+        let verdict = simulate(seed, &options, None);
+        assert_eq!(verdict.failure, None, "seed {seed}");
+        thaws += verdict.tally.get("commands thawed").unwrap_or(&0);
+    }
+    assert!(thaws > 0);
+}
+
+#[test]
 fn an_engine_that_is_given_back_is_not_woken_into_the_same_place() {
     let mut options = Options { dormancy: true, overtaking: true, ..Options::default() };
     (options.recipe.steps_max, options.recipe.cached_percent) = (10, 50);

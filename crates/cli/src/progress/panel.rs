@@ -184,7 +184,17 @@ mod tests {
             bytes_out: 0,
         };
         let parts = parts.iter().map(part).collect();
-        EngineReport { engine, parent, depth: 0, pid: 0, answered: true, buffered_bytes: 0, spooled_bytes: 0, parts }
+        EngineReport {
+            engine,
+            parent,
+            depth: 0,
+            pid: 0,
+            answered: true,
+            buffered_bytes: 0,
+            spooled_bytes: 0,
+            protected_commands: 0,
+            parts,
+        }
     }
 
     #[test]

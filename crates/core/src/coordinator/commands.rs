@@ -17,7 +17,7 @@ impl Coordinator {
     pub(super) fn on_command_started(&mut self, engine: EngineId, log: &str, begun: Option<Begun>) {
         *self.log_attempt(log) += 1;
         let attempt = *self.log_attempt(log);
-        let Some(Begun { id, origin, once, name, subject }) = begun else { return };
+        let Some(Begun { id, origin, once, thawed, name, subject }) = begun else { return };
         self.on_command_finished(engine, id, CommandEnding::Stopped, None, Default::default(), None);
         self.outbox.act(Action::Event(Event::CommandStarted {
             name: name.clone(),
@@ -25,6 +25,7 @@ impl Coordinator {
             engine,
             origin: *origin,
             once,
+            thawed,
         }));
         let is_remembered = subject.is_some();
         if let Some(subject) = subject {

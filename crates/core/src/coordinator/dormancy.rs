@@ -4,7 +4,7 @@
 //! then they still ask before they start its command again.
 
 use super::{Coordinator, Directive, Stage};
-use crate::checkpoints::{Path, Token};
+use crate::checkpoints::{Path, Token, without_keys};
 use crate::wire::FromRoot;
 use crate::wire::journal::{Entry, encode};
 use crate::{Action, DORMANCY_MAX, EngineId, JournalOrder, Peer, Time, TokenId};
@@ -31,8 +31,8 @@ pub(super) struct Dormancy {
     woken: BTreeMap<EngineId, RunnerId>,
     /// Those that the journal has yet to be told of.
     retired: Vec<Known>,
-    /// Whether a token has been appended since the last commit of these.
-    is_unsynced: bool,
+    /// Those that the journal may not have yet, with the commit that will see to that once there is one.
+    unsynced: BTreeMap<TokenId, Option<u64>>,
     /// By the commit that spends them.
     spending: BTreeMap<u64, Vec<Known>>,
 }
@@ -68,6 +68,16 @@ impl Dormancy {
 
     pub fn has_tokens_on(&self, engine: EngineId) -> bool {
         self.has_tokens(self.runner_of(engine))
+    }
+
+    pub fn saved_tokens_on(&self, engine: EngineId) -> usize {
+        let tokens = self.runners.get(&self.runner_of(engine)).into_iter().flat_map(|runner| runner.tokens.values());
+        tokens.filter(|(token, _)| !self.unsynced.contains_key(&token.id)).count()
+    }
+
+    pub fn has_token_at(&self, path: &Path) -> bool {
+        let place = without_keys(path);
+        self.runners.values().flat_map(|runner| runner.tokens.values()).any(|(token, _)| token.place == place)
     }
 
     fn retire_runner(&mut self, runner: RunnerId) {
@@ -107,8 +117,8 @@ impl Coordinator {
             return self.dormancy.retired.push((token, knowers));
         }
         self.journal(JournalOrder::Append { record: encode([Entry::Token(token.clone())]) });
+        self.dormancy.unsynced.insert(token.id, None);
         self.dormancy.add(self.now, token, knowers);
-        self.dormancy.is_unsynced = true;
     }
 
     /// Says whether it was unspent.
@@ -116,14 +126,15 @@ impl Coordinator {
         self.dormancy.remove(token).map(|known| self.dormancy.retired.push(known)).is_some()
     }
 
-    /// One that is retired already is committed too, since that may not be durable yet.
-    pub(super) fn on_spend(&mut self, from: Peer, id: u64, token: TokenId) {
+    /// One that is retired already is committed too, since that may not be durable yet. Says whether it may thaw.
+    pub(super) fn on_spend(&mut self, from: Peer, id: u64, token: TokenId) -> bool {
         let may_thaw = self.retire_token(token) && self.allows_thaws();
         // A frozen process may hold a lock that the next attempt needs.
         if !self.dormancy.has_tokens(token.runner) && self.is_away(token.runner) {
             self.discard_runner(token.runner);
         }
         self.journal_durably(vec![Entry::Spent(token)], Vec::new(), from, FromRoot::Spent { id, may_thaw });
+        may_thaw
     }
 
     /// Whether the runner is known, and is neither an engine of the run nor asked for as one.
@@ -148,6 +159,7 @@ impl Coordinator {
             }
         }
         self.commit_tokens();
+        self.recall_claims();
     }
 
     /// Nothing that has started so far will ever thaw.
@@ -159,15 +171,17 @@ impl Coordinator {
     }
 
     fn commit_tokens(&mut self) {
-        if std::mem::take(&mut self.dormancy.is_unsynced) || !self.dormancy.retired.is_empty() {
+        if self.dormancy.unsynced.values().any(Option::is_none) || !self.dormancy.retired.is_empty() {
             let (id, retired) = (self.outbox.new_id(), std::mem::take(&mut self.dormancy.retired));
             let record = encode(retired.iter().map(|(token, _)| Entry::Spent(token.id)));
             self.dormancy.spending.insert(id, retired);
+            self.dormancy.unsynced.values_mut().for_each(|commit| _ = commit.get_or_insert(id));
             self.journal(JournalOrder::Commit { id, record, acks: Vec::new() });
         }
     }
 
     pub(super) fn announce_if_spent(&mut self, commit: u64) {
+        self.dormancy.unsynced.retain(|_, it| *it != Some(commit));
         let mut news = BTreeMap::<EngineId, Vec<(Path, TokenId)>>::new();
         for (token, knowers) in self.dormancy.spending.remove(&commit).unwrap_or_default() {
             knowers

@@ -265,8 +265,8 @@ impl Coordinator {
             ToRoot::Claim { id, may_wait: true, .. } if !self.broker.can_spare(from.id) => {
                 self.tell(from, FromRoot::ClaimLater { id });
             }
-            ToRoot::Claim { id, path, name, .. } => self.on_claim(from, id, path, &name),
-            ToRoot::Spend { id, token } => self.on_spend(from, id, token),
+            ToRoot::Claim { id, path, name, thaws, .. } => self.on_claim(from, id, path, &name, thaws),
+            ToRoot::Spend { id, token } => _ = self.on_spend(from, id, token),
             ToRoot::Withdraw(token) => _ = self.retire_token(token),
             ToRoot::Freeze { id, path } => self.on_freeze(from, id, path),
             ToRoot::Unfreeze { id } => self.unfreeze(|engine, freeze| (engine, freeze) == (from.id, id)),

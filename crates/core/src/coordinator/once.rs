@@ -5,7 +5,7 @@ use crate::checkpoints::Path;
 use crate::plan::{Contents, PlanId, bodies};
 use crate::wire::FromRoot;
 use crate::wire::journal::{Entry, encode};
-use crate::{EngineId, JournalOrder, Outcome, Peer, Status};
+use crate::{EngineId, JournalOrder, Outcome, Peer, Status, TokenId};
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,6 +29,8 @@ pub(super) struct OnceCommands {
     /// Those of this incarnation whose outputs aren't stored yet, with their engines.
     running: BTreeMap<Path, EngineId>,
     freezes: Vec<Freeze>,
+    /// Claims that wait until it is known whether a command that was cut off will thaw.
+    put_off: Vec<(Peer, u64)>,
 }
 
 impl OnceCommands {
@@ -50,11 +52,17 @@ fn advice<'a>(name: &str, others: impl Iterator<Item = &'a String>) -> String {
 }
 
 impl Coordinator {
-    pub(super) fn on_claim(&mut self, from: Peer, id: u64, path: Path, name: &str) {
+    pub(super) fn on_claim(&mut self, from: Peer, id: u64, path: Path, name: &str, thaws: Option<TokenId>) {
         if let Some(freeze) =
             self.once.freezes.iter_mut().find(|freeze| freeze.granted && path.starts_with(&freeze.path))
         {
             return freeze.held.push((from, id));
+        }
+        if let Some(token) = thaws {
+            if self.on_spend(from, id, token) {
+                self.note_running(path, from.id);
+            }
+            return self.recall_claims();
         }
         const CUT_OFF: &str = "has started before, and no success of it was saved";
         let (once, again) = (&self.once, &self.settings.again);
@@ -67,8 +75,12 @@ impl Coordinator {
             Some((name, "may have started unrecorded, since the run's state is a copy or was restored"))
         } else {
             // The refusal of that one would stop this one half-way.
-            let mut cut_off = once.unfinished.iter().filter(|(other, _)| !once.started_here.contains(*other));
-            cut_off.find(|(_, other)| !is_allowed(other)).map(|(_, other)| (other.as_str(), CUT_OFF))
+            let cut_off = || once.unfinished.iter().filter(|it| !once.started_here.contains(it.0) && !is_allowed(it.1));
+            let lost = cut_off().find(|(other, _)| !self.dormancy.has_token_at(other));
+            if lost.is_none() && cut_off().next().is_some() {
+                return self.once.put_off.push((from, id));
+            }
+            lost.map(|(_, other)| (other.as_str(), CUT_OFF))
         };
         if let Some((name, why)) = refusal {
             // Naming one at a time would start each only to stop it at the next.
@@ -85,9 +97,7 @@ impl Coordinator {
             return self.end_run(Outcome::of(name, Status::Failed, &message));
         }
         self.once.started.insert(path.clone());
-        self.once.started_here.insert(path.clone());
-        self.once.running.insert(path.clone(), from.id);
-        self.broker.pin(from.id);
+        self.note_running(path.clone(), from.id);
         self.once.unfinished.insert(path.clone(), name.into());
         self.journal_durably(
             vec![Entry::Claim(path.clone()), Entry::Unfinished(path, Some(name.into()))],
@@ -95,6 +105,20 @@ impl Coordinator {
             from,
             FromRoot::Claimed { id },
         );
+    }
+
+    fn note_running(&mut self, path: Path, engine: EngineId) {
+        self.once.started_here.insert(path.clone());
+        self.once.running.insert(path, engine);
+        self.broker.pin(engine);
+    }
+
+    pub(super) fn recall_claims(&mut self) {
+        for (from, id) in std::mem::take(&mut self.once.put_off) {
+            if self.members.contains_key(&from.id) {
+                self.tell(from, FromRoot::ClaimAgain { id });
+            }
+        }
     }
 
     /// The outermost names in a plan that have `once` commands in them.

@@ -67,6 +67,7 @@ impl Coordinator {
                     answered: false,
                     buffered_bytes: 0,
                     spooled_bytes: 0,
+                    protected_commands: self.dormancy.saved_tokens_on(engine),
                     parts,
                 },
             )

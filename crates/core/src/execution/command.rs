@@ -288,7 +288,7 @@ impl Execution {
         let is_ready = matches!(run.stage, Stage::AwaitingInput) && !run.is_paused(self.now);
         if is_ready
             && !self.is_held(id)
-            && (has_input || run.piped.is_empty())
+            && (has_input || run.piped.is_empty() || run.thawing.matched().is_some())
             && self.await_turn(id)
             && !self.spend_token(id)
         {
@@ -315,8 +315,9 @@ impl Execution {
         let is_due = self.command(id).put_off_until.is_some_and(|due| due <= now);
         let is_stuck = |&input: &StreamId| is_due && self.streams.held_by(input) == Some(crate::Wait::Reader);
         let may_wait = !inputs.is_empty() && !inputs.iter().any(is_stuck);
+        let thaws = self.command(id).thawing.matched();
         // One that was lost claims only to be refused.
-        let may_wait = may_wait && matches!(self.command(id).stage, Stage::AwaitingInput);
+        let may_wait = may_wait && thaws.is_none() && matches!(self.command(id).stage, Stage::AwaitingInput);
         if let Some(due) = self.command(id).put_off_until.as_mut().filter(|_| may_wait) {
             if is_due {
                 *due = now + WHOLE_INPUT_INTERVAL;
@@ -326,7 +327,7 @@ impl Execution {
         }
         self.command(id).stage = Stage::Claiming;
         let (path, name) = (self.node_path(id), self.node_name(id));
-        let claim = ToRoot::Claim { id: self.command(id).id, path, name, may_wait };
+        let claim = ToRoot::Claim { id: self.command(id).id, path, name, may_wait, thaws };
         self.outbox.tell_root(claim);
     }
 
@@ -382,8 +383,15 @@ impl Execution {
         self.command(id).is_announced = true;
         let subject = self.command(id).memento.as_ref().and_then(|memento| memento.subject.clone());
         let once = self.nodes[id].step().contents.has(Contents::ONCE);
-        let begun =
-            Begun { id: self.command(id).id, origin: self.origin(id).into(), once, name: self.node_name(id), subject };
+        let thawed = self.command(id).thawing.has_thawed();
+        let begun = Begun {
+            id: self.command(id).id,
+            origin: self.origin(id).into(),
+            once,
+            thawed,
+            name: self.node_name(id),
+            subject,
+        };
         self.begin_log(id, Some(begun));
     }
 
@@ -825,6 +833,7 @@ impl Execution {
                 self.note_output(id, output as usize, offset, &pieces);
                 let out = self.nodes[id].outs[output as usize];
                 if self.is_live(id) {
+                    self.trim_tape(id, output as usize);
                     self.produce_live(id, out, pieces, output == CommandOutput::Files);
                 } else {
                     self.produce_stamped(id, out, pieces);

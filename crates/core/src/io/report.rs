@@ -40,6 +40,8 @@ pub enum Event {
         engine: EngineId,
         origin: Origin,
         once: bool,
+        /// It is an earlier attempt's process, which lay dormant and now carries on.
+        thawed: bool,
     },
     /// One of a command's `steps`.
     StepStarted {
@@ -243,6 +245,9 @@ pub struct EngineReport {
     pub answered: bool,
     pub buffered_bytes: u64,
     pub spooled_bytes: u64,
+    /// Those that would be frozen if an engine above it were lost, with results that would be kept.
+    #[serde(default)]
+    pub protected_commands: usize,
     /// What is unfinished there: the first thousand at most.
     pub parts: Vec<Part>,
 }

@@ -24,8 +24,11 @@ impl Default for InputStamp {
 #[derive(Debug)]
 pub enum TapeOrder {
     /// Comes just before the spawn of a command that may lie dormant. `basis` is a digest of all that it rests on but
-    /// its inputs. With the `token` of an earlier attempt at its place, it is `held`.
-    Begin { basis: [u8; 32], token: Option<TokenId> },
+    /// its inputs. With the `token` of an earlier attempt at its place, it is `held`. A `live` command's outputs go on
+    /// from these offsets.
+    Begin { basis: [u8; 32], token: Option<TokenId>, live_from: Option<[u64; 3]> },
+    /// This much of a `live` command's output is acknowledged, so no later core will want it.
+    Saved { output: usize, offset: u64 },
     /// Of the feed, or the end, that comes next.
     Stamp { input: usize, stamp: InputStamp },
     /// Answers [`TapeNews::Matched`] in place of a `Go`, if the token had been spent before.

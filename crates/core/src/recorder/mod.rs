@@ -56,6 +56,8 @@ pub enum RecorderAction {
     Record(Clip, Vec<Piece>),
     /// [`Recorder::on_replayed`] answers.
     Replay(Clip),
+    /// The clips before this one, on its output, will never be replayed.
+    Trim(Clip),
     /// If the lease ends, the guard is to freeze this attempt, and not kill it.
     Protect {
         attempt: u64,
@@ -82,7 +84,7 @@ pub struct Recorder {
     base: u64,
     last_token: u64,
     /// The [`TapeOrder::Begin`] for the spawn that comes next.
-    next: Option<([u8; 32], Option<TokenId>)>,
+    next: Option<TapeOrder>,
     tapes: BTreeMap<u64, Tape>,
     /// The attempts of earlier cores that the present one has taken up, by its own numbers.
     adopted: BTreeMap<u64, u64>,
@@ -118,7 +120,7 @@ impl Recorder {
     pub fn on_order(&mut self, now: Time, id: u64, order: CommandOrder) {
         let attempt = self.adopted.get(&id).copied().unwrap_or(self.base + id);
         match order {
-            CommandOrder::Tape(TapeOrder::Begin { basis, token }) => self.next = Some((basis, token)),
+            CommandOrder::Tape(begin @ TapeOrder::Begin { .. }) => self.next = Some(begin),
             CommandOrder::Spawn(spec) => self.spawn(now, id, spec),
             CommandOrder::Go if self.adopted.contains_key(&id) => {
                 let token = self.new_token();
@@ -134,9 +136,9 @@ impl Recorder {
 
     fn spawn(&mut self, now: Time, id: u64, mut spec: Box<CommandSpec>) {
         let attempt = self.base + id;
-        if let Some((basis, token)) = self.next.take() {
-            let named = token.and_then(|_| self.tapes.iter().find(|(_, tape)| tape.token() == token));
-            match named.map(|(&earlier, tape)| (earlier, tape.may_match(&basis))) {
+        if let Some(TapeOrder::Begin { basis, token, live_from }) = self.next.take() {
+            let named = token.and_then(|_| self.tapes.iter_mut().find(|(_, tape)| tape.token() == token));
+            match named.map(|(&earlier, tape)| (earlier, tape.may_match(&basis) && tape.wind_to(live_from))) {
                 Some((earlier, true)) => {
                     self.adopted.insert(id, earlier);
                     return self.change(earlier, |tape, out| tape.begin_matching(id, &spec, out));
@@ -144,7 +146,7 @@ impl Recorder {
                 Some((earlier, false)) => self.change(earlier, Tape::discard),
                 None => {}
             }
-            self.tapes.insert(attempt, Tape::new(attempt, id, basis, &spec));
+            self.tapes.insert(attempt, Tape::new(attempt, id, basis, &spec, live_from));
             self.change(attempt, |tape, _| tape.note_if_started(now));
             // A later core may want to know.
             spec.reports_exit = true;
@@ -158,7 +160,9 @@ impl Recorder {
         if let Some(tape) = self.tapes.get(&attempt) {
             let TapeLimits { allowance_bytes, bytes_a_second, bytes_max, .. } = self.limits;
             let earned = allowance_bytes.saturating_add((tape.age(now).as_secs_f64() * bytes_a_second as f64) as u64);
-            let room = earned.saturating_sub(tape.bytes()).min(bytes_max.saturating_sub(self.taped_bytes));
+            let room = earned
+                .saturating_sub(tape.bytes() + tape.trimmed_bytes())
+                .min(bytes_max.saturating_sub(self.taped_bytes));
             self.change(attempt, |tape, out| tape.on_event(now, event, room, out));
         } else if let Some(id) = attempt.checked_sub(self.base) {
             self.actions.push_back(RecorderAction::Input(Input::Command { id, event }));

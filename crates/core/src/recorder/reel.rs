@@ -29,11 +29,41 @@ pub(super) struct Reel {
     pub request: Option<usize>,
     is_replaying: bool,
     is_reading: bool,
+    /// For a `live` command: where each clip that isn't trimmed begins in its stream, and then where the last one ends.
+    bounds: VecDeque<u64>,
+    /// How much of the next clip to be replayed the present core has already.
+    known: u64,
 }
 
 impl Reel {
+    pub fn new(live_from: Option<u64>) -> Self {
+        Self { bounds: live_from.into_iter().collect(), ..Self::default() }
+    }
+
     pub fn rewind(&mut self) {
-        *self = Self { clips: self.clips, is_reading: self.is_reading, ..Self::default() };
+        let bounds = std::mem::take(&mut self.bounds);
+        *self = Self { clips: self.clips, is_reading: self.is_reading, bounds, ..Self::default() };
+    }
+
+    /// The number of the first clip that isn't trimmed.
+    pub fn first_clip(&self) -> u64 {
+        self.clips + 1 - self.bounds.len() as u64
+    }
+
+    /// Has the next core read from here. False if that part isn't on the reel.
+    pub fn wind_to(&mut self, offset: u64) -> bool {
+        let begun = self.bounds.partition_point(|&bound| bound <= offset);
+        let Some(at) = begun.checked_sub(1).filter(|_| Some(&offset) <= self.bounds.back()) else { return false };
+        (self.played, self.known) = (self.first_clip() + at as u64, offset - self.bounds[at]);
+        true
+    }
+
+    /// Forgets the clips that end by this offset, and gives their size.
+    pub fn trim(&mut self, offset: u64) -> u64 {
+        let begun = self.bounds.partition_point(|&bound| bound <= offset);
+        let (start, count) = (self.bounds[0], begun.saturating_sub(1).min((self.played - self.first_clip()) as usize));
+        self.bounds.drain(..count);
+        self.bounds[0] - start
     }
 
     pub fn needs_clips(&self) -> bool {
@@ -49,6 +79,7 @@ impl Reel {
         if self.request.is_some() && self.is_drained() {
             (self.played, self.loaded) = (self.played + 1, pieces.iter().cloned().collect());
         }
+        self.bounds.extend(self.bounds.back().map(|end| end + pieces.iter().map(Pos::length_of).sum::<u64>()));
         (self.clips, self.is_reading) = (self.clips + 1, false);
         self.clips - 1
     }
@@ -60,6 +91,9 @@ impl Reel {
 
     pub fn load(&mut self, pieces: Vec<Piece>) {
         (self.played, self.loaded, self.is_replaying) = (self.played + 1, pieces.into(), false);
+        while let Some(piece) = (self.known > 0).then(|| take_front(&mut self.loaded, self.known)).flatten() {
+            self.known = self.known.saturating_sub(Pos::length_of(&piece));
+        }
     }
 
     pub fn next_step(&mut self) -> Option<Step> {

@@ -42,6 +42,7 @@ pub(super) struct Tape {
     token: Option<TokenId>,
     /// The size of its clips, or `None` once they are erased.
     bytes: Option<u64>,
+    trimmed_bytes: u64,
     /// Whether a clip has been left out for lack of room. The others go once the present core has had them.
     is_incomplete: bool,
     /// What its process waits for before it starts: leave, and the ends of these inputs.
@@ -62,10 +63,12 @@ pub(super) struct Tape {
     /// As in the present core's [`CommandSpec`].
     reports_exit: bool,
     salvage: bool,
+    /// All that it prints is then wanted, although it ends as lost.
+    is_interrupted: bool,
 }
 
 impl Tape {
-    pub fn new(attempt: u64, id: u64, basis: [u8; 32], spec: &CommandSpec) -> Self {
+    pub fn new(attempt: u64, id: u64, basis: [u8; 32], spec: &CommandSpec, live_from: Option<[u64; 3]>) -> Self {
         let inputs = spec.inputs();
         let is_awaited =
             |&input: &usize| inputs[input].row().kind == OptionKind::FileStream || !spec.checkpoint.is_empty();
@@ -75,12 +78,13 @@ impl Tape {
             stage: Stage::Live { id },
             token: None,
             bytes: Some(0),
+            trimmed_bytes: 0,
             is_incomplete: false,
             is_held: spec.held,
             trees: (0..inputs.len()).filter(is_awaited).collect(),
             started_at: None,
             inputs: inputs.iter().map(|_| Intake::default()).collect(),
-            outputs: Default::default(),
+            outputs: std::array::from_fn(|output| Reel::new(live_from.map(|offsets| offsets[output]))),
             log: None,
             statuses: Vec::new(),
             has_exited: false,
@@ -88,7 +92,8 @@ impl Tape {
             findings: None,
             outcome: None,
             reports_exit: spec.reports_exit,
-            salvage: spec.salvage,
+            salvage: spec.salvage || spec.live,
+            is_interrupted: false,
         }
     }
 
@@ -105,6 +110,10 @@ impl Tape {
 
     pub fn bytes(&self) -> u64 {
         self.bytes.unwrap_or(0)
+    }
+
+    pub fn trimmed_bytes(&self) -> u64 {
+        self.trimmed_bytes
     }
 
     pub fn age(&self, now: Time) -> Time {
@@ -201,6 +210,20 @@ impl Tape {
         matches!(self.stage, Stage::Dormant { .. }) && self.basis == *basis
     }
 
+    /// Says whether it has all that a `live` command has printed since these offsets.
+    pub fn wind_to(&mut self, live_from: Option<[u64; 3]>) -> bool {
+        live_from.is_none_or(|offsets| self.outputs.iter_mut().zip(offsets).all(|(reel, offset)| reel.wind_to(offset)))
+    }
+
+    fn trim(&mut self, output: usize, offset: u64, out: &mut Actions) {
+        let size = self.outputs[output].trim(offset);
+        if let Some(bytes) = self.bytes.as_mut().filter(|_| size > 0) {
+            (*bytes, self.trimmed_bytes) = (bytes.saturating_sub(size), self.trimmed_bytes + size);
+            let number = self.outputs[output].first_clip();
+            out.push_back(RecorderAction::Trim(Clip { attempt: self.attempt, output, number }));
+        }
+    }
+
     pub fn begin_matching(&mut self, id: u64, spec: &CommandSpec, out: &mut Actions) {
         let Stage::Dormant { since } = self.stage else { unreachable!("no other may match") };
         (self.stage, self.reports_exit) = (Stage::Matching { id, since, is_matched: false }, spec.reports_exit);
@@ -253,6 +276,12 @@ impl Tape {
             }
             (_, Stage::Stopping { .. }) => {}
             (CommandOrder::Stop | CommandOrder::Tape(TapeOrder::Discard), _) => self.discard(out),
+            (CommandOrder::Interrupt, _) => {
+                (self.is_interrupted, self.is_incomplete) = (true, true);
+                self.withdraw(out);
+                self.order(CommandOrder::Interrupt, out);
+            }
+            (CommandOrder::Tape(TapeOrder::Saved { output, offset }), _) => self.trim(output, offset, out),
             (CommandOrder::Go, _) => {
                 self.is_held = false;
                 self.order(CommandOrder::Go, out);
@@ -348,7 +377,8 @@ impl Tape {
             self.erase(out);
         }
         let Some(outcome) = self.outcome.clone() else { return };
-        let gives_output = !self.has_failed() || (self.salvage && outcome != CommandOutcome::Lost);
+        let gives_output =
+            !self.has_failed() || self.is_interrupted || (self.salvage && outcome != CommandOutcome::Lost);
         if gives_output && !self.outputs.iter().all(Reel::is_drained) {
             return;
         }

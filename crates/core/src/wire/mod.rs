@@ -332,6 +332,7 @@ pub(crate) struct Begun {
     pub id: u64,
     pub origin: Box<crate::Origin>,
     pub once: bool,
+    pub thawed: bool,
     pub name: String,
     pub subject: Option<crate::Subject>,
 }
@@ -519,6 +520,8 @@ pub(crate) enum ToRoot {
         name: String,
         /// Whether more of its input is to come, and could be waited for.
         may_wait: bool,
+        /// With this it is to carry on a dormant attempt, and the answer is that to [`Self::Spend`].
+        thaws: Option<TokenId>,
     },
     /// Asks to hear when no `once` command under this path is running, and to let none start until `Unfreeze`.
     Freeze {

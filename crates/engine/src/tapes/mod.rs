@@ -11,6 +11,7 @@ use offshoot_fleet::RunnerId;
 use offshoot_graph::{CommandEvent, Piece};
 use parking_lot::Mutex;
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,7 +34,7 @@ enum News {
 enum DiskJob {
     Write(FreshClips),
     Replay(Clip),
-    Erase(u64),
+    Remove(Range<Clip>),
 }
 
 /// Takes the runner's events from any thread, and loses none between one core and the next.
@@ -170,11 +171,13 @@ impl Tapes {
                     Some(pieces) => self.recorder.on_replayed(offshoot_os::now(), clip, Some(pieces)),
                     None => _ = self.disk.send(DiskJob::Replay(clip)),
                 },
+                RecorderAction::Trim(first) => self.remove(Clip { number: 0, ..first }..first),
                 RecorderAction::Protect { attempt } => runner.protect(attempt, true),
                 RecorderAction::Erase { attempt } => {
                     runner.protect(attempt, false);
-                    self.fresh.erase(attempt);
-                    _ = self.written.remove(&attempt).then(|| self.disk.send(DiskJob::Erase(attempt)));
+                    let first = |attempt| Clip { attempt, output: 0, number: 0 };
+                    self.remove(first(attempt)..first(attempt + 1));
+                    self.written.remove(&attempt);
                 }
                 // The runner has frozen all that are protected.
                 RecorderAction::Freeze { .. } => {}
@@ -183,6 +186,13 @@ impl Tapes {
         }
         if !self.is_disk_behind() {
             self.held_reads.drain(..).for_each(|(attempt, order)| commands::run(runner, attempt, order));
+        }
+    }
+
+    fn remove(&mut self, clips: Range<Clip>) {
+        self.fresh.remove(clips.clone());
+        if self.written.contains(&clips.start.attempt) {
+            _ = self.disk.send(DiskJob::Remove(clips));
         }
     }
 
@@ -207,7 +217,7 @@ async fn work_on_disk(mut files: ClipFiles, mut jobs: mpsc::UnboundedReceiver<Di
                     mailbox.post(News::Written);
                 }
                 DiskJob::Replay(clip) => mailbox.post(News::Replayed(clip, files.read(clip))),
-                DiskJob::Erase(attempt) => files.erase(attempt),
+                DiskJob::Remove(clips) => files.remove(clips),
             }
             files
         });

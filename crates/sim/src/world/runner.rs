@@ -121,8 +121,8 @@ impl World<'_> {
     pub(super) fn order_recorder(&mut self, id: RunnerId, command: u64, order: CommandOrder) -> Checked {
         let order = match (order, self.scenario.plant) {
             (CommandOrder::Tape(TapeOrder::Stamp { .. }), Some(Plant::IgnoredStamps)) => return Ok(()),
-            (CommandOrder::Tape(TapeOrder::Begin { token, .. }), Some(Plant::IgnoredStamps)) => {
-                CommandOrder::Tape(TapeOrder::Begin { token, basis: [0; 32] })
+            (CommandOrder::Tape(TapeOrder::Begin { token, live_from, .. }), Some(Plant::IgnoredStamps)) => {
+                CommandOrder::Tape(TapeOrder::Begin { token, live_from, basis: [0; 32] })
             }
             (order, _) => order,
         };
@@ -204,6 +204,10 @@ impl World<'_> {
             RecorderAction::Replay(clip) => {
                 let time = self.soon(self.scenario.timing.disk);
                 self.at(time, Due::Runner(id, RunnerTask::Replay(clip)));
+            }
+            RecorderAction::Trim(first) => {
+                self.runner(id).clips.retain(|&clip, _| !(Clip { number: 0, ..first }..first).contains(&clip));
+                self.count("tapes trimmed");
             }
             RecorderAction::Protect { attempt } => {
                 self.runner(id).protected.insert(attempt);

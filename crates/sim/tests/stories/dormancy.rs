@@ -275,3 +275,54 @@ fn jobs_weather_faults_during_their_recovery() {
     let hazards = [Kill, Vanish, Freeze, Partition, LostCommand, RootCrash, PowerLoss, Drain, Cancel, PageLoss];
     PLACES.into_iter().for_each(|place| jobs(place).weathers(&hazards, 100));
 }
+
+/// Each strikes an engine above the commands, which are below `parent`.
+const LOSSES_ABOVE: [fn(&mut Scene<'_>); 3] =
+    [|run| run.kill(run.root()), |run| strike_parent(Hazard::Kill)(run), |run| strike_parent(Hazard::Vanish)(run)];
+
+fn assert_no_root_failed(run: &Scene<'_>) {
+    assert!(run.outcomes().iter().all(|outcome| outcome.status == Status::Succeeded), "{:?}", run.outcomes());
+}
+
+#[test]
+fn a_once_command_is_thawed_and_one_that_is_new_waits_for_that() {
+    let program = r#"
+        let parent = {
+            let build = exec(["build", "prelude=300", "differs_from=0"]) on engine()
+            let deploy = build | exec(["deploy", "differs_from=0", "works_ms=40000", "once=1"], once: true) on engine()
+            let gate = exec(["gate", "works_ms=12000"]) on engine()
+            let notify = exec(["notify", "prelude=9", "once=1"], once: true, after: [gate]) on engine()
+            concat(deploy.stdout, notify.stdout)
+        } on engine()
+        parent | write("out")
+        "#;
+    for fault in LOSSES_ABOVE {
+        story(program).with_dormancy().tell(|run| {
+            work(run, &["deploy"], 10);
+            fault(run);
+            run.finish();
+            assert_no_root_failed(run);
+            assert_eq!((run.starts("deploy"), run.successes("notify")), (1, 1));
+        });
+    }
+}
+
+#[test]
+fn a_live_command_goes_on_from_what_was_acknowledged() {
+    let program = r#"
+        let parent = {
+            exec(["camera", "prelude=3000", "differs_from=0", "works_ms=40000", "once=1"], live: true) on engine()
+        } on engine()
+        parent | append("out")
+        "#;
+    for fault in LOSSES_ABOVE {
+        story(program).with_dormancy().tell(|run| {
+            work(run, &["camera"], 10);
+            assert!(run.acknowledged("out") > 0);
+            fault(run);
+            run.finish();
+            assert_no_root_failed(run);
+            assert_eq!((run.starts("camera"), run.count("commands thawed")), (1, 1));
+        });
+    }
+}

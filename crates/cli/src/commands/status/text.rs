@@ -59,7 +59,11 @@ fn engine(report: &EngineReport) -> String {
         EngineReport { parent: None, parts, .. } if parts.is_empty() => "idle".into(),
         _ => format!("{} in memory, {} spooled", size(report.buffered_bytes), size(report.spooled_bytes)),
     };
-    format!("engine {} (pid {}): {doing}", report.engine, report.pid)
+    let protected = match report.protected_commands {
+        0 => String::new(),
+        count => format!(", {count} protected"),
+    };
+    format!("engine {} (pid {}): {doing}{protected}", report.engine, report.pid)
 }
 
 fn part(Part { name, wait, bytes_in, bytes_out }: &Part) -> String {
@@ -83,6 +87,7 @@ mod tests {
             depth: 0,
             pid: 70 + engine as u32,
             answered: engine != 2,
+            protected_commands: 0,
             buffered_bytes: 1536,
             spooled_bytes: 0,
             parts: wait.into_iter().map(|wait| Part { name: "a".into(), wait, bytes_in: 0, bytes_out: 0 }).collect(),

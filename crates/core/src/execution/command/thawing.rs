@@ -2,7 +2,8 @@
 
 use super::{Execution, NodeId, Stage};
 use crate::checkpoints::{Pos, Token, without_keys};
-use crate::execution::Parent;
+use crate::execution::{Parent, State};
+use crate::plan::Contents;
 use crate::wire::ToRoot;
 use crate::{CommandOrder, InputStamp, TapeNews, TapeOrder, TokenId};
 use offshoot_graph::{CommandSpec, Piece, Provenance};
@@ -22,14 +23,22 @@ impl Thawing {
     pub fn must_spend(&self) -> bool {
         self.earlier.is_some()
     }
+
+    /// The token that would thaw it.
+    pub fn matched(&self) -> Option<TokenId> {
+        self.earlier.as_ref().filter(|_| self.is_matched).map(|token| token.id)
+    }
+
+    pub fn has_thawed(&self) -> bool {
+        self.awaited.is_some()
+    }
 }
 
-/// The others share processes or files with other attempts, are watched by their runner, or have rules of their own for
-/// a second start.
+/// The others share files with other attempts, are watched by their runner, or may be raced.
 fn may_lie_dormant(spec: &CommandSpec) -> bool {
-    let shares = spec.worker || spec.shared || spec.same_path || !spec.cache_folders.is_empty();
+    let shares = spec.shared || spec.same_path || !spec.cache_folders.is_empty();
     let is_watched = !spec.services.is_empty() || !spec.emit.is_empty();
-    spec.freeze && !(shares || is_watched || spec.once || spec.live || spec.duplicate || spec.cache_request.is_some())
+    spec.freeze && !(shares || is_watched || spec.duplicate || spec.cache_request.is_some())
 }
 
 impl Execution {
@@ -53,7 +62,17 @@ impl Execution {
             let basis = (spec, self.needs_around(id), self.node_path(id), self.body_stamp(id));
             let basis = blake3::hash(&postcard::to_stdvec(&basis).expect("it is plain data")).into();
             let token = self.command(id).thawing.earlier.as_ref().map(|token| token.id);
-            self.order(id, CommandOrder::Tape(TapeOrder::Begin { basis, token }));
+            let from = |port: usize| self.nodes[id].checkpoints.last().map_or(0, |last| last.outs[port].offset);
+            let live_from = self.is_live(id).then(|| std::array::from_fn(from));
+            self.order(id, CommandOrder::Tape(TapeOrder::Begin { basis, token, live_from }));
+        }
+    }
+
+    /// For a `live` command, whose tape would otherwise grow for as long as it runs.
+    pub(super) fn trim_tape(&mut self, id: NodeId, output: usize) {
+        let State::Command(run) = &self.nodes[id].state else { return };
+        if let Some(saved) = run.thawing.is_recorded.then(|| self.checkpoints.committed(&run.path)).flatten() {
+            self.order(id, CommandOrder::Tape(TapeOrder::Saved { output, offset: saved.outs[output].offset }));
         }
     }
 
@@ -95,8 +114,10 @@ impl Execution {
 
     /// For a command that could start now. Says whether it must wait for the root.
     pub(super) fn spend_token(&mut self, id: NodeId) -> bool {
-        let run = self.command(id);
-        let Some(token) = run.thawing.earlier.as_ref().map(|token| token.id) else { return false };
+        let (is_once, run) = (self.nodes[id].step().contents.has(Contents::ONCE), self.command(id));
+        // A `once` command that may thaw spends it with its claim.
+        let earlier = run.thawing.earlier.as_ref().filter(|_| !(is_once && run.thawing.is_matched));
+        let Some(token) = earlier.map(|token| token.id) else { return false };
         run.stage = Stage::Spending;
         let request = ToRoot::Spend { id: run.id, token };
         self.outbox.tell_root(request);
@@ -108,13 +129,19 @@ impl Execution {
         self.commands.node_of(command).into_iter().for_each(|id| self.follow_rollbacks(id));
         let Some(id) = self.commands.node_of(command) else { return };
         let run = self.command(id);
-        let Some(token) = run.thawing.earlier.take_if(|_| matches!(run.stage, Stage::Spending)) else { return };
+        let Some(token) = run.thawing.earlier.take_if(|_| matches!(run.stage, Stage::Spending | Stage::Claiming))
+        else {
+            return;
+        };
         self.tokens_mut(self.top_of(id)).remove(&token.place, token.id);
         let run = self.command(id);
         if run.thawing.is_matched && !may_thaw {
             return self.order(id, CommandOrder::Tape(TapeOrder::Discard));
         } else if run.thawing.is_matched {
             (run.stamp, run.provenance, run.thawing.awaited) = (token.stamp, token.provenance, Some(token.awaited));
+        } else if self.nodes[id].step().contents.has(Contents::ONCE) {
+            self.command(id).stage = Stage::AwaitingInput;
+            return self.claim(id);
         }
         self.let_start(id);
     }

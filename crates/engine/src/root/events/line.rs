@@ -50,6 +50,8 @@ pub enum Line {
         origin: Option<Origin>,
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         once: bool,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        thawed: bool,
     },
     StepStarted {
         name: String,
@@ -119,8 +121,8 @@ impl From<Event> for Line {
             Event::EngineLost { engine, reason } => Self::EngineLost { engine, reason },
             Event::EngineFinished { engine } => Self::EngineFinished { engine },
             Event::SubgraphMoved { subgraph, engine, reason } => Self::SubgraphMoved { subgraph, engine, reason },
-            Event::CommandStarted { name, attempt, engine, origin, once } => {
-                Self::CommandStarted { name, attempt, engine, log_attempt: None, origin: Some(origin), once }
+            Event::CommandStarted { name, attempt, engine, origin, once, thawed } => {
+                Self::CommandStarted { name, attempt, engine, log_attempt: None, origin: Some(origin), once, thawed }
             }
             Event::StepStarted { name, attempt, engine, step } => Self::StepStarted { name, attempt, engine, step },
             Event::CommandFinished { name, attempt, engine, outcome, exit_code, seconds, reason, usage, findings } => {
