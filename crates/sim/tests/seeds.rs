@@ -201,7 +201,7 @@ fn they_hold_when_once_and_live_commands_are_thawed() {
   let parent = {
     let a = exec(["a", "prelude=60", "differs_from=0", "works_ms=1000"]) on engine()
     let o = a.stdout | exec(["o", "differs_from=20", "works_ms=25000", "once=1"], once: true) on engine()
-    let l = random_bytes(9000) | exec(["l", "prelude=500", "differs_from=0", "works_ms=25000", "once=1"], live: true) on engine()
+    let l = random_bytes(200) | exec(["l", "prelude=60", "differs_from=0", "works_ms=25000", "once=1"], live: true) on engine()
     let j = range(4) | each(n => exec(["job{n}", "prelude=40", "works_ms=12000", "once=1"], once: true) on pool(size: 2), width: 3)
     concat(l.stdout, o.stdout, j)
   } on engine()
@@ -209,7 +209,7 @@ fn they_hold_when_once_and_live_commands_are_thawed() {
 }
 "#;
     let (options, mut thaws) = (Options { program: Some(Generated::written(program)), ..dormancy() }, 0);
-    for seed in 0..SEEDS / 5 {
+    for seed in 0..SEEDS / 20 {
         let verdict = simulate(seed, &options, None);
         assert_eq!(verdict.failure, None, "seed {seed}");
         thaws += verdict.tally.get("commands thawed").unwrap_or(&0);

@@ -64,6 +64,7 @@ mod faults {
     mod again;
     mod cancel;
     mod commands;
+    mod dormancy;
     mod durability;
     mod holders;
     mod inner_moves;

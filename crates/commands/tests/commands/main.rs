@@ -3,6 +3,7 @@
 
 mod emitting;
 mod files;
+mod freezing;
 mod leftovers;
 mod orphans;
 mod starting;

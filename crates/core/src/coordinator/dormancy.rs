@@ -33,6 +33,8 @@ pub(super) struct Dormancy {
     retired: Vec<Known>,
     /// Those that the journal may not have yet, with the commit that will see to that once there is one.
     unsynced: BTreeMap<TokenId, Option<u64>>,
+    /// The engines that have finished, by the commit that they wait for.
+    finished: BTreeMap<u64, EngineId>,
     /// By the commit that spends them.
     spending: BTreeMap<u64, Vec<Known>>,
 }
@@ -180,7 +182,21 @@ impl Coordinator {
         }
     }
 
+    /// Whether a later root could get the results of an engine that has finished, or of those below it.
+    pub(super) fn keeps_results(&self, engine: EngineId) -> bool {
+        self.members.get(&engine).is_some_and(|member| !member.is_silent && !member.is_vacated)
+            && self.subtree(engine).into_iter().any(|it| self.dormancy.has_tokens_on(it))
+    }
+
+    /// A root whose store has stopped answering goes on for a while, and all that it takes meanwhile is lost with it.
+    pub(super) fn release_once_saved(&mut self, engine: EngineId) {
+        let id = self.outbox.new_id();
+        self.dormancy.finished.insert(id, engine);
+        self.journal(JournalOrder::Commit { id, record: Vec::new(), acks: Vec::new() });
+    }
+
     pub(super) fn announce_if_spent(&mut self, commit: u64) {
+        self.dormancy.finished.remove(&commit).into_iter().for_each(|engine| self.on_release(engine, false));
         self.dormancy.unsynced.retain(|_, it| *it != Some(commit));
         let mut news = BTreeMap::<EngineId, Vec<(Path, TokenId)>>::new();
         for (token, knowers) in self.dormancy.spending.remove(&commit).unwrap_or_default() {

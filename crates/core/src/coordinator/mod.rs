@@ -237,6 +237,9 @@ impl Coordinator {
             ToRoot::Silence { engine, is_silent } => {
                 self.members.entry(engine).and_modify(|member| member.is_silent = is_silent);
             }
+            ToRoot::Release { engine, is_awaited: false } if self.keeps_results(engine) => {
+                self.release_once_saved(engine)
+            }
             ToRoot::Release { engine, is_awaited } => {
                 self.on_release(engine, is_awaited);
                 if is_awaited {

@@ -7,6 +7,9 @@ use crate::{Action, CommandEnding, Event, Outcome, Peer, Status, Time};
 use offshoot_fleet::{Decision, EngineId, Notice, Order, Past, Want};
 use std::collections::BTreeSet;
 
+/// Why an engine is sent away as an orphan although nothing was lost.
+const PARENT_HAS_MOVED: &str = "an engine above it has moved";
+
 /// Word of an engine's progress waits for its own beat and then for its parent's, each a quarter of a lease.
 pub(super) fn quiet_time(lease: Time) -> Time {
     lease * 3 / 5
@@ -236,7 +239,7 @@ impl Coordinator {
     }
 
     /// The engine, and then all below it.
-    fn subtree(&self, engine: EngineId) -> Vec<EngineId> {
+    pub(super) fn subtree(&self, engine: EngineId) -> Vec<EngineId> {
         let members = &self.members;
         let (mut engines, mut at) = (Vec::from_iter(members.contains_key(&engine).then_some(engine)), 0);
         while let Some(next) = engines.get(at) {
@@ -255,7 +258,7 @@ impl Coordinator {
             if is_awaited && self.dormancy.has_tokens_on(engine) && self.is_below_vacated(engine) {
                 // As an orphan it freezes its commands, where it would stop them.
                 self.expect_orphans();
-                self.dismiss(engine, Some("an engine above it has moved".into()));
+                self.dismiss(engine, Some(PARENT_HAS_MOVED.into()));
             } else {
                 self.departing.extend(is_awaited.then_some((engine, self.now + self.settings.lease)));
                 self.dismiss(engine, None);
@@ -394,11 +397,12 @@ impl Coordinator {
         if let (None, Some(parent)) = (&lost, member.parent) {
             self.expect_departure(engine, parent);
         }
+        let loss = lost.clone().filter(|reason| reason != PARENT_HAS_MOVED);
         if !self.departing.contains_key(&engine) {
-            self.finish_commands_on(engine, if lost.is_some() { CommandEnding::Lost } else { CommandEnding::Stopped });
+            self.finish_commands_on(engine, if loss.is_some() { CommandEnding::Lost } else { CommandEnding::Stopped });
         }
-        if member.subgraph.is_some() || (lost.is_some() && member.parent.is_some()) {
-            self.outbox.act(Action::Event(match lost.clone() {
+        if member.subgraph.is_some() || (loss.is_some() && member.parent.is_some()) {
+            self.outbox.act(Action::Event(match loss {
                 Some(reason) => Event::EngineLost { engine, reason },
                 None => Event::EngineFinished { engine },
             }));

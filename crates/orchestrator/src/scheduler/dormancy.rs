@@ -9,7 +9,7 @@ use crate::protocol::{Reply, Session};
 use crate::{Badge, Posting, Sleeper};
 use offshoot_fleet::{DORMANCY_MAX, EngineId, RunnerId, is_among};
 use offshoot_graph::Needs;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 #[derive(Default)]
@@ -18,6 +18,8 @@ pub(super) struct Dormancy {
     pub runners: BTreeMap<Key, Runner>,
     /// By the engines that they are to be.
     pub calls: BTreeMap<Key, RunnerId>,
+    /// The engines that are to be ended if they fall dormant.
+    unwanted: BTreeSet<Key>,
     /// No runner is overdue before this.
     pub review_at: Option<Duration>,
 }
@@ -51,6 +53,10 @@ impl<B: Backend> Scheduler<B> {
             // Its posting went to a connection that was dead.
             self.post(key, sleeper.runner, sleeper.machine);
             return true;
+        }
+        if self.dormancy.unwanted.contains(&key) {
+            self.release(key, true);
+            return false;
         }
         self.runner(now, key).has_reported = true;
         self.call_for(key).into_iter().for_each(|call| self.answer_call(call, key));
@@ -120,9 +126,15 @@ impl<B: Backend> Scheduler<B> {
     }
 
     pub(super) fn discard(&mut self, session: Session, runner: RunnerId) {
-        if let Some(key) = self.find_runner(session, runner) {
-            // One that is still an engine has a last word to send.
-            self.release(key, self.dormancy.runners.get(&key).is_some_and(|runner| runner.has_reported));
+        self.find_runner(session, runner).into_iter().for_each(|key| self.end_once_dormant(key));
+    }
+
+    /// A root that was resumed from a copy of the state must not end the engines of one that still works.
+    fn end_once_dormant(&mut self, key: Key) {
+        match self.dormancy.runners.get(&key) {
+            // One that hasn't reported has a last word to send.
+            Some(runner) => self.release(key, runner.has_reported),
+            None => _ = self.dormancy.unwanted.insert(key),
         }
     }
 
@@ -130,14 +142,16 @@ impl<B: Backend> Scheduler<B> {
     pub(super) fn forget_runner(&mut self, key: Key) {
         self.dormancy.runners.remove(&key);
         self.dormancy.calls.remove(&key);
+        self.dormancy.unwanted.remove(&key);
         self.call_for(key).into_iter().for_each(|call| self.refuse_call(call));
     }
 
     /// A root that ends its run speaks for those before it.
-    pub(super) fn close_earlier_roots(&mut self, now: Duration, session: Session) {
+    pub(super) fn end_runners_of_earlier_roots(&mut self, session: Session) {
         let Some(born_ms) = self.runs.get(&session).map(|run| run.born_ms) else { return };
         let earlier = self.roots_of(session).filter(|(_, run)| run.bootstrap.is_none() || run.born_ms < born_ms);
-        Vec::from_iter(earlier.map(|it| it.0)).into_iter().for_each(|session| self.close(now, session, true));
+        let engines = earlier.flat_map(|(session, run)| run.engines.keys().map(move |&engine| Key { session, engine }));
+        Vec::from_iter(engines).into_iter().for_each(|key| self.end_once_dormant(key));
     }
 
     pub(super) fn end_overdue_runners(&mut self, now: Duration) {
@@ -195,7 +209,8 @@ impl<B: Backend> Scheduler<B> {
 
     /// Gives the engine that it last was.
     fn find_runner(&self, session: Session, runner: RunnerId) -> Option<Key> {
-        self.roots_of(session).find_map(|(session, run)| {
+        let own = self.runs.get(&session).map(|run| (session, run));
+        own.into_iter().chain(self.roots_of(session)).find_map(|(session, run)| {
             let (&engine, _) = run.engines.iter().find(|(_, it)| it.runner == Some(runner) && !it.stopping)?;
             Some(Key { session, engine })
         })

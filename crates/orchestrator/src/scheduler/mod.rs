@@ -299,7 +299,7 @@ impl<B: Backend> Scheduler<B> {
                 }
             }
             Request::Close => {
-                self.close_earlier_roots(now, session);
+                self.end_runners_of_earlier_roots(session);
                 self.close(now, session, false);
             }
             Request::Ping => self.reply(session, Reply::Pong),

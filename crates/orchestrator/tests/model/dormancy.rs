@@ -1,0 +1,142 @@
+//! Who may wake a dormant engine, and who may end it.
+
+use offshoot_fleet::{DORMANCY_MAX, Priority};
+use offshoot_graph::Needs;
+use offshoot_orchestrator::backend::{Backend, Key, Launch, Placement, Report};
+use offshoot_orchestrator::protocol::{Reply, Request, Session};
+use offshoot_orchestrator::scheduler::{REAP_AFTER, Scheduler};
+use offshoot_orchestrator::{LocalOptions, Sleeper};
+use std::time::Duration;
+
+const FIRST: Key = Key { session: Session(1), engine: 1 };
+
+#[derive(Default)]
+struct Stops(Vec<Key>);
+
+impl Backend for Stops {
+    fn start(&mut self, _launch: &Launch, _passed_over: &[Needs]) -> Placement {
+        Placement::Started
+    }
+
+    fn stop(&mut self, key: Key, _grace: Duration) {
+        self.0.push(key);
+    }
+}
+
+/// It has one place.
+struct Rig {
+    scheduler: Scheduler<Stops>,
+    now: Duration,
+}
+
+impl Rig {
+    fn empty() -> Self {
+        let options = LocalOptions { capacity: Some(1), ..LocalOptions::default() };
+        Self { scheduler: Scheduler::new(&options, Stops::default()), now: Duration::ZERO }
+    }
+
+    fn new() -> Self {
+        let mut rig = Self::empty();
+        rig.connect(1, "run");
+        rig.start(1, FIRST.engine, Priority::Essential);
+        rig
+    }
+
+    fn wait(&mut self, time: Duration) {
+        self.now += time;
+        self.scheduler.tick(self.now);
+    }
+
+    fn connect(&mut self, session: u64, run: &str) {
+        self.wait(Duration::from_millis(1));
+        assert!(self.scheduler.connect(self.now, Session(session), Duration::ZERO, REAP_AFTER, [].into(), Vec::new()));
+        self.scheduler.identify(Session(session), run.into(), String::new());
+    }
+
+    fn ask(&mut self, session: u64, request: Request) -> Vec<Reply> {
+        self.scheduler.request(self.now, Session(session), request);
+        self.wait(Duration::ZERO);
+        std::iter::from_fn(|| self.scheduler.poll()).filter(|it| it.0 == Session(session)).map(|it| it.1).collect()
+    }
+
+    fn start(&mut self, session: u64, engine: u64, priority: Priority) {
+        self.ask(session, Request::Start { engine, needs: Needs::default(), priority });
+    }
+
+    fn fall_dormant(&mut self) {
+        let sleeper = Sleeper { run: "run".into(), runner: FIRST.engine, machine: FIRST };
+        self.scheduler.admit_dormant(self.now, sleeper, FIRST.engine);
+    }
+
+    fn wakes(&mut self, session: u64) -> bool {
+        let replies = self.ask(session, Request::Wake { engine: 7, runner: FIRST.engine });
+        self.ask(session, Request::Noted { engine: 7 });
+        let is_posted = self.scheduler.poll_posting().is_some_and(|(to, posting)| (to, posting.engine) == (FIRST, 7));
+        assert_eq!(matches!(replies[..], [Reply::Woken { machine: FIRST, .. }]), is_posted);
+        is_posted
+    }
+
+    fn stops(&self) -> &[Key] {
+        &self.scheduler.backend.0
+    }
+}
+
+#[test]
+fn only_its_own_run_wakes_it_even_after_the_last_roots_engines_were_reaped() {
+    let mut rig = Rig::new();
+    rig.scheduler.disconnect(rig.now, FIRST.session);
+    rig.fall_dormant();
+    rig.wait(REAP_AFTER);
+    rig.connect(2, "another");
+    rig.connect(3, "run");
+    assert_eq!((rig.wakes(2), rig.wakes(3), rig.stops()), (false, true, &[][..]));
+    rig.ask(3, Request::Release { engine: 7, unused: false, silent: false });
+    assert_eq!(rig.stops(), [FIRST]);
+}
+
+#[test]
+fn it_outlasts_a_restart_and_a_posting_that_is_lost() {
+    let mut rig = Rig::empty();
+    rig.scheduler.report(rig.now, Report::Found { key: FIRST, needs: Needs::default() });
+    rig.fall_dormant();
+    rig.connect(2, "run");
+    assert!(rig.wakes(2));
+    rig.fall_dormant();
+    assert_eq!(rig.scheduler.poll_posting().map(|(_, posting)| posting.engine), Some(7));
+}
+
+#[test]
+fn it_gives_way_to_a_request_that_something_waits_for_unless_it_is_being_woken() {
+    let mut rig = Rig::new();
+    rig.ask(1, Request::Spare { engine: FIRST.engine });
+    rig.connect(2, "another");
+    rig.start(2, 1, Priority::Ahead);
+    rig.ask(1, Request::Wake { engine: 7, runner: FIRST.engine });
+    rig.start(2, 2, Priority::Wanted);
+    assert_eq!(rig.stops(), []);
+    rig.ask(1, Request::Spare { engine: 7 });
+    assert_eq!(rig.stops(), [FIRST]);
+}
+
+#[test]
+fn one_that_nobody_wakes_is_ended() {
+    let mut rig = Rig::new();
+    rig.ask(1, Request::Spare { engine: FIRST.engine });
+    rig.wait(DORMANCY_MAX);
+    assert_eq!(rig.stops(), []);
+    rig.wait(REAP_AFTER);
+    assert_eq!(rig.stops(), [FIRST]);
+}
+
+/// That root may have been resumed from a copy of the state, while the first one lives.
+#[test]
+fn a_later_root_ends_it_only_once_it_is_dormant() {
+    for request in [Request::Close, Request::Discard { runner: FIRST.engine }] {
+        let mut rig = Rig::new();
+        rig.connect(2, "run");
+        rig.ask(2, request);
+        assert_eq!(rig.stops(), []);
+        rig.fall_dormant();
+        assert_eq!(rig.stops(), [FIRST]);
+    }
+}
