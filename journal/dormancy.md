@@ -5,8 +5,7 @@
 A lost root or parent costs every command below it, although their machines are healthy. Four jobs of 40 steps, with the fault at
 step 32, redid all 160 steps and took 84 s in place of 41.
 
-This is built in `core`, `fleet` and the simulator. No real engine has a recorder yet, so real runs are as they were. The last part of
-this page says what they must do.
+It was built in the simulator first, and then on real processes. [The manual](../docs/dormancy.md) has what users see.
 
 ## Options
 
@@ -24,7 +23,7 @@ Only the last was built. The others were dropped on paper.
 ## The design
 
 1. The `Recorder` has no I/O, and outlives the core. Its *tape* of an attempt has the output, in *clips* that the driver stores, and the
-   length, BLAKE3 digest and stamps of what each input has been fed. Past its budget it is erased, and the attempt is an ordinary one.
+   length, digest and stamps of what each input has been fed. Past its budget it is erased, and the attempt is an ordinary one.
 2. After some work the attempt gets a *token*. That climbs from owner to owner to the journal, and comes down only in a `Start`. So
    whoever can start that command again knows of every token that the root may honour.
 3. An orphaned engine freezes the attempts that have tokens, drops its core, and waits as a *dormant runner*.
@@ -100,8 +99,8 @@ What went wrong on the way:
 
 ## Limits
 
-- Commands with `once`, `live`, `worker`, `duplicate`, `services`, `emit`, `shared` or `cache_folders` are killed as before, and so are
-  the root's own. `may_lie_dormant` is the one place that decides, and an option to opt out belongs there.
+- Commands with `duplicate`, `services`, `emit`, `shared`, `same_path` or `cache_folders` are killed as before, and so are the root's own.
+  `may_lie_dormant` is the one place that decides.
 - A command is started again if what it read is made anew, or comes from an `each` that has taken a new stamp.
 - A `repeatable` command has no stamp, so its followers thaw although it has run again. Recovery doesn't take those back either.
 - A reader that stayed alive is rolled back when its producer thaws, as for any new attempt.
@@ -110,60 +109,63 @@ What went wrong on the way:
 - A finished job whose engine its parent has released is lost with that parent.
 - A fault between a spend and the journalling of the next token loses the attempt.
 - A piece of log that the root had saved, but not confirmed, is logged again. Events show a thaw as a new attempt.
-- Each recorded input is hashed once more. Speed not measured.
+- A fresh start doesn't wait until the frozen attempt that it replaces is gone, so it may find a port taken.
+- Only a program with a `once` or `live` command checks whether its state is a copy. Another's copy may thaw an attempt that the original
+  has superseded, if the order to end it was lost.
+- A woken process keeps the grace, locale and tape limits of its first ticket.
+- Under cgroup v1, a frozen tree whose guard and sweeper are both killed stays until the next run or host there sweeps its groups.
 
-## The contract
+## `once`, `live` and `worker`
 
-`sim/src/world/runner.rs` and `orchestrator.rs` are a model of it.
+- A `once` command that has matched spends its token with its claim, in one message. With two, another command's claim could come between
+  them, find it cut off, and end the run. For the same reason a new claim waits while a command that was cut off still has a token.
+- A `live` command's new core begins at what is acknowledged, so its tape is wound to there, and trimmed up to there as it runs.
+- A worker has the cgroup of the attempt that started it, so the attempt that asks it has that one protected.
 
-### The driver and `engine/src/child.rs`
+A written program with `once` and `live` commands below a parent thawed 638 in 1,500 seeds, and none failed. Nor did 2,000 seeds of random programs.
 
-1. Make one `Recorder` for the process, with the id of its first engine, and call `Engine::with_recorder` on each core. Do neither on
-   the root, or where a tree can't be surely frozen. Such an engine still spends tokens.
-2. Give it every `Action::Command` and every event of the runner, in order. Carry out its actions in order after each call, and tick it
-   at `poll_timeout`, with or without a core. Use the core's clock. The runner then sees only the recorder's numbers.
-3. Hand a `RecorderAction::Input` only to the core that was there when it was made. Drop it if there is none.
-4. Store each `Record` so that a later `Replay` finds it. Answer with `None` if it couldn't be written or fails its checksum. Clips need
-   no sync. Bound those that wait for the disk, and count `bytes_max` against the scratch disk.
-5. Keep `result_time` above the lease, `offer_after` at a few seconds, and `dormancy` within `DORMANCY_MAX`.
-6. On an `Exit` that is `orphaned`, call `on_orphaned` and carry out its actions. Kill all other attempts and workers, and remove
-   `shared` trees and the spool. Only when every attempt is frozen or gone, send the `last_word` and go to the orchestrator: the root takes
-   either for proof that nothing runs. Drop the core, the keys and the network.
-7. Kill everything and exit on any other `Exit`, when `has_tokens` is false without a core, and on a stop signal while dormant. An
-   engine that has been told to leave doesn't lie dormant.
-8. A new ticket may have another root, other keys and other settings. Start an ordinary core with its id. Its first `LeaseUntil` gives
-   the guard a lease again, and thaws nothing.
+## On real processes
 
-### The runner and the guard
+### The guard
 
-1. When the lease ends, freeze each attempt that has had `Protect` and no `Erase` since, and kill the others. If a freeze isn't confirmed
-   by then, kill that tree too, and report `Lost`. The guard must do this without the engine.
-2. `Freeze` does the same at once. It may come for an attempt that is frozen or finished, and `Protect`, `Thaw` and `Erase` for one that
-   is finished.
-3. Nothing of a frozen attempt runs or starts, not even its next step. Its pipes stay open and its folder stays. Events may still
-   come: `Fed`, `Output`, `Log`, and `Finished` if it had exited. None may be dropped.
-4. Only `Thaw` thaws. If the guard froze an attempt and the same core then renews its lease, kill it and report `Lost`.
-5. `Stop` kills a frozen attempt as it is, with no grace. A frozen tree dies with its engine's process or its guard, as any other does.
-6. `timeout` leaves out the time that it was frozen.
-7. A new attempt may need a `same_path` slot or a port that a frozen one holds. It may kill that one, which is then `Lost`.
+A *protected* attempt is frozen while the lease is over or nearly so. One that is *held*, as all are once the engine is an orphan, stays frozen
+until the engine thaws it.
 
-### The orchestrator and its client
+| Question | Chosen | The other way |
+|---|---|---|
+| When to freeze | With an eighth of the lease left, and at most 1 s. What isn't confirmed by the end is killed | At the end itself nothing could be confirmed in time |
+| The same core renews after a freeze | It thaws. A core checks its own expiry first, so its parent can't have given it up | The first plan killed it, which an early freeze would have made common |
+| A process has left the cgroup | The tree is compared with the group once it is frozen, and killed if they differ | |
+| `same_path` | Not frozen | A new attempt would have had to find and kill the holder of its slot |
 
-The client panics on an `Order::Dormancy` today, and none is given until an engine offers a token.
+Version 1 delivers no signal to a frozen process, not even SIGKILL. So each kill of a group is followed by a thaw, and that hierarchy is removed first.
 
-1. A runner belongs to a run, across its roots and sessions, and is given to no other. A root that dies must leave its engines' processes
-   and folders alone for a lease and `DORMANCY_MAX`. So the orchestrator must outlive it, and wait that long before it reaps.
-2. A runner that falls dormant says so, with its id. Send no `Exited` for its engine, since the root would retire its tokens. Do send
-   it if the process ends before its release.
-3. `Spare` comes just before a `Release`, which then frees the request but doesn't end the process, even if it is `unused` or `silent`.
-   End it if it isn't woken within a lease and `DORMANCY_MAX`.
-4. `Wake` gives the runner a ticket for that engine, at once or when it falls dormant. Answer `Refused` if it is known to be gone.
-   Silence is safe. A `Release` cancels it. It needs no free place, and is never queued.
-5. A dormant runner keeps its place. End it for a request of any run that is `Wanted` or `Essential` and has no room, before anything
-   is reclaimed. Not for one that is `Ahead`, which a resumed run makes for its own jobs, and not while a `Wake` names it.
-6. `Discard` ends the process, and a session's `Close` ends all dormant runners of its run, and those that come later. Losing either
-   costs only capacity: their tokens are spent.
+### The engine
 
-### The journal
+The runner, the recorder and a mailbox for the runner's events outlast each core. Everything else is made anew from the next ticket.
+The process lies dormant only once the old core's jobs have ended, since nothing else could stop a blocked treatment.
 
-A `Commit` may have an empty record and no `acks`. It must still make earlier appends durable, and fail for a root that has been replaced.
+- The simulator's recorder hashed each input with BLAKE3, under the core's lock. A stream's position already has a CRC-64 of all before it,
+  on which the rest of recovery relies. The recorder takes that, and goes over no byte.
+- Clips stay in memory until an engine has a 32nd of its stream buffer, so short commands touch no file. A fast stream passes its
+  allowance of 2 MiB and stops being taped. The disk's backlog delays the command's next read.
+
+### The orchestrator
+
+A runner keeps the place, and the name at the back end, of the engine that it last was. Waking it moves that record to the new engine, with the
+translation that warm engines use.
+
+- Its ticket has a *badge*, signed for one run, runner and machine. The warm desk's secret ends with its process, which would have ended
+  dormancy for every engine at a restart. So the badge's comes from the tokens and the key. A local orchestrator has no TLS, and another program could
+  take its port once the root is dead. So the posting must bring a countersign that the engine never sends.
+- A root that has lost its store, or has been replaced, hangs up without `close`.
+- A request doesn't end a runner while its own run is about to free a place. Otherwise a parent's successor would kill the child that it
+  is about to wake.
+
+### What went wrong
+
+| Fault | Found by | Fix |
+|---|---|---|
+| A drain reported the children as `engine_lost` | `no_false_death` in the history check, in 5 runs of 60 | They are reported as finished, as after any move |
+| A root resumed from a copy of a live run's state would have ended that run's engines | Reasoning | A later root ends an earlier one's engines only once they are dormant |
+| A root whose store is silent would release a finished job's engine, and then lose the result | Reasoning, after one job of 24 was redone in a pause of the store | An engine with tokens is released only after a commit |
