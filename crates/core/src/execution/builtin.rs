@@ -279,7 +279,8 @@ impl Execution {
         let unread =
             self.streams.head(self.streams.stream_of(reader)).offset.saturating_sub(self.streams.pos(reader).offset);
         let is_overdue = self.builtin(id).checkpointed_at + DEFERRED_TIME_MAX <= self.now;
-        self.deferred_files(id) == Some(true) && (unread < self.limits.chunk_bytes_max || is_overdue)
+        let is_more_at_hand = unread >= self.limits.chunk_bytes_max || self.streams.has_later_stop_for(reader);
+        self.deferred_files(id) == Some(true) && (!is_more_at_hand || is_overdue)
     }
 
     /// The memory for the next step, or `None` if it must wait for that.

@@ -3,9 +3,22 @@
 //! A barrier says that of all before it, unless it is *tentative*: its item was cut from data that wasn't firm. A later
 //! barrier then says so in its place, even one at the same offset.
 
+use super::buffer::{Found, Part};
 use super::{ReaderId, StreamId, Streams};
+use offshoot_graph::Piece;
 
 impl Streams {
+    /// Whether a later place has come at which a sink of files could be acknowledged: the end of a file, or of a firm item
+    /// if the stream is nondeterministic.
+    pub fn has_later_stop_for(&self, id: ReaderId) -> bool {
+        let (stream, offset) = (&self.streams[self.readers[id].stream], self.readers[id].pos.offset);
+        if stream.nondeterministic || offset >= stream.head.offset {
+            return stream.firm > offset;
+        }
+        let Found::Cells(cells, at) = stream.buffer.find(offset) else { return false };
+        cells.range(at..).any(|cell| matches!(cell.part, Part::Here(Piece::FileEnd)))
+    }
+
     /// Puts a barrier at the stream's head.
     pub fn checkpoint_barrier(&mut self, id: StreamId, is_firm: bool) {
         let stream = &mut self.streams[id];
