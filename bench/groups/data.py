@@ -15,7 +15,14 @@ from harness.run import Run, start, timed
 from harness.settings import GB, GIB, KIB, MIB
 from harness.trial import Trial, temporary_folder
 
-MASKS = {"relay": 15, "nested": 1 ^ 2 ^ 3 ^ 4, "relay_command": 15, "relay_from_stdin": 15, "through_cat": 0}
+MASKS = {
+    "relay_commands": 15,
+    "relay": 15,
+    "nested": 1 ^ 2 ^ 3 ^ 4,
+    "relay_command": 15,
+    "relay_from_stdin": 15,
+    "through_cat": 0,
+}
 SPEED = [rate("GB/s"), Figure("CPU-s/GB")]
 
 

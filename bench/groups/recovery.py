@@ -111,6 +111,8 @@ ROWS = [
         partial(deaths, program="relay_command", victims=BUILT_INS), LITTLE_REDONE),
     Row("kill-command", "The same for the command, which must start again",
         partial(deaths, program="relay_command", victims=COMMAND), figures(Figure("MB redone"))),
+    Row("kill-second-command", "The same for a command that reads another, whose fast output isn't spooled",
+        partial(deaths, program="relay_commands", victims=[3]), figures(Figure("MB redone"))),
     Row("kill-uneven", "Streams of 64 MiB, 512 MiB and 4 GiB down 3 levels, with two deaths", uneven, UNEVEN),
     Row("kill-uneven-relayed", "The same with --relay", partial(uneven, flags=("--relay",)), UNEVEN),
     Row("orphans-killed", "orphans.flow, --lease 2s, level 2 killed", partial(orphans, fault=signal.SIGKILL), STOPPED),
