@@ -1,6 +1,7 @@
 //! The tar archives in which a run's inputs and outputs travel. They keep modes, times, links of both kinds and empty
 //! folders.
 
+use crate::splitting::{self, Part};
 use bytes::Bytes;
 use offshoot_graph::FileTime;
 use offshoot_os::{file_identity, file_mode, name_count, path_bytes};
@@ -15,6 +16,7 @@ use tokio::sync::mpsc;
 
 /// Well within what one request may hold.
 const PART_BYTES: usize = 2 << 20;
+const SPLIT_PARTS_AHEAD: usize = 8;
 /// Packing holds a thread, so it ends if its parts aren't taken. A client waits this long for a service to restart.
 const STALL_TIME_MAX: Duration = Duration::from_secs(600);
 /// Beyond this many paths, a whole disk is synced. That also waits for other programs' writes.
@@ -80,6 +82,16 @@ impl Packing {
             let packed = self.write(BufWriter::with_capacity(PART_BYTES, Parts { sender, runtime }));
             drop(permit);
             _ = packed.map_err(|error| last.blocking_send(Err(error)));
+        })?;
+        Ok(parts)
+    }
+
+    /// The same for an archive that is [split](splitting).
+    pub(crate) fn into_split_parts(self) -> io::Result<mpsc::Receiver<io::Result<Part>>> {
+        let (sender, parts) = mpsc::channel(SPLIT_PARTS_AHEAD);
+        thread::Builder::new().name("packing".into()).spawn(move || {
+            let take = |part| sender.blocking_send(Ok(part)).map_err(|_| io::Error::other("nobody takes the archive"));
+            _ = splitting::split(|out| self.write(out), &take).map_err(|error| sender.blocking_send(Err(error)));
         })?;
         Ok(parts)
     }
@@ -226,6 +238,12 @@ pub(crate) struct Joined<I> {
     current: Bytes,
     /// Until the archive's closing block has been read, an end means that it was cut off.
     may_end: bool,
+}
+
+impl<I> Joined<I> {
+    pub fn to_their_end(parts: I) -> Self {
+        Self { parts, current: Bytes::new(), may_end: true }
+    }
 }
 
 impl<I: Iterator<Item = io::Result<Bytes>>> Read for Joined<I> {

@@ -25,6 +25,7 @@ mod queue;
 mod reports;
 mod reuse;
 mod runs;
+mod splitting;
 mod start;
 mod tokens;
 

@@ -4,7 +4,7 @@ use offshoot_core::Status;
 use offshoot_lang::render::{Cluster, Edge, Line, Part, Picture};
 use offshoot_run::GivenOptions;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};
 
@@ -30,6 +30,10 @@ pub struct Submission {
     /// The ids of uploaded parts, which in this order make a tar archive. It is unpacked in the run's own folder.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub upload: Vec<String>,
+    /// With these parts, `upload` lacks the archive's headers. They make a zstd stream that has, for each header, how many
+    /// blocks of `upload` come between the last and it, as a little-endian 64-bit number, and then its 512 bytes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub upload_index: Vec<String>,
     /// Secrets by the places that the parameters name, such as `{"env:API_TOKEN": "..."}`. Any other is read on the
     /// service's machine. They are kept until the run succeeds or expires.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -90,7 +94,18 @@ pub struct UploadedPart {
     pub id: String,
 }
 
+/// Each is the BLAKE3 hash of a part of an upload, in hex.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PartIds {
+    pub ids: BTreeSet<String>,
+}
+
 impl Submission {
+    pub(crate) fn parts(&self) -> impl Iterator<Item = &String> {
+        self.upload.iter().chain(&self.upload_index)
+    }
+
     pub(crate) fn arguments(&self) -> Vec<String> {
         self.parameters.iter().map(|(name, value)| format!("{name}={value}")).collect()
     }
@@ -98,8 +113,14 @@ impl Submission {
     /// Tells a repeat from another use of its key. An upload differs with its files' times, and with what an earlier
     /// download has added.
     pub(crate) fn digest(&self) -> String {
-        let request =
-            Self { secrets: BTreeMap::new(), upload: Vec::new(), umask: None, service_url: None, ..self.clone() };
+        let request = Self {
+            secrets: BTreeMap::new(),
+            upload: Vec::new(),
+            upload_index: Vec::new(),
+            umask: None,
+            service_url: None,
+            ..self.clone()
+        };
         blake3::hash(&serde_json::to_vec(&request).expect("a submission is plain data")).to_string()
     }
 
@@ -273,6 +294,9 @@ pub struct About {
     pub team: String,
     /// The most that may be uploaded with a run.
     pub upload_bytes_max: u64,
+    /// Whether it has `/v1/uploads/missing`, and takes an `upload_index`.
+    #[serde(default)]
+    pub reuses_parts: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -104,7 +104,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
         let Run { id, .. } = match (submission, args.resume, args.cancel) {
             (Some(mut submission), ..) => {
                 if !args.upload.is_empty() {
-                    submission.upload = client.upload(packing).await?;
+                    client.upload(packing, &mut submission).await?;
                 }
                 // Another replica may be given the run, and that isn't on this machine. An isolated run has only its own folder.
                 if args.directory.is_none()

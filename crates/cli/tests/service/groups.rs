@@ -87,3 +87,25 @@ fn a_group_keeps_its_order_through_a_take_over() {
         assert_contains(heir.command(&["submit", "--resume", &state], 2).1, "in a group");
     });
 }
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_run_stays_superseded_by_one_that_a_restored_database_has_forgotten() {
+    with_shared(|shared| {
+        let mut replica = shared.replica(&["--concurrency=0"]);
+        let a = deploy(&replica, &replica, "a", &["--group=main"]);
+        let restart_after = |replica: &mut Service, script: &str| {
+            replica.kill();
+            shared.database.control(&["stop"]);
+            replica.shell(&format!("cd '{}'; {script}", shared.database.path("..").display()));
+            shared.database.start();
+            shared.start(replica, &["--concurrency=0"]);
+        };
+        restart_after(&mut replica, "cp -a data backup");
+        let b = deploy(&replica, &replica, "b", &["--group=main", "--supersede"]);
+        shared.replica(&[]).expect(&b, "succeeded");
+        restart_after(&mut replica, "rm -r data; mv backup data");
+        assert_contains(shared.replica(&[]).expect(&a, "cancelled"), &format!("run {b} superseded it"));
+        assert_eq!(versions(&replica), "b");
+    });
+}

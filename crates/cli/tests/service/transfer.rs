@@ -1,9 +1,12 @@
 //! A run's inputs and outputs travel between the submitter and the service.
 
+use crate::relay::relay;
 use crate::support::{Service, answer, assert_contains};
 use reqwest::Method;
 use serde_json::json;
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, UNIX_EPOCH};
 
 const BUILD: &str = r#"treatment main(fails: Bool = false, absolute: String = "sum") {
@@ -106,4 +109,68 @@ fn a_download_keeps_hard_links_and_opens_nothing_up() {
     assert_eq!(offshoot_os::name_count(&found("got/out/b")), 2);
     assert_eq!(["got/out/key", "got/out/b", "kept"].map(|path| service.read(path)), ["in/key", "in/a", "kept"]);
     assert_eq!(fs::read_dir(service.path("got/out")).unwrap().count(), 3);
+}
+
+fn upload_twice(start: impl FnOnce(&mut Service, &[&str])) {
+    let mut service = Service::stopped();
+    service.write("tokens", "the-token-of-ana ana build\nthe-token-of-cleo cleo\n");
+    service.write(".offshoot/service/token", "the-token-of-ana");
+    service.write("cleo", "the-token-of-cleo");
+    start(&mut service, &["--token-file=tokens"]);
+    let (mut random, mut body) = (fastrand::Rng::with_seed(1), [0; 16_000]);
+    service.shell(&format!(
+        "mkdir in; echo long > in/{0}; ln -s {0} in/link; truncate -s 99999 in/holes",
+        "n".repeat(200)
+    ));
+    for number in 0..1000 {
+        random.fill(&mut body);
+        fs::write(service.path(&format!("in/{number}")), body).unwrap();
+    }
+    let look = "cat * | cksum; stat -c %Y 7";
+    service.write("p.flow", &format!(r#"treatment main() {{ sh("{look}", files: read_files("in/*")) | stdout() }}"#));
+    let sent = Arc::new(AtomicUsize::new(0));
+    let counter = sent.clone();
+    let url = relay(&service.url, move |_, piece| counter.fetch_add(piece.len(), SeqCst) < usize::MAX);
+    let upload = |token: &str| {
+        let words = ["submit", "p.flow", "--upload=in", "--wait", "--service", &url, "--token-file", token];
+        assert_eq!(service.command(&words, 0).0, service.shell(&format!("cd in; bash -c '{look}'")));
+        sent.swap(0, SeqCst)
+    };
+    assert!(upload("tokens") > 16_000_000);
+    service.shell("echo more >> in/500; touch -d 2020-01-01 in/*");
+    let again = upload("tokens");
+    assert!(again < 2_000_000, "{again}");
+    assert!(upload("cleo") > 16_000_000);
+
+    let ids = json!([answer(service.request(Method::POST, "/v1/uploads").body("guessed"), 200)["id"]]);
+    let as_cleo = |path| service.anonymous(Method::POST, path).bearer_auth("the-token-of-cleo");
+    for _ in 0..2 {
+        assert_eq!(answer(as_cleo("/v1/uploads/missing").json(&json!({ "ids": ids })), 200)["ids"], ids);
+    }
+    let probe = json!({ "program": "p.flow", "files": { "p.flow": "treatment main() {}" }, "upload": ids });
+    assert_contains(answer(as_cleo("/v1/runs").json(&probe), 422), "unknown");
+}
+
+#[test]
+fn a_later_upload_sends_only_what_its_own_team_has_not() {
+    upload_twice(Service::start);
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_later_upload_to_a_replica_sends_only_what_its_own_team_has_not() {
+    crate::replicas::with_shared(|shared| upload_twice(|replica, options| shared.start(replica, options)));
+}
+
+#[test]
+fn a_part_that_is_gone_or_damaged_is_sent_again() {
+    let service = Service::new(&[]);
+    service.write("p.flow", "treatment main() {} # hello");
+    let upload = |code| service.command(&["submit", "p.flow", "--upload=p.flow", "--wait"], code);
+    upload(0);
+    service.shell("rm .offshoot/service/uploads/*");
+    upload(0);
+    service.shell("sed -i s/hello/jello/ .offshoot/service/uploads/*");
+    assert_contains(upload(2).1, "damaged");
+    upload(0);
 }

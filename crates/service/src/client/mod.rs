@@ -1,10 +1,10 @@
 //! The API's client. Every request that it makes can be repeated, so it waits out a restart of the service.
 
 mod logs;
+mod upload;
 
-use crate::archive::Packing;
 use crate::download::Delivery;
-use crate::model::{About, Decision, Problem, Resumption, Run, Submission, TakeOver, UploadedPart};
+use crate::model::{About, Decision, Problem, Resumption, Run, Submission, TakeOver};
 use crate::{Error, Result, blocking, random_hex};
 use backon::{ExponentialBuilder, Retryable};
 use offshoot_run::approvals::Approval;
@@ -112,22 +112,6 @@ impl Client {
 
     pub async fn about(&self) -> Result<About> {
         self.json_from(|| self.request(Method::GET, &["about"]), FIRST_OUTAGE_MAX).await
-    }
-
-    /// Gives the ids of the parts, for a submission.
-    pub async fn upload(&self, packing: Packing) -> Result<Vec<String>> {
-        let About { upload_bytes_max, .. } = self.about().await?;
-        if packing.bytes > upload_bytes_max {
-            return Err(Error::upload_over(packing.bytes, upload_bytes_max));
-        }
-        let (mut parts, mut ids) = (packing.into_parts(()).map_err(Error::cannot("start a thread"))?, Vec::new());
-        while let Some(part) = parts.recv().await {
-            let part = part.map_err(Error::cannot("upload"))?;
-            let request = || self.request(Method::POST, &["uploads"]).body(part.clone());
-            let outage_max = if ids.is_empty() { FIRST_OUTAGE_MAX } else { OUTAGE_MAX };
-            ids.push(self.json_from::<UploadedPart>(request, outage_max).await?.id);
-        }
-        Ok(ids)
     }
 
     /// Fetches the finished outputs that are in the run's own folder, and says how many others there are.

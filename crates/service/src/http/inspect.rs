@@ -46,6 +46,7 @@ pub async fn about(State(app): Shared, Extension(holder): Extension<Holder>) -> 
         name,
         team,
         upload_bytes_max,
+        reuses_parts: true,
     })
 }
 

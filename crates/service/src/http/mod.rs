@@ -100,6 +100,7 @@ fn router(app: App) -> Router {
         .route("/v1/runs/{id}/logs", get(logs::logs))
         .route("/v1/runs/{id}/outputs", get(transfer::outputs))
         .route("/v1/uploads", post(transfer::upload))
+        .route("/v1/uploads/missing", post(transfer::missing))
         .route("/v1/openapi.json", get(openapi::document))
         .route(METRICS_PATH, get(inspect::metrics))
         .route_layer(middleware::from_fn_with_state(app.clone(), hide_other_teams))

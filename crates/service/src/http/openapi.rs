@@ -15,7 +15,7 @@ use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
         approvals::approvals, approvals::answer,
         inspect::about, inspect::list, inspect::run, inspect::status, inspect::program, inspect::graph,
         inspect::metrics,
-        follow::events, follow::stdout, follow::stderr, logs::logs, transfer::upload, transfer::outputs,
+        follow::events, follow::stdout, follow::stderr, logs::logs, transfer::upload, transfer::missing, transfer::outputs,
     )
 )]
 struct Api;

@@ -2,14 +2,15 @@
 
 use super::Shared;
 use crate::client::ELSEWHERE_HEADER;
-use crate::model::{Problem, UploadedPart};
+use crate::model::{PartIds, Problem, UploadedPart};
 use crate::outputs::finished_outputs;
 use crate::packed_outputs::PackedOutputs;
+use crate::tokens::Holder;
 use crate::{Error, Result, blocking};
-use axum::Json;
 use axum::body::{Body, Bytes};
 use axum::extract::{Path, Query, State};
 use axum::response::IntoResponse;
+use axum::{Extension, Json};
 use futures::StreamExt;
 
 /// Send a part of an upload
@@ -18,9 +19,28 @@ use futures::StreamExt;
 #[utoipa::path(post, path = "/v1/uploads",
     request_body(content = String, description = "Up to 4 MiB of a tar archive", content_type = "application/octet-stream"),
     responses((status = 200, description = "The part is on disk", body = UploadedPart)))]
-pub async fn upload(State(app): Shared, part: Bytes) -> Result<Json<UploadedPart>> {
+pub async fn upload(
+    State(app): Shared,
+    Extension(holder): Extension<Holder>,
+    part: Bytes,
+) -> Result<Json<UploadedPart>> {
     let queue = app.runs.queue()?.clone();
-    Ok(Json(UploadedPart { id: blocking(move || queue.uploads.save(&part)).await? }))
+    Ok(Json(UploadedPart { id: blocking(move || queue.uploads.save(&holder.team, &part)).await? }))
+}
+
+/// Ask which parts of an upload must be sent
+///
+/// A submission may list the others too, within six hours. Only what this token's team has sent counts.
+#[utoipa::path(post, path = "/v1/uploads/missing", request_body = PartIds,
+    responses(
+        (status = 200, description = "Those to send", body = PartIds),
+        (status = 422, description = "An id is no hash, or there are over 128", body = Problem)))]
+pub async fn missing(
+    State(app): Shared,
+    Extension(holder): Extension<Holder>,
+    Json(asked): Json<PartIds>,
+) -> Result<Json<PartIds>> {
+    Ok(Json(PartIds { ids: app.runs.queue()?.missing_parts(&holder.team, asked.ids).await? }))
 }
 
 #[derive(serde::Deserialize, utoipa::IntoParams)]

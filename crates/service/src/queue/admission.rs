@@ -14,10 +14,10 @@ const FILE_NAME_BYTES_MAX: usize = 255;
 /// Parameters end up in commands' arguments and variables, for each of which Linux allows 128 KiB.
 const WORDS_BYTES_MAX: usize = 100 << 10;
 
-pub fn check(submission: &Submission, queue: &Queue) -> Result<Program> {
+pub fn check(submission: &Submission, team: &str, queue: &Queue) -> Result<Program> {
     check_names(submission).map_err(Error::Invalid)?;
     check_words(submission, &queue.options)?;
-    queue.uploads.check(&submission.upload, queue.options.upload_max)?;
+    queue.uploads.check(team, submission)?;
     let program = compile(submission, Release::CURRENT, &queue.registry)?;
     let arguments = offshoot_lang::bind_arguments(&program, &submission.arguments()).map_err(Error::Invalid)?;
     offshoot_run::secrets::check(&program, &arguments, &submission.secrets)?;

@@ -48,3 +48,10 @@ pub fn check_take_over(db: &dyn Db, state_url: &str) -> Result {
         Err(Error::Conflict(format!("that is run {id} of this service, which is in a group. Resume it by its id")))
     })
 }
+
+/// Cancels a run that finds that a later one has started, unless only a change of the database's clock makes that look later.
+pub fn yield_to(db: &dyn Db, row: &Row, later: &str) -> Result {
+    let sql = "UPDATE runs SET cancelling = TRUE, superseded_by = ?2 WHERE id = ?1 AND status = 'running'
+        AND NOT EXISTS (SELECT 1 FROM runs AS other WHERE other.id = ?2 AND other.number < runs.number)";
+    db.execute(sql, values![row.run.id, later])
+}

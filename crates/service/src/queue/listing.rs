@@ -34,18 +34,27 @@ struct Query<'a> {
     limit: u32,
 }
 
-const IS_OF_TEAM: &str = "team = coalesce(?5, team)";
 const HAS_TEXT: &str = "instr(lower(concat_ws('\n', name, id, owner, team, group_name, message)), ?1) > 0";
 
 impl Query<'_> {
+    /// Either way it uses that parameter.
+    fn is_of_team(&self, parameter: &str) -> String {
+        if self.only_team.is_some() {
+            format!("team = {parameter}")
+        } else {
+            format!("CAST({parameter} AS TEXT) IS NULL")
+        }
+    }
+
     /// For a text that the index can't find, it also says where it has stopped.
     fn search(&self, statuses: Vec<RunStatus>, before: i64) -> Result<(Vec<Row>, Option<i64>)> {
-        let mut edge = 0;
+        let (mut edge, is_of_team) = (0, self.is_of_team("?2"));
         for status in statuses.iter().map(|status| status.name()) {
             let sql = format!(
-                "SELECT number FROM runs WHERE status = '{status}' AND number < ?1 ORDER BY number DESC LIMIT 1 OFFSET {RUNS_READ_MAX}"
+                "SELECT number FROM runs WHERE status = '{status}' AND {is_of_team} AND number < ?1
+                ORDER BY number DESC LIMIT 1 OFFSET {RUNS_READ_MAX}"
             );
-            edge = self.db.column(&sql, values![before])?.into_iter().fold(edge, i64::max);
+            edge = self.db.column(&sql, values![before, self.only_team])?.into_iter().fold(edge, i64::max);
         }
         let mut found = self.read(&statuses, edge..before)?;
         if found.len() >= self.limit as usize || edge == 0 {
@@ -62,10 +71,11 @@ impl Query<'_> {
 
     /// Each status has its own stretch of an index, which is in order.
     fn read(&self, statuses: &[RunStatus], numbers: std::ops::Range<i64>) -> Result<Vec<Row>> {
+        let is_of_team = self.is_of_team("?5");
         let part = |status: &RunStatus| {
             format!(
                 "SELECT * FROM (SELECT * FROM runs WHERE status = '{}' AND number >= ?4 AND number < ?2
-                    AND {IS_OF_TEAM} AND {HAS_TEXT} ORDER BY number DESC LIMIT ?3) AS part",
+                    AND {is_of_team} AND {HAS_TEXT} ORDER BY number DESC LIMIT ?3) AS part",
                 status.name()
             )
         };
@@ -79,9 +89,10 @@ impl Query<'_> {
 
     fn look_up(&self, statuses: &[RunStatus], before: i64, candidates: &str, pattern: Value) -> Result<Vec<Row>> {
         let statuses = Vec::from_iter(statuses.iter().map(|status| format!("'{}'", status.name()))).join(", ");
+        let is_of_team = self.is_of_team("?5");
         let sql = format!(
             "SELECT * FROM ({candidates}) AS candidates
-            WHERE place < ?2 AND status || '' IN ({statuses}) AND {IS_OF_TEAM} AND {HAS_TEXT} ORDER BY place DESC LIMIT ?3"
+            WHERE place < ?2 AND status || '' IN ({statuses}) AND {is_of_team} AND {HAS_TEXT} ORDER BY place DESC LIMIT ?3"
         );
         rows::all(self.db, &sql, values![self.text, before, self.limit, pattern, self.only_team])
     }

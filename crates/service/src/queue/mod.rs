@@ -11,6 +11,7 @@ mod local_paths;
 mod moving;
 mod opening;
 mod reasons;
+mod recent_parts;
 mod replicas;
 mod retention;
 mod room;
@@ -245,9 +246,9 @@ impl Queue {
             self.check_reuse(submission, &owner.team).await?;
         }
         let request = Arc::new(request);
-        let (queue, checked) = (self.clone(), request.clone());
+        let (queue, checked, team) = (self.clone(), request.clone(), owner.team.clone());
         let has_effects = blocking(move || match &*checked {
-            Request::Submit(submission) => Ok(admission::has_effects(&admission::check(submission, &queue)?)),
+            Request::Submit(submission) => Ok(admission::has_effects(&admission::check(submission, &team, &queue)?)),
             Request::TakeOver(TakeOver { state }) => {
                 holds_run(state)?.then_some(()).ok_or(Error::Invalid(format!("`{state}` holds no run")))?;
                 let noted = Term::last(state.trim_end_matches('/'))
@@ -294,7 +295,9 @@ impl Queue {
         digest: String,
     ) -> Result<NewRun> {
         let (secrets, parts, priority, group) = match request {
-            Request::Submit(it) => (it.secrets.clone(), it.upload.clone(), it.priority, it.group.clone()),
+            Request::Submit(it) => {
+                (it.secrets.clone(), uploads::names(&owner.team, it.parts())?, it.priority, it.group.clone())
+            }
             Request::TakeOver(_) => Default::default(),
         };
         let (name, state_url, submission) = match request {

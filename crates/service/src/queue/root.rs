@@ -105,9 +105,9 @@ impl Root {
                 Err(error) => Err(Error::Failed(error.to_string())),
             };
             if !folder.work().exists() && (is_new || briefing.outbox.is_some() && is_movable()?) {
-                match submission.upload.is_empty() {
+                match submission.parts().next().is_none() {
                     true => fs::create_dir(folder.work()).map_err(Error::cannot_write("make the run's own folder"))?,
-                    false => queue.uploads.unpack(&submission.upload, &folder.work())?,
+                    false => queue.uploads.unpack(row, submission, &folder.work())?,
                 }
             }
         }

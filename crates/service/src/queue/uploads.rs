@@ -1,10 +1,16 @@
-//! The parts of uploads, each in a file that is named by its hash. So a part can be sent twice, and runs share them.
-//! Replicas keep them as objects instead. Every call blocks.
+//! The parts of uploads, each in a file that is named by its hash and its team. So a team's runs share them, and no team
+//! can tell what another has sent. Replicas keep them as objects instead. Every call blocks.
 
-use super::{Queue, rows};
-use crate::{Error, Result, ServeOptions, archive, blocking, now, random_hex};
+use super::rows::{self, Row};
+use super::{Queue, recent_parts};
+use crate::archive::Joined;
+use crate::model::Submission;
+use crate::{Error, Result, ServeOptions, archive, blocking, now, random_hex, splitting};
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use offshoot_graph::Release;
 use offshoot_s3::{Object, wait};
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind::{
     AlreadyExists, InvalidData, InvalidFilename, InvalidInput, IsADirectory, NotADirectory, NotConnected, NotFound,
@@ -18,12 +24,23 @@ use std::time::Duration;
 /// How long a part is kept for a submission that is still to come.
 const UNUSED_TIME_MAX: Duration = Duration::from_hours(6);
 const SWEEP_PERIOD: Duration = Duration::from_mins(10);
-const REQUESTS_AT_ONCE_MAX: usize = 16;
+const REQUESTS_AT_ONCE_MAX: usize = 32;
+const FETCHES_AT_ONCE_MAX: usize = 8;
+const PARTS_ASKED_MAX: usize = 128;
+const UNKNOWN: &str = "a part of the upload is unknown or has expired";
+
+/// What a team's parts are stored as.
+pub fn names<'a>(team: &str, ids: impl IntoIterator<Item = &'a String>) -> Result<Vec<String>> {
+    let team = blake3::hash(team.as_bytes()).to_hex();
+    let name = |id| blake3::Hash::from_hex(id).map(|hash| format!("{hash}-{}", &team[..32]));
+    ids.into_iter().map(name).collect::<Result<_, _>>().map_err(|_| Error::Invalid(UNKNOWN.into()))
+}
 
 pub struct Uploads {
     folder: PathBuf,
     /// With this, the folder has only what came before the service had replicas.
     store: Option<Object>,
+    bytes_max: u64,
 }
 
 impl Uploads {
@@ -32,58 +49,74 @@ impl Uploads {
         let (data, store) = (&options.data, url.map(Object::parse).transpose().map_err(Error::cannot("use --state"))?);
         let folder = data.join("uploads");
         let made = offshoot_os::create_private_dir(&folder).and_then(|()| offshoot_os::sync_dir(data));
-        made.map(|()| Self { folder, store }).map_err(Error::cannot("make the folder for uploads"))
+        made.map(|()| Self { folder, store, bytes_max: options.upload_max })
+            .map_err(Error::cannot("make the folder for uploads"))
     }
 
     /// Gives the part's id, once it is on disk.
-    pub fn save(&self, part: &[u8]) -> Result<String> {
-        let (id, fresh) = (blake3::hash(part).to_string(), self.folder.join(random_hex(8)?));
+    pub fn save(&self, team: &str, part: &[u8]) -> Result<String> {
+        let id = blake3::hash(part).to_string();
+        self.write(&names(team, [&id])?[0], part).map(|()| id)
+    }
+
+    fn write(&self, name: &str, part: &[u8]) -> Result {
+        let fresh = self.folder.join(random_hex(8)?);
         if let Some(store) = &self.store {
-            let saved = wait(async { store.below(&id)?.write([part.to_vec().into()]).await });
-            return saved.map(|()| id).map_err(Error::cannot("save the upload"));
+            let saved = wait(async { store.below(name)?.write([part.to_vec().into()]).await });
+            return saved.map_err(Error::cannot("save the upload"));
         }
         let save = || {
             let mut file = fs::File::create(&fresh)?;
             file.write_all(part).and_then(|()| file.sync_data())?;
-            fs::rename(&fresh, self.folder.join(&id)).and_then(|()| offshoot_os::sync_dir(&self.folder))
+            fs::rename(&fresh, self.folder.join(name)).and_then(|()| offshoot_os::sync_dir(&self.folder))
         };
-        save().inspect_err(|_| _ = fs::remove_file(&fresh)).map_err(Error::cannot("save the upload"))?;
-        Ok(id)
+        save().inspect_err(|_| _ = fs::remove_file(&fresh)).map_err(Error::cannot("save the upload"))
     }
 
     /// Copies parts from the folder to the store. One that is gone fails only the run that needs it.
     pub fn share(&self, ids: &[String]) -> Result {
         ids.iter().try_for_each(|id| match fs::read(self.folder.join(id)) {
             Err(error) if error.kind() == NotFound => Ok(()),
-            part => self.save(&part.map_err(Error::cannot("read the upload"))?).map(drop),
+            part => self.write(id, &part.map_err(Error::cannot("read the upload"))?),
         })
     }
 
-    pub fn check(&self, ids: &[String], bytes_max: u64) -> Result {
-        let unknown = || Error::Invalid("a part of the upload is unknown or has expired".into());
-        ids.iter().try_for_each(|id| blake3::Hash::from_hex(id).map(drop)).map_err(|_| unknown())?;
-        let sizes: Vec<_> = match &self.store {
-            Some(store) => {
-                let size = async |id: &String| {
-                    Ok::<_, offshoot_s3::Error>(store.below(id)?.head().await?.map(|head| head.len))
-                };
-                wait(stream::iter(ids).map(size).buffered(REQUESTS_AT_ONCE_MAX).try_collect())
-                    .map_err(Error::cannot("find the upload"))?
-            }
-            None => ids.iter().map(|id| self.folder.join(id).metadata().ok().map(|file| file.len())).collect(),
-        };
-        match sizes.into_iter().sum::<Option<u64>>().ok_or_else(unknown)? {
-            bytes if bytes > bytes_max => Err(Error::upload_over(bytes, bytes_max)),
-            _ => Ok(()),
+    pub fn check(&self, team: &str, submission: &Submission) -> Result {
+        match self.sizes(&names(team, submission.parts())?)?.into_iter().sum::<Option<u64>>() {
+            None => Err(Error::Invalid(UNKNOWN.into())),
+            Some(bytes) if bytes > self.bytes_max => Err(Error::upload_over(bytes, self.bytes_max)),
+            Some(_) => Ok(()),
         }
     }
 
+    fn sizes(&self, names: &[String]) -> Result<Vec<Option<u64>>> {
+        let Some(store) = &self.store else {
+            return Ok(names
+                .iter()
+                .map(|name| self.folder.join(name).metadata().ok().map(|file| file.len()))
+                .collect());
+        };
+        let size =
+            async |name: &String| Ok::<_, offshoot_s3::Error>(store.below(name)?.head().await?.map(|head| head.len));
+        wait(stream::iter(names).map(size).buffered(REQUESTS_AT_ONCE_MAX).try_collect())
+            .map_err(Error::cannot("find the upload"))
+    }
+
     /// The folder appears whole and durably, since a resumed run relies on it.
-    pub fn unpack(&self, ids: &[String], folder: &Path) -> Result {
+    pub fn unpack(&self, row: &Row, submission: &Submission, folder: &Path) -> Result {
+        // Earlier releases named parts by their hashes alone.
+        let stored =
+            |ids: &Vec<_>| if row.edition < Release::V0_3 { Ok(ids.clone()) } else { names(&row.run.team, ids) };
+        let (bodies, index) = (stored(&submission.upload)?, stored(&submission.upload_index)?);
         let fresh = folder.with_extension("new");
         _ = offshoot_filetree::remove_tree(&fresh);
         let unpack = || -> io::Result<()> {
-            archive::unpack(ids.iter().map(|id| self.read(id).map(Into::into)), &fresh)?;
+            if index.is_empty() {
+                archive::unpack(self.read_all(&bodies), &fresh)?;
+            } else {
+                let [index, bodies] = [&index, &bodies].map(|names| Joined::to_their_end(self.read_all(names)));
+                archive::unpack(splitting::join(index, bodies, self.bytes_max)?, &fresh)?;
+            }
             archive::sync_tree(&fresh).and_then(|()| fs::rename(&fresh, folder))
         };
         unpack().map_err(|error| {
@@ -98,20 +131,41 @@ impl Uploads {
         })
     }
 
-    fn read(&self, id: &str) -> io::Result<Vec<u8>> {
-        let part = match &self.store {
-            Some(store) => {
-                let part = wait(async { store.below(id)?.read().await });
-                part.map_err(|error| io::Error::new(NotConnected, error))?.ok_or(NotFound)?.into()
-            }
-            None => fs::read(self.folder.join(id))?,
+    fn read_all(&self, names: &[String]) -> impl Iterator<Item = io::Result<Bytes>> {
+        names.chunks(FETCHES_AT_ONCE_MAX).flat_map(|names| match self.read(names) {
+            Ok(parts) => names.iter().zip(parts).map(|(name, part)| self.verify(name, part)).collect(),
+            Err(error) => vec![Err(error)],
+        })
+    }
+
+    fn read(&self, names: &[String]) -> io::Result<Vec<Bytes>> {
+        let Some(store) = &self.store else {
+            return names.iter().map(|name| fs::read(self.folder.join(name)).map(Bytes::from)).collect();
         };
-        let is_sound = blake3::Hash::from_hex(id).is_ok_and(|hash| hash == blake3::hash(&part));
-        if is_sound {
-            Ok(part)
-        } else {
-            Err(io::Error::other("a part of it is damaged on the service's disk. Submit it again"))
+        let fetch = async |name: &String| store.below(name)?.read().await;
+        let parts = wait(futures::future::try_join_all(names.iter().map(fetch)));
+        parts
+            .map_err(|error| io::Error::new(NotConnected, error))?
+            .into_iter()
+            .collect::<Option<_>>()
+            .ok_or(NotFound.into())
+    }
+
+    /// A damaged part is removed, so that the next upload sends it again.
+    fn verify(&self, name: &str, part: Bytes) -> io::Result<Bytes> {
+        if name.to_ascii_lowercase().starts_with(&*blake3::hash(&part).to_hex()) {
+            return Ok(part);
         }
+        match &self.store {
+            Some(store) => {
+                _ = wait(async {
+                    store.below(name)?.remove().await;
+                    offshoot_s3::Result::<_>::Ok(())
+                })
+            }
+            None => _ = fs::remove_file(self.folder.join(name)),
+        }
+        Err(io::Error::other("a part of it is damaged on the service's disk. Submit it again"))
     }
 
     fn remove_old(&self, is_used: impl Fn(&str) -> bool) -> io::Result<()> {
@@ -142,10 +196,31 @@ impl Uploads {
     }
 }
 
+impl Queue {
+    pub async fn missing_parts(self: &Arc<Self>, team: &str, ids: BTreeSet<String>) -> Result<BTreeSet<String>> {
+        if !(1..=PARTS_ASKED_MAX).contains(&ids.len()) {
+            return Err(Error::Invalid(format!("ask about 1 to {PARTS_ASKED_MAX} parts at a time")));
+        }
+        let (queue, names) = (self.clone(), names(team, &ids)?);
+        let distinct = Vec::from_iter(BTreeSet::from_iter(names.clone()));
+        let recent = self.database.write(move |db| recent_parts::renew(db, &distinct)).await?;
+        let look = move || {
+            Ok(BTreeSet::from_iter(
+                queue.uploads.sizes(&recent)?.into_iter().zip(recent).filter_map(|(size, name)| size.and(Some(name))),
+            ))
+        };
+        let present = blocking(look).await?;
+        Ok(ids.into_iter().zip(names).filter(|(_, name)| !present.contains(name)).map(|(id, _)| id).collect())
+    }
+}
+
 pub async fn keep_sweeping(queue: Arc<Queue>) {
     loop {
         let sweep = async {
-            let (used, queue) = (queue.database.search(rows::used_parts).await?, queue.clone());
+            // On a full disk, the rest may still free some room.
+            _ = queue.database.write(recent_parts::forget_old).await;
+            let (mut used, queue) = (queue.database.search(rows::used_parts).await?, queue.clone());
+            used.extend(queue.database.search(recent_parts::all).await?);
             blocking(move || queue.uploads.remove_old(|id| used.contains(id)).map_err(Error::cannot("remove uploads")))
                 .await
         };

@@ -59,3 +59,15 @@ test("a waiting run is approved on its page, and the next of its group says why 
     });
   }
 });
+
+test("a step's failed tests are named, though another step ran after it", async () => {
+  const report = `<testsuite><testcase name="fine"/><testcase name="adds"><failure message="&lt;b>off by one"/></testcase></testsuite>`;
+  const program = `treatment main() {
+    steps((test: '''echo '${report}' > r.xml; false''', tidy: (run: "echo tidied", when: "failed")), reports: ["r.xml"])
+  }`;
+  await withPage(submitText("reported", program), async (page) => {
+    await see(page, ".steps .outcome", "in test");
+    await see(page, ".steps .finding", "1 failed, 1 passed");
+    await see(page, ".steps .finding", "adds: <b>off by one");
+  });
+});

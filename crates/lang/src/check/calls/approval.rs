@@ -27,13 +27,13 @@ impl Checker<'_> {
         let args = vec![timeout, name??, by?.unwrap_or(Expr::List(Vec::new()))];
 
         // This sink gives its result once all that it follows is saved. So what is approved is never made again.
-        let (label, empty) = (&*call.name.text, || vec![Expr::Const(Value::string(""))]);
+        let empty = || vec![Expr::Const(Value::string(""))];
         let due =
-            self.emit(Node { blocks: blocks.clone(), ..node(label, Op::Value, empty(), Vec::new()) }, &Ty::String);
-        blocks.push(self.emit(node(label, Hidden::Store.op(), empty(), vec![due.symbol()?]), &Ty::Int).symbol()?);
+            self.emit(Node { blocks: blocks.clone(), ..node("after", Op::Value, empty(), Vec::new()) }, &Ty::String);
+        blocks.push(self.emit(node("save", Hidden::Store.op(), empty(), vec![due.symbol()?]), &Ty::Int).symbol()?);
 
-        let ask = Node { blocks, ..node(label, Hidden::Approval.op(), args, Vec::new()) };
+        let ask = Node { blocks, ..node("ask", Hidden::Approval.op(), args, Vec::new()) };
         let answer = self.emit(ask, &Ty::stream(Ty::Byte)).symbol()?;
-        Some(self.emit(node(label, Hidden::Verdict.op(), Vec::new(), vec![answer]), &Ty::String))
+        Some(self.emit(node("approval", Hidden::Verdict.op(), Vec::new(), vec![answer]), &Ty::String))
     }
 }

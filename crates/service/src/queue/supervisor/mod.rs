@@ -1,5 +1,6 @@
 //! Sees one run through from its place in the queue to its end, over as many roots as that takes.
 
+mod group;
 mod inheritance;
 mod release;
 
@@ -180,6 +181,7 @@ impl Supervisor {
             if let Some(Outcome { status, message, .. }) = self.inherit().await {
                 return self.finish(status, shortened(message), Some(crate::now())).await;
             }
+            self.take_turn_in_group().await;
             // Only the store speaks for earlier terms.
             self.seen_ending = self.new_ending().await.map(|ending| ending.time);
             (is_bereft, self.is_first) = (self.has_root_elsewhere, self.is_first && !self.has_root_elsewhere);
@@ -196,6 +198,9 @@ impl Supervisor {
             };
             if let Err(Error::Invalid(why)) = how {
                 let status = if self.has_root_elsewhere { Status::Failed } else { Status::Invalid };
+                if self.has_root_elsewhere {
+                    self.outwait_commands_for_group().await;
+                }
                 return self.finish(status, why, None).await;
             }
             let stop = self.examine(how).await;
@@ -415,7 +420,10 @@ impl Supervisor {
         }
         let message = match &stop.ending {
             Some(Ending { outcome, owes_finally: false, .. }) if outcome.status == status => outcome.message.clone(),
-            _ => format!("{message}\n`finally` did not finish: {}", stop.message()),
+            _ => {
+                self.outwait_commands_for_group().await;
+                format!("{message}\n`finally` did not finish: {}", stop.message())
+            }
         };
         self.finish(status, shortened(message), stop.ending.map(|ending| ending.time)).await;
     }

@@ -1,7 +1,6 @@
 -- Among a team's runs, the highest leaves the queue first.
 ALTER TABLE runs ADD COLUMN priority INTEGER NOT NULL DEFAULT 0;
-DROP INDEX runs_by_team;
-CREATE INDEX runs_by_team ON runs (status, team, priority DESC, number);
+CREATE INDEX runs_in_line ON runs (status, team, priority DESC, number) WHERE status = 'queued';
 
 -- The runs of a team that have the same one run one at a time.
 ALTER TABLE runs ADD COLUMN group_name TEXT;
@@ -31,3 +30,6 @@ ALTER TABLE runs ADD COLUMN wake_at REAL;
 CREATE INDEX runs_by_wake ON runs (status, wake_at) WHERE status = 'waiting';
 -- It has been `waiting` since it last ended, so it is owed a `finally`.
 ALTER TABLE runs ADD COLUMN has_waited INTEGER NOT NULL DEFAULT 0;
+
+-- When a client last asked about each part of an upload.
+CREATE TABLE recent_parts (name TEXT PRIMARY KEY, used_at REAL NOT NULL) STRICT, WITHOUT ROWID;

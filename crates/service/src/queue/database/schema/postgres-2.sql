@@ -1,7 +1,6 @@
 -- The same as SQLite's 5.sql, which describes the columns.
 ALTER TABLE runs ADD COLUMN priority BIGINT NOT NULL DEFAULT 0, ADD COLUMN group_name TEXT COLLATE "C", ADD COLUMN superseded_by TEXT;
-DROP INDEX runs_by_team;
-CREATE INDEX runs_by_team ON runs (status, team, priority DESC, number);
+CREATE INDEX runs_in_line ON runs (status, team, priority DESC, number) WHERE status = 'queued';
 CREATE INDEX runs_open_in_group ON runs (team, group_name, number) WHERE group_name IS NOT NULL AND finished_at IS NULL;
 CREATE INDEX runs_current_in_group ON runs (team, group_name, number) WHERE group_name IS NOT NULL AND superseded_by IS NULL;
 
@@ -19,3 +18,5 @@ END $$;
 
 ALTER TABLE runs ADD COLUMN waits_for TEXT, ADD COLUMN wake_at FLOAT8, ADD COLUMN has_waited BOOLEAN NOT NULL DEFAULT FALSE;
 CREATE INDEX runs_by_wake ON runs (wake_at) WHERE status = 'waiting';
+
+CREATE TABLE recent_parts (name TEXT COLLATE "C" PRIMARY KEY, used_at FLOAT8 NOT NULL);
