@@ -4,6 +4,7 @@ import re
 from pathlib import Path
 from random import Random
 
+import workloads_checkpoints
 import workloads_control
 import workloads_dormancy
 import workloads_holding
@@ -13,7 +14,7 @@ import workloads_sharing
 from workloads import WORKLOADS, Workload
 
 _OF_COMMANDS = workloads_holding.WORKLOADS | workloads_order.WORKLOADS | workloads_control.WORKLOADS
-_OF_COMMANDS |= workloads_sharing.WORKLOADS | workloads_keeping.WORKLOADS
+_OF_COMMANDS |= workloads_sharing.WORKLOADS | workloads_keeping.WORKLOADS | workloads_checkpoints.WORKLOADS
 # The claims about these go by their subgraphs' names.
 _NAMED = {"queued", "camera", "logged"}
 

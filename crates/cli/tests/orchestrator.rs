@@ -404,6 +404,18 @@ mod operating {
     }
 
     #[tokio::test]
+    async fn a_host_with_notice_stops_its_commands_in_time_though_no_other_has_come() {
+        let (site, _orchestrator, url) = fleet("").await;
+        let mut host = site.host(places::binary().as_ref(), &url, "--scratch a --notice 8s").await;
+        let run = start_gated(&site, &url, "check: true", "gated(folder) on engine()").await;
+        offshoot_os::terminate_process(host.id().unwrap()).unwrap();
+        tokio::time::timeout(WAIT_MAX, host.wait()).await.unwrap().unwrap();
+        let _host = site.host(places::binary().as_ref(), &url, "--scratch a").await;
+        open_and_succeed(&site, run).await;
+        assert_eq!(starts(&site).len(), 2);
+    }
+
+    #[tokio::test]
     async fn the_only_host_can_leave_though_its_engine_waits_for_a_child() {
         let (site, _orchestrator, url) = fleet("").await;
         let mut host = site.host(places::binary().as_ref(), &url, "--scratch a").await;

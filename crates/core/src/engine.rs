@@ -3,6 +3,7 @@
 use crate::checkpoints::CheckpointStore;
 use crate::coordinator::{Coordinator, Directive, LOG_DELIVERY_MAX};
 use crate::execution::{self, Execution, Plans};
+use crate::grace::Grace;
 use crate::placement::Remnant;
 use crate::validation::{Validity, require};
 use crate::wire::{Body, FromRoot, ToRoot};
@@ -62,9 +63,7 @@ pub struct Engine {
     root: Peer,
     now: Time,
     life: Life,
-    /// How long stopped commands are heard out, and until when the present ones are.
-    stop_patience: Time,
-    stopping_until: Time,
+    grace: Grace,
     execution: Execution,
     /// Only the root has one.
     coordinator: Option<Box<Coordinator>>,
@@ -109,8 +108,7 @@ impl Engine {
             root,
             now,
             life: Life::Running,
-            stop_patience: setup.settings.grace + LOG_DELIVERY_MAX,
-            stopping_until: Time::MAX,
+            grace: Grace::new(setup.settings.grace + LOG_DELIVERY_MAX, setup.settings.lease),
             execution: Execution::new(setup, root, plans, checkpoints, now),
             coordinator: None,
             inbox: VecDeque::new(),
@@ -132,7 +130,7 @@ impl Engine {
         if self.life == Life::Over {
             return;
         }
-        if self.stopping_until <= self.now {
+        if self.grace.until() <= self.now {
             self.execution.abandon_stopped_commands();
         }
         self.coordinator.iter_mut().for_each(|coordinator| coordinator.abandon_late_departures());
@@ -157,6 +155,9 @@ impl Engine {
             Input::Logged { id } => self.coordinator().on_saved(id),
             Input::Notice(notice) => self.coordinator().on_notice(notice),
             Input::Request { id, request } => self.coordinator().on_request(id, request),
+            Input::Tick if self.life == Life::ShuttingDown(None) && self.grace.take_ask(self.now) => {
+                self.tell_root(ToRoot::Stopping { sent: self.now });
+            }
             _ if is_shutting_down => {}
             Input::Tick => self.tick(),
             Input::Image { name, answer } => self.coordinator().on_image(name, answer),
@@ -167,6 +168,7 @@ impl Engine {
             Input::UploadsChecked { id, are_there } => self.execution.on_uploads_checked(id, are_there),
             Input::Resident { bytes } => self.execution.note_resident(bytes),
             Input::Leave => self.execution.placement_mut().leave(),
+            Input::LeaveWithin(length) => self.execution.on_notice(length),
             Input::ShortOfDisk => self.execution.placement_mut().report_short_of_disk(),
             Input::Journalled { id, result } => self.coordinator().on_journalled(id, result),
             Input::Fault(fault) => match &mut self.coordinator {
@@ -203,6 +205,9 @@ impl Engine {
             Body::FromRoot(FromRoot::StopCommands) => {
                 self.stop_commands();
                 self.shut_down(None);
+            }
+            Body::FromRoot(FromRoot::Reprieve { sent }) => {
+                self.actions.extend(self.grace.on_reprieve(self.now, sent).map(Action::LeaseUntil));
             }
             Body::FromRoot(message) => self.execution.on_root_message(message),
             Body::ToRoot(message) => self.coordinator().on_engine_message(from, message),
@@ -383,6 +388,9 @@ impl Engine {
     pub fn poll_timeout(&self) -> Time {
         match self.life {
             Life::Over => Time::MAX,
+            Life::ShuttingDown(None) => {
+                self.grace.next_ask().into_iter().fold(self.stop_deadline().unwrap_or(self.now), Time::min)
+            }
             Life::ShuttingDown(_) => self.stop_deadline().unwrap_or(self.now),
             Life::Running if self.execution.has_work() => self.now,
             _ => {
@@ -465,15 +473,14 @@ impl Engine {
     }
 
     fn stop_commands(&mut self) {
-        // Nobody renews a lease once commands are stopped, so none outlasts one.
-        self.stopping_until = self.execution.placement().own_expiry().min(self.now + self.stop_patience);
+        self.grace.begin(self.now, self.execution.placement().own_expiry());
         self.execution.stop_commands();
     }
 
     /// When it next stops waiting for stopped commands, here and on departing engines, if there are any.
     fn stop_deadline(&self) -> Option<Time> {
         let departure = self.coordinator.as_ref().and_then(|coordinator| coordinator.departure_deadline());
-        departure.into_iter().chain(self.execution.has_stopped_commands().then_some(self.stopping_until)).min()
+        departure.into_iter().chain(self.execution.has_stopped_commands().then_some(self.grace.until())).min()
     }
 
     fn shut_down(&mut self, outcome: Option<Outcome>) {

@@ -21,6 +21,7 @@ mod checkpoints;
 mod coordinator;
 mod engine;
 mod execution;
+mod grace;
 mod io;
 mod outbox;
 mod placement;

@@ -74,6 +74,14 @@ struct Child<'a> {
     stop_signals: watch::Receiver<u64>,
 }
 
+/// What a stop signal means here.
+fn leave(grace: Duration) -> Input {
+    /// For word to reach the parent and the root, and for the engine to end.
+    const NOTICE_MARGIN: Duration = Duration::from_secs(2);
+    let notice = std::env::var(Ticket::NOTICE_VARIABLE).ok().and_then(|it| it.parse().ok()).map(Duration::from_millis);
+    notice.map_or(Input::Leave, |notice| Input::LeaveWithin(notice.saturating_sub(grace + NOTICE_MARGIN)))
+}
+
 fn read_bootstrap(bytes: &[u8]) -> io::Result<Bootstrap> {
     postcard::from_bytes(bytes)
         .map_err(|_| io::Error::other("the ticket's `bootstrap` isn't what a run gave its orchestrator"))
@@ -88,11 +96,12 @@ impl Child<'_> {
             let store = Store::detached();
             let driver = Driver::new(&driver_folder, store.clone(), bootstrap.membership.memory_bytes);
             let (runner, tapes) = kept.map_or_else(|| self.start_runner(&bootstrap, &driver), Ok)?;
+            let grace = bootstrap.membership.settings.grace;
             runner.keep_checkpoints(questions::checkpoint_line(&driver, Some(bootstrap.root)));
             let (core, network) = self.join(engine, bootstrap, &driver, &runner, store, &driver_folder)?;
             let core = if tapes.is_some() { core.with_recorder() } else { core };
             let (ending, Wiring { core, network, runner, mut tapes, .. }) =
-                self.run(&driver, Wiring { core, network, runner, tapes, root: None });
+                self.run(&driver, grace, Wiring { core, network, runner, tapes, root: None });
             let Ending::Exit { orphaned, last_word } = ending else { unreachable!("only the root finishes a run") };
 
             tapes.take_if(|tapes| orphaned.is_none() || !tapes.has_tokens() || *self.stop_signals.borrow() > 0);
@@ -180,11 +189,11 @@ impl Child<'_> {
         Ok((Engine::child(setup, root, offshoot_os::now()), network))
     }
 
-    fn run(&self, driver: &Driver, wiring: Wiring) -> (Ending, Wiring) {
+    fn run(&self, driver: &Driver, grace: Duration, wiring: Wiring) -> (Ending, Wiring) {
         let (signalled, mut signals) = (driver.clone(), self.stop_signals.clone());
         let relay = self.runtime.spawn(async move {
             while signals.changed().await.is_ok() {
-                signalled.hand_in([Input::Leave]);
+                signalled.hand_in([leave(grace)]);
             }
         });
         self.mailbox.set_driver(Some(driver.clone()));

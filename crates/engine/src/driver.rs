@@ -39,6 +39,7 @@ pub struct Wiring {
 }
 
 /// The core's last action.
+#[allow(clippy::large_enum_variant, reason = "an engine has only one")]
 pub enum Ending {
     Finish(Outcome),
     Exit { orphaned: Option<String>, last_word: Option<(Peer, Message)> },

@@ -19,6 +19,8 @@ pub struct Needs {
     pub image: Option<String>,
     /// As [`architecture`] spells it.
     pub arch: Option<String>,
+    /// If it shares its one GPU, how much of that it needs.
+    pub gpu_thousandths: Option<u64>,
 }
 
 /// [`Needs`] before it is evaluated. But for `tags`, each may give an optional value.
@@ -32,6 +34,7 @@ pub struct NeedsExpr {
     pub gpus: Option<Expr>,
     pub image: Option<Expr>,
     pub arch: Option<Expr>,
+    pub gpu_thousandths: Option<Expr>,
 }
 
 /// The one name of a kind of processor that goes by several. It is the one that Kubernetes and images use.
@@ -52,6 +55,17 @@ pub fn own_architecture() -> String {
 impl Needs {
     /// Of its tags, `os`, `arch` and `image` together. Every request for an engine carries them.
     const TEXT_BYTES_MAX: usize = 1024;
+
+    pub const WHOLE_GPU: u64 = 1000;
+
+    pub fn has_gpus(&self) -> bool {
+        self.gpus > Some(0)
+    }
+
+    /// How much of each of its GPUs it takes.
+    pub fn gpu_share(&self) -> u64 {
+        self.gpu_thousandths.filter(|_| self.gpus == Some(1)).map_or(Self::WHOLE_GPU, |it| it.clamp(1, Self::WHOLE_GPU))
+    }
 
     pub fn is_too_long(&self) -> bool {
         self.tags.iter().chain(&self.os).chain(&self.arch).chain(&self.image).map(String::len).sum::<usize>()
@@ -80,6 +94,7 @@ impl NeedsExpr {
             memory: amount("memory", &self.memory)?,
             disk: amount("disk", &self.disk)?,
             gpus: amount("gpus", &self.gpus)?,
+            gpu_thousandths: amount("gpus", &self.gpu_thousandths)?,
         };
         if needs.is_too_long() {
             let most = Needs::TEXT_BYTES_MAX;
@@ -95,8 +110,10 @@ impl std::fmt::Display for Needs {
         let tags = (!self.tags.is_empty()).then(|| format!("tags: {:?}", self.tags));
         let texts = [("os", &self.os), ("arch", &self.arch), ("image", &self.image)];
         let texts = texts.into_iter().filter_map(|(name, text)| Some(format!("{name}: {:?}", text.as_ref()?)));
-        let amounts = [("cpus", self.cpus), ("memory", self.memory), ("disk", self.disk), ("gpus", self.gpus)];
+        let amounts = [("cpus", self.cpus), ("memory", self.memory), ("disk", self.disk)];
+        let gpus =
+            self.gpus.map(|count| format!("gpus: {}", count as f64 * self.gpu_share() as f64 / Self::WHOLE_GPU as f64));
         let amounts = amounts.into_iter().filter_map(|(name, amount)| Some(format!("{name}: {}", amount?)));
-        write!(f, "engine({})", tags.into_iter().chain(texts).chain(amounts).collect::<Vec<_>>().join(", "))
+        write!(f, "engine({})", tags.into_iter().chain(texts).chain(amounts).chain(gpus).collect::<Vec<_>>().join(", "))
     }
 }

@@ -159,6 +159,8 @@ pub enum Place {
         needs: Box<NeedsExpr>,
         size: Expr,
         slots: Expr,
+        /// Its `min` and its `idle`. Each gives an optional value.
+        shrinking: Box<[Expr; 2]>,
         /// For a pool with a name: a variable that is passed on unchanged from the `values` of the graph that declares it,
         /// and never into a hand-off. Its value tells the declarations of a program apart.
         named: Option<Expr>,

@@ -53,6 +53,9 @@ pub struct HostOptions {
     /// The GPUs to hand out, as CUDA_VISIBLE_DEVICES names them, such as 0,1
     #[arg(long, value_name = "DEVICE,...", value_delimiter = ',', value_parser = trimmed)]
     pub gpu_devices: Vec<String>,
+    /// How long this machine has left after SIGTERM. Commands work on until only their run's --grace is left
+    #[arg(long, value_name = "TIME", value_parser = offshoot_lang::parse_duration)]
+    pub notice: Option<Duration>,
     /// More variables of this environment that commands inherit
     #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = variable_name, env = PASS_ENV_VARIABLE)]
     pub pass_env: Vec<String>,
@@ -312,12 +315,23 @@ impl Agent {
         cores.get(..wanted).unwrap_or_default().to_vec()
     }
 
+    /// Up to `wanted` devices that have room for this share.
+    fn free_gpus(&self, wanted: usize, share: u64) -> Vec<String> {
+        let users = |device| self.engines.values().filter(move |(_, own)| own.contains(device));
+        let loads = self.options.gpu_devices.iter().map(|it| (it, users(it).map(|(needs, _)| needs.gpu_share()).sum()));
+        let mut loads = BTreeMap::<_, u64>::from_iter(loads);
+        let next = || {
+            let device = crate::backend::hosts::fullest_with_room(loads.clone().into_iter(), share)?;
+            loads.remove(device).map(|_| device.clone())
+        };
+        std::iter::from_fn(next).take(wanted).collect()
+    }
+
     fn launch(&mut self, mut launch: Launch, listen: Option<IpAddr>) {
         launch.desk.iter_mut().for_each(|pass| pass.address.clone_from(&self.address));
         launch.badge.iter_mut().for_each(|badge| badge.address.clone_from(&self.all_addresses));
         let (key, wanted) = (launch.key, self.join.offer.gpus_for(&launch.needs) as usize);
-        let is_free = |device: &&String| self.engines.values().all(|(_, taken)| !taken.contains(device));
-        let devices: Vec<_> = self.options.gpu_devices.iter().filter(is_free).take(wanted).cloned().collect();
+        let devices = self.free_gpus(wanted, launch.needs.gpu_share());
         if self.leaving || devices.len() < wanted {
             self.processes.report(Report::Unaccounted {
                 key,
@@ -338,6 +352,7 @@ impl Agent {
                 devices,
                 pass_env: self.options.pass_env.clone(),
                 is_on_host: true,
+                notice: self.options.notice,
                 exposed: self.options.isolation.exposed(),
                 cores,
             },

@@ -46,6 +46,8 @@ impl Ticket {
     pub const SIGNATURE_FILE: &str = "engine.pid";
     /// Names a file to read the ticket from, where an engine can't be given a standard input.
     pub const FILE_VARIABLE: &str = "OFFSHOOT_TICKET_FILE";
+    /// How many milliseconds an engine's machine has left, once the engine gets SIGTERM.
+    pub const NOTICE_VARIABLE: &str = "OFFSHOOT_NOTICE_MS";
 
     /// This process's ticket: from the file that [`Self::FILE_VARIABLE`] names, or else from standard input. A
     /// blank engine waits here.

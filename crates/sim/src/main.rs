@@ -57,6 +57,9 @@ struct Arguments {
     /// Let commands take longer, and outlast their engines as dormant attempts
     #[arg(long)]
     dormancy: bool,
+    /// Engines that are told to leave get notice
+    #[arg(long)]
+    notice: bool,
     /// Plant a bug, to see it caught
     #[arg(long)]
     plant: Option<Plant>,
@@ -95,6 +98,7 @@ impl Arguments {
         (options.recipe.cached_percent, options.reuses) = (self.cached, self.reuse);
         options.recipe.feeds_followers = self.reuse;
         options.dormancy = self.dormancy;
+        options.gives_notice = self.notice;
         options.recipe.has_followers = self.followers;
         options.recipe.features.retain(|feature| allowed(feature, self.features.as_ref(), &self.no_features));
         options.hazards.retain(|hazard| allowed(hazard, self.faults.as_ref(), &self.no_faults));

@@ -114,6 +114,8 @@ pub struct Options {
     pub mangled_runs: u32,
     /// Whether commands may outlast their engines, as dormant attempts.
     pub dormancy: bool,
+    /// Whether engines that are told to leave may first work on for a while.
+    pub gives_notice: bool,
 }
 
 impl Default for Options {
@@ -127,6 +129,7 @@ impl Default for Options {
             overtaking: false,
             mangled_runs: 0,
             dormancy: false,
+            gives_notice: false,
         }
     }
 }
@@ -163,6 +166,7 @@ pub struct Scenario {
     pub reuses: bool,
     /// Whether it is a written program with `duplicate`, whose scripts needn't say so.
     pub has_unmarked_races: bool,
+    pub gives_notice: bool,
     /// If engines have recorders, and the share of them that have none all the same.
     pub tapes: Option<TapeLimits>,
     pub unfreezable_percent: u64,
@@ -227,6 +231,7 @@ impl Scenario {
             arguments,
             inputs,
             lets,
+            gives_notice: options.gives_notice,
             has_unmarked_races: options.program.is_some() && text.contains("duplicate: true"),
             cleans_up: text.contains(crate::generate::CLEAN_UP),
             settings,

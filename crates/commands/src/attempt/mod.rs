@@ -302,22 +302,13 @@ impl Attempt {
         }
         self.bring_back(folder.lasting.as_ref()).await?;
         let basis = Box::pin(checkpoint::await_basis(self, &mut feeds)).await?;
-        // An idle worker has its container.
-        if !self.spec.worker {
-            self.start_container(folder).await?;
-        }
-        let mut emitter = emit::Emitter::start(self, folder, emitted).await?;
-        if self.spec.held && !self.allowed.initialized() {
-            self.emit(CommandEvent::Ready);
-            tokio::select! {
-                _ = self.allowed.wait() => {}
-                _ = self.abandoned.wait() => return Err(KILLED),
-            }
-        }
         if self.spec.worker {
-            let asked = self.ask_worker(folder, &argvs[0], files, feeds.pop(), [stdout_reads, stderr_reads]);
-            return self.blame_disk(folder, self.watch_disk(folder, Box::pin(asked)).await).await;
+            let inbox = Inbox { feeds, reads: [stdout_reads, stderr_reads, file_reads], shared: None };
+            return Box::pin(self.run_item(folder, &argvs[0], files, keep, inbox)).await;
         }
+        self.start_container(folder).await?;
+        let mut emitter = emit::Emitter::start(self, folder, emitted).await?;
+        self.await_leave().await?;
         // Until it had leave, an earlier attempt may still have been saving.
         let saver = Box::pin(checkpoint::Saver::start(self, folder, basis)).await?;
         let reads = [stdout_reads, stderr_reads].map(|reads| Arc::new(Mutex::new(reads)));
@@ -372,6 +363,17 @@ impl Attempt {
             Ok(status) => Ok(status),
             failed => self.blame_disk(folder, failed).await,
         }
+    }
+
+    async fn await_leave(&self) -> Step<()> {
+        if self.spec.held && !self.allowed.initialized() {
+            self.emit(CommandEvent::Ready);
+            tokio::select! {
+                _ = self.allowed.wait() => {}
+                _ = self.abandoned.wait() => return Err(KILLED),
+            }
+        }
+        Ok(())
     }
 
     /// A status that is accepted only because none is checked is no success.

@@ -10,6 +10,7 @@ mod images;
 mod ledger;
 mod once;
 mod orphans;
+mod reprieves;
 mod requests;
 mod roster;
 mod validation;
@@ -76,6 +77,7 @@ pub(crate) struct Coordinator {
     broker: Broker,
     /// What the orchestrator was last told.
     lacks_engines: bool,
+    lacks_gpus: bool,
     /// The latest [`ToRoot::SpoolFull`], and when it came.
     full_spool: Option<(String, Time)>,
     /// Every engine that has arrived and hasn't been let go or given up, the root included.
@@ -104,6 +106,8 @@ pub(crate) struct Coordinator {
     deadline: Option<Time>,
     /// Dismissed engines that have yet to say that their commands are gone, and until when each is waited for.
     departing: BTreeMap<EngineId, Time>,
+    /// When the grace ends, for those of them that were drained.
+    graces: BTreeMap<EngineId, Time>,
     /// Until when engines that were given up may still run commands, if `finally` has to wait for that.
     orphans_until: Option<Time>,
     orphans: orphans::Orphans,
@@ -135,6 +139,7 @@ impl Coordinator {
             directives: VecDeque::new(),
             broker,
             lacks_engines: false,
+            lacks_gpus: false,
             full_spool: None,
             members: BTreeMap::from([(me.id, Member::new(me, setup.pid))]),
             wants: BTreeMap::new(),
@@ -149,6 +154,7 @@ impl Coordinator {
             mask: run.mask,
             saving: None,
             departing: BTreeMap::new(),
+            graces: BTreeMap::new(),
             orphans_until: None,
             failure: None,
             orphans: orphans::Orphans::default(),
@@ -289,6 +295,7 @@ impl Coordinator {
             ToRoot::Attach { id, piece } => self.on_attachment(from, id, piece),
             ToRoot::Mask { id, text } => self.tell(from, FromRoot::Masked { id, text: (self.mask)(text) }),
             ToRoot::Saved { had_live_command } => self.on_last_output_saved(from.id, had_live_command),
+            ToRoot::Stopping { sent } => self.on_stopping(from, sent),
             ToRoot::CommandsStopped => self.on_gone(from.id),
             ToRoot::SinksAbandoned { path, first } => self.direct(Directive::AbandonSinks { path, first }),
             ToRoot::Redone(bytes) => self.bytes_redone = self.bytes_redone.max(bytes),

@@ -36,6 +36,11 @@ impl Orphans {
         until.map_or(Time::ZERO, |until| until.saturating_sub(now))
     }
 
+    /// Says whether it was still waited for.
+    pub fn prolong(&mut self, engine: EngineId, until: Time) -> bool {
+        self.engines.get_mut(&engine).map(|orphan| orphan.until = orphan.until.max(until)).is_some()
+    }
+
     pub fn poll_timeout(&self) -> Option<Time> {
         self.engines.values().map(|orphan| orphan.until).chain(self.earlier_until).min()
     }

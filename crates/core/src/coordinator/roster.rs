@@ -81,7 +81,11 @@ impl Coordinator {
         if self.is_over() {
             return;
         }
+        let is_news = matches!(notice, Notice::Queued { .. }) && !self.lacks_gpus;
         self.broker.notice(self.now, notice);
+        if is_news {
+            self.announce_gpu_shortage(&self.broker.unmet());
+        }
     }
 
     /// The last word of an engine that was sent away.
@@ -218,6 +222,7 @@ impl Coordinator {
     /// waits for a start.
     pub fn review_shortage(&mut self) {
         let engines = self.broker.unmet();
+        self.announce_gpu_shortage(&engines);
         if std::mem::replace(&mut self.lacks_engines, !engines.is_empty()) || !engines.is_empty() {
             self.outbox.act(Action::Order(Order::Unmet { engines }));
         }
@@ -226,6 +231,15 @@ impl Coordinator {
             Vec::from_iter(parents).into_iter().for_each(|to| self.tell(to, FromRoot::Shed));
         }
         self.broker.expectant().into_iter().for_each(|engine| self.tell_parent(engine, FromRoot::Expectant { engine }));
+    }
+
+    fn announce_gpu_shortage(&mut self, engines: &[(offshoot_graph::Needs, u32)]) {
+        let gpus = Vec::from_iter(engines.iter().map(|(needs, _)| needs).filter(|needs| needs.has_gpus()).cloned());
+        self.lacks_gpus = !gpus.is_empty();
+        if self.lacks_gpus {
+            let parents = self.members.values().filter(|member| !member.children.is_empty()).map(|it| it.peer);
+            Vec::from_iter(parents).into_iter().for_each(|to| self.tell(to, FromRoot::GpusShort(gpus.clone())));
+        }
     }
 
     fn parent_of(&self, engine: EngineId) -> Option<Peer> {
@@ -408,6 +422,9 @@ impl Coordinator {
             }));
         }
         if self.departing.contains_key(&engine) {
+            if member.is_vacated {
+                self.begin_grace(engine);
+            }
             return self.tell(member.peer, FromRoot::StopCommands);
         }
         self.tell(member.peer, FromRoot::Shutdown { orphaned: lost });

@@ -56,6 +56,7 @@ impl Coordinator {
             | ToRoot::Mask { .. }
             | ToRoot::Saved { .. }
             | ToRoot::Leaving
+            | ToRoot::Stopping { .. }
             | ToRoot::SpoolFull(_)
             | ToRoot::Redone(_)
             | ToRoot::WhoIsGone(_)

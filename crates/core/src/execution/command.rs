@@ -98,7 +98,7 @@ pub(crate) struct CommandRun {
     /// Whether it has been signalled because the run is ending.
     is_interrupted: bool,
     /// Since when it has waited for neither input nor a reader, if it does neither.
-    working_since: Option<Time>,
+    pub(super) working_since: Option<Time>,
     /// How it ended, while an input is still draining.
     exit: Option<Exit>,
     /// If it is a cache request. Only a hit counts as a command that has started.

@@ -360,7 +360,8 @@ impl Execution {
                 && (matches!(step.op, Op::Scope { place: Place::Deferred, .. }) || self.deferring(id).is_none());
             // A pool's users stay with it.
             let placeable = placeable && (pool_name(step).is_some() || !node.step().contents.has(Contents::POOLED));
-            let running = matches!(node.state, State::Scope(_)) && !node.done && !self.feeding.holds(id);
+            let running =
+                matches!(node.state, State::Scope(_)) && !node.done && !self.feeding.holds(id) && !self.dry.holds(id);
             // Elsewhere it would start out of turn.
             let running = running && self.has_turn(id) && !self.is_understudy(self.top_of(id));
             // A block on a named pool goes by the name of its `let`, which stays.
@@ -419,12 +420,16 @@ impl Execution {
             .filter(|_| matches!(lifetime, PoolLifetime::Each { innermost: true, .. }));
         item.into_iter().for_each(|(each, number)| self.note_item_in_pool(each, number));
         let (keeps_width, is_unordered) = (item.is_some(), self.is_in_unordered_pool(id));
+        let (min, idle, has_workers) = self.shrinking_of(id);
         self.placement.pool_for(PoolUse {
             step,
             lifetime,
             needs,
             size,
             slots,
+            min,
+            idle,
+            has_workers,
             width,
             is_unordered,
             foreseen,

@@ -17,6 +17,7 @@ mod copies;
 mod deferral;
 mod demand;
 mod dependencies;
+mod dry;
 mod each;
 mod evaluator;
 mod failing;
@@ -32,6 +33,7 @@ mod memory;
 mod named_pools;
 mod names;
 mod node;
+mod notice;
 mod provenance;
 mod queueing;
 mod recovery;
@@ -165,6 +167,7 @@ pub(crate) struct Execution {
     /// Gates whose sinks have staged everything, and when to say what holds them up.
     held_gates: VecDeque<(Time, NodeId)>,
     feeding: feeding::Feeding,
+    dry: dry::Dry,
     /// Whether the run's state has room for more spare copies.
     may_copy: bool,
     flush: Flush,
@@ -231,6 +234,7 @@ impl Execution {
             alarms: VecDeque::new(),
             held_gates: VecDeque::new(),
             feeding: feeding::Feeding::default(),
+            dry: dry::Dry::default(),
             may_copy: true,
             flush: Flush::default(),
             askers: demand::Askers::default(),

@@ -56,6 +56,7 @@ impl Execution {
                 Task::Stream(stream) => {
                     self.streams.serve(stream);
                     self.follow_pooled_input(stream);
+                    self.follow_dry_input(stream);
                     self.follow_input(stream);
                 }
                 Task::Frame(frame) => self.review_frame(frame),
@@ -212,6 +213,7 @@ impl Execution {
             FromRoot::Gone(engines) => engines.into_iter().for_each(|engine| self.forget(engine)),
             FromRoot::EnoughCopies => self.may_copy = false,
             FromRoot::Cleared { engine } => self.placement.on_cleared(engine),
+            FromRoot::GpusShort(kinds) => self.placement.on_gpus_short(&kinds),
             FromRoot::Shed => self.placement.shed_idle_members(),
             FromRoot::Expectant { engine } => self.placement.excuse_child(engine),
             FromRoot::Unload { engine } => self.unload(engine),
@@ -236,7 +238,9 @@ impl Execution {
                 let found = self.move_named(&name);
                 self.outbox.tell_root(ToRoot::Moving { query, found });
             }
-            FromRoot::Shutdown { .. } | FromRoot::StopCommands => unreachable!("the engine itself takes these"),
+            FromRoot::Shutdown { .. } | FromRoot::StopCommands | FromRoot::Reprieve { .. } => {
+                unreachable!("the engine itself takes these")
+            }
         }
     }
 }

@@ -8,7 +8,7 @@ use crate::placement::{HandOffId, Home};
 use crate::plan::{Contents, PlanId, is_remote_path};
 use crate::streams::{ReaderId, StreamId};
 use crate::wire::Premises;
-use offshoot_graph::{Op, Place, Value};
+use offshoot_graph::{CommandOption, Expr, Op, Place, Value};
 use offshoot_treatment::Fault;
 
 /// Where a scope runs now.
@@ -60,6 +60,11 @@ impl Execution {
         args: Vec<Value>,
         values: &Evaluator,
     ) -> Result<(), Fault> {
+        if self.wait_if_dry(id, body) {
+            self.nodes[id].charge_for_sending();
+            self.nodes[id].state = State::Scope(Box::new(Scope::new(body, args)));
+            return Ok(());
+        }
         let home = match place {
             Place::Root => (!self.outbox.is_root() && !is_remote_path(&args)).then_some(Home::Root),
             Place::Deferred => self.deferred_home(id)?,
@@ -90,12 +95,29 @@ impl Execution {
             }
             _ if self.single => None,
             Op::Scope { place: Place::Engine(needs), .. } => Some(Home::Engine(values.needs(needs)?)),
-            Op::Scope { place: Place::Pool { needs, size, slots, .. }, .. } => {
+            Op::Scope { place: Place::Pool { needs, size, slots, shrinking, .. }, .. } => {
+                values.all(&shrinking[..])?;
                 let (size, slots) = (values.at_least(1, "size", size)?, values.at_least(1, "slots", slots)?);
                 Some(Home::Pool(self.pool_for(id, values.needs(needs)?, size as usize, slots as usize)))
             }
             _ => None,
         })
+    }
+
+    /// The `min` and `idle` of a hand-off's pool, and whether it asks a worker.
+    pub(super) fn shrinking_of(&self, id: NodeId) -> (Option<usize>, Option<crate::Time>, bool) {
+        let is_worker =
+            |step: &crate::plan::Step| matches!(&step.node.op, Op::Command(it) if it.has(CommandOption::Worker));
+        let has_workers = matches!(self.nodes[id].step().node.op, Op::Scope { body, .. } if self.plans[&body].steps.iter().any(is_worker));
+        let Op::Scope { place: Place::Pool { shrinking, .. }, .. } = &self.nodes[id].step().node.op else {
+            return (None, None, has_workers);
+        };
+        let given = |expr: &Expr| match expr {
+            Expr::List(given) if given.is_empty() => None,
+            _ => self.evaluator(id).one(expr).expect("it was evaluated before").as_slice().first().cloned(),
+        };
+        let [min, idle] = shrinking.each_ref().map(given);
+        (min.map(|min| min.as_int().max(0) as usize), idle.map(|idle| idle.as_duration()), has_workers)
     }
 
     /// Hands the root the scope in which the planner has wrapped this source or sink. Says whether there is one.
@@ -116,6 +138,7 @@ impl Execution {
 
     pub(super) fn halt_scope(&mut self, id: NodeId, scope: Scope) {
         self.feeding.forget(id);
+        self.dry.forget(id);
         if let Some(hand_off) = scope.hand_off {
             self.hand_offs.remove(hand_off);
             self.forget_pooled_inputs(id, hand_off);

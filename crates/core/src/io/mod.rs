@@ -71,6 +71,8 @@ pub enum Input {
     },
     /// The machine is going away: move everything off this engine. The root ignores it.
     Leave,
+    /// The same, but its commands may first work for this long.
+    LeaveWithin(Time),
     /// The same, unless the work has moved for this reason before.
     ShortOfDisk,
     /// The process's resident size, or 0 once that is far from the limit. It comes often while it isn't.

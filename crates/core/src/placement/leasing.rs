@@ -15,6 +15,7 @@ impl Placement {
     }
 
     pub fn expire_leases(&mut self) {
+        self.end_notice_if_due();
         let (now, lease) = (self.now, self.lease_length);
         if now >= self.next_expiry {
             let expired = self.children.iter().filter(|(_, child)| now >= child.lease.expiry(lease));
@@ -39,6 +40,7 @@ impl Placement {
         self.next_beat = self.now + self.beat_interval();
         self.relieve_still_pools();
         self.preempt_pools();
+        self.release_unused_members();
         self.end_long_waits_for_runners();
         let working = self.children.iter_mut().filter(|(_, child)| child.working).map(|(&engine, child)| {
             child.working = false;
@@ -137,6 +139,8 @@ impl Placement {
             }
             Lease::Empty => self.on_empty(from.id),
             Lease::Leaving => self.vacate(from.id),
+            Lease::Retiring => self.on_retiring(from.id),
+            Lease::OutOfTime => self.on_out_of_time(from.id),
             Lease::ShortOfDisk => self.on_short_of_disk(from.id),
         }
     }

@@ -13,11 +13,13 @@ mod lanes;
 mod lease;
 mod leasing;
 mod moving;
+mod notice;
 mod pools;
 mod remains;
 mod reserves;
 mod silence;
 mod stragglers;
+mod thrift;
 mod understudies;
 mod validation;
 mod waking;
@@ -144,6 +146,8 @@ pub(crate) struct Placement {
     peers: BTreeSet<EngineId>,
     remains: remains::Remains,
     leaving: bool,
+    /// When its notice ends.
+    stop_at: Time,
     service: holders::Service,
 }
 
@@ -174,6 +178,7 @@ impl Placement {
             peers: BTreeSet::new(),
             remains: remains::Remains::default(),
             leaving: false,
+            stop_at: Time::MAX,
             service: holders::Service::Working,
         }
     }
@@ -191,7 +196,12 @@ impl Placement {
     }
 
     pub fn poll_timeout(&self) -> Time {
-        self.own_expiry().min(self.next_beat).min(self.next_expiry).min(self.next_watch).min(self.vigil.due)
+        self.own_expiry()
+            .min(self.next_beat)
+            .min(self.next_expiry)
+            .min(self.next_watch)
+            .min(self.vigil.due)
+            .min(self.stop_at)
     }
 
     pub fn parent(&self) -> Peer {

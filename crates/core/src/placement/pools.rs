@@ -38,6 +38,7 @@ pub(super) struct Member {
     pub lanes: BTreeMap<u64, Vec<HandOffId>>,
     /// The pool's count of items when it was last given one.
     pub used: usize,
+    pub joined_at: Time,
     /// It takes no more items, and is let go once they have moved.
     pub leaving: bool,
     /// It takes no more items, and is let go once they have finished.
@@ -64,6 +65,7 @@ impl Member {
 #[derive(Debug)]
 pub(super) struct Request {
     pub want: u64,
+    made_at: Time,
     pub optional: bool,
     pub dormant: Option<RunnerId>,
     needs: Needs,
@@ -82,6 +84,9 @@ pub(crate) struct PoolUse {
     pub needs: Needs,
     pub size: usize,
     pub slots: usize,
+    pub min: Option<usize>,
+    pub idle: Option<Time>,
+    pub has_workers: bool,
     /// The most items that run at once.
     pub width: usize,
     /// Whether its users come in any order, and may wait for one another. See [`super::admission`].
@@ -122,6 +127,7 @@ pub(super) struct Pool {
     is_due: bool,
     /// How many of its engines have been replaced, for running short of disk or failing their items.
     bad_members: usize,
+    pub thrift: super::thrift::Thrift,
 }
 
 impl Request {
@@ -196,6 +202,7 @@ impl Placement {
             understudies: Vec::new(),
             is_due,
             bad_members,
+            thrift: Default::default(),
         })
     }
 
@@ -254,7 +261,7 @@ impl Placement {
     /// Capacity is short, so pools let go of the engines that they aren't using.
     pub fn shed_idle_members(&mut self) {
         let mut idle = Vec::new();
-        for pool in self.pools.values_mut() {
+        for pool in self.pools.values_mut().filter(|pool| pool.thrift.spared_until <= self.now) {
             let is_of_use =
                 |member: &Member| pool.waiting.iter().any(|&(_, it)| pool.fits(member, &self.hand_offs[it].pool_needs));
             let unused = pool.members.iter().filter(|(_, member)| member.running.is_empty() && !is_of_use(member));
@@ -303,6 +310,7 @@ impl Placement {
         let items = self.hand_offs[hand_off].subgraph.items.clone();
         let (is_early, pool) = (self.is_early(hand_off), &mut self.pools[id]);
         if is_early { &mut pool.early } else { &mut pool.waiting }.insert((items, hand_off));
+        self.make_room_if_starved(id);
         self.review_pool(id);
     }
 
@@ -318,9 +326,18 @@ impl Placement {
         let pool = &mut self.pools[id];
         let (reserve_for, reserve) = pool.reserve_wants.extract_if(.., |(_, it)| it.want == want).next().unzip();
         let request = reserve.or_else(|| pool.wants.extract_if(.., |request| request.want == want).next());
-        let Request { needs, dormant, .. } = request.expect("it asked");
-        pool.members
-            .insert(engine, Member { needs, reserve_for, woken: dormant.filter(|_| is_woken), ..Member::default() });
+        let Request { needs, dormant, made_at, .. } = request.expect("it asked");
+        pool.thrift.note_start(self.now - made_at);
+        pool.members.insert(
+            engine,
+            Member {
+                needs,
+                reserve_for,
+                joined_at: self.now,
+                woken: dormant.filter(|_| is_woken),
+                ..Member::default()
+            },
+        );
         dormant.filter(|_| !is_woken).into_iter().for_each(|runner| self.give_up_runner(id, runner));
         self.review_pool(id);
     }
@@ -453,7 +470,9 @@ impl Placement {
         let unstarted = (pool.waiting.len() + pool.queued().count()).min(pool.spare_width());
         let placeless = (unstarted + stranded.len()).saturating_sub(pool.free_slots());
         let foreseen = pool.items.saturating_add(pool.usage.foreseen).min(pool.usage.width).saturating_sub(staying);
-        let goal = placeless.max(foreseen).min(pool.usage.size.saturating_sub(staying));
+        let foreseen = if pool.thrift.has_shrunk { 0 } else { foreseen }.max(pool.min().saturating_sub(staying));
+        let room = if self.now < pool.thrift.yields_until { 0 } else { pool.usage.size.saturating_sub(staying) };
+        let goal = placeless.max(foreseen).min(room);
         let least_missed = pool.wants.iter().rposition(|request| request.dormant.is_none());
         let least_missed =
             least_missed.or(pool.wants.len().checked_sub(1).filter(|_| pool.wants.len() >= pool.usage.size));
@@ -471,7 +490,7 @@ impl Placement {
         let Subgraph { items, path, .. } = self.hand_offs[hand_off].subgraph.clone();
         let dormant = self.runner_to_ask_for(hand_off);
         let want = self.want(hand_off, Purpose::Pool(id), needs.clone(), optional);
-        Request { want, optional, dormant, needs, items, path }
+        Request { want, made_at: self.now, optional, dormant, needs, items, path }
     }
 
     /// Each of the first items gets a slot of its kind, now or on an engine that is asked for. At the pool's size, an idle
@@ -534,18 +553,22 @@ impl Placement {
         }
         let unneeded = pool.waiting.is_empty() && pool.understudies.is_empty() && self.stranded(id).is_empty();
         let no_more_items = no_more_items && (pool.queued().next().is_none() || pool.spare_width() == 0);
+        // The root would ask for its GPUs only with the next beat.
+        let is_rival = |other: &Pool| other.is_starved(self.now) && other.usage.needs == pool.usage.needs;
+        let is_wanted = users == 0 && self.pools.values().any(is_rival);
         let mut keeps_one = no_more_items && self.may_need_duplicate(pool);
         let pool = &mut self.pools[id];
+        pool.thrift.note_demand(self.now, pool.usage.size.min(users as usize), pool.turn_length);
         // A request that the run can't do without must not outlive the item that made it so.
         let wants: Vec<_> =
             pool.wants.extract_if(.., |request| unneeded && (no_more_items || !request.optional)).collect();
         let idle = pool.members.extract_if(.., |_, member| {
             let mut is_surplus = || no_more_items && member.is_staying() && !std::mem::take(&mut keeps_one);
-            member.running.is_empty() && (member.leaving || member.is_retiring || is_surplus())
+            member.running.is_empty() && (member.leaving || member.is_retiring || is_wanted || is_surplus())
         });
         let idle: Vec<EngineId> = idle.map(|(engine, _)| engine).collect();
         wants.into_iter().for_each(|request| self.unwant(request.want));
-        idle.into_iter().for_each(|engine| self.release_child(engine));
+        idle.into_iter().for_each(|engine| self.release_member(id, engine));
     }
 
     pub(super) fn stands_still(&self, pool: &Pool) -> bool {

@@ -59,6 +59,7 @@ impl Placement {
                 require(from.id == self.parent.id && is_idle, "the dismissal of an engine that is at work")
             }
             Lease::Recall | Lease::Empty | Lease::Ask { .. } | Lease::Leaving | Lease::ShortOfDisk => Ok(()),
+            Lease::Retiring | Lease::OutOfTime => Ok(()),
         }
     }
 

@@ -45,6 +45,7 @@ pub struct Clip {
 
 /// To be carried out in order. An `attempt` is the runner's number for it.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "an action is made and carried out at once")]
 pub enum RecorderAction {
     /// For the runner.
     Order {

@@ -69,7 +69,8 @@ impl Body {
                     | ToRoot::Attach { .. }
                     | ToRoot::CommandFinished { .. }
                     | ToRoot::CommandsStopped
-            ) | Self::FromRoot(FromRoot::Logged { .. })
+                    | ToRoot::Stopping { .. }
+            ) | Self::FromRoot(FromRoot::Logged { .. } | FromRoot::Reprieve { .. })
         )
     }
 }
@@ -445,6 +446,10 @@ pub(crate) enum Lease {
     /// Have them taken off you now.
     Recall,
     Empty,
+    /// Give me no more items.
+    Retiring,
+    /// Stop my commands, whether or not another engine has come.
+    OutOfTime,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -569,6 +574,10 @@ pub(crate) enum ToRoot {
     Leaving,
     /// Answers [`FromRoot::StopCommands`], after the last of its log. An orphan says it as it kills them.
     CommandsStopped,
+    /// Until then, asks for a longer lease. `sent` is on its own clock.
+    Stopping {
+        sent: Time,
+    },
     Redone(u64),
     /// Which of these engines are gone?
     WhoIsGone(Vec<EngineId>),
@@ -690,6 +699,12 @@ pub(crate) enum FromRoot {
     },
     /// Let go of idle engines: the run needs their places.
     Shed,
+    /// These kinds of engine are wanted, and none is on its way.
+    GpusShort(Vec<offshoot_graph::Needs>),
+    /// Answers [`ToRoot::Stopping`] with one more lease from then.
+    Reprieve {
+        sent: Time,
+    },
     /// The run's state has no room for more spare copies.
     EnoughCopies,
     /// This child waits for an engine that is starting, so it doesn't stand still.

@@ -205,7 +205,9 @@ impl Broker {
         let impatient = want.since + PATIENCE <= self.now;
         let victim = match (urgency.criticality, &among) {
             (Criticality::Essential, Some(among)) => self.victim(among, |allocation, stuck| {
-                (stuck || impatient)
+                // Work on a GPU is dear to redo, and its end frees the place as surely.
+                let is_dear = allocation.want.needs.has_gpus() && self.now < self.quiet_at(allocation);
+                (stuck || impatient && !is_dear)
                     && (allocation.criticality > Criticality::Essential || allocation.is_after(want))
                     && !self.allocations.is_above(allocation, want)
             }),

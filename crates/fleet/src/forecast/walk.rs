@@ -142,7 +142,7 @@ impl<'a> Walk<'a> {
                 demand.add_engine(site, inner);
                 outputs
             }
-            Op::Scope { body, place: Place::Pool { needs, size, slots, named } } => {
+            Op::Scope { body, place: Place::Pool { needs, size, slots, named, .. } } => {
                 let (size, slots, needs) = (count(variables, size)?, count(variables, slots)?, variables.needs(needs)?);
                 let name = named.as_ref().and_then(|name| variables.amount(name));
                 name.into_iter().for_each(|name| self.share_site(name, context, &needs));

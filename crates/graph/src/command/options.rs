@@ -161,8 +161,7 @@ options! {
         "About how long it takes. It affects only when engines are asked for."
     Cache cache: Flag, keyed: false, not_with(Once, "may be skipped"), not_with(Live, "may be skipped"),
         "`true` takes its result from an earlier run that gave it the same things. It starts once its inputs have ended."
-    Worker worker: Flag, keyed: true, not_with(Pipes, "has one item for its input"), not_with(Keep, "shares its folder"),
-        not_with(KeepOptional, "shares its folder"), not_with(Emit, "shares its folder"),
+    Worker worker: Flag, keyed: true, not_with(Pipes, "has one item for its input"), not_with(Emit, "shares its folder"),
         not_with(Check, "has no status of its own"), not_with(Live, "gives one answer"),
         "`true` starts it once on each engine, to answer items in turn. `stdin` and `stdout` are one JSON value each."
     Duplicate duplicate: Flag, keyed: false, not_with(Once, "may run twice"), not_with(Live, "may run twice"),
@@ -186,4 +185,6 @@ options! {
         "`false` has it killed, and not frozen for up to two minutes, when its engine's parent is lost. Use it if it holds a lock elsewhere."
     Reports reports: Globs, keyed: false, not_with(Worker, "has its folder to itself"),
         "JUnit files, which the run [keeps](reports.md) whether it succeeds or fails. Its failure names the tests that failed."
+    ItemFiles item_files: FileStream, keyed: true,
+        "For a `worker`: laid out in a folder of the item's own, which is also where `keep` looks."
 }

@@ -65,6 +65,13 @@ impl Checker<'_> {
             let error = Diagnostic::at(spans[&CommandOption::Checkpoint], message);
             return self.fail(error.help("make the long step a command of its own"));
         }
+        if let Some(&span) =
+            spans.get(&CommandOption::ItemFiles).filter(|_| !options.values.contains_key(&CommandOption::Worker))
+        {
+            return self.fail(
+                Diagnostic::at(span, "`item_files` needs `worker: true`").help("any other command takes `files`"),
+            );
+        }
         match (spans.get(&CommandOption::Emit), spans.get(&CommandOption::EmitWhen)) {
             (Some(&span), None) if options.values.contains_key(&CommandOption::Emit) => {
                 let error =

@@ -1,7 +1,7 @@
 //! Checks `on`, and the place that follows it.
 
 use super::Checker;
-use super::arguments::{Given, Piped};
+use super::arguments::{Given, Piped, Source};
 use super::control::BLOCK_LABEL;
 use super::drafts::node;
 use super::operand::Operand;
@@ -9,7 +9,7 @@ use super::types::Ty;
 use crate::diagnostics::{Diagnostic, Span};
 use crate::emit::{Draft, Owner, Ports, walk};
 use crate::syntax::ast::{self, ExprKind};
-use offshoot_graph::{Expr, NeedsExpr, Node, Op, Place};
+use offshoot_graph::{Expr, Needs, NeedsExpr, Node, Op, Place, Value};
 use std::collections::BTreeSet;
 
 const NEEDS: [&str; 8] = ["tags", "os", "cpus", "memory", "disk", "gpus", "image", "arch"];
@@ -42,32 +42,53 @@ impl Checker<'_> {
             let help = "other steps share a pool by its name: `let workers = pool(...)`, and then `on workers`";
             return self.fail(Diagnostic::at(call.name.span, "`on pool` works only inside `each`").help(help));
         }
-        let (needs, size, slots) = self.pool_settings(call)?;
-        Some(Place::Pool { needs: with_plain_image(needs), size, slots, named: None })
+        let (needs, size, slots, shrinking) = self.pool_settings(call)?;
+        Some(Place::Pool { needs: with_plain_image(needs), size, slots, shrinking: shrinking.into(), named: None })
     }
 
-    /// Its needs, size and slots.
-    pub fn pool_settings(&mut self, call: &ast::Call) -> Option<(NeedsExpr, Expr, Expr)> {
-        let names = ["size", "slots", "tags", "os", "cpus", "memory", "disk", "gpus", "image", "arch"];
+    /// Its needs, size and slots, and its optional `min` and `idle`.
+    pub fn pool_settings(&mut self, call: &ast::Call) -> Option<(NeedsExpr, Expr, Expr, [Expr; 2])> {
+        let names = ["size", "slots", "min", "idle", "tags", "os", "cpus", "memory", "disk", "gpus", "image", "arch"];
         self.require_names(call, &names)?;
-        let [size, slots, needs @ ..] = self.assign_fixed(call, None, names, 1, 0)?;
+        let [size, slots, min, idle, needs @ ..] = self.assign_fixed(call, None, names, 1, 0)?;
         let (size, slots, needs) =
             (self.count_setting(size, "size"), self.count_setting(slots, "slots"), self.needs(needs));
-        Some((needs?, size?, slots?))
+        let (min, idle) = (self.setting(min, &Ty::Int), self.setting(idle, &Ty::Duration));
+        Some((needs?, size?, slots?, [min?, idle?].map(|given| Expr::List(Vec::from_iter(given)))))
+    }
+
+    /// How many GPUs, and how much of that one if a fraction is written.
+    fn gpus(&mut self, given: Option<Given>) -> Option<(Option<Expr>, Option<Expr>)> {
+        let Some(Given {
+            source: Source::Written(&ast::Expr { kind: ExprKind::Literal(Value::Float(share)), span }),
+            ..
+        }) = given
+        else {
+            return Some((self.setting(given, &Ty::Int)?, None));
+        };
+        // Rounded down, so that three of 0.3333 fit.
+        match (share * Needs::WHOLE_GPU as f64 + 1e-6) as u64 {
+            thousandths @ 1..Needs::WHOLE_GPU => {
+                Some([1, thousandths as i64].map(|it| Some(Expr::Const(Value::Int(it)))).into())
+            }
+            _ => self.fail(Diagnostic::at(span, "`gpus` is a whole number, or a fraction from 0.001 to 0.999")),
+        }
     }
 
     fn needs(&mut self, [tags, os, cpus, memory, disk, gpus, image, arch]: [Option<Given>; 8]) -> Option<NeedsExpr> {
         let tags = self.setting(tags, &Ty::list(Ty::String));
         let (os, image) = (self.setting(os, &Ty::String), self.setting(image, &Ty::Option(Ty::String.into())));
-        let [cpus, memory, disk, gpus] = [cpus, memory, disk, gpus].map(|amount| self.setting(amount, &Ty::Int));
+        let [cpus, memory, disk] = [cpus, memory, disk].map(|amount| self.setting(amount, &Ty::Int));
         let arch = self.setting(arch, &Ty::String);
+        let (gpus, gpu_thousandths) = self.gpus(gpus)?;
         Some(NeedsExpr {
             tags: tags?,
             os: os?,
             cpus: cpus?,
             memory: memory?,
             disk: disk?,
-            gpus: gpus?,
+            gpus,
+            gpu_thousandths,
             image: image?,
             arch: arch?,
         })

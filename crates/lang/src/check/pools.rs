@@ -14,9 +14,10 @@ pub const USES: &str = "a pool can only follow `on`, or be given to a treatment 
 fn settings_type() -> Ty {
     let optional = |ty: Ty| Ty::Option(ty.into());
     let texts = ["image", "os", "wanted_arch"].map(|name| (name.into(), optional(Ty::String)));
-    let amounts = ["cpus", "disk", "gpus", "memory"].map(|name| (name.into(), optional(Ty::Int)));
+    let amounts =
+        ["cpus", "disk", "gpus", "memory", "wanted_min", "wanted_share"].map(|name| (name.into(), optional(Ty::Int)));
     let rest = [("size".into(), Ty::Int), ("slots".into(), Ty::Int), ("tags".into(), Ty::list(Ty::String))];
-    Ty::record([&texts[..], &amounts, &rest].concat())
+    Ty::record([&texts[..], &amounts, &rest, &[("wanted_idle".into(), optional(Ty::Duration))]].concat())
 }
 
 impl Checker<'_> {
@@ -31,11 +32,13 @@ impl Checker<'_> {
     }
 
     fn declare_pool(&mut self, call: &ast::Call) -> Option<Operand> {
-        let (NeedsExpr { tags, os, cpus, memory, disk, gpus, image, arch }, size, slots) = self.pool_settings(call)?;
+        let (NeedsExpr { tags, os, cpus, memory, disk, gpus, image, arch, gpu_thousandths }, size, slots, [min, idle]) =
+            self.pool_settings(call)?;
         let [cpus, disk, gpus, memory, os] = [cpus, disk, gpus, memory, os].map(|it| Expr::List(Vec::from_iter(it)));
         let optional = [cpus, disk, gpus, image.unwrap_or(Expr::List(Vec::new())), memory, os];
         let settings = optional.into_iter().chain([size, slots, tags.unwrap_or(Expr::List(Vec::new()))]);
-        let settings = settings.chain([Expr::List(Vec::from_iter(arch))]);
+        let settings =
+            settings.chain([Expr::List(Vec::from_iter(arch)), idle, min, Expr::List(Vec::from_iter(gpu_thousandths))]);
         let name = self.builder.symbol(None);
         self.draft.values.push((name, Expr::Const(Value::Int(name.into()))));
         Some(self.pool(name, Expr::Record(settings.collect())))
@@ -62,10 +65,10 @@ impl Checker<'_> {
             return self.fail(self.mismatch(name.span, "`Pool`", &operand).help(help));
         };
         let [named, settings] = <[Expr; 2]>::try_from(operand.split().0).ok()?;
-        let [cpus, disk, gpus, image, memory, os, size, slots, tags, arch] =
+        let [cpus, disk, gpus, image, memory, os, size, slots, tags, arch, idle, min, gpu_thousandths] =
             std::array::from_fn(|at| Some(Expr::Field(settings.clone().into(), at as u32)));
-        let needs = NeedsExpr { tags, os, cpus, memory, disk, gpus, image, arch }.into();
-        Some(Place::Pool { needs, size: size?, slots: slots?, named: Some(named) })
+        let needs = NeedsExpr { tags, os, cpus, memory, disk, gpus, image, arch, gpu_thousandths }.into();
+        Some(Place::Pool { needs, size: size?, slots: slots?, shrinking: [min?, idle?].into(), named: Some(named) })
     }
 
     /// Refuses a pool as the result of a block or a body.

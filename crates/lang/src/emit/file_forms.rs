@@ -195,7 +195,11 @@ fn own_need(node: &Node, is_local: impl Fn(&Expr) -> bool) -> Option<Need> {
         _ => Times::Unseen,
     };
     let form = match &node.op {
-        Op::Command(command) if command.has(CommandOption::Files) || command.has(CommandOption::Shared) => {
+        Op::Command(command)
+            if [CommandOption::Files, CommandOption::Shared, CommandOption::ItemFiles]
+                .iter()
+                .any(|&it| command.has(it)) =>
+        {
             return Some(Need { is_laid_out: true, modes: Modes::Applied, ..Need::of(FileForm::Tree) });
         }
         _ if is_one_of(node, &KEEP_TOGETHER) || is_one_of(node, &FORWARDERS.map(Hidden::name)) => FileForm::Tree,

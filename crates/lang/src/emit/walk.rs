@@ -27,8 +27,8 @@ pub fn expressions(node: &mut Node) -> Vec<&mut Expr> {
     match &mut node.op {
         Op::Value | Op::Builtin { .. } | Op::Scope { place: Place::Here | Place::Root | Place::Deferred, .. } => {}
         Op::Scope { place: Place::Engine(needs), .. } => found.extend(needed(needs)),
-        Op::Scope { place: Place::Pool { needs, size, slots, named }, .. } => {
-            found.extend(needed(needs).chain([size, slots]).chain(named))
+        Op::Scope { place: Place::Pool { needs, size, slots, shrinking, named }, .. } => {
+            found.extend(needed(needs).chain([size, slots]).chain(shrinking.iter_mut()).chain(named))
         }
         Op::If { condition: expr, .. } | Op::Each { width: expr, .. } => found.push(expr),
         Op::Command(command) => found.extend(command.expressions_mut()),
@@ -37,8 +37,8 @@ pub fn expressions(node: &mut Node) -> Vec<&mut Expr> {
 }
 
 fn needed(needs: &mut NeedsExpr) -> impl Iterator<Item = &mut Expr> {
-    let NeedsExpr { tags, os, cpus, memory, disk, gpus, image, arch } = needs;
-    [tags, os, cpus, memory, disk, gpus, image, arch].into_iter().flatten()
+    let NeedsExpr { tags, os, cpus, memory, disk, gpus, image, arch, gpu_thousandths } = needs;
+    [tags, os, cpus, memory, disk, gpus, image, arch, gpu_thousandths].into_iter().flatten()
 }
 
 pub fn wires(node: &mut Node) -> impl Iterator<Item = &mut WireId> {

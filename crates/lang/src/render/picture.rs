@@ -212,7 +212,13 @@ fn place_text(place: &Place) -> String {
         Place::Pool { named: Some(_), .. } => return " on a named pool".into(),
         Place::Pool { needs, size, slots, .. } => ("pool", needs, vec![("size", Some(size)), ("slots", Some(slots))]),
     };
-    let NeedsExpr { tags, os, cpus, memory, disk, gpus, image, arch } = &**needs;
+    let NeedsExpr { tags, os, cpus, memory, disk, gpus, image, arch, gpu_thousandths } = &**needs;
+    let gpus = &match gpu_thousandths {
+        Some(Expr::Const(share)) => {
+            Some(Expr::Const(Value::Float(share.as_int() as f64 / offshoot_graph::Needs::WHOLE_GPU as f64)))
+        }
+        _ => gpus.clone(),
+    };
     let names = ["tags", "os", "cpus", "memory", "disk", "gpus", "image", "arch"];
     let settings = own
         .into_iter()
@@ -225,6 +231,7 @@ fn place_text(place: &Place) -> String {
 fn constant(expr: &Expr) -> String {
     match expr {
         Expr::Const(Value::Int(number)) => number.to_string(),
+        Expr::Const(Value::Float(number)) => number.to_string(),
         Expr::Const(text @ Value::String(_)) => format!("{:?}", text.to_text()),
         Expr::List(items) => format!("[{}]", items.iter().map(constant).collect::<Vec<_>>().join(", ")),
         _ => "?".into(),

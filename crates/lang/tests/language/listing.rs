@@ -35,7 +35,7 @@ fn node(node: &Node) -> String {
         Op::Value => "value".into(),
         Op::Builtin { name, lambdas } => format!("{name}{}", part(" => ", joined(lambdas, expr))),
         Op::Scope { body, place: Place::Engine(own) } => format!("g{body} on engine({})", needs(own)),
-        Op::Scope { body, place: Place::Pool { needs: own, size, slots, named } } => {
+        Op::Scope { body, place: Place::Pool { needs: own, size, slots, named, .. } } => {
             let name = part(" ", joined(named, expr));
             format!("g{body} on pool{name}({} x {}{})", expr(size), expr(slots), part(", ", needs(own)))
         }

@@ -63,6 +63,8 @@ pub(crate) struct Place {
     pub cores: Vec<usize>,
     /// Other machines could take its work.
     pub is_on_host: bool,
+    /// How long its machine has left after a drain begins.
+    pub notice: Option<Duration>,
     /// As in its [`Ticket`].
     pub exposed: Option<Vec<PathBuf>>,
 }
@@ -258,7 +260,7 @@ impl Shared {
     }
 
     fn spawn(&self, Launch { key, needs, version, .. }: Launch, place: Place) -> io::Result<(Child, Option<File>)> {
-        let Place { devices, pass_env, is_on_host, cores, .. } = place;
+        let Place { notice, devices, pass_env, is_on_host, cores, .. } = place;
         let about =
             |path: &Path, error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
         let folder = self.folder(key);
@@ -275,6 +277,7 @@ impl Shared {
         command.envs(devices.as_ref().map(|devices| ("CUDA_VISIBLE_DEVICES", devices.join(","))));
         command.envs((!pass_env.is_empty()).then(|| (PASS_ENV_VARIABLE, pass_env.join(","))));
         command.envs(is_on_host.then_some((Lack::MOVES_VARIABLE, "1")));
+        command.envs(notice.map(|notice| (Ticket::NOTICE_VARIABLE, notice.as_millis().to_string())));
         let cores = Vec::from_iter(cores.iter().map(usize::to_string)).join(",");
         command.envs((!cores.is_empty()).then_some((CORES_VARIABLE, cores)));
         offshoot_os::own_process_group(&mut command);
@@ -310,6 +313,7 @@ impl Backend for LocalBackend {
                 devices: None,
                 pass_env: Vec::new(),
                 is_on_host: false,
+                notice: None,
                 exposed: None,
                 cores: Vec::new(),
             },

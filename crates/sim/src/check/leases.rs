@@ -15,6 +15,8 @@ struct Tenant {
     parent: Option<EngineId>,
     /// Until it has heard from its parent it may be a spare, so anyone can vouch for it.
     adopted: bool,
+    /// Work has been moved off it, so this root renews its lease while that stops.
+    graced_by: Option<EngineId>,
 }
 
 #[derive(Debug)]
@@ -39,6 +41,10 @@ impl Leases {
         }
     }
 
+    pub fn vacated(&mut self, engine: EngineId, root: EngineId) {
+        self.tenants.entry(engine).and_modify(|tenant| tenant.graced_by = Some(root));
+    }
+
     pub fn parent_of(&self, engine: EngineId) -> Option<EngineId> {
         self.tenants.get(&engine)?.parent
     }
@@ -51,7 +57,7 @@ impl Leases {
     pub fn received(&mut self, engine: EngineId, sender: EngineId, vouch: Time) {
         let Some(tenant) = self.tenants.get_mut(&engine) else { return };
         let from_parent = tenant.parent == Some(sender);
-        if from_parent || !tenant.adopted {
+        if from_parent || !tenant.adopted || tenant.graced_by == Some(sender) {
             tenant.bound = tenant.bound.max(vouch);
         }
         tenant.adopted |= from_parent;

@@ -82,6 +82,10 @@ impl World<'_> {
             }
             Hazard::Drain => return self.ask(Request::Drain(victim)),
             Hazard::Leave if victim.is_multiple_of(3) => return self.perform(victim, Task::Input(Input::ShortOfDisk)),
+            Hazard::Leave if self.scenario.gives_notice => {
+                let notice = self.scenario.settings.lease * (victim % 8) as u32 / 8;
+                return self.perform(victim, Task::Input(Input::LeaveWithin(notice)));
+            }
             Hazard::Leave => return self.perform(victim, Task::Input(Input::Leave)),
             Hazard::Cancel => {
                 self.record.cancelled = true;

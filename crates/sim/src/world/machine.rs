@@ -327,6 +327,7 @@ impl World<'_> {
     fn take_event(&mut self, event: Event) {
         match event {
             Event::EngineStarted { engine, parent, .. } => self.leases.assigned(engine, parent),
+            Event::SubgraphMoved { engine, .. } => self.leases.vacated(engine, self.root),
             Event::EngineLost { .. } => {
                 self.record.engines_lost += 1;
                 self.count("engines lost");

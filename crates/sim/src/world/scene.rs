@@ -285,6 +285,11 @@ impl<'a> Scene<'a> {
     }
 
     #[track_caller]
+    pub fn give_notice_ms(&mut self, engine: EngineId, milliseconds: u64) {
+        self.world.note_strike(Hazard::Leave, engine);
+        must(self.world.perform(engine, Task::Input(Input::LeaveWithin(Time::from_millis(milliseconds)))));
+    }
+
     pub fn run_short_of_disk(&mut self, engine: EngineId) {
         self.world.note_strike(Hazard::Leave, engine);
         must(self.world.perform(engine, Task::Input(Input::ShortOfDisk)));

@@ -21,7 +21,7 @@ fn what_it_reads_is_settled_however_quickly_that_was_made() {
 fn every_promise_holds_when_commands_carry_on_from_checkpoints() {
     let mut tally = Tally::new();
     for seed in 0..300 {
-        let mut options = Options { dormancy: seed % 4 == 0, ..Options::default() };
+        let mut options = Options { dormancy: seed % 4 == 0, gives_notice: true, ..Options::default() };
         (options.recipe.checkpoint_percent, options.recipe.has_followers) = (70, seed % 2 == 1);
         options.recipe.cached_percent = if seed % 6 == 2 { 50 } else { 0 };
         let verdict = simulate(seed, &options, None);

@@ -21,7 +21,9 @@ const PRINTED: &str = "out 1\nout 2\nout 3\nout 4\nout 5\nout 6\n";
 
 fn start<'a>(folder: &'a Folder, state: &str, body: &str, jobs: usize) -> Run<'a> {
     folder.write("bin/job.sh", JOB);
-    let mut run = folder.start_in(state, &format!("treatment main() {{ {} }}", body.replace("JOB", CALL)), "");
+    let (parameter, given) = if body.contains("KEY") { ("key: Secret", "key=file:key") } else { ("", "") };
+    let mut run =
+        folder.start_in(state, &format!("treatment main({parameter}) {{ {} }}", body.replace("JOB", CALL)), given);
     wait_until("the checkpoints were saved", || {
         assert!(!run.has_ended(), "{}", run.stderr());
         std::collections::BTreeSet::from_iter(run.stderr().lines().filter(|it| it.contains("saved `ckpt/3`"))).len()
@@ -32,7 +34,12 @@ fn start<'a>(folder: &'a Folder, state: &str, body: &str, jobs: usize) -> Run<'a
 }
 
 fn saved_files(folder: &Folder) -> Vec<String> {
-    folder.files("s/checkpoints-1").iter().map(|name| format!("s/checkpoints-1/{name}")).collect()
+    folder
+        .files("s/checkpoints-1")
+        .iter()
+        .filter(|name| !name.contains(".tmp"))
+        .map(|name| format!("s/checkpoints-1/{name}"))
+        .collect()
 }
 
 #[test]
@@ -76,18 +83,18 @@ fn it_outlives_the_root_in_a_bucket() {
 }
 
 #[test]
-fn damage_or_another_input_means_a_start_from_nothing() {
-    for harm in ["manifest", "pack", "missing", "input"] {
+fn damage_or_another_secret_means_a_start_from_nothing() {
+    for harm in ["manifest", "pack", "missing", "key"] {
         let folder = Folder::new();
-        folder.write("input", "one");
-        let body = r#"sh('''cat "$LC_TEST_FOLDER/input"''', repeatable: true) | JOB) | write("out")"#;
+        folder.write("key", "the first key");
+        let body = r#"JOB, env: { KEY: key }) | write("out")"#;
         let mut run = start(&folder, "s", body, 1);
         run.until_held("never", 1);
         run.crash();
         let file =
             saved_files(&folder).into_iter().find(|it| it.ends_with("manifest") == (harm == "manifest")).unwrap();
         match harm {
-            "input" => folder.write("input", "two"),
+            "key" => folder.write("key", "the second key"),
             "missing" => std::fs::remove_file(folder.path(&file)).unwrap(),
             _ => folder.write(&file, xor(folder.read(&file), 1)),
         }
@@ -119,10 +126,10 @@ fn a_try_salvages_what_earlier_attempts_printed_and_reuse_takes_the_whole() {
 }
 
 #[test]
-fn a_drained_command_is_carried_on_from_what_it_saved_on_sigterm() {
+fn a_drained_command_is_carried_on_from_what_it_saved_over_a_lease_after_sigterm() {
     let folder = Folder::new();
     let script = r#"if [ -e state ]; then cat state; exit; fi
-        trap 'echo before; echo after > new; mv new state; exit 143' TERM; hold never || :"#;
+        trap 'sleep 11; echo before; echo after > new; mv new state; exit 143' TERM; hold never || :"#;
     let mut run = folder
         .start_body(&format!(r#"sh('''{script}''', checkpoint: ["state"]) on engine() | stdout()"#), "--grace 60s");
     run.until_held("never", 1);

@@ -86,3 +86,27 @@ fn an_answer_after_a_label_is_refused_since_it_may_be_a_draft() {
     folder.write("bin/worker.sh", WORKER.replace("do id=", "do printf 'starting on '; id="));
     folder.start_body(&format!("items([0]) | {ask}) | stdout()"), "").ends("failed").assert_says("a line of its own");
 }
+
+#[test]
+fn one_worker_takes_and_gives_the_files_of_many_items() {
+    let folder = Folder::new();
+    let script = r#"at=$(cut -d'"' -f6 <<< "$line"); ls -d ../item-* | wc -l; tr a-z A-Z < $at/in > $at/out"#;
+    let ask = worker(&folder, script);
+    folder.write("bin/worker.sh", format!("tally loaded >&2; {WORKER}"));
+    let call = format!(r#"items([n]) | {ask}, item_files: "item {{n}}" | bytes() | file("in"), keep: ["out"])"#);
+    let body = format!(
+        "range(20) | each(n => {{ let it = {call} on pool(size: 1); concat(it.files | each(f => f.data), it.stdout) }}, width: 4) | stdout()"
+    );
+    let ended = folder.start_body(&body, "").succeeds();
+    assert_eq!(ended.text(), String::from_iter((0..20).map(|n| format!("ITEM {n}1\n"))));
+    assert_eq!(folder.tally("loaded"), 1);
+}
+
+#[test]
+fn files_that_differ_between_items_are_named_as_the_cause_of_another_start() {
+    let folder = Folder::new();
+    let ask = worker(&folder, "echo 1");
+    let body =
+        format!(r#"range(2) | each(n => items([n]) | {ask}, files: "{{n}}" | bytes() | file("in"))) | stdout()"#);
+    assert_eq!(folder.start_body(&body, "").succeeds().stderr.matches("as `item_files`").count(), 1);
+}

@@ -4,62 +4,103 @@
 //! next attempt starts another.
 
 mod hearing;
+mod item;
 mod protocol;
 mod stock;
 
+pub use item::ItemFolder;
 pub use stock::{FilesHash, IdleWorkers, Kind};
 
 use super::folder::Folder;
+use super::keep::Keep;
 use super::spill::Spill;
-use super::{Attempt, Feed, Feeds, KILLED, Reads, Step, launch};
+use super::{Attempt, Feed, Feeds, Inbox, KILLED, Reads, Step, launch};
 use bytes::Bytes;
 use hearing::Hearing;
-use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, Piece};
+use offshoot_graph::{CommandEvent, CommandOption, CommandOutcome, CommandOutput, Piece};
 use protocol::Request;
+use std::sync::Arc;
 use stock::Worker;
 
 /// For an item, a line that a worker prints, and what is kept of its `stderr` for a reader.
 const TEXT_BYTES_MAX: usize = 16 << 20;
 /// A result up to this size is handed in before the next item starts, so that losing the engine redoes only that one.
 const PROMPT_RESULT_BYTES_MAX: usize = 4 << 10;
+const FILES_DIFFER: &str =
+    "[worker: another has started, since this item's `files` differ. Give an item its own as `item_files`]";
 
 fn too_long(what: &str) -> CommandOutcome {
     CommandOutcome::Failed(format!("{what} is over {} MiB", TEXT_BYTES_MAX >> 20))
 }
 
 impl Attempt {
-    /// The attempt's folder becomes the worker's, if it starts one. `files` is the hash of what is laid out there.
-    pub(super) async fn ask_worker(
-        &self,
+    /// Lays the item's own files out, waits for leave, asks, and gives what the worker has left for the item.
+    pub(super) async fn run_item(
+        self: &Arc<Self>,
         folder: &Folder,
+        argv: &[Bytes],
+        files: Option<Kind>,
+        keep: Keep,
+        mut inbox: Inbox,
+    ) -> Step<i64> {
+        let item = ItemFolder::create(self).await?;
+        let run = async {
+            if let Some((item, feeds)) = item.as_ref().zip(inbox.take_feeds(&self.spec, CommandOption::ItemFiles)) {
+                item.lay_out(self, feeds).await?;
+            }
+            self.await_leave().await?;
+            let Inbox { mut feeds, reads: [stdout, stderr, mut kept], .. } = inbox;
+            let asked = self.ask_worker((folder, item.as_ref()), argv, files, feeds.pop(), [stdout, stderr]);
+            let result = self.blame_disk(folder, self.watch_disk(folder, Box::pin(asked)).await).await;
+            if let Some(item) = item.as_ref().filter(|item| self.wants_outputs(&result) && item.folder.work().exists())
+            {
+                keep.collect(self, item.folder.work(), &result, &mut kept).await?;
+            }
+            result
+        };
+        let result = run.await;
+        if let Some(item) = item {
+            self.resources.remove(item.folder.root).await;
+        }
+        result
+    }
+
+    /// The attempt's folder becomes the worker's, if it starts one. `files` is the hash of what is laid out there.
+    async fn ask_worker(
+        &self,
+        (folder, item): (&Folder, Option<&ItemFolder>),
         argv: &[Bytes],
         files: Option<Kind>,
         feeds: Option<Feeds>,
         reads: [Reads; 2],
     ) -> Step<i64> {
-        let (request, line) = self.read_request(feeds).await?;
-        let kind = *blake3::hash(
-            &postcard::to_stdvec(&(
-                argv,
-                &self.spec.env,
-                files,
-                self.spec.limits,
-                &self.spec.image,
-                self.spec.shared_tree.map(|tree| tree.id),
-            ))
-            .expect("plain data"),
-        )
-        .as_bytes();
+        let (request, line) = self.read_request(feeds, item.map(ItemFolder::path)).await?;
+        let given = (argv, &self.spec.env, self.spec.limits, &self.spec.image, self.spec.shared_tree.map(|it| it.id));
+        let program: Kind = blake3::hash(&postcard::to_stdvec(&given).expect("plain data")).into();
+        let kind = files.map_or(program, |files| blake3::keyed_hash(&program, &files).into());
         let mut hearing = Hearing::new(self, &request);
         let status = loop {
             let idle = self.resources.workers.take(kind);
             let is_new = idle.is_none();
             self.account.work_in(Some(idle.as_ref().map_or(self.account.id().tag, |worker| worker.account)));
-            let worker = if let Some(worker) = idle { worker } else { self.start_worker(folder, argv, kind).await? };
+            let worker =
+                if let Some(worker) = idle { worker } else { self.start_worker(folder, argv, [program, kind]).await? };
             self.use_meter(worker.meter.clone());
-            let heard = hearing.ask(&worker, &line, is_new).await;
+            if is_new && self.resources.workers.has_other_files_than(&worker) {
+                self.say(FILES_DIFFER).await;
+            }
+            let lent = if let Some(item) = item { item.lend(self, &worker.folder).await } else { Ok(()) };
+            let heard = async {
+                lent.clone()?;
+                hearing.ask(&worker, &line, is_new).await
+            }
+            .await;
             let is_untouched = !is_new && worker.exit.initialized() && heard == Ok(false);
-            let status = hearing.conclude(&worker, heard).await;
+            let mut status = hearing.conclude(&worker, heard).await;
+            if let Some(item) = item.filter(|_| lent.is_ok()) {
+                let taken = item.take_back(self, &worker.folder).await;
+                status = status.and_then(|status| taken.map(|()| status));
+            }
             let status = self.check_disk_use(status == Ok(0)).await.and(status);
             let confirmed = self.confirm_image(worker.container.as_ref()).await;
             let is_wanted = confirmed.is_ok() && hearing.has_answer() && !self.abandoned.initialized();
@@ -77,7 +118,8 @@ impl Attempt {
                 break confirmed.and(status);
             }
         };
-        if self.spec.reports_exit && status.is_ok() && hearing.result.len() > PROMPT_RESULT_BYTES_MAX {
+        let is_large = hearing.result.len() > PROMPT_RESULT_BYTES_MAX || item.is_some() && self.spec.read[2];
+        if self.spec.reports_exit && status.is_ok() && is_large {
             self.emit(CommandEvent::Exited);
         }
         hearing.end_log().await?;
@@ -90,7 +132,7 @@ impl Attempt {
     }
 
     /// The request's line comes apart from it, since it may be large.
-    async fn read_request(&self, mut feeds: Option<Feeds>) -> Step<(Request, Spill)> {
+    async fn read_request(&self, mut feeds: Option<Feeds>, folder: Option<String>) -> Step<(Request, Spill)> {
         let (mut item, mut line) = (Spill::default(), Spill::default());
         while let Some(feeds) = &mut feeds
             && let Feed::Pieces(pieces) = feeds.next(self).await?
@@ -103,13 +145,13 @@ impl Attempt {
             }
         }
         let (item, _turn) = item.into_whole(&self.resources).await?;
-        let mut request = Request::new(&item).map_err(CommandOutcome::Failed)?;
+        let mut request = Request::new(&item, folder).map_err(CommandOutcome::Failed)?;
         drop(item);
         line.append(&self.resources, std::mem::take(&mut request.line).into()).await?;
         Ok((request, line))
     }
 
-    async fn start_worker(&self, folder: &Folder, argv: &[Bytes], kind: Kind) -> Step<Worker> {
+    async fn start_worker(&self, folder: &Folder, argv: &[Bytes], [program, kind]: [Kind; 2]) -> Step<Worker> {
         self.start_container(folder).await?;
         let launch::Launched { process, mut inputs, mut outputs, timer, .. } =
             launch::launch(self, folder, 0, argv).await?;
@@ -117,6 +159,7 @@ impl Attempt {
         let noted_beside = crate::script::may_leave_note(argv).then(|| folder.work());
         Ok(Worker {
             kind,
+            program,
             account: self.account.id().tag,
             folder: folder.give_away(),
             noted_beside,

@@ -35,13 +35,14 @@ fn even_null<'a, D: serde::Deserializer<'a>>(value: D) -> Result<Option<&'a RawV
 }
 
 impl Request {
-    pub fn new(item: &[u8]) -> Result<Self, String> {
+    pub fn new(item: &[u8], folder: Option<String>) -> Result<Self, String> {
         let item: &RawValue =
             serde_json::from_slice(item).map_err(|error| format!("a worker's item must be one JSON value: {error}"))?;
         // Long enough to be in no other line, and exact in any language's numbers.
         let id = fastrand::u64(10_u64.pow(14)..10_u64.pow(15));
+        let folder = folder.map_or(String::new(), |path| format!("\"folder\":\"{path}\","));
         // JSON has these only between its tokens.
-        let (start, item) = (format!("{{\"id\":{id},\"item\":"), item.get().split(['\r', '\n']));
+        let (start, item) = (format!("{{\"id\":{id},{folder}\"item\":"), item.get().split(['\r', '\n']));
         let mut line = Vec::with_capacity(start.len() + item.clone().map(str::len).sum::<usize>() + 2);
         [&start[..]].into_iter().chain(item).chain(["}\n"]).for_each(|part| line.extend_from_slice(part.as_bytes()));
         Ok(Self { id, line })
@@ -97,7 +98,7 @@ mod tests {
 
     #[test]
     fn only_a_line_with_the_id_is_an_answer() {
-        let request = Request::new(b"{\r\n  \"a\": 1\r\n}\r\n").unwrap();
+        let request = Request::new(b"{\r\n  \"a\": 1\r\n}\r\n", None).unwrap();
         assert_eq!(request.line, format!("{{\"id\":{},\"item\":{{  \"a\": 1}}}}\n", request.id).as_bytes());
         let judge = |line: &str| request.judge(line.replace("ID", &request.id.to_string()).as_bytes());
         assert_eq!(judge("{\"id\": 1, \"result\": 5}\n"), Ok(Line::Log));
@@ -108,12 +109,12 @@ mod tests {
         for shared in ["50%\r{\"id\": ID, \"result\": 1}\n", "  \"id\": ID,\n"] {
             assert!(judge(shared).unwrap_err().contains("a line of its own"));
         }
-        assert!(Request::new(b"1\n2\n").is_err() && Request::new(b"").is_err());
+        assert!(Request::new(b"1\n2\n", None).is_err() && Request::new(b"", None).is_err());
     }
 
     #[test]
     fn stray_text_is_parted_only_from_a_whole_answer_that_alone_has_the_id() {
-        let request = Request::new(b"1").unwrap();
+        let request = Request::new(b"1", None).unwrap();
         let stray = |line: &str| request.stray_length(line.replace("ID", &request.id.to_string()).as_bytes());
         let answer = r#"{"result": {"a": {}}, "id": ID}"#;
         for text in ["", ".", "50%\r", "{", "{{é}", "{'a': 1}", r#"{"a": 1}"#, &"{".repeat(1 << 20)] {

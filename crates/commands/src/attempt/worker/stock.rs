@@ -43,6 +43,8 @@ impl FilesHash {
 
 pub struct Worker {
     pub kind: Kind,
+    /// The same without its files.
+    pub program: Kind,
     /// That of the attempt which started it.
     pub account: u64,
     pub folder: PathBuf,
@@ -92,6 +94,11 @@ impl Worker {
 pub struct IdleWorkers(Mutex<Vec<Worker>>);
 
 impl IdleWorkers {
+    /// Whether one differs from this only in its files.
+    pub fn has_other_files_than(&self, new: &Worker) -> bool {
+        lock(&self.0).iter().any(|worker| worker.program == new.program && worker.kind != new.kind)
+    }
+
     pub fn take(&self, kind: Kind) -> Option<Worker> {
         let mut idle = lock(&self.0);
         idle.iter().rposition(|worker| worker.kind == kind).map(|at| idle.remove(at))

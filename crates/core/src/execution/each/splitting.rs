@@ -34,12 +34,18 @@ impl Execution {
     }
 
     fn has_place(&mut self, id: NodeId) -> bool {
-        let running = self.placed_items(id) + self.duplicates_in(id);
+        let may_run_ahead = matches!(
+            self.nodes[id].step().node.op,
+            offshoot_graph::Op::Each { stop_early: None, is_linked: false, .. }
+        );
+        let starved = if may_run_ahead { self.placement.starved_items(pool_owner(id)) as u64 } else { 0 };
+        let running = (self.placed_items(id) + self.duplicates_in(id)).saturating_sub(starved);
         let crowded = !self.has_memory_for_item(id) || self.has_items_to_unpark(id);
         let (crowded, each) = (crowded || self.has_failed_item(id), self.each(id));
         let (items, width, lead) = (each.items.len() as u64, each.width, each.lead);
         let is_narrow = running < width || running.saturating_sub(self.items_kept_to_width(id)) < width;
-        items == 0 || (is_narrow && !crowded && (lead.has_room(items) || !self.is_held_back(id)))
+        items == 0
+            || (is_narrow && !crowded && (lead.has_room(items.saturating_sub(starved)) || !self.is_held_back(id)))
     }
 
     /// An item is begun beyond the width only once the one before it is in the pool, so that they get there in order.

@@ -5,6 +5,9 @@
 
 mod health;
 mod placement;
+mod shares;
+
+pub(crate) use shares::fullest_with_room;
 
 use super::{Backend, Key, Launch, Placement, Report, Reports};
 use crate::protocol::{Reply, Session};

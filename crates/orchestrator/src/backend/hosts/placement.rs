@@ -69,14 +69,16 @@ pub(super) struct Machine {
     pub health: Health,
     engines: BTreeMap<Key, Needs>,
     pub used: Amounts,
+    /// The GPUs that are shared, with what each engine has of them. Each counts once in `used`.
+    shared_gpus: Vec<BTreeMap<Key, u64>>,
     /// The kind of engine that a run had it cleared for, and until when that counts.
     kept_for: BTreeMap<Session, (Needs, Duration)>,
 }
 
 impl Machine {
     pub fn new(offer: Offer) -> Self {
-        let (health, engines, used, kept_for) = Default::default();
-        Self { offer, health, engines, used, kept_for }
+        let (health, engines, used, shared_gpus, kept_for) = Default::default();
+        Self { offer, health, engines, used, shared_gpus, kept_for }
     }
 
     pub fn engines(&self) -> impl Iterator<Item = Key> {
@@ -85,12 +87,30 @@ impl Machine {
 
     pub fn add(&mut self, key: Key, needs: Needs) {
         self.used = sum(self.used, self.offer.taken_by(&needs));
+        if let Some(device) = self.shared_gpu_for(&needs) {
+            self.shared_gpus[device].insert(key, needs.gpu_share());
+            self.used[GPUS] -= 1;
+        } else if needs.gpu_share() < Needs::WHOLE_GPU {
+            self.shared_gpus.push([(key, needs.gpu_share())].into());
+        }
         self.engines.insert(key, needs);
     }
 
     pub fn remove(&mut self, key: Key) {
         let freed = self.engines.remove(&key).map(|needs| self.offer.taken_by(&needs));
         self.used = less(self.used, freed.unwrap_or_default());
+        let is_still_used = self.shared_gpus.iter_mut().any(|it| it.remove(&key).is_some() && !it.is_empty());
+        self.used[GPUS] += u64::from(is_still_used);
+        self.shared_gpus.retain(|sharers| !sharers.is_empty());
+    }
+
+    fn shared_gpu_for(&self, needs: &Needs) -> Option<usize> {
+        super::fullest_with_room(self.shared_gpus.iter().map(|it| it.values().sum()).enumerate(), needs.gpu_share())
+    }
+
+    fn has_room(&self, needs: &Needs, mut taken: Amounts) -> bool {
+        taken[GPUS] -= u64::from(self.shared_gpu_for(needs).is_some());
+        self.offer.has_room(needs, taken)
     }
 
     pub fn keep_for(&mut self, now: Duration, session: Session, needs: &Needs) {
@@ -138,7 +158,7 @@ impl Fleet<'_> {
         let mut reserved = BTreeMap::new();
         for needs in passed_over {
             let suiting = self.suiting(needs);
-            let is_full = !suiting.iter().any(|(_, machine)| machine.offer.has_room(needs, machine.used));
+            let is_full = !suiting.iter().any(|(_, machine)| machine.has_room(needs, machine.used));
             let likeliest = suiting.iter().min_by_key(|(_, machine)| machine.cost(self.now, session, needs));
             if let Some(&(id, machine)) = likeliest.filter(|_| is_full) {
                 reserve(&mut reserved, id, machine, needs);
@@ -162,7 +182,7 @@ impl Fleet<'_> {
     ) -> Option<(u64, &Machine)> {
         let roomy = self.suiting(needs).into_iter().filter(|&(id, machine)| {
             let taken = sum(machine.used, reserved.get(&id).copied().unwrap_or_default());
-            Some(id) != except && machine.offer.has_room(needs, taken)
+            Some(id) != except && machine.has_room(needs, taken)
         });
         roomy.min_by_key(|(_, machine)| machine.cost(self.now, session, needs))
     }
@@ -238,6 +258,16 @@ mod tests {
 
     fn cpus(count: u64) -> Needs {
         Needs { cpus: Some(count), ..Needs::default() }
+    }
+
+    #[test]
+    fn parts_of_a_gpu_fit_only_within_one_device() {
+        let part = |thousandths| Needs { gpus: Some(1), gpu_thousandths: Some(thousandths), ..Needs::default() };
+        let mut host = machine(&[], 4, 2, &[part(600), part(600), part(400)]);
+        assert_eq!([400, 600, 1000].map(|it| host.has_room(&part(it), host.used)), [true, false, false]);
+        let keys = Vec::from_iter(host.engines());
+        let used = keys.into_iter().map(|key| (host.remove(key), host.used[GPUS]).1);
+        assert_eq!(Vec::from_iter(used), [2, 1, 0]);
     }
 
     #[test]
