@@ -29,6 +29,12 @@ ENCODE = "ffmpeg -v error -threads 1 -i - -s 426x240 -c:v libx264 -preset ultraf
 ENCRYPT = f"openssl enc -aes-128-ctr -K {'5' * 32} -iv {'0' * 32}"
 PACK = f'{ENCRYPT} -in "$1" -out "$1.pak"'
 SUM = """awk '{ n[$1] += $2; b[$1] += $3 } END { for (r in n) printf "%s %.0f %.0f\\n", r, n[r], b[r] }'"""
+MIRROR = """import json, pathlib, sys
+for request in map(json.loads, sys.stdin):
+    photo = pathlib.Path(request["folder"], request["item"])
+    photo.with_suffix(".out").write_bytes(photo.read_bytes()[::-1])
+    print(json.dumps({"id": request["id"], "result": None}), flush=True)
+"""
 
 SOURCE_FILES = 2000
 FIXTURES = 24
@@ -174,6 +180,17 @@ def assets(trial: Trial) -> Job:
     return Job("job_assets", given, check, 200, width, payload=total, least=total, path_bytes=total + sizes[0])
 
 
+def photos(trial: Trial) -> Job:
+    source, expected = folders(trial)
+    for number in range(trial.scaled(1500, 1500 // QUICK_DIVISOR)):
+        photo = random.randbytes(150_000)
+        (source / f"{number:04}").write_bytes(photo)
+        (expected / f"{number:04}.out").write_bytes(photo[::-1])
+    total, workers = size_of(source), 4
+    given = {"source": source, "worker": MIRROR, "workers": workers}
+    return Job("job_photos", given, partial(same_files, expected), 300, workers, payload=total, least=total)
+
+
 def write_log(folder: Path, numbered_size: tuple[int, int]) -> None:
     (number, size), chance = numbered_size, random.Random()
     lines = (
@@ -203,6 +220,7 @@ JOBS = [
     ("job-build", "A checkout of 2,000 files is built, and tested in 8 shards, at 100 Mbit/s", build),
     ("job-release", "That checkout is packaged in 4 editions, each tried and saved, at 100 Mbit/s", release),
     ("job-assets", "60 assets, one of them a third of all, each packed on a fresh engine, at 200 Mbit/s", assets),
+    ("job-photos", "1,500 files of 150 KB go to a pool of 4 workers and come back, at 300 Mbit/s", photos),
     ("job-logs", "48 gzipped logs in a store are summed up on a pool of 4, at 25 Mbit/s", logs),
 ]
 ROWS = [row(name, about, job, TARGET, spares_root=job is logs) for name, about, job in JOBS]
