@@ -1,7 +1,11 @@
 //! Spreads a sequence of jobs over a few threads.
 
 use parking_lot::{Condvar, Mutex};
+use std::collections::HashMap;
 use std::thread;
+
+/// How many jobs the threads may get ahead of one that is held up, as on a busy machine.
+const LEAD_MAX: usize = 32;
 
 /// For work that takes only processor time.
 pub fn cores() -> usize {
@@ -16,25 +20,30 @@ pub fn in_order<J, R, E: Send>(
     work: impl Fn(J) -> Result<R, E> + Sync,
     finish: impl FnMut(R) -> Result<(), E> + Send,
 ) -> Result<(), E> {
-    struct Turn<F, E> {
-        number: usize,
+    struct Results<R, F, E> {
+        /// The number of the next to be finished.
+        due: usize,
+        early: HashMap<usize, Result<R, E>>,
         finish: F,
         error: Option<E>,
     }
     let threads = threads.min(jobs.size_hint().1.unwrap_or(threads));
-    let (jobs, has_passed) = (Mutex::new(jobs.fuse().enumerate()), Condvar::new());
-    let turn = Mutex::new(Turn { number: 0, finish, error: None });
+    let (jobs, has_moved_on) = (Mutex::new(jobs.fuse().enumerate()), Condvar::new());
+    let results = Mutex::new(Results { due: 0, early: HashMap::new(), finish, error: None });
     let next_job = || jobs.lock().next();
     let run = || {
         while let Some((number, job)) = next_job() {
-            let (result, mut turn) = (job.and_then(&work), turn.lock());
-            has_passed.wait_while(&mut turn, |turn| turn.number < number && turn.error.is_none());
-            if turn.error.is_none() {
-                turn.error = result.and_then(&mut turn.finish).err();
+            let (result, mut guard) = (job.and_then(&work), results.lock());
+            let (has_failed, all) = (result.is_err(), &mut *guard);
+            all.early.insert(number, result);
+            while all.error.is_none()
+                && let Some(result) = all.early.remove(&all.due)
+            {
+                (all.error, all.due) = (result.and_then(&mut all.finish).err(), all.due + 1);
+                has_moved_on.notify_all();
             }
-            turn.number += 1;
-            has_passed.notify_all();
-            if turn.error.is_some() {
+            has_moved_on.wait_while(&mut guard, |all| number >= all.due + LEAD_MAX && all.error.is_none());
+            if has_failed || guard.error.is_some() {
                 return;
             }
         }
@@ -44,5 +53,5 @@ pub fn in_order<J, R, E: Send>(
         (1..threads).for_each(|_| _ = thread::Builder::new().spawn_scoped(scope, run));
         run();
     });
-    turn.into_inner().error.map_or(Ok(()), Err)
+    results.into_inner().error.map_or(Ok(()), Err)
 }

@@ -2,7 +2,6 @@
 
 use super::tree::Tree;
 use crate::entry::{Entry, Kind};
-use crate::listing::Page;
 use crate::parallel;
 use crate::stamps::Stamp;
 use offshoot_os::{file_identity, path_from_bytes, random_id};
@@ -38,7 +37,7 @@ impl Tree {
             let page = self.listing.page(page)?;
             let mut stamps = self.stamps.of(&page)?;
             for (entry, stamp) in page.entries.iter().zip(&mut stamps) {
-                if may_have_changed && !entry.is_more() {
+                if !entry.is_more() {
                     *stamp = judge(entry, *stamp, &entry.place_in(from));
                 }
             }
@@ -52,18 +51,14 @@ impl Tree {
             judge_page,
             |(page, stamps)| self.stamps.write(page.first, &stamps),
         )?;
-        parallel::in_order(
-            parallel::cores(),
-            self.pages(),
-            |page| self.listing.page(page),
-            |page: Page| {
-                let mut stamps = self.stamps.of(&page)?;
-                for (entry, stamp) in page.entries.iter().zip(&mut stamps).filter(|(entry, _)| !entry.is_more()) {
-                    *stamp = salvage.take(entry, *stamp).map_err(entry.blame())?;
-                }
-                self.stamps.write(page.first, &stamps)
-            },
-        )
+        self.pages().try_for_each(|page| {
+            let page = self.listing.page(page?)?;
+            let mut stamps = self.stamps.of(&page)?;
+            for (entry, stamp) in page.entries.iter().zip(&mut stamps).filter(|(entry, _)| !entry.is_more()) {
+                *stamp = salvage.take(entry, *stamp).map_err(entry.blame())?;
+            }
+            self.stamps.write(page.first, &stamps)
+        })
     }
 }
 

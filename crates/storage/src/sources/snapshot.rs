@@ -79,7 +79,7 @@ impl Call {
         key_of(&self.args)
     }
 
-    fn scan(&self, store: &Store, mut matches: LocalListing, Snapshot { base, listing }: &Snapshot) -> Result<Seal> {
+    fn scan(&self, store: &Store, matches: LocalListing, Snapshot { base, listing }: &Snapshot) -> Result<Seal> {
         let root = store.root()?;
         let _turn = store.snapshots.turn.lock();
         let scan = Scan {
@@ -91,7 +91,7 @@ impl Call {
             fail: unlisted,
             order_bytes_max: (is_keyed(&self.args) == Some(true)).then_some(self.value_bytes_max),
         };
-        scan.run(std::iter::from_fn(|| matches.next_unopened().transpose())).inspect(|_| listing.end())
+        scan.run(matches.unopened().map_err(unlisted)?).inspect(|_| listing.end())
     }
 }
 

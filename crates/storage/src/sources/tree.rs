@@ -21,11 +21,14 @@ use offshoot_graph::{FileForm, FileKind, FileLayout, Value};
 use offshoot_os::{file_identity, path_bytes, path_from_bytes};
 use offshoot_treatment::{Memory, Start, Treatment};
 use serde::{Deserialize, Serialize};
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::mpsc::sync_channel;
+use std::{fs, io};
 
 const UNRECORDED_MAX: usize = 1024;
+const BATCH_MATCHES: usize = 128;
+const BATCHES_AHEAD: usize = 8;
 
 /// The glob of a call, and where it starts on disk.
 pub struct LocalGlob {
@@ -280,8 +283,8 @@ impl LocalListing {
         Ok(Some(version))
     }
 
-    fn next_entry(&mut self) -> Result<Option<filetree::Entry>> {
-        let found = self.reader.as_mut().and_then(Iterator::next).transpose().cant("read", self.name.as_ref())?;
+    fn accept(&mut self, found: Option<io::Result<filetree::Entry>>) -> Result<Option<filetree::Entry>> {
+        let found = found.transpose().cant("read", self.name.as_ref())?;
         if found.is_none() {
             self.note_listed(None)?;
         }
@@ -309,9 +312,19 @@ impl LocalListing {
         Ok(())
     }
 
-    /// For a snapshot, which reads few of the files.
-    pub fn next_unopened(&mut self) -> Result<Option<offshoot_blobs::Found>> {
-        let Some(entry) = self.next_entry()? else { return self.record().map(|()| None) };
+    /// For a snapshot, which reads few of the files. A thread walks ahead.
+    pub fn unopened(mut self) -> io::Result<impl Iterator<Item = Result<offshoot_blobs::Found>>> {
+        let (mut reader, (sender, batches)) = (self.reader.take().into_iter().flatten(), sync_channel(BATCHES_AHEAD));
+        // An empty batch is the end.
+        let walk = move || while sender.send(Vec::from_iter(reader.by_ref().take(BATCH_MATCHES))).is_ok() {};
+        std::thread::Builder::new().name("walk".into()).spawn(walk)?;
+        let batches = std::iter::repeat_with(move || batches.recv().expect("the walk outlasts its reader"));
+        let mut matches = batches.take_while(|batch| !batch.is_empty()).flatten();
+        Ok(std::iter::from_fn(move || self.take_unopened(matches.next()).transpose()).fuse())
+    }
+
+    fn take_unopened(&mut self, found: Option<io::Result<filetree::Entry>>) -> Result<Option<offshoot_blobs::Found>> {
+        let Some(entry) = self.accept(found)? else { return self.record().map(|()| None) };
         let version = self.claim(&entry)?;
         self.note(&entry, version)?;
         if self.unrecorded.len() >= UNRECORDED_MAX {
@@ -339,7 +352,8 @@ impl LocalListing {
 
 impl Listing for LocalListing {
     fn next(&mut self) -> Result<Option<Match>> {
-        let Some(entry) = self.next_entry()? else { return Ok(None) };
+        let found = self.reader.as_mut().and_then(Iterator::next);
+        let Some(entry) = self.accept(found)? else { return Ok(None) };
         let version = self.claim(&entry)?;
         let len = self.open(&entry, version)?;
         Ok(Some(Match { identity: self.note(&entry, version)?, len, header: entry.header }))
