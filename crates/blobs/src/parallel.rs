@@ -14,7 +14,7 @@ pub fn cores() -> usize {
 
 /// Takes the jobs one at a time, does their `work` side by side, and gives the results to `finish` in order. The first
 /// error ends it.
-pub fn in_order<J, R, E: Send>(
+pub fn in_order<J, R: Send, E: Send>(
     threads: usize,
     jobs: impl Iterator<Item = Result<J, E>> + Send,
     work: impl Fn(J) -> Result<R, E> + Sync,

@@ -320,7 +320,13 @@ impl LocalListing {
         std::thread::Builder::new().name("walk".into()).spawn(walk)?;
         let batches = std::iter::repeat_with(move || batches.recv().expect("the walk outlasts its reader"));
         let mut matches = batches.take_while(|batch| !batch.is_empty()).flatten();
-        Ok(std::iter::from_fn(move || self.take_unopened(matches.next()).transpose()).fuse())
+        // After an error, the walk's end must not be noted as the listing's.
+        let mut goes_on = true;
+        Ok(std::iter::from_fn(move || {
+            let found = goes_on.then(|| self.take_unopened(matches.next()))?;
+            goes_on = matches!(found, Ok(Some(_)));
+            found.transpose()
+        }))
     }
 
     fn take_unopened(&mut self, found: Option<io::Result<filetree::Entry>>) -> Result<Option<offshoot_blobs::Found>> {
