@@ -35,6 +35,8 @@ process groups; a pipe in packet mode loses its packets when `/dev/stdout` is op
 - It fetched the checkpoint while laying out its files. But a successor is laid out while the drained attempt is still in its
   grace, so it fenced that attempt off just before its last save. The fetch now follows the leave to start.
 - The simulator found that the recorder offered such a command for dormancy while it still waited for `stdin`.
+- The history check found engines that stayed for 6 s after a freeze past their lease. On waking, one offered a command that its guard
+  had killed, and lay dormant, since the log line about a checkpoint was never confirmed. Nothing is offered after the lease now.
 
 ## Grace and notice
 

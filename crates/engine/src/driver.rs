@@ -275,7 +275,10 @@ impl Driver {
                 let store = self.0.store.clone();
                 tasks.push(self.task(move |_| [Input::UploadsChecked { id, are_there: store.has_uploads(&states) }]));
             }
-            Action::LeaseUntil(time) => wiring.runner.extend_lease(time),
+            Action::LeaseUntil(time) => {
+                wiring.tapes.iter_mut().for_each(|tapes| tapes.offers_until = time);
+                wiring.runner.extend_lease(time);
+            }
             Action::WritePage { page, pieces } => tasks.push(self.task(move |spool| write_page(spool, page, pieces))),
             Action::ReadPage { page } => {
                 tasks.push(self.task(move |spool| [Input::PageRead { page, pieces: spool.read(page) }]));

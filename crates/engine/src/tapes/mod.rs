@@ -78,6 +78,8 @@ pub struct Tapes {
     written: BTreeSet<u64>,
     /// Their reads wait while the disk is behind.
     held_reads: Vec<(u64, CommandOrder)>,
+    /// The end of the present core's lease. From then on no attempt is offered, since the guard has killed it.
+    pub offers_until: Time,
 }
 
 impl Tapes {
@@ -94,7 +96,18 @@ impl Tapes {
         runtime.spawn(work_on_disk(ClipFiles::new(folder), jobs, mailbox.clone()));
         let (inputs, fresh, writes, written, held_reads) = Default::default();
         let (recorder, fresh_bytes_max) = (Recorder::new(id, limits), settings.limits.buffer_bytes / FRESH_PARTS);
-        Self { recorder, mailbox, inputs, fresh, fresh_bytes_max, disk, writes, written, held_reads }
+        Self {
+            recorder,
+            mailbox,
+            inputs,
+            fresh,
+            fresh_bytes_max,
+            disk,
+            writes,
+            written,
+            held_reads,
+            offers_until: Time::MAX,
+        }
     }
 
     /// Takes what is in the mailbox, and does what is due.
@@ -107,7 +120,7 @@ impl Tapes {
                 News::Written => self.writes -= 1,
             }
         }
-        if self.due() <= now {
+        if self.due() <= now && now < self.offers_until {
             self.recorder.tick(now);
         }
         self.follow(runner);
@@ -133,6 +146,7 @@ impl Tapes {
     /// The core has exited as an orphan. Returns once every command is frozen or gone.
     pub async fn freeze(&mut self, runner: &Runner) {
         runner.freeze().await;
+        self.offers_until = Time::MAX;
         self.recorder.on_orphaned(offshoot_os::now());
         self.follow(runner);
         self.inputs.clear();
