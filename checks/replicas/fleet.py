@@ -20,7 +20,7 @@ from relay import LOOPBACK, Relay
 
 TOKEN = "0123456789abcdef0123"
 _DATABASE_PORT = 5432
-_STORE_PORT = 8333
+STORE_PORT = 8333
 _ORCHESTRATOR_PORT = 7400
 _NOBODY = 65534
 _AS_NOBODY = f"setpriv --reuid {_NOBODY} --regid {_NOBODY} --clear-groups"
@@ -62,22 +62,22 @@ class Machine:
 
     def signal(self, number: int, *verbs: bytes) -> None:
         """Signals those of its processes whose first argument is among `verbs`, or all of them."""
-        for pid in self._processes(verbs):
+        for pid in self.processes(*verbs):
             with contextlib.suppress(OSError):
                 os.kill(pid, number)
 
     def restart(self, *verbs: bytes) -> None:
         """Stops those, and waits until they have ended."""
-        stopped = set(self._processes(verbs))
+        stopped = set(self.processes(*verbs))
         self.signal(signal.SIGTERM, *verbs)
-        while stopped & set(self._processes(verbs)):
+        while stopped & set(self.processes(*verbs)):
             time.sleep(0.1)
 
     def install(self, binary: Path) -> None:
         self.disk.with_suffix(".new").symlink_to(binary)
         self.disk.with_suffix(".new").rename(self.disk.with_suffix(".program"))
 
-    def _processes(self, verbs: tuple[bytes, ...]) -> Iterator[int]:
+    def processes(self, *verbs: bytes) -> Iterator[int]:
         parents = [self._power.pid]
         for parent in parents:
             with contextlib.suppress(OSError):
@@ -94,6 +94,9 @@ class Machine:
 
 
 class Fleet:
+    orchestrator_options = "--capacity 100"
+    host_options = "--tags late"
+
     def __init__(self, binary: Path, folder: Path, places: int, has_orchestrator: bool, keeps_releases: bool) -> None:
         self.binary, self.folder = binary, folder
         self.notices: list[tuple[str, Ending]] = []
@@ -124,6 +127,9 @@ class Fleet:
         logs = {machine: machine.disk.with_suffix(".log").read_text() for machine in self.orchestrators}
         return max(logs, key=lambda machine: logs[machine].rfind("leading") > logs[machine].rfind("standing by"))
 
+    def store_port_for(self, link: Relay) -> int:
+        return link.port
+
     def host_for(self, replica: Machine) -> Machine:
         return self.hosts[self.replicas.index(replica) % len(self.hosts)]
 
@@ -145,15 +151,15 @@ class Fleet:
     def _ask_store(self, method: str, path: str, *words: str) -> str:
         curl = ["curl", "-sm5", "--aws-sigv4", "aws:amz:us-east-1:s3", "-u", "test:test", "-X", method]
         curl += ["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
-        return subprocess.check_output([*curl, *words, f"http://{LOOPBACK}:{_STORE_PORT}/{path}"], text=True)
+        return subprocess.check_output([*curl, *words, f"http://{LOOPBACK}:{STORE_PORT}/{path}"], text=True)
 
     def _start_store(self) -> None:
         # It names sockets in /tmp after its ports.
         server = f"""mount -t tmpfs sockets /tmp
             TMPDIR=/tmp weed server -dir=. -ip={LOOPBACK} -ip.bind={LOOPBACK} -s3 \
-            -s3.config=s3.json -s3.port={_STORE_PORT} -s3.port.iceberg=0 -master.telemetry=false -master.peers=none \
+            -s3.config=s3.json -s3.port={STORE_PORT} -s3.port.iceberg=0 -master.telemetry=false -master.peers=none \
             -master.volumeSizeLimitMB=256 -volume.max=32 -volume.minFreeSpace=0"""
-        self.store = Machine(self.folder / "store", _STORE_PORT, server)
+        self.store = Machine(self.folder / "store", STORE_PORT, server)
         keys = [{"accessKey": "test", "secretKey": "test"}]
         identity = {"name": "test", "credentials": keys, "actions": ["Admin", "Read", "Write", "List"]}
         (self.store.disk / "s3.json").write_text(json.dumps({"identities": [identity]}))
@@ -186,18 +192,19 @@ class Fleet:
     def _start_engines(self) -> str:
         """Starts a leader, a standby and two hosts. Gives the options that use them."""
         ports, token = [_ORCHESTRATOR_PORT, _ORCHESTRATOR_PORT + 1], f"'{self.folder}/token'"
-        url = "tls://" + ",".join(f"{LOOPBACK}:{port}" for port in ports)
+        url = self.engines_url = "tls://" + ",".join(f"{LOOPBACK}:{port}" for port in ports)
         for number, port in enumerate(ports):
-            words = f"orchestrator --listen {LOOPBACK}:{port} --leader-lease s3://test/leader --capacity 100"
-            self.orchestrators.append(self._start_offshoot(f"orchestrator{number}", port, words))
-            words = f"host {url} --name host{number} --tags late --scratch scratch {self._releases}"
-            self.hosts.append(self._start_offshoot(f"host{number}", 0, words))
+            words = f"orchestrator --listen {LOOPBACK}:{port} --leader-lease s3://test/leader "
+            words += self.orchestrator_options
+            self.orchestrators.append(self.start_offshoot(f"orchestrator{number}", port, words))
+            words = f"host {url} --name host{number} {self.host_options} --scratch scratch {self._releases}"
+            self.hosts.append(self.start_offshoot(f"host{number}", 0, words))
         return f"--orchestrator {url} --orchestrator-token-file {token}"
 
-    def _start_offshoot(self, name: str, port: int, words: str, mounted_at: str = "/run/disk") -> Machine:
-        store = Relay(lambda: _STORE_PORT)
+    def start_offshoot(self, name: str, port: int, words: str, mounted_at: str = "/run/disk") -> Machine:
+        store = Relay(lambda: STORE_PORT)
         server = f"""AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=test AWS_REGION=us-east-1 \
-            AWS_ENDPOINT_URL=http://{LOOPBACK}:{store.port} '{self.folder / name}.program' {words} \
+            AWS_ENDPOINT_URL=http://{LOOPBACK}:{self.store_port_for(store)} '{self.folder / name}.program' {words} \
             --token-file '{self.folder}/token'"""
         machine = Machine(self.folder / name, port, server, mounted_at)
         machine.links["store"] = store
@@ -210,6 +217,6 @@ class Fleet:
         words = f"""serve --data data --listen {LOOPBACK}:{port} --state s3://test/runs \
             --database postgres://test@{LOOPBACK}:{database.port}/postgres {options} {self._releases} --resumes 100"""
         # Two have their data at the same path, and one doesn't.
-        replica = self._start_offshoot(f"replica{number}", port, words, f"/run/disk{number % 2}")
+        replica = self.start_offshoot(f"replica{number}", port, words, f"/run/disk{number % 2}")
         replica.links["database"] = database
         return replica

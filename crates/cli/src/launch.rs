@@ -35,6 +35,10 @@ impl Served {
             offshoot_os::watch_room(&offshoot_run::folder::local(state));
         }
         let briefing = self.briefing.as_deref().map(Briefing::take).transpose()?;
+        if let Some(shared) = briefing.as_ref().and_then(|briefing| briefing.shared_paths.clone()) {
+            offshoot_storage::keep_to_shared_paths(shared);
+            offshoot_s3::keep_to_one_thread();
+        }
         briefing.iter().try_for_each(Briefing::confine)?;
         Ok(briefing)
     }
@@ -176,6 +180,7 @@ impl Ready {
             events,
             echo: progress.as_ref().map_or_else(|| Box::new(std::io::sink()) as _, Progress::stderr),
             is_served: briefing.is_some(),
+            bulletin: briefing.as_ref().and_then(|it| it.bulletin.clone()).filter(|_| record.announces_take_overs),
             outbox: briefing.as_ref().and_then(|briefing| briefing.outbox.clone()),
             term: briefing.and_then(|briefing| briefing.term),
             scratch: options.local.scratch.as_ref().map(|scratch| scratch.join(record.scratch_name(state))),

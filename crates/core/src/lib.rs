@@ -38,4 +38,4 @@ pub use offshoot_fleet::EngineId;
 pub use plan::Dependence;
 pub use recorder::{Clip, DORMANCY_MAX, Recorder, RecorderAction, TapeLimits};
 pub use wire::Message;
-pub use wire::journal::{is_claim, is_spending};
+pub use wire::journal::{is_claim, is_lease, is_spending};

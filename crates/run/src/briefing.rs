@@ -36,6 +36,10 @@ pub struct Briefing {
     pub outbox: Option<PathBuf>,
     /// The next run of its group starts as it ends, so no command may outlast it.
     pub is_in_group: bool,
+    /// Where a replica keeps its [`Bulletin`](crate::take_overs::Bulletin), if that covers the run.
+    pub bulletin: Option<PathBuf>,
+    /// If the run may move between replicas, the folders that all of them have.
+    pub shared_paths: Option<Vec<PathBuf>>,
     /// The most that the operator allows, whatever the run's own options say.
     pub memory_max: Option<u64>,
     pub spool_max: Option<u64>,

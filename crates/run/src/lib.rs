@@ -14,6 +14,7 @@ pub mod residence;
 pub mod secrets;
 mod sources;
 pub mod success;
+pub mod take_overs;
 pub mod term;
 
 pub use briefing::Briefing;

@@ -38,6 +38,9 @@ pub struct Record {
     /// Of its page at the service that began it.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub url: String,
+    /// Each later root must [announce](crate::take_overs) itself.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub announces_take_overs: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -8,7 +8,7 @@
 //! | `endings/TERM` | How the run ended in that term. Its root writes it, since its service may be down. |
 
 use offshoot_core::Outcome;
-use offshoot_s3::{Result, notes};
+use offshoot_s3::{Object, Result, notes, wait};
 use serde::{Deserialize, Serialize};
 
 pub const TAKEN_OVER: &str = "another service took it over, or it was resumed elsewhere";
@@ -69,7 +69,9 @@ impl Term {
 
     /// Names the heir unless there is one, and gives whichever was named first.
     pub fn propose_heir(&self, heir: &Heir) -> Result<Heir> {
-        notes::write_if_new(&self.heir_url(), heir.note())?;
+        if wait(Object::parse(self.heir_url())?.write_if_new([heir.note().into()]))? {
+            return Ok(heir.clone());
+        }
         Ok(self.heir()?.unwrap_or(Heir::Barred))
     }
 

@@ -25,5 +25,5 @@ pub use exchange::repeated_begins;
 pub use listing::Listed;
 pub use marks::CacheFinder;
 pub use object::{Head, Metadata, Object};
-pub use runtime::{Task, wait};
+pub use runtime::{Task, keep_to_one_thread, wait};
 pub use upload::Upload;

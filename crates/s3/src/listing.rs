@@ -1,7 +1,7 @@
 //! What is in a folder, a page at a time. Not every server lists in the order of bytes.
 
 use crate::error::Result;
-use crate::object::Object;
+use crate::object::{Head, Object};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectStore;
@@ -58,6 +58,20 @@ impl Object {
             std::future::ready(Ok(path.map(|path| (it.last_modified.into(), path.into(), it.size))))
         });
         dated.try_collect().await.map_err(|error| self.cant("list", error))
+    }
+
+    /// One page of the objects at any depth whose keys come after this one, without their metadata. Also says whether more
+    /// follow.
+    pub async fn list_after(&self, key: Option<String>) -> Result<(Vec<(String, Head)>, bool)> {
+        let (prefix, options) = (self.prefix(), PaginatedListOptions { offset: key, ..Default::default() });
+        let page = self.bucket.client.list_paginated(Some(&*prefix).filter(|it| !it.is_empty()), options).await;
+        let page = page.map_err(|error| self.cant("list", error))?;
+        let objects = page.result.objects.into_iter().map(|it| {
+            let head =
+                Head { etag: it.e_tag, len: it.size, modified_s: it.last_modified.timestamp(), ..Head::default() };
+            (it.location.into(), head)
+        });
+        Ok((objects.collect(), page.page_token.is_some_and(|token| !token.trim().is_empty())))
     }
 
     fn list(&self, start: &str, delimiter: Option<&'static str>) -> BoxStream<'static, Result<Listed>> {

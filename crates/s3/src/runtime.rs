@@ -4,16 +4,26 @@ use crate::error::{Error, Result};
 use std::panic::resume_unwind;
 use std::pin::Pin;
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 
 /// They sign and encrypt, at about a gigabyte a second each.
-const WORKERS: usize = 3;
+static WORKERS: AtomicUsize = AtomicUsize::new(3);
+
+/// For a process of which a machine has thousands. Call it before the first request.
+pub fn keep_to_one_thread() {
+    WORKERS.store(1, Relaxed);
+}
 
 fn runtime() -> Result<&'static Runtime> {
     static RUNTIME: LazyLock<Result<Runtime>> = LazyLock::new(|| {
-        let built = Builder::new_multi_thread().worker_threads(WORKERS).thread_name("remote").enable_all().build();
+        let built = Builder::new_multi_thread()
+            .worker_threads(WORKERS.load(Relaxed))
+            .thread_name("remote")
+            .enable_all()
+            .build();
         built.map_err(|error| Error::other(format!("can't start the threads for object storage: {error}")))
     });
     RUNTIME.as_ref().map_err(Clone::clone)

@@ -66,6 +66,9 @@ pub struct ServeOptions {
     /// The most runs at once, on all replicas together
     #[arg(long, value_name = "N", default_value_t = 64, help_heading = "Limits")]
     pub concurrency: u32,
+    /// The most runs at once on this replica. With 0 it only answers requests
+    #[arg(long, value_name = "N", requires = "database", help_heading = "Limits")]
+    pub roots: Option<u32>,
     /// The most runs at once for one team, or without a name for each of the others. It can be given many times
     #[arg(long, value_name = "[TEAM=]N", value_parser = parse_team_limit, help_heading = "Limits")]
     pub team_concurrency: Vec<(Option<String>, u32)>,
@@ -127,6 +130,10 @@ pub struct ServeOptions {
 }
 
 impl ServeOptions {
+    pub fn takes_runs(&self) -> bool {
+        self.concurrency > 0 && self.roots != Some(0)
+    }
+
     /// The prefix under which replicas keep all that isn't in their database.
     pub(crate) fn shared_state(&self) -> Option<&str> {
         self.database.as_ref().and(self.state.as_deref())

@@ -90,6 +90,10 @@ impl Folder {
         self.mirror.is_some()
     }
 
+    pub fn check_server(&self) -> Result<()> {
+        self.mirror.as_ref().map_or(Ok(()), Mirror::check_server)
+    }
+
     /// Whether a root that this one has replaced may still be on its way out, and hold local files.
     pub fn may_be_shared(&self) -> bool {
         self.mirror.as_ref().is_some_and(Mirror::is_newly_taken)

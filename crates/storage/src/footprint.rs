@@ -7,7 +7,7 @@ use crate::encoding::key_of;
 use crate::error::{Context, Result, fail, found};
 use crate::journal::{self, Entry, Journal};
 use crate::own_folder::moved;
-use crate::remote::{Audit, Fact};
+use crate::remote::{Audit, Audited, Fact};
 use crate::root::Root;
 use crate::sources;
 use crate::staging::{Label, Linkers};
@@ -178,7 +178,12 @@ pub fn check_if_suspicious(root: &Root) -> Result<()> {
 
 /// Fails if another run has replaced a file that this one wrote.
 pub fn check_outputs(root: &Root) -> Result<()> {
-    let (mut remote, mut since_ns) = (Audit::new(root), i64::MIN);
+    check_outputs_after(root, Audited::default()).map(drop)
+}
+
+/// The same, but for the objects that a check has just looked at.
+pub fn check_outputs_after(root: &Root, earlier: Audited) -> Result<Audited> {
+    let (mut remote, mut since_ns) = (Audit::new(root, earlier), i64::MIN);
     visit(root, |entry| match entry {
         // That time is by the disk's own clock. The run's start is for a disk on which a rename doesn't count as a change.
         Entry::WrittenSince(changed_ns) => {
@@ -250,8 +255,8 @@ fn claim(root: &Root, entry: &Entry) -> Result<()> {
 }
 
 /// Takes over what earlier roots claimed, and fails unless the sources are as they read them.
-pub fn recall(root: &Root) -> Result<()> {
-    let (mut gone, mut remote) = ((0, None), Audit::new(root));
+pub fn recall(root: &Root, earlier: Audited) -> Result<Audited> {
+    let (mut gone, mut remote) = ((0, None), Audit::new(root, earlier));
     visit(root, |entry| {
         claim(root, entry)?;
         match entry {
@@ -275,14 +280,14 @@ pub fn recall(root: &Root) -> Result<()> {
             _ => Ok(()),
         }
     })?;
-    remote.finish()?;
+    let audited = remote.finish()?;
     if let (count, Some(first)) = gone {
         let others = if count > 1 { format!(", like {} more", count - 1) } else { String::new() };
         let notice =
             format!("`{}` has gone since the run read it{others}. What was read still counts", first.display());
         (root.observer)(OutputEvent::Notice(notice));
     }
-    Ok(())
+    Ok(audited)
 }
 
 fn visit(root: &Root, mut work: impl FnMut(&Entry) -> Result<()>) -> Result<()> {

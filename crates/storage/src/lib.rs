@@ -39,12 +39,13 @@ pub use copying::copy_to_store;
 pub use error::Error;
 pub use folder::{CHECKPOINTS_FOLDER, STATE_NAMES, STILL_GOING};
 pub use leftovers::{discard_staging, is_unborn};
+pub use own_folder::shared_paths::{keep_to_shared_paths, objection_to};
 pub use own_folder::{BackedUpOutputs, Content, Item, move_own_folder};
 pub use remote::series;
-pub use remote::{LOCAL_STATE_VARIABLE, NOTES_FOLDER, Ownership, local_folder};
+pub use remote::{KeptDownloads, LOCAL_STATE_VARIABLE, NOTES_FOLDER, Ownership, local_folder};
 pub use sinks::stored::StoredStream;
 pub use sinks::{OWN_STDOUT_VARIABLE, PipeReader, mend_own_stdout, own_stdout_start, restart_own_stdout};
 pub use status::{
-    OutputStatus, lacking, last_root, outputs, printed_bytes, recorded_run, stdout_offset, written_paths,
+    OutputStatus, has_record, lacking, last_root, outputs, printed_bytes, recorded_run, stdout_offset, written_paths,
 };
 pub use store::{Observer, OutputEvent, Recovered, Store};

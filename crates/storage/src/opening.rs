@@ -5,7 +5,7 @@ use crate::error::{Context, Error, Result, fail};
 use crate::folder::{Folder, JOURNAL};
 use crate::journal::{self, Entry, Journal, Summary};
 use crate::own_folder::{self, moved};
-use crate::remote::Mirror;
+use crate::remote::{Audited, Mirror};
 use crate::root::{LostBase, Root};
 use crate::sinks::{ClosedFolders, Kind, PipeReader, Piping, SinkState, Sinks, check_stdout_offset, printed_part};
 use crate::sources::{Identities, Relinked};
@@ -52,12 +52,14 @@ impl Store {
         may_take_over: MayTakeOver,
         take_record: TakeRecord,
     ) -> Result<(Arc<Self>, Vec<u8>), Error> {
+        let mut audited = None;
         if Location::is_object(path_bytes(dir)) {
             let copy = Mirror::peek(dir, false)?.map_or_else(|| journal::no_run(dir), Ok)?;
             let Recalled { root, summary, .. } = Recalled::read(Folder::lock(copy.path())?, Arc::new(drop))?;
             let is_a_copy = reader.exists && seal::is_a_copy_at(dir, summary.seal)?;
             check_stdout_offset(&root, &summary, reader.offset, is_a_copy, false)?;
-            footprint::check_outputs(&root).and_then(|()| footprint::recall(&root)).map_err(Error::Run)?;
+            let outputs = footprint::check_outputs_after(&root, Audited::default()).map_err(Error::Run)?;
+            audited = Some((root.run_id, [outputs, footprint::recall(&root, Audited::default()).map_err(Error::Run)?]));
         }
         let mut run = Recalled::read(take_folder(dir, may_take_over)?, observer)?;
         let is_a_copy = reader.exists && seal::is_a_copy(&run.root)?;
@@ -70,7 +72,8 @@ impl Store {
         // The last root may have died before its own sync.
         run.root.journal.sync()?;
         own_folder::restore(&run.root)?;
-        run.carry_on().map_err(Error::Run)?;
+        let (_, audited) = audited.filter(|(run_id, _)| *run_id == run.root.run_id).unwrap_or_default();
+        run.carry_on(audited).map_err(Error::Run)?;
         Ok(run.into_store(take_record)?)
     }
 
@@ -137,9 +140,9 @@ impl Recalled {
     }
 
     /// What is acknowledged appears even if a changed source then refuses the run, since no other root is left to show it.
-    fn carry_on(&mut self) -> Result<()> {
+    fn carry_on(&mut self, [outputs, sources]: [Audited; 2]) -> Result<()> {
         self.check_working_directory()?;
-        footprint::check_outputs(&self.root)?;
+        footprint::check_outputs_after(&self.root, outputs)?;
         footprint::recall_written(&self.root)?;
         unsaved::save_staged_again(&self.root, self.summary.sinks.values())?;
         commit::revoke_if_lost(&self.root, &mut self.summary, &self.last_acks)?;
@@ -151,7 +154,7 @@ impl Recalled {
         let is_printing = printing.is_some();
         self.claim_stdout()?;
         commit::recover(root, std::mem::take(&mut self.summary.sinks).into_values())?;
-        footprint::recall(root)?;
+        footprint::recall(root, sources)?;
         for tree in &self.untidy {
             let staging = root.areas.find(&root.staging_in(&root.locate(&tree.path), tree.id))?;
             staging.inspect(|staging| _ = offshoot_filetree::remove_tree(staging));

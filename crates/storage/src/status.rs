@@ -33,6 +33,11 @@ pub fn recorded_run(dir: &Path) -> Result<Option<Vec<u8>>, Error> {
     Ok(last_root(dir)?.map(|(run, _)| run))
 }
 
+/// Whether a root has been at a state in object storage.
+pub fn has_record(url: &Path) -> Result<bool, Error> {
+    Ok(Mirror::exists(url)?)
+}
+
 /// What the run was created with, and how many roots it has had. The run may be live.
 pub fn last_root(dir: &Path) -> Result<Option<(Vec<u8>, u32)>, Error> {
     if Location::is_object(path_bytes(dir)) {

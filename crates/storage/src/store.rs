@@ -62,6 +62,21 @@ impl Store {
     /// Starts the record of a new run. `run` is given back by [`Store::open`], and relative paths start from `base`.
     /// Here and in `open`, `dir` may be an `s3://` URL.
     pub fn create(dir: &Path, run: &[u8], base: &Path, observer: Observer) -> Result<Arc<Self>, Error> {
+        let store = Self::create_unsynced(dir, run, base, observer)?;
+        let root = store.root()?;
+        if root.folder.is_mirrored() {
+            root.folder.check_server()?;
+            // It has no lock, so only this keeps a second new run from taking the folder.
+            root.journal.sync()?;
+        }
+        // The run starts without waiting for this. A failure is remembered, and reported by the next sync.
+        let (journal, parent) = (root.journal.clone(), root.folder.path.join(".."));
+        let _ = std::thread::Builder::new().spawn(move || (journal.sync(), sync_dir(&parent)));
+        Ok(store)
+    }
+
+    /// The same for a state in object storage, which isn't this run's until the caller has synced it.
+    pub fn create_unsynced(dir: &Path, run: &[u8], base: &Path, observer: Observer) -> Result<Arc<Self>, Error> {
         let (folder, new_folders) = make_folder(dir)?;
         let header = Header {
             run_id: offshoot_os::random_id(),
@@ -75,15 +90,8 @@ impl Store {
         let state = (!folder.is_mirrored()).then_some(&*folder.path);
         let area = first_area(header.run_id, state, &path_from_bytes(&header.base));
         journal.append(&Entry::Area(path_bytes(&area)))?;
-        if folder.is_mirrored() {
-            // It has no lock, so only this keeps a second new run from taking the folder.
-            journal.sync()?;
-        }
         let root = Root::new(folder, journal, &header, 1, vec![area], observer);
         root.folder.path.ancestors().take(new_folders.max(1)).for_each(|made| root.unsynced.lock().name(made));
-        // The run starts without waiting for this. A failure is remembered, and reported by the next sync.
-        let (journal, parent) = (root.journal.clone(), root.folder.path.join(".."));
-        let _ = std::thread::Builder::new().spawn(move || (journal.sync(), sync_dir(&parent)));
         Ok(Arc::new(Self::with(Some(root))))
     }
 

@@ -11,6 +11,7 @@ mod faults;
 mod groups;
 mod interruptions;
 mod machine;
+mod many_roots;
 mod moving;
 mod object_storage;
 mod old_backups;

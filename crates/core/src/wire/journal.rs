@@ -35,6 +35,11 @@ pub fn is_spending(record: &[u8]) -> bool {
     matches!(decode(record).next(), Some(Ok(Entry::Spent(_))))
 }
 
+/// Whether a record only says how long the run's engines may outlive its root, and so covers no work.
+pub fn is_lease(record: &[u8]) -> bool {
+    !record.is_empty() && decode(record).all(|entry| matches!(entry, Ok(Entry::Orphans(_))))
+}
+
 pub(crate) fn encode(entries: impl IntoIterator<Item = Entry>) -> Vec<u8> {
     let add = |record, entry| postcard::to_extend(&entry, record).expect("an entry always encodes");
     entries.into_iter().fold(Vec::new(), add)

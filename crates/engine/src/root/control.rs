@@ -43,7 +43,7 @@ type Ask = Arc<dyn Fn(Request) -> oneshot::Receiver<Reply> + Send + Sync>;
 trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Endpoint {
     version: u32,
     address: SocketAddr,
@@ -74,7 +74,13 @@ impl Endpoint {
     }
 
     pub async fn ask(self, request: Request) -> io::Result<Reply> {
-        let (mut stream, mut reply) = (timeout(REMOTE_WAIT_MAX, self.call(Some(request))).await??, Vec::new());
+        self.ask_if_reached_in(REMOTE_WAIT_MAX, request).await
+    }
+
+    /// A root that has been reached has the usual time to answer.
+    pub async fn ask_if_reached_in(self, wait: Duration, request: Request) -> io::Result<Reply> {
+        let (mut stream, mut reply) =
+            (timeout(wait.min(REMOTE_WAIT_MAX), self.call(Some(request))).await??, Vec::new());
         timeout(REPLY_WAIT_MAX, stream.read_to_end(&mut reply)).await??;
         // A root of a later release may say what this one doesn't know, and is alive all the same.
         let reply = serde_json::from_value(serde_json::from_slice(&reply)?);

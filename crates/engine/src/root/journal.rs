@@ -64,7 +64,9 @@ pub fn write(
                 let is_revocable = acks.iter().any(|ack| Store::may_be_revoked(ack));
                 if health.is_ok() {
                     let ready = if group.has_claim { store.outdate_copies() } else { Ok(()) };
-                    let result = ready.and_then(|()| before_commit()).and_then(|()| store.commit(&group.record, &acks));
+                    let covers_work = !acks.is_empty() || !offshoot_core::is_lease(&group.record);
+                    let ready = ready.and_then(|()| if covers_work { before_commit() } else { Ok(()) });
+                    let result = ready.and_then(|()| store.commit(&group.record, &acks));
                     store.when_printed(|_| super::reporting::note_growth());
                     has_claimed |= group.has_claim;
                     saves_on = result.is_err() && has_claimed && !is_revocable;

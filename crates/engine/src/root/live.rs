@@ -179,6 +179,9 @@ impl Live {
             reports_to.is_some(),
         )
         .map_err(cannot("write in the state folder"))?;
+        if root.store.can_be_taken_over() {
+            runtime.spawn(ownership.clone().keep(root.place.to_string_lossy().into(), launch.bulletin));
+        }
         mark_as_begun(root, has_finally || launch.is_served)?;
         // An heir names itself and then looks for a record, so one of the two sees the other.
         if let Some(term) = launch.term.as_ref().filter(|_| incarnation == 1)
@@ -333,10 +336,6 @@ impl Writers {
         let ((orders, order_queue), (printed, printed_queue)) = (mpsc::channel(), mpsc::channel());
         let (store, events) = (root.store(), root.events.clone());
 
-        if store.can_be_taken_over() {
-            let ownership = ownership.clone();
-            spawn("ownership", driver, move |_| ownership.keep())?;
-        }
         let (ownership, interruption) = (ownership.clone(), interruption.clone());
         let unsent = events.clone();
         // What a commit covers never runs again, so no later root would write its log.

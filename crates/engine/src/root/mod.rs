@@ -29,7 +29,7 @@ use offshoot_os::Stderr;
 use offshoot_run::term::{self, Term};
 use offshoot_run::{Record, folder};
 use offshoot_s3::limits::{stop_waiting, within};
-use offshoot_storage::{Observer, OutputEvent, STILL_GOING, Store};
+use offshoot_storage::{KeptDownloads, Observer, OutputEvent, STILL_GOING, Store};
 use offshoot_treatment::{Fault, Registry};
 use reception::Reception;
 use records::Records;
@@ -117,6 +117,8 @@ pub struct Launch {
     pub term: Option<Term>,
     /// The service's folder for the run, if what the root writes there is to be sent to the store.
     pub outbox: Option<PathBuf>,
+    /// Where its replica says which runs are being taken over.
+    pub bulletin: Option<PathBuf>,
     /// The run is to end like this, and only its `finally` is to run.
     pub ended: Option<Outcome>,
 }
@@ -137,6 +139,8 @@ pub struct Successor {
     reception: Reception,
     state: PathBuf,
     run_id: String,
+    must_announce: bool,
+    _downloads: KeptDownloads,
     pub pipe_reader: offshoot_storage::PipeReader,
 }
 
@@ -148,6 +152,7 @@ impl Successor {
         accept: impl FnOnce(&Record) -> Result<T, E>,
     ) -> Result<(Self, Record, T), String> {
         let (process, reception) = start_process(timeout)?;
+        let _downloads = KeptDownloads::begin();
         let record = within(timeout, || Record::require(state))
             .inspect_err(|_| stop_waiting())
             .map_err(|error| error.to_string())?;
@@ -161,6 +166,8 @@ impl Successor {
                 reception,
                 state: state.into(),
                 run_id: record.id.clone(),
+                must_announce: record.announces_take_overs,
+                _downloads,
                 pipe_reader: Default::default(),
             },
             record,
@@ -183,7 +190,8 @@ impl Successor {
     }
 
     fn open(self, term: Option<&Term>, only_ends: bool, timeout: Option<Duration>) -> Result<Root, Outcome> {
-        let (Self { presence, process, reception, state, run_id, pipe_reader }, events) = (self, Events::default());
+        let (Self { presence, process, reception, state, run_id, must_announce, _downloads, pipe_reader }, events) =
+            (self, Events::default());
         let invalid = |message: String| Outcome::new(Status::Invalid, message);
         let url = state.to_str().filter(|url| Location::is_object(url.as_bytes())).map(|url| url.trim_end_matches('/'));
         let unreadable = |error: offshoot_s3::Error| invalid(error.to_string());
@@ -195,9 +203,10 @@ impl Successor {
         }
         // It is first asked once nothing else can refuse this root, since it ends the term of the run's last keeper.
         let is_first_ask = Cell::new(true);
+        let announce = || url.filter(|_| must_announce).map_or(Ok(()), offshoot_run::take_overs::announce);
         let is_our_term = || {
             let is_ours = match url.filter(|_| is_first_ask.replace(false)) {
-                Some(url) => term::succeed(url, term)?,
+                Some(url) => announce().and_then(|()| term::succeed(url, term))?,
                 None => !term.map_or(Ok(false), Term::has_heir)?,
             };
             if is_ours { Ok(()) } else { Err(Fault::Failed(term::TAKEN_OVER.into())) }
@@ -225,6 +234,8 @@ impl Successor {
                 fault.into()
             }
         })?;
+        // The first note may have expired while this process stood still.
+        announce().map_err(unreadable)?;
         Ok(Root {
             presence: Some(presence),
             process,
@@ -246,8 +257,13 @@ impl Root {
         let (encoded, base) = (record.encode().map_err(|error| error.to_string())?, &record.working_directory);
         // The run's own clock hasn't started, so a silent store could hold it past its timeout.
         let store = within(timeout, || {
-            term.map_or(Ok(()), Term::begin).map_err(|error| error.to_string())?;
-            Store::create(state, &encoded, base, observer(events.clone())).map_err(|error| error.to_string())
+            let Some(term) = term.cloned() else {
+                return Store::create(state, &encoded, base, observer(events.clone())).map_err(|it| it.to_string());
+            };
+            let begun = process.runtime().spawn_blocking(move || term.begin());
+            let store = Store::create_unsynced(state, &encoded, base, observer(events.clone()));
+            process.runtime().block_on(begun).expect("it doesn't panic").map_err(|error| error.to_string())?;
+            store.map_err(|error| error.to_string())
         })?;
         let (place, state) = (state.into(), make_local_folder(state)?);
         Ok(Self { presence: None, process, reception, place, state, store, events, records: None })

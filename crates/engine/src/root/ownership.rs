@@ -2,9 +2,11 @@
 
 use crate::driver::Driver;
 use offshoot_core::{Outcome, Status};
+use offshoot_run::take_overs::Bulletin;
 use offshoot_storage::{Ownership, Store};
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// How the message of a root that was replaced begins.
 pub const REPLACED: &str = "another root has taken over the run";
@@ -48,15 +50,27 @@ impl Watch {
         Self { store, driver, lease: lease.max(LEASE_MIN), loss: Arc::default() }
     }
 
-    /// Returns when the core has ended. It asks four times in a lease, and the rest of one is for the answer.
-    pub fn keep(&self) {
-        let mut asked = Instant::now();
+    /// Returns when the core has ended. It makes sure four times in a lease, and the rest of one is for the answer. The
+    /// store is asked only if the `bulletin` doesn't vouch for the run.
+    pub async fn keep(self, state: String, bulletin: Option<PathBuf>) {
+        // Nothing says how long ago this root took the run, so the first answer is the store's.
+        let (mut sure_at, mut has_asked, period) = (offshoot_os::now(), false, self.lease / 4);
         loop {
-            std::thread::sleep((self.lease / 4).saturating_sub(asked.elapsed()));
-            asked = Instant::now();
-            if self.driver.has_ended() || !self.confirm() {
+            tokio::time::sleep((sure_at + period).saturating_sub(offshoot_os::now())).await;
+            if self.driver.has_ended() {
                 return;
             }
+            let (bulletin, now) =
+                (bulletin.as_deref().filter(|_| has_asked).and_then(Bulletin::read), offshoot_os::now());
+            if let Some(time) = bulletin.and_then(|it| it.vouches(&state, sure_at, now)) {
+                sure_at = time;
+                continue;
+            }
+            let watch = self.clone();
+            if !tokio::task::spawn_blocking(move || watch.confirm()).await.unwrap_or(false) {
+                return;
+            }
+            (sure_at, has_asked) = (now, true);
         }
     }
 

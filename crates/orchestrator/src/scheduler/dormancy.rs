@@ -35,7 +35,10 @@ pub(super) struct Runner {
 impl<B: Backend> Scheduler<B> {
     /// Lets a connected run's engines lie dormant. All its roots have the same `id`.
     pub fn identify(&mut self, session: Session, id: String, reached_at: String) {
-        self.runs.entry(session).and_modify(|run| (run.id, run.reached_at) = (id, reached_at));
+        let Some(run) = self.runs.get_mut(&session) else { return };
+        // A root can't use the runners of another release.
+        let version = if id.is_empty() { "" } else { run.other_version.as_deref().unwrap_or(crate::protocol::VERSION) };
+        (run.id, run.reached_at) = (id + version, reached_at);
     }
 
     pub(super) fn badge(&self, session: Session, runner: RunnerId, machine: Key) -> Option<Badge> {

@@ -30,14 +30,8 @@ pub fn check(submission: &Submission, team: &str, queue: &Queue) -> Result<Progr
 /// Any replica may start a run, and any other may finish it.
 fn check_movable(submission: &Submission, program: &Program, arguments: &[Value], shared: &[PathBuf]) -> Result {
     let directory = submission.directory.as_ref().map(PathBuf::from);
-    let directory = directory.filter(|path| !local_paths::is_on_every_machine(path, shared));
-    let Some(path) = directory.or_else(|| local_paths::find(program, arguments, shared)) else { return Ok(()) };
-    Err(Error::Invalid(format!(
-        "`{}` is a path on one machine, but this service has replicas, and a run must be able to move between them. Use \
-         an s3:// URL, or a relative path with --upload or --download. If every replica has that folder, give it to \
-         `offshoot serve` as --shared-path",
-        path.display()
-    )))
+    let mut paths = directory.into_iter().chain(local_paths::find(program, arguments, shared));
+    paths.find_map(|path| offshoot_storage::objection_to(&path, shared)).map_or(Ok(()), |why| Err(Error::Invalid(why)))
 }
 
 /// For a run that was accepted without replicas. In doubt, it does.

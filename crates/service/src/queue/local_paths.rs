@@ -2,7 +2,7 @@
 
 use offshoot_graph::{Expr, Location, Op, Program, Value};
 use std::collections::HashSet;
-use std::path::{Component, Path, PathBuf};
+use std::path::PathBuf;
 
 /// The first argument of each is a path.
 const SOURCES_AND_SINKS: [&str; 5] = ["read", "read_files", "write", "write_files", "append"];
@@ -32,7 +32,7 @@ pub fn find(program: &Program, arguments: &[Value], shared: &[PathBuf]) -> Optio
                 Op::Builtin { ref name, .. } if SOURCES_AND_SINKS.contains(&name.as_str()) => {
                     if let Some(Ok(Location::Path(path))) = args.first().map(|path| Location::parse(&path.text))
                         && let path = offshoot_os::path_from_bytes(path)
-                        && !is_on_every_machine(&path, shared)
+                        && offshoot_storage::objection_to(&path, shared).is_some()
                     {
                         return Some(path);
                     }
@@ -51,14 +51,6 @@ pub fn find(program: &Program, arguments: &[Value], shared: &[PathBuf]) -> Optio
         }
     }
     None
-}
-
-pub fn is_on_every_machine(path: &Path, shared: &[PathBuf]) -> bool {
-    let is_shared = || {
-        path.starts_with("/dev") && path.components().count() == 3
-            || shared.iter().any(|folder| path.starts_with(folder))
-    };
-    !path.components().any(|part| part == Component::ParentDir) && (!path.has_root() || is_shared())
 }
 
 fn known(expr: &Expr, variables: &[Known]) -> Known {

@@ -16,6 +16,7 @@ mod replicas;
 mod retention;
 mod room;
 mod root;
+mod root_quota;
 mod rows;
 mod seal;
 mod secrets;
@@ -58,8 +59,8 @@ use uploads::Uploads;
 use webhook::Webhook;
 
 const ID_BYTES: usize = 8;
-/// Each takes a thread for a moment, and holds its program in memory.
-const STARTS_AT_ONCE_MAX: usize = 32;
+/// Each takes a thread for a moment, and holds its program in memory. After a take-over, it mostly waits for the store.
+const STARTS_AT_ONCE_MAX: usize = 128;
 /// The pause before the database is tried again, after a failure such as a full disk.
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// The same while the database is out of reach.
@@ -170,20 +171,21 @@ impl Queue {
     }
 
     async fn keep_dispatching(self: Arc<Self>) {
-        let claim = |db: &dyn Db, Self { replica, options, .. }: &Self| {
-            shares::claim(db, replica, options.concurrency, |team| options.concurrency_of(team))
-        };
         loop {
             if self.has_unanswered_claims.swap(false, Ordering::Relaxed) {
                 self.find_unanswered_claims().await;
             }
             self.room.wait().await;
-            for Row { run, .. } in self.claim(claim).await {
-                self.metrics.wait_seconds.observe(run.started_at.unwrap_or(run.queued_at) - run.queued_at);
-            }
+            self.note_waits(&self.claim(|db, queue| queue.claim_or_ask_for_help(db)).await);
             while timeout(DISPATCH_PERIOD, self.dispatch.notified()).await.is_err() && !self.has_unclaimed_place().await
             {
             }
+        }
+    }
+
+    fn note_waits(&self, claimed: &[Row]) {
+        for Row { run, .. } in claimed {
+            self.metrics.wait_seconds.observe(run.started_at.unwrap_or(run.queued_at) - run.queued_at);
         }
     }
 

@@ -7,7 +7,10 @@ use super::database::{Db, values};
 use super::{Queue, rows, supervisor};
 use crate::{Result, blocking};
 use offshoot_orchestrator::Releases;
+use offshoot_run::take_overs::Lookout;
+use parking_lot::Mutex;
 use std::collections::HashSet;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
@@ -20,7 +23,7 @@ pub const SILENCE_MAX: Duration = Duration::from_secs(3);
 const RETURN_TIME_MAX: Duration = Duration::from_secs(15);
 /// A replica that has had no answer from the store for this long lets its claims expire, since others may reach it.
 const STORE_SILENCE_MAX: Duration = Duration::from_secs(15);
-const STORE_PROBE_PERIOD: Duration = Duration::from_secs(2);
+const STORE_PROBE_PERIOD: Duration = Duration::from_secs(1);
 const CLAIMS_REVIEW_PERIOD: Duration = Duration::from_secs(5);
 /// Fewer orphans than this aren't worth sharing out.
 const TAKEN_AT_ONCE_MIN: u32 = 32;
@@ -72,19 +75,22 @@ pub fn count(db: &dyn Db) -> Result<u32> {
 
 /// Returns after the first heartbeat, before which this replica's claims would be taken for orphans.
 pub async fn join(queue: &Arc<Queue>) -> Result {
+    // Its time may be from before this machine was restarted.
+    _ = std::fs::remove_file(bulletin_path(queue));
     let witness = beat(queue, Witness::default()).await?;
     let (news_of_store, store_answered_at) = watch::channel(Instant::now());
     tokio::spawn(keep_probing_store(queue.clone(), news_of_store));
     tokio::spawn(keep_beating(queue.clone(), witness, store_answered_at));
     tokio::spawn(keep_reviewing_claims(queue.clone()));
-    if queue.options.concurrency > 0 {
+    if queue.options.takes_runs() {
         tokio::spawn(keep_taking_orphans(queue.clone()));
+        tokio::spawn(super::root_quota::keep_helping(queue.clone()));
     }
     Ok(())
 }
 
 async fn beat(queue: &Queue, mut witness: Witness) -> Result<Witness> {
-    let (replica, takes_runs) = (queue.replica.clone(), queue.options.concurrency > 0);
+    let (replica, takes_runs) = (queue.replica.clone(), queue.options.takes_runs());
     let releases = queue.options.releases.clone();
     let beat = move |db: &dyn Db| {
         heartbeat(db, &replica, db.now()?, &mut witness)?;
@@ -116,11 +122,21 @@ async fn keep_beating(queue: Arc<Queue>, mut witness: Witness, mut store_answere
     }
 }
 
+pub fn bulletin_path(queue: &Queue) -> PathBuf {
+    queue.options.data.join("take-overs.json")
+}
+
+/// The probe is a look for take-overs, which spares each root its own.
 async fn keep_probing_store(queue: Arc<Queue>, answered_at: watch::Sender<Instant>) {
+    let lookout = Arc::new(Mutex::new(Lookout::default()));
     loop {
         sleep(STORE_PROBE_PERIOD).await;
-        let url = format!("{}/.offshoot/probe", queue.options.shared_state().unwrap_or_default());
-        if let Ok(Ok(_)) = blocking(move || Ok(offshoot_s3::notes::read(&url))).await {
+        let (queue, lookout) = (queue.clone(), lookout.clone());
+        let look = move || {
+            let bulletin = lookout.lock().look(queue.options.shared_state().unwrap_or_default());
+            Ok(bulletin.map(|bulletin| _ = bulletin.write(&bulletin_path(&queue))))
+        };
+        if let Ok(Ok(())) = blocking(look).await {
             answered_at.send_replace(Instant::now());
         }
     }
@@ -146,10 +162,14 @@ async fn keep_taking_orphans(queue: Arc<Queue>) {
         let replica = queue.replica.clone();
         let counts = queue.database.read(move |db| Ok((rows::count_orphans(db, &replica)?, count(db)?))).await;
         if let Ok((orphans @ 1.., replicas)) = counts
+            && queue.may_have_room()
             && !queue.room.is_full().await
         {
             let share = orphans.div_ceil(replicas.max(1)).max(TAKEN_AT_ONCE_MIN);
-            for row in queue.claim(move |db, queue| take_orphans(db, &queue.replica, share)).await {
+            for row in queue
+                .claim(move |db, queue| take_orphans(db, &queue.replica, share.min(queue.room_for_roots(db)?)))
+                .await
+            {
                 log!("run {} takes over here from a replica that is silent", row.run.id);
             }
         }

@@ -87,6 +87,12 @@ impl Root {
         let is_saved = || offshoot_storage::recorded_run(state).map_err(Error::cannot("read the run's state"));
         reports::before_root(&folder, &run.state, matches!(mode, StartMode::Begin) && submission.is_some())?;
         briefing.outbox = reports::is_url(&run.state).then(|| folder.path.clone());
+        if let Some(prefix) = queue.options.shared_state().filter(|_| queue.is_shared()) {
+            let is_covered = run.state.rsplit_once('/').is_some_and(|(folder, _)| folder == prefix);
+            briefing.bulletin = is_covered.then(|| super::replicas::bulletin_path(queue));
+        }
+        let was_accepted_as_movable = queue.is_shared() && !row.has_home && submission.is_some();
+        briefing.shared_paths = was_accepted_as_movable.then(|| queue.options.shared_path.clone());
         let is_new = match mode {
             StartMode::Begin => true,
             StartMode::Resume => false,
@@ -104,7 +110,9 @@ impl Root {
                 Ok(record) => Ok(record.is_some_and(|record| record.is_movable)),
                 Err(error) => Err(Error::Failed(error.to_string())),
             };
-            if !folder.work().exists() && (is_new || briefing.outbox.is_some() && is_movable()?) {
+            if !folder.work().exists()
+                && (is_new || was_accepted_as_movable || briefing.outbox.is_some() && is_movable()?)
+            {
                 match submission.parts().next().is_none() {
                     true => fs::create_dir(folder.work()).map_err(Error::cannot_write("make the run's own folder"))?,
                     false => queue.uploads.unpack(row, submission, &folder.work())?,

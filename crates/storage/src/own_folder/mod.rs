@@ -11,6 +11,7 @@ mod moving;
 mod outputs;
 mod packs;
 mod restore;
+pub mod shared_paths;
 
 pub use backup::{Backup, back_up};
 pub use index::{Changes, Content, Item};

@@ -318,7 +318,9 @@ async fn publish_upload(root: &Root, staged: &Staged, upload: Upload) -> Result<
     let completed = upload.complete(&staged.parts).await;
     match (completed, unless_forbidden(root, object.head().await)) {
         // The answer to an earlier try may have been lost.
-        (_, Ok(Some(head))) if has_stamp(&head, staged) => Ok(()),
+        (_, Ok(Some(head))) if has_stamp(&head, staged) => {
+            note(root, super::footprint::own_version(&object.to_string(), &head))
+        }
         (Ok(etag), Ok(Some(head))) if !head.has_etag(etag.as_deref()) => {
             fail(format!("can't write `{object}`: something else wrote it at the same time, and the store kept that"))
         }

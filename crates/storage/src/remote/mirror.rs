@@ -9,7 +9,7 @@
 //! of the folder, and not its age.
 
 use super::wait;
-use crate::encoding::{decode, encode};
+use crate::encoding::{decode, encode, key_of};
 use crate::error::{Context, Result, fail};
 use crate::folder::{DATA, LOCK, open_private};
 use crate::journal::{already_a_run, no_run, read_if_begun};
@@ -21,10 +21,11 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use offshoot_graph::Location;
 use offshoot_os::{create_private_dir, path_bytes, write_at};
 use offshoot_s3::limits::REQUESTS_MAX;
-use offshoot_s3::{Listed, Object};
+use offshoot_s3::{Listed, Object, Task};
 use offshoot_treatment::Fault;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
 use std::future::ready;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -59,6 +60,7 @@ const MERGED_OBJECTS_MIN: usize = 32;
 const MERGED_BYTES_MAX: u64 = 512 << 10;
 /// Reading an object that is no larger takes no longer than reading its header.
 const SMALL_BYTES_MAX: u64 = 16 << 10;
+const KEPT_BYTES_MAX: usize = 2 << 20;
 
 /// The bytes that follow it replace a file's from `offset` to its end.
 #[derive(Serialize, Deserialize)]
@@ -92,6 +94,8 @@ pub struct Mirror {
     /// The first number that this root hasn't taken. It changes under the lock of `state`, which a save holds for long.
     next: AtomicU64,
     state: Mutex<State>,
+    /// A put that must be refused.
+    probe: Mutex<Option<Task<offshoot_s3::Result<bool>>>>,
 }
 
 #[derive(Default)]
@@ -111,6 +115,40 @@ struct Saved {
 struct Numbered {
     number: u64,
     len: u64,
+    /// A hash of its URL and ETag, if it has one.
+    version: Option<u64>,
+}
+
+/// While it lasts, this process downloads a record's small objects only once. A new root reads the record three times.
+pub struct KeptDownloads(());
+
+/// By [`Numbered::version`].
+static KEPT_DOWNLOADS: Mutex<Option<HashMap<u64, Bytes>>> = Mutex::new(None);
+
+impl KeptDownloads {
+    pub fn begin() -> Self {
+        *KEPT_DOWNLOADS.lock() = Some(HashMap::new());
+        Self(())
+    }
+}
+
+impl Drop for KeptDownloads {
+    fn drop(&mut self) {
+        *KEPT_DOWNLOADS.lock() = None;
+    }
+}
+
+async fn read_once(object: &Object, version: Option<u64>) -> Result<Option<Bytes>> {
+    if let Some(kept) = version.and_then(|version| KEPT_DOWNLOADS.lock().as_ref()?.get(&version).cloned()) {
+        return Ok(Some(kept));
+    }
+    let content = object.read().await?;
+    if let (Some(kept), Some(version), Some(content)) = (&mut *KEPT_DOWNLOADS.lock(), version, &content)
+        && kept.values().chain([content]).map(Bytes::len).sum::<usize>() <= KEPT_BYTES_MAX
+    {
+        kept.insert(version, Bytes::copy_from_slice(content));
+    }
+    Ok(content)
 }
 
 /// Where this machine keeps a run's events, logs and control endpoint: `state` itself, unless that is a URL.
@@ -147,6 +185,7 @@ impl Mirror {
             taken_at: None,
             next: 0.into(),
             state: Mutex::default(),
+            probe: Mutex::default(),
         })
     }
 
@@ -162,12 +201,20 @@ impl Mirror {
             return Self::fence(url, &has_not_begun, true);
         }
         // Some servers ignore the condition, and would let two roots overwrite each other's records.
-        let stranger = mirror.writer.wrapping_add(1);
-        if wait(mirror.put_as(stranger, 0, "", 0, Bytes::new()))?.is_none() {
-            return fail(format!("`{}` can't hold a run's state: its server ignores `If-None-Match`", url.display()));
-        }
+        let (first, stranger) = (mirror.object(0)?, encode_header(mirror.writer.wrapping_add(1), "", 0, &[]));
+        *mirror.probe.lock() = Some(Task::spawn(async move { first.write_if_new([stranger]).await })?);
         mirror.next.store(1, SeqCst);
         Ok(mirror)
+    }
+
+    /// Fails unless the server of a new run keeps to conditions. No save succeeds before this has.
+    pub fn check_server(&self) -> Result<()> {
+        let probe = self.probe.lock().take();
+        if probe.map_or(Ok(false), offshoot_s3::wait)? {
+            let url = self.series.parent();
+            return fail(format!("`{url}` can't hold a run's state: its server ignores `If-None-Match`"));
+        }
+        Ok(())
     }
 
     /// Starts empty, in `folder`, after whatever an earlier try has saved. There must be no root.
@@ -223,6 +270,10 @@ impl Mirror {
         fail(format!("can't take over the run in `{}`: another root keeps writing there", url.display()))
     }
 
+    pub fn exists(url: &Path) -> Result<bool> {
+        Ok(!wait(list(&series_of(url)?))?.is_empty())
+    }
+
     /// Fetches the journal and the ledger, or the whole folder, and changes nothing.
     pub fn peek(url: &Path, with_data: bool) -> Result<Option<TempDir>> {
         let (mirror, mut unfetched) = (Self::new(series_of(url)?, &std::env::temp_dir())?, 0);
@@ -255,6 +306,7 @@ impl Mirror {
             return fail(format!("another root has taken over the run in `{}`", self.series));
         }
         self.next.store(number + 1, SeqCst);
+        self.check_server()?;
         state.objects.push(Saved { number, file: name.into(), offset });
         drop(state);
         self.remove_where(|it| it.number < number && it.offset >= offset && it.file == name);
@@ -322,8 +374,7 @@ impl Mirror {
 
     /// Puts an object, or gives the start of another that has its number.
     async fn put_as(&self, writer: u64, number: u64, name: &str, offset: u64, data: Bytes) -> Result<Option<Bytes>> {
-        let header = Header { version: VERSION, writer, name: name.into(), offset, crc: seal(name, offset, &data) };
-        let (object, header) = (self.object(number)?, Bytes::from(encode(&header)));
+        let (object, header) = (self.object(number)?, encode_header(writer, name, offset, &data));
         if object.write_if_new([header.clone(), data]).await? {
             return Ok(None);
         }
@@ -334,7 +385,7 @@ impl Mirror {
 
     /// Replays objects into the local copy. Returns false if one has been removed meanwhile.
     async fn fetch(&self, mut listed: &[Numbered], with_data: bool) -> Result<bool> {
-        let download = async |Numbered { number, len }: &Numbered| {
+        let download = async |Numbered { number, len, version }: &Numbered| {
             let object = self.object(*number)?;
             if !with_data
                 && *len > SMALL_BYTES_MAX
@@ -343,7 +394,7 @@ impl Mirror {
             {
                 return Ok((*number, Some(Bytes::new())));
             }
-            Result::<_>::Ok((*number, object.read().await?))
+            Result::<_>::Ok((*number, read_once(&object, *version).await?))
         };
         let is_unwanted = |content: &[u8]| !with_data && header_of(content).is_some_and(|it| it.name.starts_with(DATA));
         let mut is_whole = true;
@@ -420,6 +471,10 @@ fn numbered(series: &Object, number: u64) -> Result<Object> {
     Ok(series.below(&format!("{number:0NUMBER_DIGITS$}"))?)
 }
 
+fn encode_header(writer: u64, name: &str, offset: u64, data: &[u8]) -> Bytes {
+    encode(&Header { version: VERSION, writer, name: name.into(), offset, crc: seal(name, offset, data) }).into()
+}
+
 fn header_of(start: &[u8]) -> Option<Header> {
     postcard::take_from_bytes(start).ok().map(|(header, _)| header)
 }
@@ -435,8 +490,9 @@ fn series_of(url: &Path) -> Result<Object> {
 async fn list(series: &Object) -> Result<Vec<Numbered>> {
     let number = |object: Object| object.key().strip_prefix(&series.prefix())?.parse::<u64>().ok();
     let listed = series.list_tree("").try_filter_map(async |listed| {
-        let len = if let Listed::Object { len, .. } = listed { len } else { 0 };
-        Ok(number(listed.into_object()).map(|number| Numbered { number, len }))
+        let Listed::Object { object, etag, len } = listed else { return Ok(None) };
+        let version = etag.map(|etag| key_of(&(object.to_string(), etag, len)));
+        Ok(number(object).map(|number| Numbered { number, len, version }))
     });
     let mut listed: Vec<_> = listed.try_collect().await?;
     listed.sort_unstable_by_key(|it| it.number);

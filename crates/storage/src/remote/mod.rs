@@ -26,10 +26,10 @@ pub mod web;
 
 pub use batch::Batch;
 pub use completion::{Completion, at_once, check_given_again};
-pub use footprint::{Audit, Fact};
+pub use footprint::{Audit, Audited, Fact};
 pub use leftovers::{Leftovers, sweep, sweep_late};
 pub use lookout::look_out;
-pub use mirror::{LOCAL_STATE_VARIABLE, Mirror, NOTES_FOLDER, Ownership, local_folder};
+pub use mirror::{KeptDownloads, LOCAL_STATE_VARIABLE, Mirror, NOTES_FOLDER, Ownership, local_folder};
 
 use crate::error::Result;
 

@@ -3,21 +3,33 @@
 //! Each object is a *segment*, named by the offset of its first byte. It is put only if that name is free, so writers
 //! agree on where segments end, and a reader that has one knows the name of the next. An empty object `OFFSET.start`
 //! says that the stream starts afresh there.
+//!
+//! Many small segments are also copied into one *pack*, and many packs into one of the next level, so a long stream is
+//! listed and read in few requests. The segments stay, since a free name would let a replaced root write there.
 
 use super::NOTES_FOLDER;
 use bytes::{Buf, BufMut, Bytes};
-use futures::TryStreamExt;
 use futures::future::try_join_all;
 use offshoot_s3::limits::REQUESTS_MAX;
-use offshoot_s3::{Error, Listed, Object, Result};
-use std::collections::VecDeque;
-use std::ops::Range;
+use offshoot_s3::{Error, Object, Result, Task};
+use std::collections::{BTreeMap, VecDeque};
+use tokio::sync::Semaphore;
 
 const START_SUFFIX: &str = ".start";
 /// A checksum, and then the [`Author`].
 const HEADER_BYTES: usize = 8 + 4 + 8;
 /// A reader fetches segments together until they hold this much.
 const BATCH_BYTES: u64 = 2 << 20;
+/// Packs are named `0-OFFSET-LEVEL`, and so are listed before any segment.
+const PACK_PREFIX: &str = "0-";
+/// A pack holds at least this many pieces and at most this much.
+const PACKED_PIECES_MIN: usize = 32;
+const PACK_BYTES_MAX: u64 = 1 << 20;
+/// One small segment in this many has its writer look for something to pack.
+const PACKING_ODDS: u64 = 64;
+
+/// A process packs one series at a time, which bounds its memory.
+static PACKING: Semaphore = Semaphore::const_new(1);
 
 /// The URL of something that a service's run reports, below the URL of its state.
 pub fn report_url(state: &str, name: &str) -> String {
@@ -43,7 +55,15 @@ pub struct Segment {
 pub struct SeriesIndex {
     pub start: u64,
     pub end: u64,
-    segments: VecDeque<Range<u64>>,
+    pieces: VecDeque<Piece>,
+}
+
+/// A pack, or at level 0 a segment.
+#[derive(Clone, Copy)]
+struct Piece {
+    start: u64,
+    end: u64,
+    level: u32,
 }
 
 impl Series {
@@ -51,8 +71,8 @@ impl Series {
         Object::parse(url).map(Self)
     }
 
-    fn object(&self, offset: u64, suffix: &str) -> Result<Object> {
-        self.0.below(&format!("{offset:020}{suffix}"))
+    fn object(&self, offset: u64, level: u32) -> Result<Object> {
+        self.0.below(&if level == 0 { format!("{offset:020}") } else { format!("{PACK_PREFIX}{offset:020}-{level}") })
     }
 
     fn lacks(&self, offset: u64) -> Error {
@@ -60,40 +80,88 @@ impl Series {
     }
 
     pub async fn index(&self) -> Result<SeriesIndex> {
-        let (mut listing, mut start, mut segments) = (self.0.list_tree(""), 0, Vec::new());
-        while let Some(listed) = listing.try_next().await? {
-            let Listed::Object { object, len, .. } = listed else { continue };
-            let name = object.key().rsplit('/').next().unwrap_or_default();
-            if let Some(Ok(offset)) = name.strip_suffix(START_SUFFIX).map(str::parse) {
-                start = start.max(offset);
-            } else if let Ok(offset) = name.parse::<u64>() {
-                segments.push(offset..offset + len.saturating_sub(HEADER_BYTES as u64));
+        let mut index = SeriesIndex { start: 0, end: 0, pieces: VecDeque::new() };
+        // The longest that starts at each offset.
+        let (mut found, mut after) = (BTreeMap::<u64, Piece>::new(), None);
+        loop {
+            let (page, has_more) = self.0.list_after(after).await?;
+            for (key, head) in &page {
+                let name = key.rsplit('/').next().unwrap_or_default();
+                let (offset, level) =
+                    name.strip_prefix(PACK_PREFIX).and_then(|it| it.split_once('-')).unwrap_or((name, "0"));
+                if let Some(Ok(start)) = name.strip_suffix(START_SUFFIX).map(str::parse) {
+                    if start > index.start {
+                        index = SeriesIndex { start, end: start, pieces: VecDeque::new() };
+                    }
+                } else if let (Ok(start), Ok(level)) = (offset.parse(), level.parse()) {
+                    let piece = Piece { start, end: start + head.len.saturating_sub(HEADER_BYTES as u64), level };
+                    found
+                        .entry(start)
+                        .and_modify(|it| *it = if it.end < piece.end { piece } else { *it })
+                        .or_insert(piece);
+                }
             }
+            while let Some(&piece) = found.get(&index.end).filter(|piece| piece.end > piece.start) {
+                index.end = piece.end;
+                index.pieces.push_back(piece);
+            }
+            if !has_more {
+                let has_gap = found.range(index.start..).any(|(_, it)| it.end > index.end || it.start == index.end);
+                return if has_gap { Err(self.lacks(index.end)) } else { Ok(index) };
+            }
+            let last = page.into_iter().map(|(key, _)| key).max().ok_or_else(|| self.lacks(index.end))?;
+            after = Some(last.max(self.object(index.end.saturating_sub(1), 0)?.key().into()));
         }
-        segments.retain(|segment| segment.start >= start);
-        segments.sort_unstable_by_key(|segment| segment.start);
-        let join = |end, next: &Range<u64>| if next.start == end { Ok(next.end) } else { Err(self.lacks(end)) };
-        Ok(SeriesIndex { start, end: segments.iter().try_fold(start, join)?, segments: segments.into() })
     }
 
     pub async fn start_afresh(&self, offset: u64) -> Result<()> {
-        self.object(offset, START_SUFFIX)?.write([]).await
+        self.0.below(&format!("{offset:020}{START_SUFFIX}"))?.write([]).await
     }
 
     /// `offset` must be where a segment ends, and the data not empty. Gives whichever segment is there afterwards.
     pub async fn put(&self, offset: u64, segment: Segment) -> Result<Segment> {
+        if !self.put_if_new(offset, 0, &segment).await? {
+            return self.get(offset, 0).await?.ok_or_else(|| self.lacks(offset));
+        }
+        let is_small = segment.data.len() as u64 <= PACK_BYTES_MAX / PACKED_PIECES_MIN as u64;
+        if is_small
+            && checksum(offset, &segment.data).is_multiple_of(PACKING_ODDS)
+            && let Ok(turn) = PACKING.try_acquire()
+        {
+            let series = self.clone();
+            Task::detach(async move { (series.pack().await, turn) });
+        }
+        Ok(segment)
+    }
+
+    async fn put_if_new(&self, offset: u64, level: u32, segment: &Segment) -> Result<bool> {
         let mut header = Vec::with_capacity(HEADER_BYTES);
         header.put_u64_le(checksum(offset, &segment.data));
         header.put_u32_le(segment.author.incarnation);
         header.put_u64_le(segment.author.id);
-        if self.object(offset, "")?.write_if_new([header.into(), segment.data.clone()]).await? {
-            return Ok(segment);
-        }
-        self.get(offset).await?.ok_or_else(|| self.lacks(offset))
+        self.object(offset, level)?.write_if_new([header.into(), segment.data.clone()]).await
     }
 
-    async fn get(&self, offset: u64) -> Result<Option<Segment>> {
-        let Some(mut data) = self.object(offset, "")?.read().await? else { return Ok(None) };
+    /// Packs each long enough run of pieces of one level.
+    pub async fn pack(&self) -> Result<()> {
+        let mut pieces = self.index().await?.pieces;
+        while let Some(&Piece { start, level, .. }) = pieces.front() {
+            let count = pieces.iter().take_while(|it| it.level == level && it.end - start <= PACK_BYTES_MAX).count();
+            let listed = VecDeque::from_iter(pieces.drain(..count.max(1)));
+            if count >= PACKED_PIECES_MIN {
+                let (mut reader, mut data) =
+                    (SeriesReader { series: self.clone(), first: start, next: start, listed }, Vec::new());
+                while !reader.listed.is_empty() {
+                    data.extend(reader.read().await?);
+                }
+                self.put_if_new(start, level + 1, &Segment { author: Author::default(), data: data.into() }).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn get(&self, offset: u64, level: u32) -> Result<Option<Segment>> {
+        let Some(mut data) = self.object(offset, level)?.read().await? else { return Ok(None) };
         if data.len() <= HEADER_BYTES {
             return Err(self.lacks(offset));
         }
@@ -102,10 +170,10 @@ impl Series {
     }
 
     /// Reads what follows the first `skipped` bytes after the start.
-    pub fn reader(self, SeriesIndex { start, end, mut segments }: SeriesIndex, skipped: u64) -> SeriesReader {
+    pub fn reader(self, SeriesIndex { start, end, mut pieces }: SeriesIndex, skipped: u64) -> SeriesReader {
         let first = start.saturating_add(skipped);
-        segments.retain(|segment| segment.end > first);
-        SeriesReader { series: self, first, next: segments.front().map_or(end, |it| it.start), listed: segments }
+        pieces.retain(|piece| piece.end > first);
+        SeriesReader { series: self, first, next: pieces.front().map_or(end, |it| it.start), listed: pieces }
     }
 }
 
@@ -119,7 +187,7 @@ pub struct SeriesReader {
     first: u64,
     /// Where the next segment starts.
     next: u64,
-    listed: VecDeque<Range<u64>>,
+    listed: VecDeque<Piece>,
 }
 
 impl SeriesReader {
@@ -132,9 +200,10 @@ impl SeriesReader {
     pub async fn read(&mut self) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
         while bytes.is_empty() {
-            let starts = self.listed.iter().skip(1).take(REQUESTS_MAX - 1).map(|segment| segment.start);
-            let starts = [self.next].into_iter().chain(starts.take_while(|start| start - self.next < BATCH_BYTES));
-            let requests = Vec::from_iter(starts.map(|start| self.series.get(start)));
+            let first = (self.next, self.listed.front().map_or(0, |piece| piece.level));
+            let others = self.listed.iter().skip(1).take(REQUESTS_MAX - 1).map(|piece| (piece.start, piece.level));
+            let pieces = [first].into_iter().chain(others.take_while(|(start, _)| start - self.next < BATCH_BYTES));
+            let requests = Vec::from_iter(pieces.map(|(start, level)| self.series.get(start, level)));
             for segment in try_join_all(requests).await? {
                 let data = match (segment, self.listed.pop_front()) {
                     (Some(segment), _) => segment.data,

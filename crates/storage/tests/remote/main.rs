@@ -9,6 +9,7 @@ mod objects;
 mod own_process;
 mod scripted;
 mod seaweed;
+mod series;
 mod state;
 mod web;
 

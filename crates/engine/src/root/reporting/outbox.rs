@@ -62,18 +62,27 @@ impl Report {
     }
 
     /// Writes all that has been reported so far, as its file would have it. Gives the end of the series.
-    pub fn fetch(self, state: &str, mut file: impl Write) -> io::Result<u64> {
+    pub fn fetch(self, state: &str, file: impl Write) -> io::Result<u64> {
+        wait_for_all([self.copy_to(state, Some(file))]).map(|ends| ends[0])
+    }
+
+    async fn copy_to(self, state: &str, file: Option<impl Write>) -> io::Result<u64> {
         let series = Series::at(&self.url(state)).map_err(io::Error::other)?;
-        let index = wait(series.index()).map_err(io::Error::other)?;
+        let index = series.index().await.map_err(io::Error::other)?;
+        let Some(mut file) = file else { return Ok(index.end) };
         let (listed, mut reader, mut end) = (index.end, series.reader(index, 0), 0);
         file.write_all(self.preamble())?;
         while end < listed {
-            let bytes = wait(reader.read()).map_err(io::Error::other)?;
+            let bytes = reader.read().await.map_err(io::Error::other)?;
             file.write_all(&bytes)?;
             end += bytes.len() as u64;
         }
         Ok(end)
     }
+}
+
+fn wait_for_all<T>(work: impl IntoIterator<Item: Future<Output = io::Result<T>>>) -> io::Result<Vec<T>> {
+    wait(async { offshoot_s3::Result::<_>::Ok(futures::future::try_join_all(work).await) }).map_err(io::Error::other)?
 }
 
 pub struct Outbox {
@@ -148,13 +157,13 @@ impl Outbox {
         let before = *cursors;
         let sends = (SENT.into_iter().zip(cursors.iter_mut()))
             .map(|(report, cursor)| cursor.send(report, (&**folder, &**state), *author, has_run));
-        let sent = wait(async { offshoot_s3::Result::<_>::Ok(futures::future::try_join_all(sends).await) });
+        let sent = wait_for_all(sends);
         let has_sent = before != *cursors;
         if has_sent {
             // On a full disk it only lags.
             _ = self.save();
         }
-        sent.map_err(io::Error::other)?.map(|_| has_sent)
+        sent.map(|_| has_sent)
     }
 
     /// Empties the files for the next root. Its state folder gets the log and the events so far, from which it numbers
@@ -164,21 +173,19 @@ impl Outbox {
         self.progress = None;
         self.save()?;
         let (mut progress, log) = (Progress::new(), Report::Log.path(&self.folder));
-        for (report, cursor) in SENT.into_iter().zip(&mut progress.cursors) {
+        let copy_for = |report| (report != Report::Stderr).then(|| tempfile::NamedTempFile::new_in(&self.folder));
+        let copies = SENT.into_iter().map(|report| copy_for(report).transpose()).collect::<io::Result<Vec<_>>>()?;
+        let ends = wait_for_all(SENT.iter().zip(&copies).map(|(it, copy)| it.copy_to(&self.state, copy.as_ref())))?;
+        for (((report, cursor), copy), end) in SENT.into_iter().zip(&mut progress.cursors).zip(copies).zip(ends) {
             if report != Report::Log {
                 File::create(report.path(&self.folder))?;
             }
-            if report == Report::Stderr {
-                let index = wait(async { Series::at(&report.url(&self.state))?.index().await });
-                cursor.series = index.map_err(io::Error::other)?.end;
-                continue;
-            }
-            let copy = tempfile::NamedTempFile::new_in(&self.folder)?;
-            cursor.series = report.fetch(&self.state, &copy)?;
-            if cursor.series > 0 && report == Report::Log {
-                cursor.file += cursor.series;
+            cursor.series = end;
+            let Some(copy) = copy.filter(|_| end > 0) else { continue };
+            if report == Report::Log {
+                cursor.file += end;
                 copy.persist(&log)?;
-            } else if cursor.series > 0 {
+            } else {
                 copy.persist(log.with_file_name(EVENTS))?;
             }
         }

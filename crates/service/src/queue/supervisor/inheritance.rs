@@ -7,12 +7,15 @@ use super::Supervisor;
 use crate::queue::{holds_run, persist, replicas};
 use crate::{Error, Result, blocking};
 use offshoot_core::{Outcome, Reply, Request, Status, Wait};
+use offshoot_engine::Endpoint;
 use offshoot_run::term::{Heir, TAKEN_OVER, Term};
 use std::time::Duration;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
-/// How often a root on another machine is asked whether it lives.
+/// How often a root on another machine is asked whether it lives, and the least time that it has to pick up.
 const ASK_PERIOD: Duration = Duration::from_millis(500);
+const REACH_TIME_MIN: Duration = Duration::from_secs(1);
+const LOOK_EVERY_MISSES: u32 = 12;
 /// However long the run's `--lease` is.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 
@@ -47,13 +50,19 @@ impl Supervisor {
     async fn outlast(&mut self, keeper: Option<&Term>, claimed: Instant) -> Option<Outcome> {
         let keeper = keeper.filter(|keeper| self.row.is_recent(keeper))?;
         // Asked first, since it takes a while, and the wait is counted from the claim.
-        let had_begun = self.holds_run().await;
-        let ending = self.await_ending(keeper.clone(), claimed).await;
+        let endpoint = self.endpoint().await;
+        let had_begun = if endpoint.is_some() { self.has_record().await } else { self.holds_run().await };
+        let ending = self.await_ending(keeper.clone(), claimed, endpoint).await;
         self.has_root_elsewhere = had_begun || self.holds_run().await;
         ending
     }
 
-    async fn await_ending(&mut self, keeper: Term, claimed: Instant) -> Option<Outcome> {
+    async fn await_ending(
+        &mut self,
+        keeper: Term,
+        claimed: Instant,
+        mut endpoint: Option<Endpoint>,
+    ) -> Option<Outcome> {
         if self.folder.is_of_term(&keeper) {
             if let Some(root) = self.find_root().await {
                 self.watch(root, false).await;
@@ -64,21 +73,40 @@ impl Supervisor {
         // The rest of a lease is for the next root to start in.
         let patience = SILENCE_MAX.min(self.lease().await * 3 / 4);
         let mut deadline = claimed + patience.saturating_sub(replicas::SILENCE_MAX);
+        let mut misses = 0u32;
         loop {
-            let asked = Instant::now();
+            let left = deadline.saturating_duration_since(Instant::now());
             let request = if self.row.run.cancelling { Request::CancelMain } else { Request::Status };
-            let reply = crate::reports::ask_root(self.folder.clone(), keeper.state.clone(), request).await;
+            // Only a call that began near the deadline decides, so that a pause of this process doesn't pass for silence.
+            let wait = left.saturating_sub(REACH_TIME_MIN).max(REACH_TIME_MIN);
+            let pause_end = Instant::now() + ASK_PERIOD.min(left);
+            let reply = async { endpoint.clone()?.ask_if_reached_in(wait, request).await.ok() }.await;
             if reply.is_some_and(|reply| !self.waits_for_its_replica(&reply)) {
-                deadline = Instant::now() + patience;
-            } else if let Some(ending) = ending_of(&keeper).await {
-                return Some(ending);
-            } else if asked >= deadline {
-                return None;
+                (deadline, misses) = (Instant::now() + patience, 0);
+            } else {
+                misses += 1;
+                let is_last = left <= REACH_TIME_MIN && Instant::now() >= deadline;
+                // Thousands of runs may be waiting like this, so the store is asked seldom.
+                if is_last || [1, 3].contains(&(misses % LOOK_EVERY_MISSES)) {
+                    if let Some(ending) = ending_of(&keeper).await {
+                        return Some(ending);
+                    }
+                    let newer = if misses > 1 || is_last { self.endpoint().await } else { None };
+                    match newer.filter(|newer| Some(newer) != endpoint.as_ref()) {
+                        None if is_last => return None,
+                        newer => endpoint = newer.or(endpoint),
+                    }
+                }
             }
-            if timeout(ASK_PERIOD, self.changes.next()).await.is_ok() {
+            if timeout_at(pause_end, self.changes.next()).await.is_ok() {
                 self.refresh().await;
             }
         }
+    }
+
+    async fn endpoint(&self) -> Option<Endpoint> {
+        let (folder, state) = (self.folder.clone(), self.row.run.state.clone());
+        blocking(move || crate::reports::endpoint(&folder, &state)).await.ok()?
     }
 
     /// Without `--orchestrator`, a root gets engines only from the replica that started it. To wait is then to be silent.
@@ -126,6 +154,17 @@ impl Supervisor {
         let look = || {
             let state = self.row.run.state.clone();
             blocking(move || holds_run(&state))
+        };
+        persist(look).await
+    }
+
+    /// For a run that is known to have begun, this says as much, and reads nothing.
+    async fn has_record(&self) -> bool {
+        let look = || {
+            let state = self.row.run.state.clone();
+            blocking(move || {
+                offshoot_storage::has_record(state.as_ref()).map_err(Error::cannot("read the run's state"))
+            })
         };
         persist(look).await
     }

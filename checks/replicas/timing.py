@@ -1,0 +1,204 @@
+"""Times a fleet of replicas whose store is 25 ms away, and checks every answer. Run it under checks/isolate."""
+
+import argparse
+import contextlib
+import json
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from fleet import STORE_PORT, TOKEN, Fleet, Machine, eventually
+
+Figures = dict[str, object]
+_DISTANT_PORT = 8300
+_QUICK = 'treatment main(n: Int) { exec(["date", "+{n} %s.%N"]) on engine() | stdout() }'
+_WAITING = _QUICK.replace("engine()", 'engine(tags: ["scarce"])')
+_WORKING = """treatment main(n: Int, gate: String) {
+    exec(["flock", "-s", gate, "date", "+{n} %s.%N"]) on engine() | stdout() }"""
+_WRITING = """treatment main(n: Int, objects: Int) {
+    let saved = range(objects) | each(i => bytes("{i}") | file("{i}"), width: 64) | write_files("s3://test/out")
+    exec(["date", "+{n} %s.%N"], after: [saved]) | text() | bytes()
+        | exec(["cat"]) on engine(tags: ["scarce"]) | stdout()
+}"""
+_pool = ThreadPoolExecutor(48)
+
+
+class DistantFleet(Fleet):
+    orchestrator_options = "--autoscaled --capacity 100000"
+    host_options = "--engines 5000"
+
+    def store_port_for(self, _: object) -> int:
+        return _DISTANT_PORT
+
+    def call(self, replica: Machine, path: str, body: object = None) -> bytes:
+        headers = {"Authorization": f"Bearer {TOKEN}", "Content-Type": "application/json"}
+        data = None if body is None else json.dumps(body).encode()
+        request = urllib.request.Request(f"http://127.0.0.1:{replica.port}/v1/runs{path}", data, headers)
+        with urllib.request.urlopen(request, timeout=120) as answer:
+            return bytes(answer.read())
+
+    def submit(self, replica: Machine, program: str, **given: object) -> str:
+        parameters = {name: str(value) for name, value in given.items()}
+        body = {"program": "p", "files": {"p": program}, "parameters": parameters, "options": {"deadline": "1h"}}
+        return str(json.loads(self.call(replica, "", body))["id"])
+
+    def await_event(self, run: str, name: str, replicas: Iterable[Machine]) -> float:
+        """Reads the disks, so as to put no load on the store."""
+        paths = [replica.disk / "data/runs" / run / "events.jsonl" for replica in replicas]
+        for _ in range(600):
+            for path in paths:
+                with contextlib.suppress(OSError, ValueError, StopIteration):
+                    events = map(json.loads, path.read_text().splitlines())
+                    return float(next(event["time"] for event in events if event["event"].startswith(name)))
+            time.sleep(0.3)
+        raise TimeoutError(f"run {run} has had no {name}: {self.call(self.replicas[-1], f'/{run}')!r}")
+
+    def results(self, runs: list[str], deaths: int = 0) -> list[float]:
+        """Waits for each run to succeed, and gives the time that its command printed."""
+
+        def result(number: int, run: str) -> float:
+            printed = self.call(self.replicas[-1], f"/{run}/stdout?follow=true").split()
+            ended = json.loads(self.call(self.replicas[-1], f"/{run}"))
+            assert (ended["status"], ended["deaths"], printed[:1]) == ("succeeded", deaths, [b"%d" % number]), ended
+            return float(printed[1])
+
+        return list(_pool.map(result, range(len(runs)), runs))
+
+    def open_runs(self, count: int, replicas: list[Machine], program: str, event: str, **given: object) -> list[str]:
+        def begin(number: int) -> str:
+            run = self.submit(replicas[number % len(replicas)], program, n=number, **given)
+            self.await_event(run, event, self.replicas)
+            return run
+
+        return list(_pool.map(begin, range(count)))
+
+    def end_scarcity(self) -> None:
+        self.start_offshoot("scarce", 0, f"host {self.engines_url} --tags scarce --engines 32 --scratch scratch")
+
+    def lose_replica(self, runs: list[str], is_silent: bool) -> Figures:
+        """A paused machine answers nothing, as a lost one does. A killed one frees its memory and process ids."""
+        lost, *heirs = self.replicas
+        began = time.time()
+        lost.signal(signal.SIGSTOP) if is_silent else lost.kill()
+        time.sleep(max(0, began + 9 - time.time()))
+        return {"new_root_s": _spread(_pool.map(lambda run: self.await_event(run, "", heirs) - began, runs))}
+
+    def requests(self) -> int:
+        time.sleep(0.3)
+        return sum(int(path.read_text()) for path in self.folder.glob("*.count"))
+
+
+def _spread(seconds: Iterable[float]) -> list[float]:
+    """The median, the 99th percentile and the most."""
+    times = sorted(seconds)
+    return [round(times[round(share * (len(times) - 1))], 3) for share in (0.5, 0.99, 1)]
+
+
+def _idle_costs(fleet: DistantFleet) -> Figures:
+    roots = [Path(f"/proc/{pid}") for replica in fleet.replicas for pid in replica.processes(b"run")]
+
+    def ticks() -> int:
+        return sum(sum(map(int, (root / "stat").read_text().split()[13:15])) for root in roots)
+
+    def mean(file: str, name: str) -> int:
+        return sum(int((it / file).read_text().split(name)[1].split()[0]) for it in roots[:20]) // len(roots[:20])
+
+    requests, before = fleet.requests(), ticks()
+    time.sleep(9.7)
+    costs = {"idle_requests_per_s": (fleet.requests() - requests) / 10, "idle_cores": (ticks() - before) / 1000}
+    return {**costs, "root_threads": mean("status", "Threads:"), "root_kib": mean("smaps_rollup", "Pss:")}
+
+
+def lose_working(fleet: DistantFleet, count: int) -> Figures:
+    gate = fleet.folder / "gate"
+    with subprocess.Popen(["flock", gate, "cat"], stdin=subprocess.PIPE):
+        runs = fleet.open_runs(count, fleet.replicas[:1], _WORKING, "command_started", gate=gate)
+        figures = fleet.lose_replica(runs, is_silent=True)
+    fleet.results(runs, deaths=1)
+    return figures
+
+
+def lose_waiting(fleet: DistantFleet, count: int) -> Figures:
+    runs = fleet.open_runs(count, fleet.replicas[:1], _WAITING, "engine_requested")
+    figures = fleet.lose_replica(runs, is_silent=False)
+    fleet.end_scarcity()
+    fleet.results(runs, deaths=1)
+    return figures
+
+
+def lose_writer(fleet: DistantFleet, count: int) -> Figures:
+    runs = fleet.open_runs(1, fleet.replicas[:1], _WRITING, "command_finished", objects=count)
+    before = fleet.requests()
+    figures = fleet.lose_replica(runs, is_silent=True) | {"requests": fleet.requests() - before}
+    fleet.end_scarcity()
+    fleet.results(runs, deaths=1)
+    return figures
+
+
+def lose_database(fleet: DistantFleet, count: int) -> Figures:
+    runs = fleet.open_runs(count, fleet.replicas, _WAITING, "engine_requested")
+    fleet.database.kill()
+    time.sleep(60)
+    fleet.database.boot()
+    eventually(lambda: fleet.call(fleet.replicas[-1], ""))
+    time.sleep(20)
+    fleet.end_scarcity()
+    return {"kept_their_roots": len(fleet.results(runs))}
+
+
+def lose_leader(fleet: DistantFleet, count: int) -> Figures:
+    runs = fleet.open_runs(count, fleet.replicas, _WAITING, "engine_requested")
+    time.sleep(1)
+    fleet.leader().signal(signal.SIGSTOP)
+    began = time.time()
+    fleet.end_scarcity()
+    return {"first_command_s": _spread(printed - began for printed in fleet.results(runs))}
+
+
+def start(fleet: DistantFleet, count: int) -> Figures:
+    """50 runs a second, while `count` others wait for engines."""
+    fleet.open_runs(count, fleet.replicas, _WAITING, "engine_requested")
+    time.sleep(3)
+    figures, before, began = _idle_costs(fleet), fleet.requests(), time.time()
+
+    def submit(number: int) -> str:
+        time.sleep(max(0, began + number / 50 - time.time()))
+        return fleet.submit(fleet.replicas[number % 3], _QUICK, n=number)
+
+    runs = list(_pool.map(submit, range(750)))
+    time.sleep(2)
+    figures["requests_per_run"] = round((fleet.requests() - before) / len(runs))
+    waits = (printed - began - number / 50 for number, printed in enumerate(fleet.results(runs)))
+    return figures | {"first_command_s": _spread(waits)}
+
+
+def main() -> None:
+    all_cases = (lose_working, lose_waiting, lose_writer, lose_database, lose_leader, start)
+    cases: dict[str, Callable[..., Any]] = {case.__name__.replace("_", "-"): case for case in all_cases}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=lambda text: Path(text).resolve())
+    parser.add_argument("case", choices=cases)
+    parser.add_argument("count", type=int, help="of runs, or of the writer's objects")
+    options = parser.parse_args()
+    folder = Path(tempfile.mkdtemp(prefix="timing-"))
+    distance = [Path(__file__).with_name("distance.py"), _DISTANT_PORT, STORE_PORT, 0.025, folder]
+    with subprocess.Popen([sys.executable, *map(str, distance)], stderr=subprocess.DEVNULL) as relay:
+        try:
+            fleet = DistantFleet(options.binary, folder, 100_000, has_orchestrator=True, keeps_releases=False)
+            # A fresh store is slow at first.
+            fleet.results(fleet.open_runs(30, fleet.replicas, _QUICK, "engine_requested"))
+            print(options.case, options.count, json.dumps(cases[options.case](fleet, options.count)), flush=True)
+        finally:
+            relay.kill()
+    subprocess.run(["rm", "-rf", folder], stderr=subprocess.DEVNULL)
+
+
+if __name__ == "__main__":
+    main()

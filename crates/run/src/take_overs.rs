@@ -1,0 +1,88 @@
+//! Lets a replica look for take-overs on behalf of all its roots, so that none of them need poll the store.
+//!
+//! Whoever takes a run over [`announce`]s that beside the run's state, before its fence and again after. Each replica
+//! lists those notes, and writes what it saw in a [`Bulletin`] on its own disk. A root looks for a fence itself only if
+//! the bulletin names its run or is late. Every call blocks.
+
+use offshoot_s3::{Result, notes};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::Duration;
+use std::{fs, io};
+
+/// A root trusts a bulletin only if it was sure of its run this recently, since it could otherwise have missed a note.
+const GAP_MAX: Duration = Duration::from_secs(30);
+const NOTE_LIFE: Duration = Duration::from_secs(60);
+
+pub fn announce(state: &str) -> Result<()> {
+    let (prefix, run) = state.rsplit_once('/').unwrap_or_default();
+    notes::write(&format!("{}/{run}-{:x}", folder(prefix), offshoot_os::random_id()), b"yes".into())
+}
+
+fn folder(prefix: &str) -> String {
+    format!("{prefix}/.offshoot/take-overs")
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Bulletin {
+    /// When the listing was asked for, by [`offshoot_os::now`].
+    time: Duration,
+    runs: BTreeSet<String>,
+}
+
+impl Bulletin {
+    pub fn read(path: &Path) -> Option<Self> {
+        serde_json::from_slice(&fs::read(path).ok()?).ok()
+    }
+
+    pub fn write(&self, path: &Path) -> io::Result<()> {
+        fs::write(path.with_extension("new"), serde_json::to_vec(self)?)?;
+        fs::rename(path.with_extension("new"), path)
+    }
+
+    /// No other root had been at work on the run by `sure_at`. Gives a later time of which that is true.
+    pub fn vouches(&self, state: &str, sure_at: Duration, now: Duration) -> Option<Duration> {
+        let is_named = self.runs.contains(state.rsplit('/').next()?);
+        (!is_named && sure_at < self.time && self.time <= now && now < sure_at + GAP_MAX).then_some(self.time)
+    }
+}
+
+/// A replica's side.
+#[derive(Default)]
+pub struct Lookout {
+    /// When each note was first seen.
+    seen: BTreeMap<String, Duration>,
+}
+
+impl Lookout {
+    /// `prefix` is the service's `--state`. Old notes are removed in the background.
+    pub fn look(&mut self, prefix: &str) -> Result<Bulletin> {
+        let (time, folder) = (offshoot_os::now(), folder(prefix));
+        let (names, now) = (notes::list(&folder)?, offshoot_os::now());
+        let runs = names.iter().filter_map(|name| Some(name.rsplit_once('-')?.0.to_owned())).collect();
+        self.seen = names.into_iter().map(|name| (name.clone(), *self.seen.get(&name).unwrap_or(&now))).collect();
+        let folder = offshoot_s3::Object::parse(folder)?;
+        let old = self.seen.extract_if(.., |_, seen| *seen + NOTE_LIFE < now);
+        let old = Vec::from_iter(old.filter_map(|(name, _)| folder.below(&name).ok()));
+        offshoot_s3::Task::detach(async move { folder.remove_all(old).await });
+        Ok(Bulletin { time, runs })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bulletin_vouches_only_for_a_root_that_can_have_missed_no_note() {
+        let bulletin = Bulletin { time: Duration::from_secs(100), runs: ["taken".to_owned()].into() };
+        let vouches = |run, sure_at, now| {
+            bulletin.vouches(&format!("s3://b/{run}"), Duration::from_secs(sure_at), Duration::from_secs(now))
+        };
+        assert_eq!(vouches("other", 98, 101), Some(bulletin.time));
+        for (run, sure_at, now) in [("taken", 98, 101), ("other", 30, 101), ("other", 101, 102), ("other", 98, 99)] {
+            assert_eq!(vouches(run, sure_at, now), None, "{run} {sure_at} {now}");
+        }
+    }
+}
