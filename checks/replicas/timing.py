@@ -87,8 +87,14 @@ class DistantFleet(Fleet):
         lost, *heirs = self.replicas
         began = time.time()
         lost.signal(signal.SIGSTOP) if is_silent else lost.kill()
-        time.sleep(max(0, began + 9 - time.time()))
-        return {"new_root_s": _spread(_pool.map(lambda run: self.await_event(run, "", heirs) - began, runs))}
+        time.sleep(max(0, began + 7 - time.time()))
+        before = self.store_cpu_seconds()
+        time.sleep(2)
+        waits = _spread(_pool.map(lambda run: self.await_event(run, "", heirs) - began, runs))
+        return {"new_root_s": waits, "store_cpu_s": round(self.store_cpu_seconds() - before)}
+
+    def store_cpu_seconds(self) -> float:
+        return _ticks(Path(f"/proc/{pid}") for pid in self.store.processes(b"server")) / 100
 
     def requests(self) -> int:
         time.sleep(0.3)
@@ -101,18 +107,19 @@ def _spread(seconds: Iterable[float]) -> list[float]:
     return [round(times[round(share * (len(times) - 1))], 3) for share in (0.5, 0.99, 1)]
 
 
+def _ticks(processes: Iterable[Path]) -> int:
+    return sum(sum(map(int, (it / "stat").read_text().split()[13:15])) for it in processes)
+
+
 def _idle_costs(fleet: DistantFleet) -> Figures:
     roots = [Path(f"/proc/{pid}") for replica in fleet.replicas for pid in replica.processes(b"run")]
-
-    def ticks() -> int:
-        return sum(sum(map(int, (root / "stat").read_text().split()[13:15])) for root in roots)
 
     def mean(file: str, name: str) -> int:
         return sum(int((it / file).read_text().split(name)[1].split()[0]) for it in roots[:20]) // len(roots[:20])
 
-    requests, before = fleet.requests(), ticks()
+    requests, before = fleet.requests(), _ticks(roots)
     time.sleep(9.7)
-    costs = {"idle_requests_per_s": (fleet.requests() - requests) / 10, "idle_cores": (ticks() - before) / 1000}
+    costs = {"idle_requests_per_s": (fleet.requests() - requests) / 10, "idle_cores": (_ticks(roots) - before) / 1000}
     return {**costs, "root_threads": mean("status", "Threads:"), "root_kib": mean("smaps_rollup", "Pss:")}
 
 
@@ -165,15 +172,17 @@ def lose_leader(fleet: DistantFleet, count: int) -> Figures:
 def start(fleet: DistantFleet, count: int) -> Figures:
     """50 runs a second, while `count` others wait for engines."""
     fleet.open_runs(count, fleet.replicas, _WAITING, "engine_requested")
-    time.sleep(3)
+    time.sleep(12)
     figures, before, began = _idle_costs(fleet), fleet.requests(), time.time()
 
     def submit(number: int) -> str:
         time.sleep(max(0, began + number / 50 - time.time()))
         return fleet.submit(fleet.replicas[number % 3], _QUICK, n=number)
 
+    store_before = fleet.store_cpu_seconds()
     runs = list(_pool.map(submit, range(750)))
     time.sleep(2)
+    figures["store_cpu_s"] = round(fleet.store_cpu_seconds() - store_before)
     figures["requests_per_run"] = round((fleet.requests() - before) / len(runs))
     waits = (printed - began - number / 50 for number, printed in enumerate(fleet.results(runs)))
     return figures | {"first_command_s": _spread(waits)}

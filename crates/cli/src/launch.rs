@@ -172,7 +172,8 @@ impl Ready {
             program.ensure_finally();
         }
         options.events.iter().for_each(|path| root.store().note_events_copy(path));
-        let progress = (!options.quiet).then(|| Progress::start(&root, state));
+        let is_crowded = briefing.as_ref().is_some_and(|briefing| briefing.bulletin.is_some());
+        let progress = (!options.quiet).then(|| Progress::start(&root, state, is_crowded));
         let launch = Launch {
             ended,
             secrets,

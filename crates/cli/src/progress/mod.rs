@@ -22,6 +22,8 @@ const PAUSE_PER_ENGINE: Duration = Duration::from_millis(5);
 /// Plain lines come after the first of these, and then at doubling gaps up to the second.
 const LINE_GAP_MIN: Duration = Duration::from_secs(10);
 const LINE_GAP_MAX: Duration = Duration::from_secs(60);
+/// A replica has thousands of roots, and each line is a write to the store. So these go on slowing down for longer.
+const CROWDED_SLOWDOWN_MAX: u32 = 10;
 
 pub struct Progress {
     screen: Screen,
@@ -29,13 +31,14 @@ pub struct Progress {
 }
 
 impl Progress {
-    pub fn start(root: &Root, state: &Path) -> Self {
+    pub fn start(root: &Root, state: &Path, is_crowded: bool) -> Self {
         let (screen, began) = (Screen::new(), Instant::now());
         if screen.is_live() {
             root.store().set_stdio(Box::new(screen.stdin()), screen.stdout());
         }
         let tally = Tally::from_end_of(Root::events_path(state));
-        let watcher = Watcher { screen: screen.clone(), began, state: state.into(), tally };
+        let slowdown_max = if is_crowded { CROWDED_SLOWDOWN_MAX } else { 1 };
+        let watcher = Watcher { slowdown_max, screen: screen.clone(), began, state: state.into(), tally };
         // The run is no worse without it.
         _ = std::thread::Builder::new().name("progress".into()).spawn(|| watcher.run());
         Self { screen, began }
@@ -59,13 +62,14 @@ struct Watcher {
     began: Instant,
     state: PathBuf,
     tally: Tally,
+    slowdown_max: u32,
 }
 
 impl Watcher {
     fn run(mut self) -> io::Result<()> {
         let (mut panel, mut pause, mut next_line) = (Panel::default(), PAUSE, LINE_GAP_MIN);
         loop {
-            std::thread::sleep(pause);
+            std::thread::sleep(pause * (self.began.elapsed().as_secs() as u32 / 3).clamp(1, self.slowdown_max));
             for news in self.tally.catch_up()? {
                 self.screen.say(&news);
             }
@@ -77,7 +81,7 @@ impl Watcher {
                 self.screen.show(|rows_max| panel.rows(&self.tally, rows_max));
             } else {
                 self.screen.say(&panel.line(&self.tally));
-                next_line = elapsed + elapsed.min(LINE_GAP_MAX);
+                next_line = elapsed + elapsed.min(LINE_GAP_MAX * self.slowdown_max);
             }
         }
     }

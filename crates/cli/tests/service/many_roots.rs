@@ -88,7 +88,7 @@ fn a_resume_lists_many_objects_and_still_finds_the_one_that_has_changed() {
             || String::from_utf8(place.offshoot(&["resume", "s3://test/audited-state"]).output().unwrap().stderr);
 
         looks.store(0, SeqCst);
-        assert_contains(resume().unwrap(), "exit");
+        assert_contains(resume().unwrap(), "ended with status 1");
         assert!(looks.load(SeqCst) < 50, "{looks:?}");
         run(r#"bytes("y") | write("s3://test/audited/in/1/49")"#);
         assert_contains(resume().unwrap(), "audited/in/1/49");

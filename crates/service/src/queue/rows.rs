@@ -268,9 +268,9 @@ pub fn claim(db: &dyn Db, replica: &str, team: &str) -> Result<Row> {
 
 /// It is in no living replica's care, and the replica `?1` may take it. One that can start its release goes first.
 const IS_ORPHAN: &str =
-    "status = 'running' AND instr(?1, home) = 1 AND NOT EXISTS (SELECT 1 FROM replicas WHERE id = runs.replica)
-    AND (SELECT coalesce(max(CASE id WHEN ?1 THEN 1 ELSE 0 END), 1) FROM replicas
-        WHERE instr(releases, ',' || runs.release || ',') > 0) = 1";
+    "status = 'running' AND instr(?1, home) = 1 AND CASE WHEN replica IN (SELECT id FROM replicas) THEN FALSE
+    ELSE (SELECT coalesce(max(CASE id WHEN ?1 THEN 1 ELSE 0 END), 1) FROM replicas
+        WHERE instr(releases, ',' || runs.release || ',') > 0) = 1 END";
 
 pub fn count_orphans(db: &dyn Db, replica: &str) -> Result<u32> {
     Ok(db.column(&format!("SELECT count(*) FROM runs WHERE {IS_ORPHAN}"), values![replica])?[0])

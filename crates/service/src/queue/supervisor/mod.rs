@@ -264,6 +264,9 @@ impl Supervisor {
 
     /// Sends what the last root here has left. The store may be why it failed, so only a success waits for that.
     async fn send_reports(&self) {
+        if !offshoot_engine::reporting::Outbox::is_in(&self.folder.path) {
+            return;
+        }
         let send = || {
             let (folder, state, term) = (
                 self.folder.clone(),
