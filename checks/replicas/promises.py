@@ -99,6 +99,7 @@ def logs_and_events_are_whole(job: Job) -> Iterator[str]:
             attempt = entry["name"], entry["attempt"]
             attempts[attempt] = attempts.get(attempt, "") + entry["text"]
         right = ["".join(f"step {number + 1}\n" for number in range(job.lines)) + "key ***\n", "deployed\n"]
+        _join_thawed(attempts, right[0], view.events.count(b'"thawed":true'))
         for attempt, text in attempts.items():
             if not any(log.startswith(text.partition("Its stdout:")[0]) for log in right):
                 yield f"{attempt} logged {text!r}"
@@ -136,6 +137,14 @@ def a_secret_is_never_shown_or_stored(job: Job) -> Iterator[str]:
     if any(job.secret.encode() in text for text in shown):
         yield "it was shown"
     yield from (f"it is in {path}" for path in job.leaks)
+
+
+def _join_thawed(attempts: dict[tuple[str, int], str], whole: str, thaws: int) -> None:
+    """A thawed command's log goes on under a new attempt. A piece may be there twice, but none may be missing."""
+    for earlier, later in pairwise(sorted(attempts)):
+        start = whole.find(attempts[later].partition("Its stdout:")[0])
+        if thaws and earlier[0] == later[0] and 0 < start <= len(attempts[earlier]):
+            attempts[later], thaws = whole[:start] + attempts[later], thaws - 1
 
 
 def _may_have_replaced_root(job: Job) -> bool:
