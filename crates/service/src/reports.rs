@@ -5,6 +5,7 @@
 
 use crate::folder::RunFolder;
 use crate::{Error, Result};
+use offshoot_core::{Reply, Request};
 use offshoot_engine::Endpoint;
 use offshoot_engine::reporting::{Notice, Outbox, Report};
 use offshoot_graph::Location;
@@ -28,6 +29,11 @@ pub fn endpoint(folder: &RunFolder, state: &str) -> Result<Option<Endpoint>> {
     let found =
         if are_in_store(folder, state) { Notice::last_endpoint(state) } else { Endpoint::local(&folder.local_state) };
     found.map_err(Error::cannot("find the run's root"))
+}
+
+/// `None` if no root answers.
+pub async fn ask_root(folder: RunFolder, state: String, request: Request) -> Option<Reply> {
+    crate::blocking(move || endpoint(&folder, &state)).await.ok()??.ask(request).await.ok()
 }
 
 /// Sends what earlier roots have left in the folder, and gets it ready for the next. No root may be using it.
