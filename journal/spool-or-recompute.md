@@ -53,3 +53,5 @@ times. The history check found it once it wrote to object storage.
 Keeping all of it, as the first version did, doubled the time of a `fold` over 3.2 GB from commands that cost nothing. With
 the limit of the last mark, it takes 2.4 s against 2.2. A compressor hardly ever marks, so its input is still spooled whole:
 `zstd(1)` over the same data takes 3.3 to 3.7 s and 15 to 18 CPU-s, against 2.0 s and 5 (two runs each, on a loaded machine).
+
+Later, [fast streams between two commands](fast-links.md#spooling) stopped being spooled.

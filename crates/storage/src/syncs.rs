@@ -143,3 +143,21 @@ pub fn in_parallel<T: Sync>(jobs: &[T], work: impl Fn(&T) -> Result<()> + Sync) 
     });
     outcome.into_inner()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn work_on_several_threads_loses_no_sync_and_fails_like_work_on_one() {
+        let paths = Vec::from_iter((0..120).map(|number| PathBuf::from(format!("missing-{number:03}/file"))));
+        let (mut syncs, refused) = (Syncs::default(), [&paths[2 * SHARE_ITEMS_MIN - 1], &paths[119]]);
+        let outcome = syncs.gather(&paths, |path, syncs| {
+            syncs.content(path);
+            syncs.name(path);
+            if refused.contains(&path) { crate::error::fail(path.display().to_string()) } else { Ok(()) }
+        });
+        assert_eq!(outcome, crate::error::fail(refused[0].display().to_string()));
+        assert!(syncs.files.iter().eq(&paths) && syncs.folders.iter().eq(paths.iter().map(|path| folder_of(path))));
+    }
+}

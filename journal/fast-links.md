@@ -1,0 +1,88 @@
+# Keeping up with 10 Gbit/s
+
+## The problem
+
+On links of 10 Gbit/s the engine's own work is the limit. 1 GB needs 0.82 s on such a link, and five commands in a row took 2.7.
+Profiles showed two causes. BLAKE3 ran under the engine's lock, for the input and the output of every command. And the chain wrote
+3.75 GB to spools, for which the kernel's clearing of new pages alone was 36% of all CPU in one profile.
+
+Figures are medians of three runs in turn on 32 idle cores, with the worst in brackets. Every answer was checked.
+
+## Hashing
+
+| Option | Verdict |
+|---|---|
+| A thread for each long stream | A prototype gained a third. Hundreds of commands would mean hundreds of threads |
+| A job, whose result the core waits for | Every end of an input or a command would get a state more |
+| A queue that any worker may drain, and that the core drains itself if it needs the result or 8 chunks wait | Built. No protocol changes |
+| Stop hashing a command that is fast | Rejected: `tar x && make` is fast at first, and a fast producer must be reused for its slow reader to be |
+| Stop hashing what no later run can reuse | Built. A command with no input always runs again, and so does all after it. One bit of the provenance says so |
+
+The CRC of a command's output moved out from under the lock too. A file of 2 GB through a remote `cat`, which only these two moves
+affect, went from 2.46 s (2.74) to 1.53 (1.53). That is 1.34 and 0.76 of a bare TLS program. Its CPU rose from 4.95 to 5.29 s/GB,
+about 1.5 times the bare program's. That command can be reused, so both hashes remain.
+
+Nothing was changed in the copies or the cipher. [Earlier tries](data-path.md) at those gained nothing.
+
+## Spooling
+
+| Option | Verdict |
+|---|---|
+| Drop retained data whenever the disk is behind | Rejected. A busy moment would cost an hour's build, or a built-in's 6 GB of progress |
+| Keep only a tail | No use to a command, which reads again from its start |
+| Don't keep a fast stream whose only reader is a command | Built: `streams/fleeting.rs` |
+
+That reader starts again anyway, and its producer then runs beside it. The first threshold was 200 MB/s. On a busy machine it was never
+reached, since spooling itself held the stream to 140. It is now 100 MB/s, over 64 MiB at least.
+
+| 1 GB through five commands | Before | With this and the hashing |
+|---|---:|---:|
+| GB written to disk | 3.74 | 0.03 |
+| Seconds on loopback | 1.92 (2.50) | 1.19 (1.81) |
+| With spool disks of 250 MB/s | 4.23 (4.68) | 1.14 (2.61) |
+| On links of 10 Gbit/s | 2.73 (2.93) | 1.46 (1.70) |
+
+By itself, on a busy machine and in one run each, the rule took the chain from 36 to 20 CPU-s. Files, the items of an `each`, and
+streams that built-ins or several steps read are spooled as before, and a slow disk still holds those back.
+
+## Scatter, fan-out and shuffle
+
+Only the hashing bears on these. On 10 Gbit/s:
+
+| Seconds | Before | After | The links' floor |
+|---|---:|---:|---:|
+| Scatter, 1 GB | 1.49 (1.71) | 1.21 (1.54) | 0.82 |
+| Fan-out, 0.5 GB | 1.02 (1.03) | 0.85 (0.86) | 0.41 |
+| Shuffle, 1 GB | 0.87 (0.88) | 0.81 (0.84) | 0.20 |
+
+In the last two a command writes files, they travel, and only then does a command read them, so the floor is one of three phases.
+The shuffle dirties 3.8 GB of page cache, of which its commands' files are 2. Not built: spool pages that point into a kept file.
+
+## Trees
+
+Half of a tree's round trip came after its command, in a commit on one thread. Files are now claimed in order, and then prepared on up
+to 8 threads. So are the files of many `write` calls, and the last look at all outputs. A tree's renames stay in order, since a
+playlist must follow its segments.
+
+30,000 small files there and back, in memory, went from 4.08 s (4.57) to 2.72 (3.28), with `tar` at 1.4. The count of system calls is the
+same. Publishing without a look at the staged file was rejected: the naming mark would already have moved, and a later root
+would take a lost file for one that a reader had removed.
+
+## Small objects
+
+150 objects took 18 s to write to a store 50 ms away, and the guess was that they went one at a time. The requests' times showed 32 at
+once, after a first part that took 13 s. A new SeaweedFS takes that long over its first object of some size, also from `curl`.
+
+There was a real case beside it. A sink waited for the store after each file if less than a chunk of its input was unread, which is
+always so for locators. It now goes on while a later file or item is whole. 150 results of a pool took 9.1 s against 15.5, in one run
+each of debug builds on a busy machine. An object still takes 7 requests, or up to 12 from another engine.
+
+## One object from many engines
+
+Its bytes still [cross the root](unfinished-uploads.md#joined-objects). These designs were worked through, and none was built.
+
+| Design | What stands against it |
+|---|---|
+| Hidden objects under a customer's key, copied in as parts | It needs HTTPS, such keys, copies of parts and unequal parts |
+| Each item learns its offset from the root, uploads its whole parts, and sends only the ends | Its result is perishable and never settled, so a root's death repeats every encode. An item that comes again with another length voids all after it |
+| The sink looks ahead at references, and has their holders upload the parts that lie within one | The best: recovery is unchanged. It needs a window over many items, and a new exchange on the shelf |
