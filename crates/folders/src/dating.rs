@@ -36,7 +36,7 @@ pub fn date(inputs: &mut Tree, earlier: Option<&Tree>, kept: &mut Tree, now: i64
         }
     }
     let inputs = inputs.iter_mut().map(|(path, input)| (changed.contains(path), &mut input.time));
-    let mut dated: Vec<_> = inputs.chain(kept.values_mut().map(|entry| (false, &mut entry.time))).collect();
+    let mut dated: Vec<_> = inputs.chain(kept.iter_mut().map(|(_, entry)| (false, &mut entry.time))).collect();
     let mut moves: BTreeMap<_, _> = dated.iter().map(|(is_changed, time)| ((*is_changed, **time), **time)).collect();
     let mut latest = now;
     for (&(is_changed, _), time) in moves.iter_mut().rev() {
@@ -88,14 +88,14 @@ mod tests {
     #[test]
     fn an_input_that_has_gone_or_leads_elsewhere_is_an_objection() {
         let link = |target: &'static str| {
-            Tree::from([(
+            Tree::from_iter([(
                 "work/a".into(),
                 Entry { content: Content::Link { target: target.into() }, mode: 0, time: 0 },
             )])
         };
         assert_eq!(objection(&tree(&[("work/a", 2, 0), ("work/b", 1, 0)]), &tree(&[("work/a", 1, 0)])), None);
         assert_eq!(objection(&link("x"), &link("x")), None);
-        assert_eq!(objection(&Tree::new(), &link("x")).unwrap(), "the input `a` has gone");
+        assert_eq!(objection(&Tree::default(), &link("x")).unwrap(), "the input `a` has gone");
         assert!(objection(&link("y"), &link("x")).is_some());
         assert!(objection(&link("y"), &tree(&[("work/a", 1, 0)])).is_some());
     }

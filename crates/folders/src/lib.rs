@@ -14,6 +14,7 @@ mod parallel;
 mod restore;
 mod scan;
 mod slot;
+mod sorted;
 mod visit;
 
 pub use depot::{Depot, Digest, Reply, Request};

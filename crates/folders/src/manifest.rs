@@ -3,19 +3,19 @@
 //! It is stored in postcard, so the order of the fields here is part of the format that `folders-1` names.
 
 use crate::Digest;
+use crate::sorted::SortedMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 
 /// By path from the command's own folder, such as `work/target/a`. A folder sorts before all that it holds.
-pub type Tree = BTreeMap<Bytes, Entry>;
+pub type Tree = SortedMap<Bytes, Entry>;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
     pub packs: Vec<Pack>,
     pub kept: Tree,
     /// For the content of each file in `kept`, its parts in order.
-    pub places: BTreeMap<Digest, Vec<Extent>>,
+    pub places: SortedMap<Digest, Vec<Extent>>,
     /// With the times that they had when the command started.
     pub inputs: Tree,
     /// The hash of the command and its `env`, keyed by the cache, since that may hold secrets.

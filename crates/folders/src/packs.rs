@@ -25,6 +25,8 @@ pub struct Carrier<'a> {
 /// A part of a file: its path, offset and length.
 type Part<'a> = (&'a Bytes, u64, u32);
 
+type Places = BTreeMap<Digest, Vec<Extent>>;
+
 fn damaged() -> io::Error {
     io::Error::other("some of them have gone from the cache, or are damaged")
 }
@@ -77,8 +79,9 @@ impl<'a> Carrier<'a> {
             Some(Reply::Listed(names)) => names.into_iter().collect(),
             Some(_) => return Err(unexpected()),
         };
-        let mut manifest = earlier.map(|earlier| still_of_use(earlier, &kept, &present)).unwrap_or_default();
-        let new = lay_out(&kept, &mut manifest);
+        let (packs, mut places) = earlier.map(|earlier| still_of_use(earlier, &kept, &present)).unwrap_or_default();
+        let new = lay_out(&kept, packs.len(), &mut places);
+        let mut manifest = Manifest { packs, places: places.into_iter().collect(), ..Manifest::default() };
         manifest.packs.extend(parallel::map(&new, |parts| self.put(&read(root, parts)?, &present))?);
         (manifest.kept, manifest.inputs, manifest.command) = (kept, inputs, command);
 
@@ -91,8 +94,8 @@ impl<'a> Carrier<'a> {
 
 /// The packs and places of `earlier` that `kept` can go on using. A pack that is mostly out of date isn't one of them, so
 /// the depot holds at most about twice what the folders do.
-fn still_of_use(earlier: &Manifest, kept: &Tree, present: &HashSet<Digest>) -> Manifest {
-    let mut places: BTreeMap<Digest, Vec<Extent>> =
+fn still_of_use(earlier: &Manifest, kept: &Tree, present: &HashSet<Digest>) -> (Vec<Pack>, Places) {
+    let mut places: Places =
         files(kept).filter_map(|(_, digest, _)| Some((digest, earlier.places.get(&digest)?.clone()))).collect();
     let mut used_bytes = vec![0; earlier.packs.len()];
     places.values().flatten().for_each(|extent| used_bytes[extent.pack as usize] += extent.len);
@@ -108,11 +111,11 @@ fn still_of_use(earlier: &Manifest, kept: &Tree, present: &HashSet<Digest>) -> M
             packs.len() as u32 - 1
         });
     }
-    Manifest { packs, places, ..Manifest::default() }
+    (packs, places)
 }
 
-/// Gives a place to each content that has none, in packs that will follow the manifest's. Says what goes into those.
-fn lay_out<'a>(kept: &'a Tree, manifest: &mut Manifest) -> Vec<Vec<Part<'a>>> {
+/// Gives a place to each content that has none, in packs from `first_pack` on. Says what goes into those.
+fn lay_out<'a>(kept: &'a Tree, first_pack: usize, places: &mut Places) -> Vec<Vec<Part<'a>>> {
     let (mut new, mut filled) = (Vec::<Vec<Part<'a>>>::new(), PACK_BYTES as u32);
     for (path, digest, len) in files(kept) {
         let extent = |start: u64| {
@@ -123,9 +126,9 @@ fn lay_out<'a>(kept: &'a Tree, manifest: &mut Manifest) -> Vec<Vec<Part<'a>>> {
             }
             new.last_mut().expect("one has been begun").push((path, start, part));
             filled += part;
-            Extent { pack: (manifest.packs.len() + new.len() - 1) as u32, offset: filled - part, len: part }
+            Extent { pack: (first_pack + new.len() - 1) as u32, offset: filled - part, len: part }
         };
-        manifest.places.entry(digest).or_insert_with(|| (0..len).step_by(PACK_BYTES).map(extent).collect());
+        places.entry(digest).or_insert_with(|| (0..len).step_by(PACK_BYTES).map(extent).collect());
     }
     new
 }
@@ -162,8 +165,8 @@ impl Manifest {
             let end = u64::from(extent.offset) + u64::from(extent.len);
             self.packs.get(extent.pack as usize).is_some_and(|pack| end <= pack.len.into())
         };
-        self.kept.keys().all(is_inside)
+        self.kept.iter().all(|(path, _)| is_inside(path))
             && self.places.values().flatten().all(fits)
-            && files(&self.kept).all(|(_, digest, _)| self.places.contains_key(&digest))
+            && files(&self.kept).all(|(_, digest, _)| self.places.get(&digest).is_some())
     }
 }

@@ -16,13 +16,13 @@ const OWNER: u32 = 0o700;
 /// `found` is what `root` has now. The parents of the outermost folders must be there.
 pub fn restore(
     root: &Path,
-    found: &Tree,
+    found: Tree,
     manifest: &Manifest,
     hashes: &mut Hashes,
     carrier: &Carrier<'_>,
 ) -> io::Result<()> {
     let wanted = &manifest.kept;
-    if found == wanted {
+    if found == *wanted {
         return Ok(());
     }
     // Hard links share a mode and a time, so a file that needs others is made anew unless it has only one name.
@@ -33,10 +33,11 @@ pub fn restore(
             |want: &Entry| want.content == have.content && (have.content == Content::Folder || is_alone(path));
         wanted.get(path).is_some_and(|want| want == have || is_near(want))
     };
-    let (staying, going): (BTreeMap<_, _>, Vec<_>) = {
-        let (staying, going): (Vec<_>, _) = found.iter().partition(|(path, have)| serves(path, have));
-        (staying.into_iter().collect(), going)
-    };
+    // For each wanted entry: `None` unless the one that is there stays, and otherwise whether that has its mode and time.
+    let staying = Vec::from_iter(
+        wanted.iter().map(|(path, want)| found.get(path).filter(|have| serves(path, have)).map(|have| have == want)),
+    );
+    let going = Vec::from_iter(found.iter().filter(|(path, have)| !serves(path, have)));
     for (path, _) in found.iter().filter(|(_, it)| it.content == Content::Folder && it.mode & OWNER != OWNER) {
         set_file_mode(&on_disk(root, path), OWNER).map_err(about(path))?;
     }
@@ -44,9 +45,10 @@ pub fn restore(
         let remove = if have.content == Content::Folder { offshoot_filetree::remove_tree } else { remove_file };
         remove(&on_disk(root, path)).map_err(about(path))?;
     }
+    drop(found);
 
     let mut needs: BTreeMap<u32, Vec<(&Bytes, u64, Extent)>> = BTreeMap::new();
-    for (path, want) in wanted.iter().filter(|(path, _)| !staying.contains_key(path)) {
+    for ((path, want), _) in wanted.iter().zip(&staying).filter(|(_, stays)| stays.is_none()) {
         create(&on_disk(root, path), &want.content).map_err(about(path))?;
         let Content::File { digest, .. } = &want.content else { continue };
         manifest.places[digest].iter().fold(0, |offset, &extent| {
@@ -63,8 +65,8 @@ pub fn restore(
         })
     })?;
 
-    for (path, want) in wanted.iter().rev() {
-        if want.content == Content::Folder || staying.get(path) != Some(&want) {
+    for ((path, want), stays) in wanted.iter().rev().zip(staying.into_iter().rev()) {
+        if want.content == Content::Folder || stays != Some(true) {
             label(&on_disk(root, path), want).map_err(about(path))?;
             if let Content::File { digest, .. } = want.content {
                 hashes.note(root, path, digest)?;

@@ -73,7 +73,7 @@ impl Hashes {
             entries_max,
             known,
             hashes: self,
-            tree: Tree::new(),
+            tree: Vec::new(),
             unlisted: Vec::new(),
             unhashed: Vec::new(),
         };
@@ -84,7 +84,7 @@ impl Hashes {
             }
         }
         scan.hash_batch()?;
-        Ok(scan.tree)
+        Ok(scan.tree.into_iter().collect())
     }
 }
 
@@ -95,7 +95,7 @@ struct Scan<'a> {
     /// Those of the last scan that this one has yet to come to.
     known: Hashes,
     hashes: &'a mut Hashes,
-    tree: Tree,
+    tree: Vec<(Bytes, Entry)>,
     unlisted: Vec<Bytes>,
     /// With their modes.
     unhashed: Vec<(Bytes, u32, Stamp)>,
@@ -118,10 +118,10 @@ impl Scan<'_> {
                 return Err(io::Error::other(format!("something is mounted at {}", shown(&path))));
             }
             self.unlisted.push(path.clone());
-            self.tree.insert(path, Entry { content: Content::Folder, mode, time });
+            self.tree.push((path, Entry { content: Content::Folder, mode, time }));
         } else if metadata.is_symlink() {
             let target = Bytes::copy_from_slice(path_bytes(&fs::read_link(&place)?));
-            self.tree.insert(path, Entry { content: Content::Link { target }, mode: 0, time });
+            self.tree.push((path, Entry { content: Content::Link { target }, mode: 0, time }));
         } else if metadata.is_file() {
             self.unhashed.push((path, mode, stamp(&metadata)));
         }
@@ -136,7 +136,7 @@ impl Scan<'_> {
         for ((path, mode, stamp @ (_, len, time, _)), digest) in self.unhashed.drain(..).zip(digests) {
             self.known.0.remove(&path);
             self.hashes.0.insert(path.clone(), (stamp, digest));
-            self.tree.insert(path, Entry { content: Content::File { digest, len }, mode, time });
+            self.tree.push((path, Entry { content: Content::File { digest, len }, mode, time }));
         }
         Ok(())
     }

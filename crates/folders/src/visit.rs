@@ -17,6 +17,8 @@ use std::path::{Path, PathBuf};
 const SLOTS_MAX: u32 = 64;
 /// About what a file takes in memory, over the manifests and hashes that are held together.
 const ENTRY_BYTES: u64 = 1024;
+/// What an engine needs besides those.
+const OTHER_BYTES: u64 = 24 << 20;
 
 /// The machine that an engine runs on.
 #[derive(Clone)]
@@ -111,7 +113,8 @@ impl Visit {
             Ok(Reply::Opened { bytes_max, manifest }) => Ok((bytes_max, manifest)),
             other => Err(unreadable(other)),
         });
-        let (folders, entries_max) = (wish.folders.clone(), (host.memory_bytes / ENTRY_BYTES) as usize);
+        let (folders, entries_max) =
+            (wish.folders.clone(), (host.memory_bytes.saturating_sub(OTHER_BYTES) / ENTRY_BYTES) as usize);
         let command = blake3::keyed_hash(&key, &wish.command).into();
         Ok(Some(Self { slot, folders, command, depot, entries_max, cache, has_folders: false, kept_bytes: 0 }))
     }
@@ -148,7 +151,7 @@ impl Visit {
                     return Ok(format!("they start empty, and won't be saved, since the last can't be removed: {why}"));
                 }
                 inputs = given.clone();
-                dating::date(&mut inputs, None, &mut Tree::new(), now);
+                dating::date(&mut inputs, None, &mut Tree::default(), now);
                 format!("they start empty, since {why}")
             }
         };
@@ -160,14 +163,14 @@ impl Visit {
         for folder in &self.folders {
             move_folder(&self.slot.kept(), &root, folder).map_err(about(folder))?;
         }
-        for (path, input) in &inputs {
+        for (path, input) in inputs.iter() {
             if input.time != given[path].time || input.content == Content::Folder {
                 let dated = offshoot_os::set_modified(&on_disk(&root, path), input.time).map_err(about(path));
                 dated.or_else(|error| if let Content::Link { .. } = input.content { Ok(()) } else { Err(error) })?;
             }
         }
         // Only now, since dating a file touches its other names too.
-        for (path, input) in &inputs {
+        for (path, input) in inputs.iter() {
             if let Content::File { digest, .. } = input.content {
                 input_hashes.note(&root, path, digest)?;
             }
@@ -199,10 +202,10 @@ impl Visit {
         let mut hashes = self.slot.hashes();
         let found = match hashes.scan(&kept, &self.folders, self.entries_max.saturating_sub(inputs.len())) {
             Ok(found) => found,
-            Err(_) => remove_tree(&kept).map(|()| Tree::new())?,
+            Err(_) => remove_tree(&kept).map(|()| Tree::default())?,
         };
         self.folders.iter().filter_map(parent).try_for_each(|above| fs::create_dir_all(on_disk(&kept, &above)))?;
-        restore::restore(&kept, &found, &manifest, &mut hashes, &carrier)?;
+        restore::restore(&kept, found, &manifest, &mut hashes, &carrier)?;
         self.slot.keep_hashes(&hashes)?;
         self.kept_bytes = bytes_of(&std::mem::take(&mut manifest.kept));
         *earlier = Some(manifest);
@@ -221,7 +224,7 @@ impl Visit {
             postcard::from_bytes(&fs::read(self.slot.lists())?).map_err(io::Error::other)?;
         let root = self.root();
         // What was built from an input that the command rewrote isn't built from that input.
-        for (path, input) in &mut inputs {
+        for (path, input) in inputs.iter_mut() {
             if let Content::File { digest, .. } = &mut input.content
                 && input_hashes.is_touched(&root, path)
             {

@@ -116,6 +116,21 @@ fn the_lists_of_several_commands_folders_fit_in_memory() {
 }
 
 #[test]
+fn as_many_files_as_memory_allows_come_back_within_it() {
+    let folder = with_program(
+        r#"sh('''
+            mkdir -p modules/some/package/with/a/long/name; cd $_
+            ls | wc -l; [ -e last ] || { seq -f 'some-module-of-that-package-%07g.js' 40900; echo last; } | xargs touch
+        ''', cache_folders: ["modules"]) | stdout()"#,
+    );
+    for found in ["0\n", "40901\n"] {
+        let ended = folder.start_file("p.flow", "--scratch scratch --memory 64MiB").succeeds();
+        ended.assert_kept_to(64);
+        assert_eq!(ended.text(), found);
+    }
+}
+
+#[test]
 #[ignore = "needs root"]
 fn a_step_that_waits_for_its_path_leaves_room_on_the_disk() {
     isolated(|namespace, folder| {
