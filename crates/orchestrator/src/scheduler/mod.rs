@@ -20,6 +20,7 @@ use offshoot_fleet::{EngineId, Priority};
 use offshoot_graph::Needs;
 use run::{Engine, Rank, Run, Waiting};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -223,6 +224,12 @@ impl<B: Backend> Scheduler<B> {
     /// Counts a connected run's engines and requests as this team's.
     pub fn join_team(&mut self, session: Session, team: &str) {
         self.edit(session, |run| run.team = team.into());
+    }
+
+    /// A connected run's engines are best started where this team has run this program before.
+    pub fn name_program(&mut self, session: Session, team: &str, name: &str) {
+        let program = BuildHasherDefault::<DefaultHasher>::new().hash_one((team, name.rsplit(['/', '\\']).next()));
+        self.runs.entry(session).and_modify(|run| run.program = Some(program));
     }
 
     /// A connected run's engines are to be of this release.
@@ -444,8 +451,9 @@ impl<B: Backend> Scheduler<B> {
         // Blank engines are of the orchestrator's own release.
         let (may_be_blank, version) =
             (run.other_version.is_none(), run.other_version.as_deref().unwrap_or(VERSION).into());
+        let program = run.program;
         let (delay, badge) = (run.waiting(key.engine).delay, self.badge(key.session, key.engine, key));
-        let launch = Launch { key, version, needs: needs.clone(), bootstrap, delay, desk: None, badge };
+        let launch = Launch { key, version, needs: needs.clone(), bootstrap, delay, desk: None, badge, program };
         let placement = match self.limits.full(needs, |among| self.stock.places_among(among)) {
             _ if may_be_blank && self.stock.take(key, needs) => Placement::Started,
             Some(full) => full,

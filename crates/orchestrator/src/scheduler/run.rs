@@ -15,6 +15,8 @@ pub(super) struct Run {
     /// On the scheduler's clock, so negative for a run that is older than the scheduler.
     pub born_ms: i128,
     pub team: TeamName,
+    /// As in [`crate::backend::Launch::program`].
+    pub program: Option<u64>,
     /// Its release, unless that is the orchestrator's.
     pub other_version: Option<String>,
     pub priority: i32,

@@ -165,6 +165,7 @@ impl<B: Backend> Server<B> {
                 if self.scheduler.connect(now, hello.session, age, grace, hello.bootstrap, hello.engines) {
                     self.scheduler.set_version(hello.session, hello.version);
                     self.scheduler.join_team(hello.session, &hello.team);
+                    self.scheduler.name_program(hello.session, &hello.team, &hello.run);
                     self.scheduler.set_run_priority(hello.session, hello.run_priority);
                     self.scheduler.identify(hello.session, hello.run_id, reached_at.to_string());
                     _ = replies.try_send(Reply::Welcome { wants_news: true, images: self.images, dormancy: true });

@@ -247,7 +247,7 @@ impl Table {
 
     fn fleet(&self) -> Fleet<'_> {
         let open = self.hosts.iter().filter(|(_, host)| !host.leaving).map(|(&id, host)| (id, &host.machine));
-        Fleet { now: self.born.elapsed(), hosts: open.collect() }
+        Fleet { program: None, now: self.born.elapsed(), hosts: open.collect() }
     }
 
     fn machine_of(&mut self, key: Key) -> Option<&mut Machine> {
@@ -256,7 +256,7 @@ impl Table {
 
     /// It is for good if the fleet has gathered, and has never had such a host.
     fn refusal(&self, needs: &Needs) -> Placement {
-        let Fleet { now, hosts } = self.fleet();
+        let Fleet { now, hosts, .. } = self.fleet();
         let is_unheard_of = !self.offers.is_empty() && !self.offers.iter().any(|offer| offer.suits(needs));
         let permanent = is_unheard_of && !self.autoscaled && now >= self.grown_at + GATHERING_TIME;
         let mut reason = match hosts.len() {
@@ -283,7 +283,7 @@ impl Table {
 impl Backend for Hosts {
     fn start(&mut self, launch: &Launch, passed_over: &[Needs]) -> Placement {
         let table = &mut *self.0.lock().unwrap();
-        let mut fleet = table.fleet();
+        let mut fleet = Fleet { program: launch.program, ..table.fleet() };
         let would_suit = fleet.hosts.iter().any(|(_, machine)| machine.offer.suits(&launch.needs));
         fleet.hosts.retain(|(id, _)| table.hosts[id].releases.contains(&launch.version));
         let id = match fleet.place(launch.key.session, &launch.needs, passed_over) {
@@ -303,6 +303,7 @@ impl Backend for Hosts {
         table.locations.insert(launch.key, id);
         let machine = table.machine_of(launch.key).expect("it was chosen");
         machine.add(launch.key, launch.needs.clone());
+        launch.program.inspect(|&program| machine.note_program(program));
         machine.health.launched(launch.key, begins_at);
         table.send(id, ToHost::Launch(Box::new(launch.clone())));
         Placement::Started

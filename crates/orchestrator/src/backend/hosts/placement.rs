@@ -13,6 +13,7 @@ use std::time::Duration;
 const GPU_TAG: &str = "gpu";
 /// How long a host that was cleared for a large engine is the last choice for that run's others.
 const KEPT_TIME: Duration = Duration::from_secs(600);
+const PROGRAMS_REMEMBERED_MAX: usize = 64;
 
 /// What a host says that it has.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -73,12 +74,14 @@ pub(super) struct Machine {
     shared_gpus: Vec<BTreeMap<Key, u64>>,
     /// The kind of engine that a run had it cleared for, and until when that counts.
     kept_for: BTreeMap<Session, (Needs, Duration)>,
+    /// Those that it has run, the latest first.
+    programs: Vec<u64>,
 }
 
 impl Machine {
     pub fn new(offer: Offer) -> Self {
         let (health, engines, used, shared_gpus, kept_for) = Default::default();
-        Self { offer, health, engines, used, shared_gpus, kept_for }
+        Self { offer, programs: Vec::new(), health, engines, used, shared_gpus, kept_for }
     }
 
     pub fn engines(&self) -> impl Iterator<Item = Key> {
@@ -94,6 +97,12 @@ impl Machine {
             self.shared_gpus.push([(key, needs.gpu_share())].into());
         }
         self.engines.insert(key, needs);
+    }
+
+    pub fn note_program(&mut self, program: u64) {
+        self.programs.retain(|&other| other != program);
+        self.programs.insert(0, program);
+        self.programs.truncate(PROGRAMS_REMEMBERED_MAX);
     }
 
     pub fn remove(&mut self, key: Key) {
@@ -132,6 +141,8 @@ impl Machine {
 pub(super) struct Fleet<'a> {
     pub now: Duration,
     pub hosts: Vec<(u64, &'a Machine)>,
+    /// Among equals, a host that has run this is chosen, since its store may have the files.
+    pub program: Option<u64>,
 }
 
 pub(super) enum Choice {
@@ -184,7 +195,8 @@ impl Fleet<'_> {
             let taken = sum(machine.used, reserved.get(&id).copied().unwrap_or_default());
             Some(id) != except && machine.has_room(needs, taken)
         });
-        roomy.min_by_key(|(_, machine)| machine.cost(self.now, session, needs))
+        let is_new = |machine: &Machine| !self.program.is_some_and(|program| machine.programs.contains(&program));
+        roomy.min_by_key(|(_, machine)| (machine.cost(self.now, session, needs), is_new(machine)))
     }
 
     /// The host on which the fewest of the run's engines need to go elsewhere to make room, and those engines.
@@ -253,11 +265,21 @@ mod tests {
     }
 
     fn fleet(machines: &[Machine]) -> Fleet<'_> {
-        Fleet { now: Duration::ZERO, hosts: (0..).zip(machines).collect() }
+        Fleet { now: Duration::ZERO, hosts: (0..).zip(machines).collect(), program: None }
     }
 
     fn cpus(count: u64) -> Needs {
         Needs { cpus: Some(count), ..Needs::default() }
+    }
+
+    #[test]
+    fn a_host_that_has_run_the_program_is_preferred_unless_it_is_busier() {
+        for (running, chosen) in [(vec![], 1), (vec![Needs::default()], 0)] {
+            let mut machines = [machine(&[], 4, 0, &[]), machine(&[], 4, 0, &running)];
+            machines[1].note_program(7);
+            let choice = Fleet { program: Some(7), ..fleet(&machines) }.place(Session(0), &Needs::default(), &[]);
+            assert!(matches!(choice, Choice::Host(id) if id == chosen));
+        }
     }
 
     #[test]

@@ -307,6 +307,7 @@ impl Stock {
             delay,
             desk: Some(desk.pass_for(key)),
             badge: None,
+            program: None,
         };
         let placement = backend.start(&launch, passed_over);
         if matches!(placement, Placement::Started) {
