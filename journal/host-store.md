@@ -1,0 +1,43 @@
+# A store of trees on each host
+
+## The problem
+
+Three shards needed 60,000 small files and 190 MB of tools. With 20 files changed, a later run moved all 590 MB again, and took as
+long as the first. rsync to a kept folder, with a hard-linked copy for the job, moved 4 MB in about 60% of the time. Sending less
+isn't enough: making and removing 60,000 names takes most of rsync's time.
+
+## Options
+
+| Way to give a command its files | Why not, or why |
+|---|---|
+| A folder of blobs by hash, copied out | 2 to 3 s for 50,000 files, and a first run writes everything twice. |
+| The same with hard links | 0.8 s, and 0.7 s to remove. A command could write to the store. |
+| An overlay on a kept tree | 5 ms, but it needs the right to mount, renaming a lower folder gives `EXDEV`, and damage to the store reaches a running command. Seeing damage takes a `stat` of each file anyway. |
+| **Lend the kept tree itself, by renaming it** | Chosen. No privileges, one copy, ordinary files, and nothing in use is in the store. It costs a `stat` of each file before and after the command. |
+
+The first three rows are from trials of the system calls alone. They weren't built.
+
+A locator with a hash for each file would still send 60,000 headers through the streams, so a whole source is two markers. One
+marker would make engines wait until the root had hashed everything. With two, a cold engine fetches while the root scans.
+
+A listing is cut into pages where a path's hash says so, and not into one object for each folder. That gives the same sharing
+between versions, and also bounds memory and shares out work when one folder has a million files.
+
+Chunks are at fixed offsets, so a file can be filled in any order. An insertion fetches the rest of that file.
+
+A source is not pinned. The manual already forbids changing it during a run, and a copy on the root would make first runs dearer.
+An edit is now noticed more often, since no spool holds the old bytes for a late engine.
+
+## What went wrong
+
+- The trace of readers took an `each` body's wires to be numbered as its node's inputs. A body over values has none for its item.
+- The first reply about hashes covered the whole listing, before the earlier listing had been looked at, so every page was fetched.
+  A test that counts bytes found it.
+- Random damage to the store showed two writes that followed a link out of it: the folder's mark, and the file that reads the clock.
+- Workers handed in their results in turn. On a busy machine each turn waited for a core, and taking 30,000 files back took 1.2 to 1.6 s.
+  They may now get 32 jobs ahead.
+
+## Not built
+
+Cached results, `cache_folders`, image layers and sources in buckets don't use the store. Nor does an engine with a file system
+of its own, since a rename can't reach that.
