@@ -16,8 +16,9 @@ const PROJECT: &str = r#"
     script() { text=$1; shift; for name; do printf '#!/bin/sh\n%s\n' "$text" > $name; chmod +x $name; done; }
     script 'mkdir -p reports; echo passed | tee report.xml reports/a' test.sh
     script : configure deploy.sh publish.sh
+    mkdir ../app; cp test.sh ../app/test; echo 'all test publish:' > ../Makefile
     cp test.sh ..; cd ../tools
-    script : announce cloud ctest curl deploy post-status
+    script : announce cloud ctest curl deploy post-status pytest
     script cat encode xz
     script 'cat before > /dev/null & cat after > /dev/null; wait; echo 95' score
     script 'mkdir out; cp *.png out' render
@@ -26,7 +27,8 @@ const PROJECT: &str = r#"
 "#;
 
 /// For each parameter without a default, as a program declares it.
-const ARGUMENTS: [(&str, &str); 7] = [
+const ARGUMENTS: [(&str, &str); 8] = [
+    ("release: Bool", "release=true"),
     ("source: String", "source=src"),
     ("logs: String", "logs=src"),
     ("out: String", "out=saved"),
@@ -53,6 +55,7 @@ fn run(folder: &Folder, program: &str) -> Result<(), String> {
     let path = format!("{}:{}", folder.path("tools").display(), std::env::var("PATH").unwrap());
     let mut command = folder.command(env!("CARGO_BIN_EXE_offshoot"));
     command.args(["run", "main.flow"]).args(arguments).env("PATH", path);
+    command.args(program.contains("macos").then_some("--single"));
     let asks = program.contains("approval(");
     let root = std::thread::spawn(move || command.args(asks.then_some("--state=state")).output().unwrap());
     while asks && !root.is_finished() {
