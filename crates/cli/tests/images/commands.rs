@@ -216,3 +216,17 @@ fn a_shell_has_the_image_that_the_step_failed_in() {
         assert!(said.contains("one\n/offshoot/work /offshoot/home image given\n"), "{said}");
     });
 }
+
+#[test]
+#[ignore = "needs root, docker-registry and a static busybox"]
+fn a_workers_item_gives_its_files() {
+    let body = r#"let made = "1" | bytes() | sh('''
+        read -r line; [[ $line =~ \"id\":\ *([0-9]+) ]]; cd ../item-*; mkdir -p o/in; echo a > o/in/a; ln -s in o/link; chmod 710 o/in
+        echo "{\"id\": ${BASH_REMATCH[1]}, \"result\": 1}"; read -r line
+    ''', worker: true, keep: ["o"]) on engine(image: image)
+    made.files | write_files("kept")"#;
+    for_each_user(|site| {
+        site.start(body, "").ends_with(0);
+        assert_eq!(site.shell("cd kept/o; cat in/a; readlink link; stat -c %a in"), "a\nin\n710\n");
+    });
+}

@@ -3,9 +3,10 @@
 
 use crate::attempt::folder::Folder;
 use crate::attempt::{Attempt, Feeds, Step, failure, trouble};
-use std::fs;
+use offshoot_os::{PathHandle, file_identity, file_mode, set_file_mode, set_modified};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fs, io};
 
 pub struct ItemFolder {
     pub folder: Folder,
@@ -39,11 +40,38 @@ impl ItemFolder {
     }
 
     pub async fn take_back(&self, attempt: &Attempt, worker: &Path) -> Step<()> {
-        let moved = rename(attempt, worker.join(&self.name), self.folder.work()).await;
+        let (from, to) = (worker.join(&self.name), self.folder.work());
+        let moved = match attempt.has_container() {
+            true => attempt.resources.on_disk(move || move_into_new_folders(&from, &to)).await,
+            false => rename(attempt, from, to).await,
+        };
         moved.map_err(|error| failure("the worker must leave its item's `folder` where it is", error))
     }
 }
 
-async fn rename(attempt: &Attempt, from: PathBuf, to: PathBuf) -> std::io::Result<()> {
+async fn rename(attempt: &Attempt, from: PathBuf, to: PathBuf) -> io::Result<()> {
     attempt.resources.on_disk(move || fs::rename(from, to)).await
+}
+
+/// The worker lives on, and may hold the old folders open. It could put links in them while the engine walks them.
+fn move_into_new_folders(from: &Path, to: &Path) -> io::Result<()> {
+    let linked = link_tree(&PathHandle::open(from)?, from, to);
+    // This call follows no link, whatever changes meanwhile. What it leaves goes with the worker.
+    _ = fs::remove_dir_all(from);
+    linked
+}
+
+/// Only names are taken from `path`, which may lead elsewhere by now.
+fn link_tree(folder: &PathHandle, path: &Path, to: &Path) -> io::Result<()> {
+    let metadata = Some(folder.metadata()?).filter(fs::Metadata::is_dir).ok_or(io::ErrorKind::NotADirectory)?;
+    fs::create_dir(to)?;
+    for entry in fs::read_dir(path)? {
+        let name = entry?.file_name();
+        match folder.entry(&name)? {
+            inner if inner.metadata()?.is_dir() => link_tree(&inner, &path.join(&name), &to.join(&name))?,
+            _ => folder.hard_link_entry(&name, &to.join(&name))?,
+        }
+    }
+    set_modified(to, file_identity(&metadata).modified_ns)?;
+    set_file_mode(to, file_mode(&metadata))
 }
