@@ -23,5 +23,5 @@ would be 10,000 messages a second at full load, and dropping a connection after 
 reconnections. So a run whose pong is 1 s late keeps its connection, and dials the other addresses. Only a leader completes a TLS
 handshake, so that needs no new message. A paused leader's system still accepts connections, so each address is retried on its own.
 
-**Result.** [Benchmarks](../docs/benchmarks.md#replicas) has the time from a leader's pause to the first command. Of that, 5 s is
+**Result.** With five runs waiting, their commands started 8.1 s after the leader's machine was paused, in a debug build. Of that, 5 s is
 the lease, and 3 s the wait for hosts and runs that a capacity needs.

@@ -203,6 +203,8 @@ def main() -> None:
             fleet = DistantFleet(options.binary, folder, 100_000, has_orchestrator=True, keeps_releases=False)
             # A fresh store is slow at first.
             fleet.results(fleet.open_runs(30, fleet.replicas, _QUICK, "engine_requested"))
+            # A replica that has just freed a place may claim a run that another has accepted.
+            time.sleep(2)
             print(options.case, options.count, json.dumps(cases[options.case](fleet, options.count)), flush=True)
         finally:
             relay.kill()
