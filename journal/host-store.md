@@ -36,6 +36,8 @@ An edit is now noticed more often, since no spool holds the old bytes for a late
 - Random damage to the store showed two writes that followed a link out of it: the folder's mark, and the file that reads the clock.
 - Workers handed in their results in turn. On a busy machine each turn waited for a core, and taking 30,000 files back took 1.2 to 1.6 s.
   They may now get 32 jobs ahead.
+- An engine passed a batch on only once it had all earlier ones, but replies come in any order. With 40 MB for four hosts at
+  100 Mbit/s, the last command started at 8.2 s. With each batch passed on by itself it starts at 3.9 s, and with streams at 3.8 s.
 
 ## Not built
 

@@ -86,18 +86,21 @@ pub struct Offer {
     pub listing: Arc<Listing>,
     /// Where its files are. Whoever moves them holds this for writing.
     pub place: RwLock<PathBuf>,
-    /// How many of its first entries have their content.
-    filled: Mutex<u64>,
+    /// The numbers of the entries that have their content. Replies come in any order, and a follower that waited for the
+    /// first would fall behind by a whole window.
+    filled: Mutex<Vec<Range<u64>>>,
     has_filled_more: Condvar,
 }
 
 impl Offer {
     pub fn new(listing: Arc<Listing>, place: PathBuf) -> Self {
-        Self { listing, place: place.into(), filled: 0.into(), has_filled_more: Condvar::new() }
+        Self { listing, place: place.into(), filled: Mutex::default(), has_filled_more: Condvar::new() }
     }
 
-    pub fn set_filled(&self, entries: u64) {
-        *self.filled.lock() = entries;
+    pub fn set_filled(&self, entries: Range<u64>) {
+        let mut filled = self.filled.lock();
+        filled.retain(|known| known.start < entries.start || known.end > entries.end);
+        filled.push(entries);
         self.has_filled_more.notify_all();
     }
 }
@@ -191,7 +194,11 @@ impl Exchange {
             Wish::Chunks(None, numbers) => source().and_then(|it| read_chunks(&it.listing, &it.base, numbers))?,
             Wish::Chunks(Some(checkout), numbers) => {
                 let offer = self.offers.lock().get(&checkout).cloned().ok_or(io::ErrorKind::NotFound)?;
-                let is_early = |filled: &mut u64| numbers.last().is_some_and(|last| *filled < last.end);
+                let is_early = |filled: &mut Vec<Range<u64>>| {
+                    !numbers
+                        .iter()
+                        .all(|wanted| filled.iter().any(|it| it.start <= wanted.start && wanted.end <= it.end))
+                };
                 if offer.has_filled_more.wait_while_for(&mut offer.filled.lock(), is_early, HOLD_MAX).timed_out() {
                     return Ok(Reply::NotYet);
                 }

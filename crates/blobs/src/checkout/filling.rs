@@ -13,6 +13,7 @@ use offshoot_os::path_from_bytes;
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -45,13 +46,13 @@ impl Tree {
         parallel::in_order(
             chunks.window(),
             batches,
-            |batch| self.write_batch(batch, files, chunks),
+            |batch| self.write_batch(batch, files, chunks).inspect(|filled| offer.set_filled(filled.clone())),
             |filled| {
-                offer.set_filled(filled);
+                offer.set_filled(0..filled.end);
                 Ok(())
             },
         )?;
-        offer.set_filled(u64::MAX);
+        offer.set_filled(0..u64::MAX);
         self.note = planner.note;
         if self.note.has_hard_links {
             self.for_each(|entry| {
@@ -70,8 +71,8 @@ impl Tree {
         })
     }
 
-    /// Gives the number that follows its last entry's.
-    fn write_batch(&self, batch: Vec<Wanted>, files: &Path, chunks: &Chunks) -> io::Result<u64> {
+    /// Gives the numbers that it spans.
+    fn write_batch(&self, batch: Vec<Wanted>, files: &Path, chunks: &Chunks) -> io::Result<Range<u64>> {
         let spares = Vec::from_iter(batch.iter().map(|wanted| self.find_spare(wanted)));
         let absent = Vec::from_iter(batch.iter().zip(&spares).filter(|(_, it)| it.is_none()).map(|(it, _)| it.number));
         let mut fetched = if absent.is_empty() { Vec::new() } else { chunks.get(&absent)? }.into_iter();
@@ -79,7 +80,7 @@ impl Tree {
             let Some(bytes) = spare.or_else(|| fetched.next()) else { return damaged() };
             self.write_chunk(entry, &entry.place_in(files), &bytes).map_err(entry.blame())?;
         }
-        Ok(batch.last().map_or(0, |last| last.number + 1))
+        Ok(batch.last().map_or(0..0, |last| batch[0].number..last.number + 1))
     }
 
     fn find_spare(&self, Wanted { entry, first_hash, .. }: &Wanted) -> Option<Bytes> {
