@@ -39,6 +39,18 @@ An edit is now noticed more often, since no spool holds the old bytes for a late
 - An engine passed a batch on only once it had all earlier ones, but replies come in any order. With 40 MB for four hosts at
   100 Mbit/s, the last command started at 8.2 s. With each batch passed on by itself it starts at 3.9 s, and with streams at 3.8 s.
 
+## Results
+
+Times are from a debug build on a machine with two to three runnable threads for each core, so they are rough.
+
+| Case | Result | Target |
+|---|---|---|
+| `python3 bench later-files`: bytes after 20 edits, back on the first branch, and after a fresh checkout | 0.23%, 0.18% and 1.8% of the first run's | 3%: met |
+| 30,000 files and the tools, later runs, over rsync's time, before the walk had its own thread | 0.54 as `files`, 0.63 as `shared` | 0.5: missed |
+| 200,000 files, a later run's first command | 7 to 9 s. One thread walks and one keeps the journal's lists, at about 10 and 15 µs a file | 3 s for 500,000: missed |
+| A first run: 40 MB to four hosts at 100 Mbit/s | 6.0 s, and 5.9 s with 0.2.0 | 5% dearer: met |
+| A first run: `python3 bench job-release` | 1.27 to 1.45 times its floor, and 1.08 to 1.19 with streams. The cause is unknown | 5% dearer: missed |
+
 ## Not built
 
 Cached results, `cache_folders`, image layers and sources in buckets don't use the store. Nor does an engine with a file system
