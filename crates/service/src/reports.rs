@@ -5,7 +5,7 @@
 
 use crate::folder::RunFolder;
 use crate::{Error, Result};
-use offshoot_core::{Reply, Request};
+use offshoot_core::{Reply, Request, Status};
 use offshoot_engine::Endpoint;
 use offshoot_engine::reporting::{Notice, Outbox, Report};
 use offshoot_graph::Location;
@@ -47,7 +47,13 @@ pub fn before_root(folder: &RunFolder, state: &str, is_first: bool) -> Result {
 
 /// Sends a root's last words. They follow another root's only if the caller still `has_run`.
 pub fn after_root(folder: &RunFolder, state: &str, has_run: bool) -> Result {
-    let send = || Outbox::open(&folder.path, state)?.send(has_run).map(drop);
+    let send = || {
+        let mut outbox = Outbox::open(&folder.path, state)?;
+        if has_run && folder.ending().is_some_and(|ending| ending.outcome.status == Status::Succeeded) {
+            outbox.have_last_word();
+        }
+        outbox.send(has_run).map(drop)
+    };
     (is_url(state) && Outbox::is_in(&folder.path)).then(send).unwrap_or(Ok(())).map_err(explain("send a run's reports"))
 }
 

@@ -136,6 +136,11 @@ impl Outbox {
         outbox.save().map(|()| outbox)
     }
 
+    /// For the last words of a run that has succeeded. No earlier root adds to them, even if theirs never began.
+    pub fn have_last_word(&mut self) {
+        self.progress.iter_mut().for_each(|progress| progress.author.incarnation = u32::MAX);
+    }
+
     pub(super) fn incarnation(&self) -> u32 {
         self.progress.as_ref().map_or(0, |progress| progress.author.incarnation)
     }
