@@ -168,4 +168,5 @@ translation that warm engines use.
 |---|---|---|
 | A drain reported the children as `engine_lost` | `no_false_death` in the history check, in 5 runs of 60 | They are reported as finished, as after any move |
 | A root resumed from a copy of a live run's state would have ended that run's engines | Reasoning | A later root ends an earlier one's engines only once they are dormant |
+| A pause of the store for 12 s added up to 19.6 s to one of 60 runs | The load test | A thaw waited out the earlier root's lease, as a start does. It needn't: an unspent token shows that no later attempt exists |
 | A root whose store is silent would release a finished job's engine, and then lose the result | Reasoning, after one job of 24 was redone in a pause of the store | An engine with tokens is released only after a commit |

@@ -299,7 +299,10 @@ impl Execution {
     /// Whether it is a command that waits for an earlier attempt to be gone.
     pub(super) fn is_held(&self, id: NodeId) -> bool {
         let State::Command(run) = &self.nodes[id].state else { return false };
-        matches!(run.stage, Stage::AwaitingInput) && self.placement.is_held(&run.path)
+        // A dormant attempt thaws only if it is the latest, and it has waited for the others once.
+        matches!(run.stage, Stage::AwaitingInput)
+            && run.thawing.matched().is_none()
+            && self.placement.is_held(&run.path)
     }
 
     pub(super) fn wake_unstarted_commands(&mut self) {

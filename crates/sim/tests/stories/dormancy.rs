@@ -326,3 +326,16 @@ fn a_live_command_goes_on_from_what_was_acknowledged() {
         });
     }
 }
+
+#[test]
+fn a_thaw_does_not_wait_out_the_lease_of_an_earlier_root() {
+    one_job().tell(|run| {
+        work(run, &["job"], 10);
+        run.freeze(run.root());
+        run.until(|run| run.count("engines fell dormant") == 1);
+        let killed_at = run.now();
+        run.kill(run.root());
+        run.until(|run| run.count("commands thawed") == 1);
+        assert!((run.now() - killed_at).as_secs() < 5);
+    });
+}
