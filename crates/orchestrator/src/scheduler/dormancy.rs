@@ -49,7 +49,12 @@ impl<B: Backend> Scheduler<B> {
     /// A runner that was `last` that engine waits for a posting. False if it is unknown so far, or unwanted.
     pub fn admit_dormant(&mut self, now: Duration, sleeper: Sleeper, last: EngineId) -> bool {
         let key = self.stock.engine_on(sleeper.machine).unwrap_or(sleeper.machine);
-        let Some(engine) = self.engine(key).filter(|engine| !engine.stopping) else { return false };
+        let Some(engine) = self.engine(key) else { return false };
+        if engine.stopping {
+            // Its root never heard of its tokens, and it has no use for the rest of its grace.
+            self.stop(key, true);
+            return false;
+        }
         let was_known = engine.runner.replace(sleeper.runner).is_some();
         self.runs.entry(key.session).and_modify(|run| run.id = sleeper.run);
         if was_known && last != key.engine && !self.dormancy.runners.contains_key(&key) {
@@ -136,7 +141,7 @@ impl<B: Backend> Scheduler<B> {
     fn end_once_dormant(&mut self, key: Key) {
         match self.dormancy.runners.get(&key) {
             // One that hasn't reported has a last word to send.
-            Some(runner) => self.release(key, runner.has_reported),
+            Some(_) => self.release(key, false),
             None => _ = self.dormancy.unwanted.insert(key),
         }
     }

@@ -540,6 +540,7 @@ impl<B: Backend> Scheduler<B> {
     }
 
     fn release(&mut self, key: Key, at_once: bool) {
+        let at_once = at_once || self.dormancy.runners.get(&key).is_some_and(|runner| runner.has_reported);
         self.forget_runner(key);
         let stop = self.edit(key.session, |run| {
             run.take_waiting(key.engine);

@@ -140,3 +140,11 @@ fn a_later_root_ends_it_only_once_it_is_dormant() {
         assert_eq!(rig.stops(), [FIRST]);
     }
 }
+
+#[test]
+fn one_that_was_released_with_a_grace_is_ended_when_it_reports() {
+    let mut rig = Rig::new();
+    rig.ask(1, Request::Release { engine: FIRST.engine, unused: false, silent: false });
+    rig.fall_dormant();
+    assert_eq!(rig.stops(), [FIRST; 2]);
+}
