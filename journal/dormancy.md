@@ -162,11 +162,26 @@ translation that warm engines use.
 - A request doesn't end a runner while its own run is about to free a place. Otherwise a parent's successor would kill the child that it
   is about to wake.
 
+### Figures
+
+200 runs of four commands each on 32 cores, with one fault after 25 s, once each. They need 20,572 command-seconds.
+
+| Fault | Command-seconds redone | Seconds added, 99th percentile | Most |
+|---|---:|---:|---:|
+| Every root is killed | 26 | 2.1 | 33.3 |
+| Every middle engine is killed | 0 | 2.3 | 2.4 |
+| The store pauses for 10 s | 0 | 5.9 | 5.9 |
+| A replica's machine dies with its roots | 0 | 6.6 | 6.6 |
+
+Taping added 1 to 4% to the CPU time of short commands and fast streams, which is within the spread of three runs.
+
 ### What went wrong
 
 | Fault | Found by | Fix |
 |---|---|---|
 | A drain reported the children as `engine_lost` | `no_false_death` in the history check, in 5 runs of 60 | They are reported as finished, as after any move |
 | A root resumed from a copy of a live run's state would have ended that run's engines | Reasoning | A later root ends an earlier one's engines only once they are dormant |
-| A pause of the store for 12 s added up to 19.6 s to one of 60 runs | The load test | A thaw waited out the earlier root's lease, as a start does. It needn't: an unspent token shows that no later attempt exists |
+| A pause of the store for 10 s added up to 19.6 s to one of 60 runs | The load test | A thaw waited out the earlier root's lease, as a start does. It needn't: an unspent token shows that no later attempt exists |
+| Under version 1, three freezes of ten weren't confirmed on a busy machine | Repeating the tests | It is told to freeze again at each look |
+| One command of 400 was redone after its root was killed | The load test | Cause not confirmed. A tiny extension just before the lease's end thawed a command too late to freeze it again, so the lead no longer shrinks |
 | A root whose store is silent would release a finished job's engine, and then lose the result | Reasoning, after one job of 24 was redone in a pause of the store | An engine with tokens is released only after a commit |

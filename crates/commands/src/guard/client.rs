@@ -35,7 +35,8 @@ pub struct Guard {
     started: AtomicU32,
     starts: Semaphore,
     dismissed: Notify,
-    lease: Leases,
+    /// The last that it was sent.
+    lease: Mutex<Option<Lease>>,
     alive: AtomicBool,
     last_breach: Mutex<Option<Breach>>,
     /// Set once the guard and all that it ran are gone: the outcome of the commands that it didn't report.
@@ -104,7 +105,7 @@ impl OpenAccount {
     }
 
     pub fn is_frozen(&self) -> bool {
-        let (protection, lease) = (lock(&self.protection), *self.listener.guard.lease.borrow());
+        let (protection, lease) = (lock(&self.protection), *lock(&self.listener.guard.lease));
         protection.is_held || protection.is_on && lease.is_some_and(|lease| offshoot_os::now() >= lease.freeze_at)
     }
 
@@ -152,7 +153,7 @@ impl Guard {
             started: AtomicU32::new(0),
             starts: Semaphore::new(STARTS_IN_FLIGHT_MAX),
             dismissed: Notify::new(),
-            lease: lease.clone(),
+            lease: Mutex::default(),
             alive: AtomicBool::new(true),
             last_breach: Mutex::default(),
             outcome: SetOnce::new(),
@@ -257,7 +258,7 @@ impl Guard {
         lease: Leases,
     ) -> io::Result<CommandOutcome> {
         tokio::select! {
-            _ = send_requests(&line, outgoing, lease) => {}
+            _ = send_requests(&line, outgoing, lease, &self.lease) => {}
             _ = self.deliver_reports(&line) => {}
             () = self.dismissed.notified() => {}
         }
@@ -308,17 +309,26 @@ fn guard_failure(error: io::Error) -> CommandOutcome {
     CommandOutcome::Trouble(format!("the guard process, which starts commands, failed: {error}"))
 }
 
+/// A tiny extension just before the end must not thaw what there would be no time to freeze again.
+fn keep_lead(sent: &mut Option<Lease>, mut lease: Lease) -> Lease {
+    if let Some(last) = sent.filter(|_| lease.freeze_at < lease.until) {
+        lease.freeze_at = lease.freeze_at.min(lease.until.saturating_sub(last.until - last.freeze_at));
+    }
+    *sent.insert(lease)
+}
+
 async fn send_requests(
     line: &GuardLine,
     mut outgoing: mpsc::UnboundedReceiver<Outgoing>,
     mut lease: Leases,
+    sent: &Mutex<Option<Lease>>,
 ) -> io::Result<()> {
     lease.mark_changed();
     loop {
         let (request, ends) = tokio::select! {
             biased;
             Ok(()) = lease.changed() => match *lease.borrow_and_update() {
-                Some(lease) => (Request::Lease(lease), Vec::new()),
+                Some(lease) => (Request::Lease(keep_lead(&mut lock(sent), lease)), Vec::new()),
                 None => continue,
             },
             Some(next) = outgoing.recv() => next,

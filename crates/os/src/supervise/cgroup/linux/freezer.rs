@@ -33,11 +33,12 @@ impl Cgroup {
         }
     }
 
-    /// Whether every process has come to a stop.
+    /// For a group that is being frozen: whether every process has come to a stop.
     pub fn is_frozen(&self) -> bool {
         self.freezer().is_some_and(|(is_unified, group)| match is_unified {
             true => text(group, "cgroup.events").contains("frozen 1"),
-            false => text(group, "freezer.state").trim() == "FROZEN",
+            // Version 1 misses a process that was just going to sleep, as in `vfork`, until it is told again.
+            false => self.set_frozen(true).is_ok() && text(group, "freezer.state").trim() == "FROZEN",
         })
     }
 
