@@ -3,7 +3,7 @@
 use offshoot_fleet::{DORMANCY_MAX, Priority};
 use offshoot_graph::Needs;
 use offshoot_orchestrator::backend::{Backend, Key, Launch, Placement, Report};
-use offshoot_orchestrator::protocol::{Reply, Request, Session};
+use offshoot_orchestrator::protocol::{Reply, Request, Session, VERSION};
 use offshoot_orchestrator::scheduler::{REAP_AFTER, Scheduler};
 use offshoot_orchestrator::{LocalOptions, Sleeper};
 use std::time::Duration;
@@ -64,7 +64,7 @@ impl Rig {
     }
 
     fn fall_dormant(&mut self) {
-        let sleeper = Sleeper { run: "run".into(), runner: FIRST.engine, machine: FIRST };
+        let sleeper = Sleeper { run: format!("run{VERSION}"), runner: FIRST.engine, machine: FIRST };
         self.scheduler.admit_dormant(self.now, sleeper, FIRST.engine);
     }
 
