@@ -45,6 +45,9 @@ reached, since spooling itself held the stream to 140. It is now 100 MB/s, over 
 By itself, on a busy machine and in one run each, the rule took the chain from 36 to 20 CPU-s. Files, the items of an `each`, and
 streams that built-ins or several steps read are spooled as before, and a slow disk still holds those back.
 
+A death costs no more time. With the second of two commands killed at 30% of 4 GB (`kill-second-command`), it added 1.98 s (2.24) to 6.51
+before, and adds 1.88 (1.90) to 4.38. A producer that has ended by then needs a new engine, which wasn't timed.
+
 ## Scatter, fan-out and shuffle
 
 Only the hashing bears on these. On 10 Gbit/s:
@@ -58,15 +61,21 @@ Only the hashing bears on these. On 10 Gbit/s:
 In the last two a command writes files, they travel, and only then does a command read them, so the floor is one of three phases.
 The shuffle dirties 3.8 GB of page cache, of which its commands' files are 2. Not built: spool pages that point into a kept file.
 
+Against the better of warm Ray and Dask, a build without link-time optimisation took 0.92 of the time for the chain, 1.03 for the
+scatter, 0.67 for the fan-out, 2.21 for the shuffle, and 1.52 from S3 and back.
+
 ## Trees
 
 Half of a tree's round trip came after its command, in a commit on one thread. Files are now claimed in order, and then prepared on up
-to 8 threads. So are the files of many `write` calls, and the last look at all outputs. A tree's renames stay in order, since a
+to 8 threads. The last look at all outputs is shared too. A tree's renames stay in order, since a
 playlist must follow its segments.
 
 30,000 small files there and back, in memory, went from 4.08 s (4.57) to 2.72 (3.28), with `tar` at 1.4. The count of system calls is the
 same. Publishing without a look at the staged file was rejected: the naming mark would already have moved, and a later root
 would take a lost file for one that a reader had removed.
+
+The same for the files of many `write` calls gained nothing, and was taken out again. Commit 1c0d28b8 has it. 10,000 calls took
+4.56 s (4.62) without and 4.43 (4.85) with it.
 
 ## Small objects
 

@@ -37,9 +37,7 @@ pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]]) -> Result<()> {
         Ok(())
     };
     let (uploads, local): (Vec<_>, Vec<_>) = newest.into_values().partition(|state| state.kind == Kind::Uploads);
-    let (files, others): (Vec<_>, Vec<_>) = local.into_iter().partition(|state| state.kind == Kind::File);
-    let prepared = others.iter().try_for_each(|state| prepare(state, &mut syncs));
-    let prepared = prepared.and_then(|()| syncs.gather(&files, prepare));
+    let prepared = local.iter().try_for_each(|state| prepare(state, &mut syncs));
     let prepared = prepared.and_then(|()| remote::at_once(&uploads, |state| prepare(state, &mut Syncs::default())));
     let (sinks, acks): (Vec<_>, Vec<_>) = batch.into_inner().into_iter().unzip();
     // Even after a refusal, since the new folders of other sinks are among them.
@@ -65,9 +63,9 @@ fn publish(root: &Root, batch: Vec<(SharedSink, SinkState)>) -> Result<()> {
     let (uploads, local): (Vec<_>, Vec<_>) = batch.iter().partition(|(_, state)| state.kind == Kind::Uploads);
     // These first, so that a commit which has to be revoked has shown nothing else.
     remote::at_once(&uploads, |(sink, state)| sink.lock().publish(root, state, &mut Syncs::default()))?;
-    let (files, others): (Vec<_>, Vec<_>) = local.into_iter().partition(|(_, state)| state.kind == Kind::File);
-    others.iter().try_for_each(|(sink, state)| sink.lock().publish(root, state, &mut syncs))?;
-    syncs.gather(&files, |(sink, state), syncs| sink.lock().publish(root, state, syncs))?;
+    for (sink, state) in local {
+        sink.lock().publish(root, state, &mut syncs)?;
+    }
     syncs.run()?;
     back_up(root, batch.iter().map(|(_, state)| state))?;
     root.footprint.flush()?;
