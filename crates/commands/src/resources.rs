@@ -41,6 +41,8 @@ pub struct Resources {
     /// Set if each attempt has a sandbox: the folders that those see, besides the machine's programs.
     pub exposed: OnceLock<Vec<PathBuf>>,
     pub snapshots: crate::attempt::Snapshots,
+    /// For `mounted`.
+    pub fetcher: Mutex<Option<Arc<crate::attempt::Fetcher>>>,
     /// For `cache_folders`.
     pub folders: OnceLock<(offshoot_folders::Host, FolderLine)>,
     pub checkpoint_line: Mutex<Option<Arc<offshoot_checkpoints::Line>>>,
@@ -81,6 +83,7 @@ impl Resources {
             own_disk: OnceLock::new(),
             exposed: OnceLock::new(),
             snapshots: Default::default(),
+            fetcher: Mutex::default(),
             folders,
             checkpoint_line: Mutex::default(),
             checkpoint_saves: Semaphore::new(1),

@@ -84,6 +84,11 @@ impl Runner {
         _ = self.resources.exposed.set(exposed);
     }
 
+    /// For `mounted` files. `memory_bytes` is the engine's limit, of which their blocks take a small share.
+    pub fn read_objects_from(&self, objects: Arc<dyn offshoot_graph::objects::Objects>, memory_bytes: u64) {
+        *lock(&self.resources.fetcher) = Some(Arc::new(crate::attempt::Fetcher::new(objects, memory_bytes)));
+    }
+
     /// Without this, no command can be given a snapshot.
     pub fn take_snapshots(&self, exchange: Arc<offshoot_blobs::Exchange>) {
         self.runtime.spawn(self.resources.snapshots.connect(exchange));

@@ -42,7 +42,7 @@ struct Server {
     buffers: Arc<Semaphore>,
 }
 
-/// Lets this engine's commands take snapshots. The host's store is in `base`.
+/// Lets this engine's commands take snapshots, and mount objects. The host's store is in `base`.
 pub fn connect(
     (runtime, driver, runner): (&Handle, &Driver, &Runner),
     Bootstrap { root, membership, store_scope, .. }: &Bootstrap,
@@ -51,6 +51,7 @@ pub fn connect(
     sources: Arc<offshoot_storage::Store>,
 ) {
     let store = base.zip(store_scope.clone()).map(|(base, scope)| Store::new(base, scope, limit())).unwrap_or_default();
+    runner.read_objects_from(sources.clone(), membership.memory_bytes);
     sources.keep_indexes_in(store.clone());
     let origin = Box::new(move |id| sources.snapshot(id).map_err(|it| offshoot_storage::Error::from(it).to_string()));
     let peers = [me, *root].map(|Peer { id, address }| offshoot_blobs::Peer { id, address });

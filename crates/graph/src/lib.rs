@@ -15,6 +15,7 @@ pub mod item;
 pub mod json;
 mod location;
 mod needs;
+pub mod objects;
 mod piece;
 mod program;
 mod release;
@@ -23,7 +24,7 @@ mod types;
 mod value;
 
 pub use command::{
-    AttachedFile, Attachment, Basis, CacheRequest, CacheTask, Command, CommandEvent, CommandOption, CommandOutcome,
+    AttachedFile, Attachment, Basis, Bodies, CacheRequest, CacheTask, Command, CommandEvent, CommandOption, CommandOutcome,
     CommandOutput, CommandSpec, EmitWhen, FailedTest, Findings, Lack, Limits, OnFailure, OptionKind, OptionRow,
     Provenance, Service, ServiceProgram, SharedTree, Standing, StepId, StepSettings, Tests, Usage, When, platform,
     waits_for_miss,

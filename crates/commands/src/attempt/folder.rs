@@ -23,6 +23,7 @@ pub struct Folder {
     pub lasting: Option<Lasting>,
     /// Once it has started, if the attempt runs in one.
     pub container: OnceCell<Arc<Container>>,
+    pub mounts: OnceCell<super::mounted::Mounts>,
     is_given_away: AtomicBool,
     when_new: Option<Condition>,
 }
@@ -38,7 +39,7 @@ impl Folder {
                 let root = own.resources.workplace(&own.guard)?.join(NEXT.fetch_add(1, Ordering::Relaxed).to_string());
                 let root = lasting.as_ref().map_or(root, |lasting| lasting.root.clone());
                 let is_given_away = AtomicBool::new(lasting.is_some());
-                let mut folder = Self { root, is_given_away, lasting, container: OnceCell::new(), when_new: None };
+                let mut folder = Self { root, is_given_away, lasting, container: OnceCell::new(), mounts: OnceCell::new(), when_new: None };
                 if folder.lasting.is_some() || !own.resources.spare_folders.take(&folder.root) {
                     let parts = [folder.work(), folder.home(), folder.temporary()];
                     parts.iter().try_for_each(|part| offshoot_os::create_private_dir(part))?;
@@ -64,9 +65,9 @@ impl Folder {
     }
 
     pub async fn dispose(self, resources: &Arc<Resources>, has_ended_well: bool) {
-        let Self { root, when_new, container, is_given_away, .. } = self;
+        let Self { root, when_new, container, mounts, is_given_away, .. } = self;
         let (own, when_new) = (resources.clone(), when_new.filter(|_| has_ended_well && !container.initialized()));
-        drop(container);
+        drop((container, mounts));
         if !is_given_away.into_inner() {
             resources
                 .remove_unless(root, move |root| when_new.is_some_and(|it| own.spare_folders.offer(root, it)))

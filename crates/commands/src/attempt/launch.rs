@@ -158,6 +158,7 @@ async fn try_launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
         }
     }
     let mut timer = Timer::default();
+    folder.mounts.get().inspect(|mounts| timer.watch_reads(mounts.reads.clone()));
     let Pipes { inputs, mut outputs, ends } = match Pipes::new(spec, step, named, &mut timer) {
         Ok(pipes) => pipes,
         Err(error) if is_shortage(&error) => return Ok(Err(error)),
@@ -268,6 +269,7 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
         env,
         folder,
         container,
+        mount_namespace: folder.mounts.get().and_then(|mounts| mounts.served.namespace()).map(String::from),
         is_sandboxed: attempt.is_sandboxed(),
         has_stdin,
         grace: attempt.resources.grace,

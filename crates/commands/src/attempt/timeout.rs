@@ -19,6 +19,8 @@ pub struct Timer {
     /// Each is gone once its input has ended.
     inputs: Vec<Weak<PipeWriter>>,
     outputs: Vec<PipeEnd>,
+    /// It has more than one holder while a read of a mounted file waits.
+    reads: Weak<()>,
 }
 
 impl Timer {
@@ -29,6 +31,10 @@ impl Timer {
     pub fn watch_output(&mut self, commands_end: &PipeEnd) -> io::Result<()> {
         self.outputs.push(commands_end.try_clone()?);
         Ok(())
+    }
+
+    pub fn watch_reads(&mut self, reads: Weak<()>) {
+        self.reads = reads;
     }
 
     pub fn for_process(self, pid: u32) -> Self {
@@ -52,5 +58,6 @@ impl Timer {
     fn may_be_blocked(&self) -> bool {
         self.inputs.iter().filter_map(Weak::upgrade).any(|input| input.is_empty())
             || self.outputs.iter().any(PipeEnd::is_full)
+            || self.reads.strong_count() > 1
     }
 }

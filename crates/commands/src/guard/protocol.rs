@@ -83,6 +83,8 @@ pub struct Launch {
     pub folder: Vec<u8>,
     /// The process that keeps the container which it runs in, and in which `folder` has another path.
     pub container: Option<u32>,
+    /// The path of the one that has its `mounted` files, unless its container has them.
+    pub mount_namespace: Option<String>,
     pub is_sandboxed: bool,
     /// If not, it gets the null device in place of that pipe.
     pub has_stdin: bool,

@@ -328,6 +328,9 @@ impl Server {
             .stdin(Some(next_end()?).filter(|_| launch.has_stdin).map_or_else(Stdio::null, Stdio::from))
             .stdout(next_end()?)
             .stderr(next_end()?);
+        if let Some(namespace) = &launch.mount_namespace {
+            offshoot_os::supervise::start_in_namespace(&mut command, namespace)?;
+        }
         let entrance =
             launch.container.map(|keeper| Entrance { keeper, is_sandbox: launch.is_sandboxed, folder: WORK_FOLDER });
         let (pid, starting) =

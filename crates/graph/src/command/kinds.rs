@@ -8,6 +8,8 @@ pub enum OptionKind {
     ByteStream,
     /// Likewise.
     FileStream,
+    /// An input of files. Its value also says what [`Bodies`] they have.
+    LazyFiles,
     /// Any number of inputs. Its value lists their names.
     Pipes,
     /// Blocks to wait for. Its value only says that there are some.
@@ -40,6 +42,21 @@ pub enum EmitWhen {
     Renamed,
 }
 
+/// What the files of `mounted` hold as they reach their command's runner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+pub enum Bodies {
+    Bytes,
+    /// Records for an [`crate::objects::Objects`].
+    Locators,
+}
+
+impl Bodies {
+    /// The option's value in place of `true`.
+    pub fn locators_value() -> Value {
+        Value::string("locators")
+    }
+}
+
 impl EmitWhen {
     pub fn from_name(name: &[u8]) -> Option<Self> {
         match name {
@@ -54,7 +71,7 @@ impl OptionKind {
     /// What leaving the option out means, if that can be written as a value.
     pub fn default(self) -> Option<Value> {
         match self {
-            Self::ByteStream | Self::FileStream | Self::Blocks | Self::Switch | Self::Flag => Some(Value::Bool(false)),
+            Self::ByteStream | Self::FileStream | Self::LazyFiles | Self::Blocks | Self::Switch | Self::Flag => Some(Value::Bool(false)),
             Self::Pipes | Self::Variables | Self::Services | Self::Globs => Some(Value::List([].into())),
             Self::Statuses | Self::OptOut => Some(Value::Bool(true)),
             Self::Count => Some(Value::Int(0)),
@@ -63,14 +80,14 @@ impl OptionKind {
     }
 
     pub fn is_input(self) -> bool {
-        matches!(self, Self::ByteStream | Self::FileStream | Self::Pipes)
+        matches!(self, Self::ByteStream | Self::FileStream | Self::LazyFiles | Self::Pipes)
     }
 
     /// Its type and its default, as the manual gives them.
     pub fn described(self) -> &'static str {
         match self {
             Self::ByteStream => "`Stream<Byte>`",
-            Self::FileStream => "`Stream<File>`",
+            Self::FileStream | Self::LazyFiles => "`Stream<File>`",
             Self::Pipes => "`(a: x, \"b.ts\": y)`",
             Self::Blocks => "`[blocks]`",
             Self::Variables => "`{ NAME: value }` or `Map<String, String>`",
@@ -110,6 +127,7 @@ pub(super) mod held {
 
     pub type ByteStream = bool;
     pub type FileStream = bool;
+    pub type LazyFiles = Option<super::Bodies>;
     pub type Pipes = Vec<String>;
     pub type Blocks = bool;
     pub type Variables = Vec<(String, Bytes)>;
@@ -150,6 +168,19 @@ pub(super) mod held {
 
         fn count(&self) -> usize {
             self.len()
+        }
+    }
+
+    impl FromValue for LazyFiles {
+        fn from_value(value: &Value) -> Self {
+            match value {
+                Value::Bool(is_given) => is_given.then_some(super::Bodies::Bytes),
+                _ => Some(super::Bodies::Locators),
+            }
+        }
+
+        fn count(&self) -> usize {
+            usize::from(self.is_some())
         }
     }
 

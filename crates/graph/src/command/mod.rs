@@ -12,7 +12,7 @@ mod steps;
 pub use cache_request::{CacheRequest, CacheTask, StepId, platform, waits_for_miss};
 pub use events::{CommandEvent, CommandOutcome, CommandOutput};
 pub use findings::{AttachedFile, Attachment, FailedTest, Findings, Tests};
-pub use kinds::{EmitWhen, OptionKind, Service, ServiceProgram};
+pub use kinds::{Bodies, EmitWhen, OptionKind, Service, ServiceProgram};
 pub use limits::{Lack, Limits, Usage};
 pub use options::{CommandOption, CommandSpec, OptionRow, SharedTree};
 pub use provenance::Provenance;

@@ -6,6 +6,7 @@ mod container;
 mod disk_use;
 mod frame;
 mod init;
+mod lazy_files;
 mod own_disk;
 mod privacy;
 mod renames;
@@ -30,6 +31,7 @@ pub use container::{
 };
 pub use disk_use::{tree_disk_bytes, unnamed_disk_bytes};
 pub use init::leave_an_init_behind;
+pub use lazy_files::{LazyFile, LazyMounts, LazySource, MountPlan, start_in_namespace};
 pub use own_disk::mount_own_disk;
 pub use privacy::{Exposure, conceal_memory, conceal_variables};
 pub use renames::{Change, RenameWatch};

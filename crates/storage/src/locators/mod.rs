@@ -9,6 +9,7 @@
 //! Records follow one another, and may be cut anywhere. Every attempt gives the same ones for the same bytes.
 
 pub mod fetch;
+mod objects;
 pub mod ranges;
 
 use crate::encoding::{decode, encode};

@@ -5,7 +5,7 @@ use super::{reach, wait};
 use crate::encoding::{decode_state, encode, key_of};
 use crate::error::{Result, fail};
 use crate::locators::{Locator, extra_argument};
-use crate::sources::{READ_BYTES_MAX, changed};
+use crate::sources::{READ_BYTES_MAX, changed, first_offset};
 use crate::store::Store;
 use bytes::{Buf, Bytes};
 use offshoot_graph::ObjectUrl;
@@ -137,12 +137,22 @@ pub(super) fn identity(etag: Option<&str>, len: u64) -> u64 {
 }
 
 async fn fetch(object: Object, etag: Option<String>, len: Option<u64>, range: Range<u64>) -> Result<(Metadata, Bytes)> {
+    fetch_version(&object, etag, len, range).await?.map_or_else(|| changed(object), Ok)
+}
+
+/// `None` if that version is gone.
+pub(super) async fn fetch_version(
+    object: &Object,
+    etag: Option<String>,
+    len: Option<u64>,
+    range: Range<u64>,
+) -> Result<Option<(Metadata, Bytes)>> {
     // Not every store heeds `If-Match`.
     let is_same = |head: &Head| len.is_none_or(|len| head.len == len) && head.has_etag(etag.as_deref());
     match object.read_range(range.clone(), etag.clone()).await {
-        Ok((head, data)) if is_same(&head) && data.len() as u64 == range.end - range.start => Ok((head.metadata, data)),
+        Ok((head, data)) if is_same(&head) && data.len() as u64 == range.end - range.start => Ok(Some((head.metadata, data))),
         Err(error) if !matches!(error.kind, ErrorKind::Missing | ErrorKind::Changed) => Err(error.into()),
-        _ => changed(object),
+        _ => Ok(None),
     }
 }
 
@@ -153,7 +163,7 @@ pub fn read(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Result<Box<dyn
     };
     let download = Download::new(object, head.etag, head.len, start.value_bytes_max);
     wait(ask(store.clone(), Question::Reads(vec![(download.object.to_string(), download.identity())])))?;
-    let (identity, offset) = decode_state(start.state)?.unwrap_or((download.identity(), 0));
+    let (identity, offset) = decode_state(start.state)?.unwrap_or((download.identity(), first_offset(start.args)));
     if identity != download.identity() {
         return changed(download.object);
     }

@@ -3,12 +3,16 @@
 //! The program didn't ask for `_fetch` and `_stage` to run here, so they mustn't fail for it. Whatever goes wrong sends
 //! them to the root, whose answer counts.
 
+use super::download::fetch_version;
 use super::leftovers::hidden_name;
-use super::registrar::{Question, ask};
+use super::registrar::{Question, ask, ask_for};
 use super::wait;
 use crate::encoding::key_of;
-use crate::error::Result;
+use crate::error::{Result, fail};
 use crate::store::Store;
+use bytes::Bytes;
+use offshoot_graph::Location;
+use offshoot_graph::objects::ObjectRange;
 use offshoot_s3::Object;
 use offshoot_treatment::Fault;
 use parking_lot::Mutex;
@@ -53,6 +57,29 @@ pub fn object(store: &Arc<Store>, url: &str) -> Result<Object> {
     })?;
     store.reach.buckets.lock().insert(object.bucket().into(), (!works).then(Instant::now));
     if works { Ok(object) } else { Err(Fault::OnlyOnRoot) }
+}
+
+/// Reads here, or else has the root read. `None` if that version is gone.
+pub async fn read(store: Arc<Store>, part: ObjectRange) -> Result<Option<Bytes>> {
+    let (own, url) = (store.clone(), part.url.clone());
+    let reached = tokio::task::spawn_blocking(move || check_allowed(&url).and_then(|()| object(&own, &url))).await;
+    if let Ok(object) = reached.or_else(|error| fail(error.to_string()))? {
+        match read_here(part.clone()).await.map_err(|fault| give_up(&store, &object, fault)) {
+            Err(Fault::OnlyOnRoot) => {}
+            read => return read,
+        }
+    }
+    ask_for(store, Question::Range(part)).await
+}
+
+pub(super) async fn read_here(ObjectRange { url, etag, range }: ObjectRange) -> Result<Option<Bytes>> {
+    check_allowed(&url)?;
+    Ok(fetch_version(&Object::parse(url)?, etag, None, range).await?.map(|(_, data)| data))
+}
+
+fn check_allowed(url: &str) -> Result<()> {
+    let Ok(Location::Object(url)) = Location::parse(url.as_bytes()) else { return crate::locators::misplaced() };
+    crate::confinement::check_object(&url)
 }
 
 /// Tries to begin an upload for a sink at `url`, since the keys may allow only reading. Gives the sink's place.

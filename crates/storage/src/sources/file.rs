@@ -39,7 +39,7 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     if let Ok(Some(_)) = Label::read(root.run_id, &path) {
         return root.claims.lock().read_and_written(&path);
     }
-    let (identity, offset) = decode_state(start.state)?.unwrap_or((identity_in(root, &path, &metadata), 0));
+    let (identity, offset) = decode_state(start.state)?.unwrap_or((identity_in(root, &path, &metadata), super::first_offset(start.args)));
     let file = OpenFile::open(root, &given, identity)?;
     root.identities.lock().check_version(&path, identity as u32)?;
     let key = key_of(&path_bytes(&given));
@@ -55,7 +55,7 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     if !root.identities.lock().is_unchanged(&root.journal, key, identity)? {
         return changed(given.display());
     }
-    Ok(Box::new(Reader { file, offset, is_done: false }))
+    Ok(Box::new(Reader { offset: offset.min(file.len), file, is_done: false }))
 }
 
 /// Any write changes a file's times, and no program can set the second of them back.

@@ -19,3 +19,8 @@ pub use relinked::Relinked;
 
 /// The most that a source reads in one step.
 pub const READ_BYTES_MAX: usize = 1 << 20;
+
+/// Where a `read` starts. The compiler gives it the number of a `skip` after it, as one more argument.
+pub fn first_offset(args: &[offshoot_graph::Value]) -> u64 {
+    if let Some(&offshoot_graph::Value::Int(offset @ 0..)) = args.last() { offset as u64 } else { 0 }
+}

@@ -7,14 +7,16 @@
 //! It depends only on the program and its arguments, so a resumed run has the same steps.
 
 mod known_text;
+mod mounting;
 mod reading;
+mod seeking;
 mod snapshots;
 mod wiring;
 mod writing;
 
 use super::local_paths::LocalPaths;
 use known_text::KnownTexts;
-use offshoot_graph::{GraphId, Program, Value};
+use offshoot_graph::{GraphId, Program, Release, Value};
 use wiring::Wiring;
 
 pub fn introduce(program: &mut Program, entries: &[(GraphId, Vec<Option<Value>>)]) {
@@ -25,7 +27,9 @@ pub fn introduce(program: &mut Program, entries: &[(GraphId, Vec<Option<Value>>)
     let texts = if is_staged { KnownTexts::find(&wiring.graphs, entries) } else { texts };
     let local = LocalPaths::find(&wiring.graphs, entries.iter().cloned());
     let snapshots = snapshots::allow(&mut wiring, &local, &Vec::from_iter(entries.iter().map(|(id, _)| *id as usize)));
-    if reading::fetch_late(&mut wiring, &texts, &local, &snapshots) || is_staged || !snapshots.is_empty() {
+    // The offsets that earlier releases have stored count the skipped bytes.
+    let seeks = program.release >= Release::V0_3 && seeking::seek(&mut wiring, &texts, &local);
+    if reading::fetch_late(&mut wiring, &texts, &local, &snapshots) || is_staged || seeks || !snapshots.is_empty() {
         program.graphs = wiring.graphs;
     }
 }

@@ -1,6 +1,7 @@
 //! Has a source give locators, and its bodies fetched at the first wire from which all of them are needed on the spot.
 
 use super::known_text::KnownTexts;
+use super::mounting::{expect_locators, mounter};
 use super::wiring::{DISTANCE_MAX, Reader, Step, Wire, Wiring, builtin_name, is_hand_off};
 use crate::emit::local_paths::LocalPaths;
 use offshoot_graph::{Expr, Location, Op, Place, Value, WireId};
@@ -47,12 +48,17 @@ struct Search<'a> {
     mixers: BTreeSet<Step>,
     /// What [`Self::is_all_needed`] has given.
     needs: BTreeMap<(Wire, bool), bool>,
+    /// What [`Self::leads_to_mount`] has given for the readers of these wires.
+    mounts: BTreeMap<Wire, bool>,
 }
 
 #[derive(Default)]
 struct Findings {
     located: BTreeMap<Wire, Origin>,
-    fetched: BTreeSet<Wire>,
+    /// With the readers that get bytes.
+    fetched: BTreeMap<Wire, Vec<Reader>>,
+    /// The commands that get locators.
+    mounters: Vec<Step>,
     /// The sources of which some bodies may be unwanted.
     sifted: BTreeSet<Step>,
 }
@@ -77,7 +83,7 @@ pub fn fetch_late(wiring: &mut Wiring, texts: &KnownTexts, local: &LocalPaths, s
         .filter(|it| !snapshots.contains(it))
         .filter_map(origin)
         .collect();
-    let Findings { located, fetched, sifted } = Search::run(wiring, &sources);
+    let Findings { located, fetched, mounters, sifted } = Search::run(wiring, &sources);
     for (_, origin) in sources.iter().filter(|(wire, _)| located.contains_key(wire)) {
         let (step, node) = (origin.source, wiring.node_mut(origin.source));
         // It follows the arguments of its signature, and says whether a tiny body is better sent along.
@@ -86,12 +92,13 @@ pub fn fetch_late(wiring: &mut Wiring, texts: &KnownTexts, local: &LocalPaths, s
     }
     for step in wiring.calls_of(&["chunks"]) {
         let input = (step.0, wiring.node(step).inputs[0]);
-        if located.contains_key(&input) && !fetched.contains(&input) {
+        if located.contains_key(&input) && !is_fetched_for(&fetched, input, step, 0) {
             wiring.node_mut(step).op = Hidden::Ranges.op();
         }
     }
-    for wire in fetched {
-        let (Origin { place, is_sure, .. }, readers) = (&located[&wire], wiring.readers(wire).to_vec());
+    mounters.into_iter().for_each(|step| expect_locators(wiring, step));
+    for (wire, readers) in fetched {
+        let Origin { place, is_sure, .. } = &located[&wire];
         let args = vec![Value::String(place.clone().into()), Value::Bool(*is_sure && !place.is_empty())];
         wiring.add_before(wire.0, &readers, Hidden::Fetch, args);
     }
@@ -99,9 +106,13 @@ pub fn fetch_late(wiring: &mut Wiring, texts: &KnownTexts, local: &LocalPaths, s
     !located.is_empty()
 }
 
+fn is_fetched_for(fetched: &BTreeMap<Wire, Vec<Reader>>, wire: Wire, (_, node): Step, port: usize) -> bool {
+    fetched.get(&wire).is_some_and(|readers| readers.contains(&Reader::Node { node, port }))
+}
+
 impl<'a> Search<'a> {
     fn run(wiring: &'a Wiring, sources: &[(Wire, Origin)]) -> Findings {
-        let mut search = Self { wiring, mixers: BTreeSet::new(), needs: BTreeMap::new() };
+        let mut search = Self { wiring, mixers: BTreeSet::new(), needs: BTreeMap::new(), mounts: BTreeMap::new() };
         loop {
             let mut findings = Findings::default();
             for (wire, origin) in sources {
@@ -110,15 +121,15 @@ impl<'a> Search<'a> {
                 }
             }
             let mixes = |step: &Step| {
-                let kind = |&wire: &WireId| {
+                let kind = |(port, &wire): (usize, &WireId)| {
                     let origin = findings.located.get(&(step.0, wire));
-                    origin.filter(|_| !findings.fetched.contains(&(step.0, wire))).map(|it| it.place.is_empty())
+                    origin.filter(|_| !is_fetched_for(&findings.fetched, (step.0, wire), *step, port)).map(|it| it.place.is_empty())
                 };
                 wiring
                     .node(*step)
                     .inputs
                     .iter()
-                    .filter(|&&wire| wiring.is_files((step.0, wire)))
+                    .enumerate().filter(|&(_, &wire)| wiring.is_files((step.0, wire)))
                     .map(kind)
                     .collect::<BTreeSet<_>>()
                     .len()
@@ -130,6 +141,7 @@ impl<'a> Search<'a> {
             }
             search.mixers.extend(mixers);
             search.needs.clear();
+            search.mounts.clear();
         }
     }
 
@@ -149,13 +161,17 @@ impl<'a> Search<'a> {
         }
         let is_left_to_items = origin.is_batched
             && matches!(readers, &[only] if matches!(self.use_of(wire, only, is_local), Use::Passes { .. }));
-        if (self.is_all_needed(wire, is_local, 0) && !is_left_to_items) || origin.distance >= DISTANCE_MAX {
-            findings.fetched.insert(wire);
-            return;
+        let is_far = origin.distance >= DISTANCE_MAX;
+        let (mounting, mut others): (Vec<Reader>, Vec<_>) =
+            readers.iter().partition(|&&reader| !is_local && !is_far && self.leads_to_mount(wire, reader, 0));
+        if is_far || !is_left_to_items && others.iter().any(|&reader| self.needs_all(wire, reader, is_local, 0)) {
+            findings.fetched.insert(wire, std::mem::take(&mut others));
         }
-        for &reader in readers {
+        findings.mounters.extend(mounting.iter().filter_map(|&reader| mounter(self.wiring, wire.0, reader)));
+        for (at, &reader) in mounting.iter().chain(&others).enumerate() {
             let is_sure = origin.is_sure && self.is_sure(wire.0, reader);
-            match self.use_of(wire, reader, is_local) {
+            let used = if at < mounting.len() { self.use_for_mount(wire, reader) } else { self.use_of(wire, reader, is_local) };
+            match used {
                 Use::Passes { to, drops, .. } => {
                     findings.sifted.extend(drops.then_some(origin.source));
                     let is_batched = self.gives_batches(wire.0, reader).unwrap_or(origin.is_batched);
@@ -173,17 +189,51 @@ impl<'a> Search<'a> {
             return known;
         }
         let readers = self.wiring.readers(wire);
-        let needs_all = |&reader: &Reader| match self.use_of(wire, reader, is_local) {
+        let is_needed = (is_local || !readers.iter().any(|&reader| self.leads_to_mount(wire, reader, 0)))
+            && readers.iter().any(|&reader| self.needs_all(wire, reader, is_local, distance));
+        self.needs.insert((wire, is_local), is_needed);
+        is_needed
+    }
+
+    fn needs_all(&mut self, wire: Wire, reader: Reader, is_local: bool, distance: usize) -> bool {
+        match self.use_of(wire, reader, is_local) {
             Use::Opens => true,
             Use::Ignores | Use::Passes { drops: true, .. } => false,
             Use::Passes { leaves: true, .. } if !is_local => false,
             Use::Passes { to, .. } => {
                 distance >= DISTANCE_MAX || to.into_iter().all(|next| self.is_all_needed(next, is_local, distance + 1))
             }
+        }
+    }
+
+    /// Whether the locators of objects can get from this reader to a command's `mounted`.
+    fn leads_to_mount(&mut self, wire: Wire, reader: Reader, distance: usize) -> bool {
+        let Use::Passes { to, .. } = self.use_for_mount(wire, reader) else {
+            return mounter(self.wiring, wire.0, reader).is_some();
         };
-        let is_needed = readers.iter().any(needs_all);
-        self.needs.insert((wire, is_local), is_needed);
-        is_needed
+        let leads = |next: Wire| {
+            let leads = self.mounts.get(&next).copied().unwrap_or_else(|| {
+                self.wiring.readers(next).iter().any(|&reader| self.leads_to_mount(next, reader, distance + 1))
+            });
+            *self.mounts.entry(next).or_insert(leads)
+        };
+        distance < DISTANCE_MAX && to.into_iter().any(leads)
+    }
+
+    /// On the way to a mount, locators also pass steps that would otherwise gain nothing by them.
+    fn use_for_mount(&self, wire: Wire, reader: Reader) -> Use {
+        let Reader::Node { node, port } = reader else { return self.use_of(wire, reader, false) };
+        let (wiring, step) = (self.wiring, (wire.0, node));
+        let (node, passes) = (wiring.node(step), |to| Use::Passes { to, drops: false, leaves: false });
+        match node.op {
+            Op::Each { .. } if port > 0 => {
+                // The body of an `each` over values has no wire for its item.
+                let inside = |body: usize| (body, wiring.graphs[body].inputs - (node.inputs.len() - port) as WireId);
+                wiring.own_bodies(step).map_or(Use::Opens, |bodies| passes(bodies.into_iter().map(inside).collect()))
+            }
+            _ if builtin_name(node) == "file" => passes(vec![(step.0, node.outputs[0])]),
+            _ => self.use_of(wire, reader, false),
+        }
     }
 
     fn use_of(&self, wire: Wire, reader: Reader, is_local: bool) -> Use {
@@ -243,7 +293,7 @@ impl<'a> Search<'a> {
         match &self.wiring.node((graph, node)).op {
             Op::Builtin { name, lambdas } => {
                 !JOINERS.contains(&&**name)
-                    && !["inside", "under"].contains(&&**name)
+                    && !["file", "inside", "under"].contains(&&**name)
                     && !lambdas.iter().any(Expr::can_fail)
             }
             _ => true,

@@ -1,0 +1,203 @@
+//! Lays `mounted` files out, with a *stub* in the place of each that can be fetched as it is read.
+
+use super::super::folder::{Folder, Layer};
+use super::super::{Attempt, Feed, Feeds, Step, failure, records};
+use super::Reader;
+use offshoot_filetree::Glob;
+use offshoot_graph::objects::{BodyPart, ObjectRange};
+use offshoot_graph::{CommandOutcome, CommandSpec, FileHeader, FileKind, Piece};
+use offshoot_os::path_from_bytes;
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Seek, Write};
+use std::path::{Path, PathBuf};
+use tempfile::NamedTempFile;
+
+/// Linux allows a namespace 100,000. A stub takes one, and so may each folder in its path.
+const MOUNTS_MAX: usize = 90_000;
+/// How much waits to be written at most.
+const BATCH_BYTES: usize = 256 << 10;
+
+#[derive(Serialize, Deserialize)]
+pub struct Stub {
+    path: Vec<u8>,
+    pub object: ObjectRange,
+    pub mode: u32,
+    pub modified_ns: Option<i64>,
+    /// No file of the program's holds it.
+    nonce: u64,
+}
+
+impl Stub {
+    pub fn path(&self) -> PathBuf {
+        path_from_bytes(&self.path)
+    }
+
+    fn content(&self) -> Vec<u8> {
+        postcard::to_stdvec(&(self.nonce, &self.object)).expect("it is plain data")
+    }
+
+    /// A later file of the same name may have replaced it.
+    fn stands_in(&self, work: &Path) -> io::Result<bool> {
+        let (path, content) = (work.join(self.path()), self.content());
+        let found = fs::symlink_metadata(&path)?;
+        Ok(found.is_file() && found.len() == content.len() as u64 && fs::read(path)? == content)
+    }
+}
+
+/// The stubs that stand, each with its offset in the list. Nothing is opened until the first is asked for.
+pub struct Stubs {
+    list: PathBuf,
+    work: PathBuf,
+    opened: Option<BufReader<File>>,
+}
+
+impl Stubs {
+    pub fn new(list: &Path, work: PathBuf) -> Self {
+        Self { list: list.into(), work, opened: None }
+    }
+
+    fn find_next(&mut self) -> io::Result<Option<(u64, Stub)>> {
+        let list = self.opened.take().map_or_else(|| File::open(&self.list).map(BufReader::new), Ok)?;
+        let list = self.opened.insert(list);
+        while !list.fill_buf()?.is_empty() {
+            let (offset, stub) = (list.stream_position()?, records::read::<Stub>(list)?);
+            if stub.stands_in(&self.work)? {
+                return Ok(Some((offset, stub)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Iterator for Stubs {
+    type Item = io::Result<(u64, Stub)>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.find_next().transpose()
+    }
+}
+
+pub fn unlaid(error: io::Error) -> CommandOutcome {
+    failure("its mounted files could not be laid out", error)
+}
+
+/// Writes on other threads, a batch at a time.
+struct Writer<'a> {
+    attempt: &'a Attempt,
+    files: Option<(Layer, NamedTempFile)>,
+    pieces: Vec<Piece>,
+    listed: Vec<u8>,
+    bytes: usize,
+}
+
+impl Writer<'_> {
+    async fn add(&mut self, piece: Piece) -> Step<()> {
+        self.bytes += piece.size() + size_of::<Piece>();
+        self.pieces.push(piece);
+        if self.bytes >= BATCH_BYTES { self.flush().await } else { Ok(()) }
+    }
+
+    async fn add_object(&mut self, reader: &Reader, object: Option<ObjectRange>) -> Step<()> {
+        let Some(mut download) = object.map(|object| reader.download(object)) else { return Ok(()) };
+        while let Some(data) = download.next().await? {
+            self.add(Piece::Data(data.into())).await?;
+        }
+        Ok(())
+    }
+
+    async fn flush(&mut self) -> Step<()> {
+        let (mut layer, mut list) = self.files.take().expect("no write has failed");
+        let (pieces, listed) = (std::mem::take(&mut self.pieces), std::mem::take(&mut self.listed));
+        let write = move || {
+            pieces.iter().try_for_each(|piece| layer.piece(piece))?;
+            list.write_all(&listed).map(|()| (layer, list))
+        };
+        (self.files, self.bytes) = (Some(self.attempt.resources.on_disk(write).await.map_err(unlaid)?), 0);
+        Ok(())
+    }
+}
+
+/// Chooses the files that get stubs.
+struct Choice {
+    /// The engine reads these itself, from outside the command's namespace.
+    collected: Vec<Glob>,
+    mounts: usize,
+    previous: PathBuf,
+}
+
+impl Choice {
+    fn new(spec: &CommandSpec) -> Result<Self, String> {
+        let kept = [&spec.keep[..], &spec.keep_optional].concat();
+        let given = [&kept, &spec.emit, &spec.reports, &spec.checkpoint].into_iter().filter(|it| !it.is_empty());
+        Ok(Self { collected: given.map(Glob::kept).collect::<Result<_, _>>()?, mounts: 0, previous: PathBuf::new() })
+    }
+
+    fn takes(&mut self, header: &FileHeader) -> bool {
+        let path = path_from_bytes(&header.path);
+        let mounts = 1 + path.ancestors().skip(1).take_while(|folder| !self.previous.starts_with(folder)).count();
+        let is_plain = header.kind == FileKind::File && header.layout.holes.is_empty() && !header.lacks_content();
+        let is_taken = is_plain
+            && self.mounts + mounts <= MOUNTS_MAX
+            && !self.collected.iter().any(|glob| glob.matches(&header.path));
+        if is_taken {
+            (self.mounts, self.previous) = (self.mounts + mounts, path);
+        }
+        is_taken
+    }
+}
+
+/// With a `reader`, bodies come as locators. Gives the list of stubs, if there are any.
+pub async fn lay_out(
+    attempt: &Attempt,
+    folder: &Folder,
+    mut feeds: Feeds,
+    reader: Option<&Reader>,
+) -> Step<Option<NamedTempFile>> {
+    let (resources, guard) = (attempt.resources.clone(), attempt.guard.clone());
+    let list = attempt.resources.on_disk(move || NamedTempFile::new_in(resources.workplace(&guard)?)).await;
+    let files = Some((Layer::new(folder, attempt.spec.cache), list.map_err(unlaid)?));
+    let mut writer = Writer { attempt, files, pieces: Vec::new(), listed: Vec::new(), bytes: 0 };
+    let (mut choice, nonce) = (Choice::new(&attempt.spec).map_err(CommandOutcome::Failed)?, offshoot_os::random_id());
+    let mut located = reader.map(|reader| (reader, reader.fetcher.objects.parser()));
+    // A body's first part is held until it is known to be the only one.
+    let (mut header, mut held, mut is_first) = (FileHeader::default(), None, true);
+    while let Feed::Pieces(pieces) = feeds.next(attempt).await? {
+        for piece in pieces {
+            match (piece, &mut located) {
+                (Piece::FileStart(encoded), _) => {
+                    (header, is_first) = (FileHeader::decode(&encoded), true);
+                    if header.kind == FileKind::File {
+                        header.mode = header.mode & !0o222 | 0o400;
+                    }
+                    writer.add(header.to_piece()).await?;
+                }
+                (Piece::Data(mut records), Some((reader, parser))) => {
+                    while let Some(part) = parser(&mut records).map_err(CommandOutcome::Trouble)? {
+                        writer.add_object(reader, held.take()).await?;
+                        match (part, std::mem::take(&mut is_first)) {
+                            (BodyPart::Object(object), true) => held = Some(object),
+                            (BodyPart::Object(object), false) => writer.add_object(reader, Some(object)).await?,
+                            (BodyPart::Bytes(data), _) => writer.add(Piece::Data(data)).await?,
+                        }
+                    }
+                }
+                (Piece::FileEnd, Some((reader, _))) => {
+                    if let Some(object) = held.take_if(|_| choice.takes(&header)) {
+                        let (path, mode, modified_ns) = (header.path.to_vec(), header.mode, header.notes.time);
+                        let stub = Stub { path, object, mode, modified_ns, nonce };
+                        records::write(&mut writer.listed, &stub).map_err(unlaid)?;
+                        writer.add(Piece::Data(stub.content().into())).await?;
+                    }
+                    writer.add_object(reader, held.take()).await?;
+                    writer.add(Piece::FileEnd).await?;
+                }
+                (piece, _) => writer.add(piece).await?,
+            }
+        }
+    }
+    writer.flush().await?;
+    let (layer, list) = writer.files.expect("no write has failed");
+    attempt.resources.on_disk(move || layer.finish()).await.map_err(unlaid)?;
+    Ok((choice.mounts > 0).then_some(list))
+}

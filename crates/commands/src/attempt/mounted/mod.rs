@@ -1,0 +1,209 @@
+//! The files of `mounted`, whose bytes are fetched from their store as the command reads them.
+//!
+//! A command never hears that a read has failed, since it might take that for the file's end. The read waits, and the
+//! attempt is lost.
+
+mod laying;
+mod read_ahead;
+
+pub use read_ahead::Fetcher;
+
+use super::folder::Folder;
+use super::{Attempt, Feeds, KILLED, Step, records};
+use crate::runner::lock;
+use laying::{Stub, Stubs, unlaid};
+use offshoot_graph::objects::{ObjectRange, ReadError};
+use offshoot_graph::{Bodies, CommandOption, CommandOutcome};
+use offshoot_os::supervise::{LazyFile, LazyMounts, LazySource, MountPlan};
+use offshoot_os::{file_identity, set_file_mode, set_modified};
+use read_ahead::ReadAhead;
+use std::fs::File;
+use std::io::{self, Seek, SeekFrom, Write};
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+use tempfile::NamedTempFile;
+
+/// Each failed read has been tried many times by the store's client.
+const LOSSES_MAX: u32 = 3;
+/// Some reads hold up even a killed process. They are failed this long after its grace.
+const KILLING_TIME: Duration = Duration::from_secs(2);
+const DOWNLOAD_STEP_BYTES: u64 = 256 << 10;
+
+pub struct Mounts {
+    pub served: LazyMounts,
+    /// Each read that waits holds it, and so do the files.
+    pub reads: Weak<()>,
+}
+
+/// One attempt's way to the store.
+struct Reader {
+    attempt: Arc<Attempt>,
+    fetcher: Arc<Fetcher>,
+    /// [`Fetcher::losses`] as it began.
+    earlier_losses: u32,
+}
+
+struct Download<'a> {
+    reader: &'a Reader,
+    object: ObjectRange,
+    ahead: ReadAhead,
+    offset: u64,
+}
+
+/// Those that have stubs.
+pub struct LazyFiles {
+    reader: Reader,
+    list: Mutex<NamedTempFile>,
+    ahead: Mutex<ReadAhead>,
+    /// For those that came with no time.
+    laid_out_ns: i64,
+    reads: Arc<()>,
+}
+
+impl Attempt {
+    pub(super) async fn lay_out_mounted(
+        self: &Arc<Self>,
+        folder: &Folder,
+        feeds: &mut Vec<Feeds>,
+    ) -> Step<Option<Arc<LazyFiles>>> {
+        let Some(bodies) = self.spec.mounted else { return Ok(None) };
+        let inputs = self.spec.inputs();
+        let own = feeds.iter().position(|it| inputs[it.input] == CommandOption::Mounted).expect("it has such files");
+        let reader = (bodies == Bodies::Locators).then(|| {
+            let fetcher = lock(&self.resources.fetcher).clone().expect("an engine gives its runner a store");
+            Reader { attempt: self.clone(), earlier_losses: fetcher.losses.load(Relaxed), fetcher }
+        });
+        let list = laying::lay_out(self, folder, feeds.remove(own), reader.as_ref()).await?;
+        let Some((reader, list)) = reader.zip(list) else { return Ok(None) };
+        let laid_out_ns = file_identity(&list.as_file().metadata().map_err(unlaid)?).modified_ns;
+        let (ahead, reads) = Default::default();
+        Ok(Some(Arc::new(LazyFiles { reader, list: list.into(), ahead, laid_out_ns, reads })))
+    }
+
+    /// Follows the start of its container. Where nothing can be mounted, the stubs are filled.
+    pub(super) async fn mount(self: &Arc<Self>, folder: &Folder, files: Option<Arc<LazyFiles>>) -> Step<()> {
+        let Some(files) = files else { return Ok(()) };
+        let stubs = || Stubs::new(lock(&files.list).path(), folder.work());
+        let plan = MountPlan {
+            container: folder.container.get().map(|container| container.keeper),
+            folder: self.as_seen(folder.work()),
+            spare_folder: self.as_seen(folder.temporary()),
+            files: Box::new(stubs().map(|found| found.map(|(number, stub)| (number, stub.path())))),
+        };
+        let (attempt, mut served) = (self.clone(), LazyMounts::default());
+        let is_over = async move {
+            attempt.abandoned.wait().await;
+            tokio::time::sleep(attempt.resources.grace + KILLING_TIME).await;
+        };
+        let mounted = served.mount(plan, files.clone(), is_over).await;
+        _ = folder.mounts.set(Mounts { served, reads: Arc::downgrade(&files.reads) });
+        let Err(error) = mounted else { return Ok(()) };
+        self.say(&format!("[mounted: fetching the files whole, since they can't be mounted here: {error}]")).await;
+        let mut rest = stubs();
+        loop {
+            let next;
+            (next, rest) = self.resources.on_disk(move || (rest.next(), rest)).await;
+            let Some((_, stub)) = next.transpose().map_err(unlaid)? else { return Ok(()) };
+            files.fill(folder, stub).await?;
+        }
+    }
+
+    /// A failed read counts, whatever the command made of it.
+    pub(super) fn judge_reads(&self, result: Step<i64>) -> Step<i64> {
+        if self.spec.mounted != Some(Bodies::Locators) {
+            return result;
+        }
+        let result = self.voided.get().cloned().map_or(result, Err);
+        if let (Ok(_), Some(fetcher)) = (&result, &*lock(&self.resources.fetcher)) {
+            fetcher.losses.store(0, Relaxed);
+        }
+        result
+    }
+}
+
+impl Reader {
+    fn download(&self, object: ObjectRange) -> Download<'_> {
+        Download { reader: self, object, ahead: ReadAhead::default(), offset: 0 }
+    }
+
+    /// Ends the attempt, and gives its outcome.
+    async fn fail(&self, error: ReadError) -> CommandOutcome {
+        let (attempt, losses) = (&self.attempt, self.earlier_losses + 1);
+        self.fetcher.losses.fetch_max(losses, Relaxed);
+        let outcome = match error {
+            ReadError::Changed(why) => CommandOutcome::Trouble(why),
+            ReadError::Failed(why) if losses >= LOSSES_MAX => {
+                CommandOutcome::Trouble(format!("{losses} attempts in a row could not read a mounted file: {why}"))
+            }
+            ReadError::Failed(_) if attempt.voided.initialized() => CommandOutcome::Lost,
+            ReadError::Failed(why) => {
+                attempt.say(&format!("[mounted: {why}]")).await;
+                CommandOutcome::Lost
+            }
+        };
+        _ = (attempt.voided.set(outcome.clone()), attempt.abandoned.set(()));
+        outcome
+    }
+}
+
+impl Download<'_> {
+    async fn next(&mut self) -> Step<Option<Vec<u8>>> {
+        let (Reader { attempt, fetcher, .. }, range) = (self.reader, self.offset..self.offset + DOWNLOAD_STEP_BYTES);
+        self.offset = range.end;
+        let read = tokio::select! {
+            read = self.ahead.read(fetcher, (0, self.object.clone()), range) => read,
+            _ = attempt.abandoned.wait() => return Err(KILLED),
+            _ = attempt.interrupted.wait() => return Err(CommandOutcome::Lost),
+        };
+        match read {
+            Ok(data) => Ok(Some(data).filter(|data| !data.is_empty())),
+            Err(error) => Err(self.reader.fail(error).await),
+        }
+    }
+}
+
+impl LazyFiles {
+    /// A file's number is the offset of its stub in the list.
+    fn stub(&self, number: u64) -> io::Result<Stub> {
+        let mut list = lock(&self.list);
+        list.seek(SeekFrom::Start(number)).and_then(|_| records::read(&mut *list))
+    }
+
+    async fn fill(&self, folder: &Folder, stub: Stub) -> Step<()> {
+        let (resources, path) = (&self.reader.attempt.resources, folder.work().join(stub.path()));
+        let open = move || set_file_mode(&path, 0o600).and_then(|()| Ok((File::create(&path)?, path)));
+        let (mut file, path) = resources.on_disk(open).await.map_err(unlaid)?;
+        let (mut download, time) = (self.reader.download(stub.object), stub.modified_ns.unwrap_or(self.laid_out_ns));
+        while let Some(data) = download.next().await? {
+            file = resources.on_disk(move || file.write_all(&data).map(|()| file)).await.map_err(unlaid)?;
+        }
+        drop(file);
+        let close = move || set_modified(&path, time).and_then(|()| set_file_mode(&path, stub.mode));
+        resources.on_disk(close).await.map_err(unlaid)
+    }
+}
+
+impl LazySource for LazyFiles {
+    fn describe(&self, number: u64) -> io::Result<LazyFile> {
+        let Stub { object, mode, modified_ns, .. } = self.stub(number)?;
+        Ok(LazyFile { size: object.size(), mode, modified_ns: modified_ns.unwrap_or(self.laid_out_ns) })
+    }
+
+    fn read(self: Arc<Self>, number: u64, range: Range<u64>) -> impl Future<Output = Option<Vec<u8>>> + Send + 'static {
+        let begin = |stub: Stub| lock(&self.ahead).read(&self.reader.fetcher, (number, stub.object), range);
+        let (begun, waiting) = (self.stub(number).map(begin), self.reads.clone());
+        async move {
+            let _waiting = waiting;
+            let unlisted = |error| ReadError::Failed(format!("the list of the files can't be read: {error}"));
+            match async { begun.map_err(unlisted)?.await }.await {
+                Ok(data) => Some(data),
+                Err(error) => {
+                    self.reader.fail(error).await;
+                    None
+                }
+            }
+        }
+    }
+}

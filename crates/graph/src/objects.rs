@@ -1,0 +1,49 @@
+//! How the runner of commands reads the objects that locators name, without knowing their stores.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::pin::Pin;
+use std::sync::Arc;
+
+/// Some bytes of one version of an object.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ObjectRange {
+    pub url: String,
+    pub etag: Option<String>,
+    pub range: Range<u64>,
+}
+
+impl ObjectRange {
+    pub fn size(&self) -> u64 {
+        self.range.end - self.range.start
+    }
+
+    /// `inner` counts from this one's start.
+    pub fn part(&self, inner: Range<u64>) -> Self {
+        Self { range: self.range.start + inner.start..self.range.start + inner.end, ..self.clone() }
+    }
+}
+
+pub enum BodyPart {
+    Bytes(Bytes),
+    Object(ObjectRange),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ReadError {
+    /// That version is gone.
+    Changed(String),
+    Failed(String),
+}
+
+/// Takes the next part from the front of some records, which may be cut anywhere. `None` once they are used up.
+pub type BodyParser = Box<dyn FnMut(&mut Bytes) -> Result<Option<BodyPart>, String> + Send>;
+pub type ObjectRead = Pin<Box<dyn Future<Output = Result<Bytes, ReadError>> + Send>>;
+
+pub trait Objects: Send + Sync {
+    fn parser(&self) -> BodyParser;
+
+    /// Gives all of the range, which isn't empty.
+    fn read(self: Arc<Self>, range: ObjectRange) -> ObjectRead;
+}

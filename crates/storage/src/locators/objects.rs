@@ -1,0 +1,38 @@
+//! Serves the locators that a command is given as its `mounted` files.
+
+use super::{Locator, Parser, Run, misplaced};
+use crate::Error;
+use crate::remote::reach;
+use crate::sources::changed;
+use crate::store::Store;
+use offshoot_graph::objects::{BodyParser, BodyPart, ObjectRange, ObjectRead, Objects, ReadError};
+use offshoot_s3::Task;
+use offshoot_treatment::Fault;
+use std::sync::Arc;
+
+impl Objects for Store {
+    fn parser(&self) -> BodyParser {
+        let mut parser = Parser::default();
+        let part = |run| match run {
+            Run::Bytes(bytes) => Ok(BodyPart::Bytes(bytes)),
+            Run::At(Locator::Object { url, etag, range }) => Ok(BodyPart::Object(ObjectRange { url, etag, range })),
+            Run::At(_) => misplaced(),
+        };
+        Box::new(move |data| parser.next(data).and_then(|run| run.map(part).transpose()).map_err(message))
+    }
+
+    fn read(self: Arc<Self>, range: ObjectRange) -> ObjectRead {
+        Box::pin(async move {
+            let url = range.url.clone();
+            match async { Task::spawn(reach::read(self, range))?.await }.await {
+                Ok(Some(data)) => Ok(data),
+                Ok(None) => changed(url).map_err(|fault| ReadError::Changed(message(fault))),
+                Err(fault) => Err(ReadError::Failed(message(fault))),
+            }
+        })
+    }
+}
+
+fn message(fault: Fault) -> String {
+    Error::from(fault).to_string()
+}
