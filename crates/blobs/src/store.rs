@@ -19,7 +19,9 @@ pub const STAMPS: &str = "stamps";
 const PREFIX: &str = "osb1-";
 const TREE: &str = "tree";
 const INDEX: &str = "index";
-/// An index that is being written.
+/// Of a Git repository.
+const MIRROR: &str = "mirror";
+/// An index that is being written, or a mirror that is in use.
 const DRAFT: &str = "draft";
 const REMOVED: &str = "removed";
 const UNUSED_AGE_MAX: Duration = Duration::from_hours(7 * 24);
@@ -115,8 +117,24 @@ impl Store {
     }
 
     pub(crate) fn keep_index(&self, draft: &Path, key: u64, bytes: u64) {
-        self.find(INDEX, key).for_each(|earlier| remove(&earlier));
-        if self.place(INDEX, key, bytes + 3 * NAME_BYTES).is_none_or(|place| fs::rename(draft, place).is_err()) {
+        self.keep_draft(draft, INDEX, key, bytes);
+    }
+
+    /// The caller has it alone. It is an empty folder if none was kept.
+    pub fn take_mirror(&self, key: u64) -> Option<PathBuf> {
+        let take = |item: Item| self.place(DRAFT, 0, item.bytes).filter(|draft| fs::rename(&item.path, draft).is_ok());
+        let mut kept = self.items().into_iter().filter(|item| item.kind == MIRROR && item.key == self.scoped(key));
+        kept.find_map(take).or_else(|| self.begin_index())
+    }
+
+    pub fn keep_mirror(&self, mirror: &Path, key: u64, bytes: u64) {
+        _ = fs::File::open(mirror).and_then(|folder| folder.set_modified(SystemTime::now()));
+        self.keep_draft(mirror, MIRROR, key, bytes);
+    }
+
+    fn keep_draft(&self, draft: &Path, kind: &'static str, key: u64, bytes: u64) {
+        self.find(kind, key).for_each(|earlier| remove(&earlier));
+        if self.place(kind, key, bytes + 3 * NAME_BYTES).is_none_or(|place| fs::rename(draft, place).is_err()) {
             remove(draft);
         }
         self.trim();

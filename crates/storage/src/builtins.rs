@@ -26,6 +26,13 @@ const SOURCES: &[(&str, Starter, Fails, &str)] = &[
          folders and the ones that `links_to` names. `glob` may start with `s3://`.",
     ),
     (
+        "read_git(url: String, revision: String = \"HEAD\", token: Option<Secret> = none) -> Stream<File>",
+        sources::git::start,
+        Fails::Never,
+        "The files of a branch, a tag or a commit, sorted by path, with submodules and LFS files. The revision is resolved \
+         once for the run. See [Git repositories](git.md).",
+    ),
+    (
         "read_secret_url(url: Secret) -> Stream<Byte>",
         remote::web::read_secret,
         Fails::IfMissing(Hidden::MissingSecretUrl),

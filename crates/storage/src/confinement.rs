@@ -9,7 +9,7 @@ use offshoot_treatment::Fault;
 use reqwest::Url;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use std::fmt::Display;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Component, Path};
 use std::sync::OnceLock;
 
@@ -111,16 +111,25 @@ pub fn check_registry(image: &str) -> std::result::Result<(), String> {
     url.iter().try_for_each(check_url)
 }
 
+/// Where another program may connect for this URL. It is empty if the URL itself decides that. It blocks.
+pub(crate) fn open_addresses(url: &Url) -> std::result::Result<Vec<SocketAddr>, String> {
+    check_url(url)?;
+    let Some(name) = url.domain().filter(|&name| name != "localhost") else { return Ok(Vec::new()) };
+    keep_open(name, url.socket_addrs(|| None).map_err(|error| format!("{name}: {error}"))?)
+}
+
+fn keep_open(name: &str, mut addresses: Vec<SocketAddr>) -> std::result::Result<Vec<SocketAddr>, String> {
+    addresses.retain(|address| !is_closed(address.ip()));
+    if addresses.is_empty() { Err(format!("the address of {name} {CLOSED_ADDRESS}")) } else { Ok(addresses) }
+}
+
 pub(crate) struct OpenAddresses;
 
 impl Resolve for OpenAddresses {
     fn resolve(&self, name: Name) -> Resolving {
         Box::pin(async move {
             let all = tokio::net::lookup_host((name.as_str(), 0)).await?;
-            match Vec::from_iter(all.filter(|address| !is_closed(address.ip()))) {
-                open if open.is_empty() => Err(format!("the address of {} {CLOSED_ADDRESS}", name.as_str()).into()),
-                open => Ok(Box::new(open.into_iter()) as Addrs),
-            }
+            Ok(Box::new(keep_open(name.as_str(), all.collect())?.into_iter()) as Addrs)
         })
     }
 }

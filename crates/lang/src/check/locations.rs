@@ -10,7 +10,8 @@ impl Checker<'_> {
     /// `args` are the values of a call of a built-in.
     pub fn check_location(&mut self, call: &ast::Call, args: &[Expr]) -> Option<()> {
         let role = self.registry.get(&call.name.text).map_or(Role::Pure, |builtin| builtin.role);
-        let checked = match args.first().filter(|_| role != Role::Pure && self.diagnostics.wants_lints()) {
+        let has_location = role != Role::Pure && &*call.name.text != "read_git";
+        let checked = match args.first().filter(|_| has_location && self.diagnostics.wants_lints()) {
             Some(Expr::Const(Value::String(whole))) => Location::parse(whole).map(drop),
             Some(Expr::Interpolate(parts)) => match parts.first() {
                 Some(Expr::Const(Value::String(start))) => Location::check_start(start),

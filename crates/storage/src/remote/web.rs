@@ -73,8 +73,12 @@ fn client(is_narrow: bool) -> Result<&'static Client> {
 }
 
 fn get(url: &str, is_narrow: bool) -> Result<reqwest::RequestBuilder> {
+    request(reqwest::Method::GET, url, is_narrow)
+}
+
+pub fn request(method: reqwest::Method, url: &str, is_narrow: bool) -> Result<reqwest::RequestBuilder> {
     Url::parse(url).iter().try_for_each(confinement::check_url).map_err(closed)?;
-    Ok(client(is_narrow)?.get(url))
+    Ok(client(is_narrow)?.request(method, url))
 }
 
 fn closed(why: String) -> Fault {

@@ -2,6 +2,7 @@
 
 pub mod file;
 pub mod files;
+pub mod git;
 mod identities;
 mod intake;
 pub mod missing;

@@ -108,6 +108,10 @@ impl Store {
         _ = self.snapshots.indexes.set(store);
     }
 
+    pub(crate) fn host_store(&self) -> offshoot_blobs::Store {
+        self.snapshots.indexes.get().cloned().unwrap_or_default()
+    }
+
     /// Its listing may still be growing.
     pub fn snapshot(self: &Arc<Self>, id: u64) -> Result<Snapshot> {
         let scanning = self.scanning(id)?;

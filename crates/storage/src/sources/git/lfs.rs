@@ -1,0 +1,131 @@
+//! Has a checkout bring its LFS files. `git-lfs` is needed only by a commit that has some.
+//!
+//! It would follow a server to any address. So for an isolated run the files are fetched here, and it only copies them.
+
+use super::mirror::Mirror;
+use super::remote::Login;
+use crate::confinement;
+use crate::error::{Context, Result};
+use crate::remote::web;
+use reqwest::{Method, RequestBuilder, Url};
+use serde::Deserialize;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{BufRead, Write};
+use std::path::PathBuf;
+
+const MEDIA_TYPE: &str = "application/vnd.git-lfs+json";
+const BATCH_OBJECTS: usize = 100;
+const ANSWER_BYTES_MAX: u64 = 1 << 20;
+/// No request can be made to it.
+const NO_SERVER: &str = "lfs.url=https://lfs.invalid";
+
+#[derive(Deserialize)]
+struct Batch {
+    objects: Vec<Offer>,
+}
+
+#[derive(Deserialize)]
+struct Offer {
+    oid: String,
+    actions: Option<Actions>,
+}
+
+#[derive(Deserialize)]
+struct Actions {
+    download: Download,
+}
+
+#[derive(Deserialize)]
+struct Download {
+    href: String,
+    header: Option<BTreeMap<String, String>>,
+}
+
+/// Gives the settings for the checkout.
+pub fn prepare(mirror: &Mirror, commit: &str) -> Result<Vec<String>> {
+    // A checkout looks only at a kept file's size. This sets damaged ones aside, and fails for any that is missing.
+    let verify = || mirror.git(&["lfs", "fsck", "--objects", commit]);
+    if mirror.folder.join("lfs/objects").exists() {
+        _ = verify();
+    }
+    let mut settings = Vec::from(["filter.lfs.process=git-lfs filter-process", "filter.lfs.required=true"].map(String::from));
+    settings.extend(["lfs.fetchinclude=", "lfs.fetchexclude=", "lfs.skipdownloaderrors=false"].map(String::from));
+    settings.push(format!("remote.origin.url={}", mirror.remote.url));
+    if confinement::current().is_some() {
+        settings.push(NO_SERVER.into());
+        if mirror.git(&["grep", "--quiet", "filter=lfs", commit, "--", ":(glob)**/.gitattributes"]).is_ok() {
+            fetch_missing(mirror, commit)?;
+            verify()?;
+        }
+    }
+    Ok(settings)
+}
+
+fn place(mirror: &Mirror, id: &str) -> PathBuf {
+    mirror.folder.join(format!("lfs/objects/{}/{}/{id}", &id[..2], &id[2..4]))
+}
+
+fn fetch_missing(mirror: &Mirror, commit: &str) -> Result<()> {
+    let named = mirror.git(&["config", "--no-includes", &format!("--blob={commit}:.lfsconfig"), "lfs.url"]);
+    let usual = format!("{}.git/info/lfs", mirror.remote.url.trim_end_matches('/').trim_end_matches(".git"));
+    let url = format!("{}/objects/batch", named.unwrap_or(usual).trim().trim_end_matches('/'));
+    let (mut missing, mut size) = (BTreeMap::new(), 0);
+    for line in mirror.git_list(&["lfs", "ls-files", "--debug", commit])?.split(b'\n') {
+        match String::from_utf8_lossy(&line.cant("read", mirror.scratch)?).trim().rsplit_once(' ') {
+            Some(("size:", bytes)) => size = bytes.parse().unwrap_or(0),
+            Some(("oid: sha256", id)) if super::remote::is_commit_id(id) && size > 0 && !place(mirror, id).exists() => {
+                missing.insert(id.to_owned(), size);
+            }
+            _ => {}
+        }
+        if missing.len() == BATCH_OBJECTS {
+            fetch(mirror, &url, std::mem::take(&mut missing))?;
+        }
+    }
+    if missing.is_empty() { Ok(()) } else { fetch(mirror, &url, missing) }
+}
+
+/// `sizes` is by the objects' ids.
+fn fetch(mirror: &Mirror, batch_url: &str, sizes: BTreeMap<String, u64>) -> Result<()> {
+    let objects = Vec::from_iter(sizes.iter().map(|(oid, size)| serde_json::json!({ "oid": oid, "size": size })));
+    let (question, mut answer) = (serde_json::json!({ "operation": "download", "objects": objects }), Vec::new());
+    let headers = ["accept", "content-type"].map(|name| (name.into(), MEDIA_TYPE.into())).into();
+    let asked = request(mirror, Method::POST, batch_url, headers)?.body(question.to_string());
+    receive(mirror, asked, ANSWER_BYTES_MAX, &mut answer)?;
+    let batch: Batch = serde_json::from_slice(&answer).or_else(|_| mirror.remote.refuse("its LFS server's answer is malformed"))?;
+    let mut offers = BTreeMap::from_iter(batch.objects.into_iter().map(|offer| (offer.oid, offer.actions)));
+    for (id, size) in sizes {
+        let Some(Actions { download: Download { href, header } }) = offers.remove(&id).flatten() else {
+            return mirror.remote.refuse(&format!("its LFS server doesn't give the object {id}"));
+        };
+        let (asked, path) = (request(mirror, Method::GET, &href, header.unwrap_or_default())?, place(mirror, &id));
+        let file = fs::create_dir_all(path.with_file_name("")).and_then(|()| File::create(&path));
+        receive(mirror, asked, size, &mut file.cant("make", &path)?)?;
+    }
+    Ok(())
+}
+
+fn request(mirror: &Mirror, method: Method, url: &str, headers: BTreeMap<String, String>) -> Result<RequestBuilder> {
+    let is_own_server = Url::parse(url).ok().map(|url| url.origin().ascii_serialization()) == mirror.remote.origin;
+    let needs_login = is_own_server && !headers.keys().any(|name| name.eq_ignore_ascii_case("authorization"));
+    let request = headers.into_iter().fold(web::request(method, url, false)?, |it, (name, value)| it.header(name, value));
+    Ok(match mirror.remote.login.as_ref().filter(|_| needs_login) {
+        Some(Login { user, password }) => request.basic_auth(user, Some(password)),
+        None => request,
+    })
+}
+
+fn receive(mirror: &Mirror, request: RequestBuilder, mut bytes_left: u64, out: &mut impl Write) -> Result<()> {
+    let failed = |error: reqwest::Error| format!("its LFS server failed: {}", web::explain(&error.without_url()));
+    offshoot_s3::wait(async {
+        let answer = request.send().await.and_then(reqwest::Response::error_for_status);
+        let mut answer = answer.or_else(|error| mirror.remote.refuse(&failed(error)))?;
+        while let Some(chunk) = answer.chunk().await.or_else(|error| mirror.remote.refuse(&failed(error)))? {
+            let left = bytes_left.checked_sub(chunk.len() as u64);
+            bytes_left = left.map_or_else(|| mirror.remote.refuse("its LFS server's answer is too long"), Ok)?;
+            out.write_all(&chunk).cant("write in", mirror.folder)?;
+        }
+        Ok(())
+    })
+}

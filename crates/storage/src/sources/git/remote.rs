@@ -1,0 +1,230 @@
+//! A repository's address and login, and how `git` is run for it.
+//!
+//! Addresses and revisions come from programs and from repositories. They only ever follow a `--`, and name no helper.
+
+use crate::confinement;
+use crate::error::{Result, fail};
+use crate::root::Root;
+use backon::{BlockingRetryable, ExponentialBuilder};
+use offshoot_graph::Value;
+use offshoot_treatment::Fault;
+use reqwest::Url;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+const SCHEMES: [&str; 5] = ["https", "http", "ssh", "git", "file"];
+/// Of the variables that start with `GIT_`, those that say how to reach a server, and not which repository to use.
+const KEPT_VARIABLES: [&str; 6] = ["GIT_ASKPASS", "GIT_CONFIG_", "GIT_EXEC_PATH", "GIT_PROXY_", "GIT_SSH", "GIT_SSL_"];
+const ISOLATED_VARIABLES: [&str; 6] = ["PATH", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY", "SSL_CERT_FILE", "GIT_SSL_CAINFO"];
+const SETTINGS: [&str; 9] = [
+    "core.attributesFile=/dev/null",
+    "core.autocrlf=false",
+    "core.eol=lf",
+    "core.fsmonitor=false",
+    "core.hooksPath=/dev/null",
+    "gc.autoDetach=false",
+    "maintenance.autoDetach=false",
+    "http.lowSpeedLimit=1",
+    "http.lowSpeedTime=120",
+];
+const LOGIN_HELPER: &str =
+    r#"!f() { printf 'username=%s\npassword=%s\n' "$OFFSHOOT_GIT_USER" "$OFFSHOOT_GIT_PASSWORD"; }; f"#;
+/// The large hosts take a token with any name.
+const TOKEN_USER: &str = "x-access-token";
+const RETRIES: usize = 2;
+const ERROR_LINES_MAX: usize = 6;
+
+#[derive(Clone)]
+pub struct Login {
+    pub user: String,
+    pub password: String,
+}
+
+impl Login {
+    /// The secret is a token, or `USER:PASSWORD`.
+    pub fn of_secret(root: &Root, secret: &Value) -> Result<Option<Self>> {
+        let Some(place) = secret.as_slice().first() else { return Ok(None) };
+        let text = root.secrets.get().and_then(|secrets| str::from_utf8(secrets.get(place.as_bytes())?).ok());
+        let Some(text) = text.map(str::trim).filter(|text| !text.contains(char::is_control)) else {
+            return fail(format!("the secret `{}` must be one line: a token, or `USER:PASSWORD`", place.to_text()));
+        };
+        let (user, password) = text.split_once(':').unwrap_or((TOKEN_USER, text));
+        Ok(Some(Self { user: user.into(), password: password.into() }))
+    }
+}
+
+pub struct Remote {
+    /// It holds no password. A path is absolute.
+    pub url: String,
+    pub login: Option<Login>,
+    /// Of a web server.
+    pub origin: Option<String>,
+    /// In an isolated run, the setting that ties its server's name to the addresses that were checked.
+    pinned_addresses: Option<String>,
+}
+
+/// As git decides. One letter before a colon is a drive on Windows.
+fn is_path(address: &str) -> bool {
+    address.split_once(':').is_none_or(|(start, _)| start.contains(['/', '\\']) || cfg!(windows) && start.len() == 1)
+}
+
+pub fn is_commit_id(text: &str) -> bool {
+    matches!(text.len(), 40 | 64) && text.bytes().all(|byte| byte.is_ascii_hexdigit())
+}
+
+impl Remote {
+    pub fn named(root: &Root, address: &str, login: Option<Login>) -> Result<Self> {
+        let remote = match address.trim() {
+            "" => return fail("`read_git` needs the address of a repository"),
+            path if is_path(path) => Self::at(&root.locate_for_reading(path.as_bytes())?.to_string_lossy())?,
+            url => Self::at(url)?,
+        };
+        if login.is_some() && remote.origin.is_none() {
+            return fail(format!("a `token` needs an `https://` address, and `{}` is none", remote.url));
+        }
+        Ok(Self { login, ..remote })
+    }
+
+    /// No refusal shows the address, which may hold a password.
+    fn at(address: &str) -> Result<Self> {
+        let is_url = !is_path(address) && address.contains("://");
+        let url = Url::parse(address).ok().filter(|url| is_url && SCHEMES.contains(&url.scheme()));
+        let names_helper = !is_path(address) && address.split_once(':').is_some_and(|(_, rest)| rest.starts_with(':'));
+        if is_url && url.is_none() || names_helper || address.starts_with('-') || address.contains(char::is_control) {
+            return fail("a repository's address must be a path, `USER@HOST:PATH`, or an `https://` or `ssh://` URL");
+        }
+        let web = url.as_ref().filter(|url| url.scheme().starts_with("http"));
+        if url.as_ref().is_some_and(|url| url.password().is_some())
+            || web.is_some_and(|url| !url.username().is_empty() || url.query().is_some())
+        {
+            return fail("a repository's address can't hold a login or a query. Give `read_git` a secret as its `token`");
+        }
+        let pinned_addresses = match (confinement::current(), web) {
+            (None, _) => None,
+            (Some(_), Some(url)) => pin_addresses(url)?,
+            (Some(_), None) => {
+                return Err(Fault::Trouble("this run is isolated, and may read repositories only by `https://`".into()));
+            }
+        };
+        let origin = web.map(|url| url.origin().ascii_serialization());
+        Ok(Self { url: web.map_or(address, Url::as_str).into(), login: None, origin, pinned_addresses })
+    }
+
+    fn is_local(&self) -> bool {
+        is_path(&self.url) || self.url.to_ascii_lowercase().starts_with("file:")
+    }
+
+    /// `address` is as in `.gitmodules`. The login goes only to the same server.
+    pub fn submodule(&self, address: &str) -> Result<Self> {
+        let (mut base, mut rest, mut joint) = (self.url.trim_end_matches('/'), address, "/");
+        while let Some((step @ ("." | ".."), after)) = rest.split_once('/') {
+            if let Some(cut) = base.rfind(['/', ':']).filter(|_| step == "..") {
+                (base, joint) = (&base[..cut], &base[cut..=cut]);
+            }
+            rest = after;
+        }
+        let module = Self::at(&if rest == address { address.into() } else { format!("{base}{joint}{rest}") })?;
+        if module.is_local() && !self.is_local() {
+            return fail(format!("`{}` has a submodule at `{}`, which is on this machine's disk", self.url, module.url));
+        }
+        Ok(Self { login: self.login.clone().filter(|_| module.origin == self.origin), ..module })
+    }
+
+    /// Asks the server, unless it is a commit's id. A tag comes before a branch, as in git.
+    pub fn resolve(&self, revision: &str, scratch: &Path) -> Result<String> {
+        if is_commit_id(revision) {
+            return Ok(revision.into());
+        }
+        let names = ["", "refs/", "refs/tags/", "refs/heads/"].map(|start| format!("{start}{revision}"));
+        let names = names.map(|name| [format!("{name}^{{}}"), name]).concat();
+        let is_name = !revision.contains(|it: char| it.is_control() || " ~^:?*[\\".contains(it));
+        let list = || self.run(self.git(scratch).args(["ls-remote", "--", &self.url]).args(&names));
+        let retries = ExponentialBuilder::new().with_max_times(RETRIES);
+        let listed = if is_name { list.retry(retries).sleep(std::thread::sleep).call()? } else { Vec::new() };
+        let listed = String::from_utf8_lossy(&listed);
+        let refs = || listed.lines().filter_map(|line| line.split_once('\t')).filter(|(id, _)| is_commit_id(id));
+        match names.iter().find_map(|name| refs().find(|(_, found)| found == name)) {
+            Some((id, _)) => Ok(id.into()),
+            None => fail(format!(
+                "`{}` has no branch or tag `{}`. Name one, or give a commit's whole id",
+                self.url,
+                revision.escape_debug()
+            )),
+        }
+    }
+
+    /// It uses the repository in `folder`, if that is one, and no other.
+    pub fn git(&self, folder: &Path) -> Command {
+        let (mut git, is_isolated) = (Command::new("git"), confinement::current().is_some());
+        let is_kept = |name: &str| match is_isolated {
+            true => ISOLATED_VARIABLES.iter().any(|kept| kept.eq_ignore_ascii_case(name)),
+            false => !name.starts_with("GIT_") || KEPT_VARIABLES.iter().any(|start| name.starts_with(start)),
+        };
+        git.env_clear().envs(std::env::vars_os().filter(|(name, _)| name.to_str().is_some_and(is_kept)));
+        git.envs([("GIT_TERMINAL_PROMPT", "0"), ("GIT_ATTR_NOSYSTEM", "1"), ("GIT_ALLOW_PROTOCOL", &SCHEMES.join(":"))]);
+        git.env("GIT_DIR", folder).current_dir(folder).stdin(Stdio::null());
+        let mut settings = Vec::from(SETTINGS.map(String::from));
+        if is_isolated {
+            git.env("HOME", folder).envs([("GIT_CONFIG_NOSYSTEM", "1"), ("GIT_CONFIG_GLOBAL", "/dev/null")]);
+            settings.extend(["http.followRedirects=false".into()].into_iter().chain(self.pinned_addresses.clone()));
+        }
+        if let Some((Login { user, password }, origin)) = self.login.as_ref().zip(self.origin.as_ref()) {
+            git.envs([("OFFSHOOT_GIT_USER", user), ("OFFSHOOT_GIT_PASSWORD", password)]);
+            // The machine's own helpers would save it.
+            settings.extend(["credential.helper=".into(), format!("credential.{origin}.helper={LOGIN_HELPER}")]);
+        }
+        git.args(settings.iter().flat_map(|setting| ["-c", setting]));
+        git
+    }
+
+    /// Gives what it prints.
+    pub fn run(&self, git: &mut Command) -> Result<Vec<u8>> {
+        let output = git.output().map_err(|error| Fault::Trouble(format!("`read_git` can't start `git`: {error}")))?;
+        if output.status.success() {
+            return Ok(output.stdout);
+        }
+        let said = String::from_utf8_lossy(&output.stderr);
+        let lines = said.lines().map(str::trim).filter(|line| !line.is_empty()).take(ERROR_LINES_MAX);
+        self.refuse(&format!("{} (git's {})", Vec::from_iter(lines).join("; "), output.status))
+    }
+
+    /// `why` may quote a server, or a signed URL.
+    pub fn refuse<T>(&self, why: &str) -> Result<T> {
+        let secrets = self.login.iter().flat_map(|login| [&login.password, &login.user]).filter(|it| !it.is_empty());
+        let why = secrets.fold(why.to_owned(), |why, secret| why.replace(secret, "***"));
+        let words = why.split(' ').map(|it| it.split_once('?').filter(|_| it.contains("://")).map_or(it, |it| it.0));
+        fail(format!("can't read the repository `{}`: {}", self.url, Vec::from_iter(words).join(" ")))
+    }
+}
+
+fn pin_addresses(url: &Url) -> Result<Option<String>> {
+    let found = confinement::open_addresses(url).map_err(|why| Fault::Trouble(format!("can't read a repository: {why}")))?;
+    let (Some(name), Some(first)) = (url.domain(), found.first()) else { return Ok(None) };
+    let written = found.iter().map(|it| if it.is_ipv6() { format!("[{}]", it.ip()) } else { it.ip().to_string() });
+    Ok(Some(format!("http.curloptResolve={name}:{}:{}", first.port(), Vec::from_iter(written).join(","))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_submodule_is_found_beside_its_parent_and_gets_the_login_only_on_that_server() {
+        let login = Some(Login { user: "u".into(), password: "p".into() });
+        for (parent, address, url, has_login) in [
+            ("https://a.test/x/app.git/", "../lib.git", "https://a.test/x/lib.git", true),
+            ("https://a.test/x/app", "./../../y/lib", "https://a.test/y/lib", true),
+            ("https://a.test/app", "../../b.test/lib", "https://b.test/lib", false),
+            ("https://a.test/app", "http://a.test/lib", "http://a.test/lib", false),
+            ("https://a.test/app", "git@a.test:lib", "git@a.test:lib", false),
+        ] {
+            let module = Remote { login: login.clone(), ..Remote::at(parent).unwrap() }.submodule(address).unwrap();
+            assert_eq!((&*module.url, module.login.is_some()), (url, has_login));
+        }
+        let parent = Remote::at("git@a.test:app").unwrap();
+        assert_eq!(parent.submodule("../lib").unwrap().url, "git@a.test:lib");
+        for address in ["/srv/lib", "lib", "file:///srv/lib", "ext::true", "https::x://y", "-oa:b", "ftp://a.test/lib"] {
+            assert!(parent.submodule(address).is_err(), "{address}");
+        }
+    }
+}
