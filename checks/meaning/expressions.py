@@ -152,7 +152,7 @@ def command(dice: Dice, at: Setting) -> str:
 
 def given_files(number: str, dice: Dice, at: Setting, options: str) -> str:
     lines = []
-    for option in dice.pick([["shared"], ["files"], ["shared", "files"]]):
+    for option in dice.pick([["shared"], ["files"], ["shared", "files"], ["mounted"], ["files", "mounted"]]):
         name, path = at.name("v"), dice.pick("ab")
         lines.append(f'let {name} = {leaf(STREAM, dice.child(), at)} | to_json() | file("{path}")')
         options += f", {option}: {name}"
@@ -200,7 +200,7 @@ def graph(dice: Dice, at: Setting) -> str:
         names = ", ".join(f'"n{other}"' for other in needs)
         records.append(f'{{ n: {n}, name: "n{label}", needs: [{names}] }}')
     inside = in_item(f"{item}.n", f"{item}.n", dice, at)
-    options = f", {dice.pick(['files', 'files', 'shared'])}: {needed}"
+    options = f", {dice.pick(['files', 'mounted', 'shared'])}: {needed}"
     first = f"let {ran} = {gathering(f'{item}.n', f'{{{item}.name}}', dice, inside, options)}"
     inside = inside.knowing(f"{dice.place}c", *parts_of(ran, COMMAND))
     lines, inside = statements(dice.pick([0, 0, 1]), dice, inside)

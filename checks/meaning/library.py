@@ -196,7 +196,8 @@ class Library:
     def sh(self, *arguments: Value, env: Value, check: Value = True, **options: Value) -> Value:
         *stdin, script = arguments
         if script.endswith(GATHER):
-            return gather(self.scope, [files_in(options[name]) for name in ("shared", "files") if name in options], env)
+            inputs = [files_in(options[name]) for name in ("shared", "files", "mounted") if name in options]
+            return gather(self.scope, inputs, env)
         return run_command(self.scope, script, stdin[0] if stdin else Stream([]), env, check)
 
     def fail(self, message: str, after: Iterable[Value] = ()) -> Failure:

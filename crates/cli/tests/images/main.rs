@@ -10,6 +10,8 @@ mod emit;
 mod example;
 mod faults;
 mod fleets;
+#[path = "../git_server/mod.rs"]
+mod git_server;
 mod gpus;
 mod layers;
 #[path = "../places/mod.rs"]

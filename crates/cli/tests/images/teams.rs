@@ -1,6 +1,7 @@
 //! What `--isolate` keeps from a team's program. Each test has a network of its own, which leads nowhere.
 
 use crate::fleets::orchestrator;
+use crate::git_server::{PASSWORD, make_repositories, serve_repositories};
 use crate::registry::Layer;
 use crate::site::*;
 use std::io::{BufRead, BufReader, Write};
@@ -11,6 +12,7 @@ use std::sync::{Arc, Mutex};
 const OUTSIDE: &str = "192.0.2.1";
 const LINK_LOCAL: &str = "169.254.7.7";
 const HIDDEN: &str = "hidden-text";
+const OBJECT_HEADERS: &str = "ETag: \"1\"\r\nLast-Modified: Thu, 01 Jan 2026 00:00:00 GMT";
 
 struct Teams {
     site: Site,
@@ -32,6 +34,10 @@ fn serve_web(listener: TcpListener, asked: &Mutex<Vec<String>>) {
             "/onwards" => {
                 format!("302 Found\r\nLocation: http://127.0.0.1:{}/closed", stream.local_addr().unwrap().port())
             }
+            "/films/a" if head.iter().any(|line| line.starts_with("range: ")) => {
+                format!("206 Part\r\nContent-Range: bytes 0-3/4\r\n{OBJECT_HEADERS}")
+            }
+            "/films/a" => format!("200 OK\r\n{OBJECT_HEADERS}"),
             _ if path.starts_with("/bucket") => "404 Not Found".into(),
             _ => "200 OK".into(),
         };
@@ -62,7 +68,8 @@ impl Teams {
 
     fn serve(&mut self, options: &str) {
         let keys = format!(
-            "AWS_ACCESS_KEY_ID=id AWS_SECRET_ACCESS_KEY={HIDDEN} AWS_ENDPOINT_URL=http://127.0.0.1:{}",
+            "PATH=/usr/bin:/bin:$HERE/tools AWS_ACCESS_KEY_ID=id AWS_SECRET_ACCESS_KEY={HIDDEN} \
+             AWS_ENDPOINT_URL=http://127.0.0.1:{}",
             self.port
         );
         let own = "--data data --scratch scratch --token-file tokens --listen 127.0.0.1:0 --allow red=$HERE/reds";
@@ -294,4 +301,43 @@ fn a_command_whose_network_is_killed_runs_again() {
     run.ends_with(0);
     assert_eq!(teams.site.text("out"), "0");
     assert_eq!(teams.site.shell("grep -c command_started events"), "2\n");
+}
+
+#[test]
+#[ignore = "needs root, FUSE, slirp4netns, docker-registry and a static busybox"]
+fn objects_are_mounted_in_images_and_sandboxes_for_their_own_team() {
+    let mut teams = Teams::new();
+    teams.serve(&format!("--allow red=s3://films --allow http://{}", teams.site.registry.address));
+    let body = r#"sh("cat in/a; grep -c 'in/a fuse' /proc/mounts; mv in out 2> /dev/null || echo stays; touch in/b $TMPDIR/c",
+        mounted: read("s3://films/a") | file("in/a")) on engine(image: image) | stdout()"#;
+    for body in [body, &body.replace("image: image", "")] {
+        teams.assert_says("red", body, "", 0, "web\n1\nstays\n");
+    }
+    teams.assert_says("blue", body, "", 1, "this run is isolated");
+    let keys = teams.filled("AWS_ACCESS_KEY_ID=id AWS_SECRET_ACCESS_KEY=key AWS_ENDPOINT_URL=http://127.0.0.1:$PORT");
+    assert_eq!(teams.site.offshoot_with(&keys, "run -q p.flow").ends_with(0), "web\n1\nstays\n");
+}
+
+#[test]
+#[ignore = "needs root, git-lfs, slirp4netns, docker-registry and a static busybox"]
+fn a_repository_leads_only_to_open_addresses() {
+    let mut teams = Teams::new();
+    let lfs = crate::git_server::with_git("/".as_ref(), "command -v git-lfs");
+    teams.site.shell(&format!("mkdir served; ln -s {} tools; echo {PASSWORD} > key", lfs.trim()));
+    make_repositories(&teams.site.path("served"));
+    let url = format!("{}/app.git", serve_repositories(&teams.site.path("served"), OUTSIDE));
+    teams.serve("");
+    let assert_says = |team, url: &str, code, words| {
+        let body = format!(r#"sh("cat lib/name large.bin", files: read_git("{url}", token: key)) | stdout()"#);
+        teams.assert_says(team, &body, "key=file:key", code, words);
+    };
+    assert_says("red", &url, 0, "library\nlarge\n");
+    for closed in ["http://127.0.0.1:$PORT/closed", "$HERE/served/app.git", "file://$HERE/served/app.git"] {
+        assert_says("red", closed, 1, "this run is isolated");
+    }
+    // The other team has no mirror yet.
+    std::fs::write(teams.site.path("served/href"), teams.filled("http://127.0.0.1:$PORT/closed")).unwrap();
+    assert_says("blue", &url, 1, "this run is isolated");
+    assert_says("red", &url, 0, "library\nlarge\n");
+    assert_eq!(*teams.asked.lock().unwrap(), [""; 0]);
 }

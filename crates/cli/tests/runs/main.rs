@@ -3,6 +3,8 @@
 
 mod attempts;
 mod examples;
+#[path = "../git_server/mod.rs"]
+mod git_server;
 #[path = "../../../storage/tests/remote/own_process.rs"]
 mod own_process;
 #[path = "../places/mod.rs"]

@@ -39,7 +39,14 @@ impl Folder {
                 let root = own.resources.workplace(&own.guard)?.join(NEXT.fetch_add(1, Ordering::Relaxed).to_string());
                 let root = lasting.as_ref().map_or(root, |lasting| lasting.root.clone());
                 let is_given_away = AtomicBool::new(lasting.is_some());
-                let mut folder = Self { root, is_given_away, lasting, container: OnceCell::new(), mounts: OnceCell::new(), when_new: None };
+                let mut folder = Self {
+                    root,
+                    is_given_away,
+                    lasting,
+                    container: OnceCell::new(),
+                    mounts: OnceCell::new(),
+                    when_new: None,
+                };
                 if folder.lasting.is_some() || !own.resources.spare_folders.take(&folder.root) {
                     let parts = [folder.work(), folder.home(), folder.temporary()];
                     parts.iter().try_for_each(|part| offshoot_os::create_private_dir(part))?;

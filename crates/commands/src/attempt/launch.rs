@@ -158,7 +158,7 @@ async fn try_launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
         }
     }
     let mut timer = Timer::default();
-    folder.mounts.get().inspect(|mounts| timer.watch_reads(mounts.reads.clone()));
+    folder.mounts.get().inspect(|mounts| timer.watch_reads(mounts.reads()));
     let Pipes { inputs, mut outputs, ends } = match Pipes::new(spec, step, named, &mut timer) {
         Ok(pipes) => pipes,
         Err(error) if is_shortage(&error) => return Ok(Err(error)),
@@ -253,6 +253,7 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
     };
     let (arguments, env) = (argv[1..].to_vec(), opening.into_iter().chain(env).collect());
     let has_stdin = attempt.spec.stdin && step == 0;
+    let mount_namespace = folder.mounts.get().and_then(|mounts| mounts.served.namespace()).map(String::from);
     let folder = path_bytes(&folder.work()).to_vec();
     let spec = &attempt.spec;
     let (kept, emitted) = match spec.read[CommandOutput::Files as usize] {
@@ -269,7 +270,7 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
         env,
         folder,
         container,
-        mount_namespace: folder.mounts.get().and_then(|mounts| mounts.served.namespace()).map(String::from),
+        mount_namespace,
         is_sandboxed: attempt.is_sandboxed(),
         has_stdin,
         grace: attempt.resources.grace,

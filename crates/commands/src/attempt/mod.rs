@@ -17,6 +17,7 @@ mod lasting;
 mod launch;
 mod meter;
 mod modes;
+mod mounted;
 mod moving;
 mod output;
 mod records;
@@ -38,6 +39,7 @@ pub use disk::make_own_disk;
 pub use feeds::Feed;
 pub use lasting::FolderLine;
 pub use meter::Meters;
+pub use mounted::Fetcher;
 pub use remains::Surroundings;
 pub use shared::SharedTree;
 pub use shell::unpack_folders;
@@ -247,7 +249,7 @@ impl Attempt {
     pub async fn run(self: &Arc<Self>, mut inbox: Inbox) {
         let folder = async { Folder::create(self, self.take_lasting(&mut inbox.feeds).await?).await }.await;
         let result = match &folder {
-            Ok(folder) => self.run_with_shared(folder, inbox).await,
+            Ok(folder) => self.end_mounts(folder, self.run_with_shared(folder, inbox).await).await,
             Err(outcome) => Err(outcome.clone()),
         };
         if let Ok(folder) = &folder {
@@ -300,6 +302,7 @@ impl Attempt {
             Box::pin(self.borrow_files(folder, &mut feeds[usize::from(self.spec.stdin)])).await?;
             files = folder.lay_out(self, feeds.remove(self.spec.stdin.into())).await?;
         }
+        let mounted = Box::pin(self.lay_out_mounted(folder, &mut feeds)).await?;
         self.bring_back(folder.lasting.as_ref()).await?;
         let basis = Box::pin(checkpoint::await_basis(self, &mut feeds)).await?;
         if self.spec.worker {
@@ -307,6 +310,7 @@ impl Attempt {
             return Box::pin(self.run_item(folder, &argvs[0], files, keep, inbox)).await;
         }
         self.start_container(folder).await?;
+        Box::pin(self.mount(folder, mounted)).await?;
         let mut emitter = emit::Emitter::start(self, folder, emitted).await?;
         self.await_leave().await?;
         // Until it had leave, an earlier attempt may still have been saving.

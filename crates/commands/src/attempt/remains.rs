@@ -44,7 +44,8 @@ impl Attempt {
         self.began.get_or_init(|| now);
         let has_secret = !spec.secrets.is_empty() && spec.env_of(step).iter().any(|it| spec.secrets.contains(&it.1));
         if has_secret && self.exposed.get().is_none() {
-            let has_files = spec.on_last_failure.is_some() && (spec.files || spec.shared || step > 0);
+            let has_files =
+                spec.on_last_failure.is_some() && (spec.files || spec.shared || spec.mounted.is_some() || step > 0);
             self.exposed.get_or_init(|| if has_files { now } else { SystemTime::UNIX_EPOCH });
             if has_files {
                 tokio::time::sleep(CLOCK_TICK).await;

@@ -71,7 +71,9 @@ impl OptionKind {
     /// What leaving the option out means, if that can be written as a value.
     pub fn default(self) -> Option<Value> {
         match self {
-            Self::ByteStream | Self::FileStream | Self::LazyFiles | Self::Blocks | Self::Switch | Self::Flag => Some(Value::Bool(false)),
+            Self::ByteStream | Self::FileStream | Self::LazyFiles | Self::Blocks | Self::Switch | Self::Flag => {
+                Some(Value::Bool(false))
+            }
             Self::Pipes | Self::Variables | Self::Services | Self::Globs => Some(Value::List([].into())),
             Self::Statuses | Self::OptOut => Some(Value::Bool(true)),
             Self::Count => Some(Value::Int(0)),

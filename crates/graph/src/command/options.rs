@@ -187,4 +187,7 @@ options! {
         "JUnit files, which the run [keeps](reports.md) whether it succeeds or fails. Its failure names the tests that failed."
     ItemFiles item_files: FileStream, keyed: true,
         "For a `worker`: laid out in a folder of the item's own, which is also where `keep` looks."
+    Mounted mounted: LazyFiles, keyed: true, not_with(Worker, "has them for one attempt"),
+        not_with(CacheFolders, "has inputs whose content is unknown"),
+        "Like `files`, but read-only, and those from `s3://` are [fetched as it reads them](mounted-files.md)."
 }

@@ -196,7 +196,7 @@ fn own_need(node: &Node, is_local: impl Fn(&Expr) -> bool) -> Option<Need> {
     };
     let form = match &node.op {
         Op::Command(command)
-            if [CommandOption::Files, CommandOption::Shared, CommandOption::ItemFiles]
+            if [CommandOption::Files, CommandOption::Shared, CommandOption::ItemFiles, CommandOption::Mounted]
                 .iter()
                 .any(|&it| command.has(it)) =>
         {

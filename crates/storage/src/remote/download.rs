@@ -150,7 +150,9 @@ pub(super) async fn fetch_version(
     // Not every store heeds `If-Match`.
     let is_same = |head: &Head| len.is_none_or(|len| head.len == len) && head.has_etag(etag.as_deref());
     match object.read_range(range.clone(), etag.clone()).await {
-        Ok((head, data)) if is_same(&head) && data.len() as u64 == range.end - range.start => Ok(Some((head.metadata, data))),
+        Ok((head, data)) if is_same(&head) && data.len() as u64 == range.end - range.start => {
+            Ok(Some((head.metadata, data)))
+        }
         Err(error) if !matches!(error.kind, ErrorKind::Missing | ErrorKind::Changed) => Err(error.into()),
         _ => Ok(None),
     }

@@ -39,7 +39,8 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     if let Ok(Some(_)) = Label::read(root.run_id, &path) {
         return root.claims.lock().read_and_written(&path);
     }
-    let (identity, offset) = decode_state(start.state)?.unwrap_or((identity_in(root, &path, &metadata), super::first_offset(start.args)));
+    let (identity, offset) =
+        decode_state(start.state)?.unwrap_or((identity_in(root, &path, &metadata), super::first_offset(start.args)));
     let file = OpenFile::open(root, &given, identity)?;
     root.identities.lock().check_version(&path, identity as u32)?;
     let key = key_of(&path_bytes(&given));

@@ -1,9 +1,11 @@
 //! Bytes on their way between engines, or from a server.
 
 mod completions;
+mod git;
 mod http2;
 mod listings;
 mod memory;
+mod mounted;
 mod objects;
 mod references;
 mod retries;

@@ -33,8 +33,14 @@ const DOWNLOAD_STEP_BYTES: u64 = 256 << 10;
 
 pub struct Mounts {
     pub served: LazyMounts,
+    files: Arc<LazyFiles>,
+}
+
+impl Mounts {
     /// Each read that waits holds it, and so do the files.
-    pub reads: Weak<()>,
+    pub fn reads(&self) -> Weak<()> {
+        Arc::downgrade(&self.files.reads)
+    }
 }
 
 /// One attempt's way to the store.
@@ -98,7 +104,7 @@ impl Attempt {
             tokio::time::sleep(attempt.resources.grace + KILLING_TIME).await;
         };
         let mounted = served.mount(plan, files.clone(), is_over).await;
-        _ = folder.mounts.set(Mounts { served, reads: Arc::downgrade(&files.reads) });
+        _ = folder.mounts.set(Mounts { served, files: files.clone() });
         let Err(error) = mounted else { return Ok(()) };
         self.say(&format!("[mounted: fetching the files whole, since they can't be mounted here: {error}]")).await;
         let mut rest = stubs();
@@ -111,13 +117,20 @@ impl Attempt {
     }
 
     /// A failed read counts, whatever the command made of it.
-    pub(super) fn judge_reads(&self, result: Step<i64>) -> Step<i64> {
+    pub(super) async fn end_mounts(&self, folder: &Folder, result: Step<i64>) -> Step<i64> {
         if self.spec.mounted != Some(Bodies::Locators) {
             return result;
         }
         let result = self.voided.get().cloned().map_or(result, Err);
         if let (Ok(_), Some(fetcher)) = (&result, &*lock(&self.resources.fetcher)) {
             fetcher.losses.store(0, Relaxed);
+        }
+        // Its folder may be saved for `offshoot shell`, where a stub would pass for the file.
+        if let Some(mounts) = folder.mounts.get().filter(|_| result.is_err()) {
+            let work = folder.work();
+            let stubs = Stubs::new(lock(&mounts.files.list).path(), work.clone()).map_while(Result::ok);
+            let remove = move |(_, stub): (_, Stub)| _ = std::fs::remove_file(work.join(stub.path()));
+            self.resources.on_disk(|| stubs.for_each(remove)).await;
         }
         result
     }

@@ -37,7 +37,7 @@ impl Thawing {
 /// The others share files with other attempts, are watched by their runner, or may be raced.
 fn may_lie_dormant(spec: &CommandSpec) -> bool {
     let shares = spec.shared || spec.same_path || !spec.cache_folders.is_empty();
-    let is_watched = !spec.services.is_empty() || !spec.emit.is_empty();
+    let is_watched = !spec.services.is_empty() || !spec.emit.is_empty() || spec.mounted.is_some();
     spec.freeze && !(shares || is_watched || spec.duplicate || spec.cache_request.is_some())
 }
 

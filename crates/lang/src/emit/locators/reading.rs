@@ -123,13 +123,16 @@ impl<'a> Search<'a> {
             let mixes = |step: &Step| {
                 let kind = |(port, &wire): (usize, &WireId)| {
                     let origin = findings.located.get(&(step.0, wire));
-                    origin.filter(|_| !is_fetched_for(&findings.fetched, (step.0, wire), *step, port)).map(|it| it.place.is_empty())
+                    origin
+                        .filter(|_| !is_fetched_for(&findings.fetched, (step.0, wire), *step, port))
+                        .map(|it| it.place.is_empty())
                 };
                 wiring
                     .node(*step)
                     .inputs
                     .iter()
-                    .enumerate().filter(|&(_, &wire)| wiring.is_files((step.0, wire)))
+                    .enumerate()
+                    .filter(|&(_, &wire)| wiring.is_files((step.0, wire)))
                     .map(kind)
                     .collect::<BTreeSet<_>>()
                     .len()
@@ -170,7 +173,11 @@ impl<'a> Search<'a> {
         findings.mounters.extend(mounting.iter().filter_map(|&reader| mounter(self.wiring, wire.0, reader)));
         for (at, &reader) in mounting.iter().chain(&others).enumerate() {
             let is_sure = origin.is_sure && self.is_sure(wire.0, reader);
-            let used = if at < mounting.len() { self.use_for_mount(wire, reader) } else { self.use_of(wire, reader, is_local) };
+            let used = if at < mounting.len() {
+                self.use_for_mount(wire, reader)
+            } else {
+                self.use_of(wire, reader, is_local)
+            };
             match used {
                 Use::Passes { to, drops, .. } => {
                     findings.sifted.extend(drops.then_some(origin.source));

@@ -32,6 +32,7 @@ fn only_skip(wiring: &Wiring, step @ (graph, _): Step) -> Option<Step> {
     let &[Reader::Node { node, .. }] = wiring.readers((graph, *read.outputs.first()?)) else { return None };
     let skip = wiring.node((graph, node));
     let is_earlier = |&block| wiring.producer((graph, block)).is_none_or(|(producer, _)| producer < step);
-    let has_blocks = skip.blocks.iter().zip(&read.blocks).all(|(one, other)| one == other) && skip.blocks.iter().all(is_earlier);
+    let has_blocks =
+        skip.blocks.iter().zip(&read.blocks).all(|(one, other)| one == other) && skip.blocks.iter().all(is_earlier);
     (builtin_name(skip) == "skip" && has_blocks).then_some((graph, node))
 }

@@ -49,7 +49,8 @@ pub fn prepare(mirror: &Mirror, commit: &str) -> Result<Vec<String>> {
     if mirror.folder.join("lfs/objects").exists() {
         _ = verify();
     }
-    let mut settings = Vec::from(["filter.lfs.process=git-lfs filter-process", "filter.lfs.required=true"].map(String::from));
+    let mut settings =
+        Vec::from(["filter.lfs.process=git-lfs filter-process", "filter.lfs.required=true"].map(String::from));
     settings.extend(["lfs.fetchinclude=", "lfs.fetchexclude=", "lfs.skipdownloaderrors=false"].map(String::from));
     settings.push(format!("remote.origin.url={}", mirror.remote.url));
     if confinement::current().is_some() {
@@ -93,7 +94,8 @@ fn fetch(mirror: &Mirror, batch_url: &str, sizes: BTreeMap<String, u64>) -> Resu
     let headers = ["accept", "content-type"].map(|name| (name.into(), MEDIA_TYPE.into())).into();
     let asked = request(mirror, Method::POST, batch_url, headers)?.body(question.to_string());
     receive(mirror, asked, ANSWER_BYTES_MAX, &mut answer)?;
-    let batch: Batch = serde_json::from_slice(&answer).or_else(|_| mirror.remote.refuse("its LFS server's answer is malformed"))?;
+    let batch: Batch =
+        serde_json::from_slice(&answer).or_else(|_| mirror.remote.refuse("its LFS server's answer is malformed"))?;
     let mut offers = BTreeMap::from_iter(batch.objects.into_iter().map(|offer| (offer.oid, offer.actions)));
     for (id, size) in sizes {
         let Some(Actions { download: Download { href, header } }) = offers.remove(&id).flatten() else {
@@ -109,7 +111,8 @@ fn fetch(mirror: &Mirror, batch_url: &str, sizes: BTreeMap<String, u64>) -> Resu
 fn request(mirror: &Mirror, method: Method, url: &str, headers: BTreeMap<String, String>) -> Result<RequestBuilder> {
     let is_own_server = Url::parse(url).ok().map(|url| url.origin().ascii_serialization()) == mirror.remote.origin;
     let needs_login = is_own_server && !headers.keys().any(|name| name.eq_ignore_ascii_case("authorization"));
-    let request = headers.into_iter().fold(web::request(method, url, false)?, |it, (name, value)| it.header(name, value));
+    let request =
+        headers.into_iter().fold(web::request(method, url, false)?, |it, (name, value)| it.header(name, value));
     Ok(match mirror.remote.login.as_ref().filter(|_| needs_login) {
         Some(Login { user, password }) => request.basic_auth(user, Some(password)),
         None => request,
@@ -117,7 +120,8 @@ fn request(mirror: &Mirror, method: Method, url: &str, headers: BTreeMap<String,
 }
 
 fn receive(mirror: &Mirror, request: RequestBuilder, mut bytes_left: u64, out: &mut impl Write) -> Result<()> {
-    let failed = |error: reqwest::Error| format!("its LFS server failed: {}", web::explain(&error.without_url()));
+    let failed =
+        |error: reqwest::Error| format!("its LFS server failed: {}", offshoot_s3::explain(&error.without_url()));
     offshoot_s3::wait(async {
         let answer = request.send().await.and_then(reqwest::Response::error_for_status);
         let mut answer = answer.or_else(|error| mirror.remote.refuse(&failed(error)))?;

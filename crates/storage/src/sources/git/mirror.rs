@@ -64,7 +64,8 @@ pub fn check_out(
 
 fn bytes_in(folder: &Path) -> u64 {
     let entries = folder.read_dir().into_iter().flatten().flatten();
-    let bytes = |entry: fs::DirEntry| entry.metadata().map(|it| if it.is_dir() { bytes_in(&entry.path()) } else { it.len() });
+    let bytes =
+        |entry: fs::DirEntry| entry.metadata().map(|it| if it.is_dir() { bytes_in(&entry.path()) } else { it.len() });
     entries.flat_map(bytes).sum()
 }
 
@@ -77,7 +78,8 @@ impl Mirror<'_> {
     /// For output that may be as long as the tree.
     pub fn git_list(&self, arguments: &[&str]) -> Result<BufReader<File>> {
         let path = self.scratch.join("list");
-        self.remote.run(self.remote.git(self.folder).args(arguments).stdout(File::create(&path).cant("make", &path)?))?;
+        self.remote
+            .run(self.remote.git(self.folder).args(arguments).stdout(File::create(&path).cant("make", &path)?))?;
         File::open(&path).map(BufReader::new).cant("read", &path)
     }
 
@@ -89,7 +91,14 @@ impl Mirror<'_> {
         let mut git = self.remote.git(self.folder);
         git.env("GIT_WORK_TREE", tree).env("GIT_INDEX_FILE", index).current_dir(tree);
         git.args(lfs_settings.iter().flat_map(|setting| ["-c", setting]));
-        self.remote.run(git.args(["read-tree", "-u", "--reset", "--no-recurse-submodules", "--no-sparse-checkout", commit]))?;
+        self.remote.run(git.args([
+            "read-tree",
+            "-u",
+            "--reset",
+            "--no-recurse-submodules",
+            "--no-sparse-checkout",
+            commit,
+        ]))?;
         let seconds = self.git(&["log", "-1", "--no-show-signature", "--format=%ct", commit, "--"])?;
         let time = seconds.trim().parse().unwrap_or(0_i64).saturating_mul(1_000_000_000);
         Ok(Commit { time, submodules: self.submodules(commit)? })
@@ -114,15 +123,18 @@ impl Mirror<'_> {
         if self.git(&["ls-tree", commit, ".gitmodules"])?.is_empty() {
             return Ok(Vec::new());
         }
-        let listed = self.git(&["config", "--no-includes", "--null", "--list", &format!("--blob={commit}:.gitmodules")])?;
+        let listed =
+            self.git(&["config", "--no-includes", "--null", "--list", &format!("--blob={commit}:.gitmodules")])?;
         let settings = || listed.split('\0').filter_map(|setting| setting.split_once('\n'));
         let mut modules = Vec::new();
         for entry in self.git_list(&["ls-tree", "-r", "-z", commit])?.split(0) {
             let entry = entry.cant("read", self.scratch)?;
             let module = || {
                 let (commit, path) = str::from_utf8(entry.strip_prefix(b"160000 commit ")?).ok()?.split_once('\t')?;
-                let section = settings().find_map(|(key, value)| key.strip_suffix(".path").filter(|_| value == path))?;
-                let setting = |name| settings().rfind(|(key, _)| key.strip_prefix(section) == Some(name)).map(|it| it.1);
+                let section =
+                    settings().find_map(|(key, value)| key.strip_suffix(".path").filter(|_| value == path))?;
+                let setting =
+                    |name| settings().rfind(|(key, _)| key.strip_prefix(section) == Some(name)).map(|it| it.1);
                 let url = setting(".url").filter(|_| is_commit_id(commit) && setting(".update") != Some("none"))?;
                 Some(Submodule { path: path_from_bytes(path.as_bytes()), url: url.into(), commit: commit.into() })
             };

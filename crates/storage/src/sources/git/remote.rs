@@ -15,7 +15,8 @@ use std::process::{Command, Stdio};
 const SCHEMES: [&str; 5] = ["https", "http", "ssh", "git", "file"];
 /// Of the variables that start with `GIT_`, those that say how to reach a server, and not which repository to use.
 const KEPT_VARIABLES: [&str; 6] = ["GIT_ASKPASS", "GIT_CONFIG_", "GIT_EXEC_PATH", "GIT_PROXY_", "GIT_SSH", "GIT_SSL_"];
-const ISOLATED_VARIABLES: [&str; 6] = ["PATH", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY", "SSL_CERT_FILE", "GIT_SSL_CAINFO"];
+const ISOLATED_VARIABLES: [&str; 6] =
+    ["PATH", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY", "SSL_CERT_FILE", "GIT_SSL_CAINFO"];
 const SETTINGS: [&str; 9] = [
     "core.attributesFile=/dev/null",
     "core.autocrlf=false",
@@ -97,13 +98,17 @@ impl Remote {
         if url.as_ref().is_some_and(|url| url.password().is_some())
             || web.is_some_and(|url| !url.username().is_empty() || url.query().is_some())
         {
-            return fail("a repository's address can't hold a login or a query. Give `read_git` a secret as its `token`");
+            return fail(
+                "a repository's address can't hold a login or a query. Give `read_git` a secret as its `token`",
+            );
         }
         let pinned_addresses = match (confinement::current(), web) {
             (None, _) => None,
             (Some(_), Some(url)) => pin_addresses(url)?,
             (Some(_), None) => {
-                return Err(Fault::Trouble("this run is isolated, and may read repositories only by `https://`".into()));
+                return Err(Fault::Trouble(
+                    "this run is isolated, and may read repositories only by `https://`".into(),
+                ));
             }
         };
         let origin = web.map(|url| url.origin().ascii_serialization());
@@ -125,7 +130,10 @@ impl Remote {
         }
         let module = Self::at(&if rest == address { address.into() } else { format!("{base}{joint}{rest}") })?;
         if module.is_local() && !self.is_local() {
-            return fail(format!("`{}` has a submodule at `{}`, which is on this machine's disk", self.url, module.url));
+            return fail(format!(
+                "`{}` has a submodule at `{}`, which is on this machine's disk",
+                self.url, module.url
+            ));
         }
         Ok(Self { login: self.login.clone().filter(|_| module.origin == self.origin), ..module })
     }
@@ -161,7 +169,11 @@ impl Remote {
             false => !name.starts_with("GIT_") || KEPT_VARIABLES.iter().any(|start| name.starts_with(start)),
         };
         git.env_clear().envs(std::env::vars_os().filter(|(name, _)| name.to_str().is_some_and(is_kept)));
-        git.envs([("GIT_TERMINAL_PROMPT", "0"), ("GIT_ATTR_NOSYSTEM", "1"), ("GIT_ALLOW_PROTOCOL", &SCHEMES.join(":"))]);
+        git.envs([
+            ("GIT_TERMINAL_PROMPT", "0"),
+            ("GIT_ATTR_NOSYSTEM", "1"),
+            ("GIT_ALLOW_PROTOCOL", &SCHEMES.join(":")),
+        ]);
         git.env("GIT_DIR", folder).current_dir(folder).stdin(Stdio::null());
         let mut settings = Vec::from(SETTINGS.map(String::from));
         if is_isolated {
@@ -198,7 +210,8 @@ impl Remote {
 }
 
 fn pin_addresses(url: &Url) -> Result<Option<String>> {
-    let found = confinement::open_addresses(url).map_err(|why| Fault::Trouble(format!("can't read a repository: {why}")))?;
+    let found =
+        confinement::open_addresses(url).map_err(|why| Fault::Trouble(format!("can't read a repository: {why}")))?;
     let (Some(name), Some(first)) = (url.domain(), found.first()) else { return Ok(None) };
     let written = found.iter().map(|it| if it.is_ipv6() { format!("[{}]", it.ip()) } else { it.ip().to_string() });
     Ok(Some(format!("http.curloptResolve={name}:{}:{}", first.port(), Vec::from_iter(written).join(","))))
@@ -223,7 +236,8 @@ mod tests {
         }
         let parent = Remote::at("git@a.test:app").unwrap();
         assert_eq!(parent.submodule("../lib").unwrap().url, "git@a.test:lib");
-        for address in ["/srv/lib", "lib", "file:///srv/lib", "ext::true", "https::x://y", "-oa:b", "ftp://a.test/lib"] {
+        for address in ["/srv/lib", "lib", "file:///srv/lib", "ext::true", "https::x://y", "-oa:b", "ftp://a.test/lib"]
+        {
             assert!(parent.submodule(address).is_err(), "{address}");
         }
     }

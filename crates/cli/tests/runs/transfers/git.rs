@@ -1,0 +1,95 @@
+//! `read_git`, on real repositories.
+
+use crate::git_server::{PASSWORD, make_repositories, serve_repositories, with_git};
+use crate::support::*;
+
+const PROGRAM: &str = r#"treatment main(url: String, revision: String = "HEAD", token: Option<Secret>) {
+    sh('''find . ! -type d -printf '%p %m\n' | sort; cat version lib/name''', files: read_git(url, revision, token: token)) | stdout()
+}"#;
+const LISTED: &str = "./.gitmodules 644\n./lib/name 644\n./link 777\n./run 755\n./version 644\n";
+
+fn repositories() -> Folder {
+    let folder = Folder::new();
+    make_repositories(folder.root());
+    folder
+}
+
+fn mirrors(folder: &Folder) -> String {
+    with_git(folder.root(), "ls -d scratch/osb1-*/mirror-* | wc -l")
+}
+
+#[test]
+fn branches_tags_and_commits_come_with_their_submodules() {
+    let folder = repositories();
+    let first = with_git(&folder.path("app.git"), "git rev-parse v1^{}");
+    for (revision, version) in [("HEAD", 2), ("main", 2), ("v1", 1), ("pull/7/head", 1), (first.trim(), 1)] {
+        let ended = folder.run(PROGRAM, &format!("url=app.git revision={revision} --no-cache"));
+        assert_eq!(ended.text(), format!("{LISTED}{version}\nlibrary\n"));
+    }
+}
+
+#[test]
+fn a_branch_that_moves_is_one_commit_for_every_call_and_after_resume() {
+    let folder = repositories();
+    let body = r#"let first = sh("cat version; hold first", files: read_git("app.git", "main"))
+        let second = sh("cat version", files: read_git("app.git", if first.status == 0 { "main" } else { "none" }))
+        concat(first.stdout, second.stdout) | write("out")"#;
+    let mut run = folder.start_body(body, "--no-cache");
+    run.until_held("first", 1);
+    let (state, _) = run.crash();
+    with_git(&folder.path("app.git"), "echo 3 > version; git commit -qam third");
+    folder.release("first");
+    folder.resume(&state, "").succeeds();
+    assert_eq!(folder.text("out"), "2\n2\n");
+    folder.start_body(body, "--no-cache").succeeds();
+    assert_eq!(folder.text("out"), "3\n3\n");
+}
+
+#[test]
+fn a_mirror_serves_without_its_origin_and_damage_to_it_costs_only_time() {
+    let folder = repositories();
+    let commit = with_git(&folder.path("app.git"), "git rev-parse main");
+    let words = format!("url=app.git revision={} --scratch scratch --cache cache", commit.trim());
+    let damage = "find scratch -path '*/mirror-*/objects/*' -type f -exec sh -c 'rm -f $0; echo damaged > $0' {} ';'";
+    for change in [":", "mkdir away; mv *.git away", &format!("mv away/* .; {damage}"), ":"] {
+        with_git(folder.root(), change);
+        assert_eq!(folder.run(PROGRAM, &words).text(), format!("{LISTED}2\nlibrary\n"), "{change}");
+    }
+    assert_eq!(mirrors(&folder), "2\n");
+}
+
+#[test]
+fn an_address_or_a_revision_is_only_text() {
+    let folder = repositories();
+    with_git(folder.root(), r#"printf '#!/bin/sh\ntouch "%s/ran"' "$PWD" > mark; chmod +x mark"#);
+    let mark = folder.path("mark").display().to_string();
+    for (words, why) in [
+        (format!("url=--upload-pack={mark}"), "can't read the repository"),
+        (format!("url=ext::{mark}"), "must be a path"),
+        (format!("url=app.git revision=--upload-pack={mark}"), "has no branch or tag"),
+        ("url=app.git revision=ma*".into(), "has no branch or tag"),
+        ("url=https://me:word@git.invalid/app".into(), "can't hold a login"),
+    ] {
+        folder.start(PROGRAM, &format!("{words} --no-cache")).ends("failed").assert_says(why);
+    }
+    assert!(!folder.has("ran"));
+}
+
+#[test]
+#[ignore = "needs git-lfs"]
+fn a_token_brings_private_submodules_and_lfs_files_and_is_stored_nowhere() {
+    let (folder, served) = (Folder::new(), repositories());
+    let url = serve_repositories(served.root(), "127.0.0.1");
+    let program = r#"treatment main(url: String, token: Secret) {
+        { sh("cat version lib/name large.bin", files: read_git(url, token: token)) } on engine() | stdout()
+    }"#;
+    let words = format!("url={url}/app.git token=file:token --scratch scratch --cache cache");
+    folder.write("token", "a-wrong-token\n");
+    folder.start(program, &words).ends("failed").assert_says("can't read the repository");
+    folder.write("token", format!("{PASSWORD}\n"));
+    for change in [":", "file=$(ls scratch/*/mirror-*/lfs/objects/*/*/*); rm -f $file; echo LARGE > $file"] {
+        with_git(folder.root(), change);
+        assert_eq!(folder.run(program, &words).text(), "2\nlibrary\nlarge\n");
+    }
+    assert_eq!(with_git(folder.root(), &format!("grep -rl {PASSWORD} .")), "./token\n");
+}
