@@ -7,7 +7,8 @@ COPY . .
 RUN RUSTFLAGS="-C target-feature=+crt-static" cargo build --release --locked -p offshoot --target host-tuple
 
 FROM debian:bookworm-slim
-RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates && rm -rf /var/lib/apt/lists/*
+RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates git git-lfs \
+    && rm -rf /var/lib/apt/lists/*
 COPY --from=build /source/target/*-linux-gnu/release/offshoot /usr/local/bin/offshoot
 USER 65532:65532
 ENTRYPOINT ["offshoot"]

@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-pub const PASSWORD: &str = "the-token-of-a-repository";
+pub const PASSWORD: &str = "k3y0f7h3r3p0x9q2";
 
 #[track_caller]
 pub fn with_git(folder: &Path, script: &str) -> String {

@@ -67,8 +67,11 @@ impl Teams {
     }
 
     fn serve(&mut self, options: &str) {
+        let path = std::env::var_os("PATH").unwrap();
+        let with_lfs = std::env::split_paths(&path).find(|folder| folder.join("git-lfs").exists());
+        let with_lfs = with_lfs.map_or(String::new(), |folder| format!(":{}", folder.display()));
         let keys = format!(
-            "PATH=/usr/bin:/bin:$HERE/tools AWS_ACCESS_KEY_ID=id AWS_SECRET_ACCESS_KEY={HIDDEN} \
+            "PATH=/usr/bin:/bin{with_lfs} AWS_ACCESS_KEY_ID=id AWS_SECRET_ACCESS_KEY={HIDDEN} \
              AWS_ENDPOINT_URL=http://127.0.0.1:{}",
             self.port
         );
@@ -322,8 +325,7 @@ fn objects_are_mounted_in_images_and_sandboxes_for_their_own_team() {
 #[ignore = "needs root, git-lfs, slirp4netns, docker-registry and a static busybox"]
 fn a_repository_leads_only_to_open_addresses() {
     let mut teams = Teams::new();
-    let lfs = crate::git_server::with_git("/".as_ref(), "command -v git-lfs");
-    teams.site.shell(&format!("mkdir served; ln -s {} tools; echo {PASSWORD} > key", lfs.trim()));
+    teams.site.shell(&format!("mkdir served; echo {PASSWORD} > key"));
     make_repositories(&teams.site.path("served"));
     let url = format!("{}/app.git", serve_repositories(&teams.site.path("served"), OUTSIDE));
     teams.serve("");

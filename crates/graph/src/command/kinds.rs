@@ -6,10 +6,8 @@ use crate::Value;
 pub enum OptionKind {
     /// An input. Its value only says that it is given.
     ByteStream,
-    /// Likewise.
+    /// Likewise, and for `mounted` what [`Bodies`] it has.
     FileStream,
-    /// An input of files. Its value also says what [`Bodies`] they have.
-    LazyFiles,
     /// Any number of inputs. Its value lists their names.
     Pipes,
     /// Blocks to wait for. Its value only says that there are some.
@@ -71,9 +69,7 @@ impl OptionKind {
     /// What leaving the option out means, if that can be written as a value.
     pub fn default(self) -> Option<Value> {
         match self {
-            Self::ByteStream | Self::FileStream | Self::LazyFiles | Self::Blocks | Self::Switch | Self::Flag => {
-                Some(Value::Bool(false))
-            }
+            Self::ByteStream | Self::FileStream | Self::Blocks | Self::Switch | Self::Flag => Some(Value::Bool(false)),
             Self::Pipes | Self::Variables | Self::Services | Self::Globs => Some(Value::List([].into())),
             Self::Statuses | Self::OptOut => Some(Value::Bool(true)),
             Self::Count => Some(Value::Int(0)),
@@ -82,14 +78,14 @@ impl OptionKind {
     }
 
     pub fn is_input(self) -> bool {
-        matches!(self, Self::ByteStream | Self::FileStream | Self::LazyFiles | Self::Pipes)
+        matches!(self, Self::ByteStream | Self::FileStream | Self::Pipes)
     }
 
     /// Its type and its default, as the manual gives them.
     pub fn described(self) -> &'static str {
         match self {
             Self::ByteStream => "`Stream<Byte>`",
-            Self::FileStream | Self::LazyFiles => "`Stream<File>`",
+            Self::FileStream => "`Stream<File>`",
             Self::Pipes => "`(a: x, \"b.ts\": y)`",
             Self::Blocks => "`[blocks]`",
             Self::Variables => "`{ NAME: value }` or `Map<String, String>`",
@@ -128,8 +124,7 @@ pub(super) mod held {
     use bytes::Bytes;
 
     pub type ByteStream = bool;
-    pub type FileStream = bool;
-    pub type LazyFiles = Option<super::Bodies>;
+    pub type FileStream<Given = bool> = Given;
     pub type Pipes = Vec<String>;
     pub type Blocks = bool;
     pub type Variables = Vec<(String, Bytes)>;
@@ -173,7 +168,7 @@ pub(super) mod held {
         }
     }
 
-    impl FromValue for LazyFiles {
+    impl FromValue for Option<super::Bodies> {
         fn from_value(value: &Value) -> Self {
             match value {
                 Value::Bool(is_given) => is_given.then_some(super::Bodies::Bytes),

@@ -28,7 +28,7 @@ pub struct SharedTree {
 }
 
 macro_rules! options {
-    ($($option:ident $field:ident: $kind:ident, keyed: $keyed:literal, $(not_with($other:ident, $why:literal),)* $doc:literal)*) => {
+    ($($option:ident $field:ident: $kind:ident $(<$given:ty>)?, keyed: $keyed:literal, $(not_with($other:ident, $why:literal),)* $doc:literal)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
         pub enum CommandOption {
             $(#[doc = $doc] $option,)*
@@ -91,7 +91,7 @@ macro_rules! options {
             pub image: Option<crate::Image>,
             /// If so, nothing is run: it is for the root's cache.
             pub cache_request: Option<Box<crate::CacheRequest>>,
-            $(#[doc = $doc] pub $field: held::$kind,)*
+            $(#[doc = $doc] pub $field: held::$kind $(<$given>)?,)*
         }
 
         impl CommandSpec {
@@ -187,7 +187,7 @@ options! {
         "JUnit files, which the run [keeps](reports.md) whether it succeeds or fails. Its failure names the tests that failed."
     ItemFiles item_files: FileStream, keyed: true,
         "For a `worker`: laid out in a folder of the item's own, which is also where `keep` looks."
-    Mounted mounted: LazyFiles, keyed: true, not_with(Worker, "has them for one attempt"),
-        not_with(CacheFolders, "has inputs whose content is unknown"),
+    Mounted mounted: FileStream<Option<crate::Bodies>>, keyed: true,
+        not_with(Worker, "has them for one attempt"), not_with(CacheFolders, "has inputs whose content is unknown"),
         "Like `files`, but read-only, and those from `s3://` are [fetched as it reads them](mounted-files.md)."
 }

@@ -115,7 +115,7 @@ impl Checker<'_> {
                 };
             }
             OptionKind::ByteStream => Ty::stream(Ty::Byte),
-            OptionKind::FileStream | OptionKind::LazyFiles => Ty::stream(Ty::File),
+            OptionKind::FileStream => Ty::stream(Ty::File),
             OptionKind::Globs => Ty::list(Ty::String),
             OptionKind::Duration => Ty::Duration,
             OptionKind::Count => Ty::Int,

@@ -61,18 +61,17 @@ fn a_mirror_serves_without_its_origin_and_damage_to_it_costs_only_time() {
 #[test]
 fn an_address_or_a_revision_is_only_text() {
     let folder = repositories();
-    with_git(folder.root(), r#"printf '#!/bin/sh\ntouch "%s/ran"' "$PWD" > mark; chmod +x mark"#);
-    let mark = folder.path("mark").display().to_string();
+    with_git(folder.root(), r"mkdir -p bin; printf '#!/bin/sh\ntally ran' > bin/mark; chmod +x bin/mark");
     for (words, why) in [
-        (format!("url=--upload-pack={mark}"), "can't read the repository"),
-        (format!("url=ext::{mark}"), "must be a path"),
-        (format!("url=app.git revision=--upload-pack={mark}"), "has no branch or tag"),
-        ("url=app.git revision=ma*".into(), "has no branch or tag"),
-        ("url=https://me:word@git.invalid/app".into(), "can't hold a login"),
+        ("url=--upload-pack=mark", "can't read the repository"),
+        ("url=ext::mark", "must be a path"),
+        ("url=app.git revision=--upload-pack=mark", "has no branch or tag"),
+        ("url=app.git revision=ma*", "has no branch or tag"),
+        ("url=https://me:word@git.invalid/app", "can't hold a login"),
     ] {
         folder.start(PROGRAM, &format!("{words} --no-cache")).ends("failed").assert_says(why);
     }
-    assert!(!folder.has("ran"));
+    assert_eq!(folder.tally("ran"), 0);
 }
 
 #[test]

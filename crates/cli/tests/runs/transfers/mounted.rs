@@ -29,6 +29,11 @@ fn content(range: std::ops::Range<usize>, version: usize) -> Vec<u8> {
     range.map(|offset| ((offset + version) % 251) as u8).collect()
 }
 
+/// As `sha256sum` prints it.
+fn sum(bytes: &[u8]) -> String {
+    sha256(bytes).replace('\n', "  -\n")
+}
+
 struct Scene {
     folder: Folder,
     store: Arc<Store>,
@@ -107,7 +112,7 @@ fn workers_fetch_only_their_parts_of_a_terabyte() {
     let body = r#"let film = read_files("s3://test/big/*")
         range(4) | each(n => sh('''stat -c '%s %a %F' film; dd if=film bs=1M skip=$AT count=16 status=none | sha256sum''',
             env: { AT: n * 300000 }, mounted: film) on pool(size: 2), width: 2) | stdout()"#;
-    let part = |n| format!("{TERABYTE} 444 regular file\n{}", sha256(&content(n * MIB..(n + 16) * MIB, 0)));
+    let part = |n| format!("{TERABYTE} 444 regular file\n{}", sum(&content(n * MIB..(n + 16) * MIB, 0)));
     assert_eq!(scene.printed(body, "--memory 64MiB"), String::from_iter((0..4).map(|n| part(n * 300_000))));
     assert!(scene.store.sent_bytes.load(SeqCst) < 64 * MIB * 12 / 10, "{:?}", scene.store.sent_bytes);
 }
@@ -122,7 +127,7 @@ fn assert_usual_folder(scene: &Scene, options: &str) {
         concat(run.stdout, sums) | stdout()"#;
     let listed = "./a/b/clip 3000001 444\n./a/own 1 644\n./note 10 444\n./parts/00000000 2097152 444\n\
         ./parts/00000001 902849 444\n./twice 10 444\n";
-    let [clip, note] = [CLIP_BYTES, 10].map(|size| sha256(&content(0..size, 0)));
+    let [clip, note] = [CLIP_BYTES, 10].map(|size| sum(&content(0..size, 0)));
     assert_eq!(scene.printed(body, options), format!("{listed}{clip}{note}{clip}{note}"));
 }
 
@@ -159,7 +164,7 @@ fn a_mounted_file_stays_as_it_is_and_where_it_is() {
 fn a_failed_read_loses_the_attempt_whatever_its_status() {
     let scene = Scene::new();
     scene.store.refusals_left.store(1, SeqCst);
-    assert_eq!(scene.printed(CARELESS, ""), sha256(&content(0..CLIP_BYTES, 0)));
+    assert_eq!(scene.printed(CARELESS, ""), sum(&content(0..CLIP_BYTES, 0)));
     assert_eq!(["start", "end"].map(|name| scene.folder.tally(name)), [2, 1]);
     scene.store.refusals_left.store(usize::MAX, SeqCst);
     scene.assert_fails(CARELESS, "3 attempts in a row could not read a mounted file");
@@ -185,7 +190,7 @@ fn the_root_reads_for_an_engine_that_the_store_refuses() {
     scene.store.refusals_left.store(1, SeqCst);
     assert_eq!(
         scene.printed(&CARELESS.replace("| stdout", "on engine() | stdout"), ""),
-        sha256(&content(0..CLIP_BYTES, 0))
+        sum(&content(0..CLIP_BYTES, 0))
     );
     assert_eq!((scene.folder.tally("start"), scene.store.refusals_left.load(SeqCst)), (1, 0));
 }
@@ -198,7 +203,7 @@ fn the_cache_knows_an_object_by_its_version_without_reading_it() {
         cache: true) on engine() | stdout()"#;
     for (version, runs) in [(0, 1), (0, 1), (1, 2)] {
         scene.store.version.store(version, SeqCst);
-        assert_eq!(scene.printed(body, "--cache cache"), sha256(&content(0..9, version)));
+        assert_eq!(scene.printed(body, "--cache cache"), sum(&content(0..9, version)));
         assert_eq!(scene.folder.tally("ran"), runs);
     }
 }
@@ -238,7 +243,7 @@ fn a_read_before_a_skip_seeks() {
     let scene = Scene::new();
     let body = r#"items([1, 2, 3]) | each(n => read("s3://test/big/film") | skip(n * 512GiB - 5) | take(9) | exec(["sha256sum"])) | stdout()"#;
     let parts = [TERABYTE / 2 - 5..TERABYTE / 2 + 4, TERABYTE - 5..TERABYTE, 0..0];
-    assert_eq!(scene.printed(body, ""), parts.map(|it| sha256(&content(it, 0))).concat());
+    assert_eq!(scene.printed(body, ""), parts.map(|it| sum(&content(it, 0))).concat());
     std::fs::File::create(scene.folder.path("sparse")).unwrap().write_all_at(b"the end", TERABYTE as u64).unwrap();
     let body = r#"concat(read("sparse") | skip(1024GiB + 4), read("sparse") | skip(2048GiB)) | stdout()"#;
     assert_eq!(scene.printed(body, "--timeout 2m"), "end");
