@@ -39,3 +39,16 @@ step to the root as `_fetch` does, since its input would then differ between att
 
 A window that doubles, as the kernel's does, wastes its whole length at each seek: 16 MiB on parts of 30 MB would be 1.5 times. So the
 distance is a share of what has been read. Bytes fetched over bytes read are then at most 1.2 from 12 MiB on.
+
+## Measured
+
+A film of 488 MB, four workers on links of 400 Mbit/s, a debug build on a busy machine, three runs of each in turn:
+
+| | Seconds | First chunk | Bytes over those read | The root's link |
+|---|---|---|---|---|
+| `mounted` | 8.3, 8.7, 8.5 | 1.9 to 2.1 | 1.10 | 3 MB |
+| ffmpeg on a signed URL | 7.5, 7.3, 7.1 | 1.7 | 1.19 | 3 MB |
+
+The cause of the gap in time hasn't been measured. A longer read-ahead would fit within 1.2 times, and hasn't been tried.
+
+The first version read the list of stubs from inside the namespace. A container has no path to it, so every image fetched whole.

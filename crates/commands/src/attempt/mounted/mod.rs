@@ -29,6 +29,7 @@ use tempfile::NamedTempFile;
 const LOSSES_MAX: u32 = 3;
 /// Some reads hold up even a killed process. They are failed this long after its grace.
 const KILLING_TIME: Duration = Duration::from_secs(2);
+const PLACES_AHEAD: usize = 64;
 const DOWNLOAD_STEP_BYTES: u64 = 256 << 10;
 
 pub struct Mounts {
@@ -92,11 +93,17 @@ impl Attempt {
     pub(super) async fn mount(self: &Arc<Self>, folder: &Folder, files: Option<Arc<LazyFiles>>) -> Step<()> {
         let Some(files) = files else { return Ok(()) };
         let stubs = || Stubs::new(lock(&files.list).path(), folder.work());
+        // A container's namespace has no path to the list.
+        let ((sender, places), mut listed) = (std::sync::mpsc::sync_channel(PLACES_AHEAD), stubs());
+        let place = |(number, stub): (u64, Stub)| (number, stub.path());
+        std::thread::Builder::new()
+            .spawn(move || listed.try_for_each(|found| sender.send(found.map(place))))
+            .map_err(unlaid)?;
         let plan = MountPlan {
             container: folder.container.get().map(|container| container.keeper),
             folder: self.as_seen(folder.work()),
             spare_folder: self.as_seen(folder.temporary()),
-            files: Box::new(stubs().map(|found| found.map(|(number, stub)| (number, stub.path())))),
+            files: Box::new(places.into_iter()),
         };
         let (attempt, mut served) = (self.clone(), LazyMounts::default());
         let is_over = async move {

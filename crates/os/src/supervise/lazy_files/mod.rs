@@ -41,7 +41,7 @@ pub struct MountPlan {
     /// Another folder there, which is covered meanwhile.
     pub spare_folder: PathBuf,
     /// Each file's number, and its path in `folder`. Neither it nor a folder in that path can then be renamed. It
-    /// runs on a thread that has none of this process's descriptors, so it must open what it reads as it is first asked.
+    /// runs in that namespace, on a thread that has none of this process's descriptors.
     pub files: Box<dyn Iterator<Item = io::Result<(u64, PathBuf)>> + Send>,
 }
 
