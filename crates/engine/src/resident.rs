@@ -6,15 +6,15 @@
 
 use offshoot_core::{Engine, Input, Time};
 use offshoot_os::{Heap, ResidentSize, Thrift};
+use std::sync::Once;
 use std::time::Duration;
 
 /// A reading takes a few microseconds.
 const READ_INTERVAL: Duration = Duration::from_millis(2);
 /// Giving memory back takes at most this share of the time.
 const TRIM_TIME_PARTS: u32 = 5;
-/// Code that an earlier phase of the run used would otherwise add up, to over a third of the smallest limit.
-const RELEASE_CODE_WITHIN_BYTES: u64 = 40 << 20;
-const RELEASE_CODE_INTERVAL: Duration = Duration::from_millis(100);
+/// About as much as the program's code can come to.
+const SPARE_CODE_WITHIN_BYTES: u64 = 40 << 20;
 /// An engine whose heap has grown this much is busy with data. What a lavish heap keeps needs a limit of this size.
 const LAVISH_HEAP_BYTES_MIN: u64 = 2 << 20;
 const LAVISH_MEMORY_BYTES_MIN: u64 = 192 << 20;
@@ -30,7 +30,7 @@ pub struct Resident {
     memory_bytes: u64,
     read_at: Time,
     busy_since: Option<Time>,
-    release_code_at: Time,
+    has_released_code: Once,
     /// While the allocator is frugal: the lowest size since it last gave memory back, and when it may again.
     frugal: Option<(u64, Time)>,
 }
@@ -44,7 +44,7 @@ impl Resident {
             memory_bytes,
             read_at: Time::ZERO,
             busy_since: None,
-            release_code_at: Time::ZERO,
+            has_released_code: Once::new(),
             frugal: None,
         }
     }
@@ -58,9 +58,8 @@ impl Resident {
         let mut bytes = self.size.bytes()?;
         let is_near = bytes > self.memory_bytes / 8 * if self.frugal.is_some() { 4 } else { 5 };
         self.choose_thrift(now, is_near, core.backlog());
-        if bytes + RELEASE_CODE_WITHIN_BYTES > self.memory_bytes && now >= self.release_code_at {
-            offshoot_os::release_code_pages();
-            self.release_code_at = now + RELEASE_CODE_INTERVAL;
+        if bytes + SPARE_CODE_WITHIN_BYTES > self.memory_bytes {
+            self.has_released_code.call_once(offshoot_os::map_code_sparingly);
         }
         if is_near != self.frugal.is_some() {
             self.frugal = is_near.then_some((0, now));

@@ -6,26 +6,54 @@ use std::io;
 /// its start needed, such as the compiler's, don't.
 pub fn release_code_pages() {
     #[cfg(target_os = "linux")]
-    {
-        unsafe extern "C" fn release(info: *mut libc::dl_phdr_info, _: usize, _: *mut libc::c_void) -> i32 {
-            // SAFETY: the loader gives a valid record, with this many headers. The pages of a segment that can't be
-            // written are the same as their file.
-            unsafe {
-                let (info, page) = (&*info, libc::sysconf(libc::_SC_PAGESIZE) as usize);
-                for header in std::slice::from_raw_parts(info.dlpi_phdr, info.dlpi_phnum.into()) {
-                    let start = ((info.dlpi_addr + header.p_vaddr) as usize).next_multiple_of(page);
-                    let end = (info.dlpi_addr + header.p_vaddr + header.p_filesz) as usize / page * page;
-                    if header.p_type == libc::PT_LOAD && header.p_flags & libc::PF_W == 0 && start < end {
-                        libc::madvise(start as *mut _, end - start, libc::MADV_DONTNEED);
-                    }
-                }
-            }
-            // The program comes first, and its libraries are left alone.
-            1
-        }
-        // SAFETY: the callback has the signature that it asks for, and uses no data.
-        unsafe { libc::dl_iterate_phdr(Some(release), std::ptr::null_mut()) };
+    for segment in code_segments() {
+        // SAFETY: the pages of a segment that can't be written are the same as their file.
+        unsafe { libc::madvise(segment.start as *mut _, segment.len(), libc::MADV_DONTNEED) };
     }
+}
+
+/// Lets go of the program's code, and has it come back in small pieces. It takes a few milliseconds, and slows `fork`.
+///
+/// For each page that is used, Linux maps 64 KiB to 2 MiB of its neighbours, but never past the end of a mapping.
+pub fn map_code_sparingly() {
+    #[cfg(target_os = "linux")]
+    for segment in code_segments() {
+        let piece_bytes = 2 * page_bytes();
+        for start in segment.clone().step_by(2 * piece_bytes) {
+            // SAFETY: this advice changes no content. It makes the piece a mapping of its own.
+            unsafe { libc::madvise(start as *mut _, piece_bytes.min(segment.end - start), libc::MADV_RANDOM) };
+        }
+    }
+    release_code_pages();
+}
+
+#[cfg(target_os = "linux")]
+fn page_bytes() -> usize {
+    // SAFETY: it only reads a constant of the system.
+    unsafe { libc::sysconf(libc::_SC_PAGESIZE) as usize }
+}
+
+/// The whole pages of the program's segments that can't be written.
+#[cfg(target_os = "linux")]
+fn code_segments() -> Vec<std::ops::Range<usize>> {
+    unsafe extern "C" fn note(info: *mut libc::dl_phdr_info, _: usize, segments: *mut libc::c_void) -> i32 {
+        // SAFETY: the loader gives a valid record, with this many headers, and the pointer that it was given below.
+        let (base, headers, segments) = unsafe {
+            let headers = std::slice::from_raw_parts((*info).dlpi_phdr, (*info).dlpi_phnum.into());
+            ((*info).dlpi_addr, headers, &mut *segments.cast::<Vec<std::ops::Range<usize>>>())
+        };
+        let page = page_bytes();
+        for header in headers.iter().filter(|it| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_W == 0) {
+            let start = ((base + header.p_vaddr) as usize).next_multiple_of(page);
+            segments.push(start..(base + header.p_vaddr + header.p_filesz) as usize / page * page);
+        }
+        // The program comes first, and its libraries are left alone.
+        1
+    }
+    let mut segments = Vec::new();
+    // SAFETY: the callback has the signature that it asks for, and ends before `segments` is used again.
+    unsafe { libc::dl_iterate_phdr(Some(note), (&raw mut segments).cast()) };
+    segments
 }
 
 /// Reads how much of this process is resident, cheaply and often.
@@ -48,8 +76,7 @@ impl ResidentSize {
         let mut text = [0; 128];
         let length = std::os::unix::fs::FileExt::read_at(self.statm.as_ref()?, &mut text, 0).ok()?;
         let pages: u64 = str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
-        // SAFETY: it only reads a constant of the system.
-        Some(pages * unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as u64)
+        Some(pages * page_bytes() as u64)
     }
 
     #[cfg(not(target_os = "linux"))]

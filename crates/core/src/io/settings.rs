@@ -79,7 +79,7 @@ impl Limits {
         let held_bytes_max = (memory / 8 * 5).saturating_sub(12 * MIB);
         Self {
             // The rest is for the guard, and for what is taken between two readings.
-            resident_bytes: (memory / 8 * 7).saturating_sub(6 * MIB),
+            resident_bytes: (memory / 8 * 7).saturating_sub(11 * MIB),
             buffer_bytes,
             work_bytes: held_bytes_max / 2,
             held_bytes_max,
