@@ -92,7 +92,9 @@ Doing it by messages would have made every look-up of a checkpoint a wait.
 | Pages grow with the spool, so their index stays small | 300 commands sharing 8 MiB of buffer wrote pages of 12 KiB. The heap grew for as long as data flowed, and with the guard one run took 64 MiB of 64 | Past a number of small pages, those that are only retained are dropped. The storm went from 54 MiB and 90 s to 49 MiB and 76 s. With 16 MiB a command it stays at 47 MiB |
 | The guard is small | It mapped the loader's tables too: 10 MiB in the development build | Every process drops them as it starts: 7.4 MiB |
 | Aiming 4 MiB lower leaves more room | The peak fell by 1 MiB at most, and the storm took over a quarter longer | Unchanged |
-| Letting go of code five times a second lowers the peak | The usual 22 MiB became 15, but bursts still reached 23 | Once only |
+| Letting go of code five times a second lowers the peak | The usual 22 MiB became 15, but bursts still reached 23 | Once only. Ten times a second was no better later: the budget took the room, and a burst then gave 62 MiB |
+| The code's share is the same on every machine | Linux maps a whole folio for each page that is used, and a binary that was copied has larger folios than one that was linked: 37 MiB with the guard, against 30. The storm of commands took 61 MiB on one machine, and failed on another | Near the limit the code is cut into mappings of two pages. With four pages and 11 MiB left for the guard, a copied binary went from 67 MiB to 58 |
+| A scan of `cache_folders` holds little more than its result | It held four lists of all files at once, and the hashes twice more as it saved them: 64 MiB for 40,000 files | It hashes in batches, and streams what it saves |
 
 ## Results
 

@@ -11,13 +11,14 @@ use offshoot_treatment::{Fails, Takes};
 use std::collections::{BTreeMap, BTreeSet};
 
 const SEEDS: u64 = 40;
-const UNSAVED: [&str; 11] = [
+const UNSAVED: [&str; 12] = [
     "_digest",
     "_evaluate",
     "_extent",
     "_fail",
     "_failure",
     "_starts",
+    "_verdict",
     "fold_by",
     "group_by",
     "join_by",
@@ -164,6 +165,7 @@ fn calls(random: &mut Rng) -> Vec<Call> {
         builtin("file", [&data], FILES).arg(text("a/b")).arg(Value::Bool(true)),
         builtin("_refile", [&data], FILES).arg(FileHeader::plain("a").to_record()),
         builtin("under", [&files], FILES).arg(text("./to/here")),
+        builtin("_verdict", [&Stream::of_bytes(br#"{"Ok":"ops"}"#.to_vec())], Shape::Block(Type::String)),
         builtin("_item", [&files], FILES),
         builtin("_extent", [&files], Shape::Block(Type::String)),
         builtin("_digest", [&files], Shape::Block(Type::String)),
@@ -201,7 +203,8 @@ fn cuts_room_and_restarts_change_nothing() {
             assert!(rough == call.try_run(), "{} differs with seed {seed}", call.name);
         }
     }
-    for name in REGISTRY.iter().map(|builtin| builtin.name()) {
+    let needs_a_root = ["_approval", "run_url"];
+    for name in REGISTRY.iter().map(|builtin| builtin.name()).filter(|name| !needs_a_root.contains(name)) {
         assert_eq!(restores.get(name).map(|count| *count > 0), Some(!UNSAVED.contains(&name)), "{name}");
     }
 }
@@ -256,6 +259,7 @@ fn calls_that_may_fail(random: &mut Rng) -> Vec<Call> {
         builtin("_evaluate", [], Shape::Block(Type::Bool)).arg(int(0)).lambda(share(0)),
         builtin("_starts", [], Shape::Block(Type::Bool)).arg(int(256)).arg(text("xor")),
         builtin("_order", [], OTHER).arg(chain_of_items(9, 1)),
+        builtin("_verdict", [&Stream::of_bytes(br#"{"Err":"refused"}"#.to_vec())], Shape::Block(Type::String)),
         builtin("sort_by", [&ints], INTS).lambda(share(0)),
         builtin("group_by", [&ints], OTHER).lambda(share(0)),
         builtin("join_by", [&ints, &ints], OTHER).lambda(Var(0)).lambda(share(0)),

@@ -135,7 +135,8 @@ impl ClipFiles {
         // A damaged length must not cause a huge allocation.
         let mut body = Vec::new();
         file.take(length.min(offshoot_core::Limits::MEMORY_MIN / 4)).read_to_end(&mut body).ok()?;
-        let (mut body, mut pieces) = (Some(Bytes::from(body)).filter(|it| checksum(clip, it) == sum)?, Vec::new());
+        let is_sound = body.len() as u64 == length && checksum(clip, &body) == sum;
+        let (mut body, mut pieces) = (is_sound.then(|| Bytes::from(body))?, Vec::new());
         while !body.is_empty() {
             let (kind, length) = (body.get_u8(), body.get_u64_le());
             pieces.push(Piece::from_parts(kind, body.split_to(length as usize))?);

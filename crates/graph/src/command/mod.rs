@@ -205,7 +205,8 @@ mod tests {
 
     #[test]
     fn an_option_that_is_left_out_has_its_default() {
-        let expected = CommandSpec { argv: vec!["make".into()], check: Some(vec![0]), ..CommandSpec::default() };
+        let expected =
+            CommandSpec { argv: vec!["make".into()], check: Some(vec![0]), freeze: true, ..CommandSpec::default() };
         assert_eq!(specified(&[]).unwrap(), expected);
         assert!(specified(&[(Retries, Value::Int(-1))]).is_err());
     }

@@ -272,7 +272,8 @@ impl Shared {
             words => words.iter().map(OsString::from).collect(),
         };
         let mut command = std::process::Command::new(&words[0]);
-        command.args(&words[1..]).env(VERSION_VARIABLE, version).stdin(Stdio::piped()).stdout(lock);
+        command.args(&words[1..]).stdin(Stdio::piped()).stdout(lock);
+        command.envs((!self.command.is_empty()).then_some((VERSION_VARIABLE, version)));
         command.env_remove(Ticket::FILE_VARIABLE).env_remove(TOKEN_VARIABLE).env_remove(HOST_TOKEN_VARIABLE);
         command.envs(devices.as_ref().map(|devices| ("CUDA_VISIBLE_DEVICES", devices.join(","))));
         command.envs((!pass_env.is_empty()).then(|| (PASS_ENV_VARIABLE, pass_env.join(","))));
