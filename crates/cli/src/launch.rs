@@ -260,6 +260,9 @@ pub fn conclude(outcome: Outcome, state: &Path, served: &Served) -> Result {
     let mut text = match status {
         Status::Succeeded => return Ok(()),
         _ if message.starts_with(REPLACED) => return Err(Error::failed(message)),
+        Status::Cancelled if offshoot_run::is_parking() => {
+            return Err(Error { status, text: format!("offshoot: {message}"), coloured: None });
+        }
         Status::Cancelled => format!("offshoot: {message}\n"),
         _ => format!("error: {message}\n"),
     };

@@ -122,7 +122,10 @@ fn print_error(text: &str) {
 /// A path as one word of a command that the user can paste.
 fn shell_word(path: &Path) -> String {
     let text = path.to_string_lossy();
-    let text = if text.starts_with('-') { format!("./{text}") } else { text.into() };
+    shell_quoted(if text.starts_with('-') { format!("./{text}") } else { text.into() })
+}
+
+fn shell_quoted(text: String) -> String {
     let is_plain = text.chars().all(|letter| letter.is_alphanumeric() || "/._-+:,@".contains(letter));
     if is_plain { text } else { format!("'{}'", text.replace('\'', r"'\''")) }
 }

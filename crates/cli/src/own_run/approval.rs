@@ -33,7 +33,9 @@ pub fn ask(run: &'static OwnRun, start: Start) -> Result<Box<dyn Treatment>, Fau
     } else if approval.answer.is_none() {
         let id = run.url.rsplit_once("#run=").filter(|_| run.is_served);
         let run = id.map_or_else(|| crate::shell_word(&run.state).to_string(), |(_, id)| id.into());
-        say!("the run waits for {approval}. To give it: offshoot submit --approve {run}");
+        // With the name, since the run may have gone on to another approval by the time that this is pasted.
+        let name = crate::shell_quoted(approval.name.clone());
+        say!("the run waits for {approval}. To give it: offshoot submit --approve {run} --approval={name}");
     }
     Ok(Box::new(Asking {
         run,

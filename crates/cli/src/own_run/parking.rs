@@ -2,7 +2,7 @@
 
 use super::OwnRun;
 use crate::progress::Tally;
-use offshoot_core::{Part, Reply, Request, Wait};
+use offshoot_core::{EngineReport, Part, Reply, Request, Wait};
 use offshoot_engine::{Root, ask_root};
 use std::sync::{Mutex, MutexGuard, Once};
 use std::time::Duration;
@@ -85,7 +85,8 @@ fn idle_parts(run: &OwnRun, tally: &mut Tally) -> Option<Vec<Part>> {
     };
     tally.catch_up().ok()?;
     let may_stop = |id| tally.running_once.iter().all(|(engine, ..)| *engine != id);
+    let is_whole = |engine: &EngineReport| engine.answered && engine.parts.len() < EngineReport::PARTS_MAX;
     let are_idle =
-        engines.iter().all(|engine| engine.answered && may_stop(engine.engine) && engine.parts.iter().all(is_idle));
+        engines.iter().all(|engine| is_whole(engine) && may_stop(engine.engine) && engine.parts.iter().all(is_idle));
     are_idle.then(|| engines.into_iter().flat_map(|engine| engine.parts).collect())
 }

@@ -2,7 +2,7 @@
 
 use crate::replicas::with_shared;
 use crate::support::{Process, Service, assert_contains, eventually};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 /// Its build is too large and too quick to be worth settling, but for the approval.
 const RELEASE: &str = r#"
@@ -112,6 +112,27 @@ fn a_run_keeps_its_root_while_a_command_works_or_one_that_may_not_start_again_wa
     service.release("a");
     ids.iter().for_each(|id| _ = service.expect(id.trim(), "succeeded"));
     assert_eq!(service.starts("a"), 2);
+}
+
+#[test]
+fn a_run_waits_for_each_items_approval_and_the_command_that_it_prints_gives_no_other() {
+    let service = Service::new(&[]);
+    let program = r#"treatment main() {
+        items(["-ana's stage", "production"]) | each(width: 1, (place) => {
+            exec(["echo", place], once: true, after: [approval(place)]) on pool(size: 1)
+        }) | stdout()
+    }"#;
+    let id = service.submit(&json!({ "program": "p.flow", "files": { "p.flow": program } }));
+    await_waiting(&service, &id);
+    let hint = format!(r"offshoot submit --approve {id} --approval='-ana'\''s stage'");
+    assert_contains(service.text(&format!("/v1/runs/{id}/stderr")), &hint);
+    for _ in 0..2 {
+        service.command(&["submit", "--approve", &id, "--approval=-ana's stage"], 0);
+        assert_eq!(await_waiting(&service, &id)["waits_for"], "the approval of `production`");
+    }
+    let (printed, said) = service.command(&["submit", "--approve", &id, "--wait"], 0);
+    assert_eq!(printed, "-ana's stage\nproduction\n");
+    assert!(!said.contains("cancelled"), "{said}");
 }
 
 #[test]

@@ -174,3 +174,15 @@ fn a_part_that_is_gone_or_damaged_is_sent_again() {
     assert_contains(upload(2).1, "damaged");
     upload(0);
 }
+
+#[test]
+fn one_more_upload_mends_every_damaged_part() {
+    let service = Service::new(&[]);
+    service.write("p.flow", "treatment main() {}");
+    service.shell("head -c 20000000 /dev/urandom > in");
+    let upload = |code| service.command(&["submit", "p.flow", "--upload=in", "--wait"], code);
+    upload(0);
+    service.shell("truncate -s 9 .offshoot/service/uploads/*");
+    assert_contains(upload(2).1, "damaged");
+    upload(0);
+}

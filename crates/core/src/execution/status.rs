@@ -6,10 +6,7 @@ use crate::execution::Execution;
 use crate::plan::{Contents, Duty, reads};
 use crate::streams::Waiting;
 use crate::wire::ToRoot;
-use crate::{Part, Time, Wait};
-
-/// Keeps a report small however many items are running.
-const PARTS_MAX: usize = 1000;
+use crate::{EngineReport, Part, Time, Wait};
 
 /// How long a sink that has staged everything waits before the log says why.
 const HELD_GATE_PATIENCE: Time = Time::from_secs(5);
@@ -33,7 +30,7 @@ impl Execution {
                 bytes_out: node.outs.iter().map(|&out| self.streams.head(out).offset).sum(),
             })
         });
-        let mut parts: Vec<Part> = parts.take(PARTS_MAX).collect();
+        let mut parts: Vec<Part> = parts.take(EngineReport::PARTS_MAX).collect();
         parts.sort_by(|a, b| a.name.cmp(&b.name));
         parts
     }
@@ -105,6 +102,8 @@ impl Execution {
                 None if waiting(Waiting::Disk) => Wait::Disk,
                 None if waiting(Waiting::Data) || waiting(Waiting::Chunk) => Wait::Input,
                 None if matches!(node.state, State::Waiting | State::Holding(_)) => Wait::Reader,
+                // Its items' own steps say whether they work.
+                None if matches!(&node.state, State::Each(each) if each.has_running_items()) => Wait::Input,
                 None => Wait::Nothing,
             },
         })

@@ -252,6 +252,11 @@ pub struct EngineReport {
     pub parts: Vec<Part>,
 }
 
+impl EngineReport {
+    /// Keeps a report small however many items are running.
+    pub const PARTS_MAX: usize = 1000;
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Part {
     pub name: String,

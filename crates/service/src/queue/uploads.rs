@@ -119,13 +119,18 @@ impl Uploads {
             }
             archive::sync_tree(&fresh).and_then(|()| fs::rename(&fresh, folder))
         };
-        unpack().map_err(|error| {
+        let unpacked = unpack();
+        unpacked.map_err(|error| {
             _ = offshoot_filetree::remove_tree(&fresh);
             match error.kind() {
                 NotConnected => Error::Unavailable(format!("cannot fetch the upload: {error}")),
                 // The library's own complaints about an archive are of the last kind.
                 InvalidData | InvalidInput | InvalidFilename | UnexpectedEof | NotADirectory | IsADirectory
-                | AlreadyExists | NotFound | Other => Error::Invalid(format!("cannot unpack the upload: {error}")),
+                | AlreadyExists | NotFound | Other => {
+                    // This removes every damaged part, so that one more upload mends them all.
+                    self.read_all(&[index, bodies].concat()).for_each(drop);
+                    Error::Invalid(format!("cannot unpack the upload: {error}"))
+                }
                 _ => Error::cannot_write("unpack the upload")(error),
             }
         })
