@@ -85,8 +85,11 @@ fn idle_parts(run: &OwnRun, tally: &mut Tally) -> Option<Vec<Part>> {
     };
     tally.catch_up().ok()?;
     let may_stop = |id| tally.running_once.iter().all(|(engine, ..)| *engine != id);
-    let is_whole = |engine: &EngineReport| engine.answered && engine.parts.len() < EngineReport::PARTS_MAX;
-    let are_idle =
-        engines.iter().all(|engine| is_whole(engine) && may_stop(engine.engine) && engine.parts.iter().all(is_idle));
+    let are_idle = engines.iter().all(|engine| {
+        let (is_whole, with_items) =
+            (engine.answered && engine.parts.len() < EngineReport::PARTS_MAX, engine.parts_with_items());
+        let only_has_items = |part: &Part| part.wait == Wait::Nothing && with_items.contains(&*part.name);
+        is_whole && may_stop(engine.engine) && engine.parts.iter().all(|part| is_idle(part) || only_has_items(part))
+    });
     are_idle.then(|| engines.into_iter().flat_map(|engine| engine.parts).collect())
 }

@@ -3,7 +3,7 @@
 use super::tally::Tally;
 use crate::describe::{self, size};
 use offshoot_core::{EngineId, EngineReport, Part, Wait};
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 /// Bytes arrive in bursts, so a rate is smoothed over about this long.
@@ -145,9 +145,7 @@ fn activity(report: &EngineReport, subgraph: Option<&str>) -> String {
         Wait::Input | Wait::Source | Wait::RestOfInput | Wait::Command(_) => 4,
         Wait::Reader | Wait::Turn | Wait::Delegate(_) => 5,
     };
-    // An `each` counts as working while it has items, and their own steps say more.
-    let with_items: HashSet<_> =
-        report.parts.iter().flat_map(|part| part.name.match_indices('[').map(|(end, _)| &part.name[..end])).collect();
+    let with_items = report.parts_with_items();
     match own_parts(report).filter(|part| !with_items.contains(&part.name[..])).min_by_key(rank) {
         _ if !report.answered => "not answering".into(),
         None if report.parts.is_empty() => "idle".into(),

@@ -92,10 +92,6 @@ pub(crate) struct Each {
 }
 
 impl Each {
-    pub fn has_running_items(&self) -> bool {
-        self.running > 0
-    }
-
     /// Whether a joined item met a failure. Checkpoints don't record that, so there are none from then on.
     fn has_failed(&self) -> bool {
         let failed = self.ends.iter().any(|end| end.is_failure()) || !self.uncaught.is_none();

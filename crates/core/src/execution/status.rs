@@ -102,8 +102,6 @@ impl Execution {
                 None if waiting(Waiting::Disk) => Wait::Disk,
                 None if waiting(Waiting::Data) || waiting(Waiting::Chunk) => Wait::Input,
                 None if matches!(node.state, State::Waiting | State::Holding(_)) => Wait::Reader,
-                // Its items' own steps say whether they work.
-                None if matches!(&node.state, State::Each(each) if each.has_running_items()) => Wait::Input,
                 None => Wait::Nothing,
             },
         })

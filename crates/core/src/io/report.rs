@@ -255,6 +255,11 @@ pub struct EngineReport {
 impl EngineReport {
     /// Keeps a report small however many items are running.
     pub const PARTS_MAX: usize = 1000;
+
+    /// The names of its `each`es that have items. They count as working, and their items' own steps say more.
+    pub fn parts_with_items(&self) -> std::collections::BTreeSet<&str> {
+        self.parts.iter().flat_map(|part| part.name.match_indices('[').map(|(end, _)| &part.name[..end])).collect()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -119,8 +119,7 @@ impl Uploads {
             }
             archive::sync_tree(&fresh).and_then(|()| fs::rename(&fresh, folder))
         };
-        let unpacked = unpack();
-        unpacked.map_err(|error| {
+        unpack().map_err(|error| {
             _ = offshoot_filetree::remove_tree(&fresh);
             match error.kind() {
                 NotConnected => Error::Unavailable(format!("cannot fetch the upload: {error}")),
@@ -137,23 +136,23 @@ impl Uploads {
     }
 
     fn read_all(&self, names: &[String]) -> impl Iterator<Item = io::Result<Bytes>> {
-        names.chunks(FETCHES_AT_ONCE_MAX).flat_map(|names| match self.read(names) {
-            Ok(parts) => names.iter().zip(parts).map(|(name, part)| self.verify(name, part)).collect(),
-            Err(error) => vec![Err(error)],
-        })
+        let parts = names.chunks(FETCHES_AT_ONCE_MAX).flat_map(|names| self.read(names));
+        names.iter().zip(parts).map(|(name, part)| self.verify(name, part?))
     }
 
-    fn read(&self, names: &[String]) -> io::Result<Vec<Bytes>> {
+    fn read(&self, names: &[String]) -> Vec<io::Result<Bytes>> {
         let Some(store) = &self.store else {
             return names.iter().map(|name| fs::read(self.folder.join(name)).map(Bytes::from)).collect();
         };
-        let fetch = async |name: &String| store.below(name)?.read().await;
-        let parts = wait(futures::future::try_join_all(names.iter().map(fetch)));
-        parts
-            .map_err(|error| io::Error::new(NotConnected, error))?
-            .into_iter()
-            .collect::<Option<_>>()
-            .ok_or(NotFound.into())
+        let fetch = async |name: &String| {
+            let part = async { store.below(name)?.read().await }.await;
+            part.map_err(|error| io::Error::new(NotConnected, error))?.ok_or(NotFound.into())
+        };
+        let parts =
+            wait(async { offshoot_s3::Result::<_>::Ok(futures::future::join_all(names.iter().map(fetch)).await) });
+        parts.unwrap_or_else(|error| {
+            names.iter().map(|_| Err(io::Error::new(NotConnected, error.to_string()))).collect()
+        })
     }
 
     /// A damaged part is removed, so that the next upload sends it again.
