@@ -1,6 +1,7 @@
 """Each function aims a fault at the replica of a run that would never end, and yields how its take-over goes wrong."""
 
 import contextlib
+import json
 import time
 from collections.abc import Callable, Iterator
 
@@ -56,7 +57,12 @@ def _cancel(url: str, run_id: str, trace: Trace) -> Iterator[str]:
 
 
 def _is_cancelled(url: str, run_id: str, trace: Trace) -> Iterator[str]:
-    run = client.await_ending(url, run_id)
+    def look() -> dict[str, object]:
+        return dict(json.loads(client.request(f"{url}/v1/runs/{run_id}")))
+
+    # A run whose cancel is lost would never end.
+    _until(lambda: len(trace.attempts()) > 1 or bool(look()["finished_at"]), "a cancelled run never ended")
+    run = look()
     if (run["status"], run["deaths"], len(trace.attempts())) != ("cancelled", 0, 1):
         yield f"its command started {len(trace.attempts())} times, and it ended as {run}"
 
