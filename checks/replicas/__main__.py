@@ -22,7 +22,7 @@ from fleet import Fleet
 from groups import Deployer, Spans
 from promises import PROMISES, PROMISES_IF_FORGOTTEN, a_key_gives_one_run, a_once_command_never_starts_twice
 from record import Job
-from take_overs import TAKE_OVERS
+from take_overs import TAKE_OVERS, a_replaced_root_stops_within_its_lease
 from upgrade import SPANNING_RUNS, Upgrade
 
 _FORGET_KEYS = """
@@ -152,7 +152,9 @@ def record(options: argparse.Namespace) -> tuple[list[Job], list[Job], list[str]
                 print(f"{time.strftime('%T')} {take_over.__name__}", flush=True)
                 began = time.time()
                 broken += [f"{take_over.__name__}: {how}" for how in take_over(fleet)]
-                spans["pause-machine"].append((began, time.time()))
+                # In the others, no machine wakes.
+                if take_over is a_replaced_root_stops_within_its_lease:
+                    spans["pause-machine"].append((began, time.time()))
         finally:
             is_over.set()
         for ended in clients:
