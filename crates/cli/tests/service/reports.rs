@@ -1,10 +1,13 @@
 //! Any replica answers for a run, whose reports and outputs outlast the disk that it began on.
 
+use crate::object_storage::settings;
+use crate::relay::{mentions, relay};
 use crate::replicas::{begin, expect_success, with_shared};
 use crate::shared_state::{lose, with_outages};
 use crate::support::{Process, Service, assert_contains, eventually};
 use std::fs::File;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 /// Each output has an acknowledged part while the step in the middle waits.
 const PROGRAM: &str = r#"
@@ -83,6 +86,39 @@ fn a_replica_that_has_lost_a_run_adds_nothing_to_its_reports() {
         first.shell(&format!("kill -CONT {service}"));
         // Nothing says when it has given them up, but a whole run takes longer.
         expect_success(&first, &begin(&heir, "b", false), (&heir, "b"), 1);
+        assert_eq!(reports(), at_the_end);
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_root_that_wakes_with_its_last_event_unsent_adds_nothing_to_the_success_that_another_has_reported() {
+    with_shared(|shared| {
+        let (mut first, flags) = (Service::stopped(), Arc::<[AtomicBool; 3]>::default());
+        let ((name, url), seen) = (settings().into_iter().find(|it| it.0.contains("ENDPOINT")).unwrap(), flags.clone());
+        let passes = move |is_request: bool, piece: &[u8]| {
+            let ([has_noted, is_held, is_healed], is_put) = (&*seen, is_request && piece.starts_with(b"PUT "));
+            let is_note = is_put && mentions(piece, "/success-");
+            let follows_note = has_noted.fetch_or(is_note, SeqCst) && is_put && !is_note;
+            is_held.fetch_or(follows_note && mentions(piece, "/reports/events/"), SeqCst);
+            !follows_note || is_healed.load(SeqCst)
+        };
+        first.environment.push((name, relay(&url, passes)));
+        shared.start(&mut first, &[]);
+        let (id, service) = (begin(&first, "a", false), first.process.as_ref().unwrap().0.id());
+        let (root, [_, is_held, is_healed]) = (first.root_pid(&id), &*flags);
+        first.release("a");
+        eventually("the last event", || is_held.load(SeqCst).then_some(()));
+        first.shell(&format!("kill -STOP {root} {service}"));
+        let heir = shared.replica(&[]);
+        expect_success(&heir, &id, (&first, "a"), 1);
+        let reports = || ["events", "stderr", "logs"].map(|name| heir.text(&format!("/v1/runs/{id}/{name}")));
+        let at_the_end = reports();
+        assert_eq!(at_the_end[0].matches("run_finished").count(), 1);
+
+        is_healed.store(true, SeqCst);
+        first.shell(&format!("kill -CONT {root} {service}"));
+        first.await_root_end(&id);
         assert_eq!(reports(), at_the_end);
     });
 }
