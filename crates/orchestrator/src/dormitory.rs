@@ -119,10 +119,53 @@ impl Badge {
                 engine,
             }])
             .await?;
-        let posting = desk::await_posting(reader, writer).await?;
+        // A run waits less long for this process than it takes to give up on a silent leader.
+        let posting = tokio::select! {
+            biased;
+            posting = desk::await_posting(reader, writer) => posting?,
+            () = dialer.await_successor() => return Err(io::Error::other("another orchestrator leads")),
+        };
         match &posting.badge {
             Some(badge) if transport::same_token(&badge.countersign, &self.countersign) => Ok(posting),
             _ => Err(io::Error::new(ErrorKind::PermissionDenied, "another program has the orchestrator's address")),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::Session;
+    use tokio::net::TcpListener;
+    use tokio::sync::oneshot;
+
+    #[tokio::test]
+    async fn a_dormant_process_goes_to_a_new_leader_though_the_old_one_never_hangs_up() {
+        let bind = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (old, new) = (bind().await, bind().await);
+        let addresses = format!("{},{}", old.local_addr().unwrap(), new.local_addr().unwrap());
+        let sleeper = Sleeper { run: "run".into(), runner: 1, machine: Key { session: Session(1), engine: 1 } };
+        let badge = Dormitory::with_tls("secret", None).unwrap().badge(sleeper, &addresses);
+        let acceptor = tls::acceptor([(DORMITORY_NAME, "secret")]).unwrap();
+        let greet = async |listener: &TcpListener| {
+            let (mut reader, writer) = transport::split(acceptor.accept(listener.accept().await?.0).await?);
+            reader.receive::<Dormant>().await.map(|_| (reader, writer))
+        };
+        let orchestrators = async {
+            let (mut leader, mut unanswered) = (&old, None);
+            loop {
+                let Ok((reader, writer)) = greet(leader).await else { continue };
+                let (sender, posting) = oneshot::channel();
+                tokio::spawn(desk::serve(reader, writer, posting));
+                match unanswered {
+                    None => (leader, unanswered) = (&new, Some(sender)),
+                    Some(_) => _ = sender.send(Posting { engine: 2, bootstrap: [].into(), badge: Some(badge.clone()) }),
+                }
+            }
+        };
+        tokio::select! {
+            posting = within(Duration::from_secs(120), badge.wait(1)) => assert_eq!(posting.unwrap().engine, 2),
+            () = orchestrators => unreachable!(),
         }
     }
 }
