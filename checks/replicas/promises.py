@@ -4,7 +4,7 @@ import json
 from collections.abc import Iterator
 from itertools import pairwise
 
-from record import Job
+from record import Job, View
 
 _EXIT_CODES = {"succeeded": 0, "failed": 1, "cancelled": 130}
 
@@ -94,12 +94,8 @@ def outputs_are_whole(job: Job) -> Iterator[str]:
 
 def logs_and_events_are_whole(job: Job) -> Iterator[str]:
     for view in job.views[-1:]:
-        attempts: dict[tuple[str, int], str] = {}
-        for entry in map(json.loads, view.logs.splitlines()):
-            attempt = entry["name"], entry["attempt"]
-            attempts[attempt] = attempts.get(attempt, "") + entry["text"]
         right = ["".join(f"step {number + 1}\n" for number in range(job.lines)) + "key ***\n", "deployed\n"]
-        _join_thawed(attempts, right[0], view.events.count(b'"thawed":true'))
+        attempts = _logs_by_attempt(view, right[0])
         for attempt, text in attempts.items():
             if not any(log.startswith(text.partition("Its stdout:")[0]) for log in right):
                 yield f"{attempt} logged {text!r}"
@@ -139,12 +135,20 @@ def a_secret_is_never_shown_or_stored(job: Job) -> Iterator[str]:
     yield from (f"it is in {path}" for path in job.leaks)
 
 
-def _join_thawed(attempts: dict[tuple[str, int], str], whole: str, thaws: int) -> None:
-    """A thawed command's log goes on under a new attempt. A piece may be there twice, but none may be missing."""
-    for earlier, later in pairwise(sorted(attempts)):
-        start = whole.find(attempts[later].partition("Its stdout:")[0])
-        if thaws and earlier[0] == later[0] and 0 < start <= len(attempts[earlier]):
-            attempts[later], thaws = whole[:start] + attempts[later], thaws - 1
+def _logs_by_attempt(view: View, whole: str) -> dict[tuple[str, int], str]:
+    """A thawed attempt's log goes on from the one before. Its first piece may be a repeat, but none may be missing."""
+    events = map(json.loads, view.events.splitlines())
+    thawed = {(event["name"], event.get("log_attempt", event["attempt"])) for event in events if event.get("thawed")}
+    pieces: dict[tuple[str, int], list[str]] = {}
+    for entry in map(json.loads, view.logs.splitlines()):
+        pieces.setdefault((entry["name"], entry["attempt"]), []).append(entry["text"])
+    logs = {attempt: "".join(texts) for attempt, texts in pieces.items()}
+    for earlier, later in pairwise(sorted(logs)):
+        start = whole.find(logs[later].partition("Its stdout:")[0])
+        repeated = len(logs[earlier].partition("Its stdout:")[0]) - start
+        if later in thawed and earlier[0] == later[0] and start > 0 and 0 <= repeated <= len(pieces[later][0]):
+            logs[later] = whole[:start] + logs[later]
+    return logs
 
 
 def _may_have_replaced_root(job: Job) -> bool:
