@@ -111,7 +111,7 @@ fn a_root_that_wakes_with_its_last_event_unsent_adds_nothing_to_the_success_that
         eventually("the last event", || is_held.load(SeqCst).then_some(()));
         first.shell(&format!("kill -STOP {root} {service}"));
         let heir = shared.replica(&[]);
-        expect_success(&heir, &id, (&first, "a"), 1);
+        heir.expect(&id, "succeeded");
         let reports = || ["events", "stderr", "logs"].map(|name| heir.text(&format!("/v1/runs/{id}/{name}")));
         let at_the_end = reports();
         assert_eq!(at_the_end[0].matches("run_finished").count(), 1);
