@@ -24,8 +24,23 @@ The XML reader holds each text whole, and a test's output has no limit. So it is
 |---|---|
 | Leave the folder on its engine | It costs nothing, but a pod is gone, and a host would need a remote terminal. |
 | Run the program again up to the step | It repeats outside effects, needs the sources unchanged, and may not fail again. |
-| Send the folder to the root | Chosen. It delays the failure and takes disk, so it has limits: 256 MiB, 5 s and 8 failures. |
+| Send the folder to the root | Chosen. It delays the failure and takes disk, so it has limits. |
 
 Searching the files for secrets was the first idea. It misses a key that a step has decrypted. The time of a file's last change
 can't be set by a program, so all that changed after a secret was given is left out. That clock lags by up to a tick, so the first step with a
 secret waits 11 ms if the folder may hold files. A list of the inputs' paths would need no wait, but memory for every running command.
+
+## What the first limits cost
+
+At first the limits were 256 MiB and 5 to 10 s, a `try` could send too, and only the engine looked out for secrets. A command made
+240 MiB of random files and failed (one run each, a debug build on a busy machine):
+
+| | At first | Now |
+|---|---|---|
+| It fails the run: from its exit to the run's end, and what is kept | 1.9 s, 241 MiB | 0.5 s, 61 MiB |
+| A `try` catches it | 1.5 s, 241 MiB | 0.1 s, nothing |
+| A secret that came in an input file, a variable or an argument | Saved, and in reports too | Masked |
+
+Only the root knows all of a run's secrets, so it now gets the archive plain, masks it with a `*` for each byte and compresses it.
+That sends less in the second over a slow link. Compressed pieces would let one of them cost the root any amount of masking.
+Keeping folders only on request would cost nothing, but nobody asks before the failure.

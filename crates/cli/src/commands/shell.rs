@@ -37,7 +37,7 @@ pub fn run(args: Args) -> Result {
         remains.command,
         surroundings.program
     );
-    surroundings.gaps.iter().for_each(|why| say!("files are missing: {why}"));
+    surroundings.gaps.iter().for_each(|why| say!("the copy isn't exact: {why}"));
     for name in surroundings.secrets.iter().filter(|name| std::env::var_os(name).is_none()) {
         say!("{name} was a secret, and isn't set");
     }

@@ -1,7 +1,7 @@
 //! What a failed command leaves for `offshoot shell`: its folders, and the surroundings of the step that failed.
 //!
-//! No secret may reach the state folder, in any form. So a file that has changed since a program with a secret started
-//! is left out, whatever it holds.
+//! Masking can't recognise a key that was decrypted with a secret. So a file that has changed since a program with a secret
+//! started is left out, whatever it holds. The root masks the rest.
 
 use super::Attempt;
 use super::attaching::Courier;
@@ -16,10 +16,13 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant, SystemTime};
 
 pub const FOLDERS: [&str; 3] = ["work", "home", "tmp"];
-const BYTES_MAX: u64 = 256 << 20;
-/// The failure is known only afterwards. No file is begun after this long, and one is broken off after twice that.
-const TIME_MAX: Duration = Duration::from_secs(5);
-/// Of an engine's failures that don't end the run.
+const BYTES_MAX: u64 = 64 << 20;
+/// The failure is known only afterwards.
+const TIME_MAX: Duration = Duration::from_secs(1);
+/// A folder this small is saved however busy the machine is.
+const UNTIMED_BYTES: usize = 256 << 10;
+const UNTIMED_ENTRIES: usize = 500;
+/// Of an engine's failures that end the run only later.
 const SPARE_FAILURES_MAX: usize = 4;
 const DEPTH_MAX: usize = 64;
 /// Files get their times from a clock that may be this far behind.
@@ -43,9 +46,13 @@ impl Attempt {
         let (spec, now) = (&self.spec, SystemTime::now());
         self.began.get_or_init(|| now);
         let has_secret = !spec.secrets.is_empty() && spec.env_of(step).iter().any(|it| spec.secrets.contains(&it.1));
+        // An earlier attempt's step with a secret may have written these.
+        let has_earlier_files = !spec.cache_folders.is_empty() || !spec.checkpoint.is_empty();
+        if has_earlier_files && !spec.secrets.is_empty() {
+            self.exposed.get_or_init(|| SystemTime::UNIX_EPOCH);
+        }
         if has_secret && self.exposed.get().is_none() {
-            let has_files =
-                spec.on_last_failure.is_some() && (spec.files || spec.shared || spec.mounted.is_some() || step > 0);
+            let has_files = self.would_fail_run() && (spec.files || spec.shared || spec.mounted.is_some() || step > 0);
             self.exposed.get_or_init(|| if has_files { now } else { SystemTime::UNIX_EPOCH });
             if has_files {
                 tokio::time::sleep(CLOCK_TICK).await;
@@ -53,22 +60,20 @@ impl Attempt {
         }
     }
 
+    fn would_fail_run(&self) -> bool {
+        matches!(self.spec.on_last_failure, Some(OnFailure::EndRun | OnFailure::KeepGoing))
+    }
+
     pub(super) async fn send_remains(&self, root: PathBuf, step: usize) {
-        let spec = &self.spec;
-        let is_wanted = match spec.on_last_failure {
-            None => false,
-            Some(OnFailure::EndRun) => true,
-            // A lone command in a `try` is mostly a question.
-            Some(OnFailure::Catch) if spec.later_steps.is_empty() && spec.reports.is_empty() => false,
-            Some(_) => self.resources.spare_failures.fetch_add(1, Ordering::Relaxed) < SPARE_FAILURES_MAX,
-        };
-        if !is_wanted {
+        let is_one_too_many = self.spec.on_last_failure == Some(OnFailure::KeepGoing)
+            && self.resources.spare_failures.fetch_add(1, Ordering::Relaxed) >= SPARE_FAILURES_MAX;
+        if !self.would_fail_run() || is_one_too_many {
             return;
         }
         let (mut surroundings, deadline) = (self.surroundings(step), Instant::now() + TIME_MAX);
         let (began, exposed) = (self.began.get().copied(), self.exposed.get().copied());
         let send = move |courier: Courier| {
-            let mut packer = Packer { root, began, exposed, deadline, room: BYTES_MAX, gaps: Vec::new() };
+            let mut packer = Packer { root, began, exposed, deadline, room: BYTES_MAX, entries: 0, gaps: Vec::new() };
             packer.pack(&courier).unwrap_or_else(|error| packer.note_gap(format!("saving them broke off: {error}")));
             surroundings.gaps = packer.gaps;
             let mut output = courier.begin(AttachedFile::Surroundings);
@@ -100,19 +105,31 @@ struct Packer {
     exposed: Option<SystemTime>,
     deadline: Instant,
     room: u64,
+    entries: usize,
     gaps: Vec<String>,
 }
 
 /// Fails from a time on.
-struct Until<W>(Instant, W);
+struct Until<W> {
+    deadline: Instant,
+    written: usize,
+    output: W,
+}
+
+fn too_late() -> io::Error {
+    io::Error::other(format!("it may take only {TIME_MAX:?}"))
+}
 
 impl<W: Write> Write for Until<W> {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
-        if Instant::now() < self.0 { self.1.write(data) } else { Err(io::ErrorKind::TimedOut.into()) }
+        if self.written >= UNTIMED_BYTES && Instant::now() >= self.deadline {
+            return Err(too_late());
+        }
+        self.output.write(data).inspect(|length| self.written += length)
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.1.flush()
+        self.output.flush()
     }
 }
 
@@ -123,8 +140,8 @@ fn has_changed_since(time: Option<SystemTime>, metadata: &Metadata) -> bool {
 impl Packer {
     /// Its inputs go first, since the rest can be made again from them.
     fn pack(&mut self, courier: &Courier) -> io::Result<()> {
-        let output = Until(self.deadline + TIME_MAX, courier.begin(AttachedFile::Folders));
-        let mut archive = tar::Builder::new(zstd::Encoder::new(output, 1)?);
+        let output = Until { deadline: self.deadline, written: 0, output: courier.begin(AttachedFile::Folders) };
+        let mut archive = tar::Builder::new(output);
         archive.follow_symlinks(false);
         archive.sparse(false);
         for wants_new in [false, true] {
@@ -134,7 +151,7 @@ impl Packer {
                 }
             }
         }
-        archive.into_inner()?.finish()?.flush()
+        archive.into_inner()?.flush()
     }
 
     fn add_folder(&mut self, archive: &mut tar::Builder<impl Write>, folder: &Path, wants_new: bool) -> io::Result<()> {
@@ -145,9 +162,9 @@ impl Packer {
             return Ok(());
         };
         for entry in entries {
-            if Instant::now() >= self.deadline {
-                self.note_gap(format!("saving them stopped after {TIME_MAX:?}"));
-                break;
+            self.entries += 1;
+            if self.entries > UNTIMED_ENTRIES && Instant::now() >= self.deadline {
+                return Err(too_late());
             }
             let entry = entry?;
             let (name, metadata) = (folder.join(entry.file_name()), entry.metadata()?);

@@ -23,11 +23,22 @@ pub struct Mask {
     secret: usize,
     /// Whether the last byte given out was hidden.
     hiding: bool,
+    keeps_length: bool,
+    has_hidden: bool,
 }
 
 impl Mask {
     pub fn new(forms: Arc<SecretForms>) -> Self {
-        Self { forms, open: Vec::new(), given: 0, secret: 0, hiding: false }
+        Self { forms, open: Vec::new(), given: 0, secret: 0, hiding: false, keeps_length: false, has_hidden: false }
+    }
+
+    /// Gives a `*` for each hidden byte, as an archive needs.
+    pub fn keeping_length(forms: Arc<SecretForms>) -> Self {
+        Self { keeps_length: true, ..Self::new(forms) }
+    }
+
+    pub fn has_hidden(&self) -> bool {
+        self.has_hidden
     }
 
     /// Gives what can be shown so far.
@@ -84,8 +95,10 @@ impl Mask {
             secret_end = secret_end.max(at + found.length);
             if at >= self.given {
                 self.given = at + 1;
+                self.has_hidden |= at < secret_end;
                 match (at < secret_end, std::mem::replace(&mut self.hiding, at < secret_end)) {
                     (false, _) => shown.push(self.open[at]),
+                    (true, _) if self.keeps_length => shown.push(MASK[0]),
                     (true, false) => shown.extend(MASK),
                     (true, true) => {}
                 }

@@ -60,7 +60,7 @@ pub struct Attachment {
 pub enum AttachedFile {
     /// With its path in the working folder.
     Report(String),
-    /// The folders of a command that has failed, as a `.tar.zst`.
+    /// The folders of a command that has failed, as a `.tar`.
     Folders,
     /// What else a shell in those needs. It comes last, in one piece.
     Surroundings,

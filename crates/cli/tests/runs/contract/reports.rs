@@ -52,7 +52,7 @@ fn a_shell_has_the_failed_steps_files_and_variables() {
             folder.command(env!("CARGO_BIN_EXE_offshoot")).args(["shell", &state, name]).stdin(typed).output().unwrap();
         let [printed, said] = [ran.stdout, ran.stderr].map(|text| String::from_utf8(text).unwrap());
         assert_eq!((&*printed, ran.status.code()), ("in\nhome\na own\n", Some(7)), "{said}");
-        assert!(said.contains("exit 3") && said.contains("only 256 MiB are saved"), "{said}");
+        assert!(said.contains("exit 3") && said.contains("only 64 MiB are saved"), "{said}");
     }
     let refused = folder.offshoot(&format!("shell {state} c"));
     assert!(String::from_utf8_lossy(&refused.stderr).contains("no failure of `c`, but has those of `ci/steps`"));
@@ -76,4 +76,45 @@ fn no_secret_is_kept_with_a_failure() {
     assert_eq!(folder.ask(&format!("shell {} -- ls", ended.state)), "made\n");
     assert!(!folder.ask(&format!("shell {} -- env", ended.state)).contains("hunter2"));
     assert_eq!(folder.command("grep").args(["-r", "hunter2", &ended.state]).status().unwrap().code(), Some(1));
+}
+
+#[test]
+fn a_secret_that_came_as_data_is_masked_in_all_that_is_kept() {
+    let folder = Folder::new();
+    folder.write("token", "hunter2-hunter2");
+    let program = r#"treatment main(token: Secret) {
+        let login = sh('''printf "key=$TOKEN;" | tee rc''', env: { TOKEN: token }, keep: ["rc"])
+        let given = login.stdout | text()
+        exec(["sh", "-c", "cp rc ~; cp rc junit.xml; exit 1", given],
+            files: login.files, env: { GIVEN: given }, reports: ["junit.xml"]) on engine()
+    }"#;
+    let state = folder.start(program, "token=file:token").ends("failed").state;
+    folder.write("look.sh", r#"cat rc ~/rc; echo "$GIVEN""#);
+    let typed = std::fs::File::open(folder.path("look.sh")).unwrap();
+    let ran = folder.command(env!("CARGO_BIN_EXE_offshoot")).args(["shell", &state]).stdin(typed).output().unwrap();
+    let [printed, said] = [ran.stdout, ran.stderr].map(|text| String::from_utf8(text).unwrap());
+    assert_eq!(printed, "key=***************;key=***************;key=***;\n", "{said}");
+    assert!(said.contains("key=***;") && said.contains("a secret in them is overwritten"), "{said}");
+    assert_eq!(folder.text(&format!("{state}/commands.reports/exec/1/junit.xml")), "key=***;");
+}
+
+#[test]
+fn only_a_failure_that_fails_the_run_sends_its_folders() {
+    let body = r#"let caught = try { steps((a: '''touch made''', b: '''tally caught; exit 1''')).stdout }
+        sh('''exit 1''', check: false)
+        sh('''test "$(tally retried)" = 2''', retries: 1)"#;
+    let folder = Folder::new();
+    let state = folder.start_body(body, "").ends("succeeded").state;
+    assert_eq!((folder.tally("caught"), folder.tally("retried")), (1, 2));
+    assert!(!folder.has(&format!("{state}/commands.failed")));
+}
+
+#[test]
+fn a_report_that_is_huge_or_in_utf_16_is_passed_over_by_name() {
+    let body = r#"sh('''truncate -s 1G huge.xml; printf '\377\376<\0' > wide.xml''', reports: ["*.xml"])"#;
+    let folder = Folder::new();
+    let state = folder.start_body(body, "").ends("succeeded").state;
+    let log = folder.ask(&format!("logs {state}"));
+    assert!(log.contains("`huge.xml`: it is passed over") && log.contains("`wide.xml`: it is UTF-16"), "{log}");
+    assert!(!folder.has(&format!("{state}/commands.reports")));
 }

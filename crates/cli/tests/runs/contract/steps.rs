@@ -136,3 +136,14 @@ fn a_local_run_has_only_its_own_kind_of_processor() {
     let ended = Folder::new().start_body(&on("s390x"), "").ends("no_engine");
     assert!(ended.outcome["message"].as_str().unwrap().contains("has s390x machines"), "{}", ended.outcome);
 }
+
+#[test]
+fn a_step_after_a_failure_may_declare_more_than_a_pipe_holds() {
+    let body = r#"steps((
+        test: '''exit 3''',
+        logs: (run: '''seq 50000 > "$OFFSHOOT_EMIT"; tally logs''', when: "failed"),
+    ), emit: ["*.log"], emit_when: "named").files | write_files("logs")"#;
+    let folder = Folder::new();
+    folder.start_body(body, "").ends("failed").assert_says("status 3");
+    assert_eq!(folder.tally("logs"), 1);
+}

@@ -24,6 +24,7 @@ use tokio::sync::{SetOnce, mpsc};
 
 /// A `live` command whose declarations go astray may never come to its end.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
+const DISCARD_EVERY: Duration = Duration::from_millis(20);
 
 /// Keep it until the command is gone, which could not open its pipe otherwise.
 pub struct Emitter {
@@ -94,6 +95,12 @@ impl Emitter {
             let had_ended = has_succeeded.initialized();
             let paths = self.declarations.take();
             if attempt.abandoned.initialized() || attempt.muted.initialized() {
+                // The steps that follow a failure must not find the pipe full.
+                while !attempt.abandoned.initialized()
+                    && tokio::time::timeout(DISCARD_EVERY, has_succeeded.wait()).await.is_err()
+                {
+                    _ = self.declarations.take();
+                }
                 return Ok(());
             }
             match paths.map_err(not_given)? {

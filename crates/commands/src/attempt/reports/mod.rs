@@ -16,6 +16,8 @@ use std::sync::Arc;
 
 /// Of one attempt's reports together. Those past it are read, but not kept.
 const KEPT_BYTES_MAX: u64 = 64 << 20;
+/// The command ends only afterwards, and its timeout no longer holds.
+const READ_BYTES_MAX: u64 = 512 << 20;
 const FILES_MAX: usize = 10_000;
 const COMPLAINTS_MAX: usize = 10;
 
@@ -28,6 +30,7 @@ struct Collector {
     is_from_container: bool,
     secrets: Arc<SecretForms>,
     tests: Option<Tests>,
+    read_bytes: u64,
     kept_bytes: u64,
     complaints: Vec<String>,
 }
@@ -36,8 +39,15 @@ impl Attempt {
     pub(super) async fn send_reports(&self, work: PathBuf) -> Option<Tests> {
         let glob = glob(&self.spec).ok()??;
         let (secrets, is_from_container) = (self.secrets.clone(), self.has_container());
-        let mut collector =
-            Collector { work, is_from_container, secrets, tests: None, kept_bytes: 0, complaints: vec![] };
+        let mut collector = Collector {
+            work,
+            is_from_container,
+            secrets,
+            tests: None,
+            read_bytes: 0,
+            kept_bytes: 0,
+            complaints: vec![],
+        };
         let collect = move |courier: Courier| {
             collector.collect(&glob, &courier);
             collector
@@ -80,7 +90,17 @@ impl Collector {
             None => File::open(&found.on_disk)?,
         };
         let length = found.metadata.len();
-        let parsed = junit::add_tests(BufReader::new((&file).take(length)), self.tests.get_or_insert_default());
+        if length > READ_BYTES_MAX - self.read_bytes {
+            let limit = READ_BYTES_MAX >> 20;
+            return Err(io::Error::other(format!("it is passed over, since only {limit} MiB of reports are read")));
+        }
+        self.read_bytes += length;
+        let mut input = BufReader::new((&file).take(length));
+        // No secret would be recognised in it.
+        if matches!(input.fill_buf()?, [0xFF, 0xFE, ..] | [0xFE, 0xFF, ..] | [b'<', 0, ..] | [0, b'<', ..]) {
+            return Err(io::Error::other("it is UTF-16, and isn't kept: save it as UTF-8"));
+        }
+        let parsed = junit::add_tests(input, self.tests.get_or_insert_default());
         if self.kept_bytes + length > KEPT_BYTES_MAX {
             return Err(io::Error::other(format!(
                 "it isn't kept, since a command's may have {} MiB",

@@ -1,26 +1,55 @@
 //! The files that commands send to the state folder: their test reports, and what the latest failures have left.
 
+use bytes::Bytes;
+use offshoot_commands::{Mask, SecretForms, Surroundings, masked};
 use offshoot_graph::{AttachedFile, Attachment};
 use offshoot_run::folder::{FAILED, REPORTS};
+use std::collections::BTreeMap;
+use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-/// Whole ones. Each later one takes the place of the oldest.
+/// Of those that are kept, and of those that are on their way.
 const FAILURES_MAX: usize = 8;
-/// On their way at once.
-const ARRIVING_MAX: usize = 16;
-/// They must never take the room that the run itself needs.
-const FREE_BYTES_MIN: u64 = 1 << 30;
+const FAILURES_BYTES_MAX: u64 = 128 << 20;
+/// They must never take the room that runs need.
+const FREE_BYTES_FOR_REPORTS: u64 = 64 << 20;
+const FREE_BYTES_FOR_FAILURES: u64 = 1 << 30;
+const FREE_BYTES_FOR_LARGE_FAILURES: u64 = 5 << 30;
+const SMALL_BYTES: u64 = 1 << 20;
 const NAME_BYTES_MAX: usize = 200;
 
+const ARRIVING: &str = "arriving";
 const NAME: &str = "name";
 const FOLDERS: &str = "folders.tar.zst";
 const SURROUNDINGS: &str = "surroundings.json";
 
+/// Its command's name, and its number.
+type Attempt = (String, u32);
+
 pub struct Attachments {
     state: PathBuf,
-    /// Those that this root has begun, oldest first, by their commands and attempts.
-    failures: Vec<((String, u32), PathBuf)>,
+    secrets: Arc<SecretForms>,
+    /// The latest of each running attempt.
+    reports: BTreeMap<Attempt, Arriving>,
+    failures: BTreeMap<Attempt, Failure>,
+}
+
+/// A file that comes in pieces.
+struct Arriving {
+    path: PathBuf,
+    mask: Mask,
+    is_compressed: bool,
+    received: u64,
+}
+
+/// One that is on its way.
+struct Failure {
+    archive: Arriving,
+    folder: tempfile::TempDir,
+    is_cut: bool,
+    surroundings: Vec<u8>,
 }
 
 /// What one failed attempt has left.
@@ -34,7 +63,7 @@ impl Remains {
     /// Oldest first.
     pub fn all(state: &Path) -> Vec<Self> {
         let whole = |(_, folder): (u64, PathBuf)| {
-            let (command, surroundings) = (std::fs::read_to_string(folder.join(NAME)).ok()?, folder.join(SURROUNDINGS));
+            let (command, surroundings) = (fs::read_to_string(folder.join(NAME)).ok()?, folder.join(SURROUNDINGS));
             surroundings.exists().then(|| Self { command, folders: folder.join(FOLDERS), surroundings })
         };
         numbered(&offshoot_run::folder::local(state)).into_iter().filter_map(whole).collect()
@@ -42,7 +71,7 @@ impl Remains {
 }
 
 fn numbered(state: &Path) -> Vec<(u64, PathBuf)> {
-    let entries = std::fs::read_dir(state.join(FAILED)).into_iter().flatten().flatten();
+    let entries = fs::read_dir(state.join(FAILED)).into_iter().flatten().flatten();
     let mut all = Vec::from_iter(entries.filter_map(|it| Some((it.file_name().to_str()?.parse().ok()?, it.path()))));
     all.sort();
     all
@@ -63,79 +92,145 @@ fn as_path(text: &str) -> PathBuf {
 
 impl Attachments {
     pub fn new(state: &Path) -> Self {
-        Self { state: state.into(), failures: Vec::new() }
+        Self { state: state.into(), secrets: SecretForms::new(&[]).into(), reports: [].into(), failures: [].into() }
+    }
+
+    /// A command's engine knows only the secrets in its `env`, but others can reach it as data.
+    pub fn hiding(self, secrets: &[Bytes]) -> Self {
+        Self { secrets: SecretForms::new(secrets).into(), ..self }
     }
 
     /// Gives a line for the command's log, or nothing. Only a report was asked for, so only its loss is worth one.
     pub fn save(&mut self, command: &str, attempt: u32, piece: &Attachment) -> String {
         let AttachedFile::Report(path) = &piece.file else {
-            let attempt = (command.to_owned(), attempt);
-            if self.save_failure(&attempt, piece).is_err() {
-                self.failures.extract_if(.., |it| it.0 == attempt).for_each(|it| _ = std::fs::remove_dir_all(it.1));
-            }
+            _ = self.save_failure((command.into(), attempt), piece);
             return String::new();
         };
         let file = self.state.join(REPORTS).join(as_path(command)).join(attempt.to_string()).join(as_path(path));
-        match append(&file, piece) {
-            Err(error) if std::fs::remove_file(&file).is_ok() || piece.offset == 0 => {
+        match self.save_report((command.into(), attempt), &file, piece) {
+            Err(error) if fs::remove_file(&file).is_ok() || piece.offset == 0 => {
                 format!("[reports: `{path}` could not be saved: {error}]\n")
             }
             _ => String::new(),
         }
     }
 
-    fn save_failure(&mut self, attempt: &(String, u32), piece: &Attachment) -> io::Result<()> {
-        if offshoot_os::free_disk_bytes(&self.state)? < FREE_BYTES_MIN {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
-        if (&piece.file, piece.offset) == (&AttachedFile::Folders, 0) {
-            self.begin_failure(attempt)?;
-        }
-        let (_, folder) = self.failures.iter().rfind(|it| it.0 == *attempt).ok_or(io::ErrorKind::NotFound)?;
+    pub fn end(&mut self, command: &str, attempt: u32) {
+        let attempt = (command.into(), attempt);
+        self.reports.remove(&attempt);
+        self.failures.remove(&attempt);
+    }
+
+    fn needs_free(&self, bytes: u64) -> io::Result<()> {
+        (offshoot_os::free_disk_bytes(&self.state)? >= bytes).then_some(()).ok_or(io::ErrorKind::StorageFull.into())
+    }
+
+    fn save_report(&mut self, attempt: Attempt, path: &Path, piece: &Attachment) -> io::Result<()> {
+        let begun = self.reports.remove(&attempt).filter(|it| piece.offset > 0 && it.path == path);
+        self.needs_free(FREE_BYTES_FOR_REPORTS)?;
+        let mut report = begun.map_or_else(|| Arriving::create(path, Mask::new(self.secrets.clone()), false), Ok)?;
+        report.add(piece)?;
+        self.reports.insert(attempt, report);
+        Ok(())
+    }
+
+    fn save_failure(&mut self, attempt: Attempt, piece: &Attachment) -> io::Result<()> {
+        let mut failure = match self.failures.remove(&attempt) {
+            _ if (&piece.file, piece.offset) == (&AttachedFile::Folders, 0) => self.begin_failure()?,
+            begun => begun.ok_or(io::ErrorKind::NotFound)?,
+        };
         if piece.file == AttachedFile::Folders {
-            return append(&folder.join(FOLDERS), piece);
+            failure.is_cut |= piece.offset >= SMALL_BYTES && self.needs_free(FREE_BYTES_FOR_LARGE_FAILURES).is_err();
+            if !failure.is_cut {
+                failure.archive.add(piece)?;
+            }
+        } else {
+            failure.surroundings.extend_from_slice(&piece.data);
+            match serde_json::from_slice(&failure.surroundings) {
+                Err(error) if error.is_eof() && failure.surroundings.len() < SMALL_BYTES as usize => {}
+                surroundings => return self.finish_failure(&attempt.0, failure, surroundings?),
+            }
         }
-        append(&folder.join(SURROUNDINGS), piece)?;
-        self.keep_latest(FAILURES_MAX - 1, true, &folder.clone())
+        self.failures.insert(attempt, failure);
+        Ok(())
     }
 
-    fn begin_failure(&mut self, attempt: &(String, u32)) -> io::Result<()> {
+    fn begin_failure(&self) -> io::Result<Failure> {
+        self.needs_free(FREE_BYTES_FOR_FAILURES)?;
+        let arriving = self.state.join(FAILED).join(ARRIVING);
+        match self.failures.len() {
+            // A root that was killed may have left some.
+            0 => _ = fs::remove_dir_all(&arriving),
+            FAILURES_MAX.. => return Err(io::ErrorKind::ResourceBusy.into()),
+            _ => {}
+        }
+        offshoot_os::create_private_dir(&arriving)?;
+        let folder = tempfile::tempdir_in(arriving)?;
+        let archive = Arriving::create(&folder.path().join(FOLDERS), Mask::keeping_length(self.secrets.clone()), true)?;
+        Ok(Failure { archive, folder, is_cut: false, surroundings: Vec::new() })
+    }
+
+    fn finish_failure(&self, command: &str, failure: Failure, mut surroundings: Surroundings) -> io::Result<()> {
+        let Failure { archive, folder, is_cut, .. } = failure;
+        surroundings.gaps.extend(is_cut.then(|| "the state's disk was short of room".into()));
+        surroundings.gaps.extend(archive.mask.has_hidden().then(|| "a secret in them is overwritten with `*`".into()));
+        drop(archive);
+        for text in surroundings.env.iter_mut().map(|(name, _)| name).chain([&mut surroundings.program]) {
+            *text = String::from_utf8_lossy(&masked(std::mem::take(text).into(), &self.secrets)).into();
+        }
+        surroundings.env.iter_mut().for_each(|(_, value)| *value = masked(value.clone(), &self.secrets).into());
+        create(&folder.path().join(NAME))?.write_all(command.as_bytes())?;
+        create(&folder.path().join(SURROUNDINGS))?.write_all(&serde_json::to_vec(&surroundings)?)?;
         let number = numbered(&self.state).last().map_or(1, |(last, _)| last + 1);
-        let folder = self.state.join(FAILED).join(number.to_string());
-        self.keep_latest(ARRIVING_MAX - 1, false, &folder)?;
-        self.failures.push((attempt.clone(), folder.clone()));
-        offshoot_os::create_private_dir(&folder)?;
-        offshoot_os::private_file_options()
-            .write(true)
-            .create(true)
-            .open(folder.join(NAME))?
-            .write_all(attempt.0.as_bytes())
+        fs::rename(&folder, self.state.join(FAILED).join(number.to_string()))?;
+        self.remove_oldest_failures()
     }
 
-    /// Of the whole ones, or of the others, apart from `spared`.
-    fn keep_latest(&mut self, count: usize, are_whole: bool, spared: &Path) -> io::Result<()> {
-        let folders = numbered(&self.state).into_iter().rev().map(|(_, folder)| folder);
-        for folder in folders.filter(|it| it != spared && it.join(SURROUNDINGS).exists() == are_whole).skip(count) {
-            self.failures.retain(|(_, own)| *own != folder);
-            std::fs::remove_dir_all(folder)?;
+    fn remove_oldest_failures(&self) -> io::Result<()> {
+        let mut bytes = 0;
+        for (later, (_, folder)) in numbered(&self.state).into_iter().rev().enumerate() {
+            bytes += fs::metadata(folder.join(FOLDERS)).map_or(0, |it| it.len());
+            if later >= FAILURES_MAX || bytes > FAILURES_BYTES_MAX {
+                fs::remove_dir_all(folder)?;
+            }
         }
         Ok(())
     }
 }
 
-fn append(path: &Path, Attachment { offset, data, .. }: &Attachment) -> io::Result<()> {
-    let is_first = *offset == 0;
-    path.parent().filter(|_| is_first).map_or(Ok(()), offshoot_os::create_private_dir)?;
-    let mut file = offshoot_os::private_file_options()
-        .write(true)
-        .append(!is_first)
-        .create(is_first)
-        .truncate(is_first)
-        .open(path)?;
-    if file.metadata()?.len() == *offset {
-        file.write_all(data)
-    } else {
-        Err(io::Error::other("a part of it was lost"))
+fn create(path: &Path) -> io::Result<fs::File> {
+    path.parent().map_or(Ok(()), offshoot_os::create_private_dir)?;
+    offshoot_os::private_file_options().write(true).create(true).truncate(true).open(path)
+}
+
+impl Arriving {
+    fn create(path: &Path, mask: Mask, is_compressed: bool) -> io::Result<Self> {
+        create(path).map(|_| Self { path: path.into(), mask, is_compressed, received: 0 })
+    }
+
+    fn add(&mut self, Attachment { offset, data, .. }: &Attachment) -> io::Result<()> {
+        if *offset != self.received {
+            return Err(io::Error::other("a part of it was lost"));
+        }
+        self.received += data.len() as u64;
+        let data = self.mask.pass(data.clone());
+        self.append(&data)
+    }
+
+    fn append(&self, data: &[u8]) -> io::Result<()> {
+        if data.is_empty() {
+            return Ok(());
+        }
+        let mut file = fs::OpenOptions::new().append(true).open(&self.path)?;
+        if self.is_compressed { file.write_all(&zstd::bulk::compress(data, 1)?) } else { file.write_all(data) }
+    }
+}
+
+impl Drop for Arriving {
+    /// Adds the end that was held back, as it could have been the start of a secret.
+    fn drop(&mut self) {
+        let rest = self.mask.flush();
+        _ = self.append(&rest);
     }
 }
 
@@ -144,7 +239,7 @@ mod tests {
     use super::*;
 
     fn piece(file: AttachedFile) -> Attachment {
-        Attachment { file, offset: 0, data: "x".into() }
+        Attachment { file, offset: 0, data: r#"{"program": "", "env": [], "secrets": [], "gaps": []}"#.into() }
     }
 
     #[test]
@@ -167,5 +262,29 @@ mod tests {
         }
         let kept = Vec::from_iter(Remains::all(state.path()).into_iter().map(|it| it.command));
         assert_eq!(kept, Vec::from_iter((4..12).map(|number| number.to_string())));
+    }
+
+    #[test]
+    fn a_failure_that_stops_arriving_leaves_nothing() {
+        let state = tempfile::tempdir().unwrap();
+        let mut attachments = Attachments::new(state.path());
+        let arriving = || fs::read_dir(state.path().join(FAILED).join(ARRIVING)).unwrap().count();
+        (0..20).for_each(|attempt| _ = attachments.save("sh", attempt, &piece(AttachedFile::Folders)));
+        assert_eq!(arriving(), FAILURES_MAX);
+        (0..20).for_each(|attempt| attachments.end("sh", attempt));
+        assert_eq!(arriving(), 0);
+    }
+
+    #[test]
+    fn a_report_is_masked_however_it_is_cut() {
+        let (state, text) = (tempfile::tempdir().unwrap(), Bytes::from("a hunter2 hu"));
+        for cut in 1..text.len() {
+            let mut attachments = Attachments::new(state.path()).hiding(&["hunter2".into()]);
+            for (offset, data) in [(0, text.slice(..cut)), (cut as u64, text.slice(cut..))] {
+                attachments.save("sh", 1, &Attachment { file: AttachedFile::Report("r".into()), offset, data });
+            }
+            attachments.end("sh", 1);
+            assert_eq!(fs::read_to_string(state.path().join(REPORTS).join("sh/1/r")).unwrap(), "a *** hu");
+        }
     }
 }

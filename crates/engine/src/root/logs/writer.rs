@@ -80,7 +80,7 @@ impl LogWriter {
     }
 
     pub fn hiding(self, secrets: &[Bytes]) -> Self {
-        Self { masks: Masks::new(SecretForms::new(secrets)), ..self }
+        Self { masks: Masks::new(SecretForms::new(secrets)), attachments: self.attachments.hiding(secrets), ..self }
     }
 
     pub fn timed(self) -> Self {
@@ -122,6 +122,7 @@ impl LogWriter {
                     }
                     LogInput::Ended { command, attempt, has_failed } => {
                         let attempt = self.numbering.lock().number(&command, attempt);
+                        self.attachments.end(&command, attempt);
                         let held = self.masks.release(|name, other| other == attempt && is_log_of(name, &command));
                         self.admit(held, &mut parts, &mut kept);
                         self.limit.end(&command, attempt, has_failed, &mut kept);
