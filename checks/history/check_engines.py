@@ -61,7 +61,8 @@ def _has_new_leave(history: History, fault: Fault, pid: int, trace: Trace) -> bo
     is_old = any(other.pid == trace.pid and other.time < fault.time for other in history.traces)
     starts = [event for event in history.events("command_started") if event["engine"] == woken[-1]["engine"]]
     # Word of the start is lost with an engine that is struck just then.
-    is_untold = any(other.time > woken[0]["time"] - KILL_SLACK_SECONDS for other in history.faults if other != fault)
+    since, until = woken[0]["time"] - KILL_SLACK_SECONDS, trace.time + history.settings.lease
+    is_untold = any(since < other.time < until for other in history.faults if other != fault)
     return is_untold or any(start.get("thawed") or not is_old for start in starts)
 
 

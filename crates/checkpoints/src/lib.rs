@@ -4,11 +4,13 @@
 //! is replaced only once all of its packs are saved, and each pack is checked when it comes back. So an attempt finds a
 //! whole checkpoint or none.
 
+mod kept;
 mod packing;
 mod protocol;
 mod session;
 mod snapshot;
 
+pub use kept::Kept;
 pub use protocol::{Digest, Line, Manifest, Reply, Request};
 pub use session::{Found, Session};
 pub use snapshot::Snapshot;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use offshoot_filetree::{Body, Entry, Glob, TreeReader, TreeWriter, locate, remove_tree};
 use offshoot_graph::{FileForm, Piece};
-use offshoot_os::{file_identity, read_at};
+use offshoot_os::{file_identity, file_mode, read_at, set_file_mode};
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::path::Path;
@@ -13,6 +13,8 @@ pub const PACK_BYTES: u64 = 1 << 20;
 const OWN_PACKS_BYTES_MIN: u64 = 64 << 10;
 /// What a piece takes in memory besides its bytes.
 const PIECE_OVERHEAD_BYTES: usize = size_of::<Piece>();
+
+pub const OWNER_BITS: u32 = 0o700;
 
 pub fn everything() -> Glob {
     Glob::kept(["**"]).expect("it is a glob")
@@ -76,12 +78,18 @@ pub fn move_into(from: &Path, to: &Path, whole: &Path) -> io::Result<()> {
     for entry in fs::read_dir(from)? {
         let entry = entry?;
         let (saved, place) = (entry.metadata()?, to.join(entry.file_name()));
+        let set_mode =
+            |path: &Path, extra| if saved.is_dir() { set_file_mode(path, file_mode(&saved) | extra) } else { Ok(()) };
+        set_mode(&entry.path(), OWNER_BITS)?;
         match place.symlink_metadata().ok().filter(|_| place != whole) {
-            Some(there) if there.is_dir() && saved.is_dir() => move_into(&entry.path(), &place, whole)?,
+            Some(there) if there.is_dir() && saved.is_dir() => {
+                set_mode(&place, OWNER_BITS).and_then(|()| move_into(&entry.path(), &place, whole))?
+            }
             // It is one of the `shared` files.
             Some(there) if there.permissions().readonly() && version(&there) == version(&saved) => {}
             _ => remove_tree(&place).and_then(|()| fs::rename(entry.path(), &place))?,
         }
+        set_mode(&place, 0)?;
     }
     Ok(())
 }

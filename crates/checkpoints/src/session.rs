@@ -1,7 +1,7 @@
 //! One attempt's dealings with the root: it brings the last checkpoint back, and saves each new one.
 
 use crate::packing::{PACK_BYTES, move_into, pack, unpack};
-use crate::{Digest, Line, Manifest, Reply, Request, Snapshot};
+use crate::{Digest, Kept, Line, Manifest, Reply, Request, Snapshot};
 use bytes::Bytes;
 use offshoot_filetree::{TreeWriter, remove_tree};
 use offshoot_graph::Basis;
@@ -48,11 +48,12 @@ impl Session {
     }
 
     /// `aside` is a new folder on the disk of `work`, which changes only once all has been fetched and checked.
-    pub fn restore(&mut self, work: &Path, aside: &Path, transcripts: [&File; 2]) -> io::Result<Found> {
+    pub fn restore(&mut self, work: &Path, aside: &Path, kept: &Kept, transcripts: [&File; 2]) -> io::Result<Found> {
         let found = match self.fetch(aside, transcripts) {
-            Ok(Found::Checkpoint { path, printed }) => {
-                move_into(aside, work, &work.join(&path)).map(|()| Found::Checkpoint { path, printed })
-            }
+            Ok(Found::Checkpoint { path, printed }) => kept
+                .remove_spent_inputs(work, aside)
+                .and_then(|()| move_into(aside, work, &work.join(&path)))
+                .map(|()| Found::Checkpoint { path, printed }),
             // Another machine may have room for it.
             Err(error) if !offshoot_os::is_disk_full(&error) => Ok(Found::Unusable { why: error.to_string() }),
             other => other,

@@ -1,6 +1,7 @@
 //! Links a checkpoint outside the working folder, so that the command may remove or replace it while it is being saved.
 
-use crate::packing::everything;
+use crate::Kept;
+use crate::packing::{OWNER_BITS, everything};
 use offshoot_filetree::{Glob, remove_tree};
 use offshoot_os::{PathHandle, file_identity, file_mode, path_bytes, path_from_bytes, set_file_mode};
 use std::fs::{self, Metadata};
@@ -36,26 +37,45 @@ impl Snapshot {
             std::thread::sleep(SECOND_LOOK_AFTER);
             snapshot.check(&original)?;
         }
-        // A listing waits for a rename that is under way in its folder. So one that came before the link has been reported.
-        original.parent().map(fs::read_dir).transpose()?.into_iter().flatten().next();
+        await_renames(&original);
         Ok(snapshot)
     }
 
-    /// Adds the files that `kept` matches, as they are, but for other checkpoints.
-    pub fn add_kept(&self, work: &Path, kept: &Glob, checkpoints: &Glob) -> io::Result<()> {
-        let (mut last, mut misses) = (None, 0);
+    /// Adds the kept files as they are. Says whether other checkpoints are among them, which may be later ones.
+    pub fn add_kept(&self, work: &Path, kept: &Kept, checkpoints: &Glob) -> io::Result<bool> {
+        // The command works on. If the first walk misses a file that is moved or used up, the second finds what became of it.
+        let add = || self.add_matches(work, &kept.glob, checkpoints);
+        let has_others = add()? | add()?;
+        for found in everything().walk(&kept.outline, None) {
+            match self.link(work, &path_from_bytes(&found?.path)) {
+                Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {}
+                linked => _ = linked?,
+            }
+        }
+        Ok(has_others)
+    }
+
+    fn add_matches(&self, work: &Path, kept: &Glob, checkpoints: &Glob) -> io::Result<bool> {
+        let (mut last, mut misses, mut has_others) = (None, 0, false);
         loop {
             let mut walk = kept.walk(work, last.as_deref());
             let walked = walk.try_for_each(|found| {
                 let path = path_from_bytes(last.insert(found?.path));
+                if path.starts_with(&self.path) {
+                    return io::Result::Ok(());
+                }
+                self.link(work, &path)?;
                 let mut way = path.ancestors().filter(|it| !it.as_os_str().is_empty());
-                let is_checkpoint = way.any(|it| checkpoints.matches(path_bytes(it)));
-                if is_checkpoint { Ok(()) } else { self.link(work, &path).map(drop) }
+                if let Some(other) = way.find(|it| checkpoints.matches(path_bytes(it))) {
+                    has_others = true;
+                    await_renames(&work.join(other));
+                }
+                Ok(())
             });
             match walked {
                 // The command has just removed it.
                 Err(error) if error.kind() == ErrorKind::NotFound && misses < MISSES_MAX => misses += 1,
-                walked => return walked,
+                walked => return walked.map(|()| has_others),
             }
         }
     }
@@ -70,8 +90,15 @@ impl Snapshot {
         if version_of(path)? == self.version { Ok(()) } else { Err(changed()) }
     }
 
-    /// Each folder is opened in the one before it, so the command can't put a link in the way.
     fn link(&self, work: &Path, path: &Path) -> io::Result<Metadata> {
+        let mut opened = Vec::new();
+        let linked = self.link_through(work, path, &mut opened);
+        opened.iter().rev().try_for_each(|(folder, mode)| set_file_mode(folder, *mode)).and(linked)
+    }
+
+    /// Each folder is opened in the one before it, so the command can't put a link in the way. `opened` gets those that
+    /// had to be made writable, with their own modes.
+    fn link_through(&self, work: &Path, path: &Path, opened: &mut Vec<(PathBuf, u32)>) -> io::Result<Metadata> {
         let (mut handle, mut link) = (PathHandle::open(work)?, self.folder.clone());
         for name in path {
             if !handle.metadata()?.is_dir() {
@@ -79,15 +106,30 @@ impl Snapshot {
             }
             let entry = handle.entry(name)?;
             link.push(name);
-            match entry.metadata()? {
-                metadata if !metadata.is_dir() => handle.hard_link_entry(name, &link)?,
-                _ if link.symlink_metadata().is_ok_and(|made| made.is_dir()) => {}
-                metadata => fs::create_dir(&link).and_then(|()| set_file_mode(&link, file_mode(&metadata) | 0o700))?,
+            let (metadata, made) = (entry.metadata()?, link.symlink_metadata().ok());
+            let is_made = metadata.is_dir() && made.as_ref().is_some_and(Metadata::is_dir);
+            if made.is_some() && !is_made {
+                remove_tree(&link)?;
+            }
+            let mode = file_mode(&metadata);
+            if !metadata.is_dir() {
+                handle.hard_link_entry(name, &link)?;
+            } else if !is_made {
+                fs::create_dir(&link).and_then(|()| set_file_mode(&link, mode))?;
+            }
+            if metadata.is_dir() && mode & OWNER_BITS != OWNER_BITS {
+                set_file_mode(&link, mode | OWNER_BITS)?;
+                opened.push((link.clone(), mode));
             }
             handle = entry;
         }
         link.symlink_metadata()
     }
+}
+
+/// A listing waits for a rename that is under way in its folder. So one that came before `path` was linked has been reported.
+fn await_renames(path: &Path) {
+    path.parent().into_iter().flat_map(fs::read_dir).flatten().next();
 }
 
 impl Drop for Snapshot {

@@ -58,6 +58,24 @@ fn the_loss_of_its_engine_repeats_no_step_and_no_output_lacks_or_repeats_any() {
     assert!(!folder.has("s/checkpoints-1"));
 }
 
+#[test]
+fn kept_files_have_the_earlier_checkpoints_and_modes_and_lack_the_inputs_that_were_removed() {
+    let folder = Folder::new();
+    ["todo/1", "todo/2", "gone/deep/1", "emptied/1.txt"].iter().for_each(|it| folder.write(&format!("in/{it}"), "x"));
+    let script = r#"if [ ! -e ckpt/2 ]; then
+            mkdir done; mv todo/1 done; rm -r gone emptied/1.txt; chmod 700 todo; chmod 500 done
+            for n in 1 2; do echo $n > new; mv new ckpt/$n; done; exit 1
+        fi
+        test -d emptied; test ! -e gone; stat -c %a todo done"#;
+    let body = format!(
+        r#"let job = sh('''{script}''', files: read_files("in/**"), checkpoint: ["ckpt/*"], retries: 1,
+            keep: ["ckpt", "todo", "done"], keep_optional: ["gone", "emptied/*.txt"])
+        job.files | write_files("kept"); job.stdout | stdout()"#
+    );
+    assert_eq!(folder.start_body(&body, "").succeeds().text(), "700\n500\n");
+    assert_eq!(folder.files("kept"), ["ckpt/1", "ckpt/2", "done/1", "todo/2"]);
+}
+
 fn outlives_the_root(state: &str) {
     let folder = Folder::new();
     let body = r#"range(100000) | to_json() | JOB) | write("out")"#;
@@ -148,6 +166,22 @@ fn a_command_that_never_stops_printing_or_renaming_gives_each_line_once() {
         done"#;
     let body = format!(r#"sh('''{script}''', checkpoint: ["state"], retries: 3) | stdout()"#);
     assert_eq!(folder.start_body(&body, "").succeeds().text(), String::from_iter((1..=400).map(|n| format!("{n}\n"))));
+}
+
+#[test]
+fn no_later_checkpoint_comes_back_among_the_kept_files() {
+    let folder = Folder::new();
+    let script = r#"a=$(tally start); n=$(ls ckpt | sort -n | tail -1)
+        while [ ${n:=0} -lt 200 ]; do
+            n=$((n + 1)); echo $n; echo $n > new; mv new ckpt/$n
+            if [ $n = $((a * 60)) ]; then echo lost; exit 1; fi
+        done"#;
+    let body = format!(
+        r#"let job = sh('''{script}''', checkpoint: ["ckpt/*"], keep: ["ckpt"], retries: 3)
+        job.files | write_files("kept"); job.stdout | stdout()"#
+    );
+    assert_eq!(folder.start_body(&body, "").succeeds().text(), String::from_iter((1..=200).map(|n| format!("{n}\n"))));
+    assert_eq!(folder.files("kept").len(), 200);
 }
 
 #[test]

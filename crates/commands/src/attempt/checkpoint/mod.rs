@@ -12,7 +12,7 @@ use super::output::Output;
 use super::{Attempt, Feeds, KILLED, Step, failure, trouble};
 use crate::resources::on_thread;
 use crate::runner::lock;
-use offshoot_checkpoints::{Found, Line, Session, Snapshot};
+use offshoot_checkpoints::{Found, Kept, Line, Session, Snapshot};
 use offshoot_filetree::Glob;
 use offshoot_graph::{Basis, CommandOutcome};
 use renames::{Rename, Renames};
@@ -51,6 +51,8 @@ impl Checkpointing {
 struct Taken {
     snapshot: Snapshot,
     printed: [u64; 2],
+    /// Whether `keep` has added other checkpoints to it.
+    has_others: bool,
 }
 
 pub struct Saver {
@@ -58,6 +60,7 @@ pub struct Saver {
     session: Arc<Mutex<Session>>,
     transcripts: [Arc<Transcript>; 2],
     renames: Renames,
+    kept: Kept,
     work: PathBuf,
 }
 
@@ -69,7 +72,10 @@ impl Saver {
         let patterns = Patterns::new(&attempt.spec.checkpoint).map_err(CommandOutcome::Failed)?;
         let folders = patterns.fixed_folders("`checkpoint` needs. List each folder").map_err(not_set_up)?;
         let session = Arc::new(Mutex::new(new_session(attempt, basis)));
-        let transcripts = restore(attempt, folder, session.clone()).await?;
+        let kept = attempt.spec.keep.iter().chain(&attempt.spec.keep_optional).filter(|_| attempt.spec.read[2]);
+        let kept =
+            Kept { glob: Glob::kept(kept).map_err(CommandOutcome::Failed)?, outline: folder.aside().join("outline") };
+        let transcripts = restore(attempt, folder, kept.clone(), session.clone()).await?;
         _ = attempt.checkpointing.transcripts.set(transcripts.clone());
         let work = folder.work();
         let watch = attempt.resources.on_disk(move || make_and_watch(&work, &folders)).await.map_err(not_set_up)?;
@@ -77,7 +83,7 @@ impl Saver {
             attempt.say("[checkpoint: only engines on Linux save any]").await;
         }
         let renames = Renames::new(watch, patterns.glob, transcripts.clone());
-        Ok(Some(Box::new(Self { attempt: attempt.clone(), session, transcripts, renames, work: folder.work() })))
+        Ok(Some(Box::new(Self { attempt: attempt.clone(), session, transcripts, renames, kept, work: folder.work() })))
     }
 
     /// `has_succeeded` is set once the command's processes are gone. After any other end, its last checkpoint is saved first.
@@ -158,7 +164,7 @@ impl Saver {
             };
             let unneeded = match linked {
                 // A later one may have been linked in its place.
-                Ok(linked) if is_replaced => Some(linked),
+                Ok(linked) if is_replaced || linked.has_others && !renames.is_empty() => Some(linked),
                 Ok(linked) => taken.send_replace(Some(linked)),
                 Err(_) if !renames.is_empty() => None,
                 Err(error) => self.report(&path, &error, has_ended).await,
@@ -170,17 +176,16 @@ impl Saver {
 
     async fn link(&self, path: PathBuf, printed: Option<[u64; 2]>, folder: PathBuf) -> io::Result<Arc<Taken>> {
         let unclear = "it printed both just before and just after the rename, and the two can't be told apart";
-        let (printed, spec) = (printed.ok_or_else(|| io::Error::other(unclear))?, &self.attempt.spec);
-        let kept = Glob::kept(spec.keep.iter().chain(&spec.keep_optional).filter(|_| spec.read[2]));
-        let (work, kept, checkpoints) = (self.work.clone(), kept.map_err(io::Error::other)?, self.renames.glob.clone());
+        let printed = printed.ok_or_else(|| io::Error::other(unclear))?;
+        let (work, kept, checkpoints) = (self.work.clone(), self.kept.clone(), self.renames.glob.clone());
         let take = move || {
             let snapshot = Snapshot::take(&work, path, folder)?;
-            snapshot.add_kept(&work, &kept, &checkpoints).map(|()| snapshot)
+            snapshot.add_kept(&work, &kept, &checkpoints).map(|has_others| Taken { snapshot, printed, has_others })
         };
-        let snapshot = on_thread(take).await?;
+        let taken = on_thread(take).await?;
         // A shell may rename what a child left when the kernel killed it.
         Box::pin(self.attempt.account.check()).await.map_err(|_| io::Error::other("its attempt is void"))?;
-        Ok(Arc::new(Taken { snapshot, printed }))
+        Ok(Arc::new(taken))
     }
 
     /// Those that are made while one is being saved are passed over, but for the last.
@@ -256,11 +261,17 @@ fn new_session(attempt: &Arc<Attempt>, basis: Basis) -> Session {
     Session::new(line, basis, Box::new(is_wanted))
 }
 
-async fn restore(attempt: &Attempt, folder: &Folder, session: Arc<Mutex<Session>>) -> Step<[Arc<Transcript>; 2]> {
+async fn restore(
+    attempt: &Attempt,
+    folder: &Folder,
+    kept: Kept,
+    session: Arc<Mutex<Session>>,
+) -> Step<[Arc<Transcript>; 2]> {
     let (work, root) = (folder.work(), folder.root.clone());
     let restore = move || {
+        kept.note_inputs(&work)?;
         let files = [tempfile::tempfile_in(&root)?, tempfile::tempfile_in(&root)?];
-        Ok((lock(&session).restore(&work, &root.join("restored"), files.each_ref())?, files))
+        Ok((lock(&session).restore(&work, &root.join("restored"), &kept, files.each_ref())?, files))
     };
     let turn = attempt.resources.checkpoint_restores.acquire().await;
     let (found, [stdout, stderr]) =
