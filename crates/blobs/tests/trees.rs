@@ -9,6 +9,7 @@ use offshoot_os::{file_identity, file_mode, read_at, set_file_mode, set_modified
 use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -205,6 +206,25 @@ fn only_new_content_is_fetched() {
         assert!(run() < LISTING);
         edit_unseen(&world.path("source/tool.moved"), dice).unwrap();
         assert!((100_000..600_000).contains(&run()));
+    }
+}
+
+#[test]
+fn a_deletion_of_the_store_that_is_under_way_reaches_no_command() {
+    for is_read_only in [false, true] {
+        let world = project(is_read_only, &mut Rng::with_seed(3));
+        world.run("", u64::MAX, |_| {});
+        let folders = paths_in(&world.path("host")).into_iter().filter(|path| is_folder(path));
+        let opened = Vec::from_iter(folders.map(|folder| File::open(folder).unwrap()));
+        let fetched = world.run("", u64::MAX, |work| {
+            let before = describe(work, false);
+            for folder in &opened {
+                let paths = paths_in(format!("/proc/self/fd/{}", folder.as_raw_fd()).as_ref());
+                paths.iter().for_each(|path| _ = fs::remove_file(path));
+            }
+            assert!(describe(work, false) == before);
+        });
+        assert!(fetched < 1000);
     }
 }
 

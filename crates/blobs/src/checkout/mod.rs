@@ -16,6 +16,7 @@ use crate::store::{self, LISTING, STAMPS};
 use fetching::{Asker, Chunks, Pages};
 use offshoot_filetree::remove_tree;
 use offshoot_graph::{FileHeader, FileKind, FileTime, TIME_STEP_NS};
+use salvage::Doubt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -86,8 +87,9 @@ impl Checkout {
         let (listing, stamps) = (Arc::new(Listing::create(&place.join(LISTING))?), Stamps::open(&place.join(STAMPS))?);
         let (mut pages, mut lack) = (Pages::new(asker, &listing), None);
         let mut tree = Tree { folder: place.join(TREE), listing: listing.clone(), stamps, note };
-        if rank(earlier, asker.snapshot, &mut pages)?.iter().any(|it| fs::rename(it, &tree.folder).is_ok()) {
-            lack = Some(take_over(&mut tree, &place.join(TRASH))?);
+        let trash = place.join(TRASH);
+        if rank(earlier, asker.snapshot, &mut pages)?.iter().any(|it| fs::rename(it, trash.join(TREE)).is_ok()) {
+            lack = Some(take_over(&mut tree, &trash)?);
         }
         [FILES, LINKS, SPARE].iter().try_for_each(|part| offshoot_os::create_private_dir(&tree.folder.join(part)))?;
         let (checkout, offer) =
@@ -152,19 +154,19 @@ impl Checkout {
 
     /// Moves the files into an empty folder.
     pub fn lend(&mut self, work: &Path) -> io::Result<()> {
-        self.relocate(&self.files(), work, false)
+        self.relocate(&self.files(), work, Doubt::None)
     }
 
     /// Takes back those that are still as they were. Nothing may be using that folder.
     pub fn reclaim(&mut self) -> io::Result<()> {
         let work = self.offer.place.read().clone();
-        self.relocate(&work, &self.files(), true)
+        self.relocate(&work, &self.files(), Doubt::Changed)
     }
 
-    fn relocate(&mut self, from: &Path, to: &Path, may_have_changed: bool) -> io::Result<()> {
+    fn relocate(&mut self, from: &Path, to: &Path, doubt: Doubt) -> io::Result<()> {
         let mut place = self.offer.place.write();
         place.clear();
-        self.tree.salvage(from, to, &self.place.join(TRASH), may_have_changed)?;
+        self.tree.salvage(from, to, &self.place.join(TRASH), doubt)?;
         self.tree.finish(to)?;
         if !self.tree.await_tick() {
             self.tree.note.boot = None;
@@ -187,6 +189,7 @@ impl Checkout {
         note.listing = listing.digest();
         drop((membership, offer, listing, stamps));
         [LISTING, STAMPS].iter().try_for_each(|part| fs::rename(place.join(part), folder.join(part)))?;
+        note.visited = tree::last_visit(&folder);
         note.write(&folder)?;
         if exchange.store.keep_tree(&folder, note.bytes + note.spare_bytes).is_err() {
             let idle = place.with_extension("idle");
@@ -218,19 +221,33 @@ fn rank(mut trees: Vec<(Note, PathBuf)>, snapshot: u64, pages: &mut Pages) -> io
     Ok(trees.into_iter().map(|(_, tree)| tree).collect())
 }
 
-/// Has `tree` inherit from the earlier one that is in its folder.
+/// Has `tree` inherit from the earlier one that has been moved to `trash`.
 fn take_over(tree: &mut Tree, trash: &Path) -> io::Result<u64> {
-    let (folder, unchecked, files) = (tree.folder.clone(), trash.join(FILES), tree.folder.join(FILES));
+    let (taken, folder) = (trash.join(TREE), tree.folder.clone());
     let is_folder = |path: &PathBuf| path.symlink_metadata().is_ok_and(|it| it.is_dir());
-    let is_whole = [folder.clone(), folder.join(LINKS), folder.join(SPARE)].iter().all(is_folder)
-        && !folder.join(STAMPS).is_symlink();
-    let listing = Arc::new(Listing::open(&folder.join(LISTING))?);
-    let Some(note) = Note::read(&folder).filter(|note| is_whole && note.listing == listing.digest()) else {
+    let is_whole =
+        [taken.clone(), taken.join(LINKS), taken.join(SPARE)].iter().all(is_folder) && !taken.join(STAMPS).is_symlink();
+    let listing = Arc::new(Listing::open(&taken.join(LISTING))?);
+    let Some(note) = Note::read(&taken).filter(|note| is_whole && note.listing == listing.digest()) else {
         return crate::damaged();
     };
-    let old = Tree { stamps: Stamps::open(&folder.join(STAMPS))?, folder, listing, note };
-    fs::rename(&files, &unchecked)?;
-    fs::create_dir(&files)?;
-    old.salvage(&unchecked, &files, trash, true)?;
+    let (files, links) = (folder.join(FILES), folder.join(LINKS));
+    let old = Tree { stamps: Stamps::open(&taken.join(STAMPS))?, folder, listing, note };
+    offshoot_os::create_private_dir(&files)?;
+    for (part, to) in [(FILES, trash), (LINKS, trash), (SPARE, &old.folder)] {
+        fs::rename(taken.join(part), to.join(part))?;
+    }
+    // A program that is deleting the store goes on in the folders that it has open, wherever those move. One that hasn't
+    // listed the tree by now can no longer reach them.
+    if old.note.is_unvisited(&taken) {
+        old.salvage(&trash.join(FILES), &files, trash, Doubt::Changed)?;
+        fs::rename(trash.join(LINKS), links)?;
+    } else {
+        old.salvage(&trash.join(FILES), &files, trash, Doubt::ChangedOrOpen)?;
+        fs::create_dir(&links)?;
+        for link in trash.join(LINKS).read_dir()? {
+            link.and_then(|link| fs::rename(link.path(), links.join(link.file_name())))?;
+        }
+    }
     tree.inherit(&old, old.note.boot.is_some() && old.note.boot == offshoot_os::boot_id())
 }

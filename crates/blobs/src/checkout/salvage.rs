@@ -8,6 +8,15 @@ use offshoot_os::{file_identity, path_from_bytes, random_id};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+/// What may have happened to a tree since it was stamped.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Doubt {
+    None,
+    Changed,
+    /// Another program may still have some of its folders open, so all are made anew.
+    ChangedOrOpen,
+}
+
 /// What is done with the entries of a folder.
 enum Fate {
     /// Nothing has been added to it, so it stays whole.
@@ -27,9 +36,8 @@ struct Salvage<'a> {
 }
 
 impl Tree {
-    /// `to` is an empty folder. What is left behind stays in `from`, or goes to `trash`. Unless `may_have_changed`, the stamps
-    /// are taken to hold. [`Tree::finish`] must follow.
-    pub fn salvage(&self, from: &Path, to: &Path, trash: &Path, may_have_changed: bool) -> io::Result<()> {
+    /// `to` is an empty folder. What is left behind stays in `from`, or goes to `trash`. [`Tree::finish`] must follow.
+    pub fn salvage(&self, from: &Path, to: &Path, trash: &Path, doubt: Doubt) -> io::Result<()> {
         if !from.symlink_metadata()?.is_dir() {
             return Err(io::ErrorKind::NotADirectory.into());
         }
@@ -38,7 +46,7 @@ impl Tree {
             let mut stamps = self.stamps.of(&page)?;
             for (entry, stamp) in page.entries.iter().zip(&mut stamps) {
                 if !entry.is_more() {
-                    *stamp = judge(entry, *stamp, &entry.place_in(from));
+                    *stamp = judge(entry, *stamp, &entry.place_in(from), doubt);
                 }
             }
             Ok((page, stamps))
@@ -47,7 +55,7 @@ impl Tree {
         // All are judged before any moves, since that changes paths and stamps.
         parallel::in_order(
             parallel::cores(),
-            self.pages().filter(|_| may_have_changed),
+            self.pages().filter(|_| doubt != Doubt::None),
             judge_page,
             |(page, stamps)| self.stamps.write(page.first, &stamps),
         )?;
@@ -62,9 +70,10 @@ impl Tree {
     }
 }
 
-fn judge(entry: &Entry, stamp: Stamp, place: &Path) -> Stamp {
+fn judge(entry: &Entry, stamp: Stamp, place: &Path, doubt: Doubt) -> Stamp {
+    let may_stay = entry.kind != Kind::Folder || doubt != Doubt::ChangedOrOpen;
     match (place.symlink_metadata(), &entry.kind) {
-        (Ok(found), _) if Stamp::of(&file_identity(&found)) == stamp => stamp,
+        (Ok(found), _) if may_stay && Stamp::of(&file_identity(&found)) == stamp => stamp,
         (Ok(found), Kind::Folder) if found.is_dir() => Stamp::SUSPECT,
         (Ok(found), &Kind::File { len, .. }) if found.is_file() && found.len() == len => Stamp::SUSPECT,
         _ => Stamp::MISSING,

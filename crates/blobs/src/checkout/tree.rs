@@ -19,7 +19,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 pub const FILES: &str = "files";
 pub const SPARE: &str = "spare";
@@ -49,6 +49,8 @@ pub struct Note {
     pub whole: Sketch,
     pub bytes: u64,
     pub spare_bytes: u64,
+    /// The [`last_visit`] of its folder as that went into the store.
+    pub visited: Option<SystemTime>,
 }
 
 impl Note {
@@ -64,6 +66,18 @@ impl Note {
         _ = fs::remove_file(folder.join(NOTE));
         fs::write(folder.join(NOTE), [&blake3::hash(&note).as_bytes()[..], &note].concat())
     }
+
+    /// Whether it is certain that no program has listed the folder since. It can be asked only once.
+    pub fn is_unvisited(&self, folder: &Path) -> bool {
+        // Not every disk records visits, so one of our own must show.
+        last_visit(folder) == self.visited
+            && folder.read_dir().map(Iterator::count).is_ok()
+            && last_visit(folder) > self.visited
+    }
+}
+
+pub fn last_visit(folder: &Path) -> Option<SystemTime> {
+    folder.metadata().ok()?.accessed().ok()
 }
 
 pub fn hex(hash: &Hash) -> String {
