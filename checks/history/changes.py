@@ -34,11 +34,6 @@ _CHANGED_AFTER = {
     "c1bc4a6": {
         "`emit`": [r"\bemit:"],
         "`s3://` paths together with `on` and a sink": ["s3://", r"\bon \w", _SINK],
-        "`read_files` together with `on` and a command's `files` or `shared`": [
-            r"\bread_files\(",
-            r"\bon \w",
-            r"\b(files|shared):",
-        ],
         "`image`": [r"\bimage\s*:"],
         "an engine's `memory` or `disk`": [r"\b(memory|disk)\s*:"],
         "a named pool whose settings wait for a step": [r"\blet \w+ = pool\([^)]*\|"],

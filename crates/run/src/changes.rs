@@ -89,16 +89,6 @@ const CHANGES: &[Change] = &[
         what: "`<(...)` or `>(...)` beside `coproc` or aliases",
         is_used: |run| run.mentions(&["<(", ">("]) && run.mentions(&["coproc", "expand_aliases"]),
     },
-    Change {
-        since: Release::V0_3,
-        what: "`read_files` together with `on` and a command's `files` or `shared`",
-        is_used: |run| {
-            let is_hand_off = |op: &Op| matches!(op, Op::Scope { place, .. } if *place != offshoot_graph::Place::Here);
-            run.calls(&["read_files"])
-                && run.has_op(is_hand_off)
-                && run.has_option(&[CommandOption::Files, CommandOption::Shared])
-        },
-    },
     Change { since: Release::V0_3, what: "`image`", is_used: |run| run.asks_for("image", |needs| &needs.image) },
     // Such settings are saved, and have gained `arch`.
     Change {
