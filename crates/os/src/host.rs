@@ -33,6 +33,16 @@ fn cgroup_memory_limit(read: &dyn Fn(&Path) -> Option<String>) -> Option<u64> {
     mounts.lines().filter_map(limit_under).min()
 }
 
+/// Whether anything is mounted on a file or folder inside this one. Only Linux tells.
+pub fn has_mount_below(folder: &Path) -> bool {
+    let (Ok(mounts), Ok(folder)) = (std::fs::read("/proc/self/mountinfo"), folder.canonicalize()) else { return false };
+    let escape =
+        |&byte: &u8| if b" \t\n\\".contains(&byte) { format!("\\{byte:03o}").into_bytes() } else { vec![byte] };
+    let start = Vec::from_iter(folder.as_os_str().as_encoded_bytes().iter().chain(b"/").flat_map(escape));
+    let mut places = mounts.split(|&byte| byte == b'\n').filter_map(|line| line.split(|&byte| byte == b' ').nth(4));
+    places.any(|place| place.starts_with(&start))
+}
+
 /// What to run for `program`. If that is this process's own, and an upgrade has replaced or removed the file, it is
 /// the copy that is running.
 pub fn follow_program(program: impl AsRef<OsStr>) -> PathBuf {

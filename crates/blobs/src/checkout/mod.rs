@@ -160,6 +160,10 @@ impl Checkout {
     /// Takes back those that are still as they were. Nothing may be using that folder.
     pub fn reclaim(&mut self) -> io::Result<()> {
         let work = self.offer.place.read().clone();
+        // A mount moves with the folder above it, and one of a file onto itself shows in no stamp.
+        if offshoot_os::has_mount_below(&work) {
+            return Err(io::ErrorKind::ResourceBusy.into());
+        }
         self.relocate(&work, &self.files(), Doubt::Changed)
     }
 

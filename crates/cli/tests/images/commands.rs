@@ -230,3 +230,17 @@ fn a_workers_item_gives_its_files() {
         assert_eq!(site.shell("cd kept/o; cat in/a; readlink link; stat -c %a in"), "a\nin\n710\n");
     });
 }
+
+#[test]
+#[ignore = "needs root, docker-registry and a static busybox"]
+fn a_kept_tree_is_unharmed_by_a_command_in_an_image() {
+    for_each_user(|site| {
+        site.shell("mkdir -p app/in; for n in $(seq 300); do echo $n > app/in/$n; done; chmod -R a+rX app");
+        for (option, harm) in [("files", "echo 0 > in/7; rm in/8; mv in moved"), ("shared", "rm -f in/8")] {
+            let step = format!(
+                r#"sh("cat in/7 in/8; {harm}", {option}: read_files("app/**")).stdout on engine(image: image)"#
+            );
+            assert_eq!([(); 2].map(|()| site.output(&step, "--scratch host")), ["7\n8\n"; 2]);
+        }
+    });
+}

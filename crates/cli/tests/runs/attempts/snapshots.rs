@@ -78,6 +78,19 @@ fn nothing_that_a_command_does_to_its_files_reaches_another() {
 }
 
 #[test]
+#[ignore = "needs root"]
+fn what_a_command_leaves_mounted_reaches_no_other() {
+    namespace::isolated(|_, folder| {
+        (0..300).for_each(|n| folder.write(&format!("app/in/deep/{n}"), ""));
+        for (option, place) in OPTIONS.into_iter().flat_map(|it| [(it, "in/deep"), (it, "in/deep/1")]) {
+            for script in [&format!("mount --bind {place} {place}"), "rm -rf in"] {
+                folder.start_body(&shards(option, script, 1, "engine()"), SCRATCH).succeeds();
+            }
+        }
+    });
+}
+
+#[test]
 fn items_side_by_side_get_whole_trees_with_or_without_a_store() {
     for (option, flags) in
         OPTIONS.into_iter().flat_map(|it| ["", "--no-cache", "--relay", "--single"].map(|flags| (it, flags)))
