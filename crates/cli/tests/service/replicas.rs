@@ -283,6 +283,18 @@ fn a_replica_with_another_prefix_or_key_is_refused() {
 }
 
 #[test]
+#[ignore = "needs root, slirp4netns, and `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_replica_that_would_start_isolated_runs_without_isolation_is_refused() {
+    with_shared(|shared| {
+        let (mut first, other) = (shared.replica(&["--isolate", "--roots=0"]), Service::stopped());
+        let [database, state] = shared.options();
+        first.kill();
+        assert_contains(other.command(&["serve", &database, &state], 2).1, "have `--isolate`");
+        shared.start(&mut first, &["--isolate"]);
+    });
+}
+
+#[test]
 #[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
 fn a_run_that_any_replica_forgets_leaves_the_disk_of_its_own() {
     with_shared(|shared| {

@@ -1,8 +1,8 @@
 //! Opens the queue's database, and checks that a replica is set up like the others.
 
 use super::database::{Address, Database, Db, News, values};
-use super::moving;
 use super::secrets::Keys;
+use super::{moving, replicas};
 use crate::changes::Signals;
 use crate::folder::save_private;
 use crate::tokens::{TOKEN_FILE, new_token};
@@ -12,6 +12,8 @@ use std::sync::Arc;
 
 /// In the data folder.
 const SQLITE_FILE: &str = "queue.db";
+/// A setting that is there once any replica has had `--isolate`.
+const ISOLATE: &str = "isolate";
 
 pub async fn open(options: &ServeOptions, keys: &Arc<Keys>, changes: Signals<String>) -> Result<Database> {
     let Some((url, prefix)) = options.database.as_deref().zip(options.shared_state()) else {
@@ -30,6 +32,8 @@ pub async fn open(options: &ServeOptions, keys: &Arc<Keys>, changes: Signals<Str
     let (file, prefix, keys) = (options.data.join(TOKEN_FILE), prefix.to_owned(), keys.clone());
     let own = std::fs::read_to_string(&file).or_else(|_| new_token().map(|token| token + "\n"))?;
     let tokens = database.write(move |db| agree(db, &keys, &prefix, &own)).await?;
+    let isolates = options.teams.isolation.isolate;
+    database.write(move |db| agree_on_isolation(db, isolates)).await?;
     if options.token_file.is_none() && !file.exists() {
         save_private(&file, &tokens)?;
     }
@@ -70,6 +74,19 @@ fn agree(db: &dyn Db, keys: &Keys, prefix: &str, tokens: &str) -> Result<String>
     set(db, TOKEN_FILE, &keys.encrypt(TOKEN_FILE, &tokens)?).map(|()| tokens)
 }
 
+/// Any replica may start any run, so one that didn't isolate would open every team to the others.
+fn agree_on_isolation(db: &dyn Db, isolates: bool) -> Result {
+    let refusal = match (setting(db, ISOLATE)?.is_some(), isolates) {
+        (true, false) => "the replicas of this --database have `--isolate`. Give that, or a database of its own",
+        (false, true) if replicas::is_any_alive(db)? => {
+            "a replica of this --database runs without `--isolate`. Stop them all before you turn it on"
+        }
+        (false, true) => return set(db, ISOLATE, ""),
+        _ => return Ok(()),
+    };
+    Err(Error::Invalid(refusal.into()))
+}
+
 pub fn setting(db: &dyn Db, name: &str) -> Result<Option<String>> {
     Ok(db.column("SELECT value FROM settings WHERE name = ?1", values![name])?.pop())
 }
@@ -81,4 +98,22 @@ pub fn set(db: &dyn Db, name: &str, value: &str) -> Result {
 /// Gives a setting this value unless it has one, and gives that.
 fn first(db: &dyn Db, name: &str, value: &str) -> Result<String> {
     setting(db, name)?.map_or_else(|| set(db, name, value).map(|()| value.into()), Ok)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn isolation_begins_only_once_the_replicas_without_it_are_silent_and_then_stays() {
+        let folder = tempfile::tempdir().unwrap();
+        let test = |db: &dyn Db| {
+            let hear_in = |seconds: f64| replicas::heartbeat(db, "other", db.now()? + seconds, &mut Default::default());
+            let admits = || [false, true, false].map(|isolates| agree_on_isolation(db, isolates).is_ok());
+            let beside_one = hear_in(3600.0).map(|()| admits())?;
+            hear_in(-60.0).map(|()| [beside_one, admits()])
+        };
+        let admitted = Database::sqlite(&folder.path().join(SQLITE_FILE)).unwrap().write(test).await.unwrap();
+        assert_eq!(admitted, [[true, false, true], [true, true, false]]);
+    }
 }

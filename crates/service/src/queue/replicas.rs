@@ -73,6 +73,11 @@ pub fn count(db: &dyn Db) -> Result<u32> {
     Ok(db.column("SELECT count(*) FROM replicas", &[])?[0])
 }
 
+pub fn is_any_alive(db: &dyn Db) -> Result<bool> {
+    let since = db.now()? - SILENCE_MAX.as_secs_f64();
+    Ok(!db.query("SELECT id FROM replicas WHERE heard_at >= ?1", values![since])?.is_empty())
+}
+
 /// Returns after the first heartbeat, before which this replica's claims would be taken for orphans.
 pub async fn join(queue: &Arc<Queue>) -> Result {
     // Its time may be from before this machine was restarted.
