@@ -213,6 +213,7 @@ impl Agent {
             agent: transport::random()?,
             offer,
             engines: Vec::new(),
+            gpu_users: Vec::new(),
         };
         let engines =
             processes.adopt().into_iter().map(|(key, record)| (key, (record.needs, record.devices))).collect();
@@ -233,6 +234,7 @@ impl Agent {
     fn join_message(&self) -> Join {
         Join {
             engines: self.engines.iter().map(|(&key, (needs, _))| (key, needs.clone())).collect(),
+            gpu_users: self.options.gpu_devices.iter().map(|device| self.gpu_users(device)).collect(),
             releases: self.options.releases.versions(),
             ..self.join.clone()
         }
@@ -315,23 +317,26 @@ impl Agent {
         cores.get(..wanted).unwrap_or_default().to_vec()
     }
 
-    /// Up to `wanted` devices that have room for this share.
-    fn free_gpus(&self, wanted: usize, share: u64) -> Vec<String> {
-        let users = |device| self.engines.values().filter(move |(_, own)| own.contains(device));
-        let loads = self.options.gpu_devices.iter().map(|it| (it, users(it).map(|(needs, _)| needs.gpu_share()).sum()));
-        let mut loads = BTreeMap::<_, u64>::from_iter(loads);
-        let next = || {
-            let device = crate::backend::hosts::fullest_with_room(loads.clone().into_iter(), share)?;
-            loads.remove(device).map(|_| device.clone())
+    fn gpu_users(&self, device: &String) -> Vec<Key> {
+        self.engines.iter().filter(|(_, (_, own))| own.contains(device)).map(|(&key, _)| key).collect()
+    }
+
+    /// The device that it is to share, or up to `wanted` unused ones. The orchestrator chooses who shares, since it
+    /// must know what is left of each.
+    fn gpus_for(&self, launch: &Launch, wanted: usize) -> Vec<String> {
+        let (devices, taken_max) = match launch.gpu_sharers.iter().find_map(|key| self.engines.get(key)) {
+            Some((_, shared)) => (shared, Needs::WHOLE_GPU - launch.needs.gpu_share()),
+            None => (&self.options.gpu_devices, 0),
         };
-        std::iter::from_fn(next).take(wanted).collect()
+        let taken = |device| self.gpu_users(device).iter().map(|key| self.engines[key].0.gpu_share()).sum::<u64>();
+        devices.iter().filter(|&device| taken(device) <= taken_max).take(wanted).cloned().collect()
     }
 
     fn launch(&mut self, mut launch: Launch, listen: Option<IpAddr>) {
         launch.desk.iter_mut().for_each(|pass| pass.address.clone_from(&self.address));
         launch.badge.iter_mut().for_each(|badge| badge.address.clone_from(&self.all_addresses));
         let (key, wanted) = (launch.key, self.join.offer.gpus_for(&launch.needs) as usize);
-        let devices = self.free_gpus(wanted, launch.needs.gpu_share());
+        let devices = self.gpus_for(&launch, wanted);
         if self.leaving || devices.len() < wanted {
             self.processes.report(Report::Unaccounted {
                 key,

@@ -57,6 +57,9 @@ pub struct Launch {
     /// For a blank engine, whose `bootstrap` is empty.
     pub desk: Option<Pass>,
     pub badge: Option<Badge>,
+    /// The engines of its host whose GPU it is to share.
+    #[serde(default)]
+    pub gpu_sharers: Vec<Key>,
     /// A hash of the run's team and its program's name.
     #[serde(skip)]
     pub program: Option<u64>,

@@ -453,7 +453,17 @@ impl<B: Backend> Scheduler<B> {
             (run.other_version.is_none(), run.other_version.as_deref().unwrap_or(VERSION).into());
         let program = run.program;
         let (delay, badge) = (run.waiting(key.engine).delay, self.badge(key.session, key.engine, key));
-        let launch = Launch { key, version, needs: needs.clone(), bootstrap, delay, desk: None, badge, program };
+        let launch = Launch {
+            key,
+            version,
+            needs: needs.clone(),
+            bootstrap,
+            delay,
+            desk: None,
+            badge,
+            gpu_sharers: Vec::new(),
+            program,
+        };
         let placement = match self.limits.full(needs, |among| self.stock.places_among(among)) {
             _ if may_be_blank && self.stock.take(key, needs) => Placement::Started,
             Some(full) => full,

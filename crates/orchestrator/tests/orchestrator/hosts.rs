@@ -47,6 +47,28 @@ async fn engines_go_to_hosts_that_fit_and_have_their_gpus_to_themselves() {
     assert_eq!(stage.started(6).await.devices, "2");
 }
 
+fn part_of_a_gpu(thousandths: u64) -> Needs {
+    Needs { gpu_thousandths: Some(thousandths), ..gpus(1) }
+}
+
+#[tokio::test]
+async fn a_restarted_orchestrator_learns_which_engines_share_a_gpu() {
+    let (stage, mut orchestrator) = (Stage::new(), Orchestrator::start(Vec::new()).await);
+    let _host = join(&orchestrator, &stage, "--gpu-devices 0,1");
+    let mut run = orchestrator.run();
+    for (engine, device) in [(1, "0"), (2, "0"), (3, "1")] {
+        run.start_eventually(engine, part_of_a_gpu(500)).await;
+        assert_eq!(stage.started(engine).await.devices, device);
+    }
+    stage.finish(2);
+    run.expect_exit(2).await;
+
+    orchestrator.restart().await;
+    assert!(matches!(run.start_eventually(4, gpus(1)).await, Notice::Queued { .. }));
+    stage.finish(3);
+    assert_eq!(stage.started(4).await.devices, "1");
+}
+
 #[tokio::test]
 async fn a_host_needs_the_token_for_hosts() {
     let (stage, orchestrator) = (Stage::new(), Orchestrator::start(Vec::new()).await);

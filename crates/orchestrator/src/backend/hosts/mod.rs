@@ -5,9 +5,6 @@
 
 mod health;
 mod placement;
-mod shares;
-
-pub(crate) use shares::fullest_with_room;
 
 use super::{Backend, Key, Launch, Placement, Report, Reports};
 use crate::protocol::{Reply, Session};
@@ -47,6 +44,9 @@ pub(crate) struct Join {
     pub offer: Offer,
     /// Those that it runs already.
     pub engines: Vec<(Key, Needs)>,
+    /// Those of them that use each of its GPUs.
+    #[serde(default)]
+    pub gpu_users: Vec<Vec<Key>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -180,7 +180,8 @@ impl Table {
         let mut machine = Machine::new(join.offer);
         for (key, needs) in join.engines {
             self.locations.insert(key, self.connections);
-            machine.add(key, needs.clone());
+            let sharers = join.gpu_users.iter().find(|users| users.contains(&key));
+            machine.add(key, needs.clone(), sharers.map_or(&[], Vec::as_slice));
             self.report(Report::Found { key, needs });
         }
         self.hosts.insert(
@@ -302,10 +303,11 @@ impl Backend for Hosts {
         let begins_at = fleet.now + launch.delay;
         table.locations.insert(launch.key, id);
         let machine = table.machine_of(launch.key).expect("it was chosen");
-        machine.add(launch.key, launch.needs.clone());
+        let gpu_sharers = machine.gpu_sharers_for(&launch.needs);
+        machine.add(launch.key, launch.needs.clone(), &gpu_sharers);
         launch.program.inspect(|&program| machine.note_program(program));
         machine.health.launched(launch.key, begins_at);
-        table.send(id, ToHost::Launch(Box::new(launch.clone())));
+        table.send(id, ToHost::Launch(Box::new(Launch { gpu_sharers, ..launch.clone() })));
         Placement::Started
     }
 

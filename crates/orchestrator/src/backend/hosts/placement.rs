@@ -88,10 +88,11 @@ impl Machine {
         self.engines.keys().copied()
     }
 
-    pub fn add(&mut self, key: Key, needs: Needs) {
+    pub fn add(&mut self, key: Key, needs: Needs, gpu_sharers: &[Key]) {
         self.used = sum(self.used, self.offer.taken_by(&needs));
-        if let Some(device) = self.shared_gpu_for(&needs) {
-            self.shared_gpus[device].insert(key, needs.gpu_share());
+        if let Some(device) = self.shared_gpus.iter_mut().find(|it| gpu_sharers.iter().any(|key| it.contains_key(key)))
+        {
+            device.insert(key, needs.gpu_share());
             self.used[GPUS] -= 1;
         } else if needs.gpu_share() < Needs::WHOLE_GPU {
             self.shared_gpus.push([(key, needs.gpu_share())].into());
@@ -113,8 +114,14 @@ impl Machine {
         self.shared_gpus.retain(|sharers| !sharers.is_empty());
     }
 
-    fn shared_gpu_for(&self, needs: &Needs) -> Option<usize> {
-        super::fullest_with_room(self.shared_gpus.iter().map(|it| it.values().sum()).enumerate(), needs.gpu_share())
+    /// The fullest that has room for its share.
+    fn shared_gpu_for(&self, needs: &Needs) -> Option<&BTreeMap<Key, u64>> {
+        let taken = |device: &&BTreeMap<Key, u64>| device.values().sum::<u64>();
+        self.shared_gpus.iter().rev().filter(|it| taken(it) + needs.gpu_share() <= Needs::WHOLE_GPU).max_by_key(taken)
+    }
+
+    pub fn gpu_sharers_for(&self, needs: &Needs) -> Vec<Key> {
+        self.shared_gpu_for(needs).into_iter().flat_map(BTreeMap::keys).copied().collect()
     }
 
     fn has_room(&self, needs: &Needs, mut taken: Amounts) -> bool {
@@ -251,7 +258,7 @@ mod tests {
         let mut machine =
             Machine::new(Offer { tags, os: "linux".into(), amounts: [8, cpus, 100, 100, gpus], ..Offer::default() });
         for (engine, needs) in (0..).zip(running) {
-            machine.add(Key { session: Session(0), engine }, needs.clone());
+            machine.add(Key { session: Session(0), engine }, needs.clone(), &machine.gpu_sharers_for(needs));
         }
         machine
     }

@@ -300,6 +300,7 @@ impl Stock {
         self.last_machine += 1;
         let key = Key { session: desk.session, engine: self.last_machine };
         let launch = Launch {
+            gpu_sharers: Vec::new(),
             key,
             version: crate::protocol::VERSION.into(),
             needs: needs.clone(),
