@@ -47,7 +47,8 @@ impl Execution {
             return None;
         };
         let may_wait = needs.gpus.is_some() && !self.single && !step.contents.has(Contents::DEFERS);
-        if !may_wait || self.item_numbers(id).is_empty() || !self.needs_around(id)?.has_gpus() {
+        // Needs that can't be evaluated fail the step at once.
+        if !may_wait || self.item_numbers(id).is_empty() || !self.evaluator(id).needs(needs).ok()?.has_gpus() {
             return None;
         }
         let mut commands = self.plans[&body].steps.iter().filter(|step| step.contents.has(Contents::COMMAND));

@@ -278,3 +278,9 @@ fn retries_in_a_pool_are_counted_across_its_engines() {
     folder.start_body(body, "").ends("failed");
     assert_eq!(folder.tally("tried"), 5);
 }
+
+#[test]
+fn an_item_that_asks_for_fewer_than_no_gpus_fails_by_name() {
+    let body = r#"range(1) | each(n => exec(["true"]) on engine(gpus: n - 1)) | stdout()"#;
+    Folder::new().start_body(body, "").ends("failed").assert_says("`gpus` must be at least 0");
+}
