@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 const FILE_OVERHEAD_BYTES: usize = 3 * size_of::<Piece>();
 
 pub struct Keep {
-    all: Glob,
+    pub all: Glob,
     /// Each glob that must match, with the exclusions.
     required: Vec<(Bytes, Glob)>,
     /// The files that this matches are `emit`'s to give.

@@ -110,3 +110,18 @@ fn files_that_differ_between_items_are_named_as_the_cause_of_another_start() {
         format!(r#"range(2) | each(n => items([n]) | {ask}, files: "{{n}}" | bytes() | file("in"))) | stdout()"#);
     assert_eq!(folder.start_body(&body, "").succeeds().stderr.matches("as `item_files`").count(), 1);
 }
+
+#[test]
+fn a_kept_hard_link_is_not_rewritten_by_the_next_item() {
+    let folder = Folder::new();
+    // Each item's `b` waits behind its `a`, which isn't read until both items have been answered.
+    let script = r#"at=$(cut -d'"' -f6 <<< "$line"); head -c 40000000 /dev/zero > $at/a; cat $at/in > reused
+        ln reused $at/b; if [ $(tally answered) -ge 2 ]; then release reader; fi; echo 1"#;
+    let ask = worker(&folder, script);
+    let call = format!(r#"items([n]) | {ask}, item_files: "item {{n}};" | bytes() | file("in"), keep: ["a", "b"])"#);
+    let body = format!(
+        r#"range(2) | each(n => {{ let it = {call} on pool(size: 1); it.files | each(f => f.data) }}, width: 2)
+        | sh('''hold reader; tr -d '\0' ''') | stdout()"#
+    );
+    assert_eq!(folder.start_body(&body, "--memory 64MiB").succeeds().text(), "item 0;item 1;");
+}

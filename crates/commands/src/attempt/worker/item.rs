@@ -3,7 +3,9 @@
 
 use crate::attempt::folder::Folder;
 use crate::attempt::{Attempt, Feeds, Step, failure, trouble};
-use offshoot_os::{PathHandle, file_identity, file_mode, set_file_mode, set_modified};
+use offshoot_filetree::Glob;
+use offshoot_os::{PathHandle, file_identity, file_mode, name_count, set_file_mode, set_modified};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -12,17 +14,19 @@ pub struct ItemFolder {
     pub folder: Folder,
     /// What the worker knows it by. No two are alike, since it may remember files by their paths.
     name: String,
+    kept: Glob,
 }
 
 impl ItemFolder {
     /// `None` unless the attempt is a worker's item that takes or gives files.
-    pub async fn create(attempt: &Arc<Attempt>) -> Step<Option<Self>> {
+    pub async fn create(attempt: &Arc<Attempt>, kept: &Glob) -> Step<Option<Self>> {
         let spec = &attempt.spec;
         if !spec.worker || !spec.item_files && spec.keep.is_empty() && spec.keep_optional.is_empty() {
             return Ok(None);
         }
         let folder = Folder::create(attempt, None).await?;
-        Ok(Some(Self { name: format!("item-{}", folder.root.file_name().unwrap_or_default().display()), folder }))
+        let name = format!("item-{}", folder.root.file_name().unwrap_or_default().display());
+        Ok(Some(Self { folder, name, kept: kept.clone() }))
     }
 
     pub async fn lay_out(&self, attempt: &Attempt, feeds: Feeds) -> Step<()> {
@@ -45,8 +49,35 @@ impl ItemFolder {
             true => attempt.resources.on_disk(move || move_into_new_folders(&from, &to)).await,
             false => rename(attempt, from, to).await,
         };
-        moved.map_err(|error| failure("the worker must leave its item's `folder` where it is", error))
+        moved.map_err(|error| failure("the worker must leave its item's `folder` where it is", error))?;
+        let (kept, work, copy) = (self.kept.clone(), self.folder.work(), self.folder.root.join("copy"));
+        let copied = attempt.resources.on_disk(move || copy_linked_files(&kept, &work, &copy)).await;
+        copied.map_err(|error| failure("the files to keep could not be collected", error))
     }
+}
+
+/// A file that has a name elsewhere too could be rewritten for the worker's next item before it has been read.
+fn copy_linked_files(kept: &Glob, work: &Path, copy: &Path) -> io::Result<()> {
+    let mut linked = BTreeMap::new();
+    for found in kept.walk(work, None) {
+        let found = found?;
+        if found.metadata.is_file() && name_count(&found.metadata) > 1 {
+            let (_, paths) = linked.entry(file_identity(&found.metadata).inode).or_insert((found.metadata, Vec::new()));
+            paths.push(found.on_disk);
+        }
+    }
+    for (metadata, paths) in linked.values().filter(|(it, paths)| name_count(it) > paths.len() as u64) {
+        io::copy(&mut fs::File::open(&paths[0])?, &mut fs::File::create_new(copy)?)?;
+        set_modified(copy, file_identity(metadata).modified_ns)?;
+        // The copy is the engine's own, so it must not be set-user-id.
+        set_file_mode(copy, file_mode(metadata) & 0o777)?;
+        for path in paths {
+            fs::remove_file(path)?;
+            fs::hard_link(copy, path)?;
+        }
+        fs::remove_file(copy)?;
+    }
+    Ok(())
 }
 
 async fn rename(attempt: &Attempt, from: PathBuf, to: PathBuf) -> io::Result<()> {

@@ -43,7 +43,7 @@ impl Attempt {
         keep: Keep,
         mut inbox: Inbox,
     ) -> Step<i64> {
-        let item = ItemFolder::create(self).await?;
+        let item = ItemFolder::create(self, &keep.all).await?;
         let run = async {
             if let Some((item, feeds)) = item.as_ref().zip(inbox.take_feeds(&self.spec, CommandOption::ItemFiles)) {
                 item.lay_out(self, feeds).await?;
