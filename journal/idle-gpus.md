@@ -31,3 +31,27 @@ The first version counted the items that wait in each pool. In a pipeline those 
 split swung between 3 to 1 and 1 to 3. There it now goes by how many items each pool has had.
 
 The first version of the run-ahead woke the `each` only when the root spoke. It took 22.6 s, with four loads.
+
+## On real processes
+
+One run each, on a busy machine, with sleeping workers.
+
+| Case | Result |
+|---|---|
+| Two equal models on four GPUs, 250 items, 50 s at best | 2 to 2 from 10 s on, 57.6 s, six loads |
+| The same, with the second three times as slow as the first | 1 to 3 from 15 s on, 59.7 s, seven loads |
+| Six engines behind a source that is quiet for 50 s | Down to one within 15 s of the start, or to none with GPUs |
+| Two models on one GPU behind a slower step, 40 items | 14 engines in turn: a pool that is empty for a moment gives its GPU up |
+
+## Who shares a device
+
+At first the orchestrator and the host's agent each chose the fullest device with room, and were taken to agree. They broke ties
+differently, and a restarted orchestrator packed the running engines afresh. With a half on each of two devices it saw a free one,
+the agent refused the engine, and the host was passed over as failing. Now the orchestrator alone chooses, and names the engines to
+share with. An agent that joins says who shares.
+
+## A worker's hard links
+
+Kept files are read while the worker has its next item. One that linked a reused file into each item's folder rewrote the earlier
+item's output. Holding the worker until the files are read would idle it behind a slow reader, so a kept file that has a name
+elsewhere is copied first.
