@@ -43,9 +43,10 @@ impl Packer<'_> {
     }
 }
 
-pub fn pack(folder: &Path, give: &mut dyn FnMut(Bytes) -> io::Result<()>) -> io::Result<()> {
+/// A link that leads into `work` by an absolute path becomes relative, since the next attempt works elsewhere.
+pub fn pack(folder: &Path, work: &Path, give: &mut dyn FnMut(Bytes) -> io::Result<()>) -> io::Result<()> {
     let mut packer = Packer { pieces: Vec::new(), bytes: 0, give };
-    for entry in TreeReader::new(everything().walk(folder, None), FileForm::Tree, 0) {
+    for entry in TreeReader::new(everything().walk(folder, None), FileForm::Tree, 0).leaving(work.to_owned()) {
         let Entry { header, body } = entry?;
         packer.add(header.to_piece())?;
         if let Body::OnDisk(path, metadata) = body {

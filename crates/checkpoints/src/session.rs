@@ -91,12 +91,12 @@ impl Session {
     }
 
     /// Saves it with the starts of the transcripts, which have these lengths. Trying again won't help if the error is
-    /// `InvalidInput`.
-    pub fn save(&mut self, snapshot: &Snapshot, transcripts: [(&File, u64); 2]) -> io::Result<()> {
+    /// `InvalidInput`. `work` is the working folder as the command sees it.
+    pub fn save(&mut self, snapshot: &Snapshot, work: &Path, transcripts: [(&File, u64); 2]) -> io::Result<()> {
         let earlier = self.saved.take().map_or_else(|| self.ask(Request::Open).map(|_| Manifest::default()), Ok)?;
         self.await_turn()?;
         let mut upload = Upload { session: self, known: earlier.packs().collect(), waiting: vec![], sent: vec![] };
-        pack(&snapshot.folder, &mut |pack| upload.add(pack))?;
+        pack(&snapshot.folder, work, &mut |pack| upload.add(pack))?;
         let (files, mut printed) = (upload.finish()?, earlier.printed);
         snapshot.verify()?;
         for (packs, (file, length)) in printed.iter_mut().zip(transcripts) {

@@ -64,12 +64,13 @@ fn kept_files_have_the_earlier_checkpoints_and_modes_and_lack_the_inputs_that_we
     ["todo/1", "todo/2", "gone/deep/1", "emptied/1.txt"].iter().for_each(|it| folder.write(&format!("in/{it}"), "x"));
     let script = r#"if [ ! -e ckpt/2 ]; then
             mkdir done; mv todo/1 done; rm -r gone emptied/1.txt; chmod 700 todo; chmod 500 done
+            ln -s "$PWD/done/1" link
             for n in 1 2; do echo $n > new; mv new ckpt/$n; done; exit 1
         fi
-        test -d emptied; test ! -e gone; stat -c %a todo done"#;
+        test -d emptied; test ! -e gone; test -e link; rm link; stat -c %a todo done"#;
     let body = format!(
         r#"let job = sh('''{script}''', files: read_files("in/**"), checkpoint: ["ckpt/*"], retries: 1,
-            keep: ["ckpt", "todo", "done"], keep_optional: ["gone", "emptied/*.txt"])
+            keep: ["ckpt", "todo", "done"], keep_optional: ["link", "gone", "emptied/*.txt"])
         job.files | write_files("kept"); job.stdout | stdout()"#
     );
     assert_eq!(folder.start_body(&body, "").succeeds().text(), "700\n500\n");

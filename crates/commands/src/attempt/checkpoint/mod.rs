@@ -214,8 +214,13 @@ impl Saver {
             } => turn?,
             _ = self.attempt.checkpointing.is_over.wait() => return Err(io::Error::other("--grace ended first")),
         };
+        let work = self.attempt.as_seen(self.work.clone());
         let save = move || {
-            lock(&session).save(&taken.snapshot, [(&stdout.file, taken.printed[0]), (&stderr.file, taken.printed[1])])
+            lock(&session).save(
+                &taken.snapshot,
+                &work,
+                [(&stdout.file, taken.printed[0]), (&stderr.file, taken.printed[1])],
+            )
         };
         on_thread(save).await
     }
