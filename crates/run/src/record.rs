@@ -35,6 +35,9 @@ pub struct Record {
     /// The working directory is the run's own and is backed up in the store, so any replica can make it again.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_movable: bool,
+    /// Its first root was confined, and so must every later one be.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_isolated: bool,
     /// Of its page at the service that began it.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub url: String,

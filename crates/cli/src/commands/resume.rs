@@ -106,6 +106,11 @@ pub fn resume(
     if let Some(cancelled) = ended.clone().filter(|_| briefing.is_none() && !offshoot_run::is_interrupted(state)) {
         return Ok(cancelled);
     }
+    if record.is_isolated && briefing.as_ref().is_none_or(|briefing| briefing.confinement.is_none()) {
+        return Err(Error::invalid(
+            "this run is isolated, so only a service with --isolate can carry it on. Use `offshoot submit --resume` there",
+        ));
+    }
     let mut merged = record.latest_options(state)?;
     let changed = merged.override_with(given);
     let options = offshoot_run::Options { again, ..merged.parse()? };

@@ -73,6 +73,7 @@ fn prepare(args: &Args, options: Options, id: String, state: &Path, treatments: 
         umask,
         sent_secrets,
         is_movable: movable.is_some(),
+        is_isolated: briefing.as_ref().is_some_and(|briefing| briefing.confinement.is_some()),
         url: args.url.clone().unwrap_or_default(),
         announces_take_overs: briefing.as_ref().is_some_and(|briefing| briefing.bulletin.is_some()),
     };

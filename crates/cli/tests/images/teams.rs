@@ -182,6 +182,8 @@ fn what_cannot_be_isolated_is_refused() {
     wait_for(|| host.log().find("joined"));
     teams.serve(&format!("--orchestrator {url} --orchestrator-token-file runs-token"));
     teams.assert_says("red", r#"(sh('''cat "$HERE/private"''') on engine()) | stdout()"#, "", 1, "must be isolated");
+    let resume = format!("resume {}", teams.site.shell("printf %s data/runs/*/state"));
+    assert!(teams.site.offshoot(&resume).ends_with(2).contains("this run is isolated"));
     let overlapping = teams.site.offshoot("serve --isolate --listen 127.0.0.1:0 --data reds/data --allow $HERE/reds");
     assert!(overlapping.ends_with(2).contains("own --data"));
 }
