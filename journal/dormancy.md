@@ -109,6 +109,7 @@ What went wrong on the way:
 - A finished job whose engine its parent has released is lost with that parent.
 - A fault between a spend and the journalling of the next token loses the attempt.
 - A piece of log that the root had saved, but not confirmed, is logged again. Events show a thaw as a new attempt.
+- Only the end of a log is kept [for a root that lacks it](bugs/thawed-log-has-gap.md). A larger gap is marked.
 - A fresh start doesn't wait until the frozen attempt that it replaces is gone, so it may find a port taken.
 - Only a program with a `once` or `live` command checks whether its state is a copy. Another's copy may thaw an attempt that the original
   has superseded, if the order to end it was lost.

@@ -152,7 +152,7 @@ impl Engine {
                 }
                 self.execution.streams_mut().set_digests(Default::default());
             }
-            Input::Logged { id } => self.coordinator().on_saved(id),
+            Input::Logged { id, place } => self.coordinator().on_logged(id, place),
             Input::Notice(notice) => self.coordinator().on_notice(notice),
             Input::Request { id, request } => self.coordinator().on_request(id, request),
             Input::Tick if self.life == Life::ShuttingDown(None) && self.grace.take_ask(self.now) => {
@@ -526,6 +526,7 @@ fn serves_log(action: &Action) -> bool {
         Action::Advise(_)
         | Action::Log { .. }
         | Action::Attach { .. }
+        | Action::MendLog { .. }
         | Action::Reply { .. }
         | Action::Forget(_)
         | Action::Exit { .. } => true,

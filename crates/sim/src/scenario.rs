@@ -256,6 +256,7 @@ fn draw_tape_limits(dice: &mut Dice, lease: Duration) -> TapeLimits {
     let mut size = || if dice.percent(15) { dice.magnitude(16..=16 << 10) } else { 1 << 30 };
     TapeLimits {
         allowance_bytes: size(),
+        log_bytes_max: 1024,
         bytes_max: size(),
         bytes_a_second: dice.one_of([0, 100, 5_000_000]),
         offer_after: dice.one_of([Duration::ZERO, Duration::ZERO, lease / 1000, lease / 4]),

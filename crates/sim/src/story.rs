@@ -19,6 +19,7 @@ const PLAIN_TAPES: TapeLimits = TapeLimits {
     allowance_bytes: 4096,
     bytes_a_second: 0,
     bytes_max: 1 << 20,
+    log_bytes_max: 1024,
     result_time: Duration::from_secs(20),
     dormancy: DORMANCY_MAX,
 };

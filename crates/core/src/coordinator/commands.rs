@@ -2,7 +2,7 @@
 
 use super::Coordinator;
 use crate::wire::{Begun, FromRoot};
-use crate::{Action, CommandEnding, EngineId, Event, Finished, Memo, Time};
+use crate::{Action, CommandEnding, EngineId, Event, Finished, LogPlace, LogTail, Memo, Time};
 use offshoot_graph::{Attachment, Findings, Usage};
 
 pub(super) struct RunningCommand {
@@ -78,11 +78,26 @@ impl Coordinator {
     }
 
     pub(super) fn on_attachment(&mut self, from: super::Peer, command: u64, piece: Box<Attachment>) {
-        let receipt = FromRoot::Logged { id: command };
+        let receipt = FromRoot::Logged { id: command, place: None };
         let running = self.commands.get(&(from.id, command)).map(|it| (it.name.clone(), it.attempt));
         let Some((name, attempt)) = running else { return self.tell(from, receipt) };
         let id = self.on_receipt(from, receipt);
         self.outbox.act(Action::Attach { id, name, attempt, piece });
+    }
+
+    pub(super) fn on_log_tail(&mut self, from: super::Peer, command: u64, names: Vec<String>, tail: Box<LogTail>) {
+        let Some(attempt) = self.own_log_attempt(from.id, command) else { return };
+        let id = self.on_receipt(from, FromRoot::LogMended { id: command, place: None });
+        self.outbox.act(Action::MendLog { id, names, attempt, tail });
+    }
+
+    pub fn on_logged(&mut self, id: u64, last: Option<LogPlace>) {
+        if let Some((_, FromRoot::Logged { place, .. } | FromRoot::LogMended { place, .. })) =
+            self.receipts.get_mut(&id)
+        {
+            *place = last;
+        }
+        self.on_saved(id);
     }
 
     pub(super) fn has_commands_on(&self, engine: EngineId) -> bool {

@@ -292,6 +292,7 @@ impl Coordinator {
                 self.on_command_finished(from.id, id, outcome, reason, (exit_code, *usage, findings), finished)
             }
             ToRoot::Log { id, name, text } => self.on_log(from, id, name, text),
+            ToRoot::MendLog { id, names, tail } => self.on_log_tail(from, id, names, tail),
             ToRoot::Attach { id, piece } => self.on_attachment(from, id, piece),
             ToRoot::Mask { id, text } => self.tell(from, FromRoot::Masked { id, text: (self.mask)(text) }),
             ToRoot::Saved { had_live_command } => self.on_last_output_saved(from.id, had_live_command),
@@ -335,7 +336,7 @@ impl Coordinator {
     }
 
     fn on_log(&mut self, from: Peer, command: u64, name: String, text: Bytes) {
-        let id = self.on_receipt(from, FromRoot::Logged { id: command });
+        let id = self.on_receipt(from, FromRoot::Logged { id: command, place: None });
         let attempt = self.own_log_attempt(from.id, command).unwrap_or_else(|| *self.log_attempt(&name));
         self.outbox.act(Action::Log { id, of: (from.id, command), name, attempt, text });
     }

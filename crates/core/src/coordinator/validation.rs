@@ -53,6 +53,7 @@ impl Coordinator {
             | ToRoot::CommandFinished { .. }
             | ToRoot::Log { .. }
             | ToRoot::Attach { .. }
+            | ToRoot::MendLog { .. }
             | ToRoot::Mask { .. }
             | ToRoot::Saved { .. }
             | ToRoot::Leaving

@@ -473,7 +473,8 @@ impl Execution {
         self.commands.node_of(command).filter(|&id| matches!(self.command(id).stage, Stage::Claiming))
     }
 
-    pub(super) fn on_logged(&mut self, command: u64) {
+    pub(super) fn on_logged(&mut self, command: u64, place: Option<crate::LogPlace>) {
+        self.tell_tape(command, crate::TapeOrder::Logged(place));
         let running = self.commands.node_of(command);
         let awaited = running.is_some_and(|id| std::mem::take(&mut self.command(id).logging));
         if awaited || self.commands.stopped(command).is_some() {

@@ -117,7 +117,8 @@ impl Execution {
         }
         match message {
             FromRoot::Claimed { id }
-            | FromRoot::Logged { id }
+            | FromRoot::Logged { id, .. }
+            | FromRoot::LogMended { id, .. }
             | FromRoot::Secrets { id, .. }
             | FromRoot::Image { id, .. }
             | FromRoot::Masked { id, .. }

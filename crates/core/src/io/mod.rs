@@ -19,7 +19,7 @@ pub use report::{
     Wait,
 };
 pub use settings::{Limits, Settings};
-pub use tapes::{InputStamp, TapeNews, TapeOrder, TokenId};
+pub use tapes::{InputStamp, LogPlace, LogTail, LoggedPiece, TapeNews, TapeOrder, TokenId};
 
 use crate::Message;
 use bytes::Bytes;
@@ -94,6 +94,7 @@ pub enum Input {
     /// Root only: answers an [`Action::Log`].
     Logged {
         id: u64,
+        place: Option<LogPlace>,
     },
     /// Root only: from the user. It is answered by an [`Action::Reply`].
     Request {
@@ -162,6 +163,13 @@ pub enum Action {
         name: String,
         attempt: u32,
         text: Bytes,
+    },
+    /// Root only: add what the log lacks of a thawed attempt's. `names` has each step's log. It is answered as a log is.
+    MendLog {
+        id: u64,
+        names: Vec<String>,
+        attempt: u32,
+        tail: Box<LogTail>,
     },
     /// Root only: save a piece of a command's file. It is answered as a log is.
     Attach {

@@ -1,8 +1,10 @@
 //! What a core and its [`crate::Recorder`] say to one another. An engine without one has none of it.
 
 use crate::checkpoints::Pos;
+use bytes::Bytes;
 use offshoot_fleet::RunnerId;
 use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
 
 /// Stands for one chance to thaw an attempt. Unique within a run. It is stored, so the order of its fields is a format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,6 +23,32 @@ impl Default for InputStamp {
     }
 }
 
+/// The last record of the run's log when a root confirmed a piece. A log that has this record has that piece, and all
+/// earlier ones of its attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogPlace {
+    pub offset: u64,
+    pub checksum: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LoggedPiece {
+    /// How many of the command's steps had ended.
+    pub step: usize,
+    pub text: Bytes,
+    /// `None` if the log had no record yet.
+    pub place: Option<LogPlace>,
+}
+
+/// The end of what roots have confirmed of an attempt's log.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LogTail {
+    /// Of the last piece that is no longer kept.
+    pub dropped: Option<LogPlace>,
+    pub dropped_step: usize,
+    pub pieces: VecDeque<LoggedPiece>,
+}
+
 #[derive(Debug)]
 pub enum TapeOrder {
     /// Comes just before the spawn of a command that may lie dormant. `basis` is a digest of all that it rests on but
@@ -33,6 +61,10 @@ pub enum TapeOrder {
     Stamp { input: usize, stamp: InputStamp },
     /// Answers [`TapeNews::Matched`] in place of a `Go`, if the token had been spent before.
     Discard,
+    /// Comes just before [`crate::CommandOrder::LogSaved`].
+    Logged(Option<LogPlace>),
+    /// Answers [`TapeNews::LogTail`].
+    LogMended(Option<LogPlace>),
 }
 
 #[derive(Debug)]
@@ -43,4 +75,6 @@ pub enum TapeNews {
     Matched { id: u64 },
     /// The attempt can no longer be thawed.
     Withdrawn(TokenId),
+    /// The command has thawed, and the root is to add what its log lacks of this.
+    LogTail { id: u64, tail: Box<LogTail> },
 }

@@ -4,6 +4,7 @@
 //! feeds and reads from offset 0. `journal/dormancy.md` has the contract that a driver must meet.
 
 mod intake;
+mod recent_log;
 mod reel;
 mod tape;
 
@@ -17,6 +18,8 @@ pub use offshoot_fleet::DORMANCY_MAX;
 
 /// Each core numbers its commands from 1, so those of each get a range of the runner's numbers.
 const NUMBERS_A_CORE: u64 = 1 << 44;
+/// The most that is kept of one attempt's log, which is sent as one message.
+const RECENT_LOG_BYTES_MAX: u64 = 256 << 10;
 
 /// Any values give right answers.
 #[derive(Clone, Debug)]
@@ -28,6 +31,8 @@ pub struct TapeLimits {
     pub bytes_a_second: u64,
     /// Of all tapes together.
     pub bytes_max: u64,
+    /// The memory for the ends of all attempts' logs.
+    pub log_bytes_max: u64,
     /// How long a result is kept once the core has it. More than a lease, as its parent may be dead already.
     pub result_time: Time,
     /// At most [`DORMANCY_MAX`].
@@ -90,6 +95,7 @@ pub struct Recorder {
     /// The attempts of earlier cores that the present one has taken up, by its own numbers.
     adopted: BTreeMap<u64, u64>,
     taped_bytes: u64,
+    log_bytes: u64,
     /// No tape needs a tick before this.
     due: Time,
     actions: Actions,
@@ -99,7 +105,19 @@ impl Recorder {
     pub fn new(runner: RunnerId, limits: TapeLimits) -> Self {
         let (tapes, adopted, actions) = Default::default();
         let due = Time::MAX;
-        Self { runner, limits, base: 0, last_token: 0, next: None, tapes, adopted, taped_bytes: 0, due, actions }
+        Self {
+            runner,
+            limits,
+            base: 0,
+            last_token: 0,
+            next: None,
+            tapes,
+            adopted,
+            taped_bytes: 0,
+            log_bytes: 0,
+            due,
+            actions,
+        }
     }
 
     /// Call it after each of the others, until it gives `None`.
@@ -127,12 +145,27 @@ impl Recorder {
                 let token = self.new_token();
                 self.change(attempt, |tape, out| tape.thaw(now, token, out));
             }
+            CommandOrder::Tape(TapeOrder::Logged(place)) => {
+                let bytes_max = self.log_share(attempt);
+                self.change(attempt, |tape, _| tape.on_logged(place, bytes_max));
+            }
+            CommandOrder::Tape(TapeOrder::LogMended(place)) => {
+                let bytes_max = self.log_share(attempt);
+                self.change(attempt, |tape, _| tape.on_log_mended(place, bytes_max));
+            }
             order if self.tapes.contains_key(&attempt) => {
                 self.change(attempt, |tape, out| tape.on_order(now, order, out))
             }
             CommandOrder::Tape(_) => {}
             order => self.actions.push_back(RecorderAction::Order { attempt, order }),
         }
+    }
+
+    /// How much of its log an attempt may keep.
+    fn log_share(&self, attempt: u64) -> u64 {
+        let Some(tape) = self.tapes.get(&attempt) else { return 0 };
+        let left = self.limits.log_bytes_max - (self.log_bytes - tape.recent_log.bytes());
+        left.min(self.limits.log_bytes_max / self.tapes.len() as u64).min(RECENT_LOG_BYTES_MAX)
     }
 
     fn spawn(&mut self, now: Time, id: u64, mut spec: Box<CommandSpec>) {
@@ -208,9 +241,10 @@ impl Recorder {
     /// Every change to a tape goes through here, which keeps the totals and drops a tape that is over.
     fn change(&mut self, attempt: u64, change: impl FnOnce(&mut Tape, &mut Actions)) {
         let Some(tape) = self.tapes.get_mut(&attempt) else { return };
-        let (bytes, id) = (tape.bytes(), tape.id());
+        let (bytes, log_bytes, id) = (tape.bytes(), tape.recent_log.bytes(), tape.id());
         change(tape, &mut self.actions);
         self.taped_bytes = self.taped_bytes - bytes + tape.bytes();
+        self.log_bytes = self.log_bytes - log_bytes + tape.recent_log.bytes();
         self.due = self.due.min(tape.due(&self.limits));
         if let Some(id) = id.filter(|_| tape.id().is_none()) {
             self.adopted.remove(&id);

@@ -1,10 +1,11 @@
 //! All that has passed between one attempt and its cores, and whether a later core may thaw it.
 
 use super::intake::{Intake, Verdict};
+use super::recent_log::RecentLog;
 use super::reel::{Reel, Step};
 use super::{Actions, Clip, RecorderAction, TapeLimits, tell};
 use crate::checkpoints::Pos;
-use crate::{CommandOrder, Input, TapeNews, TapeOrder, Time, TokenId};
+use crate::{CommandOrder, Input, LogPlace, TapeNews, TapeOrder, Time, TokenId};
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, OptionKind, Piece, Usage};
 
 const OUTPUTS: [CommandOutput; 3] = [CommandOutput::Stdout, CommandOutput::Stderr, CommandOutput::Files];
@@ -54,6 +55,9 @@ pub(super) struct Tape {
     outputs: [Reel; 3],
     /// The piece of its log that no core has confirmed.
     log: Option<CommandEvent>,
+    /// The step that printed that piece.
+    log_step: usize,
+    pub recent_log: RecentLog,
     /// Of the steps that have been accepted.
     statuses: Vec<i64>,
     has_exited: bool,
@@ -86,6 +90,8 @@ impl Tape {
             inputs: inputs.iter().map(|_| Intake::default()).collect(),
             outputs: std::array::from_fn(|output| Reel::new(live_from.map(|offsets| offsets[output]))),
             log: None,
+            log_step: 0,
+            recent_log: RecentLog::default(),
             statuses: Vec::new(),
             has_exited: false,
             usage: None,
@@ -160,6 +166,7 @@ impl Tape {
     /// Gives up the chance of a thaw.
     fn erase(&mut self, out: &mut Actions) {
         out.extend(self.bytes.take().map(|_| RecorderAction::Erase { attempt: self.attempt }));
+        self.recent_log = RecentLog::default();
         self.withdraw(out);
     }
 
@@ -251,6 +258,7 @@ impl Tape {
         self.started_at.iter_mut().for_each(|at| *at += now.saturating_sub(since));
         out.push_back(RecorderAction::Thaw { attempt: self.attempt });
         self.inputs.iter_mut().for_each(Intake::thaw);
+        self.recent_log.tail().into_iter().for_each(|tail| tell(TapeNews::LogTail { id, tail }, out));
         let closed = (0..self.inputs.len()).filter(|&input| self.inputs[input].is_closed);
         let events = closed
             .map(|input| CommandEvent::Closed { input })
@@ -261,6 +269,17 @@ impl Tape {
             .chain(self.usage.map(CommandEvent::Used));
         events.for_each(|event| self.report(event, out));
         self.serve(now, out);
+    }
+
+    pub fn on_logged(&mut self, place: Option<LogPlace>, bytes_max: u64) {
+        if let (Some(CommandEvent::Log(text)), Some(_)) = (&self.log, self.bytes) {
+            self.recent_log.add(self.log_step, text, place, bytes_max);
+        }
+    }
+
+    /// An empty piece stands for all before it, which have a new place.
+    pub fn on_log_mended(&mut self, place: Option<LogPlace>, bytes_max: u64) {
+        self.recent_log.add(self.log_step, &[], place, bytes_max);
     }
 
     pub fn on_order(&mut self, now: Time, order: CommandOrder, out: &mut Actions) {
@@ -311,7 +330,9 @@ impl Tape {
             _ if is_stopping => {}
             CommandEvent::Fed { input } => is_news &= self.inputs[input].on_fed(),
             CommandEvent::Closed { input } => self.inputs[input].is_closed = true,
-            CommandEvent::Log(_) | CommandEvent::Attached(_) => self.log = Some(event.clone()),
+            CommandEvent::Log(_) | CommandEvent::Attached(_) => {
+                (self.log, self.log_step) = (Some(event.clone()), self.statuses.len())
+            }
             CommandEvent::NextStep(status) => self.statuses.push(status),
             CommandEvent::Exited => (self.has_exited, is_news) = (true, is_news && self.reports_exit),
             CommandEvent::Found(ref findings) => self.findings = Some(findings.clone()),

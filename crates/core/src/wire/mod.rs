@@ -67,6 +67,7 @@ impl Body {
                 ToRoot::CommandStarted { .. }
                     | ToRoot::Log { .. }
                     | ToRoot::Attach { .. }
+                    | ToRoot::MendLog { .. }
                     | ToRoot::CommandFinished { .. }
                     | ToRoot::CommandsStopped
                     | ToRoot::Stopping { .. }
@@ -620,6 +621,12 @@ pub(crate) enum ToRoot {
         id: u64,
         piece: Box<offshoot_graph::Attachment>,
     },
+    /// [`FromRoot::LogMended`] answers.
+    MendLog {
+        id: u64,
+        names: Vec<String>,
+        tail: Box<crate::LogTail>,
+    },
 }
 
 impl ToRoot {
@@ -661,6 +668,7 @@ pub(crate) enum FromRoot {
     /// The command's last piece of log is saved.
     Logged {
         id: u64,
+        place: Option<crate::LogPlace>,
     },
     /// In the order asked for, or `None` if the run wasn't given one of them.
     Secrets {
@@ -740,4 +748,8 @@ pub(crate) enum FromRoot {
     },
     /// So are these, which passed through you.
     ForgetTokens(Vec<(Path, TokenId)>),
+    LogMended {
+        id: u64,
+        place: Option<crate::LogPlace>,
+    },
 }

@@ -349,9 +349,9 @@ impl Writers {
             journal::write(&store, order_queue, move |inputs| answering.hand_in(inputs), conclude, report);
         })?;
         let log = spawn("log", driver, move |driver| {
-            let saved = |ids: Vec<u64>| {
+            let saved = |ids: Vec<u64>, place| {
                 reporting::note_write();
-                driver.hand_in(ids.into_iter().map(|id| Input::Logged { id }));
+                driver.hand_in(ids.into_iter().map(|id| Input::Logged { id, place }));
             };
             let failed = |error: &io::Error| driver.hand_in([Input::Fault(write_fault("log", error))]);
             log_writer.run(printed_queue, echo, saved, failed).map_err(|error| write_fault("log", &error))

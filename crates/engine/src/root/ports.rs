@@ -84,6 +84,10 @@ impl Ports {
         _ = self.log.send(LogInput::Printed(Printed { id, name, attempt, text }));
     }
 
+    pub fn mend_log(&self, id: u64, names: Vec<String>, attempt: u32, tail: Box<offshoot_core::LogTail>) {
+        _ = self.log.send(LogInput::Thawed { id, names, attempt, tail });
+    }
+
     pub fn attach(&self, id: u64, name: String, attempt: u32, piece: Box<offshoot_graph::Attachment>) {
         _ = self.log.send(LogInput::Attached { id, name, attempt, piece });
     }

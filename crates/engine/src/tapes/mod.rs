@@ -22,7 +22,8 @@ const OFFER_AFTER: Duration = Duration::from_secs(2);
 /// A command that prints faster than settling would copy gives its chance up after this much.
 const ALLOWANCE_BYTES: u64 = 2 << 20;
 const TAPED_BYTES_MAX: u64 = 8 << 30;
-/// This part of the stream buffer's size stays in memory, and as much again may wait for the disk.
+/// This part of the stream buffer's size stays in memory, and as much again may wait for the disk. The ends of
+/// logs take as much at most.
 const FRESH_PARTS: u64 = 32;
 
 enum News {
@@ -89,6 +90,7 @@ impl Tapes {
             allowance_bytes: ALLOWANCE_BYTES,
             bytes_a_second: settings.limits.copy_bytes_a_worked_second,
             bytes_max: settings.limits.spool_bytes.min(TAPED_BYTES_MAX),
+            log_bytes_max: settings.limits.buffer_bytes / FRESH_PARTS,
             result_time: settings.lease * 2,
             dormancy: DORMANCY_MAX,
         };

@@ -312,8 +312,8 @@ impl World<'_> {
                 self.later(self.scenario.timing.disk, self.root, Task::Input(Input::Image { name, answer }))
             }
             Action::Event(event) => self.take_event(event),
-            Action::Log { id, .. } | Action::Attach { id, .. } => {
-                self.later(self.scenario.timing.disk, self.root, Task::Input(Input::Logged { id }))
+            Action::Log { id, .. } | Action::Attach { id, .. } | Action::MendLog { id, .. } => {
+                self.later(self.scenario.timing.disk, self.root, Task::Input(Input::Logged { id, place: None }))
             }
             Action::Reply { reply: Reply::Status(reports), .. } => self.phase.take_status(reports),
             Action::Reply { reply: Reply::Done, .. } => self.count("requests granted"),

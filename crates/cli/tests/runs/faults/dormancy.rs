@@ -146,6 +146,55 @@ fn outlive_the_root(setup: &str) {
     orchestrator.assert_is_all_that_is_left(&folder);
 }
 
+/// The job logs `1`, a secret that it reads as data, and the numbers from 2 to `last`. Its root is then lost, and the
+/// log is cut back to where it stood in the middle of that secret. Gives the lines of the job's log in the end.
+fn lose_the_end_of_the_log(last: u32) -> String {
+    let folder = Folder::new();
+    let orchestrator = Orchestrator::start(&folder, "true");
+    let program = r#"treatment main(key: Secret, last: String) {
+        sh("true", env: { KEY: key })
+        let job = sh('''printf '1\n%s' $(head -c 6 "$FOLDER/key") >&2; hold middle
+            { tail -c +7 "$FOLDER/key"; echo; seq 2 $LAST; } >&2; hold written; echo >&2; hold job; echo end >&2''',
+            env: { LAST: last }) on engine()
+    }"#;
+    folder.write("key", "k9Xw2-Lp7Qz-u4Rt");
+    let program = program.replace("$FOLDER", folder.root().to_str().unwrap());
+    let mut run = folder.start(&program, &format!("key=file:key last={last} {}", orchestrator.1));
+    let (line, file) = (format!("logs {} job", run.state), format!("{}/commands.log", run.state));
+    run.until("the start was logged", |_| folder.has(&file) && folder.ask(&line).contains("\n1\n"));
+    let start = folder.read(&file);
+    folder.release("middle");
+    run.until("all was logged", |_| folder.ask(&line).contains(&format!("\n{last}\n")));
+    // A later piece shows that the engine has had its receipts.
+    folder.release("written");
+    run.until("all was confirmed", |_| folder.ask(&line).contains(&format!("\n{last}\n\n")));
+    until_protected(&mut run, 0);
+    let (state, _) = run.crash();
+    wait_until("the job was frozen", || is_frozen(folder.text("job.tally").trim()));
+    folder.write(&file, start);
+    folder.release("job");
+    let ended = folder.resume(&state, "").exits();
+    assert_eq!((&*ended.status, thaws(&ended.events)), ("succeeded", 1));
+    let log = folder.ask(&line);
+    orchestrator.assert_is_all_that_is_left(&folder);
+    log.lines().filter(|line| !line.is_empty() && !line.starts_with(['=', '*'])).flat_map(|line| [line, "\n"]).collect()
+}
+
+#[test]
+#[ignore = "needs root and cgroups"]
+fn a_thaw_restores_what_the_log_has_lost() {
+    assert_eq!(lose_the_end_of_the_log(50), numbered_lines(1..51) + "end\n");
+}
+
+#[test]
+#[ignore = "needs root and cgroups"]
+fn the_log_says_so_if_it_has_lost_more_than_a_thaw_restores() {
+    let log = lose_the_end_of_the_log(100_000);
+    let rest = log.strip_prefix("1\n[offshoot: lines are missing here, which were lost with an earlier root]\n");
+    let rest = rest.and_then(|rest| rest.strip_suffix("end\n")).expect("the gap is marked");
+    assert!(!rest.is_empty() && numbered_lines(1..100_001).ends_with(rest));
+}
+
 fn give_way_to_another_run(setup: &str) {
     let folder = Folder::new();
     let orchestrator = Orchestrator::start(&folder, setup);

@@ -100,6 +100,19 @@ impl Execution {
                 self.commands.node_of(id).into_iter().for_each(|it| self.command(it).thawing.is_matched = true);
             }
             TapeNews::Withdrawn(token) => self.outbox.tell_root(ToRoot::Withdraw(token)),
+            TapeNews::LogTail { id, tail } => {
+                let Some(node) = self.commands.node_of(id) else { return };
+                let name = self.node_name(node);
+                let steps = self.command(node).steps.iter().map(|step| format!("{name}/{step}"));
+                let names = steps.chain([name.clone()]).collect();
+                self.outbox.tell_root(ToRoot::MendLog { id, names, tail });
+            }
+        }
+    }
+
+    pub(in crate::execution) fn tell_tape(&mut self, command: u64, order: TapeOrder) {
+        if let Some(id) = self.commands.node_of(command).filter(|&id| self.command(id).thawing.is_recorded) {
+            self.order(id, CommandOrder::Tape(order));
         }
     }
 

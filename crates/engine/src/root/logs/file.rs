@@ -7,6 +7,7 @@
 
 use bytes::{Buf, BufMut};
 use crc_fast::{CrcAlgorithm, checksum};
+use offshoot_core::LogPlace;
 use offshoot_run::folder::LOG;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
@@ -37,7 +38,9 @@ impl Entry<'_> {
         self.name.is_empty() && self.text.is_empty()
     }
 
-    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+    /// Gives the place of its last record within `out`.
+    pub(super) fn encode(&self, out: &mut Vec<u8>) -> LogPlace {
+        let mut last = LogPlace { offset: 0, checksum: 0 };
         let name = &self.name[..self.name.floor_char_boundary(PART_BYTES_MAX)];
         // An attempt that prints nothing still counts.
         for text in self.text.chunks(PART_BYTES_MAX).chain(self.text.is_empty().then_some(self.text)) {
@@ -47,7 +50,9 @@ impl Entry<'_> {
             out.put_slice(text);
             let sum = record_checksum(&out[start..]);
             out[start..start + 4].copy_from_slice(&sum.to_le_bytes());
+            last = LogPlace { offset: start as u64, checksum: sum };
         }
+        last
     }
 }
 
@@ -115,6 +120,12 @@ impl Records {
         }
         let (name, text) = self.record[HEADER_BYTES..].split_at(name_bytes);
         Ok(str::from_utf8(name).ok().map(|name| (Entry { name, attempt, text }, self.position)))
+    }
+
+    /// Of the record at `offset`, if one starts there.
+    pub(super) fn place(&mut self, offset: u64) -> io::Result<Option<LogPlace>> {
+        let is_record = self.at(offset)?.is_some();
+        Ok(is_record.then(|| LogPlace { offset, checksum: (&self.record[..]).get_u32_le() }))
     }
 
     /// A resumed run writes over a torn last record, which may have been read ahead.

@@ -33,7 +33,7 @@ mod tests {
         let (mut echo, saved) = (Vec::new(), std::cell::RefCell::new(Vec::new()));
         LogWriter::open(state, u64::MAX, false)
             .unwrap()
-            .run(queue, &mut echo, |ids| saved.borrow_mut().extend(ids), |_| ())
+            .run(queue, &mut echo, |ids, _| saved.borrow_mut().extend(ids), |_| ())
             .unwrap();
         assert_eq!(saved.into_inner(), (0..entries.len() as u64).collect::<Vec<_>>());
         String::from_utf8(echo).unwrap()
@@ -65,7 +65,7 @@ mod tests {
         sender.send(LogInput::Printed(Printed { id: 0, name: "a".into(), attempt: 1, text: "y".into() })).unwrap();
         drop(sender);
         let (writer, before) = (LogWriter::open(state.path(), u64::MAX, false).unwrap().timed(), now());
-        writer.run(queue, Vec::new(), |_| (), |_| ()).unwrap();
+        writer.run(queue, Vec::new(), |_, _| (), |_| ()).unwrap();
         let mut seen = Vec::new();
         let visit = |entry: LogEntry, time: Option<u32>| {
             seen.push((entry.attempt, time.map(|time| (before..=now()).contains(&time))));

@@ -8,11 +8,12 @@ use super::masks::Masks;
 use super::numbering::Numbering;
 use bytes::Bytes;
 use offshoot_commands::SecretForms;
+use offshoot_core::{LogPlace, LogTail};
 use offshoot_run::folder::LOG;
 use parking_lot::Mutex;
 use std::fs::File;
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, UNIX_EPOCH};
@@ -21,6 +22,9 @@ use std::time::{Duration, UNIX_EPOCH};
 const BATCH_ENTRIES_MAX: usize = 32;
 /// How long the echo holds back the start of a line when nothing else is printed.
 const QUIET_MAX: Duration = Duration::from_millis(250);
+const GAP_NOTE: &str = "[offshoot: lines are missing here, which were lost with an earlier root]\n";
+/// What follows a gap may be the rest of a secret, so this much of it is only shown to the mask.
+const AFTER_GAP_BYTES: usize = 4 << 10;
 
 /// Each command has one of these under way at most, which bounds their queue.
 pub struct Printed {
@@ -34,11 +38,15 @@ pub struct Printed {
 pub enum LogInput {
     Printed(Printed),
     Attached { id: u64, name: String, attempt: u32, piece: Box<offshoot_graph::Attachment> },
+    Thawed { id: u64, names: Vec<String>, attempt: u32, tail: Box<LogTail> },
     Ended { command: String, attempt: u32, has_failed: bool },
 }
 
 pub struct LogWriter {
     file: File,
+    state: PathBuf,
+    length: u64,
+    last_record: Option<LogPlace>,
     pub(crate) numbering: Arc<Mutex<Numbering>>,
     masks: Masks,
     attachments: Attachments,
@@ -55,10 +63,12 @@ impl LogWriter {
     pub fn open(state: &Path, bytes_max: u64, limits_echo: bool) -> io::Result<Self> {
         let mut file = offshoot_os::private_file_options().append(true).create(true).open(state.join(LOG))?;
         let (mut records, mut end, mut numbering) = (Records::open(state)?, Records::START, Numbering::default());
+        let mut last = end;
         while let Some((entry, next)) = records.at(end)? {
             numbering.recall(entry.name, entry.attempt);
-            end = next;
+            (last, end) = (end, next);
         }
+        let last_record = records.place(last)?;
         numbering.recall_events(state)?;
         if end == Records::START {
             file.set_len(0)?;
@@ -69,6 +79,9 @@ impl LogWriter {
         let masks = Masks::new(SecretForms::new(&[]));
         Ok(Self {
             file,
+            state: state.into(),
+            length: end,
+            last_record,
             numbering: Arc::new(numbering.into()),
             masks,
             attachments: Attachments::new(state),
@@ -93,7 +106,7 @@ impl LogWriter {
         mut self,
         queue: Receiver<LogInput>,
         echo: impl Write,
-        saved: impl Fn(Vec<u64>),
+        saved: impl Fn(Vec<u64>, Option<LogPlace>),
         failed: impl Fn(&io::Error),
     ) -> io::Result<()> {
         let mut health = Ok(());
@@ -120,6 +133,11 @@ impl LogWriter {
                         let part = self.part(Printed { id, name, attempt, text });
                         self.admit([part], &mut parts, &mut kept);
                     }
+                    LogInput::Thawed { id, names, attempt, tail } => {
+                        ids.push(id);
+                        let missing = self.missing(id, &names, attempt, *tail);
+                        self.admit(missing, &mut parts, &mut kept);
+                    }
                     LogInput::Ended { command, attempt, has_failed } => {
                         let attempt = self.numbering.lock().number(&command, attempt);
                         self.attachments.end(&command, attempt);
@@ -135,7 +153,7 @@ impl LogWriter {
             wrote |= !parts.is_empty();
             echo.show(&entries(if self.limits_echo { &kept } else { &parts }));
             if !ids.is_empty() {
-                saved(ids);
+                saved(ids, self.last_record);
             } else if is_quiet {
                 echo.release();
             }
@@ -150,6 +168,30 @@ impl LogWriter {
         if wrote { self.save(&last, 0).and_then(|()| self.file.sync_data()) } else { Ok(()) }
     }
 
+    /// What the log lacks of the pieces that roots have confirmed. One that can't be read counts as missing.
+    fn missing(&mut self, id: u64, names: &[String], attempt: u32, tail: LogTail) -> Vec<Part> {
+        let mut records = Records::open(&self.state).ok();
+        let mut has =
+            |place: Option<LogPlace>| place == place.and_then(|it| records.as_mut()?.place(it.offset).ok()?);
+        let last_had = tail.pieces.iter().rposition(|piece| has(piece.place));
+        let has_gap = last_had.is_none() && !has(tail.dropped);
+        let mut parts = Vec::new();
+        if let Some(name) = names.get(tail.dropped_step).filter(|_| has_gap) {
+            let attempt = self.numbering.lock().number(name, attempt);
+            parts.push(Part { name: name.clone(), attempt, text: GAP_NOTE.into() });
+        }
+        let mut bytes = 0;
+        for (index, piece) in tail.pieces.into_iter().enumerate().filter(|(_, piece)| !piece.text.is_empty()) {
+            let Some(name) = names.get(piece.step).cloned() else { continue };
+            let is_wanted = if has_gap { bytes >= AFTER_GAP_BYTES } else { Some(index) > last_had };
+            bytes += piece.text.len();
+            // The mask reads them all, as a secret may begin in a piece that the log has.
+            let part = self.part(Printed { id, name, attempt, text: piece.text });
+            parts.extend(is_wanted.then_some(part));
+        }
+        parts
+    }
+
     fn admit(&mut self, new: impl IntoIterator<Item = Part>, all: &mut Vec<Part>, kept: &mut Vec<Part>) {
         for part in new.into_iter().filter(|part| !part.text.is_empty()) {
             self.limit.admit(&part, kept);
@@ -162,7 +204,11 @@ impl LogWriter {
         if !parts.is_empty() && std::mem::replace(&mut self.time, time) != time {
             Entry::clock(time).encode(&mut encoded);
         }
-        entries(parts).iter().for_each(|entry| entry.encode(&mut encoded));
+        for entry in entries(parts) {
+            let place = entry.encode(&mut encoded);
+            self.last_record = Some(LogPlace { offset: self.length + place.offset, ..place });
+        }
+        self.length += encoded.len() as u64;
         self.file.write_all(&encoded)
     }
 
