@@ -21,7 +21,7 @@ use std::io;
 use std::sync::Arc;
 
 const NAMED_PIPES_MAX: usize = 100;
-const _: () = assert!(NAMED_PIPES_MAX + 4 <= MESSAGE_ENDS_MAX);
+const _: () = assert!(NAMED_PIPES_MAX + 5 <= MESSAGE_ENDS_MAX);
 /// More than any system accepts. It keeps what the guard is sent small.
 const ARGUMENT_BYTES_MAX: usize = 8 << 20;
 
@@ -159,12 +159,18 @@ async fn try_launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
     }
     let mut timer = Timer::default();
     folder.mounts.get().inspect(|mounts| timer.watch_reads(mounts.reads()));
-    let Pipes { inputs, mut outputs, ends } = match Pipes::new(spec, step, named, &mut timer) {
+    let mount_device = folder.mounts.get().and_then(|mounts| mounts.served.duplicate_device());
+    let launch = Launch { has_mount_device: mount_device.is_some(), ..describe(attempt, step, argv, folder) };
+    let pipes = Pipes::new(spec, step, named, &mut timer).and_then(|mut pipes| {
+        pipes.ends.extend(mount_device.transpose()?);
+        Ok(pipes)
+    });
+    let Pipes { inputs, mut outputs, ends } = match pipes {
         Ok(pipes) => pipes,
         Err(error) if is_shortage(&error) => return Ok(Err(error)),
         Err(error) => return Err(trouble("its pipes could not be made", error)),
     };
-    let process = Arc::new(attempt.guard.launch(describe(attempt, step, argv, folder), ends));
+    let process = Arc::new(attempt.guard.launch(launch, ends));
     let started = process.started().await?.inspect(|&pid| attempt.meter().follow(pid));
     started.iter().for_each(|_| attempt.checkpointing.follow(&mut outputs, spec.read));
     Ok(started.map(|pid| Launched { process, inputs, outputs, timer: timer.for_process(pid) }))
@@ -271,6 +277,7 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
         folder,
         container,
         mount_namespace,
+        has_mount_device: false,
         is_sandboxed: attempt.is_sandboxed(),
         has_stdin,
         grace: attempt.resources.grace,

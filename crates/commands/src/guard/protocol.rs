@@ -85,6 +85,8 @@ pub struct Launch {
     pub container: Option<u32>,
     /// The path of the one that has its `mounted` files, unless its container has them.
     pub mount_namespace: Option<String>,
+    /// Whether the last of its ends is the device of its mounted files.
+    pub has_mount_device: bool,
     pub is_sandboxed: bool,
     /// If not, it gets the null device in place of that pipe.
     pub has_stdin: bool,

@@ -98,6 +98,8 @@ struct Server {
 struct Running {
     account: u64,
     input_writers: Vec<Option<PipeEnd>>,
+    /// Held so that no read of a mounted file fails if the engine dies.
+    mount_device: Option<PipeEnd>,
     /// The identities of the pipes that the engine gave it.
     pipes: Vec<u64>,
     grace: Duration,
@@ -315,7 +317,8 @@ impl Server {
         }
     }
 
-    fn start(&mut self, tag: u64, launch: Launch, ends: Vec<PipeEnd>) -> io::Result<()> {
+    fn start(&mut self, tag: u64, launch: Launch, mut ends: Vec<PipeEnd>) -> io::Result<()> {
+        let mount_device = ends.pop_if(|_| launch.has_mount_device);
         let pipes = ends.iter().map(PipeEnd::identity).collect();
         let mut ends = ends.into_iter();
         let mut next_end = || ends.next().ok_or(io::ErrorKind::InvalidInput);
@@ -342,7 +345,15 @@ impl Server {
         let writing_jobs = WritingJobs::new(work, seen_at, launch.kept, launch.emitted, session);
         self.commands.insert(
             tag,
-            Running { account, input_writers, pipes, writing_jobs, grace: launch.grace, ..Running::default() },
+            Running {
+                account,
+                input_writers,
+                mount_device,
+                pipes,
+                writing_jobs,
+                grace: launch.grace,
+                ..Running::default()
+            },
         );
         self.starts.insert(tag, (pid, starting));
         Ok(())
@@ -405,6 +416,8 @@ impl Server {
             if !gone && kill_at <= now {
                 command.outlasted_grace = command.is_stopped;
                 self.trees.kill(tag);
+                // Some reads hold up even a killed process.
+                command.mount_device = None;
             }
             if (gone && !strays_remain && command.reported_from <= now) || now.saturating_sub(kill_at) > KILL_PATIENCE {
                 self.finish(tag);

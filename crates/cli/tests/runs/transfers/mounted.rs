@@ -3,6 +3,7 @@
 use super::stores::offshoot;
 use super::{head, header, reply, serve};
 use crate::support::*;
+use rustix::process::Signal;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::process::{Command, Stdio};
@@ -236,6 +237,29 @@ fn an_engine_that_is_killed_during_a_read_leaves_no_mount_or_process() {
     wait_until("its processes have gone", || scene.folder.processes().is_empty());
     assert!(!sees_mount(std::process::id()));
     scene.store.is_stalled.store(false, SeqCst);
+}
+
+#[test]
+#[ignore = "needs root and FUSE"]
+fn no_read_fails_between_the_end_of_an_engine_and_that_of_its_command() {
+    for reader in ["cat a/b/clip", "dd if=a/b/clip bs=64k iflag=direct"] {
+        let scene = Scene::new();
+        scene.store.is_stalled.store(true, SeqCst);
+        let [guard, ended] = ["guard", "ended"].map(|name| scene.folder.path(name));
+        let script = format!("echo $PPID > {guard:?}; {reader} || :; : > {ended:?}");
+        let body = format!(r#"sh('''{script} ''', mounted: read_files("s3://test/in/**"))"#);
+        let mut run = scene.command(&body, "").spawn().unwrap();
+        wait_until("a read waits", || scene.store.stalls.load(SeqCst) > 0);
+        let guard = scene.folder.text("guard").trim().parse().unwrap();
+        scene.folder.signal(guard, Signal::STOP);
+        run.kill().and_then(|()| run.wait()).unwrap();
+        keep_up_for(1.0);
+        // The system may have woken it already, as an orphan.
+        scene.folder.try_signal(guard, Signal::CONT);
+        wait_until("its processes have gone", || scene.folder.processes().is_empty());
+        assert!(!ended.exists(), "{reader}");
+        scene.store.is_stalled.store(false, SeqCst);
+    }
 }
 
 #[test]

@@ -34,7 +34,7 @@ const READ_BYTES: u32 = 128 << 10;
 const VALID_SECONDS: u64 = 1 << 30;
 
 /// Returns once nothing is mounted. Closing the device fails every read that waits.
-pub async fn serve(device: AsyncFd<OwnedFd>, source: Arc<impl LazySource>) {
+pub async fn serve(device: Arc<AsyncFd<OwnedFd>>, source: Arc<impl LazySource>) {
     let (mut buffer, mut reads) = (vec![0; REQUEST_BYTES_MAX], JoinSet::<(u64, Option<Vec<u8>>)>::new());
     loop {
         let receive = |device: &OwnedFd| Ok(rustix::io::read(device, &mut buffer[..])?);

@@ -62,6 +62,10 @@ mod unsupported {
             Err(io::Error::other("only Linux can mount them"))
         }
 
+        pub fn duplicate_device(&self) -> Option<io::Result<crate::supervise::PipeEnd>> {
+            None
+        }
+
         pub fn namespace(&self) -> Option<&str> {
             None
         }

@@ -1,6 +1,7 @@
 //! Puts the files of a FUSE folder in their places, in one mount namespace.
 
 use super::{LazySource, MountPlan, fuse};
+use crate::supervise::PipeEnd;
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::mount::{self, MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags};
 use rustix::thread::{self, LinkNameSpaceType, UnshareFlags};
@@ -11,7 +12,7 @@ use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::oneshot;
@@ -21,6 +22,7 @@ use tokio::task::JoinSet;
 #[derive(Default)]
 pub struct LazyMounts {
     server: JoinSet<()>,
+    device: Weak<AsyncFd<OwnedFd>>,
     /// With the path by which other processes open it.
     namespace: Option<(File, String)>,
 }
@@ -45,6 +47,8 @@ impl LazyMounts {
         let (device, namespace) = connected.await.map_err(io::Error::other)??;
         // SAFETY: it owns the descriptor, which so stays open and the same.
         let device = unsafe { AsyncFd::register_with_interest(device, Interest::READABLE | Interest::ERROR) }?;
+        let device = Arc::new(device);
+        self.device = Arc::downgrade(&device);
         self.server.spawn(async {
             tokio::select! {
                 () = fuse::serve(device, source) => {}
@@ -55,6 +59,11 @@ impl LazyMounts {
         let path = format!("/proc/{}/fd/{}", fs::read_link("/proc/self")?.display(), namespace.as_raw_fd());
         self.namespace = is_own_namespace.then_some((namespace, path));
         Ok(())
+    }
+
+    /// While another process holds it, reads wait and don't fail, even if this one dies. `None` if nothing is served.
+    pub fn duplicate_device(&self) -> Option<io::Result<PipeEnd>> {
+        self.device.upgrade().map(|device| device.get_ref().try_clone().map(PipeEnd))
     }
 
     /// For [`start_in_namespace`], unless the files are in a container's.

@@ -11,7 +11,7 @@ use std::sync::OnceLock;
 use tokio::io::{Interest, unix::AsyncFd};
 
 /// An end that can be sent to the guard.
-pub struct PipeEnd(pub(super) OwnedFd);
+pub struct PipeEnd(pub(in crate::supervise) OwnedFd);
 
 /// The engine's end of a command's input.
 pub struct PipeWriter(OwnEnd);
