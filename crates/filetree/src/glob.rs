@@ -30,6 +30,8 @@ pub struct Glob {
     /// Whether no link is ever followed. Otherwise a linked folder is entered as a shell would.
     pub(crate) confined: bool,
     pub(crate) links_to: Arc<[PathBuf]>,
+    /// Whether wildcards leave out what looks like Offshoot's own.
+    pub(crate) hides_own: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -94,6 +96,15 @@ impl Glob {
         Self::compile(&patterns.into_iter().collect::<Vec<_>>(), Purpose::Kept)
     }
 
+    /// All of a folder in which no run keeps anything, so that no name is passed over. It follows no link.
+    pub fn everything() -> Self {
+        Self { hides_own: false, ..Self::confined(["**"]).expect("it is a glob") }
+    }
+
+    pub(crate) fn hides(&self, name: &[u8]) -> bool {
+        self.hides_own && is_own_name(name)
+    }
+
     /// Lets links give what is in these canonical `folders`, as well as what is in the base.
     pub fn with_links_to(self, folders: Vec<PathBuf>) -> Self {
         Self { links_to: folders.into(), ..self }
@@ -133,7 +144,7 @@ impl Glob {
                 }
             }
             self.advance_as(&from, name, || is_folder || level < depth)
-                .filter(|_| !is_own_name(name) || self.names(&from, name))
+                .filter(|_| !self.hides(name) || self.names(&from, name))
         });
         end.is_some_and(|end| self.takes_file(&end))
     }
@@ -180,7 +191,7 @@ impl Glob {
             [b""] => "/".into(),
             _ => offshoot_os::path_from_bytes(&names.join(&b'/')),
         };
-        Ok(Self { base, steps: steps.into(), starts, confined, links_to: Arc::default() })
+        Ok(Self { base, steps: steps.into(), starts, confined, links_to: Arc::default(), hides_own: true })
     }
 
     pub(crate) fn start(&self) -> Position {

@@ -251,7 +251,7 @@ impl Walk {
 
     /// Says whether an entry changes what the rest of its folder means, so that listing has to start again.
     fn learn(&self, folder: &mut Folder, name: &[u8]) -> bool {
-        if folder.own_kind.is_none() && own::is_sign(name) {
+        if self.glob.hides_own && folder.own_kind.is_none() && own::is_sign(name) {
             folder.own_kind = own::kind_of(&folder.on_disk);
             return folder.own_kind.is_some();
         }
@@ -271,7 +271,7 @@ impl Walk {
     /// The entry's key, if it is in range and is a match or may hold one.
     fn key(&self, folder: &Folder, name: &[u8], kind: FileType, in_range: impl Fn(&[u8]) -> bool) -> Option<Key> {
         let (position, on_disk) = (&folder.position, || folder.on_disk.join(path_from_bytes(name)));
-        let is_own = own::is_own_name(name) || folder.own_kind.is_some_and(|kind| kind.has(name));
+        let is_own = self.glob.hides(name) || folder.own_kind.is_some_and(|kind| kind.has(name));
         if is_own && !self.glob.names(position, name) {
             return None;
         }
@@ -301,7 +301,7 @@ impl Walk {
         let is_passed_over = |entry: fs::DirEntry| {
             let name = entry.file_name();
             let name = offshoot_os::os_str_bytes(&name);
-            own::is_own_name(name) && !self.glob.names(&position, name)
+            self.glob.hides(name) && !self.glob.names(&position, name)
         };
         let was_empty = || self.was_empty.as_ref().is_some_and(|ask| ask(&[&folder.prefix, name].concat()));
         let is_empty = || {

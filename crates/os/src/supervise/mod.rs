@@ -11,6 +11,7 @@ mod own_disk;
 mod privacy;
 mod renames;
 mod starting;
+mod tether;
 #[cfg(unix)]
 mod unix;
 #[cfg(windows)]
@@ -40,6 +41,7 @@ pub use system::line::{EngineLine, GuardLine};
 pub use system::pipe::{NamedPipe, PipeEnd, PipeReader, PipeWriter};
 pub use system::trees::{ProcessTrees, kill_tagged, tree_cpu_time};
 pub use system::{create_new_private_dir, is_mount_point, is_shortage};
+pub use tether::run_tethered;
 
 /// Set for an engine that is started in its commands' image. It lists the variables that aren't the image's own.
 pub const ADDED_ENV_VARIABLE: &str = "OFFSHOOT_ADDED_ENV";

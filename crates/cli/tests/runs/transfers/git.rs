@@ -14,6 +14,12 @@ fn repositories() -> Folder {
     folder
 }
 
+fn run_command(folder: &Folder) -> std::process::Command {
+    let mut command = folder.command(&crate::places::binary());
+    command.args(["run", "p.flow", "-q", "--no-cache"]);
+    command
+}
+
 fn mirrors(folder: &Folder) -> String {
     with_git(folder.root(), "ls -d scratch/osb1-*/mirror-* | wc -l")
 }
@@ -91,4 +97,40 @@ fn a_token_brings_private_submodules_and_lfs_files_and_is_stored_nowhere() {
         assert_eq!(folder.run(program, &words).text(), "2\nlibrary\nlarge\n");
     }
     assert_eq!(with_git(folder.root(), &format!("grep -rl {PASSWORD} .")), "./token\n");
+}
+
+#[test]
+fn files_that_look_like_a_runs_own_are_part_of_the_commit() {
+    let folder = Folder::new();
+    let script = "git init -q app.git; cd app.git; mkdir .offshoot marked; echo 1 > .offshoot/ci.flow
+        echo 2 > marked/.offshoot-folder; echo 3 > marked/file; git add .; git commit -qm first";
+    with_git(folder.root(), script);
+    let body = r#"sh("cat .offshoot/ci.flow marked/.offshoot-folder marked/file", files: read_git("app.git")) on engine()
+        | write("out")"#;
+    folder.start_body(body, "--no-cache").succeeds();
+    assert_eq!(folder.text("out"), "1\n2\n3\n");
+}
+
+#[test]
+fn the_machines_settings_change_no_link_or_time() {
+    let folder = repositories();
+    folder.write("settings", "[core]\nsymlinks = false\n[i18n]\nlogOutputEncoding = UTF-16\n");
+    let body = r#"sh("stat -c %F link; stat -c %Y version", files: read_git("app.git")) | stdout()"#;
+    folder.write("p.flow", format!("treatment main() {{ {body} }}"));
+    let output = run_command(&folder).env("GIT_CONFIG_GLOBAL", folder.path("settings")).output();
+    let time = with_git(&folder.path("app.git"), "git log -1 --format=%ct");
+    assert_eq!(String::from_utf8_lossy(&output.unwrap().stdout), format!("symbolic link\n{time}"));
+}
+
+#[test]
+fn git_and_its_children_end_with_the_root() {
+    let folder = Folder::new();
+    folder.write("p.flow", r#"treatment main() { read_git("me@git.invalid:app") | write_files("out") }"#);
+    let mut command = run_command(&folder);
+    let silent = format!("echo $$ > {0:?}.new; mv {0:?}.new {0:?}; exec sleep 600 #", folder.path("ssh"));
+    let mut run = command.env("GIT_SSH_COMMAND", silent).env("GIT_SSH_VARIANT", "ssh").spawn().unwrap();
+    wait_until("git waits for its server", || folder.path("ssh").exists());
+    assert!(folder.processes().contains(&folder.text("ssh").trim().parse().unwrap()));
+    run.kill().and_then(|()| run.wait()).unwrap();
+    wait_until("its processes have gone", || folder.processes().is_empty());
 }

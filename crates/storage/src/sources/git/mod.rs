@@ -38,7 +38,7 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     // As for a glob that is `optional`, since a commit may have no files.
     let args = [start.args[0].clone(), offshoot_graph::Value::List([].into()), offshoot_graph::Value::Bool(true)];
     files::start(&Start { args: &args, ..start }, |position| {
-        let walk = Glob::confined(["**"]).expect("it is a glob").walk(&tree, position.after.as_deref());
+        let walk = Glob::everything().walk(&tree, position.after.as_deref());
         Ok(Checkout { reader: TreeReader::new(walk, FileForm::Separable, origin), time, open: None, folder })
     })
 }

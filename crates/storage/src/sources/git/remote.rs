@@ -17,7 +17,7 @@ const SCHEMES: [&str; 5] = ["https", "http", "ssh", "git", "file"];
 const KEPT_VARIABLES: [&str; 6] = ["GIT_ASKPASS", "GIT_CONFIG_", "GIT_EXEC_PATH", "GIT_PROXY_", "GIT_SSH", "GIT_SSL_"];
 const ISOLATED_VARIABLES: [&str; 6] =
     ["PATH", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY", "SSL_CERT_FILE", "GIT_SSL_CAINFO"];
-const SETTINGS: [&str; 9] = [
+const SETTINGS: [&str; 10] = [
     "core.attributesFile=/dev/null",
     "core.autocrlf=false",
     "core.eol=lf",
@@ -27,6 +27,7 @@ const SETTINGS: [&str; 9] = [
     "maintenance.autoDetach=false",
     "http.lowSpeedLimit=1",
     "http.lowSpeedTime=120",
+    "i18n.logOutputEncoding=UTF-8",
 ];
 const LOGIN_HELPER: &str =
     r#"!f() { printf 'username=%s\npassword=%s\n' "$OFFSHOOT_GIT_USER" "$OFFSHOOT_GIT_PASSWORD"; }; f"#;
@@ -174,8 +175,13 @@ impl Remote {
             ("GIT_ATTR_NOSYSTEM", "1"),
             ("GIT_ALLOW_PROTOCOL", &SCHEMES.join(":")),
         ]);
-        git.env("GIT_DIR", folder).current_dir(folder).stdin(Stdio::null());
+        git.env("GIT_DIR", folder)
+            .current_dir(folder)
+            .stdin(Stdio::null())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped());
         let mut settings = Vec::from(SETTINGS.map(String::from));
+        settings.extend(cfg!(unix).then(|| "core.symlinks=true".into()));
         if is_isolated {
             git.env("HOME", folder).envs([("GIT_CONFIG_NOSYSTEM", "1"), ("GIT_CONFIG_GLOBAL", "/dev/null")]);
             settings.extend(["http.followRedirects=false".into()].into_iter().chain(self.pinned_addresses.clone()));
@@ -191,7 +197,8 @@ impl Remote {
 
     /// Gives what it prints.
     pub fn run(&self, git: &mut Command) -> Result<Vec<u8>> {
-        let output = git.output().map_err(|error| Fault::Trouble(format!("`read_git` can't start `git`: {error}")))?;
+        let output = offshoot_os::supervise::run_tethered(git)
+            .map_err(|error| Fault::Trouble(format!("`read_git` can't start `git`: {error}")))?;
         if output.status.success() {
             return Ok(output.stdout);
         }

@@ -1,0 +1,34 @@
+//! Tools that an engine runs for itself, which no guard watches.
+
+use std::io;
+use std::process::{Command, Output};
+
+/// Runs a tool to its end, with no terminal to ask at. If this process ends first, so do the tool and its children.
+#[cfg(unix)]
+pub fn run_tethered(tool: &mut Command) -> io::Result<Output> {
+    use std::io::Write;
+    use std::os::unix::process::CommandExt;
+    use std::process::Stdio;
+
+    // Its input ends when this process does, however that happens.
+    let mut watcher = Command::new("/bin/sh");
+    watcher.args(["-c", r#"read group && { read end; kill -s TERM -- "-$group"; }"#]).env_clear().process_group(0);
+    let mut watcher = watcher.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+    let mut tether = watcher.stdin.take().expect("it is piped");
+    // The tool names itself, so that it never runs unwatched.
+    let join = move || {
+        let mut line = io::Cursor::new([0; 16]);
+        writeln!(line, "{}", rustix::process::setsid()?.as_raw_pid())?;
+        tether.write_all(&line.get_ref()[..line.position() as usize])
+    };
+    // SAFETY: the closure only makes system calls, and allocates nothing.
+    let output = unsafe { tool.pre_exec(join) }.output();
+    _ = watcher.kill().and_then(|()| watcher.wait());
+    output
+}
+
+/// Here the tool may outlast this process.
+#[cfg(windows)]
+pub fn run_tethered(tool: &mut Command) -> io::Result<Output> {
+    tool.output()
+}
