@@ -83,7 +83,8 @@ class UpgradeSession(Session):
             text = _write_for(release, plan.workload, must_resume)
             text += " s3://" * (IN_BUCKET in traits) + " --reuse" * ("reuses" in plan.workload.traits)
             self._changes = changes.used(release, text)
-            if not (must_resume and self._changes):
+            is_too_new = "checkpoint:" in text
+            if not is_too_new and not (must_resume and self._changes):
                 break
         self._release, self._prints = release, "stdout()" in text
         self._has_launched_today = False

@@ -17,6 +17,9 @@ const PROJECT: &str = r#"
     script 'mkdir -p reports; echo passed | tee report.xml reports/a' test.sh
     script : configure deploy.sh publish.sh
     mkdir ../app; cp test.sh ../app/test; echo 'all test publish:' > ../Makefile
+    mkdir ../footage; ffmpeg -v error -i 1.ts -c copy ../footage/film.mov
+    git init -q -b main ../team/app.git; cp ../Makefile ../team/app.git
+    (cd ../team/app.git; git add .; git -c user.name=test -c user.email=test@localhost commit -q -m first)
     cp test.sh ..; cd ../tools
     script : announce cloud ctest curl deploy post-status pytest
     script cat encode xz
@@ -27,7 +30,8 @@ const PROJECT: &str = r#"
 "#;
 
 /// For each parameter without a default, as a program declares it.
-const ARGUMENTS: [(&str, &str); 8] = [
+const ARGUMENTS: [(&str, &str); 9] = [
+    ("minutes: Int", "minutes=1"),
     ("release: Bool", "release=true"),
     ("source: String", "source=src"),
     ("logs: String", "logs=src"),
@@ -46,7 +50,8 @@ fn examples_in(page: &Path) -> Vec<String> {
 /// Gives what it said if it fails.
 fn run(folder: &Folder, program: &str) -> Result<(), String> {
     shell(folder, PROJECT);
-    folder.write("main.flow", program);
+    // Buckets and servers are folders of the project.
+    folder.write("main.flow", program.replace("s3://", "").replace("https://git.example.com/", "./"));
     let head = program.lines().find(|line| line.starts_with("treatment main(")).unwrap();
     let arguments = ARGUMENTS.iter().filter(|(declared, _)| head.contains(declared)).map(|&(_, given)| match given {
         "source=src" if program.contains("read(source)") => "source=src/1.ts",
