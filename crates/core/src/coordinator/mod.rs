@@ -108,6 +108,8 @@ pub(crate) struct Coordinator {
     departing: BTreeMap<EngineId, Time>,
     /// When the grace ends, for those of them that were drained.
     graces: BTreeMap<EngineId, Time>,
+    /// Engines that were silent when they were lost, and by when the orchestrator will have ended each.
+    lost_in_silence: BTreeMap<EngineId, Time>,
     /// Until when engines that were given up may still run commands, if `finally` has to wait for that.
     orphans_until: Option<Time>,
     orphans: orphans::Orphans,
@@ -155,6 +157,7 @@ impl Coordinator {
             saving: None,
             departing: BTreeMap::new(),
             graces: BTreeMap::new(),
+            lost_in_silence: BTreeMap::new(),
             orphans_until: None,
             failure: None,
             orphans: orphans::Orphans::default(),

@@ -372,9 +372,13 @@ impl Coordinator {
         for below in self.subtree(engine).into_iter().skip(1) {
             self.follow_orphan(below, self.members[&below].assigned_at + self.settings.lease);
         }
+        let is_silent = self.members.get(&engine).is_some_and(|member| member.is_silent);
         // Otherwise it would keep its place for a grace, and a sound engine would be given back instead.
-        if self.members.get(&engine).is_some_and(|member| member.is_silent) && self.broker.is_place_wanted(engine) {
+        if is_silent && self.broker.is_place_wanted(engine) {
             self.broker.write_off(engine);
+        } else if is_silent {
+            self.lost_in_silence.retain(|_, ended_by| self.now < *ended_by);
+            self.lost_in_silence.insert(engine, self.now + self.settings.grace + crate::DORMANCY_MAX);
         }
         self.give_up(engine, reason);
         for (subgraph, path) in subgraphs {
@@ -440,6 +444,10 @@ impl Coordinator {
             if let Decision::Order(order @ Order::Release { .. }) = decision {
                 self.send_order(order);
             }
+        }
+        // The run doesn't wait out the grace of a process that can't use it.
+        for engine in std::mem::take(&mut self.lost_in_silence).into_keys() {
+            self.send_order(Order::Release { engine, unused: false, silent: true });
         }
     }
 }

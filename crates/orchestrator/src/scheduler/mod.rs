@@ -279,6 +279,11 @@ impl<B: Backend> Scheduler<B> {
                     }
                 });
             }
+            Request::Release { engine, silent: true, .. } | Request::Spare { engine }
+                if self.engine(Key { session, engine }).is_some_and(|it| it.stopping) =>
+            {
+                self.stop(Key { session, engine }, true);
+            }
             Request::Release { engine, unused, silent } => self.release(Key { session, engine }, unused || silent),
             Request::Arrived { engine } => {
                 let key = Key { session, engine };

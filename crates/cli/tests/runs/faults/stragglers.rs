@@ -63,6 +63,22 @@ fn a_frozen_engine_that_has_lost_a_race_gets_no_time_to_exit() {
 }
 
 #[test]
+fn a_frozen_engine_whose_lease_ran_out_ends_with_the_run_however_long_its_grace() {
+    // The later one's command is protected, where commands can be frozen.
+    for seconds in [0.0, 3.0] {
+        let folder = Folder::new();
+        let body = r#"sh("[ $(tally work) != 1 ] || hold never; echo done") on engine() | write("out")"#;
+        let mut run = folder.start_body(body, "--grace 1h");
+        run.until_held("never", 1);
+        keep_up_for(seconds);
+        let frozen = run.engine("sh", 1);
+        folder.signal(frozen.pid, Signal::STOP);
+        run.succeeds();
+        assert_eq!((folder.text("out").as_str(), folder.is_alive(frozen.pid)), ("done\n", false));
+    }
+}
+
+#[test]
 fn at_full_capacity_a_frozen_readers_replacement_gets_its_place_at_once() {
     let folder = Folder::new();
     let body = r#"
