@@ -14,7 +14,7 @@ use tempfile::TempDir;
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Its first step notes each attempt in `NAME.starts` and waits while `NAME.hold` exists. Its second needs a new
-/// engine after that.
+/// engine after that. Each root starts the first step again, however long it had run.
 pub const HELD: &str = r#"
 treatment main(gate: String, out: String) {
     let held = sh('''
@@ -23,7 +23,7 @@ treatment main(gate: String, out: String) {
         while [ -e "$GATE.hold" ]; do sleep 0.05; done
         [ ! -e "$GATE.fail" ] || { echo broken >&2; exit 3; }
         echo done
-    ''', env: { GATE: gate }) on engine()
+    ''', env: { GATE: gate }, freeze: false) on engine()
     let word = held | text()
     let loud = word | bytes() | exec(["tr", "a-z", "A-Z"]) on engine(tags: [trim(word)])
     loud | write(out)

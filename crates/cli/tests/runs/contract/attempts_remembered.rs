@@ -18,7 +18,7 @@ fn results_of_an_input_that_was_taken_back_are_not_filed_under_the_new_one() {
         let checkout = sh('''head -c 5000000 /dev/zero | tr '\0' "$(cat "HERE/head")" >code''', keep: ["code"]) on engine()
         let tested = range(16) | each(shard =>
             sh('''head -c 1 code''', files: checkout.files, env: { SHARD: shard }, cache: true) on pool(size: 4), width: 4)
-        let packed = sh('''hold packing; head -c 1 code''', files: checkout.files) on engine()
+        let packed = sh('''hold packing; head -c 1 code''', files: checkout.files, freeze: false) on engine()
         concat(tested, packed.stdout)
     } on engine()
     all | write("out")"#;

@@ -162,7 +162,7 @@ fn a_failure_on_an_endless_stream_does_not_wait_for_a_retry_that_has_no_part_in_
 
 #[test]
 fn a_lost_engine_renews_no_retries() {
-    let command = r#"sh('''[ $(tally attempt) != 3 ] || hold third; exit 1''', retries: 2) on engine()"#;
+    let command = r#"sh('''[ $(tally attempt) != 3 ] || hold third; exit 1''', retries: 2, freeze: false) on engine()"#;
     let pooled = format!("range(1) | each(_ => {}) on engine()", command.replace("engine()", "pool(size: 2)"));
     for body in [command.into(), format!("{{ {command} }} on engine()"), pooled] {
         let folder = Folder::new();

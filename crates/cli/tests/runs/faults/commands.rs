@@ -24,7 +24,8 @@ fn two_ports_agree_after_the_step_and_then_its_parent_die_between_them() {
     let folder = Folder::new();
     let body = r#"
         let step = {
-            sh('''head -c 999999 /dev/urandom | tee made; hold go; sha256sum < made | cut -c -64 >&2''') on engine()
+            sh('''head -c 999999 /dev/urandom | tee made; hold go; sha256sum < made | cut -c -64 >&2''',
+                freeze: false) on engine()
         } on engine()
         step.stdout | write("artifact")
         step.stderr | write("checksum")"#;

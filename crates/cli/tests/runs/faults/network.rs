@@ -87,7 +87,7 @@ fn a_full_slow_link_and_busy_cores_lose_no_engine() {
 fn finish_while_cut_off(lease: &str, outage: impl FnOnce(&mut Run<'_>) + Send) -> (String, Events) {
     let mut result = None;
     isolated(|namespace, folder| {
-        let body = "sh('''[ -e \"$LC_TEST_FOLDER/go.released\" ] || hold go; tally done''') on engine() | stdout()";
+        let body = "sh('''[ -e \"$LC_TEST_FOLDER/go.released\" ] || hold go; tally done''', freeze: false) on engine() | stdout()";
         let mut run = folder.start_body(body, &format!("--lease {lease}"));
         run.until_held("go", 1);
         namespace.drop_packets("ip protocol tcp");

@@ -12,10 +12,11 @@ const LEASE_SECONDS: f64 = 2.0;
 const SLACK_SECONDS: f64 = 0.5;
 
 /// Starts `orphans.flow`, and waits until its command writes.
-fn start(folder: &Folder) -> Run<'_> {
+fn start(folder: &Folder, may_freeze: bool) -> Run<'_> {
     // As a default, because the path has a space.
     let text =
         program("orphans").replace("trace: String, out", &format!("trace: String = {:?}, out", folder.path("trace")));
+    let text = text.replace("TRACE: trace }", &format!("TRACE: trace }}, freeze: {may_freeze}"));
     let mut run = folder.start(&text, &format!("out=out --lease {LEASE_SECONDS}s"));
     run.until("the command wrote", |_| folder.has("trace"));
     run
@@ -33,7 +34,7 @@ fn handover(folder: &Folder) -> (f64, Option<f64>) {
 
 /// `fault` hits level 2, and returns once it is in force. `heal` follows when the work has been started again.
 fn check(folder: &Folder, fault: impl FnOnce(&Engine), heal: impl FnOnce(&mut Run<'_>, &Engine)) {
-    let mut run = start(folder);
+    let mut run = start(folder, false);
     let (parent, victim) = (run.engine_at(1), run.engine_at(2));
     fault(&victim);
     let fault_time = now();
@@ -82,7 +83,7 @@ fn everything_below_a_silent_partition_stops() {
 #[test]
 fn a_frozen_engines_own_command_stops() {
     let folder = Folder::new();
-    let mut run = start(&folder);
+    let mut run = start(&folder, true);
     let victim = run.engine_at(4);
     folder.signal(victim.pid, Signal::STOP);
     let fault_time = now();
@@ -93,9 +94,10 @@ fn a_frozen_engines_own_command_stops() {
 
 #[test]
 fn the_whole_tree_stops_with_a_dead_or_frozen_root() {
-    for signal in [Signal::KILL, Signal::STOP] {
+    // A dormant engine would wait for a root that is only frozen.
+    for (signal, may_freeze) in [(Signal::KILL, true), (Signal::STOP, false)] {
         let folder = Folder::new();
-        let mut run = start(&folder);
+        let mut run = start(&folder, may_freeze);
         let root = run.pid();
         run.engine_at(4);
         folder.signal(root, signal);
@@ -111,7 +113,7 @@ fn the_whole_tree_stops_with_a_dead_or_frozen_root() {
 fn a_zombie_that_wakes_after_its_parent_died_changes_nothing() {
     let folder = Folder::new();
     let body = r#"{ { {
-        sh('''n=$(tally step); yes "$n" | head -c 30000000; hold go''') | write("out")
+        sh('''n=$(tally step); yes "$n" | head -c 30000000; hold go''', freeze: false) | write("out")
     } on engine() } on engine() } on engine()"#;
     let mut orchestrator = folder.command(&crate::places::binary());
     orchestrator.args("orchestrator --backend local --listen 127.0.0.1:0 --scratch scratch --warm 0".split(' '));

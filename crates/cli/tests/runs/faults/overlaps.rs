@@ -54,7 +54,7 @@ fn a_command_that_is_taken_back_is_gone_first() {
 #[test]
 fn a_frozen_engine_that_is_drained_is_waited_out() {
     let folder = Folder::new();
-    let mut run = folder.start_body(&format!("sh('''{ALONE}''') on engine() | stdout()"), "--lease 5s");
+    let mut run = folder.start_body(&format!("sh('''{ALONE}''', freeze: false) on engine() | stdout()"), "--lease 5s");
     run.until_held("work", 1);
     let engine = run.engine_at(1);
     folder.signal(engine.pid, Signal::STOP);
@@ -65,7 +65,7 @@ fn a_frozen_engine_that_is_drained_is_waited_out() {
 #[test]
 fn a_frozen_engine_below_a_killed_one_is_waited_out() {
     let folder = Folder::new();
-    let body = format!("{{ sh('''{ALONE}''') on engine() | xor(0) }} on engine() | stdout()");
+    let body = format!("{{ sh('''{ALONE}''', freeze: false) on engine() | xor(0) }} on engine() | stdout()");
     let mut run = folder.start_body(&body, "--lease 5s");
     run.until_held("work", 1);
     folder.signal(run.engine_at(2).pid, Signal::STOP);
@@ -76,7 +76,7 @@ fn a_frozen_engine_below_a_killed_one_is_waited_out() {
 #[test]
 fn an_orphan_whose_guard_is_slow_is_waited_for() {
     let folder = Folder::new();
-    let body = format!("{{ sh('''{ALONE}''') on engine() | xor(0) }} on engine() | stdout()");
+    let body = format!("{{ sh('''{ALONE}''', freeze: false) on engine() | xor(0) }} on engine() | stdout()");
     let mut run = folder.start_body(&body, "--lease 30s");
     run.until_held("work", 1);
     let guard = processes::guard_of(run.engine_at(2).pid).unwrap();
@@ -108,7 +108,7 @@ fn a_killed_engines_slow_guard_is_waited_for() {
 #[test]
 fn a_killed_roots_engines_are_waited_out() {
     let folder = Folder::new();
-    let mut run = folder.start_body(&format!("sh('''{ALONE}''') on engine() | stdout()"), "--lease 5s");
+    let mut run = folder.start_body(&format!("sh('''{ALONE}''', freeze: false) on engine() | stdout()"), "--lease 5s");
     run.until_held("work", 1);
     let (state, _) = run.crash();
     finish_with_second_attempt(&folder, folder.resume(&state, "--lease 3s"));
@@ -122,7 +122,7 @@ fn a_command_that_its_reader_stopped_is_gone_first_although_its_hand_off_has_giv
             exec 9> "$LC_TEST_FOLDER/lock"
             flock -n 9 || tally overlaps > /dev/null
             trap '' TERM; head -c 3000000 /dev/zero; hold work
-        ''', check: false) | take(3000000)) on engine()
+        ''', check: false, freeze: false) | take(3000000)) on engine()
         first | sh("cat > /dev/null; hold reader")
     } on engine()"#;
     let mut run = folder.start_body(body, "--grace 4s");
