@@ -69,7 +69,7 @@ impl Folder {
     pub fn lock(path: &Path) -> Result<Self> {
         let path = fs::canonicalize(path).cant("open the state folder", path)?;
         let lock = open_private(&path.join(LOCK))?;
-        match lock.try_lock() {
+        match offshoot_os::lock_after_predecessor(&lock) {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => {
                 return fail(format!("the run in `{}` {STILL_GOING}", path.display()));
