@@ -837,7 +837,6 @@ impl Execution {
                 self.note_output(id, output as usize, offset, &pieces);
                 let out = self.nodes[id].outs[output as usize];
                 if self.is_live(id) {
-                    self.trim_tape(id, output as usize);
                     self.produce_live(id, out, pieces, output == CommandOutput::Files);
                 } else {
                     self.produce_stamped(id, out, pieces);

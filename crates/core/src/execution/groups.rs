@@ -444,6 +444,10 @@ impl Execution {
         let members = plan.groups[group].members.iter().filter_map(|&step| self.node_at(frame, step));
         let members: Vec<NodeId> = members.collect();
         if accepted {
+            if members.iter().any(|&member| self.nodes[member].step().contents.has(Contents::LIVE)) {
+                let cut = self.flatten(frame, &plan.groups[group], &self.frames[frame].groups[group].accepted, false);
+                self.trim_tapes(&cut);
+            }
             kept.iter().for_each(|&(wire, end)| self.settle(frame, wire, end));
         } else {
             self.thaw(frame, &frozen, &kept);

@@ -328,6 +328,24 @@ fn a_live_command_goes_on_from_what_was_acknowledged() {
 }
 
 #[test]
+fn a_live_command_keeps_what_it_sent_to_a_root_that_was_gone() {
+    let program = r#"
+        let filmed = {
+            range(20) | each(n => exec(["scene{n}", "prelude=100", "works_ms=1000"], repeatable: true, freeze: false), width: 1)
+                | exec(["camera", "works_ms=40000", "once=1"], live: true)
+        } on engine()
+        filmed | append("out")
+        "#;
+    story(program).with_dormancy().tell(|run| {
+        work(run, &["camera"], 10);
+        run.kill(run.root());
+        run.finish();
+        assert_no_root_failed(run);
+        assert_eq!((run.starts("camera"), run.count("commands thawed")), (1, 1));
+    });
+}
+
+#[test]
 fn a_thaw_does_not_wait_out_the_lease_of_an_earlier_root() {
     one_job().tell(|run| {
         work(run, &["job"], 10);

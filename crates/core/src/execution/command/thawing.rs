@@ -1,7 +1,7 @@
 //! Lets a command be the dormant attempt that an earlier engine left, or else makes sure that that one never thaws.
 
-use super::{Execution, NodeId, Stage};
-use crate::checkpoints::{Pos, Token, without_keys};
+use super::{Execution, NodeId, STREAMS, Stage};
+use crate::checkpoints::{Cut, Pos, Token, without_keys};
 use crate::execution::{Parent, State};
 use crate::plan::Contents;
 use crate::wire::ToRoot;
@@ -68,11 +68,19 @@ impl Execution {
         }
     }
 
-    /// For a `live` command, whose tape would otherwise grow for as long as it runs.
-    pub(super) fn trim_tape(&mut self, id: NodeId, output: usize) {
-        let State::Command(run) = &self.nodes[id].state else { return };
-        if let Some(saved) = run.thawing.is_recorded.then(|| self.checkpoints.committed(&run.path)).flatten() {
-            self.order(id, CommandOrder::Tape(TapeOrder::Saved { output, offset: saved.outs[output].offset }));
+    /// The tapes of `live` commands would otherwise grow for as long as they run. The root must have accepted the cut:
+    /// one that has only been sent may be lost, and a later core then needs what it covers.
+    pub(in crate::execution) fn trim_tapes(&mut self, cut: &Cut) {
+        let saved = self.nodes.iter().filter_map(|(id, node)| match &node.state {
+            State::Command(run) if run.thawing.is_recorded && run.has_started() && self.is_live(id) => {
+                cut.iter().find(|(path, _)| *path == run.path).map(|(_, checkpoint)| (run.id, checkpoint))
+            }
+            _ => None,
+        });
+        for (command, checkpoint) in Vec::from_iter(saved) {
+            for output in STREAMS.map(|output| output as usize) {
+                self.tell_tape(command, TapeOrder::Saved { output, offset: checkpoint.outs[output].offset });
+            }
         }
     }
 
