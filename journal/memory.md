@@ -93,7 +93,7 @@ Doing it by messages would have made every look-up of a checkpoint a wait.
 | The guard is small | It mapped the loader's tables too: 10 MiB in the development build | Every process drops them as it starts: 7.4 MiB |
 | Aiming 4 MiB lower leaves more room | The peak fell by 1 MiB at most, and the storm took over a quarter longer | Unchanged |
 | Letting go of code five times a second lowers the peak | The usual 22 MiB became 15, but bursts still reached 23 | Once only. Ten times a second was no better later: the budget took the room, and a burst then gave 62 MiB |
-| The code's share is the same on every machine | Linux maps a whole folio for each page that is used, and a binary that was copied has larger folios than one that was linked: 37 MiB with the guard, against 30. The storm of commands took 61 MiB on one machine, and failed on another | Near the limit the code is cut into mappings of two pages. With four pages and 11 MiB left for the guard, a copied binary went from 67 MiB to 58 |
+| The code's share is the same on every machine | Linux maps a whole folio for each page that is used, and a binary that was copied has larger folios than one that was linked: 37 MiB with the guard, against 30. The storm of commands took 61 MiB on one machine, and failed on another | Near the limit the code is cut into mappings of two pages. With 11 MiB left for the guard, a copied binary went from 67 MiB to 54, or to 58 with four pages |
 | A scan of `cache_folders` holds little more than its result | It held four lists of all files at once, and the hashes twice more as it saved them: 64 MiB for 40,000 files | It hashes in batches, and streams what it saves |
 
 ## Results

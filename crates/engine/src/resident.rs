@@ -14,7 +14,9 @@ const READ_INTERVAL: Duration = Duration::from_millis(2);
 /// Giving memory back takes at most this share of the time.
 const TRIM_TIME_PARTS: u32 = 5;
 /// About as much as the program's code can come to.
-const SPARE_CODE_WITHIN_BYTES: u64 = 40 << 20;
+const RELEASE_CODE_WITHIN_BYTES: u64 = 40 << 20;
+/// Few engines may come this near, since all mappings of the program on a machine share one lock.
+const SPARE_CODE_WITHIN_BYTES: u64 = 24 << 20;
 /// An engine whose heap has grown this much is busy with data. What a lavish heap keeps needs a limit of this size.
 const LAVISH_HEAP_BYTES_MIN: u64 = 2 << 20;
 const LAVISH_MEMORY_BYTES_MIN: u64 = 192 << 20;
@@ -31,6 +33,7 @@ pub struct Resident {
     read_at: Time,
     busy_since: Option<Time>,
     has_released_code: Once,
+    has_spared_code: Once,
     /// While the allocator is frugal: the lowest size since it last gave memory back, and when it may again.
     frugal: Option<(u64, Time)>,
 }
@@ -45,6 +48,7 @@ impl Resident {
             read_at: Time::ZERO,
             busy_since: None,
             has_released_code: Once::new(),
+            has_spared_code: Once::new(),
             frugal: None,
         }
     }
@@ -58,9 +62,7 @@ impl Resident {
         let mut bytes = self.size.bytes()?;
         let is_near = bytes > self.memory_bytes / 8 * if self.frugal.is_some() { 4 } else { 5 };
         self.choose_thrift(now, is_near, core.backlog());
-        if bytes + SPARE_CODE_WITHIN_BYTES > self.memory_bytes {
-            self.has_released_code.call_once(offshoot_os::map_code_sparingly);
-        }
+        self.shrink_code(self.memory_bytes.saturating_sub(bytes));
         if is_near != self.frugal.is_some() {
             self.frugal = is_near.then_some((0, now));
         } else if !is_near {
@@ -76,6 +78,14 @@ impl Resident {
             *lowest = bytes.min(*lowest);
         }
         Some(Input::Resident { bytes: if is_near { bytes } else { 0 } })
+    }
+
+    fn shrink_code(&self, room_bytes: u64) {
+        if room_bytes < SPARE_CODE_WITHIN_BYTES && self.has_released_code.is_completed() {
+            self.has_spared_code.call_once(offshoot_os::map_code_sparingly);
+        } else if room_bytes < RELEASE_CODE_WITHIN_BYTES {
+            self.has_released_code.call_once(offshoot_os::release_code_pages);
+        }
     }
 
     fn choose_thrift(&mut self, now: Time, is_near: bool, backlog: u64) {

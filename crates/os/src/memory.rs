@@ -20,8 +20,8 @@ pub fn map_code_sparingly() {
     for segment in code_segments() {
         let piece_bytes = 2 * page_bytes();
         for start in segment.clone().step_by(2 * piece_bytes) {
-            // SAFETY: this advice changes no content. It makes the piece a mapping of its own.
-            unsafe { libc::madvise(start as *mut _, piece_bytes.min(segment.end - start), libc::MADV_RANDOM) };
+            // SAFETY: code is left out of dumps anyway, so this only makes the piece a mapping of its own.
+            unsafe { libc::madvise(start as *mut _, piece_bytes.min(segment.end - start), libc::MADV_DONTDUMP) };
         }
     }
     release_code_pages();
