@@ -54,7 +54,7 @@ fn out_key(place: &Service, name: &str) -> String {
     format!("outputs-{}/{name}", place.url.rsplit(':').next().unwrap())
 }
 
-/// Returns once its step is waiting.
+/// Returns once its step is waiting. Any replica that is up may have claimed it, and not only the one that was asked.
 pub fn begin(replica: &Service, name: &str, is_once: bool) -> String {
     let id = replica.submit(&submission(replica, name, is_once));
     replica.await_starts(name, 1);
@@ -79,7 +79,7 @@ pub fn expect_success(asked: &Service, id: &str, (place, name): (&Service, &str)
 #[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
 fn one_replica_finishes_the_running_and_the_queued_runs_of_a_lost_one_under_their_ids_and_keys() {
     with_shared(|shared| {
-        let [mut first, second, third] = [(); 3].map(|()| shared.replica(&["--concurrency=1"]));
+        let mut first = shared.replica(&["--concurrency=1"]);
         let keyed = submission(&first, "running", false);
         let submit = |replica: &Service, code| {
             let request = replica.request(Method::POST, "/v1/runs").header("idempotency-key", "k").json(&keyed);
@@ -87,6 +87,7 @@ fn one_replica_finishes_the_running_and_the_queued_runs_of_a_lost_one_under_thei
         };
         let running = submit(&first, 201);
         first.await_starts("running", 1);
+        let [second, third] = [(); 2].map(|()| shared.replica(&["--concurrency=1"]));
         let queued = first.submit(&submission(&first, "queued", true));
         // Longer than a lease, and nothing says when a take-over hasn't happened.
         std::thread::sleep(std::time::Duration::from_secs(15));
@@ -312,13 +313,14 @@ fn a_run_that_any_replica_forgets_leaves_the_disk_of_its_own() {
 #[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
 fn the_roots_of_a_stopped_replica_are_left_alone_and_told_of_cancels_unless_they_need_its_engines() {
     with_shared(|shared| {
-        let (mut first, heir) = (shared.replica(&[]), shared.replica(&[]));
+        let mut first = shared.replica(&[]);
         let [kept, cancelled] = ["kept", "cancelled"].map(|name| begin(&first, name, true));
         let mut needy = first.submission("needy");
         needy["directory"].take();
         first.write("needy.hold", "");
         let needy = first.submit(&needy);
         first.await_starts("needy", 1);
+        let heir = shared.replica(&[]);
         first.kill();
         first.release("needy");
         assert_eq!(heir.expect(&needy, "succeeded")["deaths"], 1);
