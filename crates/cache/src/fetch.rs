@@ -22,24 +22,29 @@ enum Found {
     Miss(String),
 }
 
+/// A miss is explained by the first scope that has had a result of the step.
 fn look_up(store: &Store, spec: &CommandSpec, request: &CacheRequest, inputs: &[String]) -> io::Result<Found> {
-    let Some(platform) = store.expected_platform(request)? else {
-        return Ok(Found::Miss("no cached command has run on such an engine yet".into()));
-    };
-    let key = store.key(spec, request, inputs, &platform)?;
-    let name = key.name();
-    if store.spoilt.lock().contains(&name) {
-        return Ok(Found::Miss(UNREADABLE.into()));
+    let (mut why, mut otherwise) = (None, "no cached command has run on such an engine yet");
+    for scope in store.scopes() {
+        let Some(platform) = store.expected_platform(scope, request)? else { continue };
+        otherwise = "the cache has no earlier result of this step";
+        let key = store.key(spec, request, inputs, (scope, &platform))?;
+        let name = key.name();
+        if store.spoilt.lock().contains(&name) {
+            why.get_or_insert(UNREADABLE.into());
+        } else if let Some(opened) = store.blobs()?.open(&name)? {
+            match Reader::new(opened, key.digest(), &store.patience) {
+                Ok(reader) => return Ok(Found::Hit { name, result: reader.into_outputs() }),
+                Err(_) => why.get_or_insert(UNREADABLE.into()),
+            };
+        } else if why.is_none() {
+            why = store.last_key(scope, request)?.map(|last| match last == key {
+                true => "its entry has been removed".into(),
+                false => format!("changed since its last result: {}", key.changes_from(&last).join(", ")),
+            });
+        }
     }
-    if let Some(opened) = store.blobs()?.open(&name)? {
-        let reader = Reader::new(opened, key.digest(), &store.patience).map(Reader::into_outputs);
-        return Ok(reader.map_or_else(|_| Found::Miss(UNREADABLE.into()), |result| Found::Hit { name, result }));
-    }
-    Ok(Found::Miss(match store.last_key(request)? {
-        None => "the cache has no earlier result of this step".into(),
-        Some(last) if last == key => "its entry has been removed".into(),
-        Some(last) => format!("changed since its last result: {}", key.changes_from(&last).join(", ")),
-    }))
+    Ok(Found::Miss(why.unwrap_or(otherwise.into())))
 }
 
 /// Dates files now, in the order that they had.

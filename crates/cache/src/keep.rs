@@ -80,7 +80,7 @@ impl Handler {
         let (spec, about, store) = (self.spec.clone(), self.about.clone(), store.clone());
         Ok(writer.spend(len, move |writer| {
             let platform = attempt.platform.clone();
-            let key = store.key(&spec, &about, &digests, &platform)?;
+            let key = store.key(&spec, &about, &digests, (&store.settings.scope, &platform))?;
             let file = writer.finish(&key.digest(), &finished, attempt.into_logs(&about.steps))?;
             let bytes = file.as_file().metadata()?.len();
             store.blobs()?.put(&key.name(), file)?;

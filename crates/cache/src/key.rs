@@ -14,6 +14,7 @@ pub struct Key(BTreeMap<String, Digest>);
 
 /// What a key has besides the command itself.
 pub struct Circumstances<'a> {
+    pub team: &'a str,
     pub scope: &'a str,
     pub platform: &'a str,
     pub locale: &'a Locale,
@@ -46,7 +47,7 @@ impl Key {
             ("engine", json!(request.needs)),
             ("platform", json!(around.platform)),
             ("locale", json!(around.locale)),
-            ("scope", json!(around.scope)),
+            ("scope", json!((around.team, around.scope))),
         ];
         let mut hashers: BTreeMap<String, blake3::Hasher> = BTreeMap::new();
         for (name, value) in
@@ -96,6 +97,7 @@ mod tests {
     struct Case {
         spec: CommandSpec,
         request: CacheRequest,
+        team: &'static str,
         scope: &'static str,
         platform: &'static str,
         locale: Locale,
@@ -123,11 +125,19 @@ mod tests {
             step: [0; 16],
         };
         let inputs = ["1", "2", "3"].map(String::from).into();
-        let mut case =
-            Case { spec, request, scope: "", platform: "linux-x86_64", locale: Locale::new(), inputs, salt: [0; 32] };
+        let mut case = Case {
+            spec,
+            request,
+            team: "",
+            scope: "",
+            platform: "linux-x86_64",
+            locale: Locale::new(),
+            inputs,
+            salt: [0; 32],
+        };
         change(&mut case);
-        let Case { spec, request, scope, platform, locale, inputs, salt } = &case;
-        Key::new(spec, request, &Circumstances { scope, platform, locale, inputs, salt: *salt })
+        let Case { spec, request, team, scope, platform, locale, inputs, salt } = &case;
+        Key::new(spec, request, &Circumstances { team, scope, platform, locale, inputs, salt: *salt })
     }
 
     #[test]
@@ -164,6 +174,7 @@ mod tests {
             |it| it.request.needs = Some(Needs { gpus: Some(1), ..Needs::default() }),
             |it| it.platform = "linux-aarch64",
             |it| _ = it.locale.insert("TZ".into(), "Asia/Tokyo".into()),
+            |it| it.team = "other",
             |it| it.scope = "other",
             |it| it.salt[0] = 1,
         ];

@@ -32,7 +32,12 @@ const TRIMS_PER_LIMIT: u64 = 16;
 pub struct Settings {
     /// A folder or an `s3://` prefix. `None` with `--no-cache`.
     pub place: Option<PathBuf>,
+    /// Nothing is shared between teams.
+    pub team: String,
     pub scope: String,
+    pub read_only_scopes: Vec<String>,
+    /// Only folders go by it, since a result's key has all that the command was given.
+    pub project: String,
     pub bytes_max: u64,
     /// The program's name. It is no part of any key.
     pub program: String,
@@ -81,18 +86,24 @@ impl Store {
         self.patience.wait_for(bytes, move || work(&this))
     }
 
+    /// Those that are read, with the run's own first.
+    pub fn scopes(&self) -> impl Iterator<Item = &String> {
+        let Settings { scope, read_only_scopes, .. } = &self.settings;
+        [scope].into_iter().chain(read_only_scopes.iter().filter(move |other| *other != scope))
+    }
+
     pub fn key(
         &self,
         spec: &CommandSpec,
         request: &CacheRequest,
         inputs: &[String],
-        platform: &str,
+        (scope, platform): (&str, &str),
     ) -> io::Result<Key> {
         let salt = if spec.secrets.is_empty() { Digest::default() } else { self.salt()? };
         Ok(Key::new(
             spec,
             request,
-            &Circumstances { scope: &self.settings.scope, platform, locale: &self.locale, inputs, salt },
+            &Circumstances { team: &self.settings.team, scope, platform, locale: &self.locale, inputs, salt },
         ))
     }
 
@@ -103,7 +114,10 @@ impl Store {
             None if self.settings.place.is_none() => Digest::default(),
             None => self.salt().map(|salt| *self.folder_salt.get_or_init(|| salt))?,
         };
-        let name = self.note_name("folders", (&self.settings.program, step, self.locale.get(UMASK)));
+        let name = self.note_name(
+            "folders",
+            (&self.settings.scope, &self.settings.project, &self.settings.program, step, self.locale.get(UMASK)),
+        );
         Ok(blake3::keyed_hash(&salt, name.as_bytes()).into())
     }
 
@@ -123,28 +137,28 @@ impl Store {
     }
 
     fn note_name(&self, kind: &str, about: impl serde::Serialize) -> String {
-        format!("{kind}-{}", blake3::hash(serde_json::json!((&self.settings.scope, about)).to_string().as_bytes()))
+        format!("{kind}-{}", blake3::hash(serde_json::json!((&self.settings.team, about)).to_string().as_bytes()))
     }
 
     /// The note about where a hand-off runs, unless that is on this machine.
-    fn platform_note(&self, needs: Option<&Needs>) -> Option<String> {
-        Some(self.note_name("platform", (self.settings.fleet.as_ref()?, needs?)))
+    fn platform_note(&self, scope: &str, needs: Option<&Needs>) -> Option<String> {
+        Some(self.note_name("platform", (scope, self.settings.fleet.as_ref()?, needs?)))
     }
 
     /// No engine has been asked for yet, so this goes by the last that ran a cached command for the same needs.
-    pub fn expected_platform(&self, request: &CacheRequest) -> io::Result<Option<String>> {
-        let Some(note) = self.platform_note(request.needs.as_ref()) else {
+    pub fn expected_platform(&self, scope: &str, request: &CacheRequest) -> io::Result<Option<String>> {
+        let Some(note) = self.platform_note(scope, request.needs.as_ref()) else {
             return Ok(Some(offshoot_graph::platform()));
         };
         Ok(self.blobs()?.read(&note)?.map(|platform| String::from_utf8_lossy(&platform).into()))
     }
 
-    fn last_note(&self, request: &CacheRequest) -> String {
-        self.note_name("last", (&self.settings.program, &request.name))
+    fn last_note(&self, scope: &str, request: &CacheRequest) -> String {
+        self.note_name("last", (scope, &self.settings.program, &request.name))
     }
 
-    pub fn last_key(&self, request: &CacheRequest) -> io::Result<Option<Key>> {
-        let note = self.blobs()?.read(&self.last_note(request))?;
+    pub fn last_key(&self, scope: &str, request: &CacheRequest) -> io::Result<Option<Key>> {
+        let note = self.blobs()?.read(&self.last_note(scope, request))?;
         let noted: Option<(Key, Digest)> = note.and_then(|note| postcard::from_bytes(&note).ok());
         Ok(noted.and_then(|(key, digest)| (key.digest() == digest).then_some(key)))
     }
@@ -160,11 +174,11 @@ impl Store {
         let blobs = self.blobs()?;
         self.spoilt.lock().remove(&key.name());
         self.count_added(bytes);
-        if let Some(note) = self.platform_note(request.needs.as_ref()) {
+        if let Some(note) = self.platform_note(&self.settings.scope, request.needs.as_ref()) {
             blobs.write(&note, platform.into(), true)?;
         }
         blobs.write(
-            &self.last_note(request),
+            &self.last_note(&self.settings.scope, request),
             postcard::to_stdvec(&(key, key.digest())).map_err(io::Error::other)?,
             true,
         )?;

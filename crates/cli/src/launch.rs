@@ -156,6 +156,10 @@ impl Ready {
         let umask = record.umask.or_else(offshoot_os::own_umask);
         offshoot_os::set_umask(umask);
         briefing.iter().for_each(|briefing| briefing.cap(&mut options));
+        if options.cache_project.is_none() && briefing.is_none() {
+            options.cache_project =
+                offshoot_run::project::name(&program, &record.sources.main, &record.working_directory);
+        }
         if options.keep_going {
             program.keep_going();
         }

@@ -68,7 +68,7 @@ pub fn scope(cache: &offshoot_cache::Settings) -> Option<String> {
     cache.place.as_ref().map(|_| format!("{team}\0{}", cache.scope))
 }
 
-fn limit() -> Option<u64> {
+pub fn limit() -> Option<u64> {
     let given = std::env::var(LIMIT_VARIABLE).ok().filter(|text| !text.is_empty())?;
     let warn = |why: &String| crate::warn(format!("this machine keeps no files between runs. {LIMIT_VARIABLE}: {why}"));
     Some(offshoot_lang::parse_size(&given).inspect_err(warn).unwrap_or(0))

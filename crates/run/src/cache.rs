@@ -22,6 +22,9 @@ const FILE_BYTES_MAX: u64 = 256 << 10;
 const FILES_MAX: usize = 1000;
 /// The fleets that a program remembers the starts of.
 const FLEETS_MAX: usize = 16;
+const SCOPE_BYTES_MAX: usize = 512;
+/// Each costs a request for every command that misses.
+const SCOPES_MAX: usize = 4;
 /// A run isn't held up for longer by a store or a network disk.
 const WAIT_MAX: Duration = Duration::from_secs(2);
 
@@ -46,7 +49,7 @@ impl PastFile {
         let digest = |parts: &[&str]| blake3::hash(parts.join("\0").as_bytes()).to_hex()[..32].to_owned();
         let name = Path::new(program).file_name()?.to_string_lossy();
         let mut path = place(options, working_directory)?.into_os_string();
-        path.push(format!("/{DURATIONS}/{}.json", digest(&[&options.cache_scope, &name])));
+        path.push(format!("/{DURATIONS}/{}.json", digest(&[&team(), &options.cache_scope, &name])));
         let fleet = digest(&[&options.orchestrator, &format!("{:?}", options.local.delay)]);
         Some(Self { path: path.into(), fleet })
     }
@@ -124,11 +127,36 @@ pub fn results(program: &str, options: &Options, working_directory: &Path) -> of
     let host = options.orchestrator.rsplit_once(':').map_or(&*options.orchestrator, |(host, _)| host);
     offshoot_cache::Settings {
         place: place(options, working_directory),
+        team: team(),
         scope: options.cache_scope.clone(),
+        read_only_scopes: options.cache_from.clone().unwrap_or_default(),
+        project: options.cache_project.clone().unwrap_or_default(),
         bytes_max: options.cache_limit,
         program: Path::new(program).file_name().unwrap_or_default().to_string_lossy().into(),
         reuses: options.reuse.clone(),
         fleet: (options.orchestrator != "local").then(|| host.into()),
+    }
+}
+
+/// A service names it for each run.
+fn team() -> String {
+    std::env::var(offshoot_orchestrator::protocol::TEAM_VARIABLE).unwrap_or_default()
+}
+
+pub fn parse_scope(text: &str) -> Result<String, String> {
+    match text.len() {
+        ..=SCOPE_BYTES_MAX => Ok(text.into()),
+        _ => Err(format!("a scope's name has at most {SCOPE_BYTES_MAX} bytes")),
+    }
+}
+
+/// The value of one option.
+pub type Scopes = Vec<String>;
+
+pub fn parse_scopes(text: &str) -> Result<Scopes, String> {
+    match text.split(',').count() {
+        ..=SCOPES_MAX => text.split(',').map(str::trim).map(parse_scope).collect(),
+        _ => Err(format!("expected at most {SCOPES_MAX} scopes")),
     }
 }
 

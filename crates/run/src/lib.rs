@@ -9,6 +9,7 @@ mod error;
 pub mod folder;
 mod options;
 mod outcome;
+pub mod project;
 mod record;
 pub mod residence;
 pub mod secrets;

@@ -121,7 +121,15 @@ pub struct Options {
     pub no_cache: bool,
     /// Keeps what this run caches apart from what runs with other scopes do
     #[arg(long, value_name = "NAME", default_value = "", hide_default_value = true, help_heading = "Cache")]
+    #[arg(value_parser = crate::cache::parse_scope, group = SUBMITTABLE)]
     pub cache_scope: String,
+    /// Also take results and folders from these scopes, with commas between. Nothing is written to them
+    #[arg(long, value_name = "SCOPES", value_parser = crate::cache::parse_scopes, help_heading = "Cache")]
+    #[arg(group = SUBMITTABLE)]
+    pub cache_from: Option<crate::cache::Scopes>,
+    /// Keeps `cache_folders` apart from other projects' [default: the Git origin, or else the folder]
+    #[arg(long, value_name = "NAME", help_heading = "Cache", group = SUBMITTABLE)]
+    pub cache_project: Option<String>,
 
     #[command(flatten, next_help_heading = "Local engines")]
     pub local: LocalOptions,

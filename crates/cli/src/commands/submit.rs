@@ -195,11 +195,19 @@ fn submission(path: &str, args: &Args, treatments: Treatments<'_>) -> Result<Sub
     absent.iter().for_each(|place| say!("the secret `{place}` isn't sent from here, so the service will read its own"));
     let rename = relative_names(&here, sources.files.keys());
     let parameters = args.arguments.iter().filter_map(|argument| argument.split_once('='));
+    let mut options = args.options.0.clone();
+    if let Some(project) = offshoot_run::project::name(
+        &program,
+        &here.join(path).to_string_lossy(),
+        directory.as_ref().map_or(&here, Path::new),
+    ) {
+        options.entry("cache-project".into()).or_insert(project);
+    }
     Ok(Submission {
         program: rename(&sources.main),
         files: sources.files.iter().map(|(name, text)| (rename(name), text.clone())).collect(),
         parameters: parameters.map(|(name, value)| (name.into(), value.into())).collect(),
-        options: args.options.0.clone(),
+        options,
         directory,
         name: args.name.clone(),
         secrets,

@@ -214,7 +214,7 @@ fn add_service_options<'a>(command: &'a mut Command, queue: &Queue, row: &Row, f
     command.arg("--briefing").arg(folder.briefing()).arg("--events").arg(folder.file(Report::Events));
     command.arg("--orchestrator").arg(&queue.engines.url).arg("--token-file").arg(&queue.engines.token_file);
     command.arg("--cache").arg(queue.options.cache.clone().unwrap_or_else(|| queue.options.data.join("cache")));
-    command.arg(format!("--cache-scope={}", row.run.team)).args(queue.options.no_cache.then_some("--no-cache"));
+    command.args(queue.options.no_cache.then_some("--no-cache"));
     command.env(offshoot_orchestrator::protocol::TEAM_VARIABLE, &row.run.team);
     command.env(offshoot_orchestrator::protocol::PRIORITY_VARIABLE, row.run.priority.to_string());
     command.arg("--cache-limit").arg(format!("{}B", queue.options.cache_limit));
