@@ -1,6 +1,7 @@
 //! One line of a listing.
 
 use crate::Hash;
+use crate::receipts::Receipts;
 use bytes::Bytes;
 use offshoot_graph::FileTime;
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,8 @@ use std::path::{Path, PathBuf};
 
 /// A file is cut at multiples of this, and at its holes.
 pub const CHUNK_BYTES: u64 = 256 << 10;
+/// Stands for the time at which a tree is laid out.
+pub const UNDATED: FileTime = FileTime::MAX;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
@@ -18,6 +21,8 @@ pub struct Entry {
     pub mode: u32,
     pub time: FileTime,
     pub kind: Kind,
+    /// Of an object that was listed and not read, so that its chunk's hash is that of its version. Empty if the store gave none.
+    pub etag: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,19 +77,19 @@ impl Entry {
         self.path.ends_with(b"/") && other.path.starts_with(&self.path)
     }
 
+    /// The bytes of its chunk, if that is a file which has them in their place.
+    pub(crate) fn read_from(&self, path: &Path, receipts: Option<&Receipts>) -> io::Result<Option<Bytes>> {
+        let (Some(chunk), true) = (self.chunk(), path.symlink_metadata()?.is_file()) else { return Ok(None) };
+        let bytes = offshoot_os::read_at(&File::open(path)?, chunk.offset, chunk.len as usize)?;
+        let is_right = match self.etag {
+            Some(_) => receipts.is_some_and(|receipts| receipts.has(&chunk.hash, &bytes)),
+            None => blake3::hash(&bytes) == chunk.hash,
+        };
+        Ok(is_right.then(|| bytes.into()))
+    }
+
     /// Names it in an error, which keeps its kind.
     pub fn blame(&self) -> impl Fn(io::Error) -> io::Error {
         |error| io::Error::new(error.kind(), format!("`{}`: {error}", String::from_utf8_lossy(self.name())))
-    }
-}
-
-impl Chunk {
-    /// Its bytes, if that is a file which has them in their place.
-    pub fn read_from(&self, path: &Path) -> io::Result<Option<Bytes>> {
-        if !path.symlink_metadata()?.is_file() {
-            return Ok(None);
-        }
-        let bytes = offshoot_os::read_at(&File::open(path)?, self.offset, self.len as usize)?;
-        Ok((blake3::hash(&bytes) == self.hash).then(|| bytes.into()))
     }
 }

@@ -2,10 +2,13 @@
 //!
 //! Whoever gives a chunk has just checked its hash. Only the root's refusal is final.
 
+use crate::entry::{Chunk, Entry};
 use crate::lines::{Line, Member};
 use crate::listing::{Listing, Page};
+use crate::receipts::Receipts;
 use crate::{Hash, Store, damaged, store};
 use bytes::Bytes;
+use offshoot_graph::objects::{ObjectRange, ReadError};
 use parking_lot::{Condvar, Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
@@ -52,6 +55,8 @@ pub enum Reply {
     /// With whether they are the last.
     Hashes(Vec<Hash>, bool),
     Parts(Vec<Bytes>),
+    /// Where each of the chunks is to be read.
+    Located(Vec<ObjectRange>),
     Provider(Option<Member>),
     NotYet,
     Refused(String),
@@ -63,13 +68,16 @@ impl Request {
     }
 }
 
-/// Takes requests to [`Exchange::answer`] on other engines.
+/// Takes requests to [`Exchange::answer`] on other engines, and to buckets.
 pub trait Carrier: Send + Sync {
     /// It waits for as long as `is_wanted`, which it asks several times a second.
     fn ask(&self, to: Peer, request: &Request, is_wanted: &dyn Fn() -> bool) -> Option<Reply>;
 
     /// It doesn't wait.
     fn tell(&self, to: Peer, request: &Request);
+
+    /// Gives all of each range. It waits as [`Self::ask`] does.
+    fn read(&self, ranges: Vec<ObjectRange>, is_wanted: &dyn Fn() -> bool) -> Option<Result<Vec<Bytes>, ReadError>>;
 }
 
 /// On the root, gives the snapshot with an id, or says why it can't be had.
@@ -77,13 +85,25 @@ pub type Origin = Box<dyn Fn(u64) -> Result<Snapshot, String> + Send + Sync>;
 
 #[derive(Clone)]
 pub struct Snapshot {
-    pub base: PathBuf,
+    pub content: Content,
     pub listing: Arc<Listing>,
 }
+
+/// Where the chunks of a snapshot come from in the end.
+#[derive(Clone)]
+pub enum Content {
+    /// On the root's disk.
+    Folder(PathBuf),
+    /// Engines read these for themselves.
+    Objects(Arc<UrlOfPath>),
+}
+
+type UrlOfPath = dyn Fn(&[u8]) -> io::Result<String> + Send + Sync;
 
 /// A checkout as others fetch from it.
 pub struct Offer {
     pub listing: Arc<Listing>,
+    receipts: Arc<Receipts>,
     /// Where its files are. Whoever moves them holds this for writing.
     pub place: RwLock<PathBuf>,
     /// The numbers of the entries that have their content. Replies come in any order, and a follower that waited for the
@@ -93,8 +113,8 @@ pub struct Offer {
 }
 
 impl Offer {
-    pub fn new(listing: Arc<Listing>, place: PathBuf) -> Self {
-        Self { listing, place: place.into(), filled: Mutex::default(), has_filled_more: Condvar::new() }
+    pub fn new(listing: Arc<Listing>, receipts: Arc<Receipts>, place: PathBuf) -> Self {
+        Self { listing, receipts, place: place.into(), filled: Mutex::default(), has_filled_more: Condvar::new() }
     }
 
     pub fn set_filled(&self, entries: Range<u64>) {
@@ -116,7 +136,7 @@ pub struct Exchange {
     /// The last tree that the store didn't take, which this engine's next command may want.
     pub(crate) last_tree: Mutex<Option<PathBuf>>,
     root: Peer,
-    carrier: Box<dyn Carrier>,
+    pub(crate) carrier: Box<dyn Carrier>,
     origin: Origin,
     lines: Mutex<HashMap<u64, Line>>,
 }
@@ -191,7 +211,16 @@ impl Exchange {
                 let listing = source()?.listing;
                 reply_with(pages.into_iter().map(|page| listing.text(page)))?
             }
-            Wish::Chunks(None, numbers) => source().and_then(|it| read_chunks(&it.listing, &it.base, numbers))?,
+            Wish::Chunks(None, numbers) => match source()? {
+                Snapshot { content: Content::Folder(base), listing } => read_chunks(&listing, &base, None, numbers)?,
+                Snapshot { content: Content::Objects(url_of), listing } => {
+                    let locate = |entry: &Entry, chunk: &Chunk| {
+                        let (url, etag) = (url_of(&entry.path)?, entry.etag.clone().filter(|etag| !etag.is_empty()));
+                        Ok(ObjectRange { url, etag, range: chunk.offset..chunk.offset + u64::from(chunk.len) })
+                    };
+                    Reply::Located(map_chunks(&listing, numbers, locate).collect::<io::Result<_>>()?)
+                }
+            },
             Wish::Chunks(Some(checkout), numbers) => {
                 let offer = self.offers.lock().get(&checkout).cloned().ok_or(io::ErrorKind::NotFound)?;
                 let is_early = |filled: &mut Vec<Range<u64>>| {
@@ -202,7 +231,7 @@ impl Exchange {
                 if offer.has_filled_more.wait_while_for(&mut offer.filled.lock(), is_early, HOLD_MAX).timed_out() {
                     return Ok(Reply::NotYet);
                 }
-                read_chunks(&offer.listing, &offer.place.read(), numbers)?
+                read_chunks(&offer.listing, &offer.place.read(), Some(&offer.receipts), numbers)?
             }
             Wish::Join(member, useless) => {
                 let mut lines = self.lines.lock();
@@ -229,15 +258,30 @@ fn reply_with(mut parts: impl Iterator<Item = io::Result<Bytes>>) -> io::Result<
     Ok(Reply::Parts(taken))
 }
 
-fn read_chunks(listing: &Listing, tree: &Path, numbers: Vec<Range<u64>>) -> io::Result<Reply> {
+fn map_chunks<T>(
+    listing: &Listing,
+    numbers: Vec<Range<u64>>,
+    work: impl Fn(&Entry, &Chunk) -> io::Result<T>,
+) -> impl Iterator<Item = io::Result<T>> {
     let mut page = Page { first: 0, entries: Vec::new() };
-    reply_with(numbers.into_iter().flatten().map(|number| {
+    numbers.into_iter().flatten().map(move |number| {
         if page.get(number).is_none() {
             page = listing.page_with(number)?;
         }
         let Some((entry, chunk)) = page.get(number).and_then(|it| Some((it, it.chunk()?))) else { return damaged() };
+        work(entry, chunk)
+    })
+}
+
+fn read_chunks(
+    listing: &Listing,
+    tree: &Path,
+    receipts: Option<&Receipts>,
+    numbers: Vec<Range<u64>>,
+) -> io::Result<Reply> {
+    reply_with(map_chunks(listing, numbers, |entry, _| {
         let path = entry.place_in(tree);
-        Err(io::Error::other(match chunk.read_from(&path) {
+        Err(io::Error::other(match entry.read_from(&path, receipts) {
             Ok(Some(bytes)) => return Ok(bytes),
             Err(error) if error.kind() != io::ErrorKind::NotFound => {
                 format!("can't read `{}`: {error}", path.display())

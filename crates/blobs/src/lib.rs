@@ -1,29 +1,31 @@
 //! Keeps laid-out trees on a host, and moves only the content that they lack.
 //!
-//! A large local source that only commands read travels as a *snapshot*: two `markers` in place of its files. The root
+//! A large source that only commands read travels as a *snapshot*: two `markers` in place of its files. The root
 //! `scan`s it into a `listing` of names and hashes. An engine makes a `checkout` of that from the likest tree in its host's
-//! `store`, with the chunks that are missing from the root or another engine, by the `exchange`. It lends the files to a
+//! `store`, with the chunks that are missing from their origin or another engine, by the `exchange`. It lends the files to a
 //! command by renaming them, and afterwards puts back what is untouched.
 //!
 //! Nothing in a store is trusted. A file counts if its `stamp` shows that it hasn't changed since it was written, and a
-//! chunk if it has the right hash.
+//! chunk if it has the right hash, or one of the `receipts`.
 
 mod checkout;
 mod entry;
 mod exchange;
+mod following;
 mod lines;
 mod listing;
 pub mod markers;
 mod parallel;
+mod receipts;
 mod scan;
 mod sketch;
 mod stamps;
 mod store;
 
 pub use checkout::Checkout;
-pub use exchange::{Carrier, Exchange, Origin, Peer, Reply, Request, Snapshot};
+pub use exchange::{Carrier, Content, Exchange, Origin, Peer, Reply, Request, Snapshot};
 pub use listing::Listing;
-pub use scan::{Found, Scan};
+pub use scan::{Body, Found, Scan};
 pub use store::{LIMIT_VARIABLE, Store};
 
 use std::io;

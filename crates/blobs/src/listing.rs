@@ -153,9 +153,9 @@ impl Page {
 /// Each path is given as how much it shares with the one before, and the rest.
 pub fn encode_page(entries: &[Entry]) -> Vec<u8> {
     let (mut text, mut last) = (Vec::new(), &[][..]);
-    for Entry { path, mode, time, kind } in entries {
+    for Entry { path, mode, time, kind, etag } in entries {
         let shared = last.iter().zip(path).take_while(|(one, other)| one == other).count();
-        text = postcard::to_extend(&(shared, &path[shared..], mode, time, kind), text).expect("it is plain data");
+        text = postcard::to_extend(&(shared, &path[shared..], mode, time, kind, etag), text).expect("it is plain data");
         last = path;
     }
     text
@@ -164,10 +164,12 @@ pub fn encode_page(entries: &[Entry]) -> Vec<u8> {
 pub fn decode_page(mut text: &[u8]) -> io::Result<Vec<Entry>> {
     let mut entries = Vec::<Entry>::new();
     while !text.is_empty() {
-        let Ok(((shared, rest, mode, time, kind), after)) = postcard::take_from_bytes(text) else { return damaged() };
+        let Ok(((shared, rest, mode, time, kind, etag), after)) = postcard::take_from_bytes(text) else {
+            return damaged();
+        };
         let last = entries.last().map_or(&[][..], |last| &last.path);
         let Some((shared, _)) = last.split_at_checked(shared) else { return damaged() };
-        entries.push(Entry { path: [shared, rest].concat().into(), mode, time, kind });
+        entries.push(Entry { path: [shared, rest].concat().into(), mode, time, kind, etag });
         text = after;
     }
     Ok(entries)
@@ -185,7 +187,7 @@ impl Cutter {
     pub fn ends_with(&mut self, entry: &Entry) -> bool {
         let target = if let Kind::Symlink(target) | Kind::HardLink(target) = &entry.kind { target.len() } else { 0 };
         self.entries += 1;
-        self.text_bytes += entry.path.len() + target;
+        self.text_bytes += entry.path.len() + target + entry.etag.as_ref().map_or(0, String::len);
         self.content_bytes += entry.chunk().map_or(0, |chunk| chunk.len.into());
         self.entries == PAGE_ENTRIES_MAX
             || self.text_bytes >= PAGE_TEXT_BYTES_MAX

@@ -1,12 +1,13 @@
 //! Makes the listing of a source. A file is read only if it has changed since the last scan, of which the store keeps an index.
 
-use crate::entry::{CHUNK_BYTES, Chunk, Entry, Kind};
+use crate::entry::{CHUNK_BYTES, Chunk, Entry, Kind, UNDATED};
 use crate::listing::{Cutter, Listing, encode_page};
 use crate::markers::Seal;
 use crate::stamps::{Cursor, Stamp, Stamps};
 use crate::store::{LISTING, STAMPS, Store};
-use crate::{encode, parallel, short_hash};
+use crate::{Hash, encode, parallel, short_hash};
 use bytes::Bytes;
+use offshoot_graph::objects::ObjectRange;
 use offshoot_graph::{Burst, FileHeader, FileKind, FileLayout, FileTime};
 use offshoot_os::FileIdentity;
 use std::collections::{HashMap, VecDeque};
@@ -19,11 +20,20 @@ const SETTLING_NS: i64 = 50_000_000;
 /// The same for a disk that keeps whole seconds.
 const COARSE_SETTLING_NS: i64 = 2_000_000_000;
 
+/// For the folders of objects that don't say.
+const USUAL_FOLDER_MODE: u32 = 0o755;
+
 /// One match of a source.
 pub struct Found {
     pub header: FileHeader,
-    /// If it has content: how it was found, and the version for [`Scan::read`].
-    pub file: Option<(FileIdentity, u64)>,
+    pub body: Option<Body>,
+}
+
+pub enum Body {
+    /// How it was found, and the version for [`Scan::read`].
+    File(FileIdentity, u64),
+    /// All of one, which isn't read. The number tells it from any other with that URL and ETag.
+    Object(ObjectRange, u64),
 }
 
 type Read<'a, E> = &'a (dyn Fn(&Path, u64, u64, usize) -> Result<Vec<u8>, E> + Sync);
@@ -116,8 +126,13 @@ struct OpenFile {
     len: u64,
     /// Where its last chunk ended.
     end: Option<u64>,
-    stamp: Stamp,
-    version: u64,
+    version: Version,
+}
+
+#[derive(Clone, Copy)]
+enum Version {
+    File(Stamp, u64),
+    Object(Hash),
 }
 
 impl<E, M: Iterator<Item = Result<Found, E>>> Drafter<'_, M> {
@@ -136,7 +151,7 @@ impl<E, M: Iterator<Item = Result<Found, E>>> Drafter<'_, M> {
             if let Some(file) = &mut self.open
                 && let Some(mut entry) = file.next_chunk()
             {
-                let (stamp, version) = (file.stamp, file.version);
+                let Version::File(stamp, version) = file.version else { break (entry, Stamp::MISSING) };
                 if self.recall_hash(&mut entry, stamp).is_none() {
                     draft.unread.push((draft.entries.len(), version));
                 }
@@ -150,25 +165,30 @@ impl<E, M: Iterator<Item = Result<Found, E>>> Drafter<'_, M> {
         Ok(true)
     }
 
-    fn begin(&mut self, Found { header: FileHeader { path, kind, mode, layout, notes }, file }: Found) {
+    fn begin(&mut self, Found { header: FileHeader { path, kind, mode, layout, notes }, body }: Found) {
         let ends = (1..=path.len()).filter(|&end| path[end - 1] == b'/');
-        for ((end, mode), time) in ends.zip(&layout.folder_modes).zip(notes.folder_times) {
-            if !self.last_path.starts_with(&path[..end]) {
-                let (mode, time) = mode.zip(time).expect("a walk knows its folders");
-                self.ready.push_back(Entry { path: path.slice(..end), mode, time, kind: Kind::Folder });
-            }
+        for (depth, end) in ends.enumerate().filter(|&(_, end)| !self.last_path.starts_with(&path[..end])) {
+            let mode = layout.folder_modes.get(depth).copied().flatten().unwrap_or(USUAL_FOLDER_MODE);
+            let time = notes.folder_times.get(depth).copied().flatten().unwrap_or(UNDATED);
+            self.ready.push_back(Entry { path: path.slice(..end), mode, time, kind: Kind::Folder, etag: None });
         }
         self.last_path = path.clone();
-        let entry = Entry { path, mode, time: notes.time.expect("a walk gives times"), kind: Kind::Folder };
-        match (kind, &layout.same_as, file) {
-            (FileKind::Symlink, ..) => self.ready.push_back(Entry { kind: Kind::Symlink(layout.target), ..entry }),
-            (_, Some(first), _) => self.ready.push_back(Entry { kind: Kind::HardLink(first.clone()), ..entry }),
-            (_, None, None) => self.ready.push_back(entry),
-            (_, None, Some((identity, version))) => {
-                let stamp = self.stamp(&entry, &identity);
-                self.open = Some(OpenFile { entry, layout, len: identity.size, end: None, stamp, version });
+        let mut entry = Entry { path, mode, time: notes.time.unwrap_or(UNDATED), kind: Kind::Folder, etag: None };
+        let (len, version) = match (kind, layout.same_as.clone(), body) {
+            (FileKind::Symlink, ..) => {
+                return self.ready.push_back(Entry { kind: Kind::Symlink(layout.target), ..entry });
             }
-        }
+            (_, Some(first), _) => return self.ready.push_back(Entry { kind: Kind::HardLink(first), ..entry }),
+            (_, None, None) => return self.ready.push_back(entry),
+            (_, None, Some(Body::File(file, version))) => {
+                (file.size, Version::File(self.stamp(&entry, &file), version))
+            }
+            (_, None, Some(Body::Object(object, place))) => {
+                entry.etag = Some(object.etag.clone().unwrap_or_default());
+                (object.size(), Version::Object(blake3::hash(&encode(&(object, place))).into()))
+            }
+        };
+        self.open = Some(OpenFile { entry, layout, len, end: None, version });
     }
 
     fn stamp(&mut self, entry: &Entry, file: &FileIdentity) -> Stamp {
@@ -203,7 +223,10 @@ impl OpenFile {
         }
         let len =
             self.len.saturating_sub(offset).min(self.layout.run_at(offset).1).min(CHUNK_BYTES - offset % CHUNK_BYTES);
-        let chunk = Chunk { offset, len: len as u32, ..Chunk::default() };
+        let mut chunk = Chunk { offset, len: len as u32, ..Chunk::default() };
+        if let Version::Object(version) = &self.version {
+            chunk.hash = blake3::keyed_hash(version, &offset.to_le_bytes()).into();
+        }
         let kind = match self.end.replace(offset + len) {
             None => Kind::File { len: self.len, first: chunk },
             Some(_) if len > 0 => Kind::More(chunk),
@@ -228,7 +251,8 @@ impl Sealer {
         let Some(bytes_max) = order_bytes_max else { return Ok(()) };
         for entry in entries.iter().filter(|entry| !entry.is_more() && entry.kind != Kind::Folder) {
             let mut header = FileHeader::default();
-            header.notes.time = Some(entry.time).filter(|_| !matches!(entry.kind, Kind::HardLink(_)));
+            header.notes.time =
+                Some(entry.time).filter(|&time| time != UNDATED && !matches!(entry.kind, Kind::HardLink(_)));
             self.burst.add(&header);
             self.times.push((entry.time, self.times.len() as u32));
         }

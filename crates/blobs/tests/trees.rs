@@ -1,10 +1,14 @@
 //! Whatever is done to a source, to lent files or to the store, a checkout is a copy of the source.
 #![cfg(target_os = "linux")]
 
+use bytes::Bytes;
 use fastrand::Rng;
-use offshoot_blobs::{Carrier, Checkout, Exchange, Found, Listing, Peer, Reply, Request, Scan, Snapshot, Store};
+use offshoot_blobs::{
+    Carrier, Checkout, Content, Exchange, Found, Listing, Peer, Reply, Request, Scan, Snapshot, Store,
+};
 use offshoot_filetree::{Body, Glob, TreeReader, remove_tree};
 use offshoot_graph::FileForm;
+use offshoot_graph::objects::{ObjectRange, ReadError};
 use offshoot_os::{file_identity, file_mode, read_at, set_file_mode, set_modified, symlink, write_at};
 use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
@@ -28,6 +32,14 @@ impl Carrier for Wire {
     fn tell(&self, _: Peer, request: &Request) {
         self.0.answer(request.clone());
     }
+
+    fn read(&self, ranges: Vec<ObjectRange>, _: &dyn Fn() -> bool) -> Option<Result<Vec<Bytes>, ReadError>> {
+        let read = |it: &ObjectRange| {
+            self.1.fetch_add(it.size() as usize, Relaxed);
+            read_at(&File::open(&it.url).unwrap(), it.range.start, it.size() as usize).unwrap().into()
+        };
+        Some(Ok(ranges.iter().map(read).collect()))
+    }
 }
 
 impl Carrier for NoWire {
@@ -36,16 +48,23 @@ impl Carrier for NoWire {
     }
 
     fn tell(&self, _: Peer, _: &Request) {}
+
+    fn read(&self, _: Vec<ObjectRange>, _: &dyn Fn() -> bool) -> Option<Result<Vec<Bytes>, ReadError>> {
+        None
+    }
 }
 
 struct World {
     folder: tempfile::TempDir,
     is_read_only: bool,
+    /// Whether the source's files pass for objects.
+    is_bucket: bool,
 }
 
 impl World {
     fn new(is_read_only: bool) -> Self {
-        let world = Self { folder: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), is_read_only };
+        let world =
+            Self { folder: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), is_read_only, is_bucket: false };
         ["source", "outside", "host"].into_iter().for_each(|name| fs::create_dir(world.path(name)).unwrap());
         world
     }
@@ -57,17 +76,28 @@ impl World {
     fn scan(&self, store: &Store) -> Snapshot {
         let (base, listing) = (self.path("source"), Listing::new(tempfile::tempfile().unwrap()));
         let walk = Glob::new(["**"], |_| false).unwrap().walk(&base, None);
+        let body = |path: PathBuf, file: fs::Metadata| {
+            let (url, etag) = (path.display().to_string(), Some(blake3::hash(&fs::read(&path).unwrap()).to_string()));
+            match self.is_bucket {
+                true => offshoot_blobs::Body::Object(ObjectRange { url, etag, range: 0..file.len() }, 0),
+                false => offshoot_blobs::Body::File(file_identity(&file), 0),
+            }
+        };
         let matches = TreeReader::new(walk, FileForm::Tree, 0).map(|entry| {
             entry.map(|entry| Found {
                 header: entry.header,
-                file: if let Body::OnDisk(_, file) = entry.body { Some((file_identity(&file), 0)) } else { None },
+                body: if let Body::OnDisk(path, file) = entry.body { Some(body(path, file)) } else { None },
             })
         });
         let read = &|path: &Path, _, offset, len| read_at(&File::open(path)?, offset, len);
         let scan = Scan { base: &base, name: 0, store, listing: &listing, read, fail: |it| it, order_bytes_max: None };
         scan.run(matches).unwrap();
         listing.end();
-        Snapshot { base, listing: listing.into() }
+        let content = match self.is_bucket {
+            true => Content::Objects(Arc::new(move |path| Ok(format!("{}/{}", base.display(), path.escape_ascii())))),
+            false => Content::Folder(base),
+        };
+        Snapshot { content, listing: listing.into() }
     }
 
     /// Gives how many bytes were fetched.
@@ -167,9 +197,9 @@ fn describe(top: &Path, as_read_only: bool) -> BTreeMap<PathBuf, String> {
 
 #[test]
 fn a_checkout_is_a_copy_of_its_source() {
-    for seed in 0..std::env::var("SEEDS").map_or(40, |seeds| seeds.parse().unwrap()) {
+    for seed in 0..std::env::var("SEEDS").map_or(60, |seeds| seeds.parse().unwrap()) {
         println!("seed {seed}");
-        let (world, dice) = (World::new(seed % 2 == 1), &mut Rng::with_seed(seed));
+        let (world, dice) = (World { is_bucket: seed % 4 > 1, ..World::new(seed % 2 == 1) }, &mut Rng::with_seed(seed));
         for round in 0..8 {
             (0..if round == 0 { 60 } else { dice.u8(..8) }).for_each(|_| _ = world.change(&world.path("source"), dice));
             world.run("", u64::MAX, |work| (0..dice.u8(..6)).for_each(|_| _ = world.change(work, dice)));

@@ -5,9 +5,11 @@
 use crate::driver::Driver;
 use crate::network::{Bootstrap, Outgoing};
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
 use offshoot_blobs::{Carrier, Exchange, LIMIT_VARIABLE, Reply, Request, Store};
 use offshoot_commands::Runner;
 use offshoot_core::Peer;
+use offshoot_graph::objects::{ObjectRange, Objects, ReadError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
@@ -20,6 +22,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// A message is lost only if its connection is dropped, and a reply may wait for many others on a slow link.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// For each of the requests in an exchange's window.
+const READS_AT_ONCE: usize = 4;
 
 #[derive(Serialize, Deserialize)]
 enum Message {
@@ -37,6 +41,7 @@ pub struct Desk {
 #[derive(Clone)]
 struct Server {
     exchange: Weak<Exchange>,
+    sources: Weak<offshoot_storage::Store>,
     runtime: Handle,
     /// A large reply holds one of these until its asker has it.
     buffers: Arc<Semaphore>,
@@ -53,12 +58,18 @@ pub fn connect(
     let store = base.zip(store_scope.clone()).map(|(base, scope)| Store::new(base, scope, limit())).unwrap_or_default();
     runner.read_objects_from(sources.clone(), membership.memory_bytes);
     sources.keep_indexes_in(store.clone());
+    let objects = Arc::downgrade(&sources);
     let origin = Box::new(move |id| sources.snapshot(id).map_err(|it| offshoot_storage::Error::from(it).to_string()));
     let peers = [me, *root].map(|Peer { id, address }| offshoot_blobs::Peer { id, address });
     let exchange = Exchange::new(store, peers, membership.memory_bytes, Box::new(driver.clone()), origin);
     let exchange = Arc::new(exchange.relayed(!membership.settings.direct));
     let buffers = Arc::new(Semaphore::new(2 * exchange.window));
-    _ = driver.blobs().server.set(Server { exchange: Arc::downgrade(&exchange), runtime: runtime.clone(), buffers });
+    _ = driver.blobs().server.set(Server {
+        exchange: Arc::downgrade(&exchange),
+        sources: objects,
+        runtime: runtime.clone(),
+        buffers,
+    });
     runner.take_snapshots(exchange);
 }
 
@@ -96,6 +107,20 @@ impl Carrier for Driver {
     fn tell(&self, to: offshoot_blobs::Peer, request: &Request) {
         send(self, Peer { id: to.id, address: to.address }, &Message::Request(0, request.clone()), None);
     }
+
+    fn read(&self, ranges: Vec<ObjectRange>, is_wanted: &dyn Fn() -> bool) -> Option<Result<Vec<Bytes>, ReadError>> {
+        let (server, (sender, results)) = (self.blobs().server.get()?, mpsc::channel());
+        let (sources, mut task) = (server.sources.upgrade()?, tokio::task::JoinSet::new());
+        let reads = futures::stream::iter(ranges).map(move |range| sources.clone().read(range));
+        let all = reads.buffered(READS_AT_ONCE).try_collect();
+        task.spawn_on(futures::FutureExt::map(all, move |result| _ = sender.send(result)), &server.runtime);
+        loop {
+            match results.recv_timeout(LOOK_EVERY) {
+                Err(mpsc::RecvTimeoutError::Timeout) if !self.has_ended() && is_wanted() => {}
+                result => return result.ok(),
+            }
+        }
+    }
 }
 
 fn send(driver: &Driver, to: Peer, message: &Message, buffer: Option<OwnedSemaphorePermit>) {
@@ -125,7 +150,7 @@ pub fn receive(driver: &Driver, from: Peer, message: &Bytes) -> Option<()> {
     match postcard::from_bytes(message).ok()? {
         Message::Reply(number, reply) => _ = driver.blobs().askers.lock().get(&number).map(|asker| asker.send(reply)),
         Message::Request(number, request) => {
-            let (Server { exchange, runtime, buffers }, driver) =
+            let (Server { exchange, runtime, buffers, .. }, driver) =
                 (driver.blobs().server.get()?.clone(), driver.clone());
             runtime.spawn(async move {
                 let buffer = if request.has_large_reply() { buffers.acquire_owned().await.ok() } else { None };

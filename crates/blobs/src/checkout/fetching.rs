@@ -1,33 +1,14 @@
 //! Gets the pages and chunks of one checkout.
 
-use crate::exchange::{Exchange, Reply, Request, Wish};
-use crate::lines::Member;
+use crate::exchange::{Reply, Wish};
+use crate::following::{Asker, Follower};
 use crate::listing::{Listing, Page, decode_page};
 use crate::{Hash, damaged, shortened};
 use bytes::Bytes;
-use parking_lot::Mutex;
+use offshoot_graph::objects::{ObjectRange, ReadError};
 use std::collections::HashMap;
 use std::io;
-use std::ops::Range;
-use std::time::{Duration, Instant};
-
-/// A provider is passed over once it has said nothing for this long,
-const SILENCE_MAX: Duration = Duration::from_secs(2);
-/// or has given nothing for this long.
-const BARREN_MAX: Duration = Duration::from_secs(10);
-
-#[derive(Clone, Copy)]
-pub struct Asker<'a> {
-    pub exchange: &'a Exchange,
-    pub snapshot: u64,
-    pub is_wanted: &'a (dyn Fn() -> bool + Sync),
-}
-
-impl Asker<'_> {
-    fn ask_root(&self, wish: Wish) -> io::Result<Reply> {
-        self.exchange.ask_root(self.snapshot, wish, self.is_wanted)
-    }
-}
+use std::time::Duration;
 
 /// Copies the root's listing, and takes what pages it can from those of earlier trees.
 pub struct Pages<'a> {
@@ -90,67 +71,29 @@ impl<'a> Pages<'a> {
     }
 }
 
-/// Gets chunks from the member that is ahead in the line, or else from the root.
-pub struct Chunks<'a> {
-    asker: Asker<'a>,
-    member: Member,
-    provider: Mutex<Option<Provider>>,
+/// The chunks of these entries, from the member that is ahead in the line, or else from the source.
+pub fn get_chunks(follower: &Follower, wanted: &[u64]) -> io::Result<Vec<Bytes>> {
+    let mut chunks = Vec::new();
+    while let Some(rest @ [_, ..]) = wanted.get(chunks.len()..) {
+        let runs = rest.chunk_by(|one, next| one + 1 == *next);
+        let numbers = Vec::from_iter(runs.map(|run| run[0]..run[0] + run.len() as u64));
+        let given = follower.ask(|checkout| Wish::Chunks(Some(checkout), numbers.clone()))?.map(Reply::Parts);
+        match given.map_or_else(|| follower.asker.ask_root(Wish::Chunks(None, numbers)), Ok)? {
+            Reply::Parts(parts) if !parts.is_empty() => chunks.extend(parts),
+            Reply::Located(places) if !places.is_empty() => chunks.extend(read_objects(follower.asker, &places)?),
+            _ => return damaged(),
+        }
+    }
+    Ok(chunks)
 }
 
-#[derive(Clone, Copy)]
-struct Provider {
-    member: Member,
-    heard: Instant,
-    helped: Instant,
-}
-
-impl<'a> Chunks<'a> {
-    pub fn join(asker: Asker<'a>, checkout: u64, lack: Option<u64>) -> io::Result<Self> {
-        let member = Member { peer: asker.exchange.me, checkout, lack, is_reachable: asker.exchange.is_reachable };
-        let chunks = Self { asker, member, provider: Mutex::default() };
-        chunks.ask_for_provider(None).map(|()| chunks)
-    }
-
-    fn ask_for_provider(&self, useless: Option<u64>) -> io::Result<()> {
-        let Reply::Provider(member) = self.asker.ask_root(Wish::Join(self.member, useless))? else { return damaged() };
-        let (mut provider, now) = (self.provider.lock(), Instant::now());
-        if provider.map(|it| it.member) != member {
-            *provider = member.map(|member| Provider { member, heard: now, helped: now });
-        }
-        Ok(())
-    }
-
-    pub fn window(&self) -> usize {
-        self.asker.exchange.window
-    }
-
-    fn provider(&self) -> Option<Provider> {
-        *self.provider.lock()
-    }
-
-    pub fn get(&self, numbers: &[u64]) -> io::Result<Vec<Bytes>> {
-        let runs = numbers.chunk_by(|one, next| one + 1 == *next);
-        let ranges: Vec<Range<u64>> = runs.map(|run| run[0]..run[0] + run.len() as u64).collect();
-        while let Some(Provider { member, .. }) = self.provider() {
-            // One that has ended says nothing, but has told the root.
-            let is_worth_waiting = || {
-                let is_alive = |it: Provider| it.heard.elapsed() < SILENCE_MAX && it.helped.elapsed() < BARREN_MAX;
-                self.ask_for_provider(None).is_ok()
-                    && self.provider().is_some_and(|it| it.member == member && is_alive(it))
-            };
-            let request =
-                Request { snapshot: self.asker.snapshot, wish: Wish::Chunks(Some(member.checkout), ranges.clone()) };
-            let (reply, now) = (self.asker.exchange.ask(member.peer, &request, &is_worth_waiting), Instant::now());
-            self.provider.lock().iter_mut().filter(|_| reply.is_some()).for_each(|it| it.heard = now);
-            match reply {
-                Some(Reply::Parts(parts)) => {
-                    self.provider.lock().iter_mut().for_each(|it| it.helped = now);
-                    return Ok(parts);
-                }
-                Some(Reply::NotYet) if is_worth_waiting() => {}
-                _ => self.ask_for_provider(Some(member.checkout))?,
-            }
-        }
-        if let Reply::Parts(parts) = self.asker.ask_root(Wish::Chunks(None, ranges))? { Ok(parts) } else { damaged() }
-    }
+/// Places that follow one another take one request.
+fn read_objects(asker: Asker, places: &[ObjectRange]) -> io::Result<impl Iterator<Item = Bytes>> {
+    let runs =
+        places.chunk_by(|one, next| (&one.url, &one.etag, one.range.end) == (&next.url, &next.etag, next.range.start));
+    let joined = runs.clone().map(|run| run[0].part(0..run.iter().map(ObjectRange::size).sum())).collect();
+    let read = asker.exchange.carrier.read(joined, asker.is_wanted).ok_or(io::ErrorKind::TimedOut)?;
+    let refusal = |(ReadError::Changed(why) | ReadError::Failed(why))| io::Error::new(io::ErrorKind::Interrupted, why);
+    let wholes = runs.zip(read.map_err(refusal)?);
+    Ok(wholes.flat_map(|(run, mut whole)| run.iter().map(move |place| whole.split_to(place.size() as usize))))
 }

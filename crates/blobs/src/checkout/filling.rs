@@ -1,9 +1,10 @@
 //! Makes the entries that a tree is missing.
 
-use super::fetching::{Chunks, Pages};
+use super::fetching::{Pages, get_chunks};
 use super::tree::{FILES, Note, SPARE, Tree, hex, hex_of_path};
-use crate::entry::{Entry, Kind};
+use crate::entry::{Entry, Kind, UNDATED};
 use crate::exchange::{Offer, REPLY_BYTES};
+use crate::following::Follower;
 use crate::stamps::Stamp;
 use crate::store::NAME_BYTES;
 use crate::{Hash, damaged, parallel};
@@ -18,6 +19,9 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 const BATCH_CHUNKS_MAX: usize = 512;
+/// Each small object takes a request, and a large one is better read in long ranges.
+const OBJECT_BATCH_CHUNKS_MAX: usize = 16;
+const OBJECT_BATCH_BYTES: usize = 1 << 20;
 
 struct Wanted {
     number: u64,
@@ -38,15 +42,15 @@ struct Planner<'a> {
 }
 
 impl Tree {
-    pub fn fill(&mut self, pages: &Pages, chunks: &Chunks, offer: &Offer) -> io::Result<()> {
+    pub fn fill(&mut self, pages: &Pages, follower: &Follower, offer: &Offer) -> io::Result<()> {
         let (files, note) = (&self.folder.join(FILES), self.note.clone());
         let mut planner =
             Planner { tree: self, files, pages, next_page: 0, first_hash: [0; 32], wanted: VecDeque::new(), note };
         let batches = std::iter::from_fn(|| planner.next_batch().transpose());
         parallel::in_order(
-            chunks.window(),
+            follower.window(),
             batches,
-            |batch| self.write_batch(batch, files, chunks).inspect(|filled| offer.set_filled(filled.clone())),
+            |batch| self.write_batch(batch, files, follower).inspect(|filled| offer.set_filled(filled.clone())),
             |filled| {
                 offer.set_filled(0..filled.end);
                 Ok(())
@@ -72,10 +76,10 @@ impl Tree {
     }
 
     /// Gives the numbers that it spans.
-    fn write_batch(&self, batch: Vec<Wanted>, files: &Path, chunks: &Chunks) -> io::Result<Range<u64>> {
+    fn write_batch(&self, batch: Vec<Wanted>, files: &Path, follower: &Follower) -> io::Result<Range<u64>> {
         let spares = Vec::from_iter(batch.iter().map(|wanted| self.find_spare(wanted)));
         let absent = Vec::from_iter(batch.iter().zip(&spares).filter(|(_, it)| it.is_none()).map(|(it, _)| it.number));
-        let mut fetched = if absent.is_empty() { Vec::new() } else { chunks.get(&absent)? }.into_iter();
+        let mut fetched = get_chunks(follower, &absent)?.into_iter();
         for (Wanted { entry, .. }, spare) in batch.iter().zip(spares) {
             let Some(bytes) = spare.or_else(|| fetched.next()) else { return damaged() };
             self.write_chunk(entry, &entry.place_in(files), &bytes).map_err(entry.blame())?;
@@ -85,7 +89,7 @@ impl Tree {
 
     fn find_spare(&self, Wanted { entry, first_hash, .. }: &Wanted) -> Option<Bytes> {
         let chunk = entry.chunk()?;
-        let look = |key| chunk.read_from(&self.folder.join(SPARE).join(key)).ok()?;
+        let look = |key| entry.read_from(&self.folder.join(SPARE).join(key), Some(&self.receipts)).ok()?;
         match () {
             _ if chunk.len == 0 => Some(Bytes::new()),
             _ if self.note.spare_bytes == 0 => None,
@@ -109,7 +113,10 @@ impl Tree {
             _ = file.lock_shared();
         }
         offshoot_os::write_at(&file, chunk.offset, bytes)?;
-        if let (true, Ok(time)) = (entry.is_whole_file(), entry.time.try_into()) {
+        if entry.etag.is_some() {
+            self.receipts.add(&chunk.hash, bytes)?;
+        }
+        if let (true, Ok(time)) = (entry.is_whole_file(), self.time_of(entry).try_into()) {
             // It saves `finish` two calls.
             _ = file.set_modified(SystemTime::UNIX_EPOCH + Duration::from_nanos(time));
         }
@@ -120,8 +127,12 @@ impl Tree {
 impl Planner<'_> {
     fn next_batch(&mut self) -> io::Result<Option<Vec<Wanted>>> {
         let (mut batch, mut bytes) = (Vec::new(), 0);
-        while bytes < REPLY_BYTES && batch.len() < BATCH_CHUNKS_MAX {
+        let (mut bytes_max, mut chunks_max) = (REPLY_BYTES, BATCH_CHUNKS_MAX);
+        while bytes < bytes_max && batch.len() < chunks_max {
             if let Some(wanted) = self.wanted.pop_front() {
+                if wanted.entry.etag.is_some() {
+                    (bytes_max, chunks_max) = (OBJECT_BATCH_BYTES, OBJECT_BATCH_CHUNKS_MAX);
+                }
                 bytes += wanted.entry.chunk().map_or(0, |chunk| chunk.len as usize);
                 batch.push(wanted);
             } else if !self.plan_page()? {
@@ -151,6 +162,8 @@ impl Planner<'_> {
                     entry,
                     first_hash: self.first_hash,
                 }));
+            } else if entry.time == UNDATED {
+                *stamp = Stamp::UNFINISHED;
             }
         }
         if self.next_page == 0 {
@@ -186,6 +199,7 @@ impl Planner<'_> {
 
 /// No listing has a path twice.
 fn explain_clash(error: io::Error) -> io::Error {
-    let why = "it and another would be one file, since this file system ignores case";
+    let why =
+        "it and another would be one file, since this file system ignores case, or an object has the name of a folder";
     if error.kind() == ErrorKind::AlreadyExists { io::Error::new(error.kind(), why) } else { error }
 }

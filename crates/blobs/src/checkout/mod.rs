@@ -9,18 +9,20 @@ mod tree;
 
 use crate::entry::Kind;
 use crate::exchange::{Exchange, Offer};
+use crate::following::{Asker, Follower};
 use crate::listing::Listing;
+use crate::receipts::Receipts;
 use crate::sketch::Sketch;
 use crate::stamps::{Stamp, Stamps};
 use crate::store::{self, LISTING, STAMPS};
-use fetching::{Asker, Chunks, Pages};
+use fetching::Pages;
 use offshoot_filetree::remove_tree;
 use offshoot_graph::{FileHeader, FileKind, FileTime, TIME_STEP_NS};
 use salvage::Doubt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
-use tree::{FILES, LINKS, Note, SPARE, Tree};
+use tree::{FILES, LINKS, Note, RECEIPTS, SPARE, Tree};
 
 const TREE: &str = "tree";
 const TRASH: &str = "trash";
@@ -86,17 +88,21 @@ impl Checkout {
         offshoot_os::create_private_dir(&place.join(TRASH))?;
         let (listing, stamps) = (Arc::new(Listing::create(&place.join(LISTING))?), Stamps::open(&place.join(STAMPS))?);
         let (mut pages, mut lack) = (Pages::new(asker, &listing), None);
-        let mut tree = Tree { folder: place.join(TREE), listing: listing.clone(), stamps, note };
+        let receipts = Receipts::open(&place.join(RECEIPTS))?.into();
+        let laid_out = offshoot_os::file_identity(&place.metadata()?).modified_ns;
+        let mut tree = Tree { folder: place.join(TREE), listing: listing.clone(), stamps, receipts, note, laid_out };
         let trash = place.join(TRASH);
         if rank(earlier, asker.snapshot, &mut pages)?.iter().any(|it| fs::rename(it, trash.join(TREE)).is_ok()) {
             lack = Some(take_over(&mut tree, &trash)?);
         }
         [FILES, LINKS, SPARE].iter().try_for_each(|part| offshoot_os::create_private_dir(&tree.folder.join(part)))?;
-        let (checkout, offer) =
-            (offshoot_os::random_id(), Arc::new(Offer::new(listing.clone(), tree.folder.join(FILES))));
+        let (checkout, offer) = (
+            offshoot_os::random_id(),
+            Arc::new(Offer::new(listing.clone(), tree.receipts.clone(), tree.folder.join(FILES))),
+        );
         exchange.offers.lock().insert(checkout, offer.clone());
         let membership = Membership { exchange: exchange.clone(), snapshot: asker.snapshot, checkout };
-        tree.fill(&pages, &Chunks::join(asker, checkout, lack)?, &offer)?;
+        tree.fill(&pages, &Follower::join(asker, checkout, lack)?, &offer)?;
         if tree.note.spare_bytes > tree.note.bytes / 2 {
             remove_tree(&tree.folder.join(SPARE))?;
             fs::create_dir(tree.folder.join(SPARE))?;
@@ -188,11 +194,12 @@ impl Checkout {
         if !self.is_home() {
             return Ok(());
         }
-        let Self { place, tree: Tree { folder, listing, stamps, mut note }, offer, membership } = self;
+        let Self { place, tree: Tree { folder, listing, stamps, receipts, mut note, .. }, offer, membership } = self;
         let exchange = membership.exchange.clone();
         note.listing = listing.digest();
-        drop((membership, offer, listing, stamps));
-        [LISTING, STAMPS].iter().try_for_each(|part| fs::rename(place.join(part), folder.join(part)))?;
+        receipts.limit_to(note.bytes)?;
+        drop((membership, offer, listing, stamps, receipts));
+        [LISTING, STAMPS, RECEIPTS].iter().try_for_each(|part| fs::rename(place.join(part), folder.join(part)))?;
         note.visited = tree::last_visit(&folder);
         note.write(&folder)?;
         if exchange.store.keep_tree(&folder, note.bytes + note.spare_bytes).is_err() {
@@ -236,7 +243,14 @@ fn take_over(tree: &mut Tree, trash: &Path) -> io::Result<u64> {
         return crate::damaged();
     };
     let (files, links) = (folder.join(FILES), folder.join(LINKS));
-    let old = Tree { stamps: Stamps::open(&taken.join(STAMPS))?, folder, listing, note };
+    let receipts = trash.with_file_name(RECEIPTS);
+    fs::rename(taken.join(RECEIPTS), &receipts)?;
+    if !receipts.symlink_metadata().is_ok_and(|it| it.is_file() && offshoot_os::name_count(&it) == 1) {
+        return crate::damaged();
+    }
+    tree.receipts = Receipts::open(&receipts)?.into();
+    let (stamps, receipts) = (Stamps::open(&taken.join(STAMPS))?, tree.receipts.clone());
+    let old = Tree { folder, listing, stamps, receipts, note, laid_out: tree.laid_out };
     offshoot_os::create_private_dir(&files)?;
     for (part, to) in [(FILES, trash), (LINKS, trash), (SPARE, &old.folder)] {
         fs::rename(taken.join(part), to.join(part))?;

@@ -72,13 +72,14 @@ impl Checkout {
                 Kind::Folder => offshoot_os::create_dir(&place),
                 // Not every file system has times for links.
                 Kind::Symlink(target) => offshoot_os::symlink(&path_from_bytes(target), &place)
-                    .map(|()| _ = set_modified(&place, entry.time)),
+                    .map(|()| _ = set_modified(&place, self.tree.time_of(entry))),
                 _ => self.tree.link_of(entry).map_or(Ok(()), |link| hard_link(&link, &place)),
             }
         })?;
         self.tree.for_each(|entry| {
             let (Kind::Folder, place) = (&entry.kind, entry.place_in(work)) else { return Ok(()) };
-            set_file_mode(&place, self.tree.mode_of(entry)).and_then(|()| set_modified(&place, entry.time))
+            set_file_mode(&place, self.tree.mode_of(entry))
+                .and_then(|()| set_modified(&place, self.tree.time_of(entry)))
         })
     }
 }

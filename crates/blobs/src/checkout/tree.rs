@@ -4,15 +4,18 @@
 //! |---|---|
 //! | `files` | The tree itself, unless it is lent |
 //! | `listing`, `stamps` | What should be there, and how each entry was when it was last known to be right |
+//! | `receipts` | For the chunks of objects that it has had |
 //! | `note` | A [`Note`], after its hash |
 //! | `spare` | Files that have been displaced, under the hashes of their first chunks, and large ones of their paths too |
 //! | `links` | In a read-only tree, a second name for each file, from which further commands get theirs |
 
-use crate::entry::{Entry, Kind};
+use crate::entry::{Entry, Kind, UNDATED};
 use crate::listing::Listing;
+use crate::receipts::Receipts;
 use crate::sketch::Sketch;
 use crate::stamps::{Stamp, Stamps};
 use crate::{Hash, encode, parallel};
+use offshoot_graph::FileTime;
 use offshoot_os::{HAS_MODES, file_identity, file_mode, set_file_mode, set_modified};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
@@ -24,6 +27,7 @@ use std::time::{Duration, SystemTime};
 pub const FILES: &str = "files";
 pub const SPARE: &str = "spare";
 pub const LINKS: &str = "links";
+pub const RECEIPTS: &str = "receipts";
 const NOTE: &str = "note";
 /// A disk whose clock doesn't tick within this many milliseconds is too coarse for stamps.
 const TICK_WAITS_MAX: usize = 30;
@@ -32,7 +36,10 @@ pub struct Tree {
     pub folder: PathBuf,
     pub listing: Arc<Listing>,
     pub stamps: Stamps,
+    pub receipts: Arc<Receipts>,
     pub note: Note,
+    /// By the clock of its disk.
+    pub laid_out: FileTime,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -104,6 +111,10 @@ impl Tree {
         }
     }
 
+    pub fn time_of(&self, entry: &Entry) -> FileTime {
+        if entry.time == UNDATED { self.laid_out } else { entry.time }
+    }
+
     pub fn pages(&self) -> impl Iterator<Item = io::Result<usize>> + use<> {
         (0..self.listing.page_count()).map(Ok)
     }
@@ -124,7 +135,7 @@ impl Tree {
                         closed.push((place.clone(), mode));
                         mode |= 0o100;
                     }
-                    *stamp = finish_entry(entry, &place, mode).map_err(entry.blame())?;
+                    *stamp = finish_entry(&place, mode, self.time_of(entry)).map_err(entry.blame())?;
                 }
             }
             self.stamps.write(page.first, &stamps).map(|()| closed)
@@ -151,19 +162,19 @@ impl Tree {
     }
 }
 
-fn finish_entry(entry: &Entry, place: &Path, mode: u32) -> io::Result<Stamp> {
+fn finish_entry(place: &Path, mode: u32, time: FileTime) -> io::Result<Stamp> {
     let found = place.symlink_metadata()?;
     if found.is_file() && mode & 0o111 != 0 {
         // It can't be run while it is open for writing, and a process that another thread is starting holds a copy of every
         // descriptor for a moment. Its writers' locks last until the last copy is closed.
         _ = File::open(place).and_then(|file| file.lock().and_then(|()| file.unlock()));
     }
-    let has_time = file_identity(&found).modified_ns == entry.time;
+    let has_time = file_identity(&found).modified_ns == time;
     let has_mode = found.is_symlink() || HAS_MODES && file_mode(&found) == mode;
     if has_time && has_mode {
         return Ok(Stamp::of(&file_identity(&found)));
     }
-    let dated = if has_time { Ok(()) } else { set_modified(place, entry.time) };
+    let dated = if has_time { Ok(()) } else { set_modified(place, time) };
     let finished = dated.and(if has_mode { Ok(()) } else { set_file_mode(place, mode) });
     // Not every file system has these for links and folders.
     if found.is_file() {

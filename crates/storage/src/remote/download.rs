@@ -9,6 +9,7 @@ use crate::sources::{READ_BYTES_MAX, changed, first_offset};
 use crate::store::Store;
 use bytes::{Buf, Bytes};
 use offshoot_graph::ObjectUrl;
+use offshoot_graph::objects::ObjectRange;
 use offshoot_s3::{ErrorKind, Head, Metadata, Object, Task};
 use offshoot_treatment::{Input, Memory, Output, Start, Treatment, Want};
 use std::collections::VecDeque;
@@ -55,6 +56,10 @@ impl Download {
 
     pub fn identity(&self) -> u64 {
         identity(self.etag.as_deref(), self.len)
+    }
+
+    pub fn whole(&self) -> ObjectRange {
+        ObjectRange { url: self.object.to_string(), etag: self.etag.clone(), range: 0..self.len }
     }
 
     /// The record that stands in for all of it.

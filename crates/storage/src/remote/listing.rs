@@ -14,14 +14,15 @@ use super::{reach, wait};
 use crate::encoding::key_of;
 use crate::error::{Result, fail};
 use crate::locators::{extra_argument, record_of_bytes};
-use crate::sources::Matches;
 use crate::sources::files::{self, Listing, Match, Position};
 use crate::sources::pattern::{Pattern, escaped, is_optional};
 use crate::sources::tree::NotedGlob;
+use crate::sources::{Matches, snapshot};
 use crate::store::Store;
 use bytes::Bytes;
 use futures::stream::{BoxStream, Fuse};
 use futures::{StreamExt, TryFutureExt};
+use offshoot_blobs::{Body, Content, Found};
 use offshoot_filetree::Glob;
 use offshoot_graph::{FileKind, ObjectUrl, Value};
 use offshoot_s3::limits::REQUESTS_MAX;
@@ -40,12 +41,18 @@ const REGISTERED_KEYS_MAX: usize = 512;
 const TINY_BYTES_MAX: u64 = 16 << 10;
 
 pub fn read_files(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Result<Box<dyn Treatment>> {
-    files::start(&start, |position| list(store, url, start, position, None))
+    let (call, mut begun) = ((start.args, start.path, start.value_bytes_max), None);
+    let is_heavy = || begun.insert(list(store, url, call, &Position::default(), None)?).is_heavy();
+    if let Some(snapshot) = snapshot::start(store, &start, is_heavy)? {
+        return Ok(snapshot);
+    }
+    files::start(&start, |position| begun.map_or_else(|| list(store, url, call, position, None), Ok))
 }
 
 /// Whether `read_files` would find nothing.
 pub fn matches_nothing(store: &Arc<Store>, url: &ObjectUrl, start: Start, claim: ClaimFn) -> Result<bool> {
-    let mut listing = list(store, url, start, &Position::default(), Some(claim))?;
+    let mut listing =
+        list(store, url, (start.args, start.path, start.value_bytes_max), &Position::default(), Some(claim))?;
     wait(async {
         loop {
             listing.fill_window().await?;
@@ -71,13 +78,13 @@ type ClaimFn<'a> = &'a dyn Fn(NotedGlob) -> Result<()>;
 fn list(
     store: &Arc<Store>,
     url: &ObjectUrl,
-    start: Start,
+    (args, step, buffer_bytes_max): (&[Value], &[u64], usize),
     position: &Position,
     claim: Option<ClaimFn>,
 ) -> Result<ObjectListing> {
     let text = if url.key.is_empty() { "**" } else { &url.key };
     let bucket = format!("s3://{}/", url.bucket);
-    let excluded = start.args.get(1).into_iter().flat_map(Value::as_slice).map(|text| text.as_bytes());
+    let excluded = args.get(1).into_iter().flat_map(Value::as_slice).map(|text| text.as_bytes());
     let excluded: Vec<_> = excluded
         .map(|text| match text.strip_prefix(bucket.as_bytes()) {
             Some(key) => text.slice(bucket.len() + key.iter().take_while(|byte| **byte == b'/').count()..),
@@ -110,8 +117,8 @@ fn list(
     }
     reach::trust(store, &base);
     Ok(ObjectListing {
-        located_above: extra_argument(start.args, 4).map(|keeps_tiny| if keeps_tiny { TINY_BYTES_MAX } else { 0 }),
-        name: start.args[0].to_text(),
+        located_above: extra_argument(args, 4).map(|keeps_tiny| if keeps_tiny { TINY_BYTES_MAX } else { 0 }),
+        name: args[0].to_text(),
         matches,
         record: Bytes::new(),
         store: store.clone(),
@@ -122,16 +129,16 @@ fn list(
         base,
         glob,
         names: BTreeMap::new(),
-        origin: key_of(&start.path),
+        origin: key_of(&step),
         is_literal: pattern.is_literal(),
         takes_folders: text.rsplit('/').next().is_some_and(|last| last == "**" || !last.contains(['*', '?', '['])),
-        may_be_absent: is_optional(start.args),
+        may_be_absent: is_optional(args),
         records: RecordFinder::default(),
         caches: CacheFinder::default(),
         window: BTreeMap::new(),
         last: position.after.as_ref().map(|after| String::from_utf8_lossy(after).into_owned()).unwrap_or_default(),
         after: position.after.clone().unwrap_or_default(),
-        buffer_bytes_max: start.value_bytes_max,
+        buffer_bytes_max,
         registered: VecDeque::new(),
         upcoming: VecDeque::new(),
         current: None,
@@ -152,7 +159,7 @@ fn escaped_below(fixed: &Path, exclusion: &[u8]) -> Option<Bytes> {
         .filter(|_| !below.is_empty() && fixed.to_string_lossy().contains(['*', '?', '[', '\\']))
 }
 
-struct ObjectListing {
+pub struct ObjectListing {
     store: Arc<Store>,
     listed: Fuse<BoxStream<'static, offshoot_s3::Result<Listed>>>,
     /// The glob, until it is listed by levels.
@@ -203,7 +210,11 @@ struct Upcoming {
 
 impl ObjectListing {
     async fn fill_window(&mut self) -> Result<()> {
-        while self.window.len() < WINDOW_KEYS_MAX
+        self.fill_window_to(WINDOW_KEYS_MAX).await
+    }
+
+    async fn fill_window_to(&mut self, keys: usize) -> Result<()> {
+        while self.window.len() < keys
             && let Some(listed) = self.listed.next().await
         {
             let Listed::Object { object, etag, len } = listed? else { continue };
@@ -403,5 +414,43 @@ impl Listing for ObjectListing {
             return Ok(self.record.slice(offset as usize..));
         }
         self.current.as_mut().map_or(Ok(Bytes::new()), |download| download.read(offset, room))
+    }
+}
+
+/// For a snapshot, whose objects the engines read.
+pub fn for_snapshot(store: &Arc<Store>, url: &ObjectUrl, args: &[Value], bytes_max: usize) -> Result<ObjectListing> {
+    let listing = list(store, url, (args, &[], bytes_max), &Position::default(), None)?;
+    Ok(ObjectListing { located_above: Some(0), ..listing })
+}
+
+impl ObjectListing {
+    fn is_heavy(&mut self) -> Result<bool> {
+        wait(self.fill_window_to(snapshot::NAMES_MIN))?;
+        Ok(snapshot::is_heavy(self.window.values().map(|&(_, len)| len).filter(|&len| len > 0)))
+    }
+
+    pub fn content(&self) -> Content {
+        let base = self.base.clone();
+        Content::Objects(Arc::new(move |path| {
+            Ok(base.below(&String::from_utf8_lossy(path)).map_err(std::io::Error::other)?.to_string())
+        }))
+    }
+
+    pub fn unread(mut self, run_id: u64) -> impl Iterator<Item = Result<Found>> {
+        let (endpoint, mut count) = (reach::endpoint_of(&self.base), 0);
+        let mut take = move || {
+            let found = self.next()?;
+            count += 1;
+            if found.is_none() || count % REGISTERED_KEYS_MAX == 0 {
+                self.record()?;
+            }
+            let Some((Match { header, .. }, object)) = found.zip(self.current.as_ref().map(Download::whole)) else {
+                return Ok(None);
+            };
+            // With no ETag, nothing shows that another run's is the same.
+            let place = if object.etag.is_some() { endpoint } else { run_id };
+            Ok(Some(Found { body: (header.kind == FileKind::File).then_some(Body::Object(object, place)), header }))
+        };
+        std::iter::from_fn(move || take().transpose())
     }
 }

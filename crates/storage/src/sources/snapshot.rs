@@ -1,4 +1,4 @@
-//! `read_files` as a snapshot: it gives two markers, and engines fetch from the root's disk what their hosts lack.
+//! `read_files` as a snapshot: it gives two markers, and engines fetch from the root's disk, or the bucket, what their hosts lack.
 //!
 //! A thread scans the source once for each root. The markers may be all that the journal has of it, so it has the call's
 //! arguments too. A later root scans again when an engine asks, and the matches must then be as they were.
@@ -8,22 +8,24 @@ use super::tree::{self, LocalGlob, LocalListing};
 use crate::encoding::key_of;
 use crate::error::{Context, Result, fail};
 use crate::journal::Entry;
+use crate::remote::listing::{self, ObjectListing};
 use crate::store::Store;
 use offshoot_blobs::markers::{self, Seal};
-use offshoot_blobs::{Listing, Scan, Snapshot};
-use offshoot_graph::Value;
+use offshoot_blobs::{Content, Listing, Scan, Snapshot};
+use offshoot_graph::{Location, Value};
 use offshoot_treatment::{Fault, Input, Memory, Output, Start, Treatment, Want};
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::io;
-use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 /// A tree of less than this is sent as quickly as it is asked about.
 const WEIGHT_MIN: u64 = 1 << 20;
 const NAME_WEIGHT: u64 = 4096;
+/// So many files are enough, whatever their sizes.
+pub const NAMES_MIN: usize = (WEIGHT_MIN / NAME_WEIGHT) as usize;
 const STEP_TIME_MAX: Duration = Duration::from_millis(100);
 
 /// The order of its fields is part of the journal's format.
@@ -41,6 +43,11 @@ pub struct Snapshots {
     indexes: OnceLock<offshoot_blobs::Store>,
 }
 
+enum Matches {
+    Local(Box<LocalListing>),
+    Remote(Box<ObjectListing>),
+}
+
 struct Scanning {
     snapshot: Snapshot,
     outcome: Mutex<Option<Result<Seal>>>,
@@ -52,19 +59,25 @@ fn is_keyed(args: &[Value]) -> Option<bool> {
     if let Some(Value::List(mark)) = args.get(4) { Some(mark[..] == [Value::Bool(true)]) } else { None }
 }
 
+/// Whether files of these sizes are worth a snapshot.
+pub fn is_heavy(mut sizes: impl Iterator<Item = u64>) -> bool {
+    let mut weight = 0;
+    sizes.any(|size| {
+        weight += size.min(WEIGHT_MIN) + NAME_WEIGHT;
+        weight >= WEIGHT_MIN
+    })
+}
+
 /// `None` if the call is to give its files as usual.
-pub fn start(store: &Arc<Store>, start: &Start, source: &LocalGlob) -> Result<Option<Box<dyn Treatment>>> {
-    let is_heavy = || {
-        let mut weight = 0;
-        source.walk(None).with_memory_bytes(0).map_while(Result::ok).any(|found| {
-            weight += found.metadata.len().min(WEIGHT_MIN) + NAME_WEIGHT;
-            weight >= WEIGHT_MIN
-        })
-    };
+pub fn start(
+    store: &Arc<Store>,
+    start: &Start,
+    is_heavy: impl FnOnce() -> Result<bool>,
+) -> Result<Option<Box<dyn Treatment>>> {
     let markers_given = match start.state {
         // The usual state is longer.
         Some(&[markers_given]) => markers_given,
-        None if is_keyed(start.args).is_some() && is_heavy() => 0,
+        None if is_keyed(start.args).is_some() && is_heavy()? => 0,
         _ => return Ok(None),
     };
     let (root, call) = (store.root()?, Call { args: start.args.into(), value_bytes_max: start.value_bytes_max });
@@ -79,19 +92,37 @@ impl Call {
         key_of(&self.args)
     }
 
-    fn scan(&self, store: &Store, matches: LocalListing, Snapshot { base, listing }: &Snapshot) -> Result<Seal> {
+    fn list(&self, store: &Arc<Store>) -> Result<(Content, Matches)> {
+        if let Ok(Location::Object(url)) = Location::parse(self.args[0].as_bytes()) {
+            let objects = listing::for_snapshot(store, &url, &self.args, self.value_bytes_max)?;
+            return Ok((objects.content(), Matches::Remote(objects.into())));
+        }
+        let source = LocalGlob::new(store.root()?, &self.args)?;
+        let files = tree::list(store, &self.args, &source, self.value_bytes_max, &Default::default())?;
+        Ok((Content::Folder(source.base().into()), Matches::Local(files.into())))
+    }
+
+    fn scan(&self, store: &Store, matches: Matches, Snapshot { content, listing }: &Snapshot) -> Result<Seal> {
         let root = store.root()?;
         let _turn = store.snapshots.turn.lock();
+        let (base, indexes) = match content {
+            Content::Folder(base) => (base.clone(), store.host_store()),
+            Content::Objects(_) => Default::default(),
+        };
         let scan = Scan {
-            base,
+            base: &base,
             name: key_of(&&self.args[..2]),
-            store: store.snapshots.indexes.get_or_init(Default::default),
+            store: &indexes,
             listing,
             read: &|path, version, offset, len| OpenFile::open(root, path, version)?.read(offset, len),
             fail: unlisted,
             order_bytes_max: (is_keyed(&self.args) == Some(true)).then_some(self.value_bytes_max),
         };
-        scan.run(matches.unopened().map_err(unlisted)?).inspect(|_| listing.end())
+        let sealed = match matches {
+            Matches::Local(files) => scan.run(files.unopened().map_err(unlisted)?),
+            Matches::Remote(objects) => scan.run(objects.unread(root.run_id)),
+        };
+        sealed.inspect(|_| listing.end())
     }
 }
 
@@ -128,10 +159,9 @@ impl Store {
         let Some(call) = root.identities.lock().calls.get(&id).cloned() else {
             return fail("no source has those files");
         };
-        let source = LocalGlob::new(root, &call.args)?;
-        let matches = tree::list(self, &call.args, &source, call.value_bytes_max, &Default::default())?;
+        let (content, matches) = call.list(self)?;
         let file = tempfile::tempfile_in(&root.folder.path).cant("write in", &root.folder.path)?;
-        let snapshot = Snapshot { base: Path::to_owned(source.base()), listing: Listing::new(file).into() };
+        let snapshot = Snapshot { content, listing: Listing::new(file).into() };
         let scanning = Arc::new(Scanning { snapshot, outcome: Mutex::default(), has_ended: Condvar::new() });
         let (store, own) = (self.clone(), scanning.clone());
         let work = move || {

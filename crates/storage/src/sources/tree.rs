@@ -169,7 +169,8 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
             root.identities.lock().note_once(&root.journal, &Entry::Glob(noted))?;
         }
     }
-    if let Some(snapshot) = super::snapshot::start(store, &start, &source)? {
+    let sizes = || source.walk(None).with_memory_bytes(0).map_while(Result::ok).map(|found| found.metadata.len());
+    if let Some(snapshot) = super::snapshot::start(store, &start, || Ok(super::snapshot::is_heavy(sizes())))? {
         return Ok(snapshot);
     }
     files::start(&start, |position| list(store, start.args, &source, start.value_bytes_max, position))
@@ -337,7 +338,8 @@ impl LocalListing {
             self.record()?;
         }
         let file = if let filetree::Body::OnDisk(_, file) = &entry.body { Some(file_identity(file)) } else { None };
-        Ok(Some(offshoot_blobs::Found { header: entry.header, file: file.zip(version) }))
+        let body = file.zip(version).map(|(file, version)| offshoot_blobs::Body::File(file, version));
+        Ok(Some(offshoot_blobs::Found { header: entry.header, body }))
     }
 
     /// Gives the length of its body.

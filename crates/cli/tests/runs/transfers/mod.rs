@@ -3,6 +3,7 @@
 mod completions;
 mod git;
 mod http2;
+mod kept_objects;
 mod listings;
 mod memory;
 mod mounted;

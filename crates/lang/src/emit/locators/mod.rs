@@ -28,8 +28,11 @@ pub fn introduce(program: &mut Program, entries: &[(GraphId, Vec<Option<Value>>)
     let local = LocalPaths::find(&wiring.graphs, entries.iter().cloned());
     let tops = Vec::from_iter(entries.iter().map(|(id, _)| *id as usize));
     // What earlier releases have stored are places in the streams of files.
-    let snapshots =
-        if program.release >= Release::V0_3 { snapshots::allow(&mut wiring, &local, &tops) } else { Vec::new() };
+    let snapshots = if program.release >= Release::V0_3 {
+        snapshots::allow(&mut wiring, &texts, &local, &tops)
+    } else {
+        Vec::new()
+    };
     // The offsets that earlier releases have stored count the skipped bytes.
     let seeks = program.release >= Release::V0_3 && seeking::seek(&mut wiring, &texts, &local);
     if reading::fetch_late(&mut wiring, &texts, &local, &snapshots) || is_staged || seeks || !snapshots.is_empty() {

@@ -1,8 +1,9 @@
-//! Lets a local `read_files` give a snapshot in place of its files, if they are only ever laid out for commands.
+//! Lets a `read_files` give a snapshot in place of its files, if they are only ever laid out for commands.
 
+use super::known_text::KnownTexts;
 use super::wiring::{DISTANCE_MAX, Reader, Step, Wire, Wiring, builtin_name, is_hand_off};
 use crate::emit::local_paths::LocalPaths;
-use offshoot_graph::{CommandOption, Expr, Op, Value, WireId};
+use offshoot_graph::{CommandOption, Expr, Location, Op, Value, WireId};
 use offshoot_treatment::Hidden;
 use std::collections::BTreeSet;
 
@@ -15,7 +16,7 @@ struct Trace<'a> {
 }
 
 /// Gives the sources that it has marked.
-pub fn allow(wiring: &mut Wiring, local: &LocalPaths, entries: &[usize]) -> Vec<Step> {
+pub fn allow(wiring: &mut Wiring, texts: &KnownTexts, local: &LocalPaths, entries: &[usize]) -> Vec<Step> {
     let judge = |step: Step| {
         let node = wiring.node(step);
         // What each item reads for itself is seldom read again, and such items take turns on a full link.
@@ -23,8 +24,11 @@ pub fn allow(wiring: &mut Wiring, local: &LocalPaths, entries: &[usize]) -> Vec<
             && entries.contains(&callers(wiring, step.0).last().unwrap_or(step).0);
         let mut trace =
             Trace { wiring, seen: BTreeSet::new(), reaches_other_engine: false, reaches_cached_command: false };
+        // What a program reads inside a hand-off, it may have the right to read only there.
+        let is_listed_by_root = Location::is_object(texts.of(step.0, &node.args[0]).folder())
+            && !callers(wiring, step.0).any(|caller| is_hand_off(wiring.node(caller)));
         let is_fit = runs_once
-            && local.is_local(step.0, &node.args[0])
+            && (is_listed_by_root || local.is_local(step.0, &node.args[0]))
             && trace.is_only_laid_out((step.0, *node.outputs.first()?), true, 0);
         (is_fit && trace.reaches_other_engine).then_some((step, trace.reaches_cached_command))
     };
