@@ -2,6 +2,7 @@
 //!
 //! Whoever gives a chunk has just checked its hash. Only the root's refusal is final.
 
+use crate::blob::Prefix;
 use crate::entry::{Chunk, Entry};
 use crate::lines::{Line, Member};
 use crate::listing::{Listing, Page};
@@ -23,7 +24,7 @@ use std::time::Duration;
 pub const REPLY_BYTES: usize = 512 << 10;
 const HASHES_MAX: usize = 4096;
 /// How long a request may wait for what it asks for, before it is told to come again.
-const HOLD_MAX: Duration = Duration::from_millis(500);
+pub const HOLD_MAX: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Peer {
@@ -45,6 +46,8 @@ pub enum Wish {
     Pages(Vec<usize>),
     /// By the numbers of their entries, from that checkout or else from the source.
     Chunks(Option<u64>, Vec<Range<u64>>),
+    /// Of that copy of a blob.
+    Bytes(u64, Range<u64>),
     /// With a checkout that has been of no help.
     Join(Member, Option<u64>),
     Leave(u64),
@@ -64,7 +67,7 @@ pub enum Reply {
 
 impl Request {
     pub fn has_large_reply(&self) -> bool {
-        matches!(self.wish, Wish::Pages(_) | Wish::Chunks(..))
+        matches!(self.wish, Wish::Pages(_) | Wish::Chunks(..) | Wish::Bytes(..))
     }
 }
 
@@ -125,6 +128,21 @@ impl Offer {
     }
 }
 
+/// The place of a checkout or a blob in its line.
+pub struct Membership {
+    pub exchange: Arc<Exchange>,
+    pub snapshot: u64,
+    pub checkout: u64,
+}
+
+impl Drop for Membership {
+    fn drop(&mut self) {
+        self.exchange.offers.lock().remove(&self.checkout);
+        self.exchange.prefixes.lock().remove(&self.checkout);
+        self.exchange.tell_root(self.snapshot, Wish::Leave(self.checkout));
+    }
+}
+
 /// One engine's side.
 pub struct Exchange {
     pub(crate) store: Store,
@@ -133,6 +151,7 @@ pub struct Exchange {
     /// How many requests for chunks are under way at once.
     pub window: usize,
     pub(crate) offers: Mutex<HashMap<u64, Arc<Offer>>>,
+    pub(crate) prefixes: Mutex<HashMap<u64, Arc<Prefix>>>,
     /// The last tree that the store didn't take, which this engine's next command may want.
     pub(crate) last_tree: Mutex<Option<PathBuf>>,
     root: Peer,
@@ -149,10 +168,11 @@ impl Exchange {
         carrier: Box<dyn Carrier>,
         origin: Origin,
     ) -> Self {
-        let (window, (offers, last_tree, lines)) = ((memory_bytes >> 24).clamp(2, 16) as usize, Default::default());
+        let (window, (offers, prefixes, last_tree, lines)) =
+            ((memory_bytes >> 24).clamp(2, 16) as usize, Default::default());
         // An engine that only dials out has no port.
         let is_reachable = me.address.port() != 0;
-        Self { store, me, is_reachable, window, offers, last_tree, root, carrier, origin, lines }
+        Self { store, me, is_reachable, window, offers, prefixes, last_tree, root, carrier, origin, lines }
     }
 
     /// Has other engines fetch only from the root, if `is_relayed`.
@@ -185,14 +205,20 @@ impl Exchange {
         }
     }
 
-    pub(crate) fn withdraw(&self, snapshot: u64, checkout: u64) {
-        let (offer, request) =
-            (self.offers.lock().remove(&checkout), Request { snapshot, wish: Wish::Leave(checkout) });
-        match offer {
-            Some(_) if self.root == self.me => _ = self.answer(request),
-            Some(_) => self.carrier.tell(self.root, &request),
-            None => {}
+    pub(crate) fn tell_root(&self, snapshot: u64, wish: Wish) {
+        match (Request { snapshot, wish }) {
+            request if self.root == self.me => _ = self.answer(request),
+            request => self.carrier.tell(self.root, &request),
         }
+    }
+
+    pub(crate) fn member(&self, checkout: u64, lack: Option<u64>) -> Member {
+        Member { peer: self.me, checkout, lack, is_reachable: self.is_reachable }
+    }
+
+    /// Takes an engine that has ended out of every line.
+    pub fn forget(&self, engine: u64) {
+        self.lines.lock().values_mut().for_each(|line| line.forget(engine));
     }
 
     /// It blocks.
@@ -232,6 +258,10 @@ impl Exchange {
                     return Ok(Reply::NotYet);
                 }
                 read_chunks(&offer.listing, &offer.place.read(), Some(&offer.receipts), numbers)?
+            }
+            Wish::Bytes(copy, range) => {
+                let prefix = self.prefixes.lock().get(&copy).cloned();
+                prefix.ok_or(io::ErrorKind::NotFound)?.read(range)?
             }
             Wish::Join(member, useless) => {
                 let mut lines = self.lines.lock();

@@ -41,7 +41,7 @@ struct Provider {
 
 impl<'a> Follower<'a> {
     pub fn join(asker: Asker<'a>, checkout: u64, lack: Option<u64>) -> io::Result<Self> {
-        let member = Member { peer: asker.exchange.me, checkout, lack, is_reachable: asker.exchange.is_reachable };
+        let member = asker.exchange.member(checkout, lack);
         let follower = Self { asker, member, provider: Mutex::default() };
         follower.ask_for_provider(None).map(|()| follower)
     }

@@ -8,6 +8,7 @@
 //! Nothing in a store is trusted. A file counts if its `stamp` shows that it hasn't changed since it was written, and a
 //! chunk if it has the right hash, or one of the `receipts`.
 
+mod blob;
 mod checkout;
 mod entry;
 mod exchange;
@@ -22,6 +23,7 @@ mod sketch;
 mod stamps;
 mod store;
 
+pub use blob::Blob;
 pub use checkout::Checkout;
 pub use exchange::{Carrier, Content, Exchange, Origin, Peer, Reply, Request, Snapshot};
 pub use listing::Listing;

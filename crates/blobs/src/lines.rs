@@ -36,6 +36,10 @@ impl Line {
         self.0.iter_mut().for_each(|(member, is_useless)| *is_useless |= member.checkout == checkout);
     }
 
+    pub fn forget(&mut self, engine: u64) {
+        self.0.retain(|(member, _)| member.peer.id != engine);
+    }
+
     pub fn leave(&mut self, checkout: u64) {
         self.0.retain(|(member, _)| member.checkout != checkout);
     }

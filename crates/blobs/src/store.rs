@@ -21,7 +21,8 @@ const TREE: &str = "tree";
 const INDEX: &str = "index";
 /// Of a Git repository.
 const MIRROR: &str = "mirror";
-/// An index that is being written, or a mirror that is in use.
+const BLOB: &str = "blob";
+/// An index or a blob that is being written, or a mirror that is in use.
 const DRAFT: &str = "draft";
 const REMOVED: &str = "removed";
 const UNUSED_AGE_MAX: Duration = Duration::from_hours(7 * 24);
@@ -128,8 +129,24 @@ impl Store {
     }
 
     pub fn keep_mirror(&self, mirror: &Path, key: u64, bytes: u64) {
-        _ = fs::File::open(mirror).and_then(|folder| folder.set_modified(SystemTime::now()));
+        touch(mirror);
         self.keep_draft(mirror, MIRROR, key, bytes);
+    }
+
+    /// It counts as used.
+    pub(crate) fn blob(&self, key: u64) -> Option<PathBuf> {
+        self.find(BLOB, key).next().inspect(|item| touch(item))
+    }
+
+    /// `fill` gets an empty folder, if there is room.
+    pub(crate) fn keep_blob(&self, key: u64, bytes: u64, fill: impl FnOnce(&Path) -> io::Result<()>) {
+        match self.place(DRAFT, 0, bytes) {
+            Some(draft) if fs::create_dir(&draft).and_then(|()| fill(&draft)).is_ok() => {
+                self.keep_draft(&draft, BLOB, key, bytes);
+            }
+            Some(draft) => remove(&draft),
+            None => {}
+        }
     }
 
     fn keep_draft(&self, draft: &Path, kind: &'static str, key: u64, bytes: u64) {
@@ -152,6 +169,10 @@ impl Store {
             }
         }
     }
+}
+
+fn touch(item: &Path) {
+    _ = fs::File::open(item).and_then(|folder| folder.set_modified(SystemTime::now()));
 }
 
 /// It loses its name first, so nobody takes an item from which files are still going.

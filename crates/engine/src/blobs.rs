@@ -38,6 +38,14 @@ pub struct Desk {
     server: OnceLock<Server>,
 }
 
+impl Desk {
+    pub fn forget(&self, engine: u64) {
+        if let Some(Server { exchange, runtime, .. }) = self.server.get().cloned() {
+            runtime.spawn(async move { exchange.upgrade().inspect(|exchange| exchange.forget(engine)) });
+        }
+    }
+}
+
 #[derive(Clone)]
 struct Server {
     exchange: Weak<Exchange>,

@@ -262,6 +262,7 @@ impl Driver {
             Action::Advise(advice) => crate::warn(advice),
             Action::Forget(engine) => {
                 self.0.squeezes.lock().forget(engine);
+                self.0.blobs.forget(engine);
                 wiring.network.forget(engine);
             }
             Action::Run(job) => tasks.push(self.task(move |_| [Input::JobDone(job.run())])),

@@ -2,7 +2,6 @@
 
 use crate::digest::Digest;
 use serde::Deserialize;
-use std::fs::File;
 use std::io::{self, BufReader, Read};
 
 /// Docker's own limit is 127.
@@ -88,7 +87,7 @@ impl Manifest {
 
 impl Descriptor {
     /// The tar archive in a layer's blob.
-    pub fn decompress(&self, blob: File) -> io::Result<Box<dyn Read>> {
+    pub fn decompress(&self, blob: impl Read + 'static) -> io::Result<Box<dyn Read>> {
         Ok(match self.media_type.rsplit_once(".tar").map(|(_, compression)| compression) {
             Some("") => Box::new(blob),
             Some("+gzip" | ".gzip") => Box::new(flate2::bufread::MultiGzDecoder::new(BufReader::new(blob))),

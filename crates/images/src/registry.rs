@@ -5,17 +5,16 @@ use crate::login::Login;
 use crate::manifest::Descriptor;
 use backon::{ExponentialBuilder, Retryable};
 use futures::TryStreamExt;
-use oci_client::client::{ClientConfig, ClientProtocol};
+use oci_client::client::{BlobResponse, ClientConfig, ClientProtocol};
 use oci_client::errors::{OciDistributionError as Error, OciErrorCode};
 use oci_client::secrets::RegistryAuth;
 use oci_client::{Client, Reference, RegistryOperation, manifest};
+use offshoot_blobs::Blob;
 use sha2::{Digest as _, Sha256};
-use std::fs::File;
-use std::io::{self, Seek};
+use std::io::{self, Read};
 use std::net::Ipv4Addr;
-use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
-use tokio::io::AsyncWriteExt;
 
 /// As in Docker's registry.
 const MANIFEST_BYTES_MAX: usize = 4 << 20;
@@ -117,27 +116,42 @@ impl Registry {
         }
     }
 
-    /// Gives a file with no name in `folder`, once all of it has been checked.
-    pub async fn blob(&self, blob: &Descriptor, folder: &Path) -> io::Result<File> {
+    /// Adds what `copy` lacks, and checks all of it.
+    pub async fn complete(&self, blob: &Descriptor, copy: &Arc<Blob>) -> io::Result<()> {
         self.client.store_auth_if_needed(self.reference.resolve_registry(), &self.login.auth).await;
-        self.ask(|| self.download(blob, folder)).await
+        // What other engines gave may be wrong, and not every registry takes a range.
+        if copy.filled_bytes() > 0 && self.download(blob, copy).await.is_ok() {
+            return Ok(());
+        }
+        self.ask(|| {
+            copy.start_again();
+            self.download(blob, copy)
+        })
+        .await
     }
 
-    async fn download(&self, blob: &Descriptor, folder: &Path) -> Result<File, Error> {
-        let mut file = tokio::fs::File::from_std(tempfile::tempfile_in(folder)?);
-        let (name, mut hasher, mut room) = (blob.digest.to_string(), Sha256::new(), blob.size);
-        let mut body = self.client.pull_blob_stream(&self.reference, name.as_str()).await?;
-        while let Some(bytes) = body.try_next().await? {
-            let left = room.checked_sub(bytes.len() as u64);
-            room = left.ok_or_else(|| io::Error::other("more was sent than its manifest says that it has"))?;
-            hasher.update(&bytes);
-            file.write_all(&bytes).await?;
+    async fn download(&self, blob: &Descriptor, copy: &Arc<Blob>) -> Result<(), Error> {
+        let (name, had, start) = (blob.digest.to_string(), copy.filled_bytes(), copy.reader()?);
+        let mut hasher = on_thread(move || hash(start)).await?;
+        if had < blob.size {
+            let mut body = match had {
+                0 => self.client.pull_blob_stream(&self.reference, name.as_str()).await?,
+                _ => match self.client.pull_blob_stream_partial(&self.reference, name.as_str(), had, None).await? {
+                    BlobResponse::Partial(rest) => rest,
+                    BlobResponse::Full(_) => return Err(io::Error::from(io::ErrorKind::Unsupported).into()),
+                },
+            };
+            while let Some(bytes) = body.try_next().await? {
+                if bytes.len() as u64 > blob.size - copy.filled_bytes() {
+                    return Err(io::Error::other("more was sent than its manifest says that it has").into());
+                }
+                let (copy, own) = (copy.clone(), bytes.clone());
+                let written = on_thread(move || copy.append(&own));
+                hasher.update(&bytes);
+                written.await?;
+            }
         }
-        file.flush().await?;
-        blob.digest.require(&hasher.into())?;
-        let mut file = file.into_std().await;
-        file.rewind()?;
-        Ok(file)
+        Ok(blob.digest.require(&hasher.into())?)
     }
 
     async fn ask<T, F: Future<Output = Result<T, Error>>>(&self, request: impl Fn() -> F) -> io::Result<T> {
@@ -174,6 +188,22 @@ impl Registry {
             other => format!("{:.300}", other.to_string()),
         })
     }
+}
+
+/// The work begins at once.
+fn on_thread<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> impl Future<Output = io::Result<T>> {
+    let task = tokio::task::spawn_blocking(work);
+    async { task.await? }
+}
+
+fn hash(mut bytes: impl Read) -> io::Result<Sha256> {
+    let (mut hasher, mut buffer) = (Sha256::new(), vec![0; 128 << 10]);
+    while let len @ 1.. = bytes.read(&mut buffer)? {
+        hasher.update(&buffer[..len]);
+    }
+    Ok(hasher)
 }
 
 fn may_pass(error: &Error) -> bool {

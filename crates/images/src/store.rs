@@ -13,12 +13,13 @@ use crate::manifest::{Config, Descriptor, Manifest};
 use crate::registry::{self, Registry};
 use crate::{cover, layer, seal};
 use futures::{StreamExt, TryStreamExt};
+use offshoot_blobs::{Blob, Exchange};
 use offshoot_filetree::remove_tree;
 use serde::de::DeserializeOwned;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 const FOLDER_VARIABLE: &str = "OFFSHOOT_IMAGE_STORE";
@@ -42,6 +43,8 @@ struct HeldLayer {
     /// What [`seal::of_top`] gave when the layer was found whole.
     top: [i64; 3],
     _in_use: File,
+    /// Its archive, for the run's other engines.
+    _offered: Option<Arc<Blob>>,
 }
 
 impl Unpacked {
@@ -60,6 +63,7 @@ impl Unpacked {
 struct Source<'a> {
     reference: oci_client::Reference,
     registry: OnceLock<Registry>,
+    exchange: Option<&'a Arc<Exchange>>,
     on_pull: &'a (dyn Fn() + Sync),
 }
 
@@ -93,10 +97,17 @@ impl Store {
     }
 
     /// Takes what [`crate::pin`] gave. `on_pull` is called before the first request to the registry, if there is one.
-    pub async fn get(&self, pinned: &str, on_pull: &(dyn Fn() + Sync)) -> io::Result<Unpacked> {
+    ///
+    /// Only layers come by the `exchange`. A machine gets each manifest with its own login, so the registry decides who may run it.
+    pub async fn get(
+        &self,
+        pinned: &str,
+        exchange: Option<&Arc<Exchange>>,
+        on_pull: &(dyn Fn() + Sync),
+    ) -> io::Result<Unpacked> {
         let reference = registry::parse(pinned)?;
         let digest = Digest::try_from(reference.digest().unwrap_or_default().to_owned())?;
-        let source = Source { reference, registry: OnceLock::new(), on_pull };
+        let source = Source { reference, registry: OnceLock::new(), exchange, on_pull };
         let mut manifest = self.manifest(&source, &digest).await?;
         if let Some(choice) = manifest.choice()? {
             manifest = self.manifest(&source, &choice).await?;
@@ -127,7 +138,7 @@ impl Store {
         }
         let fetch = async {
             let mut text = Vec::new();
-            source.registry()?.blob(config, &self.folder).await?.read_to_end(&mut text).map(|_| text)
+            self.fetch(source, config, None).await?.reader()?.read_to_end(&mut text).map(|_| text)
         };
         self.document(&config.digest, fetch).await
     }
@@ -146,12 +157,33 @@ impl Store {
     }
 
     async fn layer(&self, source: &Source<'_>, layer: &Descriptor) -> io::Result<HeldLayer> {
+        let (name, mut fetched) = (layer.digest.to_string(), None);
         let pull = async {
-            let (blob, layer) = (source.registry()?.blob(layer, &self.folder).await?, layer.clone());
-            Ok(Box::new(move |part: &Path| layer::unpack(layer.decompress(blob)?, part)) as Fill)
+            let (blob, layer) = (self.fetch(source, layer, source.exchange).await?, layer.clone());
+            fetched = Some(blob.clone());
+            let unpack =
+                move |part: &Path| layer::unpack(layer.decompress(blob.reader()?)?, part).map(|()| blob.keep());
+            Ok(Box::new(unpack) as Fill)
         };
         let held = hold(self.folder.join("layers").join(layer.digest.hex()), pull).await;
+        let exchange = source.exchange.filter(|_| fetched.is_none()).cloned();
+        let kept = tokio::task::spawn_blocking(move || Blob::offer_kept(&exchange?, &name)).await?;
+        let held = held.map(|held| HeldLayer { _offered: kept.map(Arc::new).or(fetched), ..held });
         held.map_err(|error| io::Error::new(error.kind(), format!("its layer {}: {error}", layer.digest)))
+    }
+
+    /// Gives a copy with no name, which nothing can change, once all of it has been checked.
+    async fn fetch(
+        &self,
+        source: &Source<'_>,
+        blob: &Descriptor,
+        exchange: Option<&Arc<Exchange>>,
+    ) -> io::Result<Arc<Blob>> {
+        let (registry, file) = (source.registry()?, tempfile::tempfile_in(&self.folder)?);
+        let (copy, size) = (Arc::new(Blob::new(exchange, &blob.digest.to_string(), file, 0)), blob.size);
+        let own = copy.clone();
+        tokio::task::spawn_blocking(move || own.follow(size, &|| Arc::strong_count(&own) > 1)).await?;
+        registry.complete(blob, &copy).await.map(|()| copy)
     }
 
     async fn cover(&self, layers: &[HeldLayer]) -> io::Result<HeldLayer> {
@@ -174,7 +206,7 @@ async fn hold(folder: PathBuf, prepare: impl Future<Output = io::Result<Fill>>) 
         make(folder.clone(), prepare).await?;
     }
     let top = seal::of_top(&folder).ok_or(io::ErrorKind::NotFound)?;
-    Ok(HeldLayer { folder, top, _in_use: in_use })
+    Ok(HeldLayer { folder, top, _in_use: in_use, _offered: None })
 }
 
 async fn make(folder: PathBuf, prepare: impl Future<Output = io::Result<Fill>>) -> io::Result<()> {

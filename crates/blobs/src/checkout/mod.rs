@@ -8,7 +8,7 @@ mod sharing;
 mod tree;
 
 use crate::entry::Kind;
-use crate::exchange::{Exchange, Offer};
+use crate::exchange::{Exchange, Membership, Offer};
 use crate::following::{Asker, Follower};
 use crate::listing::Listing;
 use crate::receipts::Receipts;
@@ -37,18 +37,6 @@ pub struct Checkout {
     tree: Tree,
     offer: Arc<Offer>,
     membership: Membership,
-}
-
-struct Membership {
-    exchange: Arc<Exchange>,
-    snapshot: u64,
-    checkout: u64,
-}
-
-impl Drop for Membership {
-    fn drop(&mut self) {
-        self.exchange.withdraw(self.snapshot, self.checkout);
-    }
 }
 
 impl Checkout {

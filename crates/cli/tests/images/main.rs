@@ -18,6 +18,7 @@ mod layers;
 mod places;
 mod pulling;
 mod registry;
+mod sharing;
 mod site;
 mod store;
 mod teams;

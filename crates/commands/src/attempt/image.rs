@@ -115,7 +115,7 @@ impl Attempt {
             std::future::pending().await
         };
         tokio::select! {
-            image = self.resources.images.get(reference, &on_pull) => {
+            image = self.resources.images.get(reference, self.resources.snapshots.exchange(), &on_pull) => {
                 image.map_err(|error| trouble(&format!("the image `{reference}` can't be had"), error))
             }
             never = announce => never,

@@ -48,7 +48,7 @@ impl Surroundings {
         let mut container = None;
         if let Some(reference) = &self.image {
             let resources = Arc::new(Resources::new(scratch.into(), Duration::ZERO));
-            let image = resources.images.get(reference, on_pull).await?;
+            let image = resources.images.get(reference, None, on_pull).await?;
             container = Some(Container::start(resources, Some(image), Default::default(), root, scratch.into()).await?);
         }
         let run = |argv: &[OsString]| self.run_in(root, container.as_ref(), argv);

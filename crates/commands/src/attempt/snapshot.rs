@@ -28,6 +28,10 @@ impl Default for Snapshots {
 }
 
 impl Snapshots {
+    pub fn exchange(&self) -> Option<Arc<Exchange>> {
+        lock(&self.exchange).clone()
+    }
+
     /// The task keeps the store out of the way of running work, for as long as this is the exchange.
     pub fn connect(&self, exchange: Arc<Exchange>) -> impl Future<Output = ()> + use<> {
         let watched = Arc::downgrade(lock(&self.exchange).insert(exchange));
@@ -55,8 +59,7 @@ impl Tree {
         is_shared: bool,
     ) -> Step<Option<Self>> {
         let first = feeds.next(attempt).await?;
-        let (Feed::Pieces(pieces), Some(exchange)) = (&first, lock(&attempt.resources.snapshots.exchange).clone())
-        else {
+        let (Feed::Pieces(pieces), Some(exchange)) = (&first, attempt.resources.snapshots.exchange()) else {
             feeds.put_back(first);
             return Ok(None);
         };

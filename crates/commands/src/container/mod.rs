@@ -35,7 +35,12 @@ const IDLE_IMAGES_MAX: usize = 4;
 pub struct Images(Mutex<HashMap<String, Arc<OnceCell<Arc<Unpacked>>>>>);
 
 impl Images {
-    pub async fn get(&self, reference: &str, on_pull: &(dyn Fn() + Sync)) -> io::Result<Arc<Unpacked>> {
+    pub async fn get(
+        &self,
+        reference: &str,
+        exchange: Option<Arc<offshoot_blobs::Exchange>>,
+        on_pull: &(dyn Fn() + Sync),
+    ) -> io::Result<Arc<Unpacked>> {
         let place = {
             let mut all = lock(&self.0);
             if all.len() > IDLE_IMAGES_MAX {
@@ -47,7 +52,7 @@ impl Images {
             }
             place.clone()
         };
-        let get = || async { Store::open()?.get(reference, on_pull).await.map(Arc::new) };
+        let get = || async { Store::open()?.get(reference, exchange.as_ref(), on_pull).await.map(Arc::new) };
         place.get_or_try_init(get).await.cloned()
     }
 }

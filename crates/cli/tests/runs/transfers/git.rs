@@ -73,7 +73,7 @@ fn an_address_or_a_revision_is_only_text() {
         ("url=ext::mark", "must be a path"),
         ("url=app.git revision=--upload-pack=mark", "has no branch or tag"),
         ("url=app.git revision=ma*", "has no branch or tag"),
-        ("url=https://me:word@git.invalid/app", "can't hold a login"),
+        ("url=https://git.invalid/app?query", "can't hold a login or a query"),
     ] {
         folder.start(PROGRAM, &format!("{words} --no-cache")).ends("failed").assert_says(why);
     }
@@ -133,4 +133,25 @@ fn git_and_its_children_end_with_the_root() {
     assert!(folder.processes().contains(&folder.text("ssh").trim().parse().unwrap()));
     run.kill().and_then(|()| run.wait()).unwrap();
     wait_until("its processes have gone", || folder.processes().is_empty());
+}
+
+#[test]
+fn a_login_in_an_address_is_refused_before_anything_is_stored() {
+    let folder = Folder::new();
+    for (address, word) in [
+        ("url", "url=https://me:word@git.invalid/app"),
+        ("url", "url=HTTPS://word@git.invalid/app"),
+        ("url", "url=ssh://me:word@git.invalid/app"),
+        (r#""https://me:{url}@git.invalid/app""#, "url=word"),
+    ] {
+        folder.write("p.flow", PROGRAM.replace("read_git(url", &format!("read_git({address}")));
+        let (before, mut run) = (folder.files(""), folder.command(&crate::places::binary()));
+        let output = run.args(["run", "p.flow", word]).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            output.status.code() == Some(2) && said.contains("can't hold a login") && !said.contains("word"),
+            "{said}"
+        );
+        assert_eq!(folder.files(""), before);
+    }
 }
