@@ -28,6 +28,19 @@ Chunks are at fixed offsets, so a file can be filled in any order. An insertion 
 A source is not pinned. The manual already forbids changing it during a run, and a copy on the root would make first runs dearer.
 An edit is now noticed more often, since no spool holds the old bytes for a late engine.
 
+## Sources in a bucket
+
+A listing names chunks by their content, which the root can't know without reading the bucket. Only the last option was built.
+
+| Option | Why not, or why |
+|---|---|
+| The root reads and hashes new objects | They would cross its link. |
+| The first engine hashes them, and tells the root | The seal would wait for a download, which a cached command never makes. |
+| A chunk is named by its object's version, and only stamps guard it | Stamps say nothing of `shared` files that two commands have used, which is the commonest case, nor of files that are lent while others fetch them. |
+| The same, with a receipt for each chunk: a hash of its version and its bytes | Chosen. A host can check any chunk that it has ever had, and nothing else changes. |
+
+The root still asks for each object's metadata in each run, since a mode can change while the ETag stays.
+
 ## What went wrong
 
 - The trace of readers took an `each` body's wires to be numbered as its node's inputs. A body over values has none for its item.
@@ -53,5 +66,5 @@ Times are from a debug build on a machine with two to three runnable threads for
 
 ## Not built
 
-Cached results, `cache_folders`, image layers and sources in buckets don't use the store. Nor does an engine with a file system
+Cached results and `cache_folders` don't use the store. Nor does an engine with a file system
 of its own, since a rename can't reach that.

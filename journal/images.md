@@ -65,8 +65,22 @@ that only one layer has. Unpacking each layer in view of those below would mend 
 shared all below it. Mending at each container's start would cost each command. Neither was built. So implied folders are marked, and
 each list of layers gets one more, made once, that repeats just those folders.
 
+## Many hosts
+
+Sixteen hosts pulled each layer sixteen times. They now pass its archive along the lines that trees use, and a test with sixteen
+hosts saw one pull. Only the last option was built.
+
+| Option | Why not, or why |
+|---|---|
+| The root pulls, and serves | Every layer would cross its link, and it needs no login for a name with a digest. |
+| Pass unpacked layers as trees | A digest is that of the archive, so the receiver couldn't check them. Listings have no owners or whiteouts. |
+| The hosts' agents serve each other | It would serve runs that don't overlap, but needs ports and keys of its own, and a rule for who may have what. |
+| A run's engines pass the archive | Chosen. The run's keys already say who may ask. |
+
+The archive that is checked and unpacked has no name, so damage to the store can't come between the two. The store gets a copy, only
+for other hosts. That copy has a stamp, since a damaged one would send every follower to the registry for as long as it was kept.
+
 ## Left open
 
 - `oci-client` reads a token, and the error that it gets for a blob, into memory whole.
-- Each host pulls for itself, and GPUs get no driver.
 - After an upgrade has replaced a running host's program, each container gets a copy of it, until the host restarts.

@@ -19,3 +19,6 @@ Only the chosen options were built.
   helpers are turned off then, since git would have them store it.
 - **Isolated runs fetch LFS files with the engine's own client.** `git-lfs` follows whatever address a server names. `git` itself is
   held to the checked addresses, with redirects off.
+- **A login in any argument is refused, and not only in one that reaches the call.** The step's own refusal came after the record was
+  written. Following the text to the call would miss a list of URLs under an `each`.
+- **The mirror stays on the root's machine.** One on each host would need git, the token and a way to the server there.

@@ -95,7 +95,7 @@ fn a_later_run_fetches_only_new_versions_and_what_was_damaged() {
     for option in ["files", "shared"] {
         let scene = Scene::new();
         let are_new =
-            format!(r#"test -z "$(find * -mtime +1)"; test ! large -ot {}"#, scene.0.path("p.flow").display());
+            format!(r#"test -z "$(find * -mtime +1)"; test ! large -ot "{}""#, scene.0.path("p.flow").display());
         let run = || scene.survey(option, &are_new, 1);
         assert_eq!([run(), run()], [3 * MIB + 40_000, 0]);
         scene.1.lock().unwrap().put("in/1/f5", 2000, 2);
@@ -111,8 +111,10 @@ fn a_later_run_fetches_only_new_versions_and_what_was_damaged() {
 fn engines_pass_objects_on() {
     let scene = Scene::new();
     scene.0.write("met/.keep", "");
-    let meet =
-        format!("cd {}; touch $$; until [ $(ls | wc -l) -ge 4 ]; do sleep 0.05; done", scene.0.path("met").display());
+    let meet = format!(
+        "cd \"{}\"; touch $$; until [ $(ls | wc -l) -ge 4 ]; do sleep 0.05; done",
+        scene.0.path("met").display()
+    );
     // One that is silent for a while is passed over.
     assert!(scene.survey("shared", &meet, 4) < 12 * MIB);
 }
