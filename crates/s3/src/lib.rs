@@ -5,6 +5,7 @@
 
 mod answers;
 mod bucket;
+mod conditional;
 mod error;
 mod exchange;
 pub mod limits;

@@ -1,10 +1,11 @@
 //! The built-ins of this crate, as the compiler and the reference page see them.
 
 use crate::error::{Result, fail};
+use crate::sinks::rolling::Roll;
 use crate::sinks::{self, Kind};
 use crate::store::Store;
 use crate::{locators, remote, sources};
-use offshoot_graph::Location;
+use offshoot_graph::{Location, Value};
 use offshoot_treatment::{Builtin, Cost, Fails, Fault, Hidden, Reads, Registry, Role, Start, Takes, Treatment};
 use std::sync::Arc;
 
@@ -96,10 +97,17 @@ const SINKS: &[(&str, Kind, &str)] = &[
         "Saves a file or an `s3://` object, which appears whole or not at all. Makes missing folders. Gives the number of bytes.",
     ),
     (
-        "write_files(files: Stream<File>, dir: String) -> Block<Int>",
+        "write_files(files: Stream<File>, dir: String, retain: Option<Int> = none) -> Block<Int>",
         Kind::Tree,
         "Saves files under `dir`, which may start with `s3://`. Each appears whole. Gives the number of bytes in their \
-         bodies. Holes don't count, and nor do the links that it makes.",
+         bodies. Holes don't count, and nor do the links that it makes. With `retain`, it [removes its own older \
+         files](storage.md#keeping-only-the-newest-files), and keeps that many.",
+    ),
+    (
+        "publish(versions: Stream<String>, path: String) -> Block<Int>",
+        Kind::Rolling(Roll::new(None)),
+        "Replaces a file or an `s3://` object with each acknowledged version, whole, and never goes back to an earlier one. \
+         Gives the number of bytes in all versions. See [A file that is replaced](storage.md#a-file-that-is-replaced).",
     ),
     (
         "append(data: Stream<Byte>, path: String, replace: Bool = false) -> Block<Int>",
@@ -143,7 +151,7 @@ pub fn register(registry: &mut Registry, store: Arc<Store>) {
     });
     for &(signature, kind, doc) in SINKS {
         let store = store.clone();
-        let role = Role::Sink { live: matches!(kind, Kind::Append | Kind::Stdout) };
+        let role = Role::Sink { live: matches!(kind, Kind::Append | Kind::Stdout | Kind::Rolling(_)) };
         let start = Arc::new(move |start: Start| write(&store, kind, start));
         registry.add(Builtin {
             signature,
@@ -178,7 +186,16 @@ fn write(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Treatme
     if matches!(kind, Kind::Stdout | Kind::Stored) {
         return sinks::start(store, kind, start);
     }
+    let kind = match start.args.last() {
+        Some(Value::List(retain)) if kind == Kind::Tree && !retain.is_empty() => {
+            Kind::Rolling(Roll::new(Some(retain[0].at_least(1, "`retain`")?)))
+        }
+        _ => kind,
+    };
+    let rolls = matches!(kind, Kind::Rolling(_));
     match location(&start)? {
+        Location::Object(_) if rolls && store.root().is_err() => Err(Fault::OnlyOnRoot),
+        Location::Object(_) if rolls => sinks::start(store, kind, start),
         Location::Object(url) => remote::upload::start(store, &url, kind, start),
         Location::Web(_) => fail("a web address can't be written to. Use a path or `s3://`"),
         Location::Path(_) => sinks::start(store, kind, start),

@@ -160,6 +160,7 @@ fn shown(sink: &OpenSink, run_id: u64, base: &Path, staging: Option<&Path>) -> S
             let path = base.join(path_from_bytes(&state.path));
             sink.published.is_first() && is_old(&path) || is_shorter(path)
         }
+        (Kind::Rolling(_), _) => true,
         _ => false,
     };
     let state = if is_unpublished { &sink.published } else { state };

@@ -62,6 +62,11 @@ fn visit_staged(root: &Root, sink: &OpenSink, mut visit: impl FnMut(&Path, u64) 
         Kind::Tree => (staging.join(MANIFEST), staging.read_dir().ok()),
         Kind::Uploads => return Ok(()),
         _ if root.folder.is_mirrored() => return Ok(()),
+        Kind::Rolling(_) => {
+            return crate::sinks::rolling::logs(state).into_iter().try_for_each(|(id, saved)| {
+                Segments::new(root, id).parts_from(saved.len)?.try_for_each(|(path, from)| visit(&path, from))
+            });
+        }
         Kind::Append | Kind::Stdout | Kind::Stored => {
             let from = if state.kind == Kind::Stored { state.log.len } else { state.received.len };
             return Segments::new(root, state.id).parts_from(from)?.try_for_each(|(path, from)| visit(&path, from));

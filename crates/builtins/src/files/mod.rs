@@ -4,6 +4,7 @@ mod chunks;
 mod content;
 mod file;
 mod paths;
+mod playlist;
 mod relabel;
 mod sized;
 mod tar;
@@ -16,6 +17,7 @@ pub(crate) const ALL: &[crate::Entry] = &[
     content::CONTENT,
     file::FILE,
     file::REFILE,
+    playlist::PLAYLIST,
     relabel::INSIDE,
     relabel::ITEM,
     relabel::UNDER,

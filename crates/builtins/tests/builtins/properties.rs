@@ -165,6 +165,7 @@ fn calls(random: &mut Rng) -> Vec<Call> {
         builtin("file", [&data], FILES).arg(text("a/b")).arg(Value::Bool(true)),
         builtin("_refile", [&data], FILES).arg(FileHeader::plain("a").to_record()),
         builtin("under", [&files], FILES).arg(text("./to/here")),
+        builtin("playlist", [&files], FILES).arg(text("list")).arg(int(2)).lambda(Expr::Interpolate(vec![field(2, 1)])),
         builtin("_verdict", [&Stream::of_bytes(br#"{"Ok":"ops"}"#.to_vec())], Shape::Block(Type::String)),
         builtin("_item", [&files], FILES),
         builtin("_extent", [&files], Shape::Block(Type::String)),
@@ -265,6 +266,7 @@ fn calls_that_may_fail(random: &mut Rng) -> Vec<Call> {
         builtin("join_by", [&ints, &ints], OTHER).lambda(Var(0)).lambda(share(0)),
         builtin("fold_by", [&ints], OTHER).arg(int(0)).lambda(Var(1)).lambda(share(2)),
         builtin("map", [&ints], INTS).lambda(share(0)),
+        builtin("playlist", [&some_files(random)], FILES).arg(text("list")).arg(int(0)).lambda(Var(0)),
         builtin("filter", [&ints], INTS).lambda(binary(share(0), Less, Var(0))),
         builtin("fold", [&ints], Shape::Block(Type::Int)).arg(int(0)).lambda(share(2)),
     ]

@@ -6,10 +6,11 @@
 //! | Layout, unless it is empty | [`LAYOUT`], its length in 4 bytes, and a [`FileLayout`] in postcard |
 //! | Notes, unless they are empty | [`NOTES`], and [`FileNotes`] in postcard |
 //! | [`FileNotes::first_time`], if it has one | 8 bytes |
+//! | [`FileNotes::listing`], if it has one | 5 bytes |
 //!
 //! The notes come last, so a digest covers a prefix.
 
-use super::{FileHeader, FileKind, FileLayout, FileNotes, FileTime, MODE_BITS};
+use super::{FileHeader, FileKind, FileLayout, FileNotes, FileTime, Listing, MODE_BITS};
 use crate::{Piece, Value, View, item};
 use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;
@@ -40,6 +41,9 @@ impl FileHeader {
             encoded.push(NOTES);
             encoded = postcard::to_extend(&self.notes, encoded).expect("plain data can be encoded");
             encoded.extend(self.notes.first_time.into_iter().flat_map(FileTime::to_le_bytes));
+            if let Some(Listing { is_version, reach }) = self.notes.listing {
+                encoded.extend([is_version.into()].into_iter().chain(reach.to_le_bytes()));
+            }
         }
         Piece::FileStart(encoded.into())
     }
@@ -86,13 +90,23 @@ fn try_decode(encoded: &Bytes) -> Option<FileHeader> {
             .find(|known| known.name().as_bytes() == kind)?,
         mode: u32::try_from(mode).ok().filter(|mode| mode & !MODE_BITS == 0)?,
         layout: take(layout).and_then(|(layout, rest)| rest.is_empty().then_some(layout))?,
-        notes: match take(notes.get(1..).unwrap_or_default())? {
-            (notes, []) => notes,
-            (notes, time) => FileNotes { first_time: Some(FileTime::from_le_bytes(time.try_into().ok()?)), ..notes },
-        },
+        notes: decode_notes(notes.get(1..).unwrap_or_default())?,
     };
     let is_readable = header.layout.parcel.as_ref().is_none_or(|parcel| parcel.value().is_some());
     (is_readable && header.layout.has_sound_holes()).then_some(header)
+}
+
+fn decode_notes(part: &[u8]) -> Option<FileNotes> {
+    let (notes, mut rest) = take(part)?;
+    let first_time = rest.try_get_i64_le().ok();
+    let listing = match *rest {
+        [] => None,
+        [flag @ (0 | 1), a, b, c, d] => {
+            Some(Listing { is_version: flag == 1, reach: u32::from_le_bytes([a, b, c, d]) })
+        }
+        _ => return None,
+    };
+    Some(FileNotes { first_time, listing, ..notes })
 }
 
 fn take<T: DeserializeOwned + Default>(part: &[u8]) -> Option<(T, &[u8])> {
@@ -121,6 +135,7 @@ mod tests {
             origin: 9,
             items: vec![EachItem { each: 1, number: 2 }],
             first_time: Some(-7),
+            listing: Some(Listing { is_version: true, reach: 6 }),
         };
         FileHeader { layout, notes, ..FileHeader::new(vec![b'a'; 250], FileKind::Symlink, 0o4755) }
     }

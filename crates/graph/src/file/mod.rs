@@ -86,6 +86,17 @@ pub struct FileNotes {
     /// The time that it had in its own run, if `--reuse` has dated it anew.
     #[serde(skip)]
     pub first_time: Option<FileTime>,
+    #[serde(skip)]
+    pub listing: Option<Listing>,
+}
+
+/// What `playlist` tells the sink, with each file that it gives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Listing {
+    /// Whether it is a playlist, which replaces the earlier versions of its path.
+    pub is_version: bool,
+    /// How many of the latest other files, up to this one, must stay for the playlists to name no missing one.
+    pub reach: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,6 +125,10 @@ impl FileNotes {
     /// The origin for one attempt at a command, or for a hit.
     pub fn origin_of_attempt(random: u64, is_cached: bool) -> u64 {
         if is_cached { Self::CACHED_MARK << Self::CALL_BITS | random >> (u64::BITS - Self::CALL_BITS) } else { random }
+    }
+
+    pub fn is_version(&self) -> bool {
+        self.listing.is_some_and(|listing| listing.is_version)
     }
 
     pub fn is_cached(&self) -> bool {

@@ -170,6 +170,15 @@ fn is_one_of(node: &Node, names: &[&str]) -> bool {
     matches!(&node.op, Op::Builtin { name, .. } if names.contains(&name.as_str()))
 }
 
+/// Whether it is a `write_files` that may remove files. Such a one takes each whole, and on the root.
+pub(super) fn may_retain(node: &Node) -> bool {
+    let is_none = |retain: &Expr| {
+        walk::variables(retain).is_empty()
+            && offshoot_graph::eval(retain, &[], 1 << 10).is_ok_and(|it| it.as_slice().is_empty())
+    };
+    is_one_of(node, &["write_files"]) && !node.args.last().is_some_and(is_none)
+}
+
 fn note_item(body: &mut Graph, output: usize) {
     let noted = body.wires.len() as WireId;
     body.wires.push(Shape::Stream(Type::File));
@@ -203,7 +212,7 @@ fn own_need(node: &Node, is_local: impl Fn(&Expr) -> bool) -> Option<Need> {
             return Some(Need { is_laid_out: true, modes: Modes::Applied, ..Need::of(FileForm::Tree) });
         }
         _ if is_one_of(node, &KEEP_TOGETHER) || is_one_of(node, &FORWARDERS.map(Hidden::name)) => FileForm::Tree,
-        _ if is_one_of(node, &["write_files"]) && is_local(&node.args[0]) => FileForm::Tree,
+        _ if is_one_of(node, &["write_files"]) && is_local(&node.args[0]) && !may_retain(node) => FileForm::Tree,
         _ if is_one_of(node, &[Hidden::Content.name()]) => FileForm::Readable,
         Op::Builtin { .. } => FileForm::Separable,
         _ => return None,

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use std::path::PathBuf;
 
 /// The first argument of each is a path.
-const SOURCES_AND_SINKS: [&str; 5] = ["read", "read_files", "write", "write_files", "append"];
+const SOURCES_AND_SINKS: [&str; 6] = ["read", "read_files", "write", "write_files", "append", "publish"];
 /// A recursion may give its treatment new text for ever.
 const CALLS_MAX: usize = 10_000;
 const TEXT_BYTES_MAX: usize = 1 << 10;

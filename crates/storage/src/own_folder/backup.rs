@@ -11,6 +11,7 @@ use crate::root::Root;
 use crate::sinks::{Kind, SinkState};
 use crate::staging::Label;
 use crate::store::now_ns;
+use offshoot_graph::Location;
 use offshoot_os::{FileIdentity, file_identity, file_mode, name_count, path_bytes, read_at};
 use offshoot_s3::Object;
 use std::collections::{HashMap, HashSet};
@@ -62,12 +63,14 @@ impl Backup {
 }
 
 /// Call it when the disk has been synced for these states. It is durable with the journal's next sync.
-pub fn back_up<'a>(root: &Root, mut states: impl Iterator<Item = &'a SinkState>) -> Result<()> {
+pub fn back_up<'a>(root: &Root, mut states: impl Iterator<Item = &'a SinkState> + Clone) -> Result<()> {
     let mut backup = root.backup.lock();
     let is_local = |state: &SinkState| matches!(state.kind, Kind::File | Kind::Tree | Kind::Append);
-    let Some(backup) = backup.as_mut().filter(|_| states.any(is_local)) else { return Ok(()) };
+    let rolls = states.clone().any(|state| matches!(state.kind, Kind::Rolling(_)) && !Location::is_object(&state.path));
+    let Some(backup) = backup.as_mut().filter(|_| rolls || states.any(is_local)) else { return Ok(()) };
     let packs = PackWriter::new(backup.packs.clone());
-    let mut scan = Scan { root, last: backup, packs, seen: HashMap::new(), names: HashSet::new(), changes: Vec::new() };
+    let mut scan =
+        Scan { root, rolls, last: backup, packs, seen: HashMap::new(), names: HashSet::new(), changes: Vec::new() };
     scan.run()?;
     let Scan { packs, seen, names, mut changes, .. } = scan;
     packs.finish()?;
@@ -85,6 +88,8 @@ pub fn back_up<'a>(root: &Root, mut states: impl Iterator<Item = &'a SinkState>)
 
 struct Scan<'a> {
     root: &'a Root,
+    /// Whether there may be new outputs that only their labels tell from other files.
+    rolls: bool,
     last: &'a Backup,
     packs: PackWriter,
     seen: HashMap<u64, Seen>,
@@ -101,7 +106,10 @@ impl Scan<'_> {
             for entry in found(place.read_dir()).cant("back up", &place)?.into_iter().flatten() {
                 let entry = entry.cant("back up", &place)?;
                 let (name, path) = (folder.join(entry.file_name()), entry.path());
-                let is_own = || root.footprint.has_written(&path) || name.to_string_lossy().contains(&staging_mark);
+                let has_label = || self.rolls && !matches!(Label::read(root.run_id, &path), Ok(None));
+                let is_own = || {
+                    root.footprint.has_written(&path) || has_label() || name.to_string_lossy().contains(&staging_mark)
+                };
                 match found(entry.file_type()).cant("back up", &path)? {
                     Some(kind) if kind.is_dir() => folders.push(name),
                     Some(kind) if kind.is_symlink() || self.last.index.items.contains_key(&name) || is_own() => {

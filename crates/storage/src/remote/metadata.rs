@@ -20,6 +20,16 @@ pub fn new_stamp(run_id: u64) -> String {
     format!("{RUN_PREFIX}{run_id:016x}.{:x}", offshoot_os::random_id())
 }
 
+/// For a rolling sink's file, which has the same on every attempt.
+pub fn numbered_stamp(run_id: u64, sink: u64, index: u64, crc: u64) -> String {
+    format!("{RUN_PREFIX}{run_id:016x}.{sink:x}-{index}-{crc:x}")
+}
+
+/// The index in such a stamp, if it is of this sink.
+pub fn place_in_stream(metadata: &Metadata, sink: u64) -> Option<u64> {
+    stamp_of(metadata)?.rsplit_once(&format!(".{sink:x}-"))?.1.split_once('-')?.0.parse().ok()
+}
+
 pub fn stamp_of(metadata: &Metadata) -> Option<&str> {
     metadata.get(STAMP).map(String::as_str)
 }

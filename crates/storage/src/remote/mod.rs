@@ -15,6 +15,7 @@ mod looks;
 mod metadata;
 mod mirror;
 mod offers;
+mod outlet;
 mod part;
 pub mod reach;
 pub mod registrar;
@@ -30,6 +31,7 @@ pub use footprint::{Audit, Audited, Fact};
 pub use leftovers::{Leftovers, sweep, sweep_late};
 pub use lookout::look_out;
 pub use mirror::{KeptDownloads, LOCAL_STATE_VARIABLE, Mirror, NOTES_FOLDER, Ownership, local_folder};
+pub use outlet::BucketOutlet;
 
 use crate::error::Result;
 

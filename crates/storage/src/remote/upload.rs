@@ -116,6 +116,7 @@ struct Uploader {
 impl Uploader {
     fn open_in_tree(&mut self, header: FileHeader) -> Result<()> {
         offshoot_filetree::check_relative(&header.path).map_err(Fault::Failed)?;
+        crate::sinks::rolling::check_is_no_version(&header)?;
         let (shown, target) = (String::from_utf8_lossy(&header.path), &self.target);
         match (header.kind, std::str::from_utf8(&header.path)) {
             (FileKind::File, _) if header.lacks_content() => {

@@ -204,7 +204,7 @@ impl Layout {
         if is_staged(header) && !body.try_exists().cant("read", &body)? {
             let is_in_place = || match header.layout.holes.is_empty() {
                 true => has_content(&path, record.body),
-                false => Ok(path.exists() && has_body(&path, record)?),
+                false => Ok(path.exists() && has_body(&path, header, record.body)?),
             };
             let is_named = was_reached && !root.areas.has_old_file(&path) || is_in_place()?;
             return if is_named { Ok(true) } else { self.lost(index, record) };
@@ -239,7 +239,7 @@ impl Layout {
         match occupant(root, &path, owner)? {
             // Nothing says what a hard link holds but its first name, so it is made again.
             Occupant::Ours(file) if !is_staged(header) => Ok(Some(Occupant::Foreign(file))),
-            Occupant::Ours(_) if has_body(&path, record)? => Ok(None),
+            Occupant::Ours(_) if has_body(&path, header, record.body)? => Ok(None),
             Occupant::Ours(_) => diverged(path.display()),
             other => Ok(Some(other)),
         }
@@ -364,7 +364,9 @@ impl Layout {
                 self.place(&record.header.path).display(),
                 self.place(first).display()
             )),
-            _ => Ok(place.filter(|place| record.header.lacks_content() || has_body(place, record) == Ok(true))),
+            _ => Ok(place.filter(|place| {
+                record.header.lacks_content() || has_body(place, &record.header, record.body) == Ok(true)
+            })),
         }
     }
 }
@@ -380,25 +382,25 @@ pub fn is_staged(header: &FileHeader) -> bool {
 }
 
 /// As with `cp`, nobody gets to run a file as whoever saved it.
-fn mode_of(file: &FileHeader) -> Mode {
+pub fn mode_of(file: &FileHeader) -> Mode {
     Mode::AtMost(file.mode & !(SETUID | SETGID))
 }
 
 /// Whether a file has a record's content, going by the parts that aren't holes.
-fn has_body(path: &Path, record: &Record) -> Result<bool> {
-    let (layout, metadata) = (&record.header.layout, path.symlink_metadata().cant("read", path)?);
-    if !metadata.is_file() || metadata.len() != record.body.len + layout.hole_bytes() {
+pub fn has_body(path: &Path, header: &FileHeader, body: Prefix) -> Result<bool> {
+    let (layout, metadata) = (&header.layout, path.symlink_metadata().cant("read", path)?);
+    if !metadata.is_file() || metadata.len() != body.len + layout.hole_bytes() {
         return Ok(false);
     }
     let file = File::open(path).cant("read", path)?;
-    Checkpoints::default().holds(record.body, |offset, length| {
+    Checkpoints::default().holds(body, |offset, length| {
         let (place, run) = locate(layout, offset);
         read_at(&file, place, run.min(length as u64) as usize).cant("read", path)
     })
 }
 
 /// False if nothing is there. A link is refused, since it could lead out of the folder.
-fn is_folder(path: &Path) -> Result<bool> {
+pub fn is_folder(path: &Path) -> Result<bool> {
     match found(fs::symlink_metadata(path)).cant("write in", path)? {
         Some(metadata) if !metadata.is_dir() => {
             fail(format!("can't write in `{}`: it is a file or a link, not a folder", path.display()))

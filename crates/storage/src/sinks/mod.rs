@@ -11,6 +11,7 @@ mod piped;
 mod placing;
 mod printed_file;
 mod printer;
+pub mod rolling;
 mod sink;
 mod spellings;
 mod state;
@@ -111,6 +112,7 @@ fn destination(root: &Root, state: &SinkState) -> Result<Box<dyn Publisher>> {
         Kind::Stdout => Box::new(stdout::Stdout::new(root, state)),
         Kind::Tree => Box::new(tree::Tree::new(root, state)?),
         Kind::Uploads => Box::new(crate::remote::Completion::new(state)?),
+        Kind::Rolling(_) => Box::new(rolling::Rolling::new(root, state)?),
         Kind::Stored => Box::new(stored::Stored::new(root, state)),
     })
 }

@@ -107,7 +107,9 @@ impl Placing<'_> {
         let metadata = ready.symlink_metadata().cant("read", &ready)?;
         match old {
             _ if metadata.is_symlink() => {}
-            Occupant::Foreign(old) if old.is_file() => self.inherit(old, &ready).cant("set the rights to", path)?,
+            Occupant::Foreign(old) | Occupant::Ours(old) if old.is_file() => {
+                self.inherit(old, &ready).cant("set the rights to", path)?
+            }
             _ if is_direct && (group.is_none() || group != offshoot_os::group_without_acl(&ready)) => {
                 self.give_rights_of_new(folder, mode.of_new(allowed) | OWNER_USE, syncs)?
             }
@@ -153,6 +155,14 @@ impl Placing<'_> {
         if staged.is_symlink() {
             Linkers::join(root, path);
         }
+        self.give_name()?;
+        syncs.name(path);
+        root.footprint.note_written(path, owner)
+    }
+
+    /// The rename itself, of which the run keeps no record.
+    pub fn give_name(&self) -> Result<()> {
+        let Self { root, staged, path, .. } = *self;
         match (self.rename(staged), self.carried_name(folder_of(path))) {
             // The original stays until this is durable, which its own file system can't see to.
             (Err(error), carried) if error.kind() == ErrorKind::CrossesDevices => {
@@ -160,9 +170,7 @@ impl Placing<'_> {
             }
             (renamed, _) => renamed,
         }
-        .cant("write", path)?;
-        syncs.name(path);
-        root.footprint.note_written(path, owner)
+        .cant("write", path)
     }
 
     /// Makes the path another name of `staged`, which is published. Returns false if the file system refuses that,

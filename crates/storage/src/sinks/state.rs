@@ -1,5 +1,6 @@
 //! A sink's saved state, which is also its request to be acknowledged.
 
+use super::rolling::Roll;
 use crate::encoding::key_of;
 use crate::prefix::{Prefix, checksum};
 use crate::remote::Batch;
@@ -8,6 +9,7 @@ use offshoot_graph::Piece;
 use offshoot_graph::file::digested_part;
 use offshoot_treatment::Want;
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 
 /// What a file's end counts as. A body is unlikely to hold it.
 const FILE_END: [u8; 8] = 0x9E37_79B9_7F4A_7C15_u64.to_le_bytes();
@@ -21,6 +23,8 @@ pub enum Kind {
     Stored,
     /// A file or a tree in object storage.
     Uploads,
+    /// `publish`, or `write_files` with `retain`, on a disk or in object storage.
+    Rolling(Roll),
 }
 
 /// It names its destination, so a root can acknowledge it without having started the sink.
@@ -51,7 +55,8 @@ impl SinkState {
 
     /// The state that this sink starts in.
     pub fn first(&self) -> Self {
-        Self::new(self.id, self.kind, self.path.clone())
+        let kind = if let Kind::Rolling(roll) = self.kind { Kind::Rolling(Roll::new(roll.retain)) } else { self.kind };
+        Self::new(self.id, kind, self.path.clone())
     }
 
     /// Orders the states of one stream.
@@ -85,13 +90,25 @@ impl SinkState {
     /// Each boundary is 8 bytes to the CRC, and none depends on where it is, so the states of two streams can be
     /// combined.
     pub fn count(&mut self, piece: &Piece) {
-        let boundary: &[u8] = match piece {
-            Piece::Data(data) => return self.received = self.received.then(data),
-            Piece::FileStart(header) => &checksum(digested_part(header)).to_le_bytes(),
-            Piece::FileEnd => &FILE_END,
-        };
-        self.received.crc = self.received.then(boundary).crc;
-        self.boundaries += 1;
+        let next = self.received.then(&Self::checked_bytes(piece));
+        match piece {
+            Piece::Data(_) => self.received = next,
+            _ => (self.received.crc, self.boundaries) = (next.crc, self.boundaries + 1),
+        }
+    }
+
+    /// What a piece is to the CRC.
+    pub fn checked_bytes(piece: &Piece) -> Cow<'_, [u8]> {
+        match piece {
+            Piece::Data(data) => Cow::Borrowed(data),
+            Piece::FileStart(header) => Cow::Owned(checksum(digested_part(header)).to_le_bytes().into()),
+            Piece::FileEnd => Cow::Borrowed(&FILE_END),
+        }
+    }
+
+    /// Those bytes of all pieces so far.
+    pub fn checked(&self) -> Prefix {
+        Prefix { len: self.received.len + self.boundaries * FILE_END.len() as u64, ..self.received }
     }
 
     /// Its name in events and in `status`, if it is an output.

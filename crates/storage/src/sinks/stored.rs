@@ -7,7 +7,7 @@ use super::{Publisher, SinkState, Stager, not_staged};
 use crate::encoding::key_of;
 use crate::error::{Result, fail};
 use crate::folder::DATA;
-use crate::prefix::checksum;
+use crate::prefix::{Prefix, checksum};
 use crate::root::Root;
 use crate::staging::{Segmented, Segments, read_segments};
 use crate::syncs::Syncs;
@@ -26,6 +26,18 @@ fn seal(fields: &[u8]) -> [u8; 4] {
     (checksum(fields) as u32).to_le_bytes()
 }
 
+/// Adds a piece at `end`, which moves past it.
+pub fn write_piece(segmented: &mut Segmented, end: &mut Prefix, piece: &Piece) -> Result<()> {
+    let (tag, content) = piece.parts();
+    let fields = [&[tag][..], &(content.len() as u64).to_le_bytes(), &checksum(content).to_le_bytes()].concat();
+    let header = [&fields[..], &seal(&fields)].concat();
+    for part in [&header[..], content] {
+        segmented.write(end.len, part)?;
+        *end = end.then(part);
+    }
+    Ok(())
+}
+
 /// The piece at `offset`, and the offset of the next.
 pub fn read_piece(segments: &mut Segments, offset: u64) -> Result<(Piece, u64)> {
     let Some(piece) = sound_piece(|offset, length| segments.read(offset, length), offset)? else {
@@ -37,7 +49,7 @@ pub fn read_piece(segments: &mut Segments, offset: u64) -> Result<(Piece, u64)> 
     Ok(piece)
 }
 
-fn sound_piece(mut read: impl FnMut(u64, usize) -> Result<Vec<u8>>, offset: u64) -> Result<Option<(Piece, u64)>> {
+pub fn sound_piece(mut read: impl FnMut(u64, usize) -> Result<Vec<u8>>, offset: u64) -> Result<Option<(Piece, u64)>> {
     let header = read(offset, HEADER_BYTES)?;
     // A damaged length must not bring the whole stream into memory.
     if let Some((mut fields, _)) =
@@ -91,14 +103,7 @@ impl Stager for Stored {
     }
 
     fn stage(&mut self, _root: &Root, state: &mut SinkState, piece: &Piece) -> Result<()> {
-        let (tag, content) = piece.parts();
-        let fields = [&[tag][..], &(content.len() as u64).to_le_bytes(), &checksum(content).to_le_bytes()].concat();
-        let header = [&fields[..], &seal(&fields)].concat();
-        for part in [&header[..], content] {
-            self.segmented.write(state.log.len, part)?;
-            state.log = state.log.then(part);
-        }
-        Ok(())
+        write_piece(&mut self.segmented, &mut state.log, piece)
     }
 
     fn remember(&mut self, state: &SinkState, was_saved: bool) {

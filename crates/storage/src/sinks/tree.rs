@@ -52,7 +52,7 @@ pub fn labelled_parts(staging: &Path, state: &SinkState) -> impl Iterator<Item =
     [(staging.join(MANIFEST), state.log.len)].into_iter().chain(body)
 }
 
-fn locate_dir(root: &Root, state: &SinkState) -> Result<PathBuf> {
+pub(super) fn locate_dir(root: &Root, state: &SinkState) -> Result<PathBuf> {
     let dir = root.locate_folder(&root.locate_for_writing(&state.path)?)?;
     if found(dir.metadata()).cant("write in", &dir)?.is_some_and(|it| !it.is_dir()) {
         return fail(format!("can't write files in `{}`: it isn't a folder", dir.display()));
@@ -122,6 +122,7 @@ impl Tree {
     fn open_file(&mut self, root: &Root, index: u64, header: &Bytes, len: u64) -> Result<()> {
         let header = FileHeader::decode(header);
         check_relative(&header.path).map_err(Fault::Failed)?;
+        super::rolling::check_is_no_version(&header)?;
         if is_staged(&header) {
             let body = self.body(index);
             if !body.create(root) {

@@ -1,5 +1,6 @@
 //! The treatment behind every sink: one attempt at writing it.
 
+use super::rolling::{Roll, version_pieces};
 use super::tally::Tally;
 use super::{Kind, SharedSink, SinkState, Sinks};
 use crate::claims::Bid;
@@ -9,7 +10,7 @@ use crate::quota::Writing;
 use crate::root::Root;
 use crate::store::Store;
 use bytes::Bytes;
-use offshoot_graph::{Piece, Release, Value};
+use offshoot_graph::{Piece, Release, Value, item};
 use offshoot_treatment::{Fault, Input, OnAbandoned, Output, Start, Treatment, Want};
 use std::cell::Cell;
 use std::sync::Arc;
@@ -36,7 +37,7 @@ pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Tre
     match kind {
         Kind::Stdout => root.claims.lock().print()?,
         Kind::File | Kind::Append => root.check_is_no_descriptor(&state.path)?,
-        Kind::Tree | Kind::Stored | Kind::Uploads => {}
+        Kind::Tree | Kind::Stored | Kind::Uploads | Kind::Rolling(_) => {}
     }
     if kind == Kind::Stdout {
         root.stdout.name_offset(root);
@@ -91,6 +92,10 @@ struct Writer {
 }
 
 impl Writer {
+    fn takes_versions(&self) -> bool {
+        matches!(self.state.kind, Kind::Rolling(Roll { retain: None, .. }))
+    }
+
     fn catch_up(&mut self) -> Result<()> {
         let Some(target) = &self.behind else { return Ok(()) };
         if self.state.digest() == target.digest() {
@@ -165,7 +170,7 @@ impl Writer {
     fn wait_for_room(&mut self, root: &Root, sink: &SharedSink) -> Result<()> {
         let still_wanted = || sink.lock().check_generation(self.generation);
         let kept = match self.state.kind {
-            Kind::Append => "what isn't acknowledged of",
+            Kind::Append | Kind::Rolling(_) => "what isn't acknowledged of",
             Kind::Stdout => root.stdout.wait_for_room(root, still_wanted).map(|()| "what isn't yet printed of")?,
             Kind::Stored if self.is_spare => return Ok(()),
             Kind::Stored => "the output of",
@@ -190,6 +195,13 @@ impl Treatment for Writer {
 
     fn step(&mut self, input: Input, out: &mut Output) -> Result<()> {
         match input {
+            Input::Piece(Piece::Data(mut versions)) if self.takes_versions() => {
+                while !versions.is_empty() {
+                    let content = item::take(&mut versions).as_bytes().clone();
+                    version_pieces(content).try_for_each(|piece| self.take(Some(piece)))?;
+                }
+                return Ok(());
+            }
             Input::Piece(piece) => {
                 self.tally.iter_mut().for_each(|tally| tally.add(&piece));
                 return self.take(Some(piece));

@@ -6,6 +6,7 @@
 
 use super::known_text::KnownTexts;
 use super::wiring::{DISTANCE_MAX, Reader, Step, Wire, Wiring, builtin_name, is_hand_off};
+use crate::emit::file_forms::may_retain;
 use crate::emit::walk;
 use offshoot_graph::{BinaryOp, Expr, Location, Op, Value};
 use offshoot_treatment::Hidden;
@@ -42,7 +43,7 @@ pub fn stage_early(wiring: &mut Wiring, texts: &KnownTexts) -> bool {
     let mut changes = BTreeMap::new();
     for sink in wiring.calls_of(&["write", "write_files"]) {
         let url = &wiring.node(sink).args[0];
-        if Location::is_object(texts.of(sink.0, url).folder()) {
+        if Location::is_object(texts.of(sink.0, url).folder()) && !may_retain(wiring.node(sink)) {
             let route = Expr::List(vec![url.clone()]);
             let way = Way { route, outer_routes: Vec::new(), distance: 0, is_in_item: false, is_away: false };
             let input = (sink.0, Reader::Node { node: sink.1, port: 0 });
@@ -209,7 +210,7 @@ fn is_used(wiring: &Wiring, wire: Wire) -> bool {
 fn awaits_a_sink(wiring: &Wiring, graph: usize) -> bool {
     has_step(wiring, graph, |step| {
         let node = wiring.node(step);
-        matches!(builtin_name(node), "write" | "write_files" | "append" | "stdout")
+        matches!(builtin_name(node), "write" | "write_files" | "append" | "publish" | "stdout")
             && is_used(wiring, (step.0, node.outputs[0]))
     })
 }

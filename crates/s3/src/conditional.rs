@@ -1,0 +1,67 @@
+//! Writes and removals that take effect only if the object is still as it was last seen.
+//!
+//! One that gives false may yet have taken effect, if its first answer was lost.
+
+use crate::bucket::Request;
+use crate::error::{ErrorKind, Result};
+use crate::object::{Head, Metadata, Object};
+use crate::upload::{Upload, content_type};
+use bytes::Bytes;
+use futures::{Stream, stream};
+use http::header::{CONTENT_TYPE, IF_MATCH, IF_NONE_MATCH};
+use http::{Method, Response};
+use std::io;
+
+impl Object {
+    /// `old` is `None` if there was no such object. `body` gives `len` bytes, anew for each try.
+    pub async fn replace<S>(
+        &self,
+        old: Option<&Head>,
+        metadata: &Metadata,
+        len: u64,
+        body: impl Fn() -> S,
+    ) -> Result<bool>
+    where
+        S: Stream<Item = io::Result<Bytes>> + Send + 'static,
+    {
+        let mut headers = condition(old);
+        headers.push((CONTENT_TYPE.to_string(), content_type(self.key()).into()));
+        headers.extend(metadata.iter().map(|(name, value)| (format!("x-amz-meta-{name}"), value.clone())));
+        headers.extend(self.bucket.settings.encryption.iter().map(|(name, value)| (name.to_string(), value.clone())));
+        let request = Request { method: Method::PUT, key: self.key(), query: &[], headers };
+        self.was_unchanged("write", self.bucket.send_with(request, len, body).await)
+    }
+
+    pub async fn remove_if_unchanged(&self, old: &Head) -> Result<()> {
+        let request = Request { method: Method::DELETE, key: self.key(), query: &[], headers: condition(Some(old)) };
+        self.was_unchanged("remove", self.bucket.send(request).await).map(drop)
+    }
+
+    fn was_unchanged(&self, verb: &str, answer: Result<Response<Bytes>>) -> Result<bool> {
+        match answer {
+            Ok(_) => Ok(true),
+            Err(error) if error.kind == ErrorKind::Changed => Ok(false),
+            Err(error) if error.kind == ErrorKind::Missing && !error.message.contains("NoSuchBucket") => Ok(false),
+            Err(error) => Err(self.cant(verb, error)),
+        }
+    }
+}
+
+impl Upload {
+    /// Completes an upload of one part, which has this ETag.
+    pub async fn replace(&self, old: Option<&Head>, etag: &str) -> Result<bool> {
+        let part = format!("<Part><PartNumber>1</PartNumber><ETag>{}</ETag></Part>", quick_xml::escape::escape(etag));
+        let body = Bytes::from(format!("<CompleteMultipartUpload>{part}</CompleteMultipartUpload>"));
+        let (object, query) = (&self.object, &[("uploadId", &*self.id)]);
+        let request = Request { method: Method::POST, key: object.key(), query, headers: condition(old) };
+        let answer = object.bucket.send_with(request, body.len() as u64, || stream::iter([Ok(body.clone())])).await;
+        object.was_unchanged("write", answer)
+    }
+}
+
+fn condition(old: Option<&Head>) -> Vec<(String, String)> {
+    match old {
+        Some(old) => Vec::from_iter(old.etag.clone().map(|etag| (IF_MATCH.to_string(), etag))),
+        None => vec![(IF_NONE_MATCH.to_string(), "*".into())],
+    }
+}

@@ -1,0 +1,178 @@
+//! Shows a rolling sink's files in a bucket. An object's stamp holds its index.
+//!
+//! Each write is on the condition that the object is still the one that was looked at. That goes by its ETag, which a
+//! later version with the same bytes shares. So a version is also a multipart upload, which can be completed only once.
+//! A root begins it before it asks whether the run is still its own, and a new root aborts those that it finds.
+
+use super::metadata::{describe, numbered_stamp, place_in_stream, run_of, stamp_of};
+use super::{Fact, at_once, keeping, unlisted, wait};
+use crate::error::{Error, Result, diverged, fail};
+use crate::footprint::{Paths, replaced};
+use crate::misses::Addition;
+use crate::root::Root;
+use crate::sinks::rolling::{Outlet, Record, has_shown};
+use bytes::Bytes;
+use futures::{Stream, stream};
+use offshoot_graph::ObjectUrl;
+use offshoot_s3::limits::OUTAGE_MAX;
+use offshoot_s3::{ErrorKind, Head, Object};
+use offshoot_treatment::Fault;
+use parking_lot::Mutex;
+use std::collections::HashSet;
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// The most that S3 takes in one request.
+const OBJECT_BYTES_MAX: u64 = 5 << 30;
+/// How often a write may find that the object has changed, or that its upload has been aborted.
+const TRIES_MAX: usize = 8;
+
+pub struct BucketOutlet {
+    sink: u64,
+    /// A tree's folder, or the one object.
+    target: Object,
+    is_tree: bool,
+    /// The keys to which no earlier root has an upload left.
+    fenced: Mutex<HashSet<String>>,
+}
+
+impl BucketOutlet {
+    pub fn new(url: &ObjectUrl, sink: u64, is_tree: bool) -> Result<Self> {
+        let target = if is_tree { Object::at(url)? } else { Object::exactly_at(url)? };
+        Ok(Self { sink, target, is_tree, fenced: Mutex::default() })
+    }
+
+    fn object(&self, record: &Record) -> Result<Object> {
+        match std::str::from_utf8(&record.header.path) {
+            _ if !self.is_tree => Ok(self.target.clone()),
+            Ok(path) => Ok(self.target.below(path)?),
+            Err(_) => {
+                fail(format!("can't write {} in `{}`: its name isn't UTF-8", record.header.shown_path(), self.target))
+            }
+        }
+    }
+
+    fn stamp(&self, root: &Root, record: &Record) -> String {
+        numbered_stamp(root.run_id, self.sink, record.index, record.body.crc)
+    }
+
+    /// Whether `old` is to be replaced. If it is from before the run, it has then been kept.
+    async fn gives_way(&self, root: &Root, record: &Record, object: &Object, old: &Head) -> Result<bool> {
+        let (place, run) = (self.place(record)?, run_of(&old.metadata));
+        if run == Some(root.run_id) {
+            return match place_in_stream(&old.metadata, self.sink) {
+                _ if stamp_of(&old.metadata) == Some(&self.stamp(root, record)) => Ok(false),
+                Some(index) if index == record.index => diverged(object),
+                Some(index) => Ok(index < record.index),
+                None => root.claims.lock().written_twice(&place),
+            };
+        } else if run.is_some() && record.is_version() && has_shown(root, &place)? {
+            return replaced("another run", &place);
+        }
+        let folder = if self.is_tree { self.target.clone() } else { object.parent() };
+        keeping::keep(root, &folder, object, old).await.map(|()| true)
+    }
+
+    fn show_one(&self, root: &Root, record: &Record, bodies: &Path) -> Result<()> {
+        let object = self.object(record)?;
+        if record.is_version() && root.incarnation > 1 && self.fenced.lock().insert(object.key().into()) {
+            wait(abort_uploads_to(&object))?;
+        }
+        for _ in 0..TRIES_MAX {
+            let old = wait(async { Ok(object.head_or_reason().await?) })?;
+            let gives_way = old.as_ref().map_or(Ok(true), |old| wait(self.gives_way(root, record, &object, old)))?;
+            if !gives_way || self.replace(root, record, bodies, &object, old.as_ref())? {
+                return Ok(());
+            }
+        }
+        fail(format!("can't write `{object}`: something else keeps changing it, or aborting its uploads"))
+    }
+
+    /// False if it has to be looked at again.
+    fn replace(
+        &self,
+        root: &Root,
+        record: &Record,
+        bodies: &Path,
+        object: &Object,
+        old: Option<&Head>,
+    ) -> Result<bool> {
+        let metadata = describe(&self.stamp(root, record), self.is_tree.then_some(&record.header));
+        let (len, body) = (record.content_bytes(), || blocks(record.content(bodies)));
+        if !record.is_version() {
+            return wait(async { Ok(object.replace(old, &metadata, len, body).await?) });
+        }
+        let upload = wait(async { Ok(object.begin_upload(&metadata).await?) })?;
+        let finish = || {
+            let etag = match wait(async { Ok(upload.stream_part(0, len, body).await) })? {
+                Err(error) if error.kind == ErrorKind::UploadLost => return Ok(false),
+                sent => sent?,
+            };
+            match root.folder.ownership(OUTAGE_MAX) {
+                super::Ownership::Ours => wait(async { Ok(upload.replace(old, &etag).await?) }),
+                _ => fail(format!("can't write `{object}`: another root may have taken the run over")),
+            }
+        };
+        let outcome = finish();
+        if outcome != Ok(true) {
+            wait(async { Ok(upload.abort().await) })?;
+        }
+        outcome
+    }
+}
+
+/// Keys that may not list uploads leave only the condition on the ETag.
+async fn abort_uploads_to(object: &Object) -> Result<()> {
+    match object.abort_uploads_starting(object.key(), |upload| upload.object.key() == object.key()).await {
+        Err(error) if error.kind != ErrorKind::Denied => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+fn blocks(content: impl Iterator<Item = Result<Vec<u8>>> + Send + 'static) -> impl Stream<Item = io::Result<Bytes>> {
+    stream::try_unfold(content, async |mut content| {
+        let (block, content) = tokio::task::spawn_blocking(move || (content.next(), content)).await?;
+        Ok(block
+            .transpose()
+            .map_err(|fault| io::Error::other(Error::from(fault)))?
+            .map(|block| (block.into(), content)))
+    })
+}
+
+impl Outlet for BucketOutlet {
+    fn place(&self, record: &Record) -> Result<PathBuf> {
+        Ok(self.object(record)?.to_string().into())
+    }
+
+    fn check(&mut self, root: &Root, record: &Record) -> Result<()> {
+        let object = self.object(record)?;
+        if record.content_bytes() > OBJECT_BYTES_MAX {
+            return Err(Fault::OverLimit(format!(
+                "`{object}` is over the 5 GiB that an object may have with `retain`"
+            )));
+        }
+        Addition::note(root, &self.place(record)?, self.sink)?;
+        wait(unlisted::check_key(root, &object, false))
+    }
+
+    fn show(&mut self, root: &Root, records: &[Record], bodies: &Path) -> Result<()> {
+        at_once(records, |record| self.show_one(root, record, bodies))
+    }
+
+    fn remove(&mut self, root: &Root, records: &[Record]) -> Result<()> {
+        let remove = async |record: &Record| {
+            let (object, stamp) = (self.object(record)?, self.stamp(root, record));
+            match object.head_or_reason().await? {
+                Some(head) if stamp_of(&head.metadata) == Some(&stamp) => Ok(object.remove_if_unchanged(&head).await?),
+                _ => Ok(()),
+            }
+        };
+        at_once(records, |record| wait(remove(record)))
+    }
+
+    fn note_lasting(&self, root: &Root, record: &Record) -> Result<()> {
+        let mut written = Paths::default();
+        written.push(&self.place(record)?, self.sink);
+        Fact::Written(written).note(root)
+    }
+}

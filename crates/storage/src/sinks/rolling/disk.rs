@@ -1,0 +1,179 @@
+//! Shows a rolling sink's files on a disk. A file's label holds its index.
+//!
+//! A root holds a lock from its look at a file until it has replaced or removed it, however long it stands still.
+
+use super::{Outlet, Record, has_shown};
+use crate::encoding::key_of;
+use crate::error::{Context, Result, diverged, found};
+use crate::footprint::replaced;
+use crate::misses::Addition;
+use crate::root::Root;
+use crate::sinks::layout::{has_body, is_folder, mode_of};
+use crate::sinks::placing::{Mode, Placing};
+use crate::sinks::{SinkState, check_replaceable, nearest_folder, tree};
+use crate::staging::{Label, LockedFile, NamingMark, Occupant, Purpose};
+use crate::syncs::{Syncs, folder_of};
+use offshoot_filetree::{Folders, real_place, saved_folder_mode};
+use offshoot_os::path_from_bytes;
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+const LOCK: &str = "lock";
+/// Stands in for the labels of versions, on a disk that has none.
+const NAMING_MARK: &str = "named";
+
+pub struct DiskOutlet {
+    first: SinkState,
+    /// Canonical: a tree's folder, or the one file.
+    target: PathBuf,
+    is_tree: bool,
+    /// Made when it is first needed.
+    staging: Option<PathBuf>,
+}
+
+impl DiskOutlet {
+    pub fn new(root: &Root, state: &SinkState, is_tree: bool) -> Result<Self> {
+        let target = match is_tree {
+            true => tree::locate_dir(root, state)?,
+            false => root.check_is_no_descriptor(&state.path).and_then(|()| root.locate_output(&state.path))?,
+        };
+        Ok(Self { first: state.first(), target, is_tree, staging: None })
+    }
+
+    fn dir(&self) -> &Path {
+        if self.is_tree { &self.target } else { folder_of(&self.target) }
+    }
+
+    fn label(&self, index: u64) -> Label {
+        Label { owner: key_of(&(self.first.id, index)), acknowledged: index }
+    }
+
+    fn staging(&mut self, root: &Root) -> Result<PathBuf> {
+        if let Some(staging) = self.staging.as_ref().filter(|staging| staging.exists()) {
+            return Ok(staging.clone());
+        }
+        let make = |staging: &Path| fs::create_dir(staging).cant("write in", self.dir());
+        let staging = root.staging_for(&self.first, root.staging_in(self.dir(), self.first.id), make)?;
+        Ok(self.staging.insert(staging).clone())
+    }
+
+    fn lock(&mut self, root: &Root) -> Result<Option<LockedFile>> {
+        LockedFile::open(root, &self.staging(root)?.join(LOCK), Purpose::Staging, true)
+    }
+
+    /// What a record is to replace, or `None` if it or a later one is there. `named` is from the naming mark.
+    fn to_replace(&self, root: &Root, record: &Record, named: u64) -> Result<Option<Occupant>> {
+        let path = self.place(record)?;
+        let Some(old) = found(path.symlink_metadata()).cant("write", &path)? else {
+            return Ok(Some(Occupant::Nothing));
+        };
+        let is_known = record.is_version() && has_shown(root, &path)?;
+        match old.is_file().then(|| Label::read(root.run_id, &path)) {
+            Some(Ok(Some(Label { owner, acknowledged: index }))) => match index {
+                _ if owner != self.label(index).owner => root.claims.lock().written_twice(&path),
+                _ if index == record.index && !has_body(&path, &record.header, record.body)? => {
+                    diverged(path.display())
+                }
+                _ => Ok((index < record.index).then_some(Occupant::Ours(old))),
+            },
+            Some(Err(_)) if record.index < named || has_body(&path, &record.header, record.body)? => Ok(None),
+            Some(Err(_)) if is_known => Ok(Some(Occupant::Ours(old))),
+            _ if is_known && Label::is_of_another_run(root.run_id, &path) => replaced("another run", &path),
+            _ => check_replaceable(&path, &old).map(|()| Some(Occupant::Foreign(old))),
+        }
+    }
+
+    fn write_out(&self, root: &Root, record: &Record, bodies: &Path, placing: &Placing) -> Result<()> {
+        let Placing { staged, path, .. } = *placing;
+        found(fs::remove_file(staged)).cant("write", path)?;
+        let mut file =
+            offshoot_os::private_file_options().write(true).create_new(true).open(staged).cant("write", path)?;
+        self.label(record.index).attach(root, &file);
+        record.content(bodies).try_for_each(|block| file.write_all(&block?).cant("write", path))?;
+        // Some file systems have no times to set.
+        _ = record.header.notes.time.map(|time| offshoot_os::set_modified(staged, time));
+        Ok(())
+    }
+}
+
+impl Outlet for DiskOutlet {
+    fn place(&self, record: &Record) -> Result<PathBuf> {
+        Ok(if self.is_tree { self.target.join(path_from_bytes(&record.header.path)) } else { self.target.clone() })
+    }
+
+    fn check(&mut self, root: &Root, record: &Record) -> Result<()> {
+        let (path, staging) = (self.place(record)?, self.staging(root)?);
+        root.check_outside_record(&path)?;
+        Addition::note_if_missing(root, &path, self.first.id)?;
+        let folders = Vec::from_iter(path.ancestors().skip(1).take_while(|folder| *folder != self.dir()));
+        folders.into_iter().rev().try_for_each(|folder| is_folder(folder).map(drop))?;
+        root.route.lock().try_out(root, &staging, nearest_folder(&path)?)?;
+        self.to_replace(root, record, 0).map(drop)
+    }
+
+    fn show(&mut self, root: &Root, records: &[Record], bodies: &Path) -> Result<()> {
+        let (_lock, staging) = (self.lock(root)?, self.staging(root)?);
+        let (mark, mut syncs, mut ready) = (staging.join(NAMING_MARK), Syncs::default(), Vec::new());
+        let named = NamingMark::read(&mark);
+        let names = |record: &Record| Ok((staging.join(record.index.to_string()), self.place(record)?));
+        let names = records.iter().map(names).collect::<Result<Vec<_>>>()?;
+        root.make_folder(self.dir())?;
+        for (record, (staged, path)) in records.iter().zip(&names) {
+            let Some(old) = self.to_replace(root, record, named)? else { continue };
+            let mode = if self.is_tree { mode_of(&record.header) } else { Mode::Usual };
+            let placing = Placing { root, staged, path, owner: self.label(record.index).owner, mode };
+            self.write_out(root, record, bodies, &placing)?;
+            placing.prepare(&old, &mut syncs)?;
+            syncs.content(staged);
+            ready.push((record, placing, old));
+        }
+        let new_folders = std::mem::take(&mut *root.unsynced.lock());
+        std::mem::take(&mut syncs).run().and(new_folders.run())?;
+        let mut folders = Folders::new(self.dir().into(), |given, now, was_there| {
+            saved_folder_mode(given | crate::sinks::closed::OWNER, now, was_there)
+        });
+        for (record, placing, old) in ready {
+            folders.enter(&record.header, |folder| syncs.name(folder)).cant("write", placing.path)?;
+            if matches!(old, Occupant::Foreign(old) if old.len() > 0) {
+                root.areas.keep_at_last(placing.path);
+            }
+            placing.give_name()?;
+        }
+        // An earlier root may have died between its rename and its sync.
+        names.iter().for_each(|(_, path)| syncs.name(path));
+        syncs.run()?;
+        let newest = records.last().filter(|last| last.is_version() && last.index >= named);
+        newest.inspect(|newest| NamingMark::at(&mark).reach(newest.index));
+        Ok(())
+    }
+
+    fn remove(&mut self, root: &Root, records: &[Record]) -> Result<()> {
+        let (_lock, mut syncs) = (self.lock(root)?, Syncs::default());
+        for record in records {
+            let Ok(path) = real_place(&self.target, &record.header.path) else { continue };
+            let is_own = match Label::read(root.run_id, &path) {
+                Ok(label) => !path.is_symlink() && label.is_some_and(|it| it.owner == self.label(record.index).owner),
+                Err(_) => has_body(&path, &record.header, record.body) == Ok(true),
+            };
+            if is_own {
+                found(fs::remove_file(&path)).cant("remove", &path)?;
+                syncs.name(&path);
+            }
+        }
+        syncs.run()
+    }
+
+    fn note_lasting(&self, root: &Root, record: &Record) -> Result<()> {
+        let path = self.place(record)?;
+        // Without a label, its next version would pass for another program's.
+        if record.is_version() && Label::read(root.run_id, &path).is_err() {
+            return Ok(());
+        }
+        root.footprint.note_written(&path, self.first.id)
+    }
+
+    fn discard(&mut self) {
+        self.staging.take().inspect(|staging| _ = offshoot_filetree::remove_tree(staging));
+    }
+}

@@ -1,0 +1,338 @@
+//! `publish`, and `write_files` with `retain`: the sinks that replace or remove their own files, and may run for ever.
+//!
+//! They stage in the state folder, in two logs that are trimmed as they go: the bodies, and a list of [`Record`]s. The
+//! run remembers nothing else of a file. Instead each file carries its index, which tells any root whether it is this
+//! sink's own, and whether it is newer than what that root has.
+//!
+//! Files appear before the versions that follow them, and those before any removal. So a playlist names no missing file.
+
+mod disk;
+mod record;
+
+use super::{Kind, Publisher, SinkState, Stager, not_staged, out_of_order};
+use crate::encoding::key_of;
+use crate::error::{Result, fail};
+use crate::prefix::Prefix;
+use crate::root::Root;
+use crate::staging::Segmented;
+use crate::syncs::Syncs;
+use crate::table::Table;
+use bytes::Bytes;
+use offshoot_graph::file::Listing;
+use offshoot_graph::{FileHeader, FileKind, Location, Piece};
+use offshoot_treatment::Fault;
+pub use record::Record;
+use serde::{Deserialize, Serialize};
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+
+/// Files that are acknowledged together appear in groups of this many, which share their syncs and round trips.
+const GROUP_FILES_MAX: usize = 256;
+/// The index of paths is made anew once it has outgrown the retained part of the list by this much.
+const STALE_LIST_BYTES_MAX: u64 = 256 << 10;
+
+/// The part of a sink's state that only these sinks have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roll {
+    /// `None` for `publish`, whose path is that of its one file.
+    pub retain: Option<u64>,
+    /// The offset in the list of the first record that is still needed.
+    kept_from: u64,
+    /// How many of the records from there on are no versions.
+    kept: u64,
+}
+
+impl Roll {
+    pub const fn new(retain: Option<u64>) -> Self {
+        Self { retain, kept_from: 0, kept: 0 }
+    }
+
+    fn of(state: &SinkState) -> Self {
+        if let Kind::Rolling(roll) = state.kind { roll } else { Self::new(None) }
+    }
+}
+
+/// Where the files appear: a disk or a bucket. Everything may be asked of it again.
+pub trait Outlet: Send {
+    /// The canonical path or the URL of a file.
+    fn place(&self, record: &Record) -> Result<PathBuf>;
+
+    /// Fails if it can tell that the file couldn't appear.
+    fn check(&mut self, root: &Root, record: &Record) -> Result<()>;
+
+    /// Puts each in its place for good, unless it or a later one is there. No two have one path.
+    fn show(&mut self, root: &Root, records: &[Record], bodies: &Path) -> Result<()>;
+
+    /// Removes for good those that are still in their places.
+    fn remove(&mut self, root: &Root, records: &[Record]) -> Result<()>;
+
+    /// Lists a file that will never be removed among the run's outputs.
+    fn note_lasting(&self, root: &Root, record: &Record) -> Result<()>;
+
+    fn discard(&mut self) {}
+}
+
+pub struct Rolling {
+    sink: u64,
+    outlet: Box<dyn Outlet>,
+    /// All that the state's CRC covers, so that the state describes it.
+    bodies: Segmented,
+    list: Segmented,
+    paths: Option<PathIndex>,
+    /// Whether the commit under way gives a file the path of one that it removes.
+    reuses_paths: bool,
+}
+
+/// For the key of each path in a part of the list: twice the offset of its last record, plus 1 for a version.
+struct PathIndex {
+    records: Table,
+    covered: std::ops::Range<u64>,
+}
+
+/// The id of each log of a sink, with the part of it that `state` describes.
+pub fn logs(state: &SinkState) -> [(u64, Prefix); 2] {
+    [(state.id, state.checked()), (key_of(&("list", state.id)), state.log)]
+}
+
+/// One version of `publish`, as a file.
+pub fn version_pieces(content: Bytes) -> impl Iterator<Item = Piece> {
+    let mut header = FileHeader::plain("version");
+    header.notes.listing = Some(Listing { is_version: true, reach: 0 });
+    [Some(header.to_piece()), (!content.is_empty()).then_some(Piece::Data(content)), Some(Piece::FileEnd)]
+        .into_iter()
+        .flatten()
+}
+
+/// Whether any root of this run has shown a version at `place`.
+pub fn has_shown(root: &Root, place: &Path) -> Result<bool> {
+    root.identities.lock().is_known(showing(place))
+}
+
+fn showing(place: &Path) -> u64 {
+    key_of(&("version shown", offshoot_os::path_bytes(place)))
+}
+
+/// For the other sinks of files, which can't write a path twice.
+pub fn check_is_no_version(header: &FileHeader) -> Result<()> {
+    if header.notes.is_version() {
+        return fail(format!("{} is a playlist, which needs `write_files` to have a `retain`", header.shown_path()));
+    }
+    Ok(())
+}
+
+impl Rolling {
+    pub fn new(root: &Root, state: &SinkState) -> Result<Self> {
+        let is_tree = Roll::of(state).retain.is_some();
+        let outlet: Box<dyn Outlet> = match Location::parse(&state.path).map_err(Fault::Failed)? {
+            Location::Object(url) => Box::new(crate::remote::BucketOutlet::new(&url, state.id, is_tree)?),
+            _ => Box::new(disk::DiskOutlet::new(root, state, is_tree)?),
+        };
+        let [bodies, list] = logs(state).map(|(id, _)| Segmented::new(root, id));
+        Ok(Self { sink: state.id, outlet, bodies, list, paths: None, reuses_paths: false })
+    }
+
+    fn read(&mut self, offset: &mut u64) -> Result<Record> {
+        Record::read(&mut self.list.segments, offset)
+    }
+
+    fn close_file(&mut self, state: &mut SinkState, header: FileHeader, body: Prefix) -> Result<()> {
+        let mut roll = Roll::of(state);
+        let kept_max = roll.retain.unwrap_or(0).max(header.notes.listing.map_or(0, |listing| listing.reach.into()));
+        roll.kept += u64::from(!header.notes.is_version());
+        while roll.kept_from < state.log.len {
+            let mut next = roll.kept_from;
+            let is_version = self.read(&mut next)?.is_version();
+            if !is_version && roll.kept <= kept_max {
+                break;
+            }
+            (roll.kept_from, roll.kept) = (next, roll.kept - u64::from(!is_version));
+        }
+        state.kind = Kind::Rolling(roll);
+        let (index, body_start) = (state.boundaries / 2, state.checked().len - body.len);
+        Record { header, index, body, body_start, kept_from: roll.kept_from }.append(&mut self.list, &mut state.log)
+    }
+
+    /// Of all that `state` retains, at least.
+    fn take_paths(&mut self, root: &Root, state: &SinkState) -> Result<PathIndex> {
+        let (start, end) = (Roll::of(state).kept_from, state.log.len);
+        let is_fresh = |paths: &PathIndex| {
+            paths.covered.end == end && start - paths.covered.start <= end - start + STALE_LIST_BYTES_MAX
+        };
+        let empty = || PathIndex { records: Table::new(&root.folder.path), covered: start..start };
+        let mut paths = self.paths.take().filter(is_fresh).unwrap_or_else(empty);
+        while paths.covered.end < end {
+            self.index_next(&mut paths)?;
+        }
+        Ok(paths)
+    }
+
+    /// Also gives the offset of an earlier record with the same path, unless both are versions.
+    fn index_next(&mut self, paths: &mut PathIndex) -> Result<(Record, Option<u64>)> {
+        let (offset, record) = (paths.covered.end, self.read(&mut paths.covered.end)?);
+        let (key, is_version) = (key_of(&record.header.path), u64::from(record.is_version()));
+        let earlier = paths.records.get(key)?.filter(|earlier| earlier & is_version == 0);
+        paths.records.insert(key, offset * 2 + is_version);
+        Ok((record, earlier.map(|earlier| earlier / 2)))
+    }
+
+    /// The next few records before `end`, with their offsets.
+    fn read_group(&mut self, offset: &mut u64, end: u64) -> Result<Vec<(u64, Record)>> {
+        let (mut group, files_max) = (Vec::new(), if self.reuses_paths { 1 } else { GROUP_FILES_MAX });
+        while *offset < end && group.len() < files_max {
+            group.push((*offset, self.read(offset)?));
+        }
+        Ok(group)
+    }
+
+    /// It passes over what the same group would replace or remove.
+    fn show(&mut self, root: &Root, group: Vec<(u64, Record)>, kept_from: u64) -> Result<()> {
+        let mut seen = HashSet::new();
+        let lasts = |(offset, record): &(u64, Record)| match record.is_version() {
+            true => seen.insert(record.header.path.clone()),
+            false => *offset >= kept_from,
+        };
+        let mut lasting = Vec::from_iter(group.into_iter().rev().filter(lasts).map(|(_, record)| record));
+        lasting.reverse();
+        let (versions, files): (Vec<_>, Vec<_>) = lasting.into_iter().partition(Record::is_version);
+        for records in [&files, &versions].into_iter().filter(|records| !records.is_empty()) {
+            self.outlet.show(root, records, &self.bodies.segments.path)?;
+        }
+        for version in &versions {
+            let place = self.outlet.place(version)?;
+            if !has_shown(root, &place)? {
+                self.outlet.note_lasting(root, version)?;
+                root.identities.lock().first_seen(&root.journal, showing(&place), 0)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn remove(&mut self, root: &Root, offset: &mut u64, end: u64) -> Result<()> {
+        while *offset < end {
+            let group = self.read_group(offset, end)?.into_iter().map(|(_, record)| record);
+            let files = Vec::from_iter(group.filter(|record| !record.is_version()));
+            if !files.is_empty() {
+                self.outlet.remove(root, &files)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Stager for Rolling {
+    fn rewind(&mut self, _root: &Root, acknowledged: &SinkState, to: &SinkState) -> Result<bool> {
+        Ok(self.list.holds(acknowledged.log, to.log)?
+            && self.bodies.rewind(acknowledged.checked(), to.checked())?
+            && self.list.rewind(acknowledged.log, to.log)?)
+    }
+
+    fn stage(&mut self, _root: &Root, state: &mut SinkState, piece: &Piece) -> Result<()> {
+        self.bodies.write(state.checked().len, &SinkState::checked_bytes(piece))?;
+        state.open_file = match (piece, state.open_file.take()) {
+            (Piece::FileStart(encoded), None) => {
+                let header = FileHeader::decode(encoded);
+                offshoot_filetree::check_relative(&header.path).map_err(Fault::Failed)?;
+                if header.kind != FileKind::File || header.lacks_content() {
+                    let path = header.shown_path();
+                    return fail(format!("{path} is a link or a folder, and `retain` is only for plain files"));
+                }
+                Some((encoded.clone(), Prefix::default()))
+            }
+            (Piece::Data(data), Some((header, body))) => Some((header, body.then(data))),
+            (Piece::FileEnd, Some((header, body))) => {
+                self.close_file(state, FileHeader::decode(&header), body).map(|()| None)?
+            }
+            _ => return out_of_order(),
+        };
+        Ok(())
+    }
+
+    fn remember(&mut self, state: &SinkState, was_saved: bool) {
+        self.bodies.remember(state.checked(), was_saved);
+        self.list.remember(state.log, true);
+    }
+
+    fn pause(&mut self) {
+        self.bodies.close();
+        self.list.close();
+    }
+}
+
+impl Publisher for Rolling {
+    fn staging(&self) -> &Path {
+        &self.bodies.segments.path
+    }
+
+    fn stager(&mut self) -> Option<&mut dyn Stager> {
+        Some(self)
+    }
+
+    fn follow_links(&mut self, root: &Root, published: &SinkState) -> Result<()> {
+        if published.is_first() {
+            self.outlet = Self::new(root, published)?.outlet;
+        }
+        Ok(())
+    }
+
+    fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
+        if !(self.bodies.prepare(from.checked(), to.checked(), syncs)? && self.list.prepare(from.log, to.log, syncs)?) {
+            return not_staged(to, self.staging());
+        }
+        self.prepare_again(root, from, to, syncs)
+    }
+
+    fn prepare_again(&mut self, root: &Root, from: &SinkState, to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
+        let (mut paths, mut kept_from) = (self.take_paths(root, from)?, Roll::of(from).kept_from);
+        self.reuses_paths = false;
+        while paths.covered.end < to.log.len {
+            let (record, earlier) = self.index_next(&mut paths)?;
+            let (place, mut claims) = (self.outlet.place(&record)?, root.claims.lock());
+            match earlier {
+                Some(earlier) if earlier >= kept_from => claims.written_twice(&place)?,
+                _ if record.is_version() => claims.write(&place, self.sink)?,
+                _ => claims.check_writable(&place, self.sink)?,
+            }
+            drop(claims);
+            root.misses.check_write(&place, self.sink)?;
+            self.outlet.check(root, &record)?;
+            self.reuses_paths |= earlier.is_some_and(|earlier| earlier >= Roll::of(from).kept_from);
+            kept_from = record.kept_from;
+        }
+        self.paths = Some(paths);
+        Ok(())
+    }
+
+    fn publish(&mut self, root: &Root, from: &SinkState, to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
+        let (mut shown, mut removed) = (from.log.len, Roll::of(from).kept_from);
+        while let group = self.read_group(&mut shown, to.log.len)?
+            && let Some(kept_from) = group.last().map(|(_, last)| last.kept_from)
+        {
+            self.show(root, group, kept_from)?;
+            self.remove(root, &mut removed, kept_from)?;
+        }
+        while to.complete && removed < to.log.len {
+            let record = self.read(&mut removed)?;
+            if !record.is_version() {
+                self.outlet.note_lasting(root, &record)?;
+            }
+        }
+        self.pause();
+        Ok(())
+    }
+
+    fn tidy(&mut self, from: &SinkState, to: &SinkState) {
+        if to.complete {
+            self.bodies.discard();
+            self.list.discard();
+            self.outlet.discard();
+        } else {
+            self.bodies.segments.trim(from.checked().len..to.checked().len);
+            self.list.segments.trim(Roll::of(from).kept_from..Roll::of(to).kept_from);
+        }
+    }
+
+    fn discard(&mut self, _root: &Root) {
+        self.bodies.discard();
+        self.list.discard();
+    }
+}
