@@ -52,7 +52,7 @@ def right_stdout(history: History) -> Iterator[str]:
 def shown_bytes_are_final(history: History) -> Iterator[str]:
     """A written file appears whole, and an appended one is always a prefix of its final bytes."""
     for sample in history.samples:
-        if sample.promised is None and sample.length != ABSENT:
+        if sample.promised is None and sample.length != ABSENT and sample.path not in history.expected.versions:
             grows = history.sinks.get(sample.path) == "append"
             if not grows and sample.length != len(history.expected.files.get(sample.path, b"")):
                 yield f"{sample.path} had its final name with {sample.length} bytes at {sample.time:.3f}"
@@ -64,10 +64,23 @@ def nothing_retracted(history: History) -> Iterator[str]:
     """A file that has its final name never shrinks or disappears."""
     longest: dict[str, int] = {}
     for sample in history.samples:
-        if sample.promised is None:
+        if sample.promised is None and sample.path not in history.expected.versions:
             if sample.length < longest.get(sample.path, 0) and not _held_nothing(history, sample, longest):
                 yield f"{sample.path} went from {longest.get(sample.path)} to {sample.length} at {sample.time:.3f}"
             longest[sample.path] = sample.length
+
+
+def versions_go_forward(history: History) -> Iterator[str]:
+    """A file that is replaced shows only whole versions, in their order, and goes only if it is meant to."""
+    reached: dict[str, int] = {}
+    for sample in history.samples:
+        if sample.promised is None and sample.path in history.expected.versions:
+            allowed = [(len(data), zlib.crc32(data)) for data in history.expected.versions[sample.path]]
+            seen, last = (sample.length, sample.crc), reached.get(sample.path, 0)
+            if seen in allowed[last:]:
+                reached[sample.path] = allowed.index(seen, last)
+            elif sample.length != ABSENT or sample.path in history.expected.files:
+                yield f"{sample.path} had {sample.length} bytes at {sample.time:.3f}: no version from {last} on"
 
 
 def staged_bytes_are_saved(history: History) -> Iterator[str]:
@@ -85,7 +98,11 @@ def acknowledgements_are_true(history: History) -> Iterator[str]:
         size, kind = _size(history, saved.path), history.sinks.get(saved.path)
         if saved.length > size or (saved.complete and saved.length != size):
             yield f"{saved.path}: acknowledged {saved.length} of {size} bytes, complete={saved.complete}"
-        if kind != STDOUT and (saved.complete or kind == "append") and max(saved.visible, 0) < saved.length:
+        if (
+            kind not in (STDOUT, "rolling")
+            and (saved.complete or kind == "append")
+            and max(saved.visible, 0) < saved.length
+        ):
             yield f"{saved.path}: acknowledged {saved.length} bytes at {saved.seen:.3f}, but it had {saved.visible}"
 
 
@@ -143,7 +160,8 @@ def _held_nothing(history: History, sample: Sample, longest: dict[str, int]) -> 
 
 
 def _size(history: History, sink: str) -> int:
-    return sum(len(data) for path, data in history.expected.files.items() if is_under(path, sink))
+    written = history.expected.files | {path: b"".join(each) for path, each in history.expected.versions.items()}
+    return sum(len(data) for path, data in written.items() if is_under(path, sink))
 
 
 def _is_prefix(history: History, sample: Sample) -> bool:

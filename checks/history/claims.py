@@ -31,6 +31,7 @@ CLAIMS: list[Callable[[History], Iterator[str]]] = [
     *NEED_BYTES,
     check_outputs.finished_attempts,
     check_outputs.nothing_retracted,
+    check_outputs.versions_go_forward,
     check_outputs.acknowledgements_stand,
     check_outputs.status_is_exact,
     check_commands.outputs_wait_for_commands,

@@ -89,6 +89,13 @@ class Observer:
             if os.path.exists(later):
                 absent = {(later, path) for path in earlier if not os.path.exists(path)}
                 self.history.premature += sorted(absent - set(self.history.premature))
+        for playlist in map(Path, self.history.rules.playlists):
+            with contextlib.suppress(FileNotFoundError):
+                text = playlist.read_text()
+                named = [playlist.with_name(word) for word in text.split() if word.endswith(".ts")]
+                absent = {(str(playlist), str(path)) for path in named if not path.exists()}
+                if absent and playlist.read_text() == text:
+                    self.history.premature += sorted(absent - set(self.history.premature))
 
     def sample_processes(self) -> list[processes.Live]:
         now = time.time()
@@ -146,7 +153,7 @@ class Observer:
     def _visible(self, sink: str) -> int:
         with self._lock:
             self.fetch_outputs()
-            sizes = [os.path.getsize(path) for path in output_files() if is_under(path, sink)]
+            sizes = [_size_unless_removed(path) for path in output_files() if is_under(path, sink)]
         return sum(sizes) if sizes else ABSENT
 
     def _note_leak(self, place: str, data: bytes) -> None:
@@ -167,6 +174,12 @@ class Observer:
                 return
         if at_rest:
             self.history.samples.append(Sample(time.time(), path, 0, 0, promised))
+
+
+def _size_unless_removed(path: str) -> int:
+    with contextlib.suppress(FileNotFoundError):
+        return os.path.getsize(path)
+    return 0
 
 
 def output_files(top: str = "out") -> list[str]:

@@ -34,6 +34,8 @@ class Rules:
     once: dict[str, str] = field(default_factory=dict)
     # Each output, and those that must appear before it.
     after: dict[str, list[str]] = field(default_factory=dict)
+    # Outputs in which each word that ends in `.ts` names a file beside them.
+    playlists: list[str] = field(default_factory=list)
     # Commands that must run to their end, though nothing that is saved shows them.
     unread: list[str] = field(default_factory=list)
     # How often each command with `retries` fails, if no attempt is lost.
@@ -202,6 +204,8 @@ class Expected:
     files: dict[str, bytes]
     # The stamp that each named command must have finished with.
     stamps: dict[str, str] = field(default_factory=dict)
+    # All that each path of `publish`, or of `write_files` with `retain`, holds in turn.
+    versions: dict[str, list[bytes]] = field(default_factory=dict)
 
 
 @dataclass
@@ -210,7 +214,7 @@ class History:
 
     workload: str
     settings: Settings
-    # Each sink's path, and its built-in: write, write_files, append or stdout.
+    # Each sink's path, and its built-in: write, write_files, append or stdout. Or `rolling`, if it has versions.
     sinks: dict[str, str]
     # What is special about the program: once, liar, flaky, poison, long, isolated_items, keep_going or cleaned.
     # Also live (beside once), cached, duplicated, and holds, for outputs large enough to wait on their engines.

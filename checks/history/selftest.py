@@ -411,6 +411,13 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ),
     ("secrets_stay_hidden", [lambda h: h.leaks.append("state/commands.log")]),
     ("outputs_wait_for_commands", [lambda h: setattr(h.traces[1], "time", 8.5)]),
+    (
+        "versions_go_forward",
+        [
+            lambda h: h.expected.versions.update({"out/now": [b"1", b"2"]}),
+            lambda h: h.samples.extend([_sample(8, "out/now", b"2"), _sample(8.5, "out/now", b"1")]),
+        ],
+    ),
     ("results_follow_outputs", [lambda h: h.premature.append((MASKED, ARTIFACT))]),
     ("results_follow_outputs", [lambda h: _note(h, "announce", "missing")]),
     ("results_follow_outputs", [lambda h: h.rules.after.update({ARTIFACT: [MASKED]})]),

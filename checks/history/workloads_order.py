@@ -80,4 +80,17 @@ def segments(_: Random) -> Workload:
     return workload
 
 
-WORKLOADS = {make.__name__: (make, 14.0) for make in (published, stepwise, camera, segments)}
+def rolling(_: Random) -> Workload:
+    names = [b"%d.ts" % n for n in range(10)]
+    windows = [(max(end - 3, 0), end, b"false") for end in range(1, 11)] + [(7, 10, b"true")]
+    versions = {f"out/hls/{n}.ts": [b"".join(b"%d\n" % line for line in range(n, 2001))] for n in range(10)}
+    versions["out/hls/list"] = [b" ".join([b"%d" % first, ended, *names[first:end]]) for first, end, ended in windows]
+    versions["out/newest"] = names
+    lasting = {path: each[-1] for path, each in list(versions.items())[7:]}
+    sinks = dict.fromkeys(["out/hls", "out/newest"], "rolling")
+    workload = holding("rolling", sinks, lambda _: Expected(lasting, versions=versions), 1.0, 2)
+    workload.rules = Rules(playlists=["out/hls/list"])
+    return workload
+
+
+WORKLOADS = {make.__name__: (make, 14.0) for make in (published, stepwise, camera, segments, rolling)}

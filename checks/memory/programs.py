@@ -47,6 +47,7 @@ STAGES: dict[str, Callable[[str], str]] = {
     "json": pipe("lines()", "map(line => len(line))", "to_json()", "parse_json<Int>()", "padded()"),
     "tar": pipe('file("a")', "tar()"),
     "untar": pipe("chunks(100000)", 'under("a")', "tar()", "untar()", "each(part => part.data, width: 4)"),
+    "playlist": pipe("chunks(100000)", 'playlist("list", 50, w => join(w.paths, " "))', "tar()"),
     "chunks_at": pipe("chunks_at(50000)", "each(part => part.data | xor(1), width: 8)"),
     "content_chunks": pipe("content_chunks(30000)", "each(part => part.data, width: 2)"),
     "digests": pipe("stamped()"),

@@ -100,7 +100,15 @@ impl Generator {
 
     pub(super) fn sink_call(&mut self, scope: &Scope) -> String {
         let sink = if self.sometimes(Feature::Append, 40) { "append" } else { "write" };
-        format!("{sink}(\"{}{}\")", scope.at, self.name("s"))
+        let path = format!("\"{}{}\"", scope.at, self.name("s"));
+        let segments = format!("chunks({})", self.chunk_bytes(self.input_bytes_max, 4));
+        match sink {
+            _ if !self.has(Feature::Rolling) || self.real_commands => format!("{sink}({path})"),
+            "append" => format!("{segments} | map(f => f.path) | publish({path})"),
+            _ => format!(
+                "{segments} | playlist(\"list\", 2, w => join(w.paths, \",\")) | write_files({path}, retain: 3)"
+            ),
+        }
     }
 
     fn sink(&mut self, scope: &mut Scope) {

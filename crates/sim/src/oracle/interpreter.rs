@@ -269,12 +269,12 @@ impl Interpreter<'_> {
         if name == "read" {
             return Ok(bytes(self.scenario.inputs[&args[0].to_text()].clone()));
         }
-        if name == "write" || name == "append" {
+        if matches!(name, "write" | "write_files" | "append" | "publish") {
             let content = data(&inputs[0]).flat_map(|data| data.iter().copied()).collect::<Vec<u8>>();
             let (path, count) = (args[0].to_text(), Value::Int(content.len() as i64));
-            self.reference
-                .abandoned
-                .extend(((name == "write" || content.is_empty()) && inputs[0].caught.is_some()).then(|| path.clone()));
+            self.reference.abandoned.extend(
+                ((name.starts_with("write") || content.is_empty()) && inputs[0].caught.is_some()).then(|| path.clone()),
+            );
             let result = Stream { caught: inputs[0].caught, ..block(&count) };
             let earlier = self.reference.outputs.insert(path.clone(), content);
             return earlier.map_or(Ok(result), |_| Err(format!("{path} is written twice")));

@@ -12,10 +12,17 @@ use std::sync::Arc;
 type Started = Result<Box<dyn Treatment>, Fault>;
 type Starter = fn(&Storage, Start<'_>) -> Started;
 
-const ENDS: [(&str, Role, Starter); 6] = [
+const ENDS: [(&str, Role, Starter); 8] = [
     ("read(path: String) -> Stream<Byte>", Role::Source, read),
     ("write(data: Stream<Byte>, path: String) -> Block<Int>", Role::Sink { live: false }, write),
     ("append(data: Stream<Byte>, path: String) -> Block<Int>", Role::Sink { live: true }, write),
+    // These two keep all that they are given, so that the order of their acknowledgements is checked as for the others.
+    ("publish(versions: Stream<String>, path: String) -> Block<Int>", Role::Sink { live: true }, write),
+    (
+        "write_files(files: Stream<File>, dir: String, retain: Option<Int> = none) -> Block<Int>",
+        Role::Sink { live: false },
+        write,
+    ),
     ("_store<T>(data: Stream<T>, key: String) -> Block<Int>", Role::Sink { live: false }, store),
     ("_stored<T>(key: String) -> Stream<T>", Role::Source, stored),
     ("_follow<T>(key: String) -> Stream<T>", Role::Source, follow),
@@ -168,7 +175,8 @@ impl Treatment for Sink {
     fn step(&mut self, input: Input, out: &mut Output) -> Result<(), Fault> {
         let mut disk = self.storage.lock();
         if let Input::Piece(piece) = input {
-            return disk.stage(&mut self.state, self.generation, piece);
+            let is_kept = matches!(piece, Piece::Data(_)) || self.state.path.starts_with(STORED);
+            return if is_kept { disk.stage(&mut self.state, self.generation, piece) } else { Ok(()) };
         }
         disk.fenced(&self.state.path, self.generation)?;
         (self.state.complete, self.counted) = (true, true);

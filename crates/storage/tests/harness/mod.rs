@@ -1,6 +1,8 @@
 //! Drives sources and sinks as an engine would.
 #![allow(dead_code, reason = "each test binary uses a part")]
 
+pub mod rolling;
+
 use bytes::Bytes;
 use offshoot_graph::{FileHeader, FileKind, Piece, Shape, Type, Value, item};
 use offshoot_storage::{Observer, OutputEvent, Recovered, Store, register};
@@ -76,6 +78,9 @@ impl Engine {
         let mut values: Vec<_> = args.iter().take(1).map(|arg| Value::string(*arg)).collect();
         if name == "read_files" {
             values.push(Value::List(args[1..].iter().map(|arg| Value::string(*arg)).collect()));
+        }
+        if name == "write_files" {
+            values.push(Value::List(args[1..].iter().map(|retain| Value::Int(retain.parse().unwrap())).collect()));
         }
         if name == "append" {
             values.push(Value::Bool(true));

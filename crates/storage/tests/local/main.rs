@@ -6,6 +6,7 @@ mod harness;
 mod journal;
 mod model;
 mod old_state;
+mod rolling;
 mod sinks;
 mod sources;
 mod stdio;

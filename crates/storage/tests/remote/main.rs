@@ -7,6 +7,7 @@ mod harness;
 mod keys;
 mod objects;
 mod own_process;
+mod rolling;
 mod scripted;
 mod seaweed;
 mod series;

@@ -67,13 +67,19 @@ impl Drop for Server {
 
 /// Runs a test with the bucket `s3://test` at hand.
 pub fn with_bucket(test: impl FnOnce()) {
+    with_bucket_behind(|server| vec![("AWS_ENDPOINT_URL", server.into())], test);
+}
+
+/// `lead_to` gets the server's URL, and gives the variables by which the test reaches it.
+pub fn with_bucket_behind(lead_to: impl FnOnce(&str) -> Vec<(&'static str, String)>, test: impl FnOnce()) {
     static SHARED: Mutex<Weak<Server>> = Mutex::new(Weak::new());
     let set_up = || {
         let mut shared = SHARED.lock().unwrap();
         let server = shared.upgrade().unwrap_or_else(|| Arc::new(Server::start()));
         *shared = Arc::downgrade(&server);
-        let endpoint = ("AWS_ENDPOINT_URL", server.endpoint.clone());
-        (server, vec![endpoint, ("AWS_ACCESS_KEY_ID", KEY.into()), ("AWS_SECRET_ACCESS_KEY", SECRET.into())])
+        let mut variables = lead_to(&server.endpoint);
+        variables.extend([("AWS_ACCESS_KEY_ID", KEY.into()), ("AWS_SECRET_ACCESS_KEY", SECRET.into())]);
+        (server, variables)
     };
     crate::in_own_process(set_up, test);
 }

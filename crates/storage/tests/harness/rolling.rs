@@ -1,0 +1,141 @@
+//! What `publish` and `retain` promise, on a disk and in a bucket alike.
+
+use super::*;
+use offshoot_graph::file::Listing;
+
+/// A folder of outputs.
+pub trait Place: Sync {
+    fn url(&self) -> String;
+    fn get(&self, name: &str) -> Option<String>;
+    /// As another program would, with a new file.
+    fn put(&self, name: &str, content: &str);
+    /// Sorted, and without hidden ones.
+    fn names(&self) -> Vec<String>;
+}
+
+pub fn version(text: &str) -> Vec<Piece> {
+    vec![Piece::Data(item::to_bytes(&Value::string(text)))]
+}
+
+/// A segment, and a `list` of the last two, as `playlist` gives them.
+pub fn listed_segment(number: u32) -> Vec<Piece> {
+    let listed = |path: String, body: String, is_version, reach| {
+        let mut header = FileHeader::plain(path);
+        header.notes.listing = Some(Listing { is_version, reach });
+        [header.to_piece(), Piece::Data(body.into()), Piece::FileEnd]
+    };
+    let list = format!("{:06} {number:06}", number.saturating_sub(1));
+    [listed(format!("{number:06}"), number.to_string(), false, 3), listed("list".into(), list, true, 2)].concat()
+}
+
+pub fn retaining(root: &Engine, place: &dyn Place, retain: &str, state: Option<&[u8]>) -> Running {
+    root.start("write_files", 1, &[&place.url(), retain], state).unwrap()
+}
+
+pub fn publishing(root: &Engine, place: &dyn Place, state: Option<&[u8]>) -> Running {
+    root.start("publish", 2, &[&format!("{}/now", place.url())], state).unwrap()
+}
+
+pub fn show(root: &Engine, sink: &mut Running, pieces: &[Piece]) -> Result<(), Fault> {
+    sink.feed(pieces).and_then(|()| root.commit(&sink.state()))
+}
+
+pub fn only_its_own_older_files_are_removed(base: &Path, place: &dyn Place) {
+    let root = Engine::create(base);
+    place.put("other", "from before");
+    root.save("write", 9, &format!("{}/sibling", place.url()), &data(b"of this run")).unwrap();
+    let mut sink = retaining(&root, place, "2", None);
+    let mut add = |name: &str| show(&root, &mut sink, &file(name, name.as_bytes()));
+    add("a").and_then(|()| add("b")).unwrap();
+    place.put("b", "b");
+    ["c", "d", "e", "a"].into_iter().try_for_each(&mut add).unwrap();
+    assert_eq!(place.names(), ["a", "b", "e", "other", "sibling"]);
+    assert_fails(add("e"), "twice");
+}
+
+pub fn an_old_state_never_takes_a_version_back(base: &Path, place: &dyn Place) {
+    let root = Engine::create(base);
+    let mut sink = publishing(&root, place, None);
+    show(&root, &mut sink, &version("0")).unwrap();
+    let early = sink.state();
+    copy_folder(&base.join("state"), &base.join("backup"));
+    ["1", "2", ""].into_iter().for_each(|text| show(&root, &mut sink, &version(text)).unwrap());
+    sink.feed(&version("never acknowledged")).unwrap();
+    drop((sink, root));
+    for (third, is_the_same) in [("other", false), ("", true)] {
+        copy_folder(&base.join("backup"), &base.join("state"));
+        let root = Engine::resume(base).0;
+        let mut sink = publishing(&root, place, Some(&early));
+        for text in ["1", "2", third] {
+            let outcome = show(&root, &mut sink, &version(text));
+            assert_eq!(matches!(outcome, Err(Fault::Diverged(_))), text == "other", "{outcome:?}");
+            assert_eq!(place.get("now").unwrap(), "");
+        }
+        if is_the_same {
+            show(&root, &mut sink, &version("4")).unwrap();
+            assert_eq!(place.get("now").unwrap(), "4");
+        }
+    }
+}
+
+pub fn a_run_stops_once_another_has_taken_its_file(base: &Path, place: &dyn Place) {
+    let [old, new] = ["old", "new"].map(|state| Engine::create_at(&base.join(state), base));
+    let [mut first, mut second] = [&old, &new].map(|root| publishing(root, place, None));
+    show(&old, &mut first, &version("old")).and_then(|()| show(&new, &mut second, &version("new"))).unwrap();
+    assert_fails(show(&old, &mut first, &version("old again")), "another run has replaced");
+    assert_eq!(place.get("now").unwrap(), "new");
+}
+
+/// Sinks go back to any saved state, and roots die with a commit journalled, while a reader follows the list.
+pub fn a_list_never_names_a_missing_file(base: &Path, place: &dyn Place) {
+    let write = || {
+        let (mut random, mut root) = (fastrand::Rng::with_seed(1), Engine::create(base));
+        let (mut state, mut next) = (retaining(&root, place, "1", None).state(), 0);
+        for _ in 0..12 {
+            let mut sink = retaining(&root, place, "1", Some(&state));
+            let count = [1, 1, 2, 150][random.usize(..4)];
+            sink.feed(&Vec::from_iter((next..next + count).flat_map(listed_segment))).unwrap();
+            (state, next) = (sink.state(), next + count);
+            sink.feed(&file("taken back", b"x")[..random.usize(..4)]).unwrap();
+            let start = fs::read(base.join("state/journal")).unwrap().len();
+            root.commit(&state).unwrap();
+            if next > count && random.bool() {
+                drop((sink, root));
+                cut_journal_after_record(&base.join("state"), start);
+                root = Engine::resume(base).0;
+            }
+        }
+        root.commit(&retaining(&root, place, "1", Some(&state)).end().unwrap()).unwrap();
+        root.store.finish(true).unwrap();
+        assert_eq!(place.names(), [format!("{:06}", next - 2), format!("{:06}", next - 1), "list".into()]);
+    };
+    std::thread::scope(|scope| {
+        let (writer, mut last) = (scope.spawn(write), None);
+        while !writer.is_finished() {
+            let list = place.get("list");
+            let is_whole = list.iter().flat_map(|list| list.split(' ')).all(|name| place.get(name).is_some());
+            assert!(list >= last && (is_whole || place.get("list") != list), "{list:?} after {last:?}");
+            last = list;
+            std::thread::sleep(std::time::Duration::from_micros(200));
+        }
+    });
+}
+
+pub fn the_record_holds_nothing_for_each_file(base: &Path, place: &dyn Place) {
+    let root = Engine::create(base);
+    let mut sink = retaining(&root, place, "3", None);
+    let sizes = [0..10, 10..30].map(|numbers| {
+        numbers.for_each(|number| show(&root, &mut sink, &listed_segment(number)).unwrap());
+        root.store.compact([b"snapshot"]).unwrap();
+        fs::metadata(base.join("state/ledger")).unwrap().len()
+    });
+    assert_eq!(sizes[0], sizes[1]);
+}
+
+pub const PROMISES: [fn(&Path, &dyn Place); 5] = [
+    only_its_own_older_files_are_removed,
+    an_old_state_never_takes_a_version_back,
+    a_run_stops_once_another_has_taken_its_file,
+    a_list_never_names_a_missing_file,
+    the_record_holds_nothing_for_each_file,
+];

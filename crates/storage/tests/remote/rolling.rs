@@ -1,0 +1,109 @@
+//! `publish` and `retain` in a bucket.
+
+use crate::harness::rolling::*;
+use crate::harness::*;
+use crate::seaweed::{get, keys, put, with_bucket, with_bucket_behind};
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::path::Path;
+use std::time::Duration;
+use tempfile::tempdir;
+
+struct Prefix(String);
+
+impl Place for Prefix {
+    fn url(&self) -> String {
+        format!("s3://test/{}", self.0)
+    }
+
+    fn get(&self, name: &str) -> Option<String> {
+        get(&format!("{}/{name}", self.0)).map(|content| String::from_utf8(content).unwrap())
+    }
+
+    fn put(&self, name: &str, content: &str) {
+        put(&format!("{}/{name}", self.0), content.as_bytes());
+    }
+
+    fn names(&self) -> Vec<String> {
+        let names = keys(&self.0).into_iter().map(|key| key[self.0.len() + 1..].to_owned());
+        names.filter(|name| !name.starts_with('.')).collect()
+    }
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_bucket_keeps_the_promises_of_rolling_sinks() {
+    with_bucket(|| {
+        for (number, promise) in PROMISES.into_iter().enumerate() {
+            promise(tempdir().unwrap().path(), &Prefix(format!("rolling-{number}")));
+        }
+    });
+}
+
+/// Relays to `server`. If the file `hold` is in `gate`, the first request that has its text renames it to `held`, and
+/// waits until that has gone.
+fn start_relay(server: &str, gate: &Path) -> String {
+    let (listener, server, gate) = (TcpListener::bind("127.0.0.1:0").unwrap(), server.to_owned(), gate.to_owned());
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let relay = move |mut client: TcpStream| {
+        let mut server = TcpStream::connect(server.trim_start_matches("http://"))?;
+        let (mut answers, mut back, gate) = (server.try_clone()?, client.try_clone()?, gate.clone());
+        std::thread::spawn(move || (std::io::copy(&mut answers, &mut back), back.shutdown(Shutdown::Both)));
+        std::thread::spawn(move || {
+            let mut buffer = [0; 8192];
+            while let Ok(length @ 1..) = client.read(&mut buffer) {
+                let is_meant = |text: String| String::from_utf8_lossy(&buffer[..length]).contains(&text);
+                if std::fs::read_to_string(gate.join("hold")).is_ok_and(is_meant) {
+                    std::fs::rename(gate.join("hold"), gate.join("held")).unwrap();
+                    wait_while(|| gate.join("held").exists());
+                }
+                _ = server.write_all(&buffer[..length]);
+            }
+        });
+        std::io::Result::Ok(())
+    };
+    std::thread::spawn(move || listener.incoming().flatten().try_for_each(relay));
+    url
+}
+
+fn wait_while(holds: impl Fn() -> bool) {
+    while holds() {
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+/// The successor's last version has the bytes, and so the ETag, that the paused root saw.
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_root_that_stood_still_at_any_request_brings_no_version_back() {
+    let gate = std::sync::LazyLock::new(|| tempdir().unwrap());
+    let set_up = |server: &str| {
+        vec![("AWS_ENDPOINT_URL", start_relay(server, gate.path())), ("GATE", gate.path().display().to_string())]
+    };
+    with_bucket_behind(set_up, || {
+        let gate = std::path::PathBuf::from(std::env::var("GATE").unwrap());
+        for (number, request) in ["/now HTTP", "/now?uploads", "/now?partNumber", "/now?uploadId"].iter().enumerate() {
+            let (base, place) = (tempdir().unwrap(), Prefix(format!("paused-{number}")));
+            let state = format!("s3://test/paused-state-{number}");
+            let old = Engine::create_at(state.as_ref(), base.path());
+            let mut sink = publishing(&old, &place, None);
+            show(&old, &mut sink, &version("up")).unwrap();
+            sink.feed(&version("down")).unwrap();
+            std::fs::write(gate.join("hold"), request).unwrap();
+            let down = sink.state();
+            std::thread::scope(|scope| {
+                let paused = scope.spawn(|| old.commit(&down));
+                wait_while(|| !gate.join("held").exists() && !paused.is_finished());
+                let carry_on = || {
+                    let new = Engine::resume_at(state.as_ref()).unwrap().0;
+                    assert_eq!(place.get("now").unwrap(), "down");
+                    show(&new, &mut publishing(&new, &place, Some(&down)), &version("up")).unwrap();
+                };
+                let successor = scope.spawn(carry_on).join();
+                std::fs::remove_file(gate.join("held")).unwrap();
+                successor.unwrap();
+            });
+            assert_eq!(place.get("now").unwrap(), "up", "at {request}");
+        }
+    });
+}
