@@ -176,7 +176,7 @@ pub(super) fn may_retain(node: &Node) -> bool {
         walk::variables(retain).is_empty()
             && offshoot_graph::eval(retain, &[], 1 << 10).is_ok_and(|it| it.as_slice().is_empty())
     };
-    is_one_of(node, &["write_files"]) && !node.args.last().is_some_and(is_none)
+    is_one_of(node, &["write_files"]) && !node.args[1..].last().is_none_or(is_none)
 }
 
 fn note_item(body: &mut Graph, output: usize) {

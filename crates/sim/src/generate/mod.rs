@@ -152,7 +152,7 @@ pub fn generate(seed: u64, recipe: &Recipe) -> Generated {
         (Feature::Sharing, "sharing", 25),
         (Feature::Linking, "linking", 25),
         (Feature::Duplicates, "duplicates", 25),
-        (Feature::Rolling, "rolling", 10),
+        (Feature::Rolling, "published versions", 10),
     ];
     let mut features =
         dice.subset(&recipe.features.iter().copied().filter(|it| apart.iter().all(|own| own.0 != *it)).collect());
