@@ -82,7 +82,7 @@ impl Checker<'_> {
         let lambdas = sound.and_then(|()| self.check_lambdas(call, signature, &filled, &mut types))?;
         let types = self.settle(call, callee, signature, types)?;
         let known: Vec<_> = types.iter().cloned().map(Some).collect();
-        let operands = self.convert_arguments(signature, filled, &known)?;
+        let operands = self.convert_arguments(callee, signature, filled, &known)?;
         Some(Checked { operands, lambdas, types, result: signature.result.substitute(&known) })
     }
 
@@ -195,9 +195,10 @@ impl Checker<'_> {
         all(types.into_iter().map(|ty| ty.filter(|ty| self.bound(ty, call.span).is_some())))
     }
 
-    /// Also fills in defaults, which may use the parameters before them.
+    /// Also fills in defaults, which may use the parameters before them. A built-in's don't.
     fn convert_arguments(
         &mut self,
+        callee: Callee,
         signature: &Signature,
         filled: Vec<Vec<Given>>,
         types: &[Option<Ty>],
@@ -205,7 +206,7 @@ impl Checker<'_> {
         let computed = |(parameter, given): (&Parameter, &Vec<Given>)| {
             given.is_empty() && parameter.default.as_ref().is_some_and(|own| !is_constant(own))
         };
-        let shared = signature.parameters.iter().zip(&filled).any(computed);
+        let shared = callee != Callee::Builtin && signature.parameters.iter().zip(&filled).any(computed);
         let (mut operands, mut names) = (Vec::new(), Names::default());
         for (parameter, mut arguments) in signature.parameters.iter().zip(filled) {
             let wanted = parameter.ty.substitute(types);

@@ -12,7 +12,7 @@ use crate::misses::Addition;
 use crate::root::Root;
 use crate::sinks::rolling::{Outlet, Record, has_shown};
 use bytes::Bytes;
-use futures::{Stream, stream};
+use futures::{FutureExt, Stream, stream};
 use offshoot_graph::ObjectUrl;
 use offshoot_s3::limits::OUTAGE_MAX;
 use offshoot_s3::{ErrorKind, Head, Object};
@@ -115,7 +115,7 @@ impl BucketOutlet {
         };
         let outcome = finish();
         if outcome != Ok(true) {
-            wait(async { Ok(upload.abort().await) })?;
+            wait(upload.abort().map(Ok))?;
         }
         outcome
     }
