@@ -162,6 +162,9 @@ class Session:
         return [f"--refuse={refuse}"]
 
     def _run_earlier(self) -> None:
+        for number, parameters in enumerate(self.plan.workload.earliest):
+            if self._run_aside(f"earliest-{number}", [*parameters, f"--state={EARLIER_STATE}-{number}"]) != 0:
+                raise RuntimeError(f"the run with {parameters} failed")
         reuses = "reuses" in self.history.traits
         exit_code = self._run_aside("earlier", [*self.plan.workload.earlier, f"--state={EARLIER_STATE}"])
         # A run that is to be reused fails.

@@ -38,6 +38,8 @@ class Workload:
     rules: Rules = field(default_factory=Rules)
     # The parameters of a run without faults that comes first, to fill the cache.
     earlier: list[str] = field(default_factory=list)
+    # Those of each run that comes even before that.
+    earliest: list[list[str]] = field(default_factory=list)
     # The speed of the loopback link, where a run has its own.
     link_mbit: int | None = None
 

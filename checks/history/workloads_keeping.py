@@ -75,6 +75,30 @@ def incremental(_: Random) -> Workload:
     return workload
 
 
+def interleaved(random: Random) -> Workload:
+    def edited(tree: dict[str, bytes]) -> dict[str, bytes]:
+        return {path: data[::-1] if random.random() < 0.2 else data for path, data in tree.items()}
+
+    names, sizes = items_named(3), [random.randrange(9000) for _ in range(20)] + [3 * MIB // 2]
+    main = {f"{1 + n % 2}-{n:02}": random.randbytes(size) for n, size in enumerate(sizes)}
+    other = edited(main) | {"1-99": b"added"}
+    latest = edited(random.choice([main, main, other]))
+    if random.random() < 0.3:
+        del latest["2-01"]
+    seen = sha256([latest[path] for path in sorted(latest)]) + b"  -\n"
+
+    def files(stamps: dict[str, str]) -> dict[str, bytes]:
+        return {"out/report": b"".join(emitted(name, stamps[name], 1, 2) + seen for name in names)}
+
+    workload = with_kit("interleaved", {"out/report": "append"}, with_stamps(names, files), 0.6, 1)
+    branches = {"main": main, "other": other, "latest": latest}
+    workload.inputs = {f"{branch}/{path}": data for branch, tree in branches.items() for path, data in tree.items()}
+    workload.arguments += ["--scratch={here}/scratch", "--cache-from=main"]
+    workload.earliest = [["branch=main", f"--cache-scope={random.choice(['main', ''])}"]]
+    workload.traits, workload.earlier = ["folders"], ["branch=other"]
+    return workload
+
+
 def branched(random: Random) -> Workload:
     names, is_shared, slots = items_named(6), random.choice(["true", "false"]), random.choice([1, 2])
     earlier = {f"{n // 20}/{n}": random.randbytes(random.randrange(9000)) for n in range(100)}
@@ -94,5 +118,5 @@ def branched(random: Random) -> Workload:
 
 
 # The slow and the heavy ones come up less often.
-_WEIGHTS = {mended: 12.0, incremental: 12.0, branched: 12.0, packed: 6.0, trimmed: 6.0, logged: 6.0}
+_WEIGHTS = {mended: 12.0, incremental: 12.0, interleaved: 12.0, branched: 12.0, packed: 6.0, trimmed: 6.0, logged: 6.0}
 WORKLOADS = {make.__name__: (make, weight) for make, weight in _WEIGHTS.items()}

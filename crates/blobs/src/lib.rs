@@ -21,6 +21,7 @@ mod receipts;
 mod scan;
 mod sketch;
 mod stamps;
+mod stash;
 mod store;
 
 pub use blob::Blob;
@@ -28,6 +29,7 @@ pub use checkout::Checkout;
 pub use exchange::{Carrier, Content, Exchange, Origin, Peer, Reply, Request, Snapshot};
 pub use listing::Listing;
 pub use scan::{Body, Found, Scan};
+pub use stash::Stash;
 pub use store::{LIMIT_VARIABLE, Store};
 
 use std::io;

@@ -13,9 +13,7 @@ use tempfile::NamedTempFile;
 const PART_BYTES: u64 = 8 << 20;
 const PARTS_MAX: u64 = 9000;
 /// The most that is read of a file that should be small.
-const SMALL_BYTES_MAX: u64 = 4 << 20;
-/// What even the smallest file takes on a disk.
-const BLOCK_BYTES: u64 = 4096;
+const SMALL_BYTES_MAX: u64 = 16 << 20;
 /// A file that is being written has a name that starts like this. One that nothing has been added to for long is
 /// what a dead run left.
 const UNFINISHED: &str = ".unfinished-";
@@ -24,6 +22,13 @@ const UNFINISHED_AGE_MAX: Duration = Duration::from_secs(24 * 3600);
 pub enum BlobStore {
     Folder(PathBuf),
     Bucket(Object),
+}
+
+#[derive(PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct Listed {
+    pub time: SystemTime,
+    pub name: String,
+    pub len: u64,
 }
 
 /// It never reads a later file of the same name.
@@ -55,10 +60,6 @@ fn in_folder(folder: &Path, name: &str) -> PathBuf {
     folder.join(name.replace('/', "."))
 }
 
-fn note_use(path: &Path) {
-    _ = File::options().write(true).open(path).and_then(|file| file.set_modified(SystemTime::now()));
-}
-
 impl BlobStore {
     pub fn at(place: &Path) -> io::Result<Self> {
         match offshoot_os::path_bytes(place) {
@@ -75,7 +76,7 @@ impl BlobStore {
                     Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
                     file => file?,
                 };
-                note_use(&in_folder(folder, name));
+                self.note_use(name);
                 Ok(Some(Opened { len: file.metadata()?.len(), source: Source::File(file) }))
             }
             Self::Bucket(prefix) => {
@@ -89,6 +90,42 @@ impl BlobStore {
     /// A small file.
     pub fn read(&self, name: &str) -> io::Result<Option<Bytes>> {
         self.open(name)?.map(|opened| opened.read(0, opened.len.min(SMALL_BYTES_MAX))).transpose()
+    }
+
+    /// The same in one request, which doesn't count as a use.
+    pub fn peek(&self, name: &str) -> io::Result<Option<Bytes>> {
+        self.peek_at_start(name, SMALL_BYTES_MAX)
+    }
+
+    pub fn peek_at_start(&self, name: &str, bytes_max: u64) -> io::Result<Option<Bytes>> {
+        let file = match self {
+            Self::Bucket(prefix) => {
+                let object = below(prefix, name)?;
+                // A store refuses any range of an empty object.
+                let is_empty = || remote(object.head()).is_ok_and(|head| head.is_some_and(|head| head.len == 0));
+                return remote(object.read_start(bytes_max))
+                    .or_else(|error| is_empty().then(|| Some(Bytes::new())).ok_or(error));
+            }
+            Self::Folder(folder) => match File::open(in_folder(folder, name)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+                file => file?,
+            },
+        };
+        Ok(Some(offshoot_os::read_at(&file, 0, file.metadata()?.len().min(bytes_max) as usize)?.into()))
+    }
+
+    pub fn note_use(&self, name: &str) {
+        if let Self::Folder(folder) = self {
+            _ = File::options()
+                .write(true)
+                .open(in_folder(folder, name))
+                .and_then(|it| it.set_modified(SystemTime::now()));
+        }
+    }
+
+    /// `None` on a disk.
+    pub fn url(&self, name: &str) -> Option<String> {
+        if let Self::Bucket(prefix) = self { Some(prefix.below(name).ok()?.to_string()) } else { None }
     }
 
     /// A file to fill, and then to [`Self::put`]. `scratch` is a local folder.
@@ -145,35 +182,6 @@ impl BlobStore {
         }
     }
 
-    /// The files in one part. On a disk, this counts as a use of them all.
-    pub fn use_part(&self, part: &str) -> io::Result<Vec<String>> {
-        let folder = match self {
-            Self::Folder(folder) => folder,
-            Self::Bucket(prefix) => {
-                return Ok(remote(below(prefix, part)?.list_dated())?.into_iter().map(|(_, name, _)| name).collect());
-            }
-        };
-        let used = |entry: fs::DirEntry| {
-            let file = entry.file_name().to_str()?.strip_prefix(part)?.strip_prefix('.')?.to_owned();
-            note_use(&entry.path());
-            Some(file)
-        };
-        Ok(fs::read_dir(folder)?.flatten().filter_map(used).collect())
-    }
-
-    /// Removes the oldest of the files that `may_go` picks, until those take at most `bytes_max`.
-    pub fn trim(&self, bytes_max: u64, may_go: impl Fn(&str) -> bool) -> io::Result<()> {
-        let mut files = self.list()?;
-        files.retain(|(_, name, _)| may_go(name));
-        files.sort_unstable_by(|a, b| b.cmp(a));
-        let mut total = 0_u64;
-        let surplus = files.into_iter().filter_map(|(_, name, len)| {
-            total += len.max(BLOCK_BYTES);
-            (total > bytes_max).then_some(name)
-        });
-        self.remove(surplus)
-    }
-
     pub fn remove(&self, names: impl IntoIterator<Item = String>) -> io::Result<()> {
         match self {
             Self::Folder(folder) => names.into_iter().for_each(|name| _ = fs::remove_file(in_folder(folder, &name))),
@@ -185,28 +193,42 @@ impl BlobStore {
         Ok(())
     }
 
-    /// Each file's time, name and length. It also removes what dead runs left.
-    fn list(&self) -> io::Result<Vec<(SystemTime, String, u64)>> {
+    /// Those whose names start with a part and `/`, or all if that is empty. It also removes what dead runs left.
+    pub fn list_below(&self, part: &str) -> io::Result<Vec<Listed>> {
+        let start = if part.is_empty() { String::new() } else { format!("{part}/") };
         let folder = match self {
-            Self::Bucket(prefix) => return remote(prefix.list_dated()),
             Self::Folder(folder) => folder,
+            Self::Bucket(prefix) => {
+                let prefix = if part.is_empty() { prefix.clone() } else { below(prefix, part)? };
+                let described = |(time, name, len)| Listed { time, name: format!("{start}{name}"), len };
+                return Ok(remote(prefix.list_dated())?.into_iter().map(described).collect());
+            }
         };
         let described = |entry: fs::DirEntry| {
-            let (metadata, name) = (entry.metadata().ok()?, entry.file_name().into_string().ok()?);
+            let file = entry.file_name().into_string().ok()?;
+            let name = Some(file.replace('.', "/")).filter(|name| name.starts_with(&start))?;
+            let metadata = entry.metadata().ok()?;
             let time = metadata.modified().ok()?;
-            if name.starts_with(UNFINISHED) && time.elapsed().is_ok_and(|age| age > UNFINISHED_AGE_MAX) {
+            if file.starts_with(UNFINISHED) && time.elapsed().is_ok_and(|age| age > UNFINISHED_AGE_MAX) {
                 _ = fs::remove_file(entry.path());
             }
-            Some((time, name, metadata.len()))
+            Some(Listed { time, name, len: metadata.len() })
         };
-        Ok(fs::read_dir(folder)?.flatten().filter_map(described).collect())
+        match fs::read_dir(folder) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            entries => Ok(entries?.flatten().filter_map(described).collect()),
+        }
     }
 }
 
 impl Opened {
+    pub fn is_remote(&self) -> bool {
+        matches!(self.source, Source::Object { .. })
+    }
+
     /// How much is worth reading at once.
     pub fn block_bytes(&self) -> u64 {
-        if let Source::File(_) = self.source { 256 << 10 } else { 4 << 20 }
+        if self.is_remote() { 4 << 20 } else { 256 << 10 }
     }
 
     /// It gives less if the file has been cut short.

@@ -25,6 +25,7 @@ pub struct Patron<'a> {
     /// These two are local folders.
     pub state: &'a Path,
     pub scratch: PathBuf,
+    pub host_store: offshoot_blobs::Store,
 }
 
 /// How the cache is heard. They are called only from its own threads.
@@ -75,7 +76,7 @@ impl Dispatcher {
         locale.extend(patron.umask.map(|umask| (crate::store::UMASK.into(), format!("{umask:o}"))));
         Self(Arc::new(Shared {
             notebook: Notebook::new(patron.state, patron.incarnation, locale.clone(), settings.reuses.clone()).into(),
-            store: Arc::new(Store::new(settings, locale)),
+            store: Arc::new(Store::new(settings, locale, patron.host_store)),
             hooks,
             scratch: patron.scratch,
             handlers: Mutex::default(),
@@ -113,8 +114,8 @@ impl Dispatcher {
         self.0.watch.lock().log(attempt, name, text);
     }
 
-    pub fn folders(&self) -> crate::FolderDepot {
-        crate::FolderDepot(self.0.store.clone())
+    pub fn folders(&self) -> crate::Folders {
+        crate::Folders(self.0.store.clone())
     }
 
     pub fn remember(&self, attempt: AttemptId, memo: Memo) {

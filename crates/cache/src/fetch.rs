@@ -33,7 +33,7 @@ fn look_up(store: &Store, spec: &CommandSpec, request: &CacheRequest, inputs: &[
         if store.spoilt.lock().contains(&name) {
             why.get_or_insert(UNREADABLE.into());
         } else if let Some(opened) = store.blobs()?.open(&name)? {
-            match Reader::new(opened, key.digest(), &store.patience) {
+            match Reader::new(opened, key.digest(), &store.patience, || store.stash(request)) {
                 Ok(reader) => return Ok(Found::Hit { name, result: reader.into_outputs() }),
                 Err(_) => why.get_or_insert(UNREADABLE.into()),
             };

@@ -1,70 +1,214 @@
-//! The root's side of `cache_folders`. It keeps each step's packs, and never looks inside one.
+//! The root's side of `cache_folders`. It keeps each step's versions and blobs, and looks inside neither.
 //!
-//! A step has, for each path that it runs at, a part of the blob store, `folders-1-KEY`, with its packs under their
-//! hashes, and `manifest`, which is the hashes of the packs that hold that. The number is the version of
-//! [`offshoot_folders`]' formats.
+//! | Below `folders-2-STEP` | Holds |
+//! |---|---|
+//! | `blobs/HASH` | Content, which all of a team's scopes share. Whoever reads it checks it against its name |
+//! | `versions/LINE/ID` | A [`Stored`] version. A *line* is one scope's versions at one path |
 
+use crate::catalogue::Label;
 use crate::store::Store;
-use offshoot_folders::{Digest, PACK_BYTES, Reply, Request};
+use offshoot_folders::{BLOB_BYTES, Digest, Head, Opened, Reply, Request, hex, parallel};
+use serde::{Deserialize, Serialize};
 use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
+use std::time::SystemTime;
 
-pub(crate) const PREFIX: &str = "folders-1-";
-const MANIFEST: &str = "manifest";
-/// A new number retires all that is kept, which then leaves as more is added.
-const PART_CONTEXT: &str = "offshoot cache folders 3";
+pub(crate) const PREFIX: &str = "folders-2-";
+pub(crate) const BLOBS: &str = "blobs";
+pub(crate) const VERSIONS: &str = "versions";
+const LINE_VERSIONS_MAX: usize = 12;
+/// A save reads at most this many versions to find which blobs are no longer needed. Otherwise a trim finds them.
+const SWEPT_VERSIONS_MAX: usize = 64;
+/// A request that lists a step's files has as long as one that moves this much.
+const LISTING_BYTES: u64 = 4 << 20;
 
 /// It may be cloned to any thread.
 #[derive(Clone)]
-pub struct FolderDepot(pub(crate) Arc<Store>);
+pub struct Folders(pub(crate) Arc<Store>);
 
-fn hex(digest: &Digest) -> String {
-    blake3::Hash::from_bytes(*digest).to_string()
+/// Its file has a hash of its name and the rest, and then this.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Stored {
+    pub label: Label,
+    saved: SystemTime,
+    pub head: Head,
+    pub blobs: Vec<Digest>,
 }
 
-impl FolderDepot {
-    /// `step` stands for the command's name, its folders, its kind of engine and, once it has one, its path. It blocks.
-    pub fn answer(&self, step: &Digest, request: Request) -> io::Result<Reply> {
-        let (store, step) = (&self.0, *step);
-        match request {
-            Request::Name if store.settings.place.is_none() => store.folder_key(&step).map(Reply::Named),
-            Request::Open if store.settings.place.is_none() => Ok(Reply::Opened { bytes_max: 0, manifest: Vec::new() }),
-            Request::Name | Request::Open => store.briefly(0, move |store| answer(store, &step, request)),
-            request => store.briefly(PACK_BYTES as u64, move |store| answer(store, &step, request)),
-        }
+fn seal(name: &str, encoded: &[u8]) -> blake3::Hash {
+    blake3::Hasher::new().update(name.as_bytes()).update(encoded).finalize()
+}
+
+impl Stored {
+    /// `None` if it has gone, or is damaged.
+    pub fn read(files: &crate::blobs::BlobStore, name: &str) -> io::Result<Option<Self>> {
+        let sealed = files.peek(name)?.unwrap_or_default();
+        let sound = sealed.split_first_chunk().filter(|(hash, rest)| seal(name, rest) == Digest::from(**hash));
+        Ok(sound.and_then(|(_, rest)| postcard::from_bytes(rest).ok()))
     }
 }
 
-fn answer(store: &Arc<Store>, step: &Digest, request: Request) -> io::Result<Reply> {
-    let (blobs, key) = (store.blobs()?, store.folder_key(step)?);
-    let part = format!("{PREFIX}{}", &hex(&blake3::derive_key(PART_CONTEXT, &key))[..32]);
-    let name = |file: &str| format!("{part}/{file}");
-    let packs = || {
-        let digest = |file: String| Some(blake3::Hash::from_hex(file).ok()?.into());
-        io::Result::Ok(blobs.use_part(&part)?.into_iter().filter_map(digest).collect::<Vec<Digest>>())
-    };
-    Ok(match request {
-        Request::Name => Reply::Named(key),
-        Request::Open => {
-            let manifest = blobs.read(&name(MANIFEST))?.unwrap_or_default().as_chunks().0.to_vec();
-            Reply::Opened { bytes_max: store.settings.bytes_max, manifest }
-        }
-        Request::Get(pack) => Reply::Pack(blobs.read(&name(&hex(&pack)))?),
-        Request::List => Reply::Listed(packs()?),
-        Request::Put(pack, content) => {
-            store.count_added(content.len() as u64);
-            blobs.write(&name(&hex(&pack)), content.into(), true).map(|()| Reply::Done)?
-        }
-        Request::Replace { manifest, packs: needed } => {
-            let (present, needed): (HashSet<_>, HashSet<_>) =
-                (packs()?.into_iter().collect(), needed.into_iter().collect());
-            if !needed.is_subset(&present) {
-                return Err(io::Error::other("another run has saved its own meanwhile, or the cache is full"));
+impl Folders {
+    /// `step` stands for the command's name, its folders and its kind of engine. It blocks.
+    pub fn answer(&self, step: &Digest, request: Request) -> io::Result<Reply> {
+        let (store, step) = (&self.0, *step);
+        let bytes = match request {
+            Request::Name if store.settings.place.is_none() => return store.folder_key(&step).map(Reply::Named),
+            Request::Open { .. } if store.settings.place.is_none() => return Ok(Reply::Opened(None)),
+            Request::Name | Request::Open { .. } => 0,
+            Request::Get { .. } | Request::Put { .. } => BLOB_BYTES as u64,
+            Request::Check(_) | Request::Save { .. } => LISTING_BYTES,
+        };
+        store.briefly(bytes, move |store| Step { store, key: store.folder_key(&step)? }.answer(request))
+    }
+}
+
+struct Step<'a> {
+    store: &'a Arc<Store>,
+    key: Digest,
+}
+
+impl Step<'_> {
+    fn part(&self, kind: &str) -> String {
+        format!("{PREFIX}{}/{kind}", &blake3::hash(&self.key).to_hex()[..32])
+    }
+
+    fn blob(&self, blob: &Digest) -> String {
+        format!("{}/{}", self.part(BLOBS), hex(blob))
+    }
+
+    fn line(&self, scope: &str, path: &Digest) -> String {
+        format!("{}/{}", self.part(VERSIONS), &blake3::keyed_hash(path, scope.as_bytes()).to_hex()[..32])
+    }
+
+    fn version(&self, scope: &str, path: &Digest, id: &Digest) -> String {
+        format!("{}/{}", self.line(scope, path), &hex(id)[..32])
+    }
+
+    fn answer(&self, request: Request) -> io::Result<Reply> {
+        let (files, settings) = (self.store.blobs()?, &self.store.settings);
+        Ok(match request {
+            Request::Name => Reply::Named(self.key),
+            Request::Open { path } => {
+                let mut versions = Vec::new();
+                for scope in self.store.scopes() {
+                    versions.extend(self.heads(scope, &path)?.into_iter().map(|head| (scope.clone(), head)));
+                }
+                let (project, bucket) = (settings.project.clone(), files.url(&self.part(BLOBS)));
+                Reply::Opened(Some(Opened { bytes_max: settings.bytes_max, project, versions, bucket }))
             }
-            blobs.write(&name(MANIFEST), manifest.concat(), true)?;
-            blobs.remove(present.difference(&needed).map(|pack| name(&hex(pack))))?;
-            store.trim_if_due().map(|()| Reply::Done)?
+            Request::Get { blob, .. } => Reply::Blob(files.peek(&self.blob(&blob))?),
+            Request::Put { blob, content, .. } => {
+                files.write(&self.blob(&blob), content.into(), true).map(|()| Reply::Done)?
+            }
+            Request::Check(blobs) => {
+                let missing = self.missing(&blobs)?;
+                // The engine may send them straight to the bucket, and may never save.
+                self.store.count_added((missing.len() * BLOB_BYTES) as u64);
+                Reply::Missing(missing)
+            }
+            Request::Save { path, step_name, head, blobs, damaged } => {
+                let missing = self.missing(&blobs)?;
+                if !missing.is_empty() {
+                    return Ok(Reply::Missing(missing));
+                }
+                let stored =
+                    Stored { label: self.store.label(step_name), saved: SystemTime::now(), head: *head, blobs };
+                self.save(&path, stored, damaged).and_then(|()| self.store.trim_if_due()).map(|()| Reply::Done)?
+            }
+        })
+    }
+
+    fn names_below(&self, prefix: &str) -> io::Result<Vec<String>> {
+        Ok(self.store.blobs()?.list_below(prefix)?.into_iter().map(|file| file.name).collect())
+    }
+
+    /// The newest first.
+    fn heads(&self, scope: &str, path: &Digest) -> io::Result<Vec<Head>> {
+        let read = |name: &String| Ok(Stored::read(self.store.blobs()?, name)?.map(|it| (it.saved, it.head)));
+        let mut heads =
+            Vec::from_iter(parallel::map(&self.names_below(&self.line(scope, path))?, read)?.into_iter().flatten());
+        heads.sort_by_key(|(saved, _)| std::cmp::Reverse(*saved));
+        Ok(heads.into_iter().map(|(_, head)| head).collect())
+    }
+
+    fn missing(&self, blobs: &[Digest]) -> io::Result<Vec<Digest>> {
+        let present: HashSet<String> = self.names_below(&self.part(BLOBS))?.into_iter().collect();
+        Ok(blobs.iter().filter(|blob| !present.contains(&self.blob(blob))).copied().collect())
+    }
+
+    fn save(&self, path: &Digest, stored: Stored, damaged: Option<Digest>) -> io::Result<()> {
+        let (files, scope) = (self.store.blobs()?, &self.store.settings.scope);
+        let mut line = self.heads(scope, path)?;
+        line.retain(|head| head.id != stored.head.id && Some(head.id) != damaged);
+        line.insert(0, stored.head.clone());
+        let going = surplus(line).into_iter().chain(damaged.filter(|id| *id != stored.head.id));
+        let (name, going) = (
+            self.version(scope, path, &stored.head.id),
+            Vec::from_iter(going.map(|id| self.version(scope, path, &id))),
+        );
+        let blobs_of =
+            |name: &String| io::Result::Ok(Stored::read(files, name)?.map(|it| it.blobs).unwrap_or_default());
+        let mut unneeded = HashSet::new();
+        going.iter().chain([&name]).try_for_each(|name| blobs_of(name).map(|blobs| unneeded.extend(blobs)))?;
+        stored.blobs.iter().for_each(|blob| _ = unneeded.remove(blob));
+
+        for (parent, scope) in stored.head.parent.iter().cycle().zip(self.store.scopes()) {
+            files.note_use(&self.version(scope, path, parent));
         }
-    })
+        let encoded = postcard::to_stdvec(&stored).map_err(io::Error::other)?;
+        self.store.count_added(encoded.len() as u64);
+        files.write(&name, [&seal(&name, &encoded).as_bytes()[..], &encoded].concat(), true)?;
+        files.remove(going)?;
+
+        let others = if unneeded.is_empty() { Vec::new() } else { self.names_below(&self.part(VERSIONS))? };
+        if others.len() > SWEPT_VERSIONS_MAX {
+            return Ok(());
+        }
+        for some in others.chunks(parallel::THREADS_MAX) {
+            parallel::map(some, blobs_of)?.iter().flatten().for_each(|blob| _ = unneeded.remove(blob));
+        }
+        files.remove(unneeded.iter().map(|blob| self.blob(blob)))
+    }
+}
+
+/// Those of a line, which has the newest first, that it has no room for.
+///
+/// One with the shape of a later one goes first, since no build starts empty for want of it. Otherwise it is the one that
+/// was longest ago saved or started from.
+fn surplus(mut line: Vec<Head>) -> Vec<Digest> {
+    let mut going = Vec::new();
+    while line.len() > LINE_VERSIONS_MAX {
+        let is_spare = |at: usize| line[..at].iter().any(|later| later.shape == line[at].shape);
+        let idleness = |at: usize| line[..at].iter().position(|later| later.parent == Some(line[at].id)).unwrap_or(at);
+        let at = (1..line.len()).max_by_key(|&at| (is_spare(at), idleness(at))).expect("it has several");
+        going.push(line.remove(at).id);
+    }
+    going
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_version_that_branches_start_from_outlasts_any_number_of_them() {
+        let head = |id, shape, parent| Head {
+            id: [id; 32],
+            shape: [shape; 32],
+            parent: Some([parent; 32]),
+            ..Head::default()
+        };
+        let (own_files, one_busy_branch) = (|id| head(id, id, 0), |id| head(id, 1, id - 1));
+        for branch in [&own_files as &dyn Fn(u8) -> Head, &one_busy_branch] {
+            let mut line = vec![head(0, 0, 0)];
+            for id in 1..100 {
+                line.insert(0, branch(id));
+                let going = surplus(line.clone());
+                line.retain(|head| !going.contains(&head.id));
+            }
+            assert_eq!((line.len(), line[0].id[0], line[LINE_VERSIONS_MAX - 1].id[0]), (LINE_VERSIONS_MAX, 99, 0));
+        }
+    }
 }

@@ -45,9 +45,9 @@ impl Handler {
         let (shared, first) = (self.shared.clone(), self.spec.inputs().len());
         let (store, outputs) =
             (&shared.store, Vec::from_iter((0..3_u8).filter(|&it| self.about.outputs[usize::from(it)])));
-        let scratch = shared.scratch.clone();
+        let (scratch, label) = (shared.scratch.clone(), store.label(self.about.name.clone()));
         let mut writer =
-            store.patience.hold(store.briefly(0, move |it| Ok(Writer::new(it.blobs()?.begin(&scratch)?)))?);
+            store.patience.hold(store.briefly(0, move |it| Writer::new(it.blobs()?.begin(&scratch)?, &label))?);
         let (mut contents, mut has_succeeded, mut len) = (<[StreamDigest; 3]>::default(), false, 0);
         let (mut digests, mut open) = (vec![String::new(); first], first + outputs.len() + 1);
         while open > 0 {

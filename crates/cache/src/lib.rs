@@ -2,12 +2,14 @@
 //!
 //! The [`Dispatcher`] takes the core's orders for requests, as the runner does for commands. A request makes a `key`,
 //! and fetches or keeps the `entry` of that name among the `blobs`. With `--reuse` it looks in an earlier run's state
-//! instead. The same blob store has the packs of commands' `folders`.
+//! instead. The same blob store has the versions of commands' `folders`.
 //! No trouble here fails a run: it only costs a miss.
 
 mod blobs;
+mod catalogue;
 mod dispatcher;
 mod entry;
+mod eviction;
 mod fetch;
 mod folders;
 mod keep;
@@ -19,7 +21,8 @@ mod store;
 mod threads;
 mod watch;
 
+pub use catalogue::{Catalogue, Entry, Kind, Label};
 pub use dispatcher::{Dispatcher, Hooks, Patron};
-pub use folders::FolderDepot;
+pub use folders::Folders;
 pub use notes::FOLDER as FINISHED_FOLDER;
 pub use store::Settings;

@@ -5,10 +5,11 @@
 //! | 64 hex digits | An entry |
 //! | `last-` and those | The key of a step's latest entry, to say why it misses |
 //! | `platform-` and those | The system and processor that a fleet last gave for some needs |
-//! | `folders-1-` and more | What [`crate::folders`] keeps |
+//! | `folders-2-` and more | What [`crate::folders`] keeps |
 //! | `salt` | The random bytes that keys with secrets, and those of folders, are made with |
 
 use crate::blobs::BlobStore;
+use crate::catalogue::Label;
 use crate::key::{Circumstances, Digest, Key};
 use crate::patience::Patience;
 use offshoot_graph::{CacheRequest, CommandSpec, Needs};
@@ -16,11 +17,11 @@ use offshoot_os::Locale;
 use parking_lot::Mutex;
 use std::collections::HashSet;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-/// The number is the version of the entries' format.
+/// Entries of an earlier format have other keys, and leave as new ones are added.
 const FOLDER: &str = "results-1";
 const SALT: &str = "salt";
 /// The umask is kept with the locale under this name, since it too changes what every command makes.
@@ -50,6 +51,7 @@ pub struct Settings {
 pub struct Store {
     pub settings: Settings,
     pub locale: Locale,
+    host_store: offshoot_blobs::Store,
     blobs: OnceLock<io::Result<BlobStore>>,
     folder_salt: OnceLock<Digest>,
     pub patience: Patience,
@@ -60,19 +62,22 @@ pub struct Store {
     trimming: Mutex<()>,
 }
 
+pub fn files_at(place: &Path) -> io::Result<BlobStore> {
+    let mut place = place.as_os_str().to_owned();
+    place.push(if place.as_encoded_bytes().ends_with(b"/") { FOLDER.into() } else { format!("/{FOLDER}") });
+    BlobStore::at(place.as_ref())
+}
+
 impl Store {
-    pub fn new(settings: Settings, locale: Locale) -> Self {
+    pub fn new(settings: Settings, locale: Locale, host_store: offshoot_blobs::Store) -> Self {
         let (blobs, folder_salt, patience, spoilt, added_bytes, trimming) = Default::default();
-        Self { settings, locale, blobs, folder_salt, patience, spoilt, added_bytes, trimming }
+        Self { settings, locale, host_store, blobs, folder_salt, patience, spoilt, added_bytes, trimming }
     }
 
     pub fn blobs(&self) -> io::Result<&BlobStore> {
         self.patience.check()?;
-        let blobs = self.blobs.get_or_init(|| {
-            let mut place = self.settings.place.clone().ok_or(io::ErrorKind::Unsupported)?.into_os_string();
-            place.push(if place.as_encoded_bytes().ends_with(b"/") { FOLDER.into() } else { format!("/{FOLDER}") });
-            BlobStore::at(place.as_ref())
-        });
+        let blobs =
+            self.blobs.get_or_init(|| files_at(self.settings.place.as_ref().ok_or(io::ErrorKind::Unsupported)?));
         blobs.as_ref().map_err(|error| io::Error::other(error.to_string()))
     }
 
@@ -84,6 +89,17 @@ impl Store {
     ) -> io::Result<T> {
         let this = self.clone();
         self.patience.wait_for(bytes, move || work(&this))
+    }
+
+    pub fn label(&self, step: String) -> Label {
+        let Settings { team, scope, project, program, .. } = self.settings.clone();
+        Label { team, scope, project, program, step }
+    }
+
+    /// What this host has of a step's results.
+    pub fn stash(&self, request: &CacheRequest) -> offshoot_blobs::Stash {
+        let name = self.note_name("results", (&self.settings.program, &request.name));
+        offshoot_blobs::Stash::take(&self.host_store, name.as_bytes())
     }
 
     /// Those that are read, with the run's own first.
@@ -108,16 +124,15 @@ impl Store {
     }
 
     /// It differs between caches, so that projects which share a machine don't take turns at one copy of their folders.
+    /// It is the same in every scope, since the command's path has it, and folders come back only at their own path.
     pub fn folder_key(&self, step: &Digest) -> io::Result<Digest> {
         let salt = match self.folder_salt.get() {
             Some(&salt) => salt,
             None if self.settings.place.is_none() => Digest::default(),
             None => self.salt().map(|salt| *self.folder_salt.get_or_init(|| salt))?,
         };
-        let name = self.note_name(
-            "folders",
-            (&self.settings.scope, &self.settings.project, &self.settings.program, step, self.locale.get(UMASK)),
-        );
+        let name =
+            self.note_name("folders", (&self.settings.project, &self.settings.program, step, self.locale.get(UMASK)));
         Ok(blake3::keyed_hash(&salt, name.as_bytes()).into())
     }
 
@@ -205,14 +220,10 @@ impl Store {
         })
     }
 
-    /// Only entries, steps' notes and folders ever go, so nothing else that is kept in the same place is harmed.
     fn trim(&self) -> io::Result<()> {
-        let is_digest = |name: &str| blake3::Hash::from_hex(name.strip_prefix("last-").unwrap_or(name)).is_ok();
         match self.added_bytes.swap(0, Ordering::Relaxed) {
             0 => Ok(()),
-            _ => self
-                .blobs()?
-                .trim(self.settings.bytes_max, |name| is_digest(name) || name.starts_with(crate::folders::PREFIX)),
+            _ => crate::eviction::trim(self.blobs()?, self.settings.bytes_max),
         }
     }
 }

@@ -87,7 +87,17 @@ pub fn scope(cache: &offshoot_cache::Settings) -> Option<String> {
     cache.place.as_ref().map(|_| format!("{team}\0{}", cache.scope))
 }
 
-pub fn limit() -> Option<u64> {
+/// For copies of what is in the run's cache. Their keys have the team in them, and they serve all of its scopes.
+pub fn cache_copies(base: &Path) -> Store {
+    Store::new(base, String::new(), limit())
+}
+
+fn limit() -> Option<u64> {
+    static LIMIT: OnceLock<Option<u64>> = OnceLock::new();
+    *LIMIT.get_or_init(read_limit)
+}
+
+fn read_limit() -> Option<u64> {
     let given = std::env::var(LIMIT_VARIABLE).ok().filter(|text| !text.is_empty())?;
     let warn = |why: &String| crate::warn(format!("this machine keeps no files between runs. {LIMIT_VARIABLE}: {why}"));
     Some(offshoot_lang::parse_size(&given).inspect_err(warn).unwrap_or(0))

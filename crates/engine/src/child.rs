@@ -1,6 +1,7 @@
 //! An engine that an orchestrator started. If it is orphaned, its process may lie dormant and become another.
 
 use crate::driver::{Driver, Ending, Wiring};
+use crate::folders::Shortcut;
 use crate::network::Outgoing;
 use crate::network::{Bootstrap, FLUSH_WAIT_MAX};
 use crate::process::Process;
@@ -152,13 +153,15 @@ impl Child<'_> {
             });
         }
         let above = scratch.parent().filter(|above| above.parent().is_some()).map(Path::to_owned);
-        let bases = slots.clone().or(above).into_iter().chain([scratch.clone()]).collect();
+        let base = slots.clone().or(above);
+        let store = base.as_deref().map(crate::blobs::cache_copies).unwrap_or_default();
+        let bases = base.into_iter().chain([scratch.clone()]).collect();
         let present = self.folder_line.clone();
         let line: FolderLine = Arc::new(move |step, request, is_wanted| {
             let line = present.lock().clone().expect("an engine has a root before it has a command");
             line(step, request, is_wanted)
         });
-        runner.keep_folders(Host { bases, memory_bytes: membership.memory_bytes }, line);
+        runner.keep_folders(Host { bases, store, memory_bytes: membership.memory_bytes }, line);
         Ok((runner, tapes))
     }
 
@@ -173,7 +176,7 @@ impl Child<'_> {
     ) -> io::Result<(Engine, Network)> {
         let (sender, root) = (driver.clone(), bootstrap.root);
         store.connect_to_root(move |message| sender.send_to_store(root, message));
-        *self.folder_line.lock() = Some(questions::folder_line(driver, Some(root)));
+        *self.folder_line.lock() = Some(questions::folder_line(driver, Some(root), Some(Shortcut::new(store.clone()))));
         let (network, me) = bootstrap.membership.join(&self.runtime, driver, engine, self.ticket.listen, Some(root))?;
         let base = bootstrap.slots.as_deref().or(self.ticket.scratch.parent().filter(|above| above.parent().is_some()));
         crate::blobs::connect((&self.runtime, driver, runner), &bootstrap, me, base, store.clone());

@@ -8,6 +8,7 @@ mod blobs;
 mod child;
 mod commands;
 mod driver;
+mod folders;
 mod network;
 mod process;
 mod questions;

@@ -3,6 +3,7 @@
 //! This goes round the core. Neither is ever needed, so no rule of recovery bears on them.
 
 use crate::driver::Driver;
+use crate::folders::Shortcut;
 use crate::network;
 use bytes::Bytes;
 use offshoot_commands::FolderLine;
@@ -15,7 +16,7 @@ use std::io::{self, ErrorKind};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-/// Time enough for a few packs on a slow link that many engines share.
+/// Time enough for a few blobs on a slow link that many engines share.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(60);
 /// How soon one who waits notices that the answer is no longer wanted.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -42,12 +43,15 @@ enum Message {
 #[derive(Default)]
 pub struct Askers(Mutex<HashMap<u64, mpsc::Sender<Result<Answer, String>>>>);
 
-/// `root` is `None` on the root itself.
-pub fn folder_line(driver: &Driver, root: Option<Peer>) -> FolderLine {
+/// The root itself has neither a `root` nor a `shortcut`.
+pub fn folder_line(driver: &Driver, root: Option<Peer>, shortcut: Option<Shortcut>) -> FolderLine {
     let driver = driver.clone();
     Arc::new(move |step, request, is_wanted| {
         if !is_wanted() {
             return Err(ErrorKind::Interrupted.into());
+        }
+        if let Some(reply) = shortcut.as_ref().and_then(|shortcut| shortcut.answer(&request)) {
+            return Ok(reply);
         }
         match ask(&driver, root, Question::Folders(*step, request), is_wanted)? {
             Answer::Folders(reply) => Ok(reply),

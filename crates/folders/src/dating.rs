@@ -3,22 +3,11 @@
 //! An input's own time says nothing about the folders: an older commit has older files. So each is compared with what
 //! the run that left the folders was given.
 
-use crate::manifest::{Content, Tree, parent};
-use crate::scan::shown;
+use crate::tree::{Tree, parent};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Between two times that are moved. Most file systems keep a tenth of it.
 const STEP_NS: i64 = 1000;
-
-/// Why no times could make the folders safe to use, if that is so. Tools don't notice that a source has gone, and go by
-/// the time of what a link leads to.
-pub fn objection(inputs: &Tree, earlier: &Tree) -> Option<String> {
-    earlier.iter().find_map(|(path, then)| match (&then.content, inputs.get(path).map(|it| &it.content)) {
-        (_, None) => Some(format!("the input {} has gone", shown(path))),
-        (Content::File { .. }, Some(Content::File { .. })) => None,
-        (then, Some(now)) => (then != now).then(|| format!("the input {} is another link or kind", shown(path))),
-    })
-}
 
 /// An input that is as in `earlier` gets the time that it had there. The others are dated `now`, in the order that they
 /// had, and later than all else. With no `earlier`, inputs keep their times.
@@ -51,17 +40,18 @@ pub fn date(inputs: &mut Tree, earlier: Option<&Tree>, kept: &mut Tree, now: i64
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::manifest::Entry;
+    use crate::tree::{Content, Entry};
 
     const NOW: i64 = 1_000_000;
 
     fn tree(files: &[(&'static str, u8, i64)]) -> Tree {
-        let entry = |content, time| Entry { content: Content::File { digest: [content; 32], len: 1 }, mode: 0, time };
+        let entry =
+            |content, time| Entry { content: Content::File { hashes: [[content; 32]].into(), len: 1 }, mode: 0, time };
         files.iter().map(|&(path, content, time)| (path.into(), entry(content, time))).collect()
     }
 
     fn times(tree: &Tree) -> Vec<i64> {
-        tree.values().map(|entry| entry.time).collect()
+        tree.iter().map(|(_, entry)| entry.time).collect()
     }
 
     #[test]
@@ -83,20 +73,5 @@ mod tests {
 
         assert_eq!(times(&inputs), [NOW, NOW - 3 * STEP_NS]);
         assert_eq!(times(&kept), [NOW - STEP_NS, NOW - 2 * STEP_NS, 11]);
-    }
-
-    #[test]
-    fn an_input_that_has_gone_or_leads_elsewhere_is_an_objection() {
-        let link = |target: &'static str| {
-            Tree::from_iter([(
-                "work/a".into(),
-                Entry { content: Content::Link { target: target.into() }, mode: 0, time: 0 },
-            )])
-        };
-        assert_eq!(objection(&tree(&[("work/a", 2, 0), ("work/b", 1, 0)]), &tree(&[("work/a", 1, 0)])), None);
-        assert_eq!(objection(&link("x"), &link("x")), None);
-        assert_eq!(objection(&Tree::default(), &link("x")).unwrap(), "the input `a` has gone");
-        assert!(objection(&link("y"), &link("x")).is_some());
-        assert!(objection(&link("y"), &tree(&[("work/a", 1, 0)])).is_some());
     }
 }

@@ -1,23 +1,27 @@
 //! A command's `cache_folders`, on the engine that runs it.
 //!
-//! The run's cache, which only the root reaches, is the [`Depot`]. It has a `manifest` of what the step's last success
-//! left, and the contents in `packs`. A machine that has run the step keeps its own copy in a `slot`, so only the
-//! differences move. The manifest alone says what is right: nothing in a slot is used without being compared with it.
-//! Tools write their working path into what they build, so each path that a step runs at has a manifest of its own.
+//! The run's cache has several `version`s of what a step's successes left. Each is a tree of hashes: it names the pages
+//! of two `tree`s, the inputs and the folders, and those name the chunks of each file. The content is in `blobs`, which
+//! versions share, and of which the host's store has copies. A machine that has run the step also keeps the folders laid
+//! out in a `slot`. The version alone says what is right: nothing on a machine is used without being compared with it.
+//!
+//! Tools write their working path into what they build, so each path that a step runs at has versions of its own.
 //! No trouble here fails a command. It only starts without its folders.
 
+mod blobs;
+mod choice;
 mod dating;
-mod depot;
-mod manifest;
-mod packs;
-mod parallel;
+pub mod parallel;
+mod protocol;
 mod restore;
 mod scan;
 mod slot;
 mod sorted;
+mod tree;
+mod version;
 mod visit;
 
-pub use depot::{Depot, Digest, Reply, Request};
-pub use packs::PACK_BYTES;
+pub use blobs::{BLOB_BYTES, STORED_BLOB_BYTES_MAX};
+pub use protocol::{Digest, Head, Line, Opened, Reply, Request, hex};
 pub use slot::clear_abandoned;
 pub use visit::{Host, Visit, Wish};

@@ -3,8 +3,8 @@
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-/// Each holds a pack, and has one on its way to or from the root.
-const THREADS_MAX: usize = 4;
+/// Each holds a blob, and has one on its way to or from the cache.
+pub const THREADS_MAX: usize = 4;
 
 /// The results in order. After an error no more work is begun.
 pub fn map<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> io::Result<R> + Sync) -> io::Result<Vec<R>> {

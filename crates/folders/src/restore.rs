@@ -1,27 +1,27 @@
-//! Makes a machine's copy of the folders what a manifest says, and fetches only the files that differ.
+//! Makes a machine's copy of the folders what a version says, and fetches only the files that differ.
 
-use crate::manifest::{Content, Entry, Extent, Manifest, Tree};
-use crate::packs::Carrier;
+use crate::blobs::{Blob, Carrier, runs};
 use crate::parallel;
 use crate::scan::{Hashes, about, on_disk};
+use crate::tree::{Content, Entry, Tree};
 use bytes::Bytes;
 use offshoot_os::{path_from_bytes, set_file_mode, set_modified};
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
 const OWNER: u32 = 0o700;
 
-/// `found` is what `root` has now. The parents of the outermost folders must be there.
+/// `found` is what `root` has now, and `wanted` is all or some of a version's `whole`.
+/// The parents of the outermost folders must be there.
 pub fn restore(
     root: &Path,
     found: Tree,
-    manifest: &Manifest,
+    [wanted, whole]: [&Tree; 2],
     hashes: &mut Hashes,
     carrier: &Carrier<'_>,
 ) -> io::Result<()> {
-    let wanted = &manifest.kept;
     if found == *wanted {
         return Ok(());
     }
@@ -47,29 +47,32 @@ pub fn restore(
     }
     drop(found);
 
-    let mut needs: BTreeMap<u32, Vec<(&Bytes, u64, Extent)>> = BTreeMap::new();
+    let mut empty = BTreeSet::new();
     for ((path, want), _) in wanted.iter().zip(&staying).filter(|(_, stays)| stays.is_none()) {
         create(&on_disk(root, path), &want.content).map_err(about(path))?;
-        let Content::File { digest, .. } = &want.content else { continue };
-        manifest.places[digest].iter().fold(0, |offset, &extent| {
-            needs.entry(extent.pack).or_default().push((path, offset, extent));
-            offset + u64::from(extent.len)
-        });
+        empty.insert(path);
     }
-    parallel::map(&Vec::from_iter(needs), |(pack, parts)| {
-        let content = carrier.get(&manifest.packs[*pack as usize].name)?;
-        parts.iter().try_for_each(|&(path, offset, extent)| {
-            let part = content.get(extent.offset as usize..).and_then(|rest| rest.get(..extent.len as usize));
-            let file = File::options().write(true).open(on_disk(root, path)).map_err(about(path))?;
-            offshoot_os::write_at(&file, offset, part.ok_or(io::ErrorKind::InvalidData)?).map_err(about(path))
-        })
+    let mut needed = runs(whole);
+    needed.retain(|parts| parts.iter().any(|part| empty.contains(part.path)));
+    parallel::map(&needed, |parts| {
+        let content = carrier.get(&Blob::of(parts))?;
+        let mut rest = &content[..];
+        for part in parts {
+            let chunk = rest.split_off(..part.chunk.len as usize).expect("the blob has been checked");
+            if empty.contains(part.path) {
+                let file = File::options().write(true).open(on_disk(root, part.path));
+                file.and_then(|file| offshoot_os::write_at(&file, part.offset, chunk)).map_err(about(part.path))?;
+            }
+        }
+        Ok(())
     })?;
+    drop((needed, empty));
 
     for ((path, want), stays) in wanted.iter().rev().zip(staying.into_iter().rev()) {
         if want.content == Content::Folder || stays != Some(true) {
             label(&on_disk(root, path), want).map_err(about(path))?;
-            if let Content::File { digest, .. } = want.content {
-                hashes.note(root, path, digest)?;
+            if let Content::File { hashes: own, .. } = &want.content {
+                hashes.note(root, path, own)?;
             }
         }
     }

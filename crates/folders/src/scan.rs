@@ -1,13 +1,14 @@
 //! Describes what is on disk. A file is read only if it has been touched since it was last hashed.
 
-use crate::manifest::{Content, Entry, Tree};
+use crate::blobs::BLOB_BYTES;
+use crate::tree::{Content, Entry, Tree};
 use crate::{Digest, parallel};
 use bytes::Bytes;
 use offshoot_os::{file_identity, file_mode, os_str_bytes, path_bytes, path_from_bytes};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
-use std::io::{self, BufReader, ErrorKind};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 const READ_BYTES: usize = 256 << 10;
@@ -16,9 +17,9 @@ const BATCH_FILES: usize = 2048;
 /// A file's inode, length, and times of modification and of change. No program can write to it and keep all four.
 type Stamp = (u64, u64, i64, i64);
 
-/// The hash of each file that was last seen, by its path.
+/// The hashes of each file that was last seen, by its path.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Hashes(BTreeMap<Bytes, (Stamp, Digest)>);
+pub struct Hashes(BTreeMap<Bytes, (Stamp, Box<[Digest]>)>);
 
 fn stamp(metadata: &Metadata) -> Stamp {
     let identity = file_identity(metadata);
@@ -45,8 +46,8 @@ pub fn shown(path: &[u8]) -> String {
 
 impl Hashes {
     /// Notes what has just been written, or given another time.
-    pub fn note(&mut self, root: &Path, path: &Bytes, digest: Digest) -> io::Result<()> {
-        self.0.insert(path.clone(), (stamp(&on_disk(root, path).symlink_metadata()?), digest));
+    pub fn note(&mut self, root: &Path, path: &Bytes, hashes: &[Digest]) -> io::Result<()> {
+        self.0.insert(path.clone(), (stamp(&on_disk(root, path).symlink_metadata()?), hashes.into()));
         Ok(())
     }
 
@@ -129,21 +130,30 @@ impl Scan<'_> {
     }
 
     fn hash_batch(&mut self) -> io::Result<()> {
-        let digests = parallel::map(&self.unhashed, |(path, _, stamp)| match self.known.0.get(path) {
-            Some((known, digest)) if known == stamp => Ok(*digest),
-            _ => hash(&on_disk(self.root, path)).map_err(about(path)),
+        let all_hashes = parallel::map(&self.unhashed, |(path, _, stamp)| match self.known.0.get(path) {
+            Some((known, hashes)) if known == stamp => Ok(hashes.clone()),
+            _ => hash(&on_disk(self.root, path), stamp.1).map_err(about(path)),
         })?;
-        for ((path, mode, stamp @ (_, len, time, _)), digest) in self.unhashed.drain(..).zip(digests) {
+        for ((path, mode, stamp @ (_, len, time, _)), hashes) in self.unhashed.drain(..).zip(all_hashes) {
             self.known.0.remove(&path);
-            self.hashes.0.insert(path.clone(), (stamp, digest));
-            self.tree.push((path, Entry { content: Content::File { digest, len }, mode, time }));
+            self.hashes.0.insert(path.clone(), (stamp, hashes.clone()));
+            self.tree.push((path, Entry { content: Content::File { hashes, len }, mode, time }));
         }
         Ok(())
     }
 }
 
-fn hash(path: &Path) -> io::Result<Digest> {
-    let mut hasher = blake3::Hasher::new();
-    io::copy(&mut BufReader::with_capacity(READ_BYTES, File::open(path)?), &mut hasher)?;
-    Ok(hasher.finalize().into())
+fn hash(path: &Path, len: u64) -> io::Result<Box<[Digest]>> {
+    let mut file = BufReader::with_capacity(len.min(READ_BYTES as u64) as usize, File::open(path)?);
+    let hash_chunk = |offset: u64| {
+        let (mut chunk, mut hasher) =
+            (file.by_ref().take((len - offset).min(BLOB_BYTES as u64)), blake3::Hasher::new());
+        while let read @ [_, ..] = chunk.fill_buf()? {
+            let len = read.len();
+            hasher.update(read);
+            chunk.consume(len);
+        }
+        Ok(hasher.finalize().into())
+    };
+    (0..len).step_by(BLOB_BYTES).map(hash_chunk).collect()
 }

@@ -6,7 +6,6 @@
 //! | `at` | That command's `work`, `home` and `tmp` |
 //! | `aside` | What its container must not see |
 //! | `kept` | The folders, between commands |
-//! | `manifest` | A copy of the last that was saved from here |
 //! | `hashes` | What is known of the files in them |
 //! | `lists` | What the command that is running started with |
 //! | `bytes` | How much they take, as text. Its time is that of the last use |
@@ -22,6 +21,7 @@ use std::time::{Duration, SystemTime};
 /// The number is the version of this layout. A name is short, since a socket's path may have only about 100 bytes.
 const PREFIX: &str = "osf1-";
 const AT: &str = "at";
+const HASHES_FORMAT: &str = "offshoot slot hashes 2";
 const KEY_DIGITS: usize = 16;
 const UNUSED_AGE_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Two readings of when the machine started differ by less than this, unless it has started again.
@@ -80,10 +80,6 @@ impl Slot {
         self.folder.join("kept")
     }
 
-    pub fn manifest(&self) -> PathBuf {
-        self.folder.join("manifest")
-    }
-
     pub fn lists(&self) -> PathBuf {
         self.folder.join("lists")
     }
@@ -98,7 +94,8 @@ impl Slot {
     /// Nothing is synced, so after the machine has stopped every file is read again.
     pub fn hashes(&self) -> Hashes {
         let stored = fs::read(self.folder.join("hashes")).unwrap_or_default();
-        let sound = stored.split_at_checked(32).filter(|(hash, rest)| blake3::hash(rest) == **hash);
+        let sound =
+            stored.split_at_checked(32).filter(|(hash, rest)| blake3::derive_key(HASHES_FORMAT, rest) == **hash);
         let decoded = sound.and_then(|(_, rest)| postcard::from_bytes::<(u64, Hashes)>(rest).ok());
         decoded.filter(|(boot, _)| boot.abs_diff(boot_time()) < BOOT_SLACK_S).unwrap_or_default().1
     }
@@ -109,7 +106,11 @@ impl Slot {
         let unsealed = (Digest::default(), boot_time(), hashes);
         postcard::to_io(&unsealed, io::BufWriter::new(&file)).map_err(io::Error::other)?.flush()?;
         file.seek(io::SeekFrom::Start(size_of::<Digest>() as u64))?;
-        offshoot_os::write_at(&file, 0, blake3::Hasher::new().update_reader(&file)?.finalize().as_bytes())
+        offshoot_os::write_at(
+            &file,
+            0,
+            blake3::Hasher::new_derive_key(HASHES_FORMAT).update_reader(&file)?.finalize().as_bytes(),
+        )
     }
 
     pub fn leave(&self, bytes: u64) -> io::Result<()> {

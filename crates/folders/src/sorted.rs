@@ -42,6 +42,10 @@ impl<K: Ord, V> SortedMap<K, V> {
         self.place_of(key).map(|at| &mut self.0[at].1)
     }
 
+    pub fn as_slice(&self) -> &[(K, V)] {
+        &self.0
+    }
+
     pub fn len(&self) -> usize {
         self.0.len()
     }
@@ -52,9 +56,5 @@ impl<K: Ord, V> SortedMap<K, V> {
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (&K, &mut V)> {
         self.0.iter_mut().map(|(key, value)| (&*key, value))
-    }
-
-    pub fn values(&self) -> impl Iterator<Item = &V> {
-        self.0.iter().map(|(_, value)| value)
     }
 }

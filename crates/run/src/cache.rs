@@ -14,8 +14,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, thread};
 
+pub use offshoot_cache::{Catalogue, Entry, Label};
+
 /// Below the working directory, if a run isn't told.
-const DEFAULT: &str = ".offshoot/cache";
+pub const DEFAULT: &str = ".offshoot/cache";
 const DURATIONS: &str = "durations-1";
 const FILE_BYTES_MAX: u64 = 256 << 10;
 /// On a disk, the oldest beyond this are removed.

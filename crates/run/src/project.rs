@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 
 /// For the program in `file`, run from `working_directory`. `None` if nothing of it goes by a project.
 pub fn name(program: &Program, file: &str, working_directory: &Path) -> Option<String> {
-    let options = [CommandOption::CacheFolders, CommandOption::SamePath];
+    let options = [CommandOption::CacheFolders, CommandOption::DependencyFolders, CommandOption::SamePath];
     let mut ops = program.graphs.iter().flat_map(|graph| &graph.nodes).map(|node| &node.op);
     ops.find(|op| matches!(op, Op::Command(command) if options.iter().any(|&option| command.has(option))))?;
     let file = working_directory.join(file);

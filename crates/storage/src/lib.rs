@@ -41,6 +41,7 @@ pub use folder::{CHECKPOINTS_FOLDER, STATE_NAMES, STILL_GOING};
 pub use leftovers::{discard_staging, is_unborn};
 pub use own_folder::shared_paths::{keep_to_shared_paths, objection_to};
 pub use own_folder::{BackedUpOutputs, Content, Item, move_own_folder};
+pub use remote::reach::object as object_in_reach;
 pub use remote::series;
 pub use remote::{KeptDownloads, LOCAL_STATE_VARIABLE, NOTES_FOLDER, Ownership, local_folder};
 pub use sinks::stored::StoredStream;

@@ -1,6 +1,7 @@
 //! One module for each command.
 
 mod answering;
+mod cache;
 mod cancel;
 mod check;
 mod completions;
@@ -36,6 +37,7 @@ pub enum Command {
     Cancel(cancel::Args),
     HandOff(hand_off::Args),
     Drain(drain::Args),
+    Cache(cache::Args),
     Check(check::Args),
     Graph(graph::Args),
     Fmt(fmt::Args),
@@ -65,6 +67,7 @@ impl Command {
             Self::Cancel(args) => cancel::run(args, treatments),
             Self::HandOff(args) => hand_off::run(args),
             Self::Drain(args) => drain::run(args),
+            Self::Cache(args) => cache::run(args),
             Self::Check(args) => check::run(args, treatments),
             Self::Graph(args) => graph::run(args, treatments),
             Self::Fmt(args) => fmt::run(args),

@@ -25,6 +25,7 @@ mod contract {
     mod attempts_remembered;
     mod cache;
     mod cache_folders;
+    mod cache_versions;
     mod caught;
     mod clean_up;
     mod collections;

@@ -129,6 +129,22 @@ fn a_team_shares_cached_results_and_no_other_team_gets_them() {
 }
 
 #[test]
+fn a_submission_reads_other_scopes_only_of_its_own_team() {
+    let service = start(&[]);
+    service.write("p.flow", r#"treatment main() { sh("date +%s%N", cache: true) | stdout() }"#);
+    let made_for = |(who, scopes): (&str, &str)| {
+        service.write("own", &format!("the-token-of-{who}"));
+        service
+            .command(&Vec::from_iter("submit p.flow --wait --token-file own".split(' ').chain(scopes.split(' '))), 0)
+            .0
+    };
+    let reader = "--cache-scope pr --cache-from main";
+    let [main, read, apart, foreign] =
+        [("ana", "--cache-scope main"), ("bob", reader), ("bob", "--cache-scope pr"), ("cleo", reader)].map(made_for);
+    assert!(read == main && apart != main && foreign != main && foreign != apart, "{main} {read} {apart} {foreign}");
+}
+
+#[test]
 fn a_teams_backlog_on_the_engines_lets_another_team_in() {
     let service = start(&["--concurrency", "4", "--capacity", "1"]);
     let order = service.path("order");

@@ -41,8 +41,13 @@ impl Attempt {
         for step in &spec.step_settings {
             command = postcard::to_extend(&(step.is_wanted, step.when, &step.env), command).expect("plain data");
         }
-        let wish = Wish::new(&self.spec.cache_folders, self.spec.same_path, blake3::hash(&command).into())
-            .map_err(CommandOutcome::Failed)?;
+        let wish = Wish::new(
+            about.0.clone(),
+            [&spec.cache_folders, &spec.dependency_folders],
+            spec.same_path,
+            blake3::hash(&command).into(),
+        )
+        .map_err(CommandOutcome::Failed)?;
         let mut about = postcard::to_stdvec(&(about, offshoot_graph::platform(), wish.folders())).expect("plain data");
         // What one image's tools have built may look up to date to another's.
         about.extend(spec.image.iter().flat_map(|image| image.reference.bytes()));
@@ -96,8 +101,8 @@ impl Attempt {
         line: FolderLine,
     ) -> io::Result<Option<Visit>> {
         let own = self.clone();
-        let depot = Box::new(move |step: &Digest, request| line(step, request, &|| !own.abandoned.initialized()));
-        on_thread(move || Visit::begin(&host, &wish, &step, depot)).await
+        let line = Box::new(move |request| line(&step, request, &|| !own.abandoned.initialized()));
+        on_thread(move || Visit::begin(&host, &wish, &step, line)).await
     }
 
     /// Follows the laying out of its files.

@@ -85,8 +85,13 @@ impl Live {
         let runner = commands::runner(runtime, events, scratch.commands.as_ref().unwrap_or(&folder), settings.grace)
             .map_err(cannot("find this program's file"))?;
         runner.set_locale(launch.locale.clone());
-        let host = offshoot_folders::Host { bases: vec![scratch.slots(), folder.clone()], memory_bytes };
-        runner.keep_folders(host, crate::questions::folder_line(&driver, None));
+        let host_store = crate::blobs::cache_copies(&scratch.slots());
+        let host = offshoot_folders::Host {
+            bases: vec![scratch.slots(), folder.clone()],
+            store: host_store.clone(),
+            memory_bytes,
+        };
+        runner.keep_folders(host, crate::questions::folder_line(&driver, None, None));
         runner.keep_checkpoints(crate::questions::checkpoint_line(&driver, None));
         let checkpoints = Arc::new(Checkpoints::new(&root.place));
         let has_checkpoints = has_command_with(&program, &[CommandOption::Checkpoint]);
@@ -124,6 +129,7 @@ impl Live {
         let secrets = Vec::from_iter(launch.secrets.values().cloned());
         let (state, incarnation) = (&root.state, incarnation.into());
         let patron = Patron {
+            host_store,
             locale: launch.locale,
             umask: launch.umask,
             secrets: &secrets,

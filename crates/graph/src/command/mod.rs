@@ -147,6 +147,7 @@ impl Command {
             }
             spec.set(option, &value);
         }
+        spec.cache_folders.extend_from_slice(&spec.dependency_folders);
         Ok(spec)
     }
 }

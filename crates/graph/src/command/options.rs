@@ -172,7 +172,7 @@ options! {
         "Programs such as a database, which are ready before it starts and end with it."
     CacheFolders cache_folders: Globs, keyed: false, not_with(Worker, "has its folder to itself"),
         not_with(Shared, "gives its inputs their times"),
-        "Folders such as `target`, which start as the step's last success left them. They may speed it up, and are never needed."
+        "Folders such as `target`, which start as an earlier success of the step left them. They may speed it up, and are never needed."
     SamePath same_path: Flag, keyed: true, not_with(Worker, "has its folder to itself"),
         "`true` gives the step the same absolute working folder and `HOME` on every engine, in every run with this cache."
     EmitWhen emit_when: EmitWhen, keyed: true,
@@ -190,4 +190,7 @@ options! {
     Mounted mounted: FileStream<Option<crate::Bodies>>, keyed: true,
         not_with(Worker, "has them for one attempt"), not_with(CacheFolders, "has inputs whose content is unknown"),
         "Like `files`, but read-only, and those from `s3://` are [fetched as it reads them](mounted-files.md)."
+    DependencyFolders dependency_folders: Globs, keyed: false, not_with(Worker, "has its folder to itself"),
+        not_with(Shared, "gives its inputs their times"), not_with(Mounted, "compares its inputs' content"),
+        "Like `cache_folders`, for those such as `node_modules` that hold nothing made from its sources. They stay when an input has gone."
 }

@@ -9,26 +9,26 @@ use std::time::{Duration, SystemTime};
 const CACHE: &str = ".offshoot/cache/results-1";
 
 /// Under one name, since folders are kept apart by program.
-fn start<'f>(folder: &'f Folder, body: &str, words: &str) -> Run<'f> {
+pub fn start<'f>(folder: &'f Folder, body: &str, words: &str) -> Run<'f> {
     folder.write("main.flow", format!("treatment main() {{\n{body}\n}}"));
     let scratch = if words.contains("--scratch") { "" } else { "--scratch near" };
     folder.start_file("main.flow", &format!("{words} {scratch}"))
 }
 
 /// What a script prints that is given `src/**` and keeps `target`, and its log.
-fn build(folder: &Folder, script: &str, words: &str) -> (String, String) {
+pub fn build(folder: &Folder, script: &str, words: &str) -> (String, String) {
     let call = format!(r#"sh('''{script}''', files: read_files("src/**"), cache_folders: ["target", "~/.tool"])"#);
     let ended = start(folder, &format!("{call} on engine() | stdout()"), words).succeeds();
     (ended.text().trim_end().into(), folder.ask(&format!("logs {}", ended.state)))
 }
 
 /// Puts this machine's copies aside as `left`, and takes up those that were put aside as `reached`, at the same path.
-fn change_machine(folder: &Folder, left: &str, reached: &str) {
+pub fn change_machine(folder: &Folder, left: &str, reached: &str) {
     fs::rename(folder.path("near"), folder.path(left)).unwrap();
     _ = fs::rename(folder.path(reached), folder.path("near"));
 }
 
-fn sources() -> Folder {
+pub fn sources() -> Folder {
     let folder = Folder::new();
     ["a", "b"].iter().for_each(|name| folder.write(&format!("src/{name}"), "first"));
     folder
@@ -40,7 +40,7 @@ fn write_long_ago(folder: &Folder, name: &str, content: &str) {
 }
 
 /// The number before a word of the log, as in `12 sent`.
-fn bytes(log: &str, word: &str) -> usize {
+pub fn bytes(log: &str, word: &str) -> usize {
     log.split_once(&format!(" {word}]"))
         .unwrap_or_else(|| panic!("{log}"))
         .0
@@ -52,7 +52,7 @@ fn bytes(log: &str, word: &str) -> usize {
 }
 
 /// Prints how many times it has run on these folders.
-const COUNT: &str = "mkdir -p target; echo >>target/runs; wc -l <target/runs";
+pub const COUNT: &str = "mkdir -p target; echo >>target/runs; wc -l <target/runs";
 
 #[test]
 fn another_machine_gets_every_kind_of_entry_and_then_only_what_changed() {
@@ -71,7 +71,8 @@ fn another_machine_gets_every_kind_of_entry_and_then_only_what_changed() {
     let (changed, log) = build(&folder, &format!("{change}\n{LIST}"), "");
     assert!(bytes(&log, "fetched") == 0 && bytes(&log, "sent") < 60_000, "{log}");
     change_machine(&folder, "second", "first");
-    let (near, log) = build(&folder, LIST, "");
+    // To a new command the latest version is the nearest.
+    let (near, log) = build(&folder, &format!("true\n{LIST}"), "");
     assert!(near == changed && bytes(&log, "fetched") < 60_000, "{near}\n{changed}\n{log}");
 }
 
@@ -125,7 +126,7 @@ fn another_argument_variable_or_secret_makes_every_input_newer_than_the_folders(
         [run("y", "x", "first"), run("y", "y", "first"), run("y", "y", "other")],
         ["built3", "built4", "built5"]
     );
-    assert_eq!([run("y", "y", "other"), run("x", "x", "first")], ["6", "built7"]);
+    assert_eq!([run("y", "y", "other"), run("x", "x", "first")], ["6", "3"]);
 }
 
 #[test]
@@ -225,8 +226,15 @@ fn a_damaged_or_missing_part_costs_one_build_from_nothing() {
 #[test]
 fn the_cache_and_the_machine_keep_to_the_limit() {
     let folder = sources();
-    let size =
-        |place: &str| folder.files(place).iter().map(|it| folder.read(&format!("{place}/{it}")).len()).sum::<usize>();
+    // The host's store has a limit of its own.
+    let size = |place: &str| {
+        folder
+            .files(place)
+            .iter()
+            .filter(|it| !it.starts_with("osb"))
+            .map(|it| folder.read(&format!("{place}/{it}")).len())
+            .sum::<usize>()
+    };
     let fill = |bytes: usize| format!("mkdir -p target; head -c {bytes} /dev/urandom >target/large");
     for scope in ["a", "a", "a", "b", "c", "d"] {
         build(&folder, &fill(2_000_000), &format!("--cache-limit 5MB --cache-scope {scope}"));

@@ -1,0 +1,135 @@
+//! `offshoot cache`: shows and removes entries.
+
+use crate::describe::size;
+use crate::error::{Error, Result};
+use offshoot_run::cache::{Catalogue, Entry, Label};
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+const EXAMPLES: &str = "Runs may use the cache meanwhile.
+
+Examples:
+  offshoot cache list
+  offshoot cache drop 3f9c2a7be01d
+  offshoot cache drop --cache s3://bucket/cache --scope pr-481";
+const HEADINGS: [&str; 9] = ["ID", "KIND", "SIZE", "USED", "TEAM", "SCOPE", "PROJECT", "PROGRAM", "STEP"];
+
+/// Show or remove cached results and folders
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+    /// A folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "DIR", global = true, default_value = offshoot_run::cache::DEFAULT)]
+    #[arg(value_parser = offshoot_run::cache::parse_place)]
+    cache: PathBuf,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Show entries, the last used first
+    List {
+        #[command(flatten)]
+        filter: Filter,
+        /// Print a JSON list
+        #[arg(long)]
+        json: bool,
+    },
+    /// Remove the entries that `list` would show
+    Drop {
+        #[command(flatten)]
+        filter: Filter,
+        /// Remove every entry
+        #[arg(long, conflicts_with = "Filter", required_unless_present = "Filter")]
+        all: bool,
+    },
+}
+
+#[derive(clap::Args)]
+struct Filter {
+    /// Only these entries
+    #[arg(value_name = "ID")]
+    ids: Vec<String>,
+    /// Only those of this team
+    #[arg(long, value_name = "NAME")]
+    team: Option<String>,
+    /// Only those of this --cache-scope
+    #[arg(long, value_name = "NAME", alias = "cache-scope")]
+    scope: Option<String>,
+    /// Only those of this --cache-project
+    #[arg(long, value_name = "NAME", alias = "cache-project")]
+    project: Option<String>,
+    /// Only those of the program with this file name
+    #[arg(long, value_name = "NAME")]
+    program: Option<String>,
+    /// Only those of this step, and of the steps and items in it
+    #[arg(long, value_name = "NAME")]
+    step: Option<String>,
+}
+
+impl Filter {
+    fn passes(&self, Entry { id, label, .. }: &Entry) -> bool {
+        let names = [
+            (&self.team, &label.team),
+            (&self.scope, &label.scope),
+            (&self.project, &label.project),
+            (&self.program, &label.program),
+        ];
+        let holds_step =
+            |step| label.step.strip_prefix(step).is_some_and(|it| it.is_empty() || it.starts_with(['/', '[']));
+        (self.ids.is_empty() || self.ids.contains(id))
+            && names.into_iter().all(|(wanted, name)| wanted.as_ref().is_none_or(|wanted| wanted == name))
+            && self.step.as_deref().is_none_or(holds_step)
+    }
+}
+
+pub fn run(Args { action, cache }: Args) -> Result {
+    let (Action::List { filter, .. } | Action::Drop { filter, .. }) = &action;
+    if !offshoot_graph::Location::is_object(offshoot_os::path_bytes(&cache)) && !cache.is_dir() {
+        return Err(Error::invalid(format!("there is no cache at `{}`. Name one with --cache", cache.display())));
+    }
+    let catalogue = Catalogue::at(&cache).map_err(Error::invalid)?;
+    let mut entries = catalogue.entries().map_err(Error::failed_to("read the cache"))?;
+    if let Some(id) = filter.ids.iter().find(|&id| !entries.iter().any(|entry| entry.id == *id)) {
+        return Err(Error::invalid(format!("the cache has no entry `{id}`. `offshoot cache list` shows their ids")));
+    }
+    entries.retain(|entry| filter.passes(entry));
+    crate::print(match action {
+        Action::List { json: true, .. } => format!("{:#}\n", serde_json::json!(entries)),
+        Action::List { .. } => table(&entries),
+        Action::Drop { .. } => {
+            let freed = catalogue.remove(&entries).map_err(Error::failed_to("remove from the cache"))?;
+            format!("Entries dropped: {}, which frees {}\n", entries.len(), size(freed))
+        }
+    })
+}
+
+/// Empty columns are left out.
+fn table(entries: &[Entry]) -> String {
+    let rows = Vec::from_iter(entries.iter().map(|Entry { id, kind, bytes, used, label }| {
+        let Label { team, scope, project, program, step } = label;
+        let kind = format!("{kind:?}").to_lowercase();
+        [id, &kind, &size(*bytes), &age(*used), team, scope, project, program, step]
+            .map(|it| it.replace(char::is_control, "?"))
+    }));
+    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().filter(|&most| most > 0);
+    let columns = Vec::from_iter((0..HEADINGS.len()).filter_map(|it| Some((it, width(it)?.max(HEADINGS[it].len())))));
+    let line = |row: &[String; 9]| {
+        let cells = Vec::from_iter(columns.iter().map(|&(column, width)| format!("{:width$}", row[column])));
+        format!("{}\n", cells.join("  ").trim_end())
+    };
+    if rows.is_empty() {
+        "No entries\n".into()
+    } else {
+        [&HEADINGS.map(String::from)].into_iter().chain(&rows).map(line).collect()
+    }
+}
+
+fn age(then: u64) -> String {
+    match SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().saturating_sub(then) / 60 {
+        minutes @ ..120 => format!("{minutes} min ago"),
+        minutes @ ..2880 => format!("{} h ago", minutes / 60),
+        minutes => format!("{} days ago", minutes / 1440),
+    }
+}

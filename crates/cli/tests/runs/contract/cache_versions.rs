@@ -1,0 +1,198 @@
+//! A cache that branches, pull requests and projects share, and `offshoot cache`.
+
+use super::cache_folders::{COUNT, build, bytes, change_machine, sources, start};
+use crate::seaweed::{put, with_bucket};
+use crate::support::tap::Tap;
+use crate::support::*;
+use serde_json::Value;
+use std::fs;
+
+/// Like `make`, it builds what is newer than its product, and never removes a product. It prints what it built, and then all.
+const MAKE: &str =
+    "mkdir -p target; for it in ?; do [ target/$it -nt $it ] || { sleep 0.02; cp $it target; printf $it; }; done
+    printf ' '; cat target/?";
+
+/// Makes `src` hold just these, each of which is a name of one letter and then more.
+fn check_out(folder: &Folder, files: &str) {
+    _ = fs::remove_dir_all(folder.path("src"));
+    files.split(' ').for_each(|file| folder.write(&format!("src/{}", &file[..1]), file));
+}
+
+fn make(folder: &Folder, files: &str, words: &str) -> (String, String) {
+    check_out(folder, files);
+    build(folder, MAKE, words)
+}
+
+fn list(folder: &Folder, words: &str) -> Vec<Value> {
+    serde_json::from_str(&folder.ask(&format!("cache list --json {words}"))).unwrap()
+}
+
+#[test]
+fn interleaved_branches_rebuild_only_their_own_changes_and_ship_no_removed_source() {
+    let folder = Folder::new();
+    for (files, printed) in [
+        ("a1 b1", "ab a1b1"),
+        ("a1 b1 c1", "c a1b1c1"),
+        ("a2 b1", "a a2b1"),
+        ("a1 b2 c1", "b a1b2c1"),
+        ("a2 b1 d1", "d a2b1d1"),
+        ("a2", "a a2"),
+        ("a1 b1", " a1b1"),
+    ] {
+        let (made, log) = make(&folder, files, "");
+        assert!(made == printed && (!log.contains("fetched") || bytes(&log, "fetched") == 0), "{files}: {made}\n{log}");
+    }
+    change_machine(&folder, "first", "second");
+    assert_eq!(make(&folder, "a1 b2 c2", "").0, "c a1b2c2");
+}
+
+#[test]
+fn damage_to_the_hosts_store_costs_only_a_fetch() {
+    let folder = Folder::new();
+    make(&folder, "a1", "");
+    for harm in [|path: &std::path::Path| fs::write(path, "wrong"), |path: &std::path::Path| fs::remove_file(path)] {
+        make(&folder, "a2", "");
+        let stored = folder.files("near").into_iter().filter(|name| name.starts_with("osb"));
+        stored.for_each(|name| harm(&folder.path(&format!("near/{name}"))).unwrap());
+        let (made, log) = make(&folder, "a1", "");
+        assert!(made == " a1" && bytes(&log, "fetched") > 0, "{made}\n{log}");
+    }
+}
+
+#[test]
+fn only_dependencies_stay_when_a_source_has_gone() {
+    const BODY: &str = r#"sh('''find . ~/.tool -type f -printf '%P\n' 2>/dev/null | sort | xargs || true
+            for it in target target/fetched modules modules/.cache ~/.tool; do mkdir -p "$it"; echo >"$it/x"; done''',
+        files: read_files("src/**"), cache_folders: ["target", "modules/.cache"],
+        dependency_folders: ["modules", "target/fetched", "~/.tool"]) on engine() | stdout()"#;
+    let folder = sources();
+    folder.write("src/modules/own", "an input");
+    assert_eq!(start(&folder, BODY, "").succeeds().text(), "a b modules/own\n");
+    fs::remove_dir_all(folder.path("src/modules")).unwrap();
+    assert_eq!(start(&folder, BODY, "").succeeds().text(), "a b modules/x target/fetched/x x\n");
+    fs::remove_file(folder.path("src/b")).unwrap();
+    change_machine(&folder, "first", "second");
+    assert_eq!(start(&folder, BODY, "").succeeds().text(), "a modules/x target/fetched/x x\n");
+}
+
+#[test]
+fn a_pull_request_starts_from_mains_folders_and_results_and_changes_neither() {
+    let folder = sources();
+    let script = format!("{COUNT}; test -e target/large || head -c 2000000 /dev/urandom >target/large");
+    let (main, request) = ("--cache-scope main", "--cache-scope pr --cache-from gone,main");
+    assert_eq!(build(&folder, &script, main).0, "1");
+    let (count, log) = build(&folder, &script, request);
+    assert!(count == "2" && log.contains("of the scope `main`") && bytes(&log, "sent") < 10_000, "{log}");
+    assert_eq!([request, main, "--cache-scope apart"].map(|words| build(&folder, &script, words).0), ["3", "2", "1"]);
+
+    let result = |(name, words): (&str, &str)| {
+        start(&folder, &format!(r#"sh("tally {name}", cache: true) | stdout()"#), words)
+            .succeeds()
+            .text()
+            .trim()
+            .to_owned()
+    };
+    assert_eq!([("old", main), ("old", request), ("new", request), ("new", main)].map(result), ["1", "1", "1", "2"]);
+}
+
+#[test]
+fn clones_of_one_repository_share_folders_and_other_projects_do_not() {
+    let folder = Folder::new();
+    let count = |project: &str, origin: &str, words: &str| {
+        let program = format!(r#"treatment main() {{ sh('''{COUNT}''', cache_folders: ["target"]) | stdout() }}"#);
+        folder.write(&format!("{project}/ci.flow"), program);
+        let set_up =
+            if origin.is_empty() { String::new() } else { format!("git init -q; git remote add origin {origin}") };
+        let script = format!("cd {project}\n{set_up}\n\"$0\" run ci.flow --cache ../cache --scratch ../near {words}");
+        let output = folder.command("sh").args(["-ec", &script]).arg(crate::places::binary()).output().unwrap();
+        String::from_utf8(output.stdout).unwrap().trim().to_owned()
+    };
+    assert_eq!([count("a", "", ""), count("b", "", ""), count("a", "", "")], ["1", "1", "2"]);
+    assert_eq!([count("a", "", "--cache-project one"), count("b", "", "--cache-project one")], ["1", "2"]);
+    let clones =
+        [("c", "git@git.invalid:x.git"), ("d", "https://ci:token@git.invalid/x"), ("e", "git@git.invalid:y.git")];
+    assert_eq!(clones.map(|(project, origin)| count(project, origin, "")), ["1", "2", "1"]);
+    assert_eq!(list(&folder, "--cache cache --project git.invalid/x").len(), 1);
+}
+
+#[test]
+fn entries_are_listed_and_dropped_without_harm_to_those_that_share_their_content() {
+    let folder = Folder::new();
+    make(&folder, "a1", "--cache-scope main");
+    make(&folder, "a1", "--cache-scope pr --cache-from main");
+    start(&folder, "let said = sh(\"echo it\", cache: true)\nsaid | stdout()", "").succeeds();
+    for old in ["0".repeat(64), "folders-1-ab.manifest".into(), "folders-1-ab.cd".into()] {
+        folder.write(&format!(".offshoot/cache/results-1/{old}"), "of an earlier release");
+    }
+    let counts = || {
+        let entries = list(&folder, "");
+        ["result", "folders", "unusable"].map(|kind| entries.iter().filter(|it| it["kind"] == kind).count())
+    };
+    assert_eq!(counts(), [1, 2, 2]);
+    let id = list(&folder, "--step said")[0]["id"].as_str().unwrap().to_owned();
+    assert!(folder.ask("cache list").lines().any(|line| line.starts_with(&id) && line.ends_with("said/sh")));
+    for words in ["cache drop", "cache drop 123", "cache drop --all --scope pr", "cache list --cache nowhere"] {
+        let refused = folder.command(&crate::places::binary()).args(words.split(' ')).output().unwrap();
+        assert_eq!(refused.status.code(), Some(2), "{words}");
+    }
+
+    folder.ask(&format!("cache drop {id}"));
+    folder.ask("cache drop --scope main");
+    assert_eq!(counts(), [0, 1, 2]);
+    change_machine(&folder, "first", "second");
+    assert_eq!(["pr", "main"].map(|scope| make(&folder, "a1", &format!("--cache-scope {scope}")).0), [" a1", "a a1"]);
+    folder.ask("cache drop --all");
+    assert_eq!(counts(), [0, 0, 0]);
+    assert!(!folder.files(".offshoot/cache").iter().any(|name| name.contains("folders-")));
+}
+
+/// Gives what it printed, and how many bytes the root and the other engines swapped with the bucket.
+fn run_tapped(folder: &Folder, body: &str, others_bytes_max: usize) -> (String, usize, usize) {
+    folder.write("main.flow", format!("treatment main() {{\n{body}\n}}"));
+    let (tap, mut command) = (Tap::start(others_bytes_max), folder.command(&crate::places::binary()));
+    command.args("run main.flow --timeout 2m --scratch near --cache".split(' '));
+    command.arg(format!("s3://test/tapped-{}", blake3::hash(folder.root().as_os_str().as_encoded_bytes())));
+    let output = command.env("AWS_ENDPOINT_URL", &tap.endpoint).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    (String::from_utf8(output.stdout).unwrap(), tap.root.total(), tap.others.total())
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn folders_in_a_bucket_cross_the_root_only_for_an_engine_that_it_refuses() {
+    const BODY: &str = r#"sh('''mkdir -p t; test -e t/large || head -c 4M /dev/urandom >t/large; cksum t/large''',
+        cache_folders: ["t"]) on engine() | stdout()"#;
+    with_bucket(|| {
+        put("first", b"write");
+        for allowed in [usize::MAX, 0] {
+            let folder = Folder::new();
+            let [first, second] = ["first", "second"].map(|name| {
+                let (printed, root, others) = run_tapped(&folder, BODY, allowed);
+                let (carrier, bystander) = if allowed == 0 { (root, others) } else { (others, root) };
+                assert!(carrier >= 4 * MIB && bystander < MIB / 4, "{root} and {others}");
+                change_machine(&folder, name, "new");
+                printed
+            });
+            assert_eq!(first, second);
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_hit_in_a_bucket_fetches_only_the_chunks_that_the_host_lacks() {
+    with_bucket(|| {
+        put("first", b"write");
+        let folder = Folder::new();
+        let hit = |name: &str| {
+            let body = format!(r#"sh("seq 1000000; tally {name}", cache: true) | stdout()"#);
+            let (printed, root, _) = run_tapped(&folder, &body, 0);
+            assert!(printed.lines().map(|line| line.parse::<u32>().unwrap()).eq((1..=1_000_000).chain([1])));
+            root / MIB
+        };
+        assert_eq!(["a", "a", "a", "b", "b"].map(hit), [6, 6, 0, 6, 0]);
+        let stored = folder.files("near").into_iter().filter(|name| name.starts_with("osb"));
+        stored.for_each(|name| folder.write(&format!("near/{name}"), "wrong"));
+        assert_eq!(["a", "a"].map(hit), [6, 0]);
+    });
+}
