@@ -38,6 +38,7 @@ _CHANGED_AFTER = {
         "an engine's `memory` or `disk`": [r"\b(memory|disk)\s*:"],
         "a named pool whose settings wait for a step": [r"\blet \w+ = pool\([^)]*\|"],
         "`parse_csv`": [r"\bparse_csv\b"],
+        "an `each` with `after`": [r"\bafter: \w+ =>"],
         "a command with an input inside a `try`, beside `stdin()` or `live`": [r"\btry \{", r"\bstdin\(|\blive:"],
     },
 }

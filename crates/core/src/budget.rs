@@ -85,6 +85,9 @@ pub(crate) struct Budget {
     held_bytes_max: u64,
     /// The bookkeeping of running graphs.
     pub frames: Account,
+    /// What linked items take when they aren't running. Running fewer at once wouldn't free it, so it only scales the
+    /// limits of the rest.
+    pub tables: Account,
     /// Values, and what built-ins can't do without.
     pub held: Account,
     /// What can go to disk when asked.
@@ -99,7 +102,7 @@ pub(crate) struct Budget {
 
 impl Budget {
     pub fn new(limits: &Limits, checkpoints: Account) -> Self {
-        let (frames, held, sheddable, working, promised) = Default::default();
+        let (frames, tables, held, sheddable, working, promised) = Default::default();
         let Limits { resident_bytes, buffer_bytes, work_bytes, held_bytes_max, .. } = *limits;
         Self {
             resident_bytes,
@@ -108,6 +111,7 @@ impl Budget {
             work_bytes,
             held_bytes_max,
             frames,
+            tables,
             held,
             sheddable,
             working,
@@ -125,7 +129,7 @@ impl Budget {
 
     /// What can't be freed on request.
     pub fn kept_bytes(&self) -> u64 {
-        self.frames.bytes() + self.held.bytes()
+        self.frames.bytes() + self.held.bytes() + self.tables.bytes()
     }
 
     /// All but the streams.
@@ -136,18 +140,30 @@ impl Budget {
     /// Each level of first items gets half of what the one around it left, so no `each` can starve one in its head.
     fn limit(&self, rank: Rank) -> u64 {
         let later_max = self.work_bytes + self.work_bytes / 2;
-        match rank {
+        self.beside_tables(match rank {
             Rank::Oldest => self.held_bytes_max,
             Rank::InTheWay => later_max.midpoint(self.held_bytes_max),
             Rank::Later { firsts } => later_max - (self.work_bytes / 2).unbounded_shr(firsts),
+        })
+    }
+
+    fn beside_tables(&self, limit: u64) -> u64 {
+        match self.tables.bytes().min(self.held_bytes_max) {
+            0 => limit,
+            tables => limit - (u128::from(limit) * u128::from(tables) / u128::from(self.held_bytes_max)) as u64,
         }
+    }
+
+    /// Whether linked items should give up what they keep only in case of a loss.
+    pub fn is_short_of_tables(&self) -> bool {
+        self.tables.bytes() > self.work_bytes
     }
 
     /// What streams hold beyond their buffer, since a value is never cut, holds later work back too.
     pub fn may_keep(&self, bytes: u64, rank: Rank, stream_bytes: u64) -> bool {
         let excess = (stream_bytes + self.shortfall_bytes).saturating_sub(self.buffer_bytes);
         let excess = if rank == Rank::Oldest { 0 } else { excess };
-        self.kept_bytes() + excess + bytes <= self.limit(rank)
+        self.frames.bytes() + self.held.bytes() + excess + bytes <= self.limit(rank)
     }
 
     /// Items stop at half of the limit, which leaves room for what they will hold.
@@ -157,7 +173,7 @@ impl Budget {
 
     /// Whether finished work should give its frames up.
     pub fn is_short_of_frames(&self) -> bool {
-        self.frames.bytes() > self.work_bytes / 4
+        self.frames.bytes() > self.beside_tables(self.work_bytes / 4)
     }
 
     /// Steps always have a small share, however much is kept.

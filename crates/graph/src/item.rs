@@ -108,6 +108,12 @@ pub fn take(batch: &mut Bytes) -> Value {
     }
 }
 
+/// Takes what precedes the items of a list or the fields of a record, and gives their number.
+pub fn take_prefix(batch: &mut &[u8]) -> usize {
+    batch.advance(1);
+    take_count(batch)
+}
+
 #[inline(always)]
 fn take_count(batch: &mut impl Buf) -> usize {
     let count = batch.get_u64_le();

@@ -90,6 +90,8 @@ const CHANGES: &[Change] = &[
         is_used: |run| run.mentions(&["<(", ">("]) && run.mentions(&["coproc", "expand_aliases"]),
     },
     Change { since: Release::V0_3, what: "`image`", is_used: |run| run.asks_for("image", |needs| &needs.image) },
+    // It has one step fewer, and stored checkpoints go by the steps' numbers.
+    Change { since: Release::V0_3, what: "an `each` with `after`", is_used: |run| run.calls(&[Hidden::Order.name()]) },
     // Such settings are saved, and have gained `arch`.
     Change {
         since: Release::V0_3,

@@ -1,91 +1,192 @@
 //! Puts the items of an `each` with `after` in an order in which none comes before one that it waits for.
 
-use super::listing::fill;
 use crate::Entry;
-use crate::support::{Encoding, source};
-use offshoot_graph::{Value, View};
-use offshoot_treatment::{Cost, Fails, Fault, Reads, Takes};
-use std::collections::{BTreeMap, BTreeSet};
+use crate::support::{Stage, drive, emit, room};
+use bytes::Bytes;
+use offshoot_graph::{View, item};
+use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Takes};
+use std::collections::HashMap;
 
 pub const ORDER: Entry = Entry {
-    signature: "_order<T>(entries: List<{ after: List<String>, item: T, label: String }>) -> Stream<{ after: List<Int>, item: T }>",
+    signature: "_order<T>(entries: Stream<{ after: List<String>, item: T, label: String }>) -> Stream<{ after: List<Int>, item: T }>",
     doc: "Each item, preceded by those that it names and that haven't come yet, with their places in this stream.",
     cost: Cost::Heavy,
     fails: Fails::OnInput,
     takes: Takes::Declared,
     reads: Reads::All,
-    start: |start| {
-        let (items, to) = (order(start.args[0].as_slice())?, Encoding::of_values(start.output)?);
-        source(start, items.len() as u64, move |left, out| {
-            fill(items[left.start as usize..].iter().map(View::from), to, out)
-        })
-    },
+    start: |start| drive(start, Order::default()),
 };
 
-#[derive(Clone, Copy)]
-enum Visit {
-    NotYet,
-    Open,
-    Placed(i64),
+/// What sorting takes at most, for each entry and for each name in one.
+const ENTRY_BYTES: usize = 112;
+const NAME_BYTES: usize = size_of::<usize>();
+
+/// Entries stay encoded, since a graph may have a million.
+#[derive(Default)]
+struct Order {
+    entries: Vec<u8>,
+    starts: Vec<usize>,
+    name_count: usize,
+    graph: Graph,
+    /// By entry.
+    places: Vec<usize>,
+    /// The entries that it has yet to give, with the next one last.
+    unsent: Vec<usize>,
 }
 
-fn label(entry: &Value) -> &Value {
-    &entry.as_slice()[2]
-}
+/// Stand for places, before an entry is reached and while those that it names are placed.
+const UNSEEN: usize = usize::MAX;
+const OPEN: usize = usize::MAX - 1;
 
 /// For each entry, those that it names, once each.
-fn resolve(entries: &[Value]) -> Result<Vec<Vec<usize>>, Fault> {
-    let mut places = BTreeMap::new();
-    for (at, label) in entries.iter().map(label).enumerate() {
-        if places.insert(label.as_bytes(), at).is_some() {
-            return Err(Fault::Failed(format!("two items have the label {:?}", label.to_text())));
-        }
-    }
-    let named_by = |entry: &Value| {
-        let find = |name: &Value| {
-            places.get(name.as_bytes()).copied().ok_or_else(|| {
-                let (own, name) = (label(entry).to_text(), name.to_text());
-                Fault::Failed(format!("{own:?} comes after {name:?}, but no item has that label"))
-            })
-        };
-        let mut named = entry.as_slice()[0].as_slice().iter().map(find).collect::<Result<Vec<_>, _>>()?;
-        let mut seen = BTreeSet::new();
-        named.retain(|&at| seen.insert(at));
-        Ok(named)
-    };
-    entries.iter().map(named_by).collect()
+#[derive(Default)]
+struct Graph {
+    named: Vec<usize>,
+    bounds: Vec<usize>,
 }
 
-fn order(entries: &[Value]) -> Result<Vec<Value>, Fault> {
-    let (named, mut visits, mut ordered) = (resolve(entries)?, vec![Visit::NotYet; entries.len()], Vec::new());
-    for first in 0..entries.len() {
-        // Each entry on the way, with the places of those that it names and that have been placed.
-        let mut way = Vec::from_iter(matches!(visits[first], Visit::NotYet).then_some((first, Vec::new())));
-        while let Some((at, places)) = way.last_mut() {
-            visits[*at] = Visit::Open;
-            match named[*at].get(places.len()).map(|&next| (next, visits[next])) {
-                Some((_, Visit::Placed(place))) => places.push(Value::Int(place)),
-                Some((next, Visit::NotYet)) => way.push((next, Vec::new())),
-                Some((next, Visit::Open)) => {
-                    let cycle = way.iter().map(|(at, _)| *at).skip_while(|&at| at != next).chain([next]);
-                    let cycle: Vec<_> = cycle.map(|at| format!("{:?}", label(&entries[at]).to_text())).collect();
-                    return Err(Fault::Failed(format!("items wait for one another: {}", cycle.join(" after "))));
-                }
-                None => {
-                    visits[*at] = Visit::Placed(ordered.len() as i64);
-                    let fields = [Value::List(std::mem::take(places).into()), entries[*at].as_slice()[1].clone()];
-                    ordered.push(Value::Record(fields.into()));
-                    way.pop();
+impl Graph {
+    fn named_by(&self, entry: usize) -> &[usize] {
+        &self.named[self.bounds[entry]..self.bounds[entry + 1]]
+    }
+}
+
+struct Fields<'a> {
+    /// Encoded strings.
+    names: &'a [u8],
+    name_count: usize,
+    item: &'a [u8],
+    label: &'a [u8],
+}
+
+fn take_entry<'a>(rest: &mut &'a [u8]) -> Fields<'a> {
+    item::take_prefix(rest);
+    let mut names = item::take_encoded(rest);
+    let name_count = item::take_prefix(&mut names);
+    Fields { names, name_count, item: item::take_encoded(rest), label: item::take_string(rest) }
+}
+
+fn quoted(label: &[u8]) -> String {
+    format!("{:?}", String::from_utf8_lossy(label))
+}
+
+impl Order {
+    fn entry(&self, at: usize) -> Fields<'_> {
+        take_entry(&mut &self.entries[self.starts[at]..])
+    }
+
+    fn resolve(&self) -> Result<Graph, Fault> {
+        let count = self.starts.len();
+        let mut by_label = HashMap::with_capacity(count);
+        for (at, label) in (0..count).map(|at| (at, self.entry(at).label)) {
+            if by_label.insert(label, at).is_some() {
+                return Err(Fault::Failed(format!("two items have the label {}", quoted(label))));
+            }
+        }
+        let mut graph = Graph { named: Vec::with_capacity(self.name_count), bounds: vec![0; count + 1] };
+        let mut last_named_by = vec![usize::MAX; count];
+        for at in 0..count {
+            let Fields { mut names, label, .. } = self.entry(at);
+            while !names.is_empty() {
+                let name = item::take_string(&mut names);
+                let Some(&named) = by_label.get(name) else {
+                    let (own, name) = (quoted(label), quoted(name));
+                    return Err(Fault::Failed(format!("{own} comes after {name}, but no item has that label")));
+                };
+                graph.named.extend((std::mem::replace(&mut last_named_by[named], at) != at).then_some(named));
+            }
+            graph.bounds[at + 1] = graph.named.len();
+        }
+        Ok(graph)
+    }
+
+    fn sort(&mut self) -> Result<(), Fault> {
+        let (graph, count) = (self.resolve()?, self.starts.len());
+        let (mut places, mut ordered) = (vec![UNSEEN; count], Vec::with_capacity(count));
+        // Each entry on the way, with how many of those that it names have been placed.
+        let mut way = Vec::new();
+        for first in 0..count {
+            way.extend((places[first] == UNSEEN).then_some((first, 0)));
+            while let Some((at, placed)) = way.last_mut() {
+                places[*at] = OPEN;
+                match graph.named_by(*at).get(*placed).map(|&next| (next, places[next])) {
+                    Some((next, UNSEEN)) => way.push((next, 0)),
+                    Some((next, OPEN)) => {
+                        let cycle = way.iter().map(|(at, _)| *at).skip_while(|&at| at != next).chain([next]);
+                        let cycle: Vec<_> = cycle.map(|at| quoted(self.entry(at).label)).collect();
+                        return Err(Fault::Failed(format!("items wait for one another: {}", cycle.join(" after "))));
+                    }
+                    Some(_) => *placed += 1,
+                    None => {
+                        places[*at] = ordered.len();
+                        ordered.push(*at);
+                        way.pop();
+                    }
                 }
             }
         }
+        ordered.reverse();
+        (self.graph, self.places, self.unsent) = (graph, places, ordered);
+        Ok(())
     }
-    Ok(ordered)
+}
+
+impl Stage for Order {
+    type State = ();
+    const MAY_HOLD_MUCH: bool = true;
+
+    fn feed(&mut self, data: &mut Bytes, _: &mut Output) -> Result<(), Fault> {
+        let mut rest = &std::mem::take(data)[..];
+        self.entries.extend_from_slice(rest);
+        while !rest.is_empty() {
+            self.starts.push(self.entries.len() - rest.len());
+            self.name_count += take_entry(&mut rest).name_count;
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, _: &mut Output) -> Result<(), Fault> {
+        self.sort()
+    }
+
+    fn has_backlog(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    fn flush(&mut self, out: &mut Output) -> Result<(), Fault> {
+        let mut batch = Vec::new();
+        while batch.len() < room(out)
+            && let Some(at) = self.unsent.pop()
+        {
+            let named = self.graph.named_by(at);
+            item::put_record_prefix(2, &mut batch);
+            item::put_list_prefix(named.len(), &mut batch);
+            named.iter().for_each(|&it| item::put_view(View::Int(self.places[it] as i64), &mut batch));
+            batch.extend_from_slice(self.entry(at).item);
+        }
+        emit(batch, out);
+        Ok(())
+    }
+
+    fn memory(&self, input_bytes: usize) -> Memory {
+        let for_sorting = self.starts.len() * ENTRY_BYTES + self.name_count * NAME_BYTES;
+        let (length, capacity) = (self.entries.len() + input_bytes, self.entries.capacity());
+        // The shortest entry has 20 bytes, and the shortest name one.
+        let growth = input_bytes * NAME_BYTES + if length > capacity { length.max(2 * capacity) } else { 0 };
+        Memory { held: capacity + for_sorting, growth, ..Memory::default() }
+    }
+
+    fn save(&self) -> Option<()> {
+        self.entries.is_empty().then_some(())
+    }
+
+    fn restore(&mut self, (): ()) {}
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use offshoot_graph::Value;
 
     /// From `label:after,after`, gives `label:place,place`.
     fn ordered(lines: &str) -> Result<String, String> {
@@ -94,12 +195,18 @@ mod tests {
             let after = after.split(',').filter(|name| !name.is_empty()).map(Value::string).collect();
             Value::Record([Value::List(after), Value::string(label), Value::string(label)].into())
         };
-        let line = |item: &Value| {
+        let line = |item: Value| {
             let places: Vec<_> = item.as_slice()[0].as_slice().iter().map(|it| it.as_int().to_string()).collect();
             format!("{}:{}", item.as_slice()[1].to_text(), places.join(","))
         };
-        match order(&lines.split(' ').map(entry).collect::<Vec<_>>()) {
-            Ok(items) => Ok(items.iter().map(line).collect::<Vec<_>>().join(" ")),
+        let (mut order, out) = (Order::default(), &mut Output::new(usize::MAX));
+        lines.split(' ').for_each(|line| order.feed(&mut item::to_bytes(&entry(line)), out).unwrap());
+        match order.finish(out).and_then(|()| order.flush(out)) {
+            Ok(()) => {
+                let mut rest = out.pieces[0].parts().1.clone();
+                let items = std::iter::from_fn(|| (!rest.is_empty()).then(|| item::take(&mut rest)));
+                Ok(items.map(line).collect::<Vec<_>>().join(" "))
+            }
             Err(Fault::Failed(why)) => Err(why),
             Err(other) => panic!("{other:?}"),
         }

@@ -112,9 +112,11 @@ fn over_kept_files(files: &Stream, ints: &Stream, random: &mut Rng) -> Vec<Call>
 }
 
 /// Entries for `_order` that each name the next. The last names the first this many times.
-fn chain_of_items(count: i64, cycles: usize) -> Value {
+fn chain_of_items(count: i64, cycles: usize) -> Stream {
     let after = |n| if n < count { vec![text(format!("{}", n + 1))] } else { vec![text("0"); cycles] };
-    list((0..=count).map(|n| record([list(after(n)), int(n), text(format!("{n}"))])))
+    let fields = [("after", Type::List(Type::String.into())), ("item", Type::Int), ("label", Type::String)];
+    let shape = Shape::Stream(Type::Record(fields.map(|(name, ty)| (name.into(), ty)).into()));
+    Stream::of_items(shape, (0..=count).map(|n| record([list(after(n)), int(n), text(format!("{n}"))])))
 }
 
 fn sparse_file(random: &mut Rng) -> Stream {
@@ -148,7 +150,7 @@ fn calls(random: &mut Rng) -> Vec<Call> {
         builtin("_failure", [], OTHER).arg(text("why")),
         builtin("_evaluate", [], Shape::Block(Type::Bool)).arg(size.clone()).lambda(Var(0)),
         builtin("_starts", [], Shape::Block(Type::Bool)).arg(size.clone()).arg(text("chunks")),
-        builtin("_order", [], OTHER).arg(chain_of_items(random.i64(1..300), 0)),
+        builtin("_order", [&chain_of_items(random.i64(1..300), 0)], OTHER),
         builtin("_whole_files", [&files], FILES).limit(1000),
         builtin("flatten", [&lists], INTS),
         builtin("_widen", [&data], INTS),
@@ -259,7 +261,7 @@ fn calls_that_may_fail(random: &mut Rng) -> Vec<Call> {
         builtin("first", [&Stream::of_items(INTS, [])], Shape::Block(Type::Int)),
         builtin("_evaluate", [], Shape::Block(Type::Bool)).arg(int(0)).lambda(share(0)),
         builtin("_starts", [], Shape::Block(Type::Bool)).arg(int(256)).arg(text("xor")),
-        builtin("_order", [], OTHER).arg(chain_of_items(9, 1)),
+        builtin("_order", [&chain_of_items(9, 1)], OTHER),
         builtin("_verdict", [&Stream::of_bytes(br#"{"Err":"refused"}"#.to_vec())], Shape::Block(Type::String)),
         builtin("sort_by", [&ints], INTS).lambda(share(0)),
         builtin("group_by", [&ints], OTHER).lambda(share(0)),

@@ -41,6 +41,7 @@ pub(crate) struct CheckpointStore {
     /// The last path that was searched from, and the first entry after it. Items that start in order fall in between.
     gap: RefCell<Option<(Path, Option<Path>)>>,
     account: Account,
+    archive: Archive,
 }
 
 fn under(prefix: &[u64]) -> Range<Path> {
@@ -50,13 +51,17 @@ fn under(prefix: &[u64]) -> Range<Path> {
 impl CheckpointStore {
     pub fn new(limits: &Limits, archive: Archive) -> Self {
         let account = Account::default();
-        let entries = Leaves::new(account.charge(0), limits.work_bytes / 4, archive).into();
-        Self { entries, spared_below: BTreeMap::new(), gap: None.into(), account }
+        let entries = Leaves::new(account.charge(0), limits.work_bytes / 4, archive.clone()).into();
+        Self { entries, spared_below: BTreeMap::new(), gap: None.into(), account, archive }
     }
 
     /// What it has in memory.
     pub fn account(&self) -> Account {
         self.account.clone()
+    }
+
+    pub fn archive(&self) -> Archive {
+        self.archive.clone()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -9,10 +9,12 @@ mod joining;
 mod lead;
 mod lingering;
 mod linking;
+mod opening;
 mod parking;
 mod settling;
 mod splitting;
 mod stopping;
+mod stowage;
 
 use super::provenance::as_state;
 use super::{FrameId, NodeId, State};
@@ -33,8 +35,9 @@ pub(crate) struct Each {
     pub body: PlanId,
     width: u64,
     args: Vec<Value>,
-    /// The number of the first of `items`.
+    /// The number of the first item that isn't joined.
     head: u64,
+    /// Those from the head on, unless they are linked.
     items: VecDeque<Item>,
     /// The items just before the head.
     lingering: VecDeque<lingering::Joined>,
@@ -92,6 +95,19 @@ pub(crate) struct Each {
 }
 
 impl Each {
+    /// The number after that of the last item so far.
+    fn end(&self) -> u64 {
+        self.links.as_ref().map_or(self.head + self.items.len() as u64, |links| links.all.len() as u64)
+    }
+
+    /// One that isn't joined, or a linked one that is open.
+    fn item(&self, number: u64) -> Option<&Item> {
+        match &self.links {
+            Some(links) => links.open.get(&number).map(|open| &open.item),
+            None => self.items.get(number.checked_sub(self.head)? as usize),
+        }
+    }
+
     /// Whether a joined item met a failure. Checkpoints don't record that, so there are none from then on.
     fn has_failed(&self) -> bool {
         let failed = self.ends.iter().any(|end| end.is_failure()) || !self.uncaught.is_none();
@@ -105,7 +121,7 @@ fn head_of(checkpoint: &Checkpoint) -> u64 {
 }
 
 struct Item {
-    /// Where it begins in the stream of items.
+    /// Where it begins in the stream of items, unless it is linked.
     start: Pos,
     /// Only a linked item may have none.
     frame: Option<FrameId>,
@@ -131,6 +147,15 @@ impl Execution {
         each
     }
 
+    /// One that isn't joined, or any linked one.
+    fn item(&mut self, id: NodeId, number: u64) -> &mut Item {
+        if self.is_linked(id) {
+            return &mut self.open(id, number).item;
+        }
+        let each = self.each(id);
+        &mut each.items[(number - each.head) as usize]
+    }
+
     pub(super) fn items_reader(&self, id: NodeId) -> ReaderId {
         self.nodes[id].inputs()[0]
     }
@@ -148,6 +173,7 @@ impl Execution {
         });
         let keepers = keepers.collect();
         let stamp = self.new_stamp(id);
+        let links = self.nodes[id].step().node.output_for_items().map(|_| self.new_links());
         let node = &mut self.nodes[id];
         let (head, joined) = node.checkpoints.last().and_then(|last| last.joined_items()).unwrap_or_default();
         node.state = State::Each(Box::new(Each {
@@ -183,14 +209,14 @@ impl Execution {
             joined,
             firm: 0,
             failed_item: None,
-            links: node.step().node.output_for_items().map(|_| Box::default()),
+            links,
         }));
         self.run_each(id);
     }
 
     pub(super) fn halt_each(&mut self, id: NodeId, each: Each) {
         self.lingering_eaches.remove(&id);
-        each.links.into_iter().for_each(|links| self.drop_links(*links));
+        each.links.into_iter().for_each(|links| self.drop_links(id, *links));
         // The last first, or a queued item would get the turn of the one before it.
         let items = each.lingering.into_iter().map(|joined| joined.item).chain(each.items);
         items.rev().for_each(|item| self.drop_item(id, item));
@@ -244,7 +270,7 @@ impl Execution {
         }
         self.split_items(id);
         let each = self.each(id);
-        if each.exhausted && each.items.is_empty() {
+        if each.exhausted && each.head == each.end() {
             self.finish_each(id);
         } else if each.exhausted {
             self.limit_pools(id);
@@ -274,20 +300,19 @@ impl Execution {
             self.renew_stamp(id);
         }
         let runs_once = self.nodes[id].step().contents.has(Contents::ONCE);
+        let (runs, item) = (done.is_none(), self.item(id, number));
+        let (ran, body) = (std::mem::replace(&mut item.done, done).is_none(), item.body);
         let each = self.each(id);
-        let item = &mut each.items[(number - each.head) as usize];
-        each.running = each.running + u64::from(done.is_none()) - u64::from(item.done.is_none());
-        item.done = done;
+        each.running = each.running + u64::from(runs) - u64::from(ran);
         each.parking.remove(number);
         if each.links.is_some() {
             self.note_linked_item_done(id, number);
         }
         let each = self.each(id);
-        let item = &each.items[(number - each.head) as usize];
         // What a finished item read needn't be kept any longer.
-        let body = item.body.filter(|_| !runs_once && each.rereads == 0);
+        let body = body.filter(|_| !runs_once && each.rereads == 0);
         let State::Each(each) = &self.nodes[id].state else { unreachable!("it is a running each") };
-        if let Some(body) = body.filter(|_| !self.is_item_at_risk(&each.items[(number - each.head) as usize])) {
+        if let Some(body) = body.filter(|_| each.item(number).is_some_and(|it| !self.is_item_at_risk(it))) {
             self.streams.set_retained(body, false);
         }
         self.move_front(id, number);
@@ -308,8 +333,11 @@ impl Execution {
     fn move_front(&mut self, id: NodeId, changed: u64) {
         let each = self.each(id);
         let (before, from) = (each.front, each.front.min(changed).max(each.head));
-        let done = each.items.range((from - each.head) as usize..).take_while(|item| item.done.is_some());
-        let front = from + done.count() as u64;
+        let done = match &each.links {
+            Some(links) => links.all[from as usize..].iter().take_while(|link| link.is_done).count(),
+            None => each.items.range((from - each.head) as usize..).take_while(|item| item.done.is_some()).count(),
+        };
+        let front = from + done as u64;
         each.front = front;
         if front != before && each.links.is_none() {
             self.set_eager(id, before, before > front);
@@ -355,7 +383,7 @@ impl Execution {
     /// The stream that an item reads its file's body from.
     pub(super) fn body_of(&self, id: NodeId, number: u64) -> Option<StreamId> {
         let State::Each(each) = &self.nodes[id].state else { return None };
-        each.items.get(number.checked_sub(each.head)? as usize)?.body
+        each.item(number).filter(|_| number >= each.head)?.body
     }
 
     /// Whether no item before this one is unfinished.
@@ -421,7 +449,7 @@ impl Execution {
     /// again.
     pub(super) fn forget_items(&self, id: NodeId) -> Option<Update> {
         let State::Each(each) = &self.nodes[id].state else { return None };
-        let first_kept = each.head - each.lingering.len() as u64;
+        let first_kept = each.first_kept();
         let below = if each.has_failed() { each.checkpointed.min(first_kept) } else { first_kept };
         (below > 0 && !self.remembers_items(id)).then(|| Update::ForgetItems { each: self.body_path(id), below })
     }

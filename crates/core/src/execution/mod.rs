@@ -290,7 +290,7 @@ impl Execution {
         if cfg!(debug_assertions) && self.frames.is_empty() {
             let maps = [self.nodes.len(), self.producers.len(), self.consumers.len(), self.hand_offs.len()];
             let work = [self.guests.len(), self.lanes.len(), self.commands.nodes().len(), self.commits.len()];
-            assert_eq!((maps, work, self.budget.frames.bytes()), ([0; 4], [0; 4], 0));
+            assert_eq!((maps, work, self.budget.frames.bytes() + self.budget.tables.bytes()), ([0; 4], [0; 4], 0));
             assert!(self.outbox.is_root() || self.checkpoints.is_empty());
             assert!(self.lingering_eaches.is_empty() && self.freezes.is_empty() && !self.commands.is_masking());
             self.streams.assert_no_leftovers();

@@ -26,6 +26,7 @@ mod shelf;
 mod spares;
 mod spool;
 mod stalls;
+mod stowing;
 mod stream;
 mod validation;
 mod windows;

@@ -24,9 +24,10 @@ const OVERFLOW_PATIENCE: Duration = Duration::from_secs(2);
 /// may only come once the readers that are starved have finished and freed their places.
 const BUSY_PATIENCE: Duration = Duration::from_secs(30);
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct Stall {
     /// Whether it is among the engine's blocked streams.
+    #[serde(skip)]
     listed: bool,
     /// The hindmost reader's offset at the last tick.
     pin: Option<u64>,

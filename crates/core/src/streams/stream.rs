@@ -1,4 +1,4 @@
-//! What is known of one stream, and of one of its readers.
+//! What is known of one stream, and of one of its readers. They are serialized only for [`super::stowing`].
 
 use super::buffer::Buffer;
 use super::receiving::Inbound;
@@ -10,6 +10,7 @@ use crate::Time;
 use crate::checkpoints::{End, Marks, Pos};
 use crate::plan::{Contents, Wire};
 use offshoot_graph::{Shape, Type};
+use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -17,7 +18,7 @@ use std::sync::Arc;
 const TINY_BLOCK_BYTES: u64 = 16;
 
 /// What it takes to make a stream's data again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Remaking {
     Cheap,
     /// A command runs again.
@@ -27,7 +28,7 @@ pub(crate) enum Remaking {
 }
 
 /// What has come of keeping a stream for a reader that had to give up its engine.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Deposit {
     None,
     Kept,
@@ -37,16 +38,20 @@ pub(super) enum Deposit {
     Missed,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Stream {
+    #[serde(skip, default = "any_shape")]
     pub shape: Arc<Shape>,
+    #[serde(skip)]
     pub inbound: Option<Box<Inbound>>,
+    #[serde(skip)]
     pub readers: Vec<ReaderId>,
     /// After all that has been produced.
     pub head: Pos,
     /// Whether `head` is only what a reader claims, until the producer on another engine confirms it.
     pub presumed: bool,
     /// Its positions are bare: they get their stamps from `marks` as they are given out.
+    #[serde(skip)]
     pub buffer: Buffer,
     pub marks: Marks,
     /// Where items of an `each` ended, in order: readers checkpoint there, so that their checkpoints line up.
@@ -94,6 +99,7 @@ pub(super) struct Stream {
     /// Whether it is a command's `shared`, so that most of its readers will seek only its end.
     pub is_read_once: bool,
     /// The name of its present data, once some has been lent.
+    #[serde(skip)]
     pub log: Option<u64>,
     /// Whether its producer should run ahead into the spool.
     pub eager: bool,
@@ -128,17 +134,21 @@ pub(super) struct Stream {
     /// Since when a reader has wanted more of it, although it was stopped short.
     pub missed_since: Option<Time>,
     /// The starts of the saved pages that are in memory.
+    #[serde(skip)]
     pub loaded: Vec<u64>,
     /// When the last of them was read back.
     pub loaded_at: Time,
     /// What it adds to the engine's totals.
+    #[serde(skip)]
     pub usage: Usage,
     pub stall: Stall,
+    #[serde(skip)]
     pub queued: bool,
+    #[serde(skip)]
     pub announcing: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Mode {
     /// It doesn't count: others read in its place.
     Idle,
@@ -151,7 +161,7 @@ pub(super) enum Mode {
 }
 
 /// Whether a reader's position is known to lie in the stream's data.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Check {
     Good,
     Pending,
@@ -159,7 +169,7 @@ pub(super) enum Check {
     Again,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Waiting {
     No,
     Data,
@@ -168,9 +178,11 @@ pub(crate) enum Waiting {
     Chunk,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Reader {
+    #[serde(skip)]
     pub stream: StreamId,
+    #[serde(skip)]
     pub sender: Option<Box<Sender>>,
     pub mode: Mode,
     pub pos: Pos,
@@ -201,6 +213,10 @@ pub(super) struct Reader {
     pub news_from: Option<u64>,
     /// The offset of the last barrier that it was told of.
     pub barrier: u64,
+}
+
+fn any_shape() -> Arc<Shape> {
+    Shape::Stream(Type::Byte).into()
 }
 
 impl Reader {

@@ -40,10 +40,8 @@ impl Checker<'_> {
         let lambdas = close_lambdas(vec![Lambda { parameters: vec![own], body: Expr::Record(fields) }], &mut args);
         let builtin = |name: &str, lambdas| Op::Builtin { name: name.into(), lambdas };
         let entries = self.emit(node("after", builtin("map", lambdas), args, vec![wire]), &Ty::stream(entry.clone()));
-        let list =
-            self.emit(node("after", builtin("collect", Vec::new()), Vec::new(), entries.split().1), &Ty::list(entry));
         let ordered = Ty::record(vec![("after".into(), Ty::list(Ty::Int)), ("item".into(), item)]);
-        let wire = self.helper(Hidden::Order.name(), list.split().0, Vec::new(), ordered.clone()).symbol()?;
+        let wire = self.helper(Hidden::Order.name(), Vec::new(), entries.split().1, ordered.clone()).symbol()?;
         Some((ordered, wire))
     }
 

@@ -21,13 +21,20 @@ impl Execution {
     }
 
     pub(super) fn stop_gathering(&mut self, id: NodeId, number: u64) {
-        let reader = self.links(id).gathering.remove(&number).and_then(|gathering| gathering.reader);
-        reader.into_iter().for_each(|reader| self.remove_reader(reader));
+        let Gathering { whole, reader } = self.links(id).gathering.remove(&number).unwrap_or_default();
+        reader.into_iter().for_each(|reader| self.remove_gatherer(id, number, whole, reader));
+    }
+
+    /// The item whose result it has read may now be at rest.
+    fn remove_gatherer(&mut self, id: NodeId, number: u64, place: usize, reader: ReaderId) {
+        let named = self.link(id, number).after[place];
+        self.links(id).due.insert(named.into());
+        self.remove_reader(reader);
     }
 
     pub(super) fn gather_all(&mut self, id: NodeId) {
         for number in Vec::from_iter(self.links(id).gathering.keys().copied()) {
-            let out = self.each(id).item(number).body.expect("it has started");
+            let out = self.item(id, number).body.expect("it has started");
             if let Some(end) = self.gather(id, number, out) {
                 self.streams.end_stream(out, end);
                 self.stop_gathering(id, number);
@@ -43,7 +50,7 @@ impl Execution {
         let &Consumer::Node(id) = self.consumers.get(reader)? else { return None };
         let State::Each(each) = &self.nodes[id].state else { return None };
         let (&number, _) = each.links.as_ref()?.gathering.iter().find(|(_, it)| it.reader == Some(reader))?;
-        each.lingering.iter().map(|joined| &joined.item).chain(&each.items).nth(number as usize)?.body
+        each.item(number)?.body
     }
 
     fn gathering(&mut self, id: NodeId, number: u64) -> &mut Gathering {
@@ -53,7 +60,7 @@ impl Execution {
     /// The watcher of the result at this place among those that an item names.
     fn named_watcher(&mut self, id: NodeId, number: u64, place: usize) -> Option<ReaderId> {
         let named = *self.link(id, number).after.get(place)?;
-        Some(self.link(id, named).watcher)
+        Some(self.open(id, named.into()).watcher)
     }
 
     /// Gives the stream's end, once it has come to that.
@@ -93,7 +100,7 @@ impl Execution {
                 // A replay may fail where the first attempt didn't.
                 Next::End if self.streams.pos(reader).end.is_failure() => return Some(self.streams.pos(reader).end),
                 Next::End => {
-                    self.remove_reader(reader);
+                    self.remove_gatherer(id, number, whole, reader);
                     *self.gathering(id, number) = Gathering { whole: whole + 1, reader: None };
                 }
             }
@@ -102,10 +109,8 @@ impl Execution {
 
     /// An item that had finished needs only to compare where the stream ends, and that takes none of its data.
     fn give_only_the_end(&mut self, id: NodeId, number: u64, out: StreamId) -> End {
-        let (mut pos, mut place) = (Pos::START, 0);
-        while let Some(watcher) = self.named_watcher(id, number, place) {
-            (pos, place) = (Span::between(Pos::START, self.streams.pos(watcher)).end_from(pos), place + 1);
-        }
+        let ends = self.ends_of_named_results(id, number);
+        let pos = ends.fold(Pos::START, |pos, end| Span::between(Pos::START, end).end_from(pos));
         self.streams
             .adopt_ending(out, Ending { pos: pos.with_end(End::Full), marks: Default::default(), pieces: None });
         End::Full

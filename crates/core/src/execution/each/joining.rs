@@ -14,31 +14,35 @@ const INNER_BARRIERS_MAX: usize = 64;
 /// What a finished sink takes, here and in the root's store of outputs, until it is acknowledged.
 const WAITING_SINK_BYTES: u64 = 1536;
 
+fn has_failures(last: &Checkpoint) -> bool {
+    !last.uncaught.is_none() || last.outs.iter().any(|pos| pos.end.is_failure())
+}
+
 impl Execution {
     fn head_join(&mut self, id: NodeId, port: usize) -> &mut Join {
-        &mut self.each(id).items[0].joins[port]
+        let head = self.each(id).head;
+        &mut self.item(id, head).joins[port]
     }
 
     fn head_item(&self, id: NodeId) -> &Item {
         let State::Each(each) = &self.nodes[id].state else { unreachable!("it is a running each") };
-        &each.items[0]
+        each.item(each.head).expect("it is being joined")
     }
 
     /// Says whether the node is still running afterwards.
     pub(super) fn join_items(&mut self, id: NodeId) -> bool {
         let ports = self.nodes[id].outs.len();
-        while !self.each(id).items.is_empty() && self.may_join_head(id) {
+        while self.each(id).head < self.each(id).end() && self.may_join_head(id) {
             let joined = (0..ports).filter(|&port| self.join_output(id, port)).count() == ports;
             let each = self.each(id);
-            if !joined || each.items[0].done.is_none() || (each.items.len() == 1 && each.filling.is_some()) {
+            if !joined || (each.items.len() == 1 && each.filling.is_some()) || self.head_item(id).done.is_none() {
                 break;
             }
             if !self.is_head_vouched_for(id) {
                 break;
             }
             self.note_failures(id);
-            let item = self.each(id).items.pop_front().expect("there is a head");
-            self.retire(id, item);
+            self.retire(id);
             if !self.end_search_if_failed(id) {
                 return false;
             }
@@ -49,12 +53,8 @@ impl Execution {
     /// Takes on what failed in the head item, after a last checkpoint before it.
     fn note_failures(&mut self, id: NodeId) {
         let each = self.each(id);
-        let checkpoint = each.items[0].done.as_ref().expect("it is done");
-        if each.head_failure.is_none()
-            && checkpoint.uncaught.is_none()
-            && !each.cut_short
-            && !checkpoint.outs.iter().any(|pos| pos.end.is_failure())
-        {
+        let checkpoint = each.item(each.head).and_then(|head| head.done.as_ref()).expect("it is done");
+        if each.head_failure.is_none() && !each.cut_short && !has_failures(checkpoint) {
             return;
         }
         let checkpoint = checkpoint.clone();
@@ -150,7 +150,7 @@ impl Execution {
             && each.links.is_none()
             && !node.inputs()[1..].iter().any(varies)
             && each.items[0].body.is_none_or(|body| self.streams.marks(body).is_uniform());
-        each.items[0].frame.filter(|_| is_plain).map_or(each.stamp, |frame| self.frame_stamp(frame))
+        self.head_item(id).frame.filter(|_| is_plain).map_or(each.stamp, |frame| self.frame_stamp(frame))
     }
 
     /// The head item took back some of what was joined.
@@ -194,10 +194,9 @@ impl Execution {
     }
 
     /// Moves on from a joined item.
-    fn retire(&mut self, id: NodeId, item: Item) {
-        self.review_lead(id, &item);
-        let is_firm = self.is_item_firm(id, &item);
-        let checkpoint = item.done.clone().expect("it is done");
+    fn retire(&mut self, id: NodeId) {
+        let is_firm = self.is_item_firm(id, self.head_item(id));
+        let checkpoint = self.head_item(id).done.clone().expect("it is done");
         self.witness_outer(id, &checkpoint);
         let head_outs: Vec<Pos> = self.nodes[id].outs.iter().map(|&out| self.streams.head(out)).collect();
         let each = self.each(id);
@@ -205,11 +204,17 @@ impl Execution {
         (each.head, each.rereads, each.head_is_needed) = (each.head + 1, 0, false);
         let before = each.joined;
         each.joined = before.and(provenance::of_item(&checkpoint));
-        self.keep_or_drop(id, Joined { item, starts, before });
-        let each = self.each(id);
         let waiting_bytes = checkpoint.inner.len() as u64 * WAITING_SINK_BYTES;
-        each.sinks.extend(checkpoint.inner);
-        self.nodes[id].charge.add(waiting_bytes);
+        if let Some(links) = &mut each.links {
+            links.note_joined(each.head - 1, starts, before, waiting_bytes > 0 || has_failures(&checkpoint));
+            links.charge.add(waiting_bytes);
+        } else {
+            let item = each.items.pop_front().expect("there is a head");
+            self.review_lead(id, &item);
+            self.keep_or_drop(id, Joined { item, starts, before });
+            self.nodes[id].charge.add(waiting_bytes);
+        }
+        self.each(id).sinks.extend(checkpoint.inner);
         self.put_barriers(id, is_firm);
         let (start, node) = (self.head_start(id), &self.nodes[id]);
         let moved = start.offset + node.outs.iter().map(|&out| self.streams.head(out).offset).sum::<u64>();
@@ -226,12 +231,15 @@ impl Execution {
         witnesses.into_iter().rev().zip(checkpoint.ins.iter().rev()).for_each(|(it, &seen)| self.witness(it, seen));
     }
 
-    /// Works out anew what the joined items have left in the node, once some are no longer joined.
+    /// Works out anew what the joined linked items have left in the node, once some are no longer joined.
     pub(super) fn recount_joined(&mut self, id: NodeId) {
         let each = self.each(id);
         (each.uncaught, each.sinks) = Default::default();
         each.ends.fill(End::Full);
-        for checkpoint in Vec::from_iter(each.lingering.iter().filter_map(|joined| joined.item.done.clone())) {
+        let head = each.head;
+        self.links(id).with_traces.split_off(&head);
+        for number in self.links(id).with_traces.clone() {
+            let checkpoint = self.last_checkpoint_of(id, number).expect("it is joined");
             self.take_on_failures(id, &checkpoint);
             self.each(id).sinks.extend(checkpoint.inner);
         }

@@ -22,6 +22,13 @@ pub(super) struct Joined {
     pub before: Provenance,
 }
 
+impl super::Each {
+    /// The first item that it could go back to.
+    pub(super) fn first_kept(&self) -> u64 {
+        if self.links.is_some() { 0 } else { self.head - self.lingering.len() as u64 }
+    }
+}
+
 impl Execution {
     pub(super) fn is_item_at_risk(&self, item: &Item) -> bool {
         item.joins.iter().any(|join| self.streams.is_at_risk(self.streams.stream_of(join.reader)))
@@ -79,7 +86,9 @@ impl Execution {
             Some(_) => self.nodes[id].outs.iter().any(|&out| self.streams.is_at_risk(out)),
             None => items().any(|item| self.is_item_at_risk(item)),
         };
-        let is_being_settled = || items().filter_map(|item| item.frame).any(|frame| self.is_being_settled(frame));
+        let linked = || each.links.iter().flat_map(|links| links.frames());
+        let is_being_settled =
+            || items().filter_map(|item| item.frame).chain(linked()).any(|it| self.is_being_settled(it));
         let has_cause = is_at_risk || (is_being_settled() && self.is_outlasted(id));
         if !has_cause || read != End::Full || each.stopping {
             return false;
@@ -103,12 +112,13 @@ impl Execution {
     pub(in crate::execution) fn rejoin_from(&mut self, id: NodeId, out: StreamId, offset: u64) -> bool {
         let port = self.nodes[id].port_of(out);
         let State::Each(each) = &self.nodes[id].state else { return false };
-        let starts = each.lingering.iter().map(|joined| &joined.starts).chain([&each.head_outs]);
+        let linked = each.links.iter().flat_map(|links| links.starts.chunks(each.head_outs.len()));
+        let starts = each.lingering.iter().map(|joined| &joined.starts[..]).chain(linked).chain([&each.head_outs[..]]);
         let before = starts.take_while(|starts| starts[port].offset <= offset).count() as u64;
         let is_plain = !each.stopping && !each.has_failed() && self.streams.has_references(out);
         let may_rejoin = before > 0 && (is_plain || each.links.is_some());
         if may_rejoin {
-            self.rejoin(id, each.head - each.lingering.len() as u64 + before - 1);
+            self.rejoin(id, each.first_kept() + before - 1);
         }
         may_rejoin
     }
@@ -117,6 +127,11 @@ impl Execution {
     pub(super) fn rejoin(&mut self, id: NodeId, number: u64) {
         self.renew_stamp(id);
         let each = self.each(id);
+        if let Some(links) = each.links.as_mut().filter(|_| number < each.head) {
+            let ports = each.head_outs.len();
+            each.head_outs = links.starts.drain(number as usize * ports..).take(ports).collect();
+            (each.head, each.joined) = (number, links.all[number as usize].before);
+        }
         while each.head > number {
             let Joined { item, starts, before } = each.lingering.pop_back().expect("it lingers");
             each.items.push_front(item);
@@ -124,8 +139,13 @@ impl Execution {
         }
         (each.ended_until, each.checkpointed) = (None, each.checkpointed.min(number));
         (each.head_is_needed, each.head_failure) = (false, None);
-        each.items.iter_mut().flat_map(|item| &mut item.joins).for_each(|join| join.barriers.clear());
-        let readers: Vec<_> = each.items.iter().flat_map(|item| &item.joins).map(|join| join.reader).collect();
+        // Stowed items go back when they are opened.
+        let open = each.links.iter_mut().flat_map(|links| links.open.range_mut(number..)).map(|(_, it)| &mut it.item);
+        let mut readers = Vec::new();
+        for join in each.items.iter_mut().chain(open).flat_map(|item| &mut item.joins) {
+            join.barriers.clear();
+            readers.push(join.reader);
+        }
         let starts = each.head_outs.clone();
         let node = &mut self.nodes[id];
         while node.checkpoints.pop_if(|checkpoint| super::head_of(checkpoint) > number).is_some() {}

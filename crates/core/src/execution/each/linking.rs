@@ -4,29 +4,38 @@
 //! blocks are to a step: it is skipped if one fails, it goes back to waiting if one is rolled back, and nothing in it is
 //! committed alone until they are settled.
 //!
-//! Any item may be needed again, so all of them linger, and the node has no checkpoint but its last. When it starts
-//! again, each item does from the checkpoints inside it.
+//! Any item may be needed again, so each has a [`Link`] for good, and the node has no checkpoint but its last. When it
+//! starts again, each item does from the checkpoints inside it. Only [open](super::opening) items have streams.
 
+use super::Item;
 use super::gathering::Gathering;
-use super::{Each, Item};
+use super::opening::Open;
+use super::stowage::{Stowage, Ticket};
+use crate::budget::{Charge, Rank};
 use crate::checkpoints::{Checkpoint, End, Pos, Stamp};
-use crate::execution::{Consumer, Execution, NodeId, Parent, Producer, State};
+use crate::execution::node::outcome;
+use crate::execution::{Execution, FrameId, NodeId, Parent, Producer, State};
 use crate::streams::{Next, ReaderId, Reading, StreamId};
 use crate::wire::Premises;
-use offshoot_graph::{Failure, Piece, Provenance, Shape, Value};
+use bytes::Bytes;
+use offshoot_graph::{Failure, Piece, Provenance, Shape, Value, item};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// What an item takes with no frame, for each of its outputs and for each item that it names.
-const OUTPUT_BYTES: u64 = 1536;
-const NAME_BYTES: u64 = 48;
+/// What a link takes with its allocations, and what each item that it names adds.
+const LINK_BYTES: usize = size_of::<Link>() + 48;
+const NAME_BYTES: usize = 12;
 
-#[derive(Default)]
 pub(super) struct Links {
     /// By item.
     pub all: Vec<Link>,
-    watchers: BTreeMap<ReaderId, u64>,
-    /// Items whose watchers have news.
-    due: BTreeSet<u64>,
+    pub charge: Charge,
+    pub open: BTreeMap<u64, Box<Open>>,
+    pub watchers: BTreeMap<ReaderId, u64>,
+    pub spent: BTreeSet<u64>,
+    pub stowage: Stowage,
+    pub stowage_charge: Charge,
+    /// Items whose watchers have news, or that may have come to rest.
+    pub due: BTreeSet<u64>,
     /// Those that wait only for a place.
     ready: BTreeSet<u64>,
     /// How many have no frame and aren't done.
@@ -34,24 +43,30 @@ pub(super) struct Links {
     /// Those that are done and still have their frames.
     finished: BTreeSet<u64>,
     pub gathering: BTreeMap<u64, Gathering>,
+    /// For one joined item after another, where each of its outputs begins in the node's.
+    pub starts: Vec<Pos>,
+    /// The joined items that have left failures or sinks in the node.
+    pub with_traces: BTreeSet<u64>,
     /// What the items were last told about the stream of items and the node's own premises.
     told: Option<(Premises, u64, bool)>,
 }
 
 pub(super) struct Link {
-    value: Value,
-    key: Option<u64>,
+    /// Encoded.
+    value: Box<[u8]>,
     /// Where it ends in the stream of items.
     read: Pos,
     /// The items that it names, and those that name it.
-    pub after: Vec<u64>,
-    followers: Vec<u64>,
-    /// It skims the result, and then stays at its end to hear of a rollback.
-    pub watcher: ReaderId,
-    /// It keeps the result whole while some followers aren't done, and these are how many.
-    keeper: ReaderId,
-    kept_for: usize,
-    is_done: bool,
+    pub after: Box<[u32]>,
+    pub followers: Vec<u32>,
+    /// How many followers aren't done.
+    pub kept_for: u32,
+    /// Where it was last stowed, and where its watcher was then.
+    pub ticket: Option<Ticket>,
+    pub stowed_result: Pos,
+    /// Of the items before it, once it is joined.
+    pub before: Provenance,
+    pub is_done: bool,
     has_ended: bool,
     is_settled: bool,
     /// Whether it has had to start again after its frame was dropped.
@@ -59,20 +74,54 @@ pub(super) struct Link {
     /// Of the results that it started with.
     stamp: Stamp,
     /// How many of `after` have yet to end, and to be settled.
-    awaited: usize,
-    pub unsettled: usize,
+    awaited: u32,
+    pub unsettled: u32,
 }
 
-impl Each {
-    pub(super) fn item(&mut self, number: u64) -> &mut Item {
-        match number.checked_sub(self.head) {
-            Some(at) => &mut self.items[at as usize],
-            None => &mut self.lingering[number as usize].item,
-        }
+impl Link {
+    fn value(&self) -> Bytes {
+        Bytes::copy_from_slice(&self.value)
+    }
+
+    fn followers(&self) -> Vec<u64> {
+        self.followers.iter().map(|&it| it.into()).collect()
+    }
+}
+
+impl Links {
+    pub fn frames(&self) -> impl Iterator<Item = FrameId> {
+        self.open.values().filter_map(|open| open.item.frame)
+    }
+
+    pub fn note_joined(&mut self, number: u64, starts: Vec<Pos>, before: Provenance, has_left_traces: bool) {
+        self.starts.extend(starts);
+        self.all[number as usize].before = before;
+        self.with_traces.extend(has_left_traces.then_some(number));
+        self.due.insert(number);
     }
 }
 
 impl Execution {
+    pub(super) fn new_links(&self) -> Box<Links> {
+        Box::new(Links {
+            all: Vec::new(),
+            charge: self.budget.tables.charge(0),
+            open: BTreeMap::new(),
+            watchers: BTreeMap::new(),
+            spent: BTreeSet::new(),
+            stowage: Stowage::new(&self.limits, self.checkpoints.archive()),
+            stowage_charge: self.budget.tables.charge(0),
+            due: BTreeSet::new(),
+            ready: BTreeSet::new(),
+            unstarted: 0,
+            finished: BTreeSet::new(),
+            gathering: BTreeMap::new(),
+            starts: Vec::new(),
+            with_traces: BTreeSet::new(),
+            told: None,
+        })
+    }
+
     pub(super) fn links(&mut self, id: NodeId) -> &mut Links {
         self.each(id).links.as_mut().expect("its items are linked")
     }
@@ -95,49 +144,46 @@ impl Execution {
         let State::Each(each) = &self.nodes[id].state else { unreachable!("it is a running each") };
         let all = each.links.as_ref().map_or(&[][..], |links| &links.all);
         all.get(number as usize).into_iter().flat_map(|link| &link.after).map(move |&earlier| {
-            let arguments = Vec::from_iter(each.args.iter().chain([&all[earlier as usize].value]).cloned());
-            (earlier, self.label_for(id, &arguments).unwrap_or(earlier.to_string()))
+            let value = item::take(&mut all[earlier as usize].value());
+            let arguments = Vec::from_iter(each.args.iter().cloned().chain([value]));
+            (earlier.into(), self.label_for(id, &arguments).unwrap_or(earlier.to_string()))
         })
     }
 
-    /// Adds an item that has no frame yet.
-    pub(super) fn add_linked_item(&mut self, id: NodeId, start: Pos, value: Value, piece: &Piece) {
-        let (number, key) = (self.links(id).all.len() as u64, self.item_key(id, piece));
-        let after: Vec<u64> = value.as_slice()[0].as_slice().iter().map(|it| it.as_int() as u64).collect();
-        let joins = self.add_joins(id, Producer::Item(id, number), true);
-        joins.iter().for_each(|join| self.streams.set_retained(self.streams.stream_of(join.reader), true));
-        let watcher = self.add_reader(self.streams.stream_of(joins[0].reader), Consumer::Node(id));
-        self.streams.seek(watcher, Pos::START);
-        let keeper = self.streams.add_reader(self.streams.stream_of(watcher));
-        self.streams.idle(keeper);
-        self.result_keepers.insert(keeper);
-        let bytes = 2 * piece.size() as u64 + joins.len() as u64 * OUTPUT_BYTES + after.len() as u64 * NAME_BYTES;
-        self.nodes[id].charge.add(bytes);
+    /// Says whether there was memory for it. If not, the run ends.
+    pub(super) fn add_linked_item(&mut self, id: NodeId, value: &Value, piece: &Piece) -> bool {
+        let after: Box<[u32]> = value.as_slice()[0].as_slice().iter().map(|it| it.as_int() as u32).collect();
+        let bytes = LINK_BYTES + piece.size() + self.nodes[id].outs.len() * size_of::<Pos>() + after.len() * NAME_BYTES;
+        self.links(id).charge.add(bytes as u64);
+        let number = u32::try_from(self.links(id).all.len()).ok();
+        let Some(number) = number.filter(|_| self.budget.may_keep(0, Rank::Oldest, 0)) else {
+            self.fail(outcome(&self.node_name(id), self.lack_of_memory()));
+            return false;
+        };
         let (mut awaited, mut unsettled) = (0, 0);
-        for &earlier in &after {
+        for earlier in after.iter().map(|&it| u64::from(it)) {
             self.keep_result(id, earlier, true);
-            let link = self.link(id, earlier);
+            let links = self.links(id);
+            let link = &mut links.all[earlier as usize];
             link.followers.push(number);
-            (awaited, unsettled) = (awaited + usize::from(!link.has_ended), unsettled + usize::from(!link.is_settled));
-            if let (2.., watcher) = (link.followers.len(), link.watcher) {
+            (awaited, unsettled) = (awaited + u32::from(!link.has_ended), unsettled + u32::from(!link.is_settled));
+            if let (2.., Some(watcher)) = (link.followers.len(), links.open.get(&earlier).map(|it| it.watcher)) {
                 self.streams.set_shared(self.streams.stream_of(watcher));
             }
         }
         let read = self.streams.pos(self.items_reader(id));
-        let each = self.each(id);
-        each.items.push_back(Item { start, frame: None, body: None, parcel: None, joins, done: None });
-        each.running += 1;
+        self.each(id).running += 1;
         let (links, (followers, kept_for, is_done, has_ended, is_settled, is_revived)) =
             (self.links(id), Default::default());
         links.all.push(Link {
-            value,
-            key,
+            value: piece.parts().1[..].into(),
             read,
             after,
             followers,
-            watcher,
-            keeper,
             kept_for,
+            ticket: None,
+            stowed_result: Pos::START,
+            before: Provenance::NONE,
             is_done,
             has_ended,
             is_settled,
@@ -146,37 +192,42 @@ impl Execution {
             awaited,
             unsettled,
         });
-        links.watchers.insert(watcher, number);
         links.unstarted += 1;
-        links.ready.extend((awaited == 0).then_some(number));
+        links.ready.extend((awaited == 0).then_some(u64::from(number)));
+        true
     }
 
     /// Counts one follower more, or one fewer, that may yet read a result.
     fn keep_result(&mut self, id: NodeId, number: u64, is_wanted: bool) {
         let link = self.link(id, number);
         link.kept_for = if is_wanted { link.kept_for + 1 } else { link.kept_for - 1 };
-        match (link.kept_for, link.keeper) {
-            (0, keeper) => self.streams.idle(keeper),
-            (1, keeper) => self.streams.unseek(keeper),
-            _ => {}
+        if link.kept_for <= 1 {
+            self.update_keeper(id, number);
         }
+    }
+
+    pub(super) fn update_keeper(&mut self, id: NodeId, number: u64) {
+        let links = self.links(id);
+        let Some(keeper) = links.open.get(&number).map(|open| open.keeper) else { return };
+        if links.all[number as usize].kept_for > 0 {
+            return self.streams.unseek(keeper);
+        }
+        links.due.insert(number);
+        self.streams.idle(keeper);
     }
 
     /// An item is about to read the result at this place among those that it names. If a full spool has dropped that,
     /// making it again starts the item's gathering again too, so it must then be kept until the item is back.
     pub(super) fn keep_result_again(&mut self, id: NodeId, number: u64, place: usize) {
         let named = self.link(id, number).after[place];
-        let keeper = self.link(id, named).keeper;
+        let keeper = self.open(id, named.into()).keeper;
         self.streams.hold_for(keeper);
     }
 
-    /// Removes the readers that only links have.
-    pub(super) fn drop_links(&mut self, links: Links) {
-        links.all.iter().for_each(|link| _ = self.result_keepers.remove(&link.keeper));
-        let gatherers = links.gathering.into_values().filter_map(|gathering| gathering.reader);
-        gatherers
-            .chain(links.all.iter().flat_map(|link| [link.watcher, link.keeper]))
-            .for_each(|reader| self.remove_reader(reader));
+    pub(super) fn drop_links(&mut self, id: NodeId, links: Links) {
+        links.gathering.into_values().filter_map(|gathering| gathering.reader).for_each(|it| self.remove_reader(it));
+        // The last first, or a queued item would get the turn of the one before it.
+        links.open.into_values().rev().for_each(|open| self.drop_open_item(id, *open));
     }
 
     /// Something has happened to one of the node's readers. Says whether that is a watcher.
@@ -194,7 +245,11 @@ impl Execution {
         loop {
             while let Some(number) = self.links(id).due.pop_first() {
                 self.watch_result(id, number);
+                if !self.links(id).due.contains(&number) {
+                    self.stow_if_at_rest(id, number);
+                }
             }
+            self.stow_spent_items(id);
             self.shed_frames(id);
             if !self.start_next(id) {
                 return self.gather_all(id);
@@ -203,13 +258,14 @@ impl Execution {
     }
 
     fn watch_result(&mut self, id: NodeId, number: u64) {
-        let watcher = self.link(id, number).watcher;
+        let watcher = self.open(id, number).watcher;
+        self.links(id).due.remove(&number);
         if self.streams.rollback(watcher).is_some() {
             self.take_result_back(id, number);
         }
         if !self.link(id, number).has_ended && self.skim_result(watcher) {
             self.link(id, number).has_ended = true;
-            for follower in self.link(id, number).followers.clone() {
+            for follower in self.link(id, number).followers() {
                 let link = self.link(id, follower);
                 link.awaited -= 1;
                 let is_ready = link.awaited == 0;
@@ -219,7 +275,7 @@ impl Execution {
         let is_settled = self.streams.is_settled(watcher);
         let link = self.link(id, number);
         if is_settled && link.has_ended && !std::mem::replace(&mut link.is_settled, true) {
-            link.followers.clone().into_iter().for_each(|follower| self.note_settled_result(id, follower));
+            link.followers().into_iter().for_each(|follower| self.note_settled_result(id, follower));
         }
     }
 
@@ -241,8 +297,9 @@ impl Execution {
 
     fn note_settled_result(&mut self, id: NodeId, follower: u64) {
         self.link(id, follower).unsettled -= 1;
-        if self.link(id, follower).unsettled == 0 {
-            let Item { frame, body, .. } = *self.each(id).item(follower);
+        if self.link(id, follower).unsettled == 0
+            && let Some(&Item { frame, body, .. }) = self.each(id).item(follower)
+        {
             body.into_iter().for_each(|body| self.streams.settle_so_far(body));
             frame.into_iter().for_each(|frame| self.follow_premises(frame));
         }
@@ -252,29 +309,30 @@ impl Execution {
     fn take_result_back(&mut self, id: NodeId, number: u64) {
         let link = self.link(id, number);
         let (had_ended, was_settled) = (std::mem::take(&mut link.has_ended), std::mem::take(&mut link.is_settled));
-        let (watcher, followers) = (link.watcher, link.followers.clone());
+        let (followers, watcher) = (link.followers(), self.open(id, number).watcher);
         self.streams.seek(watcher, Pos::START);
         self.links(id).due.insert(number);
         for follower in followers.into_iter().filter(|_| had_ended) {
             let link = self.link(id, follower);
-            (link.awaited, link.unsettled) = (link.awaited + 1, link.unsettled + usize::from(was_settled));
+            (link.awaited, link.unsettled) = (link.awaited + 1, link.unsettled + u32::from(was_settled));
             if link.awaited == 1 {
                 self.unstart(id, follower);
                 self.links(id).ready.remove(&follower);
                 self.outputs_of(id, follower).into_iter().for_each(|out| self.streams.roll_back(out, Pos::START));
                 self.links(id).due.insert(follower);
+                self.stow_if_at_rest(id, follower);
             }
         }
     }
 
-    fn outputs_of(&mut self, id: NodeId, number: u64) -> Vec<StreamId> {
-        let readers: Vec<_> = self.each(id).item(number).joins.iter().map(|join| join.reader).collect();
+    pub(super) fn outputs_of(&mut self, id: NodeId, number: u64) -> Vec<StreamId> {
+        let readers: Vec<_> = self.item(id, number).joins.iter().map(|join| join.reader).collect();
         readers.into_iter().map(|reader| self.streams.stream_of(reader)).collect()
     }
 
     /// Leaves the item with no frame, and not done.
     fn unstart(&mut self, id: NodeId, number: u64) {
-        let item = self.each(id).item(number);
+        let item = self.item(id, number);
         if item.frame.is_some() || item.done.is_some() {
             self.set_item_done(id, number, None);
             self.drop_linked_frame(id, number);
@@ -286,7 +344,7 @@ impl Execution {
     fn drop_linked_frame(&mut self, id: NodeId, number: u64) {
         self.flush_checkpoints();
         self.stop_gathering(id, number);
-        let item = self.each(id).item(number);
+        let item = self.item(id, number);
         let (frame, body) = (item.frame.take(), item.body.take());
         frame.into_iter().for_each(|frame| self.drop_frame(frame, Producer::Item(id, number)));
         body.into_iter().for_each(|body| self.remove_stream(body));
@@ -294,10 +352,14 @@ impl Execution {
     }
 
     pub(super) fn note_linked_item_done(&mut self, id: NodeId, number: u64) {
-        let item = self.each(id).item(number);
+        let item = self.item(id, number);
         let (is_done, has_finished) = (item.done.is_some(), item.done.is_some() && item.frame.is_some());
         if std::mem::replace(&mut self.link(id, number).is_done, is_done) != is_done {
-            self.link(id, number).after.clone().into_iter().for_each(|named| self.keep_result(id, named, !is_done));
+            self.link(id, number)
+                .after
+                .clone()
+                .into_iter()
+                .for_each(|named| self.keep_result(id, named.into(), !is_done));
         }
         let finished = &mut self.links(id).finished;
         _ = if has_finished { finished.insert(number) } else { finished.remove(&number) };
@@ -313,8 +375,8 @@ impl Execution {
         {
             from = number + 1;
             let link = self.link(id, number);
-            let (may_go, is_revived, watcher) =
-                (link.has_ended && (link.is_settled || !has_gates), link.is_revived, link.watcher);
+            let (may_go, is_revived) = (link.has_ended && (link.is_settled || !has_gates), link.is_revived);
+            let watcher = self.open(id, number).watcher;
             // A finished frame may still be replaying an output from the run's state.
             let outputs = self.outputs_of(id, number);
             let is_whole =
@@ -322,19 +384,20 @@ impl Execution {
             if !may_go || !outputs.iter().all(is_whole) || !self.streams.finish_reading(watcher) {
                 continue;
             }
-            let done = self.each(id).item(number).done.clone().expect("it has finished");
+            let done = self.item(id, number).done.clone().expect("it has finished");
             self.witness_outer(id, &done);
             let mut settled = outputs;
             settled.retain(|&out| self.streams.is_wholly_settled(out));
             self.drop_linked_frame(id, number);
             settled.into_iter().for_each(|out| self.streams.settle_so_far(out));
             self.links(id).finished.remove(&number);
+            self.stir_link(id, watcher);
         }
     }
 
     /// A reader needs data that an item's input, or the output of one with no frame, no longer holds.
     pub(in crate::execution) fn remake_for_link(&mut self, id: NodeId, number: u64, stream: StreamId) {
-        if self.each(id).item(number).body == Some(stream) {
+        if self.item(id, number).body == Some(stream) {
             self.streams.truncate(stream, Pos::START);
             self.begin_gathering(id, number);
         } else {
@@ -355,7 +418,7 @@ impl Execution {
         let links = each.links.as_ref().expect("its items are linked");
         let Some(&number) = links.ready.first().filter(|_| each.exhausted) else { return false };
         let (front, started) = (each.front, each.running - links.unstarted);
-        let is_kept_free = number != front && each.item(front).frame.is_none();
+        let is_kept_free = number != front && each.item(front).is_none_or(|it| it.frame.is_none());
         let has_place = started + u64::from(is_kept_free) < each.width;
         if number != front && !(has_place && has_memory && self.ask_to_add_item(id)) {
             return false;
@@ -364,10 +427,9 @@ impl Execution {
         links.ready.remove(&number);
         links.unstarted -= 1;
         links.due.insert(number);
-        let watchers: Vec<_> =
-            links.all[number as usize].after.iter().map(|&it| links.all[it as usize].watcher).collect();
-        self.link(id, number).stamp = self.stamp_of(Stamp::default(), &watchers);
-        match watchers.into_iter().map(|watcher| self.streams.pos(watcher).end).max().filter(|end| end.is_failure()) {
+        let stamp = self.ends_of_named_results(id, number).fold(Stamp::default(), |all, end| all.and(end.rests_on()));
+        self.link(id, number).stamp = stamp;
+        match self.ends_of_named_results(id, number).map(|pos| pos.end).max().filter(|end| end.is_failure()) {
             Some(end) => self.skip_item(id, number, end),
             None => self.start_linked_item(id, number),
         }
@@ -377,13 +439,14 @@ impl Execution {
     fn start_linked_item(&mut self, id: NodeId, number: u64) {
         let (plan_id, outputs) = (self.each(id).body, self.outputs_of(id, number));
         let gathered = self.add_stream(Producer::Item(id, number), &self.plans[&plan_id].clone().wires[0]);
-        let Link { key, read, stamp, ref value, .. } = *self.link(id, number);
-        let value = value.clone();
+        let link = self.link(id, number);
+        let (read, stamp, encoded) = (link.read, link.stamp, link.value());
+        let (value, key) = (item::take(&mut encoded.clone()), self.item_key(id, &Piece::Data(encoded), read));
         let key =
             if stamp == Stamp::default() { key } else { Some(crate::checkpoints::key(stamp.mark(key.unwrap_or(0)))) };
         let frame =
             self.start_item_frame(id, Parent::Item { node: id, number, key, read }, value, Some(gathered), &outputs);
-        let item = self.each(id).item(number);
+        let item = self.item(id, number);
         (item.frame, item.body) = (Some(frame), Some(gathered));
         self.begin_gathering(id, number);
     }
@@ -406,9 +469,19 @@ impl Execution {
     /// Whether the head item's result is known to be the one that later items started with.
     pub(super) fn is_head_vouched_for(&mut self, id: NodeId) -> bool {
         let each = self.each(id);
-        let Some(link) = each.links.as_ref().map(|links| &links.all[each.head as usize]) else { return true };
-        let (has_ended, watcher) = (link.has_ended, link.watcher);
+        let Some(links) = &each.links else { return true };
+        let (has_ended, watcher) = (links.all[each.head as usize].has_ended, links.open[&each.head].watcher);
         has_ended && self.streams.finish_reading(watcher)
+    }
+
+    /// Where the watchers of the results that an item names are.
+    pub(super) fn ends_of_named_results(&self, id: NodeId, number: u64) -> impl Iterator<Item = Pos> {
+        self.links_of(id).into_iter().flat_map(move |links| {
+            links.all[number as usize].after.iter().map(move |&named| match links.open.get(&named.into()) {
+                Some(open) => self.streams.pos(open.watcher),
+                None => links.all[named as usize].stowed_result,
+            })
+        })
     }
 
     pub(in crate::execution) fn stamp_of_named_results(&self, id: NodeId, number: u64) -> Stamp {
@@ -416,9 +489,7 @@ impl Execution {
     }
 
     pub(in crate::execution) fn provenance_of_named_results(&self, id: NodeId, number: u64) -> Provenance {
-        let Some(links) = self.links_of(id) else { return Provenance::NONE };
-        let named = links.all[number as usize].after.iter();
-        self.provenance_of(Provenance::NONE, &Vec::from_iter(named.map(|&it| links.all[it as usize].watcher)))
+        self.ends_of_named_results(id, number).fold(Provenance::NONE, |all, end| all.and(end.waited_for()))
     }
 
     /// Whether the results that an item started with are settled.
@@ -432,9 +503,7 @@ impl Execution {
         let rank = self.streams.settled_rank(self.streams.stream_of(items));
         let news = Some((self.inner_premises(id), rank, self.streams.is_settled(items)));
         if std::mem::replace(&mut self.links(id).told, news) != news {
-            let each = self.each(id);
-            let items = each.lingering.iter().map(|joined| &joined.item).chain(&each.items);
-            let frames: Vec<_> = items.filter_map(|item| item.frame).collect();
+            let frames = Vec::from_iter(self.links(id).frames());
             frames.into_iter().for_each(|frame| self.follow_premises(frame));
         }
     }
@@ -458,7 +527,14 @@ impl Execution {
         }
         let (mut seen, mut pending) = (BTreeSet::new(), vec![number]);
         while let Some(number) = pending.pop().filter(|_| seen.len() < most) {
-            pending.extend(links.all[number as usize].followers.iter().take(most).filter(|&&it| seen.insert(it)));
+            pending.extend(
+                links.all[number as usize]
+                    .followers
+                    .iter()
+                    .take(most)
+                    .map(|&it| u64::from(it))
+                    .filter(|&it| seen.insert(it)),
+            );
         }
         Some(most.min(seen.len()))
     }

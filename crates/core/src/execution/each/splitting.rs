@@ -113,17 +113,16 @@ impl Execution {
         let read = start.after(&piece);
         self.streams.advance(reader, Pos { mark, provenance, ..read });
         match is_linked {
-            true => self.add_linked_item(id, start, value, &piece),
+            true => return self.add_linked_item(id, &value, &piece),
             false => self.start_item(id, start, value, &piece),
         }
         true
     }
 
-    /// What stands for the item that has just been read in paths, if it could differ between attempts.
-    pub(super) fn item_key(&self, id: NodeId, piece: &Piece) -> Option<u64> {
+    /// What stands for the item that ends at `read` in paths, if it could differ between attempts.
+    pub(super) fn item_key(&self, id: NodeId, piece: &Piece, read: Pos) -> Option<u64> {
         let items = self.streams.stream_of(self.items_reader(id));
-        let stamp = self.streams.pos(self.items_reader(id)).mark;
-        let digest = || stamp.mark(Pos::START.after(piece).digest);
+        let digest = || read.mark.mark(Pos::START.after(piece).digest);
         self.streams.is_nondeterministic(items).then(|| checkpoints::key(digest()))
     }
 
@@ -157,7 +156,7 @@ impl Execution {
     }
 
     fn start_item(&mut self, id: NodeId, start: Pos, value: Value, piece: &Piece) {
-        let key = self.item_key(id, piece);
+        let key = self.item_key(id, piece, self.streams.pos(self.items_reader(id)));
         // Reading a body again starts its item again, which a `once` command wouldn't survive.
         let contents = self.nodes[id].step().contents;
         let restarts = contents.has(Contents::RESTARTS) || contents.has(Contents::ONCE) || self.each(id).rereads > 0;
