@@ -27,10 +27,12 @@ pub fn make_own_disk(scratch: &Path, asked_bytes: u64) -> io::Result<std::path::
 }
 
 impl Attempt {
-    /// Looks at the disk before and during some work, and stops that if it takes more than its `disk`.
+    /// Looks at the disk as some work begins and during it, and stops that if it takes more than its `disk`.
     pub(super) async fn watch_disk(&self, folder: &Folder, work: impl Future<Output = Step<i64>>) -> Step<i64> {
-        self.look_at_disk(folder, self.spec.limits.disk).await;
-        let work = self.metered(folder, work);
+        if self.spec.limits.disk.is_some() {
+            self.look_at_disk(folder, self.spec.limits.disk).await;
+        }
+        let work = async { tokio::join!(biased; self.look_at_disk(folder, None), self.metered(folder, work)).1 };
         let watch = async {
             loop {
                 tokio::time::sleep(LOOK_EVERY).await;

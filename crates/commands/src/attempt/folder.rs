@@ -1,7 +1,7 @@
 //! An attempt's private folder: where it works, its `HOME` and its `TMPDIR`, side by side.
 
 use super::lasting::Lasting;
-use super::spare_folders::Condition;
+use super::spare_folders::{Condition, new_name};
 use super::untying::Untying;
 use super::worker::{FilesHash, Kind};
 use super::{Attempt, Feed, Feeds, Step, failure, trouble};
@@ -14,7 +14,7 @@ use offshoot_os::supervise::is_shortage;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use tokio::sync::OnceCell;
 
 pub struct Folder {
@@ -29,15 +29,17 @@ pub struct Folder {
 }
 
 impl Folder {
-    /// Its name is short, like the workplace's.
     pub(super) async fn create(attempt: &Arc<Attempt>, lasting: Option<Lasting>) -> Step<Self> {
-        static NEXT: AtomicU64 = AtomicU64::new(1);
         let mut shortage = Shortage::new(&attempt.resources.activity);
         loop {
             let (own, lasting) = (attempt.clone(), lasting.clone());
             let create = move || {
-                let root = own.resources.workplace(&own.guard)?.join(NEXT.fetch_add(1, Ordering::Relaxed).to_string());
-                let root = lasting.as_ref().map_or(root, |lasting| lasting.root.clone());
+                let workplace = own.resources.workplace(&own.guard)?;
+                let (spare, when_new) = match &lasting {
+                    Some(lasting) => (Some(lasting.root.clone()), None),
+                    None => own.resources.spare_folders.take(&workplace).unzip(),
+                };
+                let root = spare.unwrap_or_else(|| workplace.join(new_name()));
                 let is_given_away = AtomicBool::new(lasting.is_some());
                 let mut folder = Self {
                     root,
@@ -45,13 +47,13 @@ impl Folder {
                     lasting,
                     container: OnceCell::new(),
                     mounts: OnceCell::new(),
-                    when_new: None,
+                    when_new,
                 };
-                if folder.lasting.is_some() || !own.resources.spare_folders.take(&folder.root) {
+                if folder.when_new.is_none() {
                     let parts = [folder.work(), folder.home(), folder.temporary()];
                     parts.iter().try_for_each(|part| offshoot_os::create_private_dir(part))?;
+                    folder.when_new = Condition::of(&folder.root);
                 }
-                folder.when_new = Condition::of(&folder.root);
                 io::Result::Ok(folder)
             };
             match attempt.resources.on_disk(create).await {

@@ -190,8 +190,8 @@ impl Pipes {
         named: Vec<(NamedPipe, PipeWriter)>,
         timer: &mut Timer,
     ) -> io::Result<Self> {
-        let (stdin, stdin_end) = PipeWriter::new()?;
-        let mut pipes = Self { inputs: Vec::new(), outputs: Vec::new(), ends: vec![stdin_end] };
+        let (stdin, stdin_end) = (spec.stdin && step == 0).then(PipeWriter::new).transpose()?.unzip();
+        let mut pipes = Self { inputs: Vec::new(), outputs: Vec::new(), ends: Vec::from_iter(stdin_end) };
         for (name, logged) in [(CommandOutput::Stdout, spec.log || !spec.read[0]), (CommandOutput::Stderr, true)] {
             let (pipe, end) = PipeReader::new()?;
             // A worker's later items may have a timeout.
@@ -201,7 +201,7 @@ impl Pipes {
             pipes.outputs.push(Output { name, pipe: Arc::new(pipe), logged, step, transcript: None });
             pipes.ends.push(end);
         }
-        let stdin = (spec.stdin && step == 0).then_some((None, stdin));
+        let stdin = stdin.map(|stdin| (None, stdin));
         for (name, pipe) in stdin.into_iter().chain(named.into_iter().map(|(name, pipe)| (Some(name), pipe))) {
             let pipe = Arc::new(pipe);
             if !spec.worker {

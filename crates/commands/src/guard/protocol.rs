@@ -27,7 +27,7 @@ pub enum Request {
     Thaw {
         account: u64,
     },
-    /// Comes with the command's `stdin`, `stdout` and `stderr`, and then the writing end of each input. The guard holds
+    /// Comes with the command's `stdin` if it has one, its `stdout` and `stderr`, and then the writing end of each input. The guard holds
     /// those open, so that the engine's death never looks like the end of an input.
     Start {
         tag: u64,
@@ -88,7 +88,7 @@ pub struct Launch {
     /// Whether the last of its ends is the device of its mounted files.
     pub has_mount_device: bool,
     pub is_sandboxed: bool,
-    /// If not, it gets the null device in place of that pipe.
+    /// If not, it gets the null device.
     pub has_stdin: bool,
     /// How long its processes have to end, once they are asked to or its own has.
     pub grace: Duration,

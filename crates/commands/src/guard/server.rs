@@ -6,12 +6,12 @@ use super::leftovers::{Leftovers, Verdict};
 use super::protocol::{CutOff, Exit, Launch, Liveness, Report, Request, decode, encode};
 use super::writing_jobs::WritingJobs;
 use crate::container::WORK_FOLDER;
-use offshoot_os::supervise::{CgroupError, EngineLine, Entrance, PipeEnd, ProcessTrees, Starting};
+use offshoot_os::supervise::{CgroupError, EngineLine, Entrance, PipeEnd, ProcessTrees, StandardEnds, Starting};
 use offshoot_os::{now, os_string_from_bytes, path_from_bytes};
 use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::time::Duration;
 
 /// Waits don't count a suspend and the lease does, so the clock is read at least this often.
@@ -80,8 +80,8 @@ struct Server {
     line: EngineLine,
     trees: ProcessTrees,
     commands: HashMap<u64, Running>,
-    /// Those of them whose start hasn't been reported, with their process ids.
-    starts: HashMap<u64, (u32, Starting)>,
+    /// Those of them whose start hasn't been reported.
+    starts: HashMap<u64, Starting>,
     lease: Option<Duration>,
     folder: Option<PathBuf>,
     slots: BTreeSet<PathBuf>,
@@ -108,6 +108,7 @@ struct Running {
     /// From then until `kill_at` is set.
     leftovers: Option<Leftovers>,
     writing_jobs: WritingJobs,
+    gives_files: bool,
     cut_off: Option<CutOff>,
     /// Set once it is ending: when whatever is left of it gets SIGKILL.
     kill_at: Option<Duration>,
@@ -135,7 +136,7 @@ impl Running {
 impl Server {
     fn step(&mut self) -> io::Result<()> {
         let longest_wait = self.longest_wait();
-        let messages = self.line.wait(longest_wait, self.starts.values_mut().map(|(_, start)| start).collect())?;
+        let messages = self.line.wait(longest_wait, self.starts.values_mut().collect())?;
         for message in messages {
             self.handle(decode(&message.bytes)?, message.ends);
         }
@@ -327,22 +328,18 @@ impl Server {
             .args(launch.arguments.iter().map(|argument| os_string_from_bytes(argument)))
             .env_clear()
             .envs(launch.env.iter().map(|(name, value)| (os_string_from_bytes(name), os_string_from_bytes(value))))
-            .current_dir(path_from_bytes(&launch.folder))
-            .stdin(Some(next_end()?).filter(|_| launch.has_stdin).map_or_else(Stdio::null, Stdio::from))
-            .stdout(next_end()?)
-            .stderr(next_end()?);
-        if let Some(namespace) = &launch.mount_namespace {
-            offshoot_os::supervise::start_in_namespace(&mut command, namespace)?;
-        }
+            .current_dir(path_from_bytes(&launch.folder));
+        let input = launch.has_stdin.then(&mut next_end).transpose()?;
+        let command = (command, StandardEnds { input, output: next_end()?, errors: next_end()? });
         let entrance =
             launch.container.map(|keeper| Entrance { keeper, is_sandbox: launch.is_sandboxed, folder: WORK_FOLDER });
-        let (pid, starting) =
-            self.accounts.start(launch.account, |cgroup| self.trees.spawn(tag, command, cgroup, entrance))?;
+        let spawn = |cgroup: &_| self.trees.spawn(tag, command, cgroup, launch.mount_namespace.as_deref(), entrance);
+        let starting = self.accounts.start(launch.account, spawn)?;
         let account = launch.account.tag;
         let input_writers = ends.map(Some).collect();
         let seen_at = launch.container.map(|_| WORK_FOLDER.into());
-        let (work, session) = (path_from_bytes(&launch.folder), launch.gives_files.then_some(pid));
-        let writing_jobs = WritingJobs::new(work, seen_at, launch.kept, launch.emitted, session);
+        let work = path_from_bytes(&launch.folder);
+        let writing_jobs = WritingJobs::new(work, seen_at, launch.kept, launch.emitted);
         self.commands.insert(
             tag,
             Running {
@@ -351,24 +348,28 @@ impl Server {
                 mount_device,
                 pipes,
                 writing_jobs,
+                gives_files: launch.gives_files,
                 grace: launch.grace,
                 ..Running::default()
             },
         );
-        self.starts.insert(tag, (pid, starting));
+        self.starts.insert(tag, starting);
         Ok(())
     }
 
     fn report_starts(&mut self, is_over: impl Fn(u64, &Starting) -> bool) {
-        for (tag, (pid, start)) in Vec::from_iter(self.starts.extract_if(|&tag, (_, start)| is_over(tag, start))) {
-            let started = start.wait();
+        for (tag, start) in Vec::from_iter(self.starts.extract_if(|&tag, start| is_over(tag, start))) {
+            let started = start.wait().map(|()| self.trees.leader(tag).expect("it has begun"));
+            if let (Ok(pid), Some(command)) = (&started, self.commands.get_mut(&tag).filter(|it| it.gives_files)) {
+                command.writing_jobs.session = Some(*pid);
+            }
             if started.is_err() {
                 let account = self.commands.remove(&tag).expect("it was starting").account;
                 self.trees.forget(tag);
                 self.accounts.note_end(account, true);
                 self.forget_if_closed(account);
             }
-            self.report(tag, started.map_or_else(|error| not_started(&error), |()| Report::Started { pid }));
+            self.report(tag, started.map_or_else(|error| not_started(&error), |pid| Report::Started { pid }));
         }
     }
 

@@ -23,20 +23,14 @@ pub struct WritingJobs {
     kept: Vec<Bytes>,
     emitted: Vec<Bytes>,
     /// The command's, if it gives files.
-    session: Option<u32>,
+    pub session: Option<u32>,
     /// The processes that have been seen with such a file open, and those that wait for them, each with its latest file.
     awaited: BTreeMap<u32, PathBuf>,
 }
 
 impl WritingJobs {
-    pub fn new(
-        work: PathBuf,
-        seen_at: Option<PathBuf>,
-        kept: Vec<Bytes>,
-        emitted: Vec<Bytes>,
-        session: Option<u32>,
-    ) -> Self {
-        Self { work, seen_at, kept, emitted, session, awaited: BTreeMap::new() }
+    pub fn new(work: PathBuf, seen_at: Option<PathBuf>, kept: Vec<Bytes>, emitted: Vec<Bytes>) -> Self {
+        Self { work, seen_at, kept, emitted, session: None, awaited: BTreeMap::new() }
     }
 
     /// `None` if no job is awaited.

@@ -168,3 +168,37 @@ fn no_command_finds_a_trace_of_an_earlier_one() {
         }
     }
 }
+
+/// A guard forks for its first command, and may start later ones in another way.
+#[test]
+fn a_later_command_starts_as_the_first_does() {
+    use std::os::unix::fs::PermissionsExt;
+    let (folder, used) = (tempfile::tempdir().unwrap(), Bench::new());
+    for (name, mode) in [("closed", 0o644), ("open", 0o755)] {
+        let path = folder.path().join(name).join("tool");
+        std::fs::create_dir(path.parent().unwrap()).unwrap();
+        std::fs::write(&path, "echo $# words").unwrap();
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(mode)).unwrap();
+    }
+    let tool_in = |names: &[&str]| {
+        let path = Vec::from_iter(names.iter().map(|name| format!("{}/{name}", folder.path().display()))).join(":");
+        CommandSpec { env: vec![("PATH".into(), path.into())], ..exec(&["tool", "a b", ""]) }
+    };
+    let surroundings = r#"test /dev/stdin -ef /dev/null; ls /proc/$$/fd; basename "$PWD"; env | cut -d= -f1
+        cat /proc/$$/oom_score_adj /proc/$PPID/oom_score_adj; grep -c offshoot- /proc/$$/cgroup || true
+        test "$(cut -d' ' -f5,6 /proc/$$/stat)" = "$$ $$" && grep -c "file locks *[0-9]" /proc/$$/limits"#;
+    let specs = [
+        (sh(surroundings), true),
+        (exec(&["grep", "-cE", r"Sig(Blk|Ign):.*0{7}$", "/proc/self/status"]), true),
+        (tool_in(&["absent", "closed", "open"]), true),
+        (tool_in(&["closed", "absent"]), false),
+        (tool_in(&["absent"]), false),
+    ];
+    used.run(exec(&["true"]), vec![]);
+    for (spec, starts) in specs {
+        let [first, later] =
+            [&Bench::new(), &used].map(|it| it.run(spec.clone(), vec![])).map(|(outcome, it)| (outcome, it.stdout()));
+        assert_eq!(first.0 == Accepted(0), starts, "{first:?}");
+        assert_eq!(first, later);
+    }
+}

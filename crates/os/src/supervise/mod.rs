@@ -55,6 +55,23 @@ pub const PASS_ENV_VARIABLE: &str = "OFFSHOOT_PASS_ENV";
 /// In an engine's environment, it numbers the cores for commands that ask for `cpus`, with commas between.
 pub const CORES_VARIABLE: &str = "OFFSHOOT_CORES";
 
+/// A command's standard streams.
+pub struct StandardEnds {
+    /// Without it, the command gets the null device.
+    pub input: Option<PipeEnd>,
+    pub output: PipeEnd,
+    pub errors: PipeEnd,
+}
+
+impl StandardEnds {
+    fn give_to(self, command: &mut std::process::Command) {
+        command
+            .stdin(self.input.map_or_else(std::process::Stdio::null, Into::into))
+            .stdout(self.output)
+            .stderr(self.errors);
+    }
+}
+
 /// What an engine sent to its guard.
 pub struct Message {
     pub bytes: Vec<u8>,

@@ -7,6 +7,25 @@ use std::time::Duration;
 pub struct Allotment;
 pub struct Cgroup;
 
+#[cfg(unix)]
+#[derive(Default)]
+pub struct Spawners {}
+#[cfg(unix)]
+pub enum Spawner {}
+#[cfg(unix)]
+pub enum Birth {}
+
+#[cfg(unix)]
+impl Birth {
+    pub fn is_due(&self) -> bool {
+        match *self {}
+    }
+
+    pub fn wait(&self) -> Option<rustix::process::Pid> {
+        match *self {}
+    }
+}
+
 impl Allotment {
     pub fn create(_tag: u64, _cpus: Option<u64>, _memory_bytes: Option<u64>) -> io::Result<Self> {
         Ok(Self)
@@ -24,8 +43,25 @@ impl Cgroup {
     pub(in crate::supervise) fn spawn(
         &self,
         mut command: std::process::Command,
+        _: &mut Spawners,
     ) -> io::Result<(rustix::process::Pid, crate::supervise::Starting)> {
         command.spawn().map(|child| (rustix::process::Pid::from_child(&child), Default::default()))
+    }
+
+    #[cfg(unix)]
+    pub(in crate::supervise) fn spawner(&self, _: &std::process::Command, _: &mut Spawners) -> Option<Spawner> {
+        None
+    }
+
+    #[cfg(unix)]
+    pub(in crate::supervise) fn spawn_by(
+        &self,
+        spawner: &Spawner,
+        _: &std::process::Command,
+        _: crate::supervise::StandardEnds,
+        _before_exec: impl Fn() -> io::Result<()>,
+    ) -> io::Result<(Birth, crate::supervise::Starting, Vec<std::os::fd::OwnedFd>)> {
+        match *spawner {}
     }
 
     pub fn refusal(&self, _allotment: &mut Allotment) -> Option<Refusal> {

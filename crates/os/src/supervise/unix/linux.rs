@@ -5,7 +5,7 @@ use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxAttributes, StatxFla
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use std::ops::RangeInclusive;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
@@ -44,8 +44,23 @@ impl Tripwire {
     }
 }
 
-pub fn adopt_orphans() -> io::Result<()> {
-    Ok(process::set_child_subreaper(Some(process::getpid()))?)
+/// The list of the main thread's children. That thread inherits every orphan below this process.
+pub struct Orphanage(Option<fs::File>);
+
+impl Orphanage {
+    pub fn open() -> io::Result<Self> {
+        let pid = process::getpid();
+        process::set_child_subreaper(Some(pid))?;
+        Ok(Self(fs::File::open(format!("/proc/{pid}/task/{pid}/children")).ok()))
+    }
+
+    pub fn children(&self) -> Vec<Pid> {
+        let (mut list, mut part) = (Vec::new(), [0; 4096]);
+        while let Some(Ok(length @ 1..)) = self.0.as_ref().map(|file| file.read_at(&mut part, list.len() as u64)) {
+            list.extend_from_slice(&part[..length]);
+        }
+        String::from_utf8_lossy(&list).split_whitespace().filter_map(parse_pid).collect()
+    }
 }
 
 /// The tag is kept as the soft limit on file locks. Linux doesn't enforce that limit, but passes it on through fork,

@@ -21,8 +21,16 @@ impl Tripwire {
     }
 }
 
-pub fn adopt_orphans() -> io::Result<()> {
-    Ok(())
+pub struct Orphanage;
+
+impl Orphanage {
+    pub fn open() -> io::Result<Self> {
+        Ok(Self)
+    }
+
+    pub fn children(&self) -> Vec<Pid> {
+        children(rustix::process::getpid())
+    }
 }
 
 pub fn set_own_tag(_tag: u64) {}

@@ -4,8 +4,9 @@
 //! and on Linux afterwards too, because this process adopts it.
 
 use super::kernel;
+use crate::supervise::cgroup::{Birth, Spawners};
 use crate::supervise::container::spawn_inside;
-use crate::supervise::{Cgroup, Entrance, Starting, Survivor};
+use crate::supervise::{Cgroup, Entrance, StandardEnds, Starting, Survivor, start_in_namespace};
 use rustix::process::{self, Pid, Signal, WaitOptions};
 use std::collections::{HashMap, HashSet};
 use std::io;
@@ -22,6 +23,17 @@ pub struct ProcessTrees {
     /// As of the last survey, with each one's tag if it still has that of a tree.
     adopted: Vec<(Pid, Option<u64>)>,
     sweeper: Option<Pid>,
+    spawners: Spawners,
+    unborn: Vec<Unborn>,
+    orphanage: kernel::Orphanage,
+}
+
+/// A tree whose first process another thread is starting.
+struct Unborn {
+    tag: u64,
+    birth: Birth,
+    tripwire: kernel::Tripwire,
+    _lent: Vec<std::os::fd::OwnedFd>,
 }
 
 struct Tree {
@@ -36,41 +48,80 @@ struct Tree {
 
 impl ProcessTrees {
     pub fn new() -> io::Result<Self> {
-        kernel::adopt_orphans()?;
-        Ok(Self { trees: HashMap::new(), tags_by_leader: HashMap::new(), adopted: Vec::new(), sweeper: None })
+        let (trees, tags_by_leader, adopted, spawners, unborn) = Default::default();
+        Ok(Self {
+            trees,
+            tags_by_leader,
+            adopted,
+            sweeper: None,
+            spawners,
+            unborn,
+            orphanage: kernel::Orphanage::open()?,
+        })
     }
 
-    /// Gives the process id. The tag must be below 2^63, and unlikely to be in use elsewhere on the machine. All
-    /// tags must have the same high half.
+    /// The tag must be below 2^63, and unlikely to be in use elsewhere on the machine. All tags must have the same high
+    /// half. The command has a folder, and inherits no variables.
     pub fn spawn(
         &mut self,
         tag: u64,
-        command: Command,
+        (mut command, ends): (Command, StandardEnds),
         cgroup: &Cgroup,
+        mount_namespace: Option<&str>,
         entrance: Option<Entrance>,
-    ) -> io::Result<(u32, Starting)> {
+    ) -> io::Result<Starting> {
         let low_half = u64::from(u32::MAX);
         self.sweeper = self.sweeper.or_else(|| kernel::start_sweeper(tag & !low_half..=tag | low_half));
         let tripwire = kernel::Tripwire::new()?;
         let arm = tripwire.arming();
+        let before_exec = move || {
+            let leader = process::setsid()?;
+            kernel::set_own_tag(tag);
+            arm(leader);
+            Ok(())
+        };
+        if let (None, None) = (mount_namespace, entrance)
+            && let Some(spawner) = cgroup.spawner(&command, &mut self.spawners)
+        {
+            let (birth, starting, _lent) = cgroup.spawn_by(&spawner, &command, ends, before_exec)?;
+            self.unborn.push(Unborn { tag, birth, tripwire, _lent });
+            return Ok(starting);
+        }
+        // No other child may inherit a pipe whose closing tells of this one's exec.
+        self.unborn.iter().for_each(|other| _ = other.birth.wait());
+        ends.give_to(&mut command);
+        mount_namespace.map_or(Ok(()), |namespace| start_in_namespace(&mut command, namespace))?;
         let spawn = |mut command: Command| {
             // SAFETY: the closure only makes system calls, and allocates nothing.
-            unsafe {
-                command.pre_exec(move || {
-                    let leader = process::setsid()?;
-                    kernel::set_own_tag(tag);
-                    arm(leader);
-                    Ok(())
-                })
-            };
-            cgroup.spawn(command)
+            unsafe { command.pre_exec(before_exec) };
+            cgroup.spawn(command, &mut self.spawners)
         };
         let (leader, starting) =
             if let Some(entrance) = entrance { spawn_inside(command, entrance, spawn) } else { spawn(command) }?;
         let adopter = entrance.filter(|it| it.is_sandbox).and_then(|it| Pid::from_raw(it.keeper as i32));
-        self.trees.insert(tag, Tree { leader, adopter, leader_runs: true, has_group: true, _tripwire: tripwire });
+        self.add(tag, leader, adopter, tripwire);
+        Ok(starting)
+    }
+
+    fn add(&mut self, tag: u64, leader: Pid, adopter: Option<Pid>, _tripwire: kernel::Tripwire) {
+        self.trees.insert(tag, Tree { leader, adopter, leader_runs: true, has_group: true, _tripwire });
         self.tags_by_leader.insert(leader, tag);
-        Ok((leader.as_raw_pid() as u32, starting))
+    }
+
+    /// Adds the trees whose first processes exist by now, and waits for that of `awaited`.
+    fn note_births(&mut self, awaited: Option<u64>) {
+        let born = Vec::from_iter(self.unborn.extract_if(.., |it| Some(it.tag) == awaited || !it.birth.is_due()));
+        for Unborn { tag, birth, tripwire, _lent } in born {
+            if let Some(leader) = birth.wait() {
+                self.add(tag, leader, None, tripwire);
+            }
+        }
+    }
+
+    /// The id of its first process.
+    pub fn leader(&mut self, tag: u64) -> Option<u32> {
+        self.note_births(Some(tag));
+        self.trees.get(&tag).map(|tree| tree.leader.as_raw_pid() as u32)
     }
 
     /// The trees whose first process has exited since the last call, with its status, which is 128 + N after signal N, and
@@ -78,6 +129,7 @@ impl ProcessTrees {
     pub fn reap(&mut self) -> Vec<(u64, i64, bool)> {
         let mut exited = Vec::new();
         while let Ok(Some((pid, status))) = process::wait(WaitOptions::NOHANG) {
+            self.note_births(None);
             self.sweeper.take_if(|sweeper| *sweeper == pid);
             if let Some(&tag) = self.tags_by_leader.get(&pid)
                 && let Some(tree) = self.trees.get_mut(&tag).filter(|tree| tree.leader_runs)
@@ -95,7 +147,9 @@ impl ProcessTrees {
         for tree in self.trees.values_mut().filter(|tree| !tree.leader_runs && tree.has_group) {
             tree.has_group = process::test_kill_process_group(tree.leader).is_ok();
         }
-        let orphans = kernel::children(process::getpid()).into_iter().filter(|&pid| Some(pid) != self.sweeper);
+        let orphans = self.orphanage.children();
+        self.note_births(None);
+        let orphans = orphans.into_iter().filter(|&pid| Some(pid) != self.sweeper);
         let tag_of = |pid| {
             let by_session = process::getsid(Some(pid)).ok().and_then(|leader| self.tags_by_leader.get(&leader));
             by_session.copied().or_else(|| kernel::tag(pid).filter(|tag| self.trees.contains_key(tag)))
@@ -122,12 +176,12 @@ impl ProcessTrees {
         all.into_iter().all(|pid| inside.contains(&pid.as_raw_pid()) || kernel::survivor(pid, &[]).is_none())
     }
 
-    pub fn terminate(&self, tag: u64) {
+    pub fn terminate(&mut self, tag: u64) {
         self.signal(tag, Signal::TERM);
     }
 
     /// A process may start another as it dies, so repeat this until the tree is gone.
-    pub fn kill(&self, tag: u64) {
+    pub fn kill(&mut self, tag: u64) {
         self.signal(tag, Signal::KILL);
     }
 
@@ -138,10 +192,13 @@ impl ProcessTrees {
     }
 
     pub fn is_gone(&self, tag: u64) -> bool {
-        !self.trees.get(&tag).is_some_and(|tree| tree.has_group) && self.adopted_with(Some(tag)).next().is_none()
+        self.unborn.iter().all(|it| it.tag != tag)
+            && !self.trees.get(&tag).is_some_and(|tree| tree.has_group)
+            && self.adopted_with(Some(tag)).next().is_none()
     }
 
     pub fn forget(&mut self, tag: u64) {
+        self.note_births(Some(tag));
         // A later tree's leader may have the same number by now.
         if let Some(tree) = self.trees.remove(&tag).filter(|tree| self.tags_by_leader.get(&tree.leader) == Some(&tag)) {
             self.tags_by_leader.remove(&tree.leader);
@@ -153,7 +210,8 @@ impl ProcessTrees {
     }
 
     /// Each process gets the signal once: many take a second SIGTERM as an order to skip their clean-up.
-    fn signal(&self, tag: u64, signal: Signal) {
+    fn signal(&mut self, tag: u64, signal: Signal) {
+        self.note_births(Some(tag));
         let Some(tree) = self.trees.get(&tag) else { return };
         let mut others =
             with_descendants(self.adopted_with(Some(tag)).chain(tree.leader_runs.then_some(tree.leader)).collect());

@@ -24,21 +24,24 @@ unsafe extern "system" {
     fn NtResumeProcess(process: HANDLE) -> i32;
 }
 
-pub struct ProcessTrees(HashMap<u64, (OwnedHandle, Option<Child>)>);
+/// With the ids that [`Self::leader`] has yet to give.
+pub struct ProcessTrees(HashMap<u64, (OwnedHandle, Option<Child>)>, HashMap<u64, u32>);
 
 impl ProcessTrees {
     pub fn new() -> io::Result<Self> {
-        Ok(Self(HashMap::new()))
+        Ok(Self(HashMap::new(), HashMap::new()))
     }
 
     /// The process starts suspended, so that it is in its job before it can start another.
     pub fn spawn(
         &mut self,
         tag: u64,
-        mut command: Command,
+        (mut command, ends): (Command, crate::supervise::StandardEnds),
         _: &crate::supervise::Cgroup,
+        _mount_namespace: Option<&str>,
         _entrance: Option<crate::supervise::Entrance>,
-    ) -> io::Result<(u32, crate::supervise::Starting)> {
+    ) -> io::Result<crate::supervise::Starting> {
+        ends.give_to(&mut command);
         let job = new_job()?;
         let mut child = command.creation_flags(CREATE_SUSPENDED).spawn()?;
         // SAFETY: both handles are open.
@@ -50,9 +53,14 @@ impl ProcessTrees {
             child.kill()?;
             return Err(io::Error::other("it could not be put in a job"));
         }
-        let pid = child.id();
+        self.1.insert(tag, child.id());
         self.0.insert(tag, (job, Some(child)));
-        Ok((pid, Default::default()))
+        Ok(Default::default())
+    }
+
+    /// The id of its first process. It is given once.
+    pub fn leader(&mut self, tag: u64) -> Option<u32> {
+        self.1.remove(&tag)
     }
 
     pub fn reap(&mut self) -> Vec<(u64, i64, bool)> {

@@ -97,6 +97,7 @@ impl Allotment {
             cores: self.cores,
             is_killed_first: !self.has_reserved_memory,
             earlier_cpu_time: Duration::ZERO,
+            counters: Default::default(),
         };
         for (hierarchy, group) in &self.groups {
             cgroup

@@ -1,8 +1,9 @@
 //! The processes of one attempt.
 
+use super::counters::Counters;
 use super::hierarchy::Hierarchy;
 use super::removal::{kill_members, remove};
-use super::{Allotment, number, set, text};
+use super::{Allotment, set};
 use crate::supervise::Refusal;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -21,6 +22,7 @@ pub struct Cgroup {
     pub(super) is_killed_first: bool,
     /// What earlier attempts used in the same groups.
     pub(super) earlier_cpu_time: Duration,
+    pub(super) counters: Counters,
 }
 
 /// With nothing to count or limit for one attempt, it goes straight into the allotment's group.
@@ -28,18 +30,20 @@ fn is_shared(hierarchy: &Hierarchy) -> bool {
     !hierarchy.is_unified && hierarchy.controllers == ["cpu"]
 }
 
-/// Whether it has no process, no group below it, no refusal on record and its first limit, and isn't frozen.
-fn is_as_new(at: &Hierarchy, group: &Path, processes_max: u64) -> bool {
-    let counts = [("pids.current", "", 0), ("pids.events", "max ", 0), ("pids.max", "", processes_max)];
-    group.metadata().is_ok_and(|it| it.nlink() == 2)
-        && (!at.has("pids") || counts.iter().all(|&(file, key, count)| number(group, file, key) == Some(count)))
-        && match at.is_unified {
-            true => text(group, "cgroup.events").starts_with("populated 0\nfrozen 0\n"),
-            false => at.has("pids"),
-        }
-}
-
 impl Cgroup {
+    /// Whether it has no process, no group below it, no refusal on record and its first limit, and isn't frozen.
+    fn is_as_new(&self, at: &Hierarchy, group: &Path, processes_max: u64) -> bool {
+        let counts = [("pids.current", "", 0), ("pids.events", "max ", 0), ("pids.max", "", processes_max)];
+        let is_count = |&(file, key, count)| self.counters.number(group, file, key) == Some(count);
+        let is_idle = |events: &str| events.starts_with("populated 0\nfrozen 0\n");
+        group.metadata().is_ok_and(|it| it.nlink() == 2)
+            && (!at.has("pids") || counts.iter().all(is_count))
+            && match at.is_unified {
+                true => self.counters.read(group, "cgroup.events", is_idle) == Some(true),
+                false => at.has("pids"),
+            }
+    }
+
     pub(super) fn extend(&mut self, at: &Hierarchy, parent: &Path, name: u64, processes_max: u64) -> io::Result<()> {
         if is_shared(at) {
             self.groups.push((at.clone(), parent.to_owned()));
@@ -56,8 +60,9 @@ impl Cgroup {
         let has_used_little = self.peak_memory_bytes().is_some_and(|peak| peak <= INHERITED_PEAK_BYTES_MAX);
         for (at, group) in self.groups.iter().filter(|(at, _)| !is_shared(at)) {
             if at.is_unified || at.controllers != ["memory"] {
-                (is_as_new(at, group, processes_max) && (has_used_little || !at.has("memory"))).then_some(())?;
+                (self.is_as_new(at, group, processes_max) && (has_used_little || !at.has("memory"))).then_some(())?;
             } else if !has_used_little {
+                self.counters = Counters::default();
                 fs::remove_dir(group).and_then(|()| fs::create_dir(group)).ok()?;
             }
         }
@@ -70,9 +75,9 @@ impl Cgroup {
     }
 
     /// `files` has the name in version 1, and that in version 2.
-    fn read(&self, controller: &str, files: [&str; 2], key: &str) -> Option<u64> {
+    fn read(&self, controller: &str, files: [&'static str; 2], key: &str) -> Option<u64> {
         let (hierarchy, path) = self.groups.iter().find(|(hierarchy, _)| hierarchy.has(controller))?;
-        number(path, files[usize::from(hierarchy.is_unified)], key)
+        self.counters.number(path, files[usize::from(hierarchy.is_unified)], key)
     }
 
     /// No status tells of this: a shell whose child was killed may well exit with 0.
@@ -101,7 +106,7 @@ impl Cgroup {
 
     pub fn cpu_time(&self) -> Option<Duration> {
         let total = match self.unified() {
-            Some(group) => number(group, "cpu.stat", "usage_usec ").map(Duration::from_micros),
+            Some(group) => self.counters.number(group, "cpu.stat", "usage_usec ").map(Duration::from_micros),
             None => self.read("cpuacct", ["cpuacct.usage"; 2], "").map(Duration::from_nanos),
         };
         Some(total?.saturating_sub(self.earlier_cpu_time))
@@ -109,6 +114,9 @@ impl Cgroup {
 
     /// Gives whether there were any. A process may start another as it dies, so repeat it until there are none.
     pub fn kill_members(&self) -> bool {
+        if self.unified().is_some_and(|group| self.counters.number(group, "cgroup.events", "populated ") == Some(0)) {
+            return false;
+        }
         self.groups.iter().find(|(hierarchy, _)| !is_shared(hierarchy)).is_some_and(|(_, path)| kill_members(path))
     }
 

@@ -1,10 +1,12 @@
 mod allotment;
 mod attempt;
 mod cores;
+mod counters;
 mod freezer;
 mod hierarchy;
 mod removal;
 mod spawn;
+mod vfork;
 
 pub use allotment::Allotment;
 pub use attempt::Cgroup;
@@ -12,6 +14,7 @@ pub use cores::own_cores;
 pub use freezer::may_freeze_commands;
 pub use hierarchy::prepare_cgroups;
 pub use removal::{remove_abandoned_cgroups, remove_cgroups_of};
+pub use vfork::{Birth, Spawners};
 
 use super::CgroupError;
 use std::fs::{self, File};
@@ -32,7 +35,11 @@ fn number(group: &Path, file: &str, key: &str) -> Option<u64> {
     // Such a file is short, and comes in one read.
     let mut bytes = [0; 1024];
     let length = File::open(group.join(file)).ok()?.read(&mut bytes).ok()?;
-    str::from_utf8(&bytes[..length]).ok()?.lines().find_map(|line| line.strip_prefix(key)?.trim().parse().ok())
+    number_in(str::from_utf8(&bytes[..length]).ok()?, key)
+}
+
+fn number_in(text: &str, key: &str) -> Option<u64> {
+    text.lines().find_map(|line| line.strip_prefix(key)?.trim().parse().ok())
 }
 
 /// A shortage stays as it is, to be waited out.
