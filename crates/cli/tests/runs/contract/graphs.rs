@@ -176,3 +176,21 @@ fn thousands_of_items_fit_in_the_least_memory() {
     assert_eq!(ended.text(), sums[2999].to_string());
     ended.assert_kept_to(64);
 }
+
+/// The last two items are held until both have started.
+#[test]
+fn a_large_graph_keeps_its_width_to_the_end() {
+    let folder = Folder::new();
+    let body = r#"
+        range(12000) | each((n, earlier) => {
+            let own = "{n}\n" | bytes() | file("{n}")
+            if n < 11998 { own } else { sh("hold last$N; cat * > seen", env: { N: "{n}" }, files: earlier, keep: ["seen"]).files }
+        }, label: n => "{n}", after: n => if n == 0 { [] } else { ["{n / 2 + n % 2 - 1}"] }, width: 8)
+            | skip(11998) | each(file => file.data) | stdout()"#;
+    let mut run = folder.start_body(body, "--memory 64MiB");
+    run.until("both run at once", |events| events.of("command_started").len() == 2);
+    ["last11998", "last11999"].into_iter().for_each(|name| folder.release(name));
+    let ended = run.succeeds();
+    assert_eq!(ended.text(), "5998\n5999\n");
+    ended.assert_kept_to(64);
+}
