@@ -1,10 +1,10 @@
 //! Puts the items of an `each` with `after` in an order in which none comes before one that it waits for.
 
 use crate::Entry;
-use crate::support::{Stage, drive, emit, room};
+use crate::support::{Stage, drive, emit, room, state};
 use bytes::Bytes;
 use offshoot_graph::{View, item};
-use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Start, Takes};
 use std::collections::HashMap;
 
 pub const ORDER: Entry = Entry {
@@ -26,6 +26,7 @@ const NAME_BYTES: usize = size_of::<usize>();
 struct Order {
     entries: Vec<u8>,
     starts: Vec<usize>,
+    indexed_bytes: usize,
     name_count: usize,
     graph: Graph,
     /// By entry.
@@ -73,6 +74,14 @@ fn quoted(label: &[u8]) -> String {
 impl Order {
     fn entry(&self, at: usize) -> Fields<'_> {
         take_entry(&mut &self.entries[self.starts[at]..])
+    }
+
+    fn index_new_entries(&mut self) {
+        let mut rest = &self.entries[std::mem::replace(&mut self.indexed_bytes, self.entries.len())..];
+        while !rest.is_empty() {
+            self.starts.push(self.entries.len() - rest.len());
+            self.name_count += take_entry(&mut rest).name_count;
+        }
     }
 
     fn resolve(&self) -> Result<Graph, Fault> {
@@ -132,20 +141,17 @@ impl Order {
 }
 
 impl Stage for Order {
-    type State = ();
+    type State = Bytes;
     const MAY_HOLD_MUCH: bool = true;
 
     fn feed(&mut self, data: &mut Bytes, _: &mut Output) -> Result<(), Fault> {
-        let mut rest = &std::mem::take(data)[..];
-        self.entries.extend_from_slice(rest);
-        while !rest.is_empty() {
-            self.starts.push(self.entries.len() - rest.len());
-            self.name_count += take_entry(&mut rest).name_count;
-        }
+        self.entries.extend_from_slice(&std::mem::take(data));
+        self.index_new_entries();
         Ok(())
     }
 
     fn finish(&mut self, _: &mut Output) -> Result<(), Fault> {
+        self.index_new_entries();
         self.sort()
     }
 
@@ -176,11 +182,17 @@ impl Stage for Order {
         Memory { held: capacity + for_sorting, growth, ..Memory::default() }
     }
 
-    fn save(&self) -> Option<()> {
-        self.entries.is_empty().then_some(())
+    fn save(&self) -> Option<Bytes> {
+        state::small(&self.entries)
     }
 
-    fn restore(&mut self, (): ()) {}
+    fn restore(&mut self, entries: Bytes) {
+        self.entries = entries.into();
+    }
+
+    fn is_sound(&self, start: &Start<'_>) -> bool {
+        state::is_readable(&self.entries, &start.inputs[0])
+    }
 }
 
 #[cfg(test)]
