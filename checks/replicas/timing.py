@@ -27,6 +27,10 @@ _WRITING = """treatment main(n: Int, objects: Int) {
     exec(["date", "+{n} %s.%N"], after: [saved]) | text() | bytes()
         | exec(["cat"]) on engine(tags: ["scarce"]) | stdout()
 }"""
+_BUSY = """treatment main(commands: Int) {
+    range(commands) | each(i => sh('''printf "%0200d\\n" "$I" >&2; echo "$I"''', env: { I: "{i}" }), width: 8)
+        | stdout()
+}"""
 _pool = ThreadPoolExecutor(48)
 
 
@@ -149,6 +153,25 @@ def lose_writer(fleet: DistantFleet, count: int) -> Figures:
     return figures
 
 
+def lose_busy(fleet: DistantFleet, count: int) -> Figures:
+    """The root is at full speed, and has finished `count` commands."""
+    lost, *heirs = fleet.replicas
+    run = fleet.submit(lost, _BUSY, commands=count + 2000)
+    fleet.await_event(run, "command_finished", [lost])
+    with (lost.disk / "data/runs" / run / "events.jsonl").open("rb") as events:
+        finished = 0
+        while finished < count:
+            time.sleep(0.05)
+            finished += events.read().count(b"command_finished")
+    began = time.time()
+    lost.signal(signal.SIGSTOP)
+    before = fleet.requests()
+    figures: Figures = {"first_command_s": round(fleet.await_event(run, "command_started", heirs) - began, 2)}
+    figures["requests"] = fleet.requests() - before
+    assert fleet.call(heirs[0], f"/{run}/stdout?follow=true").split() == [b"%d" % it for it in range(count + 2000)]
+    return figures
+
+
 def lose_database(fleet: DistantFleet, count: int) -> Figures:
     runs = fleet.open_runs(count, fleet.replicas, _WAITING, "engine_requested")
     fleet.database.kill()
@@ -189,12 +212,12 @@ def start(fleet: DistantFleet, count: int) -> Figures:
 
 
 def main() -> None:
-    all_cases = (lose_working, lose_waiting, lose_writer, lose_database, lose_leader, start)
+    all_cases = (lose_working, lose_waiting, lose_writer, lose_busy, lose_database, lose_leader, start)
     cases: dict[str, Callable[..., Any]] = {case.__name__.replace("_", "-"): case for case in all_cases}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=lambda text: Path(text).resolve())
     parser.add_argument("case", choices=cases)
-    parser.add_argument("count", type=int, help="of runs, or of the writer's objects")
+    parser.add_argument("count", type=int, help="of runs, of the writer's objects or of the busy run's commands")
     options = parser.parse_args()
     folder = Path(tempfile.mkdtemp(prefix="timing-"))
     distance = [Path(__file__).with_name("distance.py"), _DISTANT_PORT, STORE_PORT, 0.025, folder]

@@ -14,6 +14,8 @@ pub(crate) const APPROVALS: &str = "approvals-1";
 pub const CONTROL: &str = "control.json";
 pub const EVENTS: &str = "events.jsonl";
 pub const LOG: &str = "commands.log";
+/// Stands for the start of the log and of the events, if a service has left those in the store.
+pub const ATTEMPTS: &str = "commands.attempts";
 pub const REPORTS: &str = "commands.reports";
 /// What the latest failed commands have left, for `offshoot shell`.
 pub const FAILED: &str = "commands.failed";

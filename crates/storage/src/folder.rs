@@ -30,7 +30,7 @@ pub const LOCK: &str = "lock";
 pub const CHECKPOINTS_FOLDER: &str = "checkpoints-1";
 
 /// All that a run keeps in its state folder, the store's names first. Besides these there are `options-*.json`.
-pub const STATE_NAMES: [&str; 16] = [
+pub const STATE_NAMES: [&str; 17] = [
     JOURNAL,
     NEXT_JOURNAL,
     LEDGER,
@@ -42,6 +42,7 @@ pub const STATE_NAMES: [&str; 16] = [
     "outcome.json",
     "outcome.new",
     "commands.log",
+    "commands.attempts",
     "commands.reports",
     "commands.failed",
     "control.json",

@@ -3,14 +3,15 @@
 //! After [`MAGIC`] come records: a checksum, the attempt, the lengths of the name and the text (each a little-endian
 //! `u32`), the name and the text. The log ends at the first record that is incomplete or damaged.
 //!
-//! A record with no name or text is a *clock*. In place of an attempt it has the time of the records after it.
+//! A record with no name or text is a *clock*. In place of an attempt it has the time of the records after it. A
+//! first record with text but no name is a *leap*, to the offset that its text gives, over a part that is only in the store.
 
 use bytes::{Buf, BufMut};
 use crc_fast::{CrcAlgorithm, checksum};
 use offshoot_core::LogPlace;
 use offshoot_run::folder::LOG;
 use std::fs::File;
-use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::path::Path;
 
 pub const MAGIC: &[u8] = b"offshoot log 1\n";
@@ -73,6 +74,28 @@ pub fn whole_records_bytes(bytes: &[u8]) -> usize {
     end
 }
 
+/// The name and attempt of each of these sound records.
+pub(super) fn attempts_in(mut records: &[u8]) -> impl Iterator<Item = (&str, u32)> {
+    std::iter::from_fn(move || {
+        let mut header = records.split_off(..HEADER_BYTES)?;
+        let [_, attempt, name_bytes, text_bytes] = std::array::from_fn(|_| header.get_u32_le());
+        let name = str::from_utf8(records.split_off(..name_bytes as usize)?).ok()?;
+        records.split_off(..text_bytes as usize).map(|_| (name, attempt))
+    })
+}
+
+/// Takes the place of this many bytes of records, in a file that has only its [`MAGIC`]. Gives how many it has left out.
+pub fn leave_out_start(mut file: &File, bytes: u64) -> io::Result<u64> {
+    let (mut leap, next) = (Vec::new(), Records::START + bytes);
+    Entry { name: "", attempt: 0, text: &next.to_le_bytes() }.encode(&mut leap);
+    if bytes < leap.len() as u64 {
+        return Ok(0);
+    }
+    file.write_all(&leap)?;
+    file.set_len(next)?;
+    file.seek(SeekFrom::End(0)).map(|_| bytes)
+}
+
 /// Reads records from any place in a log that may still grow.
 pub struct Records {
     file: BufReader<File>,
@@ -118,6 +141,9 @@ impl Records {
         {
             return Ok(None);
         }
+        if let (Self::START, 0, Ok(next)) = (offset, name_bytes, self.record[HEADER_BYTES..].try_into()) {
+            return Ok(Some((Entry::clock(0), u64::from_le_bytes(next).max(self.position))));
+        }
         let (name, text) = self.record[HEADER_BYTES..].split_at(name_bytes);
         Ok(str::from_utf8(name).ok().map(|name| (Entry { name, attempt, text }, self.position)))
     }
@@ -126,6 +152,13 @@ impl Records {
     pub(super) fn place(&mut self, offset: u64) -> io::Result<Option<LogPlace>> {
         let is_record = self.at(offset)?.is_some();
         Ok(is_record.then(|| LogPlace { offset, checksum: (&self.record[..]).get_u32_le() }))
+    }
+
+    /// Whether the log has this record, or has left it in the store.
+    pub(super) fn has(&mut self, place: LogPlace) -> io::Result<bool> {
+        let second = self.at(Self::START)?.map_or(0, |(_, next)| next);
+        let is_left_out = second > self.position && place.offset < second;
+        Ok(is_left_out || self.place(place.offset)? == Some(place))
     }
 
     /// A resumed run writes over a torn last record, which may have been read ahead.

@@ -70,6 +70,7 @@ impl LogWriter {
         }
         let last_record = records.place(last)?;
         numbering.recall_events(state)?;
+        numbering.recall_summary(state)?;
         if end == Records::START {
             file.set_len(0)?;
             file.write_all(MAGIC)?;
@@ -171,8 +172,9 @@ impl LogWriter {
     /// What the log lacks of the pieces that roots have confirmed. One that can't be read counts as missing.
     fn missing(&mut self, id: u64, names: &[String], attempt: u32, tail: LogTail) -> Vec<Part> {
         let mut records = Records::open(&self.state).ok();
-        let mut has =
-            |place: Option<LogPlace>| place == place.and_then(|it| records.as_mut()?.place(it.offset).ok()?);
+        let mut has = |place: Option<LogPlace>| {
+            place.is_none_or(|place| records.as_mut().is_some_and(|records| records.has(place).unwrap_or(false)))
+        };
         let last_had = tail.pieces.iter().rposition(|piece| has(piece.place));
         let has_gap = last_had.is_none() && !has(tail.dropped);
         let mut parts = Vec::new();

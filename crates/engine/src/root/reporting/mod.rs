@@ -6,6 +6,7 @@
 
 mod notice;
 mod outbox;
+mod summary;
 
 pub use notice::Notice;
 pub use outbox::{Outbox, Report};

@@ -4,10 +4,11 @@
 //! replaced, and adds no more. How far it has got is kept in the folder, so that the service can send what a dead root
 //! has left. That needn't be synced, since a sender knows its own segments.
 
-use crate::root::logs::{LOG_MAGIC, whole_records_bytes};
-use offshoot_run::folder::{EVENTS, LOG};
+use super::summary::{self, Covered};
+use crate::root::logs::{LOG_MAGIC, leave_out_start, whole_records_bytes};
+use offshoot_run::folder::{ATTEMPTS, EVENTS, LOG};
 use offshoot_s3::wait;
-use offshoot_storage::series::{Author, Segment, Series, report_url};
+use offshoot_storage::series::{Assurance, Author, Segment, Series, SeriesIndex, report_url};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -62,23 +63,31 @@ impl Report {
     }
 
     /// Writes all that has been reported so far, as its file would have it. Gives the end of the series.
-    pub fn fetch(self, state: &str, file: impl Write) -> io::Result<u64> {
-        wait_for_all([self.copy_to(state, Some(file))]).map(|ends| ends[0])
-    }
-
-    async fn copy_to(self, state: &str, file: Option<impl Write>) -> io::Result<u64> {
-        let series = Series::at(&self.url(state)).map_err(io::Error::other)?;
-        let index = series.index().await.map_err(io::Error::other)?;
-        let Some(mut file) = file else { return Ok(index.end) };
-        let (listed, mut reader, mut end) = (index.end, series.reader(index, 0), 0);
+    pub fn fetch(self, state: &str, mut file: impl Write) -> io::Result<u64> {
+        let listed = wait(list(Series::at(&self.url(state)))).map_err(io::Error::other)?;
+        let end = listed.1.end;
         file.write_all(self.preamble())?;
-        while end < listed {
-            let bytes = reader.read().await.map_err(io::Error::other)?;
-            file.write_all(&bytes)?;
-            end += bytes.len() as u64;
-        }
-        Ok(end)
+        wait_for_all([copy(listed, 0, file)]).map(|_| end)
     }
+}
+
+async fn list(series: offshoot_s3::Result<Series>) -> offshoot_s3::Result<(Series, SeriesIndex)> {
+    let series = series?;
+    series.index().await.map(|index| (series, index))
+}
+
+/// Copies what follows an offset. Gives the end that it has reached, and the last bytes.
+async fn copy((series, index): (Series, SeriesIndex), mut end: u64, mut file: impl Write) -> io::Result<(u64, Vec<u8>)> {
+    let (listed, mut reader, mut last) = (index.end, series.reader(index, end), Vec::new());
+    while end < listed {
+        last = reader.read().await.map_err(io::Error::other)?;
+        if last.is_empty() {
+            return Err(io::Error::other("they have been removed meanwhile"));
+        }
+        file.write_all(&last)?;
+        end += last.len() as u64;
+    }
+    Ok((end, last))
 }
 
 fn wait_for_all<T>(work: impl IntoIterator<Item: Future<Output = io::Result<T>>>) -> io::Result<Vec<T>> {
@@ -105,11 +114,13 @@ struct Cursor {
     file: u64,
     /// The end of a segment, at or beyond this author's last.
     series: u64,
+    #[serde(skip)]
+    assurance: Assurance,
 }
 
 impl Progress {
     fn new() -> Self {
-        let cursors = SENT.map(|report| Cursor { file: report.preamble().len() as u64, series: 0 });
+        let cursors = SENT.map(|report| Cursor { file: report.preamble().len() as u64, series: 0, assurance: Assurance::default() });
         Self { author: Author { incarnation: 0, id: offshoot_os::random_id() }, cursors }
     }
 }
@@ -171,29 +182,37 @@ impl Outbox {
         sent.map(|_| has_sent)
     }
 
-    /// Empties the files for the next root. Its state folder gets the log and the events so far, from which it numbers
-    /// its attempts.
+    /// Empties the files for the next root. Its state folder gets the summary, and the log and events that follow it, from
+    /// which it numbers its attempts.
     pub fn renew(mut self) -> io::Result<()> {
         self.send(false)?;
         self.progress = None;
         self.save()?;
-        let (mut progress, log) = (Progress::new(), Report::Log.path(&self.folder));
-        let copy_for = |report| (report != Report::Stderr).then(|| tempfile::NamedTempFile::new_in(&self.folder));
-        let copies = SENT.into_iter().map(|report| copy_for(report).transpose()).collect::<io::Result<Vec<_>>>()?;
-        let ends = wait_for_all(SENT.iter().zip(&copies).map(|(it, copy)| it.copy_to(&self.state, copy.as_ref())))?;
-        for (((report, cursor), copy), end) in SENT.into_iter().zip(&mut progress.cursors).zip(copies).zip(ends) {
-            if report != Report::Log {
-                File::create(report.path(&self.folder))?;
-            }
-            cursor.series = end;
-            let Some(copy) = copy.filter(|_| end > 0) else { continue };
-            if report == Report::Log {
-                cursor.file += end;
-                copy.persist(&log)?;
-            } else {
-                copy.persist(log.with_file_name(EVENTS))?;
-            }
+        let listings = wait_for_all(SENT.map(async |it| list(Series::at(&it.url(&self.state))).await.map_err(io::Error::other)))?;
+        let Ok([events, log, (_, stderr)]) = <[_; 3]>::try_from(listings) else { unreachable!("each was listed") };
+        let (log_path, new_file) = (Report::Log.path(&self.folder), || tempfile::NamedTempFile::new_in(&self.folder));
+        let mut covered = Covered::default();
+        if events.1.end.max(log.1.end) >= summary::STEP_BYTES {
+            let (listed, file) = (wait(list(summary::series(&self.state))).map_err(io::Error::other)?, new_file()?);
+            covered = Covered::at_end_of(&wait_for_all([copy(listed, 0, &file)])?[0].1);
+            file.persist(log_path.with_file_name(ATTEMPTS))?;
         }
+        let (events_copy, mut log_copy) = (new_file()?, new_file()?);
+        log_copy.write_all(LOG_MAGIC)?;
+        let left_out = leave_out_start(log_copy.as_file(), covered.log)?;
+        let copied = wait_for_all([copy(events, covered.events, &events_copy), copy(log, left_out, &log_copy)])?;
+        let (events_end, log_end, mut progress) = (copied[0].0, copied[1].0, Progress::new());
+        for report in [Report::Events, Report::Stderr] {
+            File::create(report.path(&self.folder))?;
+        }
+        if events_end > 0 {
+            events_copy.persist(log_path.with_file_name(EVENTS))?;
+        }
+        if log_end > 0 {
+            log_copy.persist(&log_path)?;
+        }
+        let [events, log, errors] = &mut progress.cursors;
+        (events.series, log.series, log.file, errors.series) = (events_end, log_end, log.file + log_end, stderr.end);
         offshoot_os::replace_private_file(&self.folder.join(PROGRESS_FILE), &serde_json::to_vec(&progress)?)
     }
 }
@@ -222,14 +241,18 @@ impl Cursor {
                 break;
             };
             let series = Series::at(&report.url(state)).map_err(io::Error::other)?;
-            let there =
-                series.put(self.series, Segment { author, data: data?.into() }).await.map_err(io::Error::other)?;
+            let segment = Segment { author, data: data?.into() };
+            let there = series.put(self.series, segment, &mut self.assurance).await.map_err(io::Error::other)?;
             if there.author.id == author.id {
                 self.file += there.data.len() as u64;
             } else if there.author.incarnation > author.incarnation && !has_run {
                 break;
             }
+            let steps = self.series / summary::STEP_BYTES;
             self.series += there.data.len() as u64;
+            if report != Report::Stderr && self.series / summary::STEP_BYTES > steps {
+                summary::extend_in_background(state.into());
+            }
         }
         Ok(())
     }

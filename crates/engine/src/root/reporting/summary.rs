@@ -1,0 +1,77 @@
+//! Spares a new root from fetching a long run's log and events, of which it needs only the numbers of the attempts.
+//!
+//! The summary is a series of [`Numbering`]'s entries. Each segment ends in one more, which says how far the summary now
+//! covers the log and the events. It is made from the store alone, so any root may add to it, and none has to.
+
+use super::Report;
+use crate::root::logs::Numbering;
+use bytes::{Buf, BufMut};
+use futures::future::try_join;
+use offshoot_s3::{Result, Task};
+use offshoot_storage::series::{Assurance, Author, Segment, Series, SeriesReader, report_url};
+use tokio::sync::Mutex;
+
+/// About this much of the log, and of the events, may be left for a new root to read.
+pub(super) const STEP_BYTES: u64 = 1 << 20;
+
+/// Offsets in the two series.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Covered {
+    pub events: u64,
+    pub log: u64,
+}
+
+impl Covered {
+    pub fn at_end_of(summary: &[u8]) -> Self {
+        let Some([_, offsets @ ..]) = summary.last_chunk::<{ Numbering::ENTRY_BYTES }>() else { return Self::default() };
+        let mut offsets = &offsets[..];
+        Self { events: offsets.get_u64_le(), log: offsets.get_u64_le() }
+    }
+}
+
+pub(super) fn series(state: &str) -> Result<Series> {
+    Series::at(&report_url(state, "attempts"))
+}
+
+pub(super) fn extend_in_background(state: String) {
+    static WORKING: Mutex<()> = Mutex::const_new(());
+    static NEXT: Mutex<()> = Mutex::const_new(());
+    let Ok(place) = NEXT.try_lock() else { return };
+    Task::detach(async move {
+        let _working = WORKING.lock().await;
+        drop(place);
+        extend(&state).await
+    });
+}
+
+async fn extend(state: &str) -> Result<()> {
+    let summary = series(state)?;
+    let index = summary.index().await?;
+    let (mut end, mut assurance) = (index.end, Assurance::default());
+    let mut covered = Covered::at_end_of(&summary.clone().reader(index, end.saturating_sub(Numbering::ENTRY_BYTES as u64)).read().await?);
+    let open = async |report: Report, offset| {
+        let series = Series::at(&report.url(state))?;
+        let index = series.index().await?;
+        Result::<_>::Ok((index.end, series.reader(index, offset)))
+    };
+    let (mut events, mut log) = try_join(open(Report::Events, covered.events), open(Report::Log, covered.log)).await?;
+    while covered.events < events.0 || covered.log < log.0 {
+        let (lines, records) = try_join(read(&mut events, &mut covered.events), read(&mut log, &mut covered.log)).await?;
+        let mut entries = Numbering::summarize(&records, &lines);
+        entries.put_u8(Numbering::FOREIGN_ENTRY);
+        entries.put_u64_le(covered.events);
+        entries.put_u64_le(covered.log);
+        let segment = Segment { author: Author::default(), data: entries.into() };
+        if summary.put(end, segment.clone(), &mut assurance).await?.data != segment.data {
+            break;
+        }
+        end += segment.data.len() as u64;
+    }
+    Ok(())
+}
+
+async fn read((end, reader): &mut (u64, SeriesReader), offset: &mut u64) -> Result<Vec<u8>> {
+    let bytes = if *offset < *end { reader.read().await? } else { Vec::new() };
+    *offset += bytes.len() as u64;
+    Ok(bytes)
+}
