@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import client
-from faults import ENGINE_FAULTS, FAULTS, RESTORE
+from faults import ALL_FAULTS, ENGINE_FAULTS, FAULTS, RESTORE, ROOT_FAULTS
 from fleet import Fleet
 from groups import Deployer, Spans
 from promises import PROMISES, PROMISES_IF_FORGOTTEN, a_key_gives_one_run, a_once_command_never_starts_twice
@@ -36,16 +36,20 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--binary", type=lambda text: Path(text).resolve(), required=True)
     parser.add_argument("--seed", type=int, default=1, help="chooses the jobs, and the faults' order and length")
     parser.add_argument("--clients", type=int, default=8)
-    parser.add_argument("--faults", nargs="*", choices=FAULTS | ENGINE_FAULTS, help="by default, all that apply")
+    parser.add_argument("--faults", nargs="*", choices=ALL_FAULTS, help="by default, all that apply")
     parser.add_argument("--seconds", nargs="+", type=float, default=[1, 5, 14], help="how long a fault may last")
     parser.add_argument("--rounds", type=int, default=1, help="how often each fault strikes")
     parser.add_argument("--orchestrator", action="store_true", help="run engines on hosts, with a standby")
+    parser.add_argument("--roots-on-hosts", action="store_true", help="run roots there too")
     parser.add_argument("--later", type=lambda text: Path(text).resolve(), help="upgrade to this binary under load")
     parser.add_argument("--plant", action="store_true", help="make the service forget keys, and pass if that is seen")
     parser.add_argument("--isolated-in", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()
+    options.roots_on_hosts |= any(name in ROOT_FAULTS for name in options.faults or [])
+    options.orchestrator |= options.roots_on_hosts
     if options.faults is None:
-        options.faults = [] if options.later else list(FAULTS | ENGINE_FAULTS if options.orchestrator else FAULTS)
+        usual = FAULTS | ENGINE_FAULTS if options.orchestrator else FAULTS
+        options.faults = [] if options.later else list(ALL_FAULTS if options.roots_on_hosts else usual)
     options.orchestrator |= any(name in ENGINE_FAULTS for name in options.faults)
     return options
 
@@ -71,7 +75,7 @@ def strike(fleet: Fleet, options: argparse.Namespace) -> dict[str, Spans]:
     for name in draw.sample(names, len(names)):
         replica, seconds, began = draw.choice(fleet.replicas), draw.choice(options.seconds), time.time()
         print(f"{time.strftime('%T')} {name}, {replica.name}, {seconds} s", flush=True)
-        with (FAULTS | ENGINE_FAULTS)[name](fleet, replica):
+        with ALL_FAULTS[name](fleet, replica):
             time.sleep(seconds)
         spans[name].append((began, time.time()))
         time.sleep(draw.uniform(0, 2))
@@ -128,7 +132,7 @@ def record(options: argparse.Namespace) -> tuple[list[Job], list[Job], list[str]
     """Gives the jobs that the database has kept, those whose acceptance it may have lost, and what other runs broke."""
     # Fewer places than clients, so that some runs are always queued.
     places = max(1, options.clients * 3 // 4) + (SPANNING_RUNS + 1 if options.later else 0)
-    fleet = Fleet(options.binary, options.isolated_in, places, options.orchestrator, bool(options.later))
+    fleet = Fleet(options.binary, options.isolated_in, places, options.orchestrator, bool(options.later), options.roots_on_hosts)
     if options.plant:
         fleet.sql(_FORGET_KEYS)
         fleet.forgets_keys = True

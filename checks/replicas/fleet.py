@@ -96,11 +96,13 @@ class Machine:
 class Fleet:
     orchestrator_options = "--capacity 100"
     host_options = "--tags late"
+    # One host is enough for all runs, but not while it has roots that were replaced.
+    roots_per_host = 8
 
-    def __init__(self, binary: Path, folder: Path, places: int, has_orchestrator: bool, keeps_releases: bool) -> None:
+    def __init__(self, binary: Path, folder: Path, places: int, has_orchestrator: bool, keeps_releases: bool, has_hosted_roots: bool) -> None:
         self.binary, self.folder = binary, folder
         self.notices: list[tuple[str, Ending]] = []
-        self.forgets_keys = False
+        self.forgets_keys, self.has_hosted_roots = False, has_hosted_roots
         self.orchestrators: list[Machine] = []
         self.hosts: list[Machine] = []
         self._releases = "--releases releases" if keeps_releases else ""
@@ -132,6 +134,10 @@ class Fleet:
 
     def host_for(self, replica: Machine) -> Machine:
         return self.hosts[self.replicas.index(replica) % len(self.hosts)]
+
+    def root_folders(self, machine: Machine, run_id: str) -> list[Path]:
+        data = "scratch/roots/runs/*" if machine in self.hosts else "data"
+        return list(machine.disk.glob(f"{data}/runs/{run_id}"))
 
     def sql(self, statement: str) -> None:
         self.database_tool("psql", "-c", statement, "postgres")
@@ -198,8 +204,9 @@ class Fleet:
             words += self.orchestrator_options
             self.orchestrators.append(self.start_offshoot(f"orchestrator{number}", port, words))
             words = f"host {url} --name host{number} {self.host_options} --scratch scratch {self._releases}"
+            words += f" --roots {self.roots_per_host}" if self.has_hosted_roots else ""
             self.hosts.append(self.start_offshoot(f"host{number}", 0, words))
-        return f"--orchestrator {url} --orchestrator-token-file {token}"
+        return f"--orchestrator {url} --orchestrator-token-file {token}" + " --roots-on-hosts" * self.has_hosted_roots
 
     def start_offshoot(self, name: str, port: int, words: str, mounted_at: str = "/run/disk") -> Machine:
         store = Relay(lambda: STORE_PORT)

@@ -1,4 +1,4 @@
-"""Each function aims a fault at the replica of a run that would never end, and yields how its take-over goes wrong."""
+"""Each function aims a fault at a run that would never end, and yields how its take-over goes wrong."""
 
 import contextlib
 import json
@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Iterator
 
 import client
-from faults import FAULTS
+from faults import FAULTS, paused
 from fleet import Fleet, Machine
 from pulses import Trace
 
@@ -16,22 +16,22 @@ _SLACK_SECONDS = 3
 
 
 def a_root_that_answers_is_not_replaced(fleet: Fleet) -> Iterator[str]:
-    with _endless_run(fleet, "answering") as (trace, run_id, replica), FAULTS["cut-database"](fleet, replica):
+    with _endless_run(fleet, "answering") as (trace, run_id, machine), _unwatched(fleet, machine):
         _until(lambda: _is_taken_over(fleet, run_id), "it was never taken over")
         time.sleep(_LEASE_SECONDS + _SLACK_SECONDS)
-        yield from _cancel(_other_than(fleet, replica), run_id, trace)
+        yield from _cancel(_other_than(fleet, machine), run_id, trace)
 
 
 def a_cancel_outlasts_the_machine_that_was_to_act_on_it(fleet: Fleet) -> Iterator[str]:
-    with _endless_run(fleet, "cancelled") as (trace, run_id, replica), FAULTS["pause-machine"](fleet, replica):
-        client.request(f"{_other_than(fleet, replica)}/v1/runs/{run_id}/cancel", "POST")
-        with FAULTS["kill-machine"](fleet, replica):
-            yield from _is_cancelled(_other_than(fleet, replica), run_id, trace)
+    with _endless_run(fleet, "cancelled") as (trace, run_id, machine), FAULTS["pause-machine"](fleet, machine):
+        client.request(f"{_other_than(fleet, machine)}/v1/runs/{run_id}/cancel", "POST")
+        with FAULTS["kill-machine"](fleet, machine):
+            yield from _is_cancelled(_other_than(fleet, machine), run_id, trace)
 
 
 def a_replaced_root_stops_within_its_lease(fleet: Fleet) -> Iterator[str]:
-    with _endless_run(fleet, "replaced") as (trace, _, replica):
-        with FAULTS["pause-machine"](fleet, replica):
+    with _endless_run(fleet, "replaced") as (trace, _, machine):
+        with FAULTS["pause-machine"](fleet, machine):
             _until(lambda: len(trace.attempts()) > 1, "it never got another root")
         due = time.time() + _LEASE_SECONDS
         _until(lambda: trace.beats()[-1].time > due + 1, "its new root has stopped")
@@ -40,14 +40,19 @@ def a_replaced_root_stops_within_its_lease(fleet: Fleet) -> Iterator[str]:
             yield "its command still ran a lease after its machine woke"
 
 
+def _unwatched(fleet: Fleet, machine: Machine) -> contextlib.AbstractContextManager[None]:
+    return paused(machine, b"host") if fleet.has_hosted_roots else FAULTS["cut-database"](fleet, machine)
+
+
 @contextlib.contextmanager
 def _endless_run(fleet: Fleet, name: str) -> Iterator[tuple[Trace, str, Machine]]:
+    """Also gives the machine of its root."""
     for replica in fleet.replicas:
         fleet.await_replica(replica)
     trace = Trace(fleet, name)
     run_id = trace.submit(0, 100_000, _LEASE_SECONDS, True, priority=9)
     _until(lambda: bool(trace.beats()), "it never started")
-    yield trace, run_id, next(it for it in fleet.replicas if (it.disk / "data/runs" / run_id).exists())
+    yield trace, run_id, next(it for it in fleet.replicas + fleet.hosts if fleet.root_folders(it, run_id))
     client.request(f"{fleet.url}/v1/runs/{run_id}/cancel", "POST")
 
 

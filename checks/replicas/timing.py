@@ -37,6 +37,7 @@ _pool = ThreadPoolExecutor(48)
 class DistantFleet(Fleet):
     orchestrator_options = "--autoscaled --capacity 100000"
     host_options = "--engines 5000"
+    roots_per_host = 10_000
 
     def store_port_for(self, _: object) -> int:
         return _DISTANT_PORT
@@ -53,11 +54,10 @@ class DistantFleet(Fleet):
         body = {"program": "p", "files": {"p": program}, "parameters": parameters, "options": {"deadline": "1h"}}
         return str(json.loads(self.call(replica, "", body))["id"])
 
-    def await_event(self, run: str, name: str, replicas: Iterable[Machine]) -> float:
+    def await_event(self, run: str, name: str, machines: list[Machine]) -> float:
         """Reads the disks, so as to put no load on the store."""
-        paths = [replica.disk / "data/runs" / run / "events.jsonl" for replica in replicas]
         for _ in range(600):
-            for path in paths:
+            for path in [it / "events.jsonl" for machine in machines for it in self.root_folders(machine, run)]:
                 with contextlib.suppress(OSError, ValueError, StopIteration):
                     events = map(json.loads, path.read_text().splitlines())
                     return float(next(event["time"] for event in events if event["event"].startswith(name)))
@@ -78,7 +78,7 @@ class DistantFleet(Fleet):
     def open_runs(self, count: int, replicas: list[Machine], program: str, event: str, **given: object) -> list[str]:
         def begin(number: int) -> str:
             run = self.submit(replicas[number % len(replicas)], program, n=number, **given)
-            self.await_event(run, event, self.replicas)
+            self.await_event(run, event, self.hosts if self.has_hosted_roots else self.replicas)
             return run
 
         return list(_pool.map(begin, range(count)))
@@ -142,6 +142,21 @@ def lose_waiting(fleet: DistantFleet, count: int) -> Figures:
     fleet.end_scarcity()
     fleet.results(runs, deaths=1)
     return figures
+
+
+def lose_host(fleet: DistantFleet, count: int) -> Figures:
+    """All roots are on one host, and the other is free."""
+    lost, heir = fleet.hosts
+    heir.kill()
+    runs = fleet.open_runs(count, fleet.replicas, _WAITING, "engine_requested")
+    heir.boot()
+    began = time.time()
+    lost.signal(signal.SIGSTOP)
+    time.sleep(12)
+    waits = _spread(_pool.map(lambda run: fleet.await_event(run, "", [heir]) - began, runs))
+    fleet.end_scarcity()
+    fleet.results(runs, deaths=1)
+    return {"new_root_s": waits}
 
 
 def lose_writer(fleet: DistantFleet, count: int) -> Figures:
@@ -212,7 +227,7 @@ def start(fleet: DistantFleet, count: int) -> Figures:
 
 
 def main() -> None:
-    all_cases = (lose_working, lose_waiting, lose_writer, lose_busy, lose_database, lose_leader, start)
+    all_cases = (lose_working, lose_waiting, lose_host, lose_writer, lose_busy, lose_database, lose_leader, start)
     cases: dict[str, Callable[..., Any]] = {case.__name__.replace("_", "-"): case for case in all_cases}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=lambda text: Path(text).resolve())
@@ -223,7 +238,7 @@ def main() -> None:
     distance = [Path(__file__).with_name("distance.py"), _DISTANT_PORT, STORE_PORT, 0.025, folder]
     with subprocess.Popen([sys.executable, *map(str, distance)], stderr=subprocess.DEVNULL) as relay:
         try:
-            fleet = DistantFleet(options.binary, folder, 100_000, has_orchestrator=True, keeps_releases=False)
+            fleet = DistantFleet(options.binary, folder, 100_000, has_orchestrator=True, keeps_releases=False, has_hosted_roots=options.case == "lose-host")
             # A fresh store is slow at first.
             fleet.results(fleet.open_runs(30, fleet.replicas, _QUICK, "engine_requested"))
             # A replica that has just freed a place may claim a run that another has accepted.

@@ -5,6 +5,7 @@ use crate::backend::process::{Place, Processes};
 use crate::backend::{Key, Launch, Report};
 use crate::dialer::Dialer;
 use crate::protocol::{PROTOCOL, VERSION};
+use crate::roots::{RootKeeper, RootOffer};
 use crate::tls::HOSTS_NAME;
 use crate::transport::{self, Reader, STEP_TIME_MAX, Writer, within};
 use offshoot_graph::{Lack, Needs};
@@ -15,8 +16,10 @@ use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 /// An engine's default memory limit.
@@ -62,6 +65,11 @@ pub struct HostOptions {
     /// The most engines at once [default: one for each 256 MiB of memory]
     #[arg(long, value_name = "N")]
     pub engines: Option<u64>,
+    /// Also run this many roots of services that have --roots-on-hosts. They use this process's keys for the bucket
+    #[arg(long, value_name = "N", requires = "scratch", conflicts_with = "dial_out")]
+    pub roots: Option<u32>,
+    #[arg(skip)]
+    pub root_keeper: Option<Arc<dyn RootKeeper>>,
     /// Where engines accept connections [default: the address that reaches the orchestrator]
     #[arg(long, value_name = "IP")]
     pub listen: Option<IpAddr>,
@@ -94,9 +102,9 @@ fn variable_name(item: &str) -> Result<String, &'static str> {
 /// How a host leaves. Either way it takes no more engines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Departure {
-    /// Its engines end their work.
+    /// Its engines and roots end their work.
     Finish,
-    /// They move it elsewhere.
+    /// Its engines move it elsewhere. Its roots can't, and carry on without an agent.
     Drain,
 }
 
@@ -140,6 +148,7 @@ pub async fn run_host(options: HostOptions, token: String, mut departures: Depar
         while let Ok(report) = agent.reports.try_recv() {
             agent.note(&report);
         }
+        while agent.roots.try_join_next().is_some() {}
     }
     Ok(())
 }
@@ -164,7 +173,9 @@ struct Agent {
     engines: BTreeMap<Key, (Needs, Vec<String>)>,
     /// Of the engines that this agent started.
     cores: BTreeMap<Key, Vec<usize>>,
+    roots: JoinSet<()>,
     leaving: bool,
+    is_drained: bool,
     starts_from: Instant,
 }
 
@@ -218,6 +229,8 @@ impl Agent {
         let engines =
             processes.adopt().into_iter().map(|(key, record)| (key, (record.needs, record.devices))).collect();
         Ok(Self {
+            roots: options.root_keeper.clone().into_iter().flat_map(RootKeeper::adopt).collect(),
+            is_drained: false,
             options,
             address: dialer.address().to_owned(),
             all_addresses: dialer.addresses(),
@@ -243,14 +256,21 @@ impl Agent {
     fn leave(&mut self, departure: Departure) {
         let is_drain = departure == Departure::Drain;
         log!("leaving once {} engines have {}", self.engines.len(), if is_drain { "drained" } else { "finished" });
-        self.leaving = true;
+        (self.leaving, self.is_drained) = (true, self.is_drained || is_drain);
         if is_drain {
             self.processes.drain();
         }
     }
 
     fn is_done(&self) -> bool {
-        self.leaving && self.engines.is_empty()
+        self.leaving && self.engines.is_empty() && (self.is_drained || self.roots.is_empty())
+    }
+
+    /// `tickets` is how many have come on this connection.
+    fn root_offer(&self, tickets: u64) -> Option<FromHost> {
+        let (places, isolates) = (u64::from(self.options.roots?), self.options.isolation.isolate);
+        let tickets_max = (tickets + places).saturating_sub(self.roots.len() as u64);
+        Some(FromHost::Roots(RootOffer { places, tickets_max, isolates }))
     }
 
     fn note(&mut self, report: &Report) {
@@ -276,6 +296,8 @@ impl Agent {
         if self.leaving {
             writer.send(&[FromHost::Leaving]).await?;
         }
+        let mut root_tickets = 0;
+        writer.send(self.root_offer(root_tickets).as_slice()).await?;
         while !self.is_done() {
             tokio::select! {
                 biased;
@@ -288,10 +310,17 @@ impl Agent {
                     self.note(&report);
                     writer.send(&[FromHost::Report(report)]).await?;
                 }
+                Some(_) = self.roots.join_next() => writer.send(self.root_offer(root_tickets).as_slice()).await?,
                 order = reader.receive() => {
                     heard = Instant::now();
                     match order? {
                         ToHost::Launch(launch) => self.launch(*launch, listen),
+                        ToHost::LaunchRoot(ticket) => {
+                            root_tickets += 1;
+                            if let Some((keeper, listen)) = self.options.root_keeper.clone().zip(listen) {
+                                self.roots.spawn(keeper.keep(ticket, listen));
+                            }
+                        }
                         ToHost::Stop { key, grace } => self.processes.stop(key, grace),
                         ToHost::Pong => {}
                     }

@@ -55,7 +55,11 @@ impl Releases {
     }
 
     pub fn is_later(version: &str) -> bool {
-        numbers(version) > numbers(VERSION)
+        Self::is_after(version, VERSION)
+    }
+
+    pub(crate) fn is_after(version: &str, other: &str) -> bool {
+        numbers(version) > numbers(other)
     }
 
     fn path(&self, version: &str) -> Option<PathBuf> {

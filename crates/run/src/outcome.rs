@@ -10,7 +10,7 @@ use std::{fs, io};
 
 const VERSION: u32 = 1;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ending {
     /// Unix seconds. It tells one ending of a run from the next.
     pub time: f64,

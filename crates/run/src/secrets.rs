@@ -78,6 +78,10 @@ pub fn gather(program: &Program, arguments: &[Value], base: Option<&Path>) -> Re
     Ok((sent, absent))
 }
 
+pub fn are_all_sent(program: &Program, arguments: &[Value], sent: &Sent) -> bool {
+    places(program, arguments).all(|(_, place)| sent.contains_key(&place.to_text()))
+}
+
 /// Whether each one is sound, and is wanted.
 pub fn check(program: &Program, arguments: &[Value], sent: &Sent) -> Result<()> {
     sent.iter().try_for_each(|(place, secret)| {

@@ -4,7 +4,7 @@ use crate::folder::save_private;
 use crate::tokens::{ensure_token_file, read_tokens};
 use crate::{Error, Result, ServeOptions};
 use clap::{Args, FromArgMatches};
-use offshoot_orchestrator::{Service, ServiceOptions};
+use offshoot_orchestrator::{RootClient, Service, ServiceOptions};
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -17,6 +17,8 @@ const PORT_TRIES_MAX: usize = 100;
 pub struct Engines {
     pub url: String,
     pub token_file: PathBuf,
+    /// If roots are to run on its hosts.
+    pub roots: Option<RootClient>,
     embedded: Option<Service>,
 }
 
@@ -24,9 +26,11 @@ impl Engines {
     pub async fn start(options: &ServeOptions) -> Result<Self> {
         options.releases.keep_own().map_err(|error| Error::Invalid(error.to_string()))?;
         if let (Some(url), Some(token_file)) = (&options.orchestrator, &options.orchestrator_token_file) {
-            read_tokens(token_file)?;
+            let token = read_tokens(token_file)?.swap_remove(0);
+            let roots = options.roots_on_hosts.then(|| RootClient::new(url, token, options.root_address()));
+            let roots = roots.transpose().map_err(|error| Error::Invalid(error.to_string()))?;
             let token_file = std::path::absolute(token_file).map_err(Error::cannot("find the working directory"))?;
-            return Ok(Self { url: url.clone(), token_file, embedded: None });
+            return Ok(Self { url: url.clone(), token_file, roots, embedded: None });
         }
         let token_file = options.data.join("orchestrator.token");
         ensure_token_file(&token_file)?;
@@ -43,7 +47,12 @@ impl Engines {
         let embedded = Service::start(settings, token.clone(), token).await;
         let embedded = embedded.map_err(Error::cannot("start the orchestrator"))?;
         // With TLS, a root tells its token to nothing else that takes the port while the service is down.
-        Ok(Self { url: format!("tls://{}", embedded.address()), token_file, embedded: Some(embedded) })
+        Ok(Self { url: format!("tls://{}", embedded.address()), token_file, roots: None, embedded: Some(embedded) })
+    }
+
+    /// The content of its token's file.
+    pub fn token(&self) -> Result<String> {
+        std::fs::read_to_string(&self.token_file).map_err(Error::cannot("read the orchestrator's token"))
     }
 
     /// Spent on started, unused engines. An orchestrator of its own counts that itself.

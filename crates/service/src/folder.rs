@@ -29,7 +29,15 @@ pub struct RunFolder {
 
 impl RunFolder {
     pub fn in_service(data: &Path, id: &str) -> Self {
-        let path = data.join("runs").join(id);
+        Self::at(data.join("runs").join(id))
+    }
+
+    /// That of another run of the same service.
+    pub fn beside(&self, id: &str) -> Self {
+        Self::at(self.path.with_file_name(id))
+    }
+
+    fn at(path: PathBuf) -> Self {
         Self { local_state: path.join("state"), path }
     }
 

@@ -24,6 +24,7 @@ mod packed_outputs;
 mod queue;
 mod reports;
 mod reuse;
+mod root;
 mod runs;
 mod splitting;
 mod start;
@@ -33,6 +34,7 @@ pub use archive::Packing;
 pub use client::{Client, Destination, RunFile};
 pub use error::{Error, Result};
 pub use options::{LOCAL_URL, ServeOptions};
+pub use root::root_keeper;
 pub use start::{serve, view};
 pub use tokens::{TOKEN_FILE, TOKEN_VARIABLE, read_tokens};
 

@@ -107,7 +107,10 @@ pub struct ServeOptions {
     /// A file that holds that orchestrator's token
     #[arg(long, value_name = "FILE", requires = "orchestrator", help_heading = "Engines")]
     pub orchestrator_token_file: Option<PathBuf>,
-    /// This machine's address, at which engines and other replicas reach its roots [default: 127.0.0.1, or the one that leads to --database]
+    /// Have the orchestrator start roots on its hosts that have --roots. Runs that need this machine's paths or secrets stay here
+    #[arg(long, requires_all = ["orchestrator", "database"], help_heading = "Engines")]
+    pub roots_on_hosts: bool,
+    /// This machine's address, at which hosts, engines and other replicas reach it and its roots [default: 127.0.0.1, or the one that leads to --database]
     #[arg(long, value_name = "IP", help_heading = "Engines")]
     pub root_address: Option<IpAddr>,
     /// Where results and past durations are kept, for each team apart: a folder, or s3://BUCKET/PREFIX [default: `cache` in --data]

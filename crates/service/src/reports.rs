@@ -9,6 +9,7 @@ use offshoot_core::{Reply, Request, Status};
 use offshoot_engine::Endpoint;
 use offshoot_engine::reporting::{Notice, Outbox, Report};
 use offshoot_graph::Location;
+use offshoot_run::term::Term;
 use offshoot_s3::{Listed, Object, wait};
 use offshoot_storage::series::{Series, SeriesWriter, report_url};
 use std::io;
@@ -45,8 +46,32 @@ pub fn before_root(folder: &RunFolder, state: &str, is_first: bool) -> Result {
     is_url(state).then(prepare).unwrap_or(Ok(())).map_err(explain("fetch the run's reports"))
 }
 
+/// Sends what the folder's last root has left, unless its `term` has an heir. The store may be why it failed, so only a
+/// success waits for that.
+pub async fn send_rest(folder: &RunFolder, state: &str, term: Option<&Term>) {
+    if !Outbox::is_in(&folder.path) {
+        return;
+    }
+    let send = || {
+        let (folder, state, term) = (folder.clone(), state.to_owned(), term.cloned());
+        crate::blocking(move || {
+            let has_succeeded = folder.ending().is_some_and(|it| it.outcome.status == Status::Succeeded);
+            let has_heir = term.filter(|_| !has_succeeded).map_or(Ok(false), |term| term.has_heir());
+            // A root that has begun has an incarnation, which tells whether a segment is a later root's.
+            let send = || after_root(&folder, &state, !offshoot_run::residence::has_begun(&folder.local_state));
+            let has_heir = has_heir.map_err(Error::cannot("look for the run's heir"));
+            match has_heir.and_then(|has_heir| if has_heir { Ok(()) } else { send() }) {
+                Err(error) if !has_succeeded => log!("{error}"),
+                sent => sent?,
+            }
+            Ok(())
+        })
+    };
+    crate::queue::persist(send).await;
+}
+
 /// Sends a root's last words. They follow another root's only if the caller still `has_run`.
-pub fn after_root(folder: &RunFolder, state: &str, has_run: bool) -> Result {
+fn after_root(folder: &RunFolder, state: &str, has_run: bool) -> Result {
     let send = || {
         let mut outbox = Outbox::open(&folder.path, state)?;
         if has_run && folder.ending().is_some_and(|ending| ending.outcome.status == Status::Succeeded) {

@@ -38,11 +38,15 @@ pub fn serve(mut options: ServeOptions, registry: Registry, ready: impl FnOnce(&
         None if options.take_over_after.is_some() => return Err(Error::Invalid(NO_STANDBYS.into())),
         None => {}
     }
+    if options.roots_on_hosts && options.cache.iter().any(|cache| !crate::reports::is_url(&cache.to_string_lossy())) {
+        let advice = "Give s3://BUCKET/PREFIX, or no --cache for one on each machine";
+        return Err(Error::Invalid(format!("roots on hosts can't use a --cache that is a folder here. {advice}")));
+    }
     GivenOptions::default().with("listen", options.root_address()).parse()?;
     until_stopped(async {
         let listener = Listener::bind(options.listen, options.tls_cert.as_deref().zip(options.tls_key.as_deref()))?;
         let _lock;
-        (options.data, _lock) = lock_data(&options.data)?;
+        (options.data, _lock) = lock_data(&options.data, "service")?;
         crate::isolation::check_grants(&options)?;
         // Nothing has started if a given file is wrong. The default one may come from the database.
         let mut tokens = given_tokens(&options)?;
@@ -92,7 +96,7 @@ fn until_stopped(work: impl Future<Output = Result>) -> Result {
 }
 
 /// Makes the folder durably, and gives its absolute path.
-fn lock_data(data: &Path) -> Result<(PathBuf, File)> {
+pub(crate) fn lock_data(data: &Path, user: &str) -> Result<(PathBuf, File)> {
     let open = || -> io::Result<_> {
         let data = std::path::absolute(data)?;
         let new_folders = data.ancestors().take_while(|folder| !folder.exists()).count();
@@ -105,7 +109,7 @@ fn lock_data(data: &Path) -> Result<(PathBuf, File)> {
     match offshoot_os::lock_after_predecessor(&lock) {
         _ if data.to_str().is_none() => Err(Error::Invalid(format!("the path `{}` isn't UTF-8", data.display()))),
         Ok(()) => Ok((data, lock)),
-        Err(TryLockError::WouldBlock) => Err(Error::Invalid(format!("another service is using `{}`", data.display()))),
+        Err(TryLockError::WouldBlock) => Err(Error::Invalid(format!("another {user} is using `{}`", data.display()))),
         Err(error) => Err(Error::cannot("lock the data folder")(error)),
     }
 }
@@ -122,6 +126,6 @@ fn given_tokens(options: &ServeOptions) -> Result<Tokens> {
 }
 
 /// Asked once, since the answer is of no use after the file is replaced.
-fn executable() -> Result<PathBuf> {
+pub(crate) fn executable() -> Result<PathBuf> {
     std::env::current_exe().map_err(Error::cannot("find this program's file"))
 }

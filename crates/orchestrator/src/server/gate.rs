@@ -43,6 +43,8 @@ enum Visitor<'a> {
     Blank(Key),
     Dormant(Dormant),
     Host(&'a Hosts, crate::backend::hosts::Join),
+    /// A service that wants its roots started.
+    Replica(&'a Hosts),
 }
 
 impl Gate {
@@ -79,6 +81,7 @@ impl Gate {
                 desk::serve(reader, writer, posting).await
             }
             Ok(Visitor::Host(hosts, join)) => hosts.serve(reader, writer, join).await,
+            Ok(Visitor::Replica(hosts)) => crate::roots::serve(reader, writer, hosts).await,
             Err(error) => writer.send(&[Reply::Denied { reason: error.to_string() }]).await,
         }
     }
@@ -109,7 +112,8 @@ impl Gate {
             _ if let Some((token, _)) = &dormant => ("engine", None, token),
             ("hello", _) => ("run", None, &self.token),
             ("join", Some((hosts, token))) => ("host", Some(hosts), token),
-            ("join", None) => return deny("the orchestrator takes no hosts: start it with `--backend hosts`"),
+            ("roots", Some((hosts, _))) => ("service", Some(hosts), &self.token),
+            ("join" | "roots", None) => return deny("the orchestrator takes no hosts: start it with `--backend hosts`"),
             _ => return deny("the first message must be `hello`"),
         };
         if !transport::same_token(&token, expected) {
@@ -131,7 +135,7 @@ impl Gate {
             return Ok(Visitor::Blank(machine));
         }
         if let Some(hosts) = hosts {
-            return Ok(Visitor::Host(hosts, parse(line)?));
+            return Ok(if kind == "roots" { Visitor::Replica(hosts) } else { Visitor::Host(hosts, parse(line)?) });
         }
         let hello: Hello = parse(line)?;
         if hello.bootstrap.len() > BOOTSTRAP_BYTES_MAX {

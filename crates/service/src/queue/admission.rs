@@ -44,6 +44,17 @@ pub fn needs_this_machine(submission: &Submission, release: Release, queue: &Que
     check().is_err()
 }
 
+/// Whether it shows no path beyond its own folder, and has brought all its secrets.
+pub fn is_self_contained(submission: &Submission, release: Release, registry: &Registry) -> bool {
+    let check = || {
+        let program = compile(submission, release, registry)?;
+        let arguments = offshoot_lang::bind_arguments(&program, &submission.arguments()).map_err(Error::Invalid)?;
+        let are_sent = offshoot_run::secrets::are_all_sent(&program, &arguments, &submission.secrets);
+        check_movable(submission, &program, &arguments, &[]).map(|()| are_sent)
+    };
+    check().unwrap_or(false)
+}
+
 /// Whether it has a `once` or `live` command.
 pub fn has_effects(program: &Program) -> bool {
     let mut ops = program.graphs.iter().flat_map(|graph| &graph.nodes).map(|node| &node.op);

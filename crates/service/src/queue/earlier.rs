@@ -1,10 +1,9 @@
 //! What a new run takes from an earlier one of its team.
 
 use super::rows::{self, Row};
-use super::{GLANCE_TIME_MAX, Owner, Queue};
+use super::{Owner, Queue};
 use crate::model::{Rerun, Run, Submission};
-use crate::{Error, Result, blocking, reuse};
-use std::ffi::OsString;
+use crate::{Error, Result, reuse};
 
 impl Queue {
     /// Another team's run looks like none.
@@ -25,28 +24,10 @@ impl Queue {
         }
     }
 
-    /// A failure only costs a later run time, so the run's ending doesn't wait long for the store.
     pub(super) async fn save_for_reuse(&self, row: &Row, has_succeeded: bool) {
-        let Some(term) = row.term_in_store() else { return };
-        let (folder, at_last) = (self.folder(&row.run.id), has_succeeded && row.terms > 1);
-        let save = blocking(move || Ok(reuse::save_notes(&folder, &term.state, at_last)));
-        _ = tokio::time::timeout(GLANCE_TIME_MAX, save).await;
-    }
-
-    pub(super) fn options_for_first_root(&self, run: &Run, submission: &Submission) -> Vec<OsString> {
-        let service = submission.service_url.as_deref().unwrap_or_default().trim_end_matches('/');
-        let mut words = vec![format!("--url={service}/#run={}", run.id).into()];
-        // The earlier run may have expired since, or never have begun.
-        let reused = submission.reuse.as_ref().and_then(|id| match &self.options.state {
-            Some(prefix) => reuse::fetch(&format!("{prefix}/{id}"), &self.folder(&run.id))
-                .inspect_err(|error| log!("run {} goes on without reusing run {id}: {error}", run.id))
-                .ok(),
-            None => Some(self.folder(id).local_state),
-        });
-        if let Some(state) = reused.filter(|state| offshoot_storage::recorded_run(state).is_ok_and(|it| it.is_some())) {
-            words.extend(["--reuse".into(), state.into()]);
+        if let Some(term) = row.term_in_store() {
+            reuse::save_soon(self.folder(&row.run.id), term.state, has_succeeded && row.terms > 1).await;
         }
-        words
     }
 
     /// It supersedes nothing, since it may be of an older version than the group's other runs.

@@ -15,12 +15,12 @@ mod recent_parts;
 mod replicas;
 mod retention;
 mod room;
-mod root;
 mod root_quota;
 mod rows;
 mod seal;
 mod secrets;
 mod shares;
+mod starting;
 mod supervisor;
 #[cfg(test)]
 mod tests;
@@ -31,6 +31,7 @@ mod webhook;
 pub use admission::compile;
 pub use database::Address;
 pub use rows::{Key, Owner};
+pub use uploads::Uploads;
 pub use waiting::approvals;
 
 use crate::changes::Signals;
@@ -55,7 +56,6 @@ use std::time::Duration;
 use supervisor::Supervisors;
 use tokio::sync::{Notify, RwLock, Semaphore};
 use tokio::time::timeout;
-use uploads::Uploads;
 use webhook::Webhook;
 
 const ID_BYTES: usize = 8;
@@ -68,7 +68,7 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(500);
 /// The replica that accepts a run or frees a place starts the next run at once. Others look this often, in case it can't.
 const DISPATCH_PERIOD: Duration = Duration::from_millis(500);
 /// For what the store could add to an answer that must not wait out its outage.
-const GLANCE_TIME_MAX: Duration = Duration::from_secs(3);
+pub const GLANCE_TIME_MAX: Duration = Duration::from_secs(3);
 
 pub struct Queue {
     pub metrics: Metrics,
@@ -531,7 +531,7 @@ fn holds_run(state: &str) -> Result<bool> {
 
 /// For what an accepted run can't do without. Giving up would lose the run, so it is tried until the operator has
 /// mended the cause.
-async fn persist<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> T {
+pub async fn persist<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> T {
     loop {
         match attempt().await {
             Ok(value) => return value,

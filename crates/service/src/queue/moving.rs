@@ -4,11 +4,11 @@
 //! goes on at the next start. Nothing is removed but the old copies of secrets.
 
 use super::database::{Database, Db, Record, from_json, values};
-use super::root::Root;
 use super::rows::{self, Row};
 use super::{Queue, admission, opening};
 use crate::model::RunStatus;
 use crate::packed_outputs::PackedOutputs;
+use crate::root::Root;
 use crate::{Error, Result, blocking};
 use futures::{StreamExt, TryStreamExt, stream};
 use offshoot_core::Status;

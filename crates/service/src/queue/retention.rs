@@ -3,10 +3,10 @@
 use super::database::Db;
 use super::expiry::{self, Expired, Limits};
 use super::key_notes::KeyNote;
-use super::root::Root;
 use super::rows::Row;
 use super::{Queue, log_failure, seal};
 use crate::folder::RunFolder;
+use crate::root::Root;
 use crate::{Error, Result, blocking};
 use futures::{StreamExt, stream};
 use offshoot_run::term::Term;

@@ -1,7 +1,7 @@
 //! The parts of uploads, each in a file that is named by its hash and its team. So a team's runs share them, and no team
 //! can tell what another has sent. Replicas keep them as objects instead. Every call blocks.
 
-use super::rows::{self, Row};
+use super::rows;
 use super::{Queue, recent_parts};
 use crate::archive::Joined;
 use crate::model::Submission;
@@ -45,12 +45,16 @@ pub struct Uploads {
 
 impl Uploads {
     pub fn open(options: &ServeOptions) -> Result<Self> {
-        let url = options.shared_state().map(|prefix| format!("{prefix}/{}/uploads", offshoot_storage::NOTES_FOLDER));
-        let (data, store) = (&options.data, url.map(Object::parse).transpose().map_err(Error::cannot("use --state"))?);
-        let folder = data.join("uploads");
-        let made = offshoot_os::create_private_dir(&folder).and_then(|()| offshoot_os::sync_dir(data));
-        made.map(|()| Self { folder, store, bytes_max: options.upload_max })
-            .map_err(Error::cannot("make the folder for uploads"))
+        let uploads = Self::at(&options.data, options.shared_state(), options.upload_max)?;
+        let made = offshoot_os::create_private_dir(&uploads.folder).and_then(|()| offshoot_os::sync_dir(&options.data));
+        made.map(|()| uploads).map_err(Error::cannot("make the folder for uploads"))
+    }
+
+    /// `prefix` is the `--state` of replicas.
+    pub fn at(data: &Path, prefix: Option<&str>, bytes_max: u64) -> Result<Self> {
+        let url = prefix.map(|prefix| format!("{prefix}/{}/uploads", offshoot_storage::NOTES_FOLDER));
+        let store = url.map(Object::parse).transpose().map_err(Error::cannot("use --state"))?;
+        Ok(Self { folder: data.join("uploads"), store, bytes_max })
     }
 
     /// Gives the part's id, once it is on disk.
@@ -103,10 +107,10 @@ impl Uploads {
     }
 
     /// The folder appears whole and durably, since a resumed run relies on it.
-    pub fn unpack(&self, row: &Row, submission: &Submission, folder: &Path) -> Result {
+    pub fn unpack(&self, edition: Release, team: &str, submission: &Submission, folder: &Path) -> Result {
         // Earlier releases named parts by their hashes alone.
         let stored =
-            |ids: &Vec<_>| if row.edition < Release::V0_3 { Ok(ids.clone()) } else { names(&row.run.team, ids) };
+            |ids: &Vec<_>| if edition < Release::V0_3 { Ok(ids.clone()) } else { names(team, ids) };
         let (bodies, index) = (stored(&submission.upload)?, stored(&submission.upload_index)?);
         let fresh = folder.with_extension("new");
         _ = offshoot_filetree::remove_tree(&fresh);

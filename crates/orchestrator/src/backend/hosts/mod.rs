@@ -8,6 +8,7 @@ mod placement;
 
 use super::{Backend, Key, Launch, Placement, Report, Reports};
 use crate::protocol::{Reply, Session};
+use crate::roots::{RootOffer, RootPlaces, RootReply, RootRequest, RootTicket, choose};
 use crate::transport::{Reader, Writer, within};
 use health::Trust;
 use offshoot_graph::Needs;
@@ -53,6 +54,7 @@ pub(crate) struct Join {
 #[serde(rename_all = "snake_case")]
 pub(crate) enum ToHost {
     Launch(Box<Launch>),
+    LaunchRoot(RootTicket),
     Stop { key: Key, grace: Duration },
     Pong,
 }
@@ -61,6 +63,7 @@ pub(crate) enum ToHost {
 #[serde(rename_all = "snake_case")]
 pub(crate) enum FromHost {
     Report(Report),
+    Roots(RootOffer),
     /// It takes no more engines.
     Leaving,
     Ping,
@@ -103,6 +106,7 @@ struct Host {
     version: String,
     releases: Vec<String>,
     machine: Machine,
+    roots: RootPlaces,
     leaving: bool,
     orders: mpsc::Sender<ToHost>,
 }
@@ -117,8 +121,10 @@ impl Hosts {
 
     pub fn list(&self) -> Vec<HostState> {
         let table = self.0.lock().unwrap();
-        let named = |amounts| ["engines", "cpus", "memory", "disk", "gpus"].into_iter().zip(amounts).collect();
-        let describe = |Host { machine, leaving, version, releases, .. }: &Host| {
+        let named = |amounts, roots| {
+            ["engines", "cpus", "memory", "disk", "gpus"].into_iter().zip(amounts).chain([("roots", roots)]).collect()
+        };
+        let describe = |Host { machine, roots, leaving, version, releases, .. }: &Host| {
             let state = match machine.health.trust(table.born.elapsed()) {
                 _ if *leaving => "leaving",
                 _ if machine.health.is_troubled() => "failing",
@@ -134,11 +140,32 @@ impl Hosts {
                 tags,
                 os,
                 arch,
-                offered: named(amounts),
-                reserved: named(machine.used),
+                offered: named(amounts, roots.offer.places),
+                reserved: named(machine.used, roots.offer.places - roots.free()),
             }
         };
         table.hosts.values().map(describe).collect()
+    }
+
+    pub fn place_root(&self, RootRequest { version, is_isolated, ticket }: RootRequest) -> RootReply {
+        let table = &mut *self.0.lock().unwrap();
+        let suits = |host: &Host| {
+            !host.leaving && host.releases.contains(&version) && host.roots.suit(is_isolated, &version, &host.version)
+        };
+        let mut suited = Vec::from_iter(table.hosts.iter_mut().filter(|(_, host)| suits(host)));
+        let Some(index) = choose(&Vec::from_iter(suited.iter().map(|(_, host)| host.roots.free()))) else {
+            let isolation = if is_isolated { "with" } else { "without" };
+            let reason = match suited.len() {
+                0 => format!("no host {isolation} --isolate has --roots and Offshoot {version}"),
+                count => format!("each of the {count} that would do has all its --roots"),
+            };
+            return RootReply::Full { reason };
+        };
+        let (&id, host) = suited.swap_remove(index);
+        host.roots.tickets += 1;
+        let host = host.machine.offer.name.clone();
+        table.send(id, ToHost::LaunchRoot(ticket));
+        RootReply::Placed { host }
     }
 
     pub async fn serve(&self, mut reader: Reader, mut writer: Writer, join: Join) -> io::Result<()> {
@@ -186,7 +213,7 @@ impl Table {
         }
         self.hosts.insert(
             self.connections,
-            Host { agent: join.agent, version: join.version, releases: join.releases, machine, leaving: false, orders },
+            Host { agent: join.agent, version: join.version, releases: join.releases, machine, roots: RootPlaces::default(), leaving: false, orders },
         );
         self.report(Report::Room);
         self.connections
@@ -243,6 +270,7 @@ impl Table {
                 self.report(report);
             }
             FromHost::Report(_) => {}
+            FromHost::Roots(offer) => host.roots.offer = offer,
         }
     }
 

@@ -2,19 +2,20 @@
 
 mod group;
 mod inheritance;
+mod on_host;
 mod release;
 
 use super::database::Db;
-use super::root::{Root, StartMode};
 use super::rows::{self, Row};
 use super::{Queue, RETRY_PAUSE, compile, has_left, persist, waiting};
 use crate::changes::Listener;
 use crate::folder::RunFolder;
-use crate::model::{RunStatus, Submission};
+use crate::model::RunStatus;
+use crate::root::{Assignment, Root, StartMode, Traces};
 use crate::{Error, Result, blocking};
 use inheritance::in_store;
-use offshoot_core::{Outcome, Request, Status};
-use offshoot_run::residence::{has_begun, is_last_root_by_hand};
+use offshoot_core::{Outcome, Status};
+use offshoot_run::residence::is_last_root_by_hand;
 use offshoot_run::term::{Heir, TAKEN_OVER, Term};
 use offshoot_run::{Cause, Ending};
 use parking_lot::Mutex;
@@ -23,23 +24,18 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Notify, OwnedRwLockWriteGuard};
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::sleep;
 
 /// The pause before a dead root is replaced grows fourfold from the first of these to the second.
 const PAUSE_MIN: Duration = Duration::from_millis(50);
 const PAUSE_MAX: Duration = Duration::from_secs(10);
-/// A cancelled root that answers keeps to its own limits, such as `--finally-timeout`. One that has been silent for
-/// this long is killed.
-const CANCEL_SILENCE_MAX: Duration = Duration::from_secs(60);
-/// How soon a root that is still starting is told of a cancel again, and how often one that knows is asked.
-const CANCEL_RETRY: Duration = Duration::from_millis(20);
-const CANCEL_REPEAT: Duration = Duration::from_secs(1);
 /// If the disk gains no room, a run that it has stopped is tried again after pauses that double between these.
 const ROOM_PATIENCE_MIN: Duration = Duration::from_secs(15);
 const ROOM_PATIENCE_MAX: Duration = Duration::from_hours(1);
 const MESSAGE_BYTES_MAX: usize = 16 << 10;
 const WAS_GONE: &str = "it was gone when the service started";
 const WAS_SILENT: &str = "it and its replica fell silent";
+const NEVER_STARTED: &str = "it was never started";
 
 struct Supervisor {
     queue: Arc<Queue>,
@@ -50,6 +46,8 @@ struct Supervisor {
     is_first: bool,
     /// Its state is in object storage, from a root that may not have ended, and that its folder may not know of.
     has_root_elsewhere: bool,
+    /// Set once its roots run on hosts, and this machine's folder says nothing of them.
+    traces_on_host: Option<Traces>,
     /// Raised once the row is no longer in this term, which ends the supervisor where it stands. Any root carries on,
     /// for the next term to deal with.
     dismissal: Arc<Notify>,
@@ -88,6 +86,7 @@ async fn supervise(queue: Arc<Queue>, row: Row, adoption: Option<Adoption>, earl
         queue: queue.clone(),
         row,
         has_root_elsewhere: false,
+        traces_on_host: None,
         dismissal: dismissal.clone(),
         seen_ending: None,
         room_patience: ROOM_PATIENCE_MIN,
@@ -262,34 +261,24 @@ impl Supervisor {
         self.unless_cancelled(heir_of(&term)).await == Some(Some(Heir::ByHand))
     }
 
-    /// Sends what the last root here has left. The store may be why it failed, so only a success waits for that.
     async fn send_reports(&self) {
-        if !offshoot_engine::reporting::Outbox::is_in(&self.folder.path) {
-            return;
+        if self.traces_on_host.is_none() {
+            let term = self.row.term_in_store().filter(|_| self.queue.is_shared());
+            crate::reports::send_rest(&self.folder, &self.row.run.state, term.as_ref()).await;
         }
-        let send = || {
-            let (folder, state, term) = (
-                self.folder.clone(),
-                self.row.run.state.clone(),
-                self.row.term_in_store().filter(|_| self.queue.is_shared()),
-            );
-            blocking(move || {
-                let has_succeeded = folder.ending().is_some_and(|it| it.outcome.status == Status::Succeeded);
-                let has_heir = term.filter(|_| !has_succeeded).map_or(Ok(false), |term| term.has_heir());
-                // A root that has begun has an incarnation, which tells whether a segment is a later root's.
-                let send = || crate::reports::after_root(&folder, &state, !has_begun(&folder.local_state));
-                let has_heir = has_heir.map_err(Error::cannot("look for the run's heir"));
-                has_heir.and_then(|has_heir| if has_heir { Ok(()) } else { send() }).or_else(|error| {
-                    if has_succeeded {
-                        Err(error)
-                    } else {
-                        log!("{error}");
-                        Ok(())
-                    }
-                })
-            })
-        };
-        persist(send).await;
+    }
+
+    async fn save_for_reuse(&self, has_succeeded: bool) {
+        if self.traces_on_host.is_none() {
+            self.queue.save_for_reuse(&self.row, has_succeeded).await;
+        }
+    }
+
+    async fn traces(&self) -> Traces {
+        match &self.traces_on_host {
+            Some(traces) => traces.clone(),
+            None => Traces::read(self.folder.clone()).await,
+        }
     }
 
     async fn examine(&mut self, how: Result<String>) -> Stop {
@@ -304,6 +293,9 @@ impl Supervisor {
             // A root can't save that the disk is full for as long as it is.
             (None, _) => self.queue.room.is_full().await.then_some(Cause::FullDisk),
         };
+        // Another host may have room.
+        let is_hosts_fault = cause == Some(Cause::FullDisk) && self.traces_on_host.is_some();
+        let cause = if is_hosts_fault { Some(Cause::Stopped) } else { cause };
         if let Some(ending) = &ending {
             self.seen_ending = Some(ending.time);
             self.queue.metrics.add_used_seconds(ending.outcome.engine_seconds);
@@ -315,12 +307,12 @@ impl Supervisor {
             ending.as_ref().is_some_and(|it| it.outcome.status == Status::Cancelled && !it.owes_finally)
                 && self.row.term_in_store().is_none()
                 && blocking(move || Ok(is_last_root_by_hand(&state))).await.unwrap_or(false);
-        let (how, has_left_earlier_root) = (how.unwrap_or_else(|error| error.to_string()), self.has_root_to_replace());
+        let (how, has_left_earlier_root) = (how.unwrap_or_else(|error| error.to_string()), self.has_root_to_replace().await);
         Stop { how, ending, cause, is_untried, is_cancelled_by_hand, has_left_earlier_root }
     }
 
-    fn has_root_to_replace(&self) -> bool {
-        self.has_root_elsewhere && !has_begun(&self.folder.local_state)
+    async fn has_root_to_replace(&self) -> bool {
+        self.has_root_elsewhere && !self.traces().await.has_begun
     }
 
     async fn find_root(&self) -> Option<Root> {
@@ -345,60 +337,76 @@ impl Supervisor {
     }
 
     async fn start(&mut self) -> Result<String> {
+        self.leave_host();
         if self.is_first && !self.queue.is_shared() && self.queue.may_be_in_store(&self.row) {
             self.has_root_elsewhere = self.holds_run().await;
             self.is_first = !self.has_root_elsewhere;
             self.refresh().await;
         }
         if self.row.run.cancelling {
-            return Ok("it was never started".into());
+            return Ok(NEVER_STARTED.into());
         }
         let mode = match std::mem::take(&mut self.is_first) {
             true => StartMode::Begin,
             false if self.has_root_elsewhere => StartMode::Resume,
             false => StartMode::CarryOn,
         };
-        let root = self.launch(mode).await?;
-        Ok(self.watch(root, false).await)
+        self.run_root(mode).await
     }
 
-    async fn launch(&mut self, mode: StartMode) -> Result<Root> {
-        let program = self.program().await?;
-        let (queue, row) = (self.queue.clone(), self.row.clone());
-        let _permit = self.queue.starts.acquire().await;
-        let submission = self.submission_with_secrets().await?;
-        // They are given only once, whatever fails afterwards.
-        if !row.again.is_empty() {
+    /// Says how it ended.
+    async fn run_root(&mut self, mode: StartMode) -> Result<String> {
+        let (program, is_ending) = (self.program().await?, matches!(mode, StartMode::WindUp(_)));
+        let (queue, submitted_at) = (self.queue.clone(), self.row.run.submitted_at);
+        let permit = queue.starts.acquire().await;
+        let mut assignment = self.assignment(mode).await?;
+        if let Some(client) = &queue.engines.roots {
+            let judge = queue.clone();
+            let suits_a_host;
+            (suits_a_host, assignment) = blocking(move || Ok((judge.suits_a_host(&assignment), assignment))).await?;
+            if suits_a_host {
+                drop(permit);
+                let mode = { assignment }.mode;
+                return self.run_on_host(client, mode).await;
+            }
+        }
+        self.spend_again().await;
+        let starter = queue.clone();
+        let root = blocking(move || starter.start_root(&assignment, submitted_at, &program)).await?;
+        drop(permit);
+        // The run's folder exists now, for those who follow its files.
+        queue.changes.raise(&self.row.run.id);
+        Ok(self.watch(root, is_ending).await)
+    }
+
+    /// The names for `--again` are given only once, whatever fails afterwards.
+    async fn spend_again(&self) {
+        if !self.row.again.is_empty() {
             self.change(rows::forget_again).await;
         }
-        let root = blocking(move || Root::start(&queue, &row, submission, mode, &program)).await?;
-        // The run's folder exists now, for those who follow its files.
-        self.queue.changes.raise(&self.row.run.id);
-        Ok(root)
     }
 
-    async fn submission_with_secrets(&self) -> Result<Option<Submission>> {
+    async fn assignment(&self, mode: StartMode) -> Result<Assignment> {
         let read = || {
             let id = self.row.run.id.clone();
             self.queue.database.read(move |db| Ok((rows::submission(db, &id)?, rows::secrets(db, &id)?)))
         };
         let (submission, secrets) = persist(read).await;
         let secrets = self.queue.keys.decrypt_secrets(&self.row.run.id, &secrets)?;
-        Ok(submission.map(|submission| Submission { secrets, ..submission }))
+        let submission = submission.map(|submission| crate::model::Submission { secrets, ..submission });
+        Ok(self.queue.assignment(&self.row, submission, mode))
     }
 
     /// Ends a run whose root has stopped, with one more that runs only its `finally`.
     async fn wind_up(mut self, status: Status, message: String, last: &Stop) {
-        if !(self.row.has_waited || self.has_root_to_replace() || self.owes_finally().await) {
+        if !(self.row.has_waited || self.has_root_to_replace().await || self.owes_finally().await) {
             let refusal = last.ending.as_ref().filter(|ending| ending.cause.is_none());
             return self.finish(status, message, refusal.map(|ending| ending.time)).await;
         }
         let mut deaths = 0;
         let stop = loop {
-            let how = match self.launch(StartMode::WindUp(Outcome::new(status, &*message))).await {
-                Ok(root) => Ok(self.watch(root, true).await),
-                Err(error) => Err(error),
-            };
+            self.leave_host();
+            let how = self.run_root(StartMode::WindUp(Outcome::new(status, &*message))).await;
             let stop = self.examine(how).await;
             match stop.cause {
                 Some(Cause::FullDisk) => self.queue.room.wait().await,
@@ -436,9 +444,8 @@ impl Supervisor {
     async fn owes_finally(&self) -> bool {
         let (queue, folder, edition) = (self.queue.clone(), self.folder.clone(), self.row.edition);
         let submission = persist(|| queue.submission(&self.row.run.id)).await;
-        let is_in_group = self.row.run.group.is_some();
+        let (is_in_group, is_interrupted) = (self.row.run.group.is_some(), self.traces().await.is_interrupted);
         let owes = blocking(move || {
-            let is_interrupted = offshoot_run::is_interrupted(&folder.local_state);
             let Some(submission) = submission else {
                 return Ok(is_interrupted || !folder.file(offshoot_engine::reporting::Report::Log).exists());
             };
@@ -450,23 +457,9 @@ impl Supervisor {
 
     /// A root that `is_ending` anyway isn't told of a cancel.
     async fn watch(&mut self, mut root: Root, is_ending: bool) -> String {
-        if let Some(how) = self.unless_cancelled(root.wait()).await {
-            return how;
-        }
-        // Not by a signal, which a root can't tell from a shutdown.
-        let (mut is_told, mut heard, mut pause) = (is_ending, Instant::now(), Duration::ZERO);
-        loop {
-            if let Ok(how) = timeout(pause, root.wait()).await {
-                return how;
-            }
-            let state = self.folder.local_state.clone();
-            let request = if is_told { Request::Status } else { Request::CancelMain };
-            if let Ok(Ok(Some(_))) = blocking(move || Ok(offshoot_engine::ask_root(&state, request))).await {
-                (is_told, heard) = (true, Instant::now());
-            } else if heard.elapsed() > CANCEL_SILENCE_MAX {
-                _ = root.pid().map(offshoot_os::kill_process);
-            }
-            pause = if is_told { CANCEL_REPEAT } else { CANCEL_RETRY };
+        match self.unless_cancelled(root.wait()).await {
+            Some(how) => how,
+            None => root.cancel(&self.folder, is_ending).await,
         }
     }
 
@@ -496,14 +489,13 @@ impl Supervisor {
     }
 
     async fn new_ending(&self) -> Option<Ending> {
-        let folder = self.folder.clone();
-        let ending = blocking(move || Ok(folder.ending())).await.ok()??;
+        let ending = self.traces().await.ending?;
         (![self.row.known_ending, self.seen_ending].contains(&Some(ending.time))).then_some(ending)
     }
 
     async fn park(&self, ending: Option<f64>) {
         let approvals = persist(|| waiting::approvals(self.row.run.state.clone())).await;
-        self.queue.save_for_reuse(&self.row, false).await;
+        self.save_for_reuse(false).await;
         let (waits_for, until) = waiting::describe(&approvals);
         self.change(move |db, row| rows::park(db, row, &waits_for, until, ending)).await;
     }
@@ -525,7 +517,7 @@ impl Supervisor {
             _ if self.was_replaced_by_replica(&message).await => return drop(self.change(rows::abandon).await),
             _ => (status, message),
         };
-        self.queue.save_for_reuse(&self.row, status == Status::Succeeded).await;
+        self.save_for_reuse(status == Status::Succeeded).await;
         if self.row.has_home {
             let pack = || {
                 let (run, folder) = (self.row.run.clone(), self.folder.clone());

@@ -45,7 +45,7 @@ impl Piece {
     fn parse(name: &str, bytes: u64) -> Option<Self> {
         match name.split('.').map(|number| number.parse().ok()).collect::<Option<Vec<u64>>>()?[..] {
             [start] => Some(Self { start, end: start + bytes.saturating_sub(HEADER_BYTES as u64), level: 0 }),
-            [end, level @ 1.., start] => Some(Self { start, end, level: level as u32 }),
+            [end, level @ (1..), start] => Some(Self { start, end, level: level as u32 }),
             _ => None,
         }
     }

@@ -6,13 +6,19 @@ CREATE INDEX runs_current_in_group ON runs (team, group_name, number) WHERE grou
 
 -- The database may have the extension already, in any schema.
 CREATE EXTENSION IF NOT EXISTS pg_trgm;
-CREATE FUNCTION run_text(TEXT, TEXT, TEXT, TEXT, TEXT, TEXT) RETURNS TEXT LANGUAGE SQL IMMUTABLE AS $$
-    SELECT lower($1 || E'\n' || $2 || E'\n' || $3 || E'\n' || $4 || coalesce(E'\n' || $5, '') || coalesce(E'\n' || $6, ''))
+-- It makes no trigram that spans two words, so letters stand in for blanks and punctuation.
+CREATE FUNCTION as_one_word(TEXT) RETURNS TEXT LANGUAGE SQL IMMUTABLE AS $$
+    SELECT translate(lower($1), E' \n-_./:[]%\\!"#$&\'()*+,;<=>?@^`{|}~\t\r', 'qjzxvwkzxvwkzxvwkzxvwkzxvwkzxvwkzxvw')
 $$;
+-- Its index gives matches in no order, so it is asked about one block of numbers at a time.
+CREATE FUNCTION run_block(BIGINT) RETURNS BIGINT LANGUAGE SQL IMMUTABLE AS 'SELECT $1 / 32768';
 DO $$ BEGIN
     EXECUTE format(
-        'CREATE INDEX run_trigrams ON runs USING gin (run_text(name, id, owner, team, group_name, message) %s.gin_trgm_ops)
-            WITH (gin_pending_list_limit = 256) WHERE finished_at IS NOT NULL',
+        $index$CREATE INDEX run_trigrams ON runs USING gin (
+            as_one_word(name || E'\n' || id || E'\n' || owner || E'\n' || team
+                || coalesce(E'\n' || group_name, '') || coalesce(E'\n' || message, '')) %s.gin_trgm_ops,
+            (ARRAY[status || run_block(number)::TEXT, ' ' || team])
+        ) WITH (gin_pending_list_limit = 64) WHERE finished_at IS NOT NULL$index$,
         (SELECT extnamespace::regnamespace FROM pg_extension WHERE extname = 'pg_trgm'));
 END $$;
 

@@ -1,0 +1,141 @@
+//! Starts a service's roots on hosts.
+//!
+//! The orchestrator only picks a host that has a free place for a root, and gives it a [`RootTicket`]. With that, the host
+//! opens a [`Tether`] to the replica that asked. So no orchestrator is needed once a root has started, and none sees a
+//! run's program or secrets. Places for roots are apart from all that engines reserve, so neither can starve the other.
+
+mod places;
+mod tether;
+
+pub(crate) use places::{RootOffer, RootPlaces, choose};
+pub use tether::{RootTicket, Tether};
+
+use crate::backend::hosts::Hosts;
+use crate::dialer::Dialer;
+use crate::protocol::{PROTOCOL, Reply, VERSION};
+use crate::tls::RUNS_NAME;
+use crate::transport::{Reader, SILENCE_MAX, Writer, pause_before_reconnecting, within};
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use tether::Invitation;
+use tokio::sync::Mutex;
+
+/// For the orchestrator's answer, and then for the host's call. To give up costs only another try.
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
+const FULL_PAUSE: Duration = Duration::from_millis(100);
+
+/// What a host's agent leaves its roots to. Each piece of work holds one place, for as long as it lasts.
+pub trait RootKeeper: std::fmt::Debug + Send + Sync {
+    fn keep(self: Arc<Self>, ticket: RootTicket, listen: IpAddr) -> BoxFuture<'static, ()>;
+    /// For the roots that an earlier agent has left.
+    fn adopt(self: Arc<Self>) -> Vec<BoxFuture<'static, ()>>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RootRequest {
+    /// The release that is to run it.
+    pub version: String,
+    pub is_isolated: bool,
+    pub ticket: RootTicket,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub(crate) enum RootReply {
+    Placed { host: String },
+    Full { reason: String },
+}
+
+pub(crate) async fn serve(mut reader: Reader, mut writer: Writer, hosts: &Hosts) -> io::Result<()> {
+    writer.send(&[Reply::PLAIN_WELCOME]).await?;
+    loop {
+        let request = within(SILENCE_MAX, reader.receive()).await?;
+        writer.send(&[hosts.place_root(request)]).await?;
+    }
+}
+
+/// A replica's side.
+pub struct RootClient {
+    dialer: Dialer,
+    token: String,
+    /// Where hosts reach the replica.
+    address: IpAddr,
+    /// Roots wait for it in order, so that only the first asks a full fleet again.
+    line: Mutex<Line>,
+}
+
+#[derive(Default)]
+struct Line {
+    connection: Option<(Reader, Writer)>,
+    /// The last reason for a wait that was logged.
+    obstacle: Option<String>,
+}
+
+impl RootClient {
+    pub fn new(url: &str, token: String, address: IpAddr) -> io::Result<Self> {
+        Ok(Self { dialer: Dialer::new(url, &token, RUNS_NAME)?, token, address, line: Mutex::default() })
+    }
+
+    /// Waits for a place, and gives its host's name. Until the tether is used, nothing starts there.
+    pub async fn find_host(&self, version: &str, is_isolated: bool) -> (String, Tether) {
+        loop {
+            let (host, invitation) = self.find_place(version, is_isolated).await;
+            match within(ANSWER_TIME_MAX, invitation.accept()).await {
+                Ok(tether) => return (host, tether),
+                Err(error) => log!("host {host:?} was to start a root, but hasn't reached {}: {error}", self.address),
+            }
+        }
+    }
+
+    async fn find_place(&self, version: &str, is_isolated: bool) -> (String, Invitation) {
+        let (Line { connection, obstacle }, mut failures) = (&mut *self.line.lock().await, 0);
+        loop {
+            let reason = match within(ANSWER_TIME_MAX, self.ask(connection, version, is_isolated)).await {
+                Ok((RootReply::Placed { host }, invitation)) => return (host, invitation),
+                Ok((RootReply::Full { reason }, _)) => {
+                    tokio::time::sleep(FULL_PAUSE).await;
+                    reason
+                }
+                Err(error) => {
+                    failures += 1;
+                    // The orchestrator drops a connection that is idle.
+                    if failures == 1 {
+                        continue;
+                    }
+                    pause_before_reconnecting(failures).await;
+                    format!("cannot use the orchestrator: {error}")
+                }
+            };
+            if obstacle.replace(reason.clone()).as_ref() != Some(&reason) {
+                log!("roots wait for a host: {reason}");
+            }
+        }
+    }
+
+    async fn ask(
+        &self,
+        connection: &mut Option<(Reader, Writer)>,
+        version: &str,
+        is_isolated: bool,
+    ) -> io::Result<(RootReply, Invitation)> {
+        let (mut reader, mut writer) = match connection.take() {
+            Some(connection) => connection,
+            None => {
+                let (mut reader, mut writer, _) = self.dialer.dial().await?;
+                let greeting =
+                    serde_json::json!({ "type": "roots", "version": VERSION, "protocol": PROTOCOL, "token": self.token });
+                writer.send(&[greeting]).await?;
+                reader.welcome().await.map(|_| (reader, writer))?
+            }
+        };
+        let invitation = Invitation::open(self.address).await?;
+        writer.send(&[RootRequest { version: version.into(), is_isolated, ticket: invitation.ticket.clone() }]).await?;
+        let reply = reader.receive().await?;
+        *connection = Some((reader, writer));
+        Ok((reply, invitation))
+    }
+}

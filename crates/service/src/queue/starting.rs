@@ -1,0 +1,70 @@
+//! From a run's row to its root, here or on a host.
+
+use super::rows::Row;
+use super::{Queue, admission, replicas, seal};
+use crate::Result;
+use crate::model::Submission;
+use crate::root::{Assignment, Root, Site, StartMode};
+use std::path::Path;
+
+impl Queue {
+    pub(super) fn assignment(&self, row: &Row, submission: Option<Submission>, mode: StartMode) -> Assignment {
+        let (run, options) = (&row.run, &self.options);
+        Assignment {
+            id: run.id.clone(),
+            state: run.state.clone(),
+            team: run.team.clone(),
+            priority: run.priority,
+            is_in_group: run.group.is_some(),
+            was_accepted_as_movable: self.is_shared() && !row.has_home && submission.is_some(),
+            submission,
+            mode,
+            edition: row.edition,
+            has_run: row.has_run,
+            again: row.again.clone(),
+            term: row.term_in_store(),
+            prefix: options.state.clone(),
+            has_replicas: self.is_shared(),
+            confinement: options.teams.confinement_of(&run.team),
+            memory_max: options.memory_max,
+            spool_max: options.spool_max,
+            cache: options.cache.clone(),
+            no_cache: options.no_cache,
+            cache_limit: options.cache_limit,
+            log_limit: options.log_limit,
+        }
+    }
+
+    /// Whether a root needs nothing of a replica's machine. It blocks.
+    pub(super) fn suits_a_host(&self, assignment: &Assignment) -> bool {
+        let submission = assignment.submission.as_ref().filter(|_| assignment.was_accepted_as_movable);
+        assignment.term.is_some()
+            && submission.is_some_and(|it| admission::is_self_contained(it, assignment.edition, &self.registry))
+    }
+
+    /// It blocks.
+    pub(super) fn start_root(&self, assignment: &Assignment, submitted_at: f64, program: &Path) -> Result<Root> {
+        let seal = seal::path(&self.options.data, &assignment.id);
+        assignment.start(&Site {
+            folder: self.folder(&assignment.id),
+            program,
+            uploads: &self.uploads,
+            orchestrator: &self.engines.url,
+            token_file: &self.engines.token_file,
+            listen: self.options.root_address(),
+            default_cache: self.options.data.join("cache"),
+            bulletin: self.is_shared().then(|| replicas::bulletin_path(self)),
+            shared_paths: &self.options.shared_path,
+            may_have_begun: assignment.term.is_none()
+                && (is_copied_since(self, submitted_at) || submitted_at < self.opened_at && seal::is_a_copy(&seal)),
+            queue_seal: seal.exists().then_some(seal),
+        })
+    }
+}
+
+/// Whether the data folder was made after this Unix time. No copy can keep the time at which its lock was born.
+fn is_copied_since(queue: &Queue, seconds: f64) -> bool {
+    let born = queue.options.data.join("lock").metadata().and_then(|lock| lock.created()).ok();
+    born.and_then(|born| born.duration_since(std::time::UNIX_EPOCH).ok())
+        .is_some_and(|born| born.as_secs_f64() > seconds)
+}

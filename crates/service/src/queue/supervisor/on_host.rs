@@ -1,0 +1,67 @@
+//! A replica's side of [a root that runs on a host](crate::root::hosted).
+
+use super::{NEVER_STARTED, Supervisor};
+use crate::queue::replicas::SILENCE_MAX;
+use crate::queue::rows;
+use crate::root::hosted::{Job, News, Order};
+use crate::root::{StartMode, Traces};
+use crate::{Error, Result};
+use offshoot_orchestrator::{RootClient, Tether};
+use std::io;
+use tokio::time::timeout;
+
+impl Supervisor {
+    /// Says how the root ended. It never returns if the host is lost: only a new term can be sure that no root of this
+    /// one starts later.
+    pub(super) async fn run_on_host(&mut self, client: &RootClient, mode: StartMode) -> Result<String> {
+        let (queue, release) = (self.queue.clone(), self.row.release.clone());
+        self.traces_on_host = Some(Traces::default());
+        let find = client.find_host(&release, queue.options.teams.isolation.isolate);
+        let found = if let StartMode::WindUp(_) = mode { Some(find.await) } else { self.unless_cancelled(find).await };
+        let Some((host, mut tether)) = found else { return Ok(NEVER_STARTED.into()) };
+        // It is read only now, since thousands of runs may wait for places.
+        let assignment = self.assignment(mode).await?;
+        self.spend_again().await;
+        let orchestrator_token = queue.engines.token()?;
+        let job = Job { assignment, release, orchestrator_token, upload_max: queue.options.upload_max };
+        let watch = async {
+            tether.send(job).await?;
+            if let Some(ended) = self.unless_cancelled(await_end(&mut tether)).await {
+                return ended;
+            }
+            _ = tether.send(Order::Cancel).await;
+            await_end(&mut tether).await
+        };
+        let (ended, id) = (watch.await, &self.row.run.id);
+        match ended {
+            Ok((how, traces)) => {
+                if let Err(Error::Unavailable(why)) = &how {
+                    log!("host {host:?} can't start the root of run {id}: {why}");
+                }
+                self.traces_on_host = Some(traces);
+                how
+            }
+            Err(error) => {
+                log!("lost touch with host {host:?}, which has the root of run {id}: {error}");
+                loop {
+                    self.change(rows::abandon).await;
+                    self.refresh().await;
+                }
+            }
+        }
+    }
+
+    /// The next root gets a new folder, which knows nothing of the last.
+    pub(super) fn leave_host(&mut self) {
+        self.has_root_elsewhere |= self.traces_on_host.as_mut().is_some_and(|it| std::mem::take(it).has_begun);
+    }
+}
+
+async fn await_end(tether: &mut Tether) -> io::Result<(Result<String>, Traces)> {
+    loop {
+        let news = timeout(SILENCE_MAX, tether.receive()).await.map_err(|_| io::Error::other("it is silent"))?;
+        if let News::Ended { how, traces } = news? {
+            return Ok((how, *traces));
+        }
+    }
+}

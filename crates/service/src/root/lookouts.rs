@@ -1,0 +1,69 @@
+//! A host looks for take-overs on behalf of its roots, as a replica does. That also shows whether it reaches their store.
+
+use crate::{Error, Result, blocking};
+use offshoot_run::take_overs::Lookout;
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+const LOOK_PERIOD: Duration = Duration::from_secs(1);
+/// A host starts no root while it has had no answer for this long.
+const STORE_SILENCE_MAX: Duration = Duration::from_secs(5);
+
+/// By a service's `--state`.
+#[derive(Debug, Default)]
+pub struct Lookouts(Mutex<HashMap<String, Weak<Watch>>>);
+
+/// The looks go on for as long as a root holds this.
+pub struct Watch {
+    pub bulletin: PathBuf,
+    /// The time of the last answer, or why the last look had none.
+    answer: watch::Receiver<Result<Instant, String>>,
+}
+
+impl Lookouts {
+    pub async fn join(&self, prefix: &str, folder: &Path) -> Result<Arc<Watch>> {
+        let watch = {
+            let mut watches = self.0.lock();
+            let watch = watches.get(prefix).and_then(Weak::upgrade).unwrap_or_else(|| Watch::start(prefix, folder));
+            watches.retain(|_, watch| watch.strong_count() > 0);
+            watches.insert(prefix.into(), Arc::downgrade(&watch));
+            watch
+        };
+        let mut answer = watch.answer.clone();
+        let answered = answer.wait_for(|it| it.as_ref().is_ok_and(|time| time.elapsed() < STORE_SILENCE_MAX));
+        if timeout(STORE_SILENCE_MAX, answered).await.is_ok_and(|answered| answered.is_ok()) {
+            return Ok(watch);
+        }
+        let why = watch.answer.borrow().clone().err().unwrap_or_else(|| NO_ANSWER.into());
+        Err(Error::Unavailable(format!("cannot reach `{prefix}`: {why}")))
+    }
+}
+
+const NO_ANSWER: &str = "it doesn't answer";
+
+impl Watch {
+    fn start(prefix: &str, folder: &Path) -> Arc<Self> {
+        let bulletin = folder.join(format!("take-overs-{}.json", &blake3::hash(prefix.as_bytes()).to_hex()[..16]));
+        let (answers, answer) = watch::channel(Err(NO_ANSWER.into()));
+        tokio::spawn(keep_looking(prefix.into(), bulletin.clone(), answers));
+        Arc::new(Self { bulletin, answer })
+    }
+}
+
+async fn keep_looking(prefix: String, path: PathBuf, answers: watch::Sender<Result<Instant, String>>) {
+    let lookout = Arc::new(Mutex::new(Lookout::default()));
+    while !answers.is_closed() {
+        let (lookout, prefix, path) = (lookout.clone(), prefix.clone(), path.clone());
+        let look = move || {
+            let bulletin = lookout.lock().look(&prefix).map_err(|error| Error::Unavailable(error.to_string()))?;
+            bulletin.write(&path).map_err(Error::cannot("note what it has"))
+        };
+        _ = answers.send(blocking(look).await.map(|()| Instant::now()).map_err(|error| error.to_string()));
+        sleep(LOOK_PERIOD).await;
+    }
+}

@@ -1,0 +1,126 @@
+//! A run's root process: starting it, finding it again, waiting for its end, and what it leaves.
+
+mod assignment;
+pub mod hosted;
+mod keeper;
+mod lookouts;
+
+pub use assignment::{Assignment, Site, StartMode};
+pub use keeper::root_keeper;
+
+use crate::folder::RunFolder;
+use crate::{Error, Result, blocking};
+use offshoot_core::Request;
+use offshoot_run::Ending;
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::time::Duration;
+use tokio::time::{Instant, timeout};
+
+/// The lock of a root that is no child is tried after pauses that double from the first to the second of these.
+const RECHECK_MIN: Duration = Duration::from_millis(10);
+const RECHECK_MAX: Duration = Duration::from_millis(500);
+/// A cancelled root that answers keeps to its own limits, such as `--finally-timeout`. One that has been silent for
+/// this long is killed.
+const CANCEL_SILENCE_MAX: Duration = Duration::from_secs(60);
+/// How soon a root that is still starting is told of a cancel again, and how often one that knows is asked.
+const CANCEL_RETRY: Duration = Duration::from_millis(20);
+const CANCEL_REPEAT: Duration = Duration::from_secs(1);
+
+/// What a folder says of its roots, once none is live.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Traces {
+    pub ending: Option<Ending>,
+    pub has_begun: bool,
+    /// The last that began may not have run `finally`.
+    pub is_interrupted: bool,
+}
+
+impl Traces {
+    pub async fn read(folder: RunFolder) -> Self {
+        let read = move || {
+            let (ending, state) = (folder.ending(), &folder.local_state);
+            let has_begun = offshoot_run::residence::has_begun(state);
+            Ok(Self { ending, has_begun, is_interrupted: offshoot_run::is_interrupted(state) })
+        };
+        blocking(read).await.unwrap_or(Self { is_interrupted: true, ..Self::default() })
+    }
+}
+
+#[cfg_attr(windows, expect(clippy::large_enum_variant, reason = "nearly every root is a child"))]
+pub enum Root {
+    Child(tokio::process::Child),
+    /// An earlier service started it.
+    Found {
+        lock: File,
+        pid: Option<u32>,
+    },
+}
+
+impl Root {
+    pub fn find(folder: &RunFolder) -> Result<Option<Self>> {
+        // On NFS, only a file that is open for writing can be locked.
+        let lock = match File::options().append(true).open(folder.root_lock()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            other => other.map_err(Error::cannot("open the root's lock"))?,
+        };
+        let pid = fs::read_to_string(folder.root_pid()).ok().and_then(|text| text.parse().ok());
+        let is_live = is_held(&lock).map_err(Error::cannot("try the root's lock"))?;
+        Ok(is_live.then_some(Self::Found { lock, pid }))
+    }
+
+    /// Says how it ended. Cancelling this loses nothing.
+    pub async fn wait(&mut self) -> String {
+        match self {
+            Self::Child(child) => {
+                child.wait().await.map_or_else(|error| error.to_string(), |status| status.to_string())
+            }
+            Self::Found { lock, .. } => {
+                let mut pause = RECHECK_MIN;
+                while is_held(lock).unwrap_or(true) {
+                    tokio::time::sleep(pause).await;
+                    pause = RECHECK_MAX.min(pause * 2);
+                }
+                "it ended without a result".into()
+            }
+        }
+    }
+
+    /// The same for a run that is cancelled. A root that `is_ending` anyway isn't told.
+    pub async fn cancel(&mut self, folder: &RunFolder, is_ending: bool) -> String {
+        // Not by a signal, which a root can't tell from a shutdown.
+        let (mut is_told, mut heard, mut pause) = (is_ending, Instant::now(), Duration::ZERO);
+        loop {
+            if let Ok(how) = timeout(pause, self.wait()).await {
+                return how;
+            }
+            let state = folder.local_state.clone();
+            let request = if is_told { Request::Status } else { Request::CancelMain };
+            if let Ok(Ok(Some(_))) = blocking(move || Ok(offshoot_engine::ask_root(&state, request))).await {
+                (is_told, heard) = (true, Instant::now());
+            } else if heard.elapsed() > CANCEL_SILENCE_MAX {
+                _ = self.pid().map(offshoot_os::kill_process);
+            }
+            pause = if is_told { CANCEL_REPEAT } else { CANCEL_RETRY };
+        }
+    }
+
+    /// `None` once it has ended, and if the service that started it died before noting its id.
+    pub fn pid(&self) -> Option<u32> {
+        match self {
+            Self::Child(child) => child.id(),
+            Self::Found { lock, pid, .. } => pid.filter(|_| is_held(lock).unwrap_or(false)),
+        }
+    }
+}
+
+/// An error says nothing about the root.
+fn is_held(lock: &File) -> io::Result<bool> {
+    match lock.try_lock() {
+        // Closing wouldn't free it at once, since another root that is being started has a copy of every open file.
+        Ok(()) => lock.unlock().map(|()| false),
+        Err(TryLockError::WouldBlock) => Ok(true),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}
