@@ -4,7 +4,6 @@ use super::database::{Db, values};
 use super::rows::{self, Row};
 use crate::Result;
 use crate::model::{RunFilter, RunStatus};
-use serde_json::Value;
 
 /// A search reads this many of the latest runs of a status itself. That fills a page for any common text, for which the index is slow.
 pub const RUNS_READ_MAX: i64 = if cfg!(test) { 50 } else { 20_000 };
@@ -60,11 +59,14 @@ impl Query<'_> {
         if found.len() >= self.limit as usize || edge == 0 {
             return Ok((found, None));
         }
-        let Some((candidates, pattern)) = self.db.ended_runs_with(self.text) else { return Ok((found, Some(edge))) };
         let (ended, open): (Vec<_>, Vec<_>) = statuses.into_iter().partition(|status| status.is_over());
+        let ended = Vec::from_iter(ended.iter().map(|status| format!("'{}'", status.name())));
+        // In this form, no index by team can be taken in place of that of trigrams.
+        let condition = format!("coalesce(?5, team) = team || '' AND {HAS_TEXT}");
+        let Some((sql, pattern)) = self.db.ended_runs_with(self.text, &ended, &condition) else { return Ok((found, Some(edge))) };
         found.extend(self.read(&open, 0..edge)?);
         if !ended.is_empty() {
-            found.extend(self.look_up(&ended, edge, candidates, pattern)?);
+            found.extend(rows::all(self.db, &sql, values![self.text, edge, self.limit, pattern, self.only_team])?);
         }
         Ok((found, None))
     }
@@ -85,15 +87,5 @@ impl Query<'_> {
         let parts = Vec::from_iter(statuses.iter().map(part)).join(" UNION ALL ");
         let sql = format!("{parts} ORDER BY number DESC LIMIT ?3");
         rows::all(self.db, &sql, values![self.text, numbers.end, self.limit, numbers.start, self.only_team])
-    }
-
-    fn look_up(&self, statuses: &[RunStatus], before: i64, candidates: &str, pattern: Value) -> Result<Vec<Row>> {
-        let statuses = Vec::from_iter(statuses.iter().map(|status| format!("'{}'", status.name()))).join(", ");
-        let is_of_team = self.is_of_team("?5");
-        let sql = format!(
-            "SELECT * FROM ({candidates}) AS candidates
-            WHERE place < ?2 AND status || '' IN ({statuses}) AND {is_of_team} AND {HAS_TEXT} ORDER BY place DESC LIMIT ?3"
-        );
-        rows::all(self.db, &sql, values![self.text, before, self.limit, pattern, self.only_team])
     }
 }

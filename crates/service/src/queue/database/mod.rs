@@ -31,9 +31,10 @@ pub trait Db {
     fn query(&self, sql: &str, values: &[Value]) -> Result<Vec<Record>>;
     /// Unix seconds on the database's clock, which all replicas share.
     fn now(&self) -> Result<f64>;
-    /// A query for the ended runs that may hold this text, each with its number as `place`, and the value of its `?4`.
+    /// A query for the latest `?3` ended runs before `?2` that may hold this text, have one of these quoted statuses and meet
+    /// the condition, which confines them to the team `?5` unless that is null. It comes with the value of its `?4`.
     /// `None` if the index of trigrams can't tell.
-    fn ended_runs_with(&self, text: &str) -> Option<(&'static str, Value)>;
+    fn ended_runs_with(&self, text: &str, statuses: &[String], condition: &str) -> Option<(String, Value)>;
     /// Tells every replica that a run has changed, once the transaction commits.
     fn announce(&self, id: &str) -> Result;
 }

@@ -207,13 +207,21 @@ impl Db for Postgres {
         Ok((self as &dyn Db).column("SELECT date_part('epoch', clock_timestamp())", &[])?[0])
     }
 
-    fn ended_runs_with(&self, text: &str) -> Option<(&'static str, Value)> {
+    fn ended_runs_with(&self, text: &str, statuses: &[String], condition: &str) -> Option<(String, Value)> {
         // The sum keeps the server from reading all runs in order instead.
-        let sql = "SELECT *, number + 0 AS place FROM runs
-            WHERE finished_at IS NOT NULL AND run_text(name, id, owner, team, group_name, message) LIKE ?4";
-        let has_trigram = text.split(|it: char| !it.is_alphanumeric()).any(|word| word.chars().count() >= 3);
-        let escaped = text.replace('\\', r"\\").replace('%', r"\%").replace('_', r"\_");
-        has_trigram.then(|| (sql, format!("%{escaped}%").into()))
+        let sql = format!(
+            "SELECT found.* FROM generate_series(run_block(?2), (SELECT run_block(min(number)) FROM runs), -1)
+                WITH ORDINALITY AS blocks (block, age),
+            LATERAL (SELECT * FROM runs WHERE finished_at IS NOT NULL AND number + 0 < ?2 AND {condition}
+                AND as_one_word(run_text(name, id, owner, team, group_name, message)) LIKE '%' || as_one_word(?4) || '%'
+                AND run_labels(number, status, team) && ARRAY[{} || block]
+                AND (CAST(?5 AS TEXT) IS NULL OR run_labels(number, status, team) @> ARRAY[' ' || ?5])
+                ORDER BY number + 0 DESC LIMIT ?3) AS found
+            ORDER BY age, number DESC LIMIT ?3",
+            statuses.join(" || block, ")
+        );
+        let is_indexed = |it: char| it.is_alphanumeric() || it.is_ascii_punctuation() || it == ' ';
+        text.split(|it| !is_indexed(it)).any(|word| word.chars().count() >= 3).then(|| (sql, text.into()))
     }
 
     fn announce(&self, id: &str) -> Result {

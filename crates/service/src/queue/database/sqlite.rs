@@ -60,9 +60,13 @@ impl Db for Sqlite {
         Ok(crate::now())
     }
 
-    fn ended_runs_with(&self, text: &str) -> Option<(&'static str, Value)> {
-        let sql = "SELECT runs.*, run_trigrams.rowid AS place
-            FROM run_trigrams CROSS JOIN runs ON number = run_trigrams.rowid WHERE run_trigrams MATCH ?4";
+    fn ended_runs_with(&self, text: &str, statuses: &[String], condition: &str) -> Option<(String, Value)> {
+        let sql = format!(
+            "SELECT runs.* FROM run_trigrams CROSS JOIN runs ON number = run_trigrams.rowid
+            WHERE run_trigrams MATCH ?4 AND run_trigrams.rowid < ?2 AND status || '' IN ({}) AND {condition}
+            ORDER BY run_trigrams.rowid DESC LIMIT ?3",
+            statuses.join(", ")
+        );
         let characters = Vec::from_iter(text.chars());
         let quoted = |trigram: &[char]| format!("\"{}\"", String::from_iter(trigram).replace('"', "\"\""));
         // Those that overlap would cost more than they rule out.

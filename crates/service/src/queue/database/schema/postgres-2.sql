@@ -12,13 +12,17 @@ CREATE FUNCTION as_one_word(TEXT) RETURNS TEXT LANGUAGE SQL IMMUTABLE AS $$
 $$;
 -- Its index gives matches in no order, so it is asked about one block of numbers at a time.
 CREATE FUNCTION run_block(BIGINT) RETURNS BIGINT LANGUAGE SQL IMMUTABLE AS 'SELECT $1 / 32768';
+CREATE FUNCTION run_labels(number BIGINT, status TEXT, team TEXT) RETURNS TEXT[] LANGUAGE SQL IMMUTABLE AS $$
+    SELECT ARRAY[status || offshoot.run_block(number)::TEXT, ' ' || team]
+$$;
+CREATE FUNCTION run_text(TEXT, TEXT, TEXT, TEXT, TEXT, TEXT) RETURNS TEXT LANGUAGE SQL IMMUTABLE AS $$
+    SELECT $1 || E'\n' || $2 || E'\n' || $3 || E'\n' || $4 || coalesce(E'\n' || $5, '') || coalesce(E'\n' || $6, '')
+$$;
 DO $$ BEGIN
     EXECUTE format(
-        $index$CREATE INDEX run_trigrams ON runs USING gin (
-            as_one_word(name || E'\n' || id || E'\n' || owner || E'\n' || team
-                || coalesce(E'\n' || group_name, '') || coalesce(E'\n' || message, '')) %s.gin_trgm_ops,
-            (ARRAY[status || run_block(number)::TEXT, ' ' || team])
-        ) WITH (gin_pending_list_limit = 64) WHERE finished_at IS NOT NULL$index$,
+        'CREATE INDEX run_trigrams ON runs USING gin (
+            as_one_word(run_text(name, id, owner, team, group_name, message)) %s.gin_trgm_ops, run_labels(number, status, team)
+        ) WITH (gin_pending_list_limit = 64) WHERE finished_at IS NOT NULL',
         (SELECT extnamespace::regnamespace FROM pg_extension WHERE extname = 'pg_trgm'));
 END $$;
 
