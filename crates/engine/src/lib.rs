@@ -9,6 +9,7 @@ mod child;
 mod commands;
 mod driver;
 mod folders;
+mod intermittent;
 mod network;
 mod process;
 mod questions;
@@ -21,6 +22,7 @@ mod version;
 mod workers;
 
 pub use child::run_child;
+pub use intermittent::keep_to_few_threads;
 pub use root::control::{Endpoint, ask_root, is_live};
 pub use root::events::EventFile;
 pub use root::logs::{LogEntry, LogReader, Remains};

@@ -1,5 +1,6 @@
 //! What an engine needs once for its whole process.
 
+use crate::intermittent::idle_time_max;
 use offshoot_os::{Stop, StopSignals};
 use std::io;
 use std::time::Duration;
@@ -10,9 +11,6 @@ const RUNTIME_WORKERS: usize = 2;
 
 /// With one for the runtime's blocking jobs, the first worker, and room for another program taking a place meanwhile.
 const THREADS_MIN: usize = RUNTIME_WORKERS + 3;
-/// The runtime panics if it has no thread for a blocking job and the system refuses one. So one is started at once, and
-/// they never retire.
-const BLOCKING_THREAD_IDLE_MAX: Duration = Duration::from_hours(24 * 365);
 
 pub struct Process {
     handle: Handle,
@@ -27,8 +25,10 @@ impl Process {
         offshoot_os::raise_open_file_limit()?;
         require_threads()?;
         let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(RUNTIME_WORKERS).thread_name("runtime").thread_keep_alive(BLOCKING_THREAD_IDLE_MAX);
+        builder.worker_threads(RUNTIME_WORKERS).thread_name("runtime").thread_keep_alive(idle_time_max());
         let runtime = builder.enable_all().build()?;
+        // The runtime panics if it has no thread for a blocking job and the system refuses one. So one is started at once.
+        // Where threads retire, a root's regular look at its reports keeps one.
         runtime.spawn_blocking(|| {});
         let signals = runtime.block_on(async { StopSignals::listen() })?;
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime), signals: Some(signals) })
@@ -36,6 +36,17 @@ impl Process {
 
     pub fn runtime(&self) -> &Handle {
         &self.handle
+    }
+
+    /// Does a blocking job after a pause, and again after each pause that it gives.
+    pub fn repeat(&self, mut pause: Duration, mut job: impl FnMut() -> Option<Duration> + Send + 'static) {
+        self.handle.spawn(async move {
+            loop {
+                tokio::time::sleep(pause).await;
+                let Ok((Some(next), same)) = tokio::task::spawn_blocking(move || (job(), job)).await else { return };
+                (pause, job) = (next, same);
+            }
+        });
     }
 
     /// Reacts to each stop signal.

@@ -1,5 +1,5 @@
-//! Threads for work that may block: made on demand, and retired when idle. One stays, since the system may refuse
-//! to start another.
+//! Threads for work that may block: made on demand, and retired when idle. Unless threads are
+//! [intermittent](crate::intermittent), one stays, since the system may refuse to start another.
 //!
 //! Up to an eager number are made as soon as work waits. Beyond that, one more is made only when no task has been
 //! taken for a while, which means that the busy ones are blocked or slow. So blocked tasks never starve the others.
@@ -127,12 +127,11 @@ impl Workers {
                 state.free -= 1;
                 self.run_chain(task, &mut state);
                 state.free += 1;
-            } else if state.threads == 1 {
-                self.0.wake.wait(&mut state);
-            } else if self.0.wake.wait_for(&mut state, IDLE_MAX).timed_out()
-                && state.queue.is_empty()
-                && state.threads > 1
-            {
+                continue;
+            }
+            let is_last = state.threads == 1;
+            let patience = if is_last { crate::intermittent::idle_time_max() } else { IDLE_MAX };
+            if self.0.wake.wait_for(&mut state, patience).timed_out() && state.queue.is_empty() && (is_last || state.threads > 1) {
                 state.threads -= 1;
                 state.free -= 1;
                 return;

@@ -12,6 +12,8 @@ const PIECE_BYTES: usize = 4096;
 /// doesn't pass for one of the reader.
 const WAITS_MAX: u32 = 20;
 const WAIT: Duration = Duration::from_millis(100);
+/// The thread ends after this long with nothing to write.
+const IDLE_MAX: Duration = Duration::from_secs(1);
 /// Beyond this, what a stalled reader isn't waited for is dropped.
 const BACKLOG_BYTES_MAX: usize = 64 << 10;
 
@@ -108,9 +110,13 @@ fn write(text: &[u8], may_give_up: impl Fn(&State) -> bool) {
 
 fn keep_writing() {
     loop {
-        let state = CHANGED.wait_while(lock(), |state| state.backlog.is_empty());
-        let piece =
-            Vec::from_iter(state.unwrap_or_else(PoisonError::into_inner).backlog.iter().take(PIECE_BYTES).copied());
+        let waited = CHANGED.wait_timeout_while(lock(), IDLE_MAX, |state| state.backlog.is_empty());
+        let (mut state, _) = waited.unwrap_or_else(PoisonError::into_inner);
+        if state.backlog.is_empty() {
+            return state.has_thread = false;
+        }
+        let piece = Vec::from_iter(state.backlog.iter().take(PIECE_BYTES).copied());
+        drop(state);
         _ = Patient(io::stderr()).write_all(&piece);
         let mut state = lock();
         state.backlog.drain(..piece.len());

@@ -1,7 +1,7 @@
 //! Shows a run while it goes: a live panel on a terminal, and a line now and then elsewhere.
 //!
-//! One thread looks at the run from outside, as `status` does. It sleeps first and nobody waits for it, so a short run
-//! pays for nothing but its start.
+//! It looks at the run from outside, as `status` does. It pauses first and nobody waits for it, so a short run pays
+//! nothing.
 
 mod panel;
 mod screen;
@@ -22,7 +22,8 @@ const PAUSE_PER_ENGINE: Duration = Duration::from_millis(5);
 /// Plain lines come after the first of these, and then at doubling gaps up to the second.
 const LINE_GAP_MIN: Duration = Duration::from_secs(10);
 const LINE_GAP_MAX: Duration = Duration::from_secs(60);
-/// A replica has thousands of roots, and each line is a write to the store. So these go on slowing down for longer.
+/// A replica has thousands of roots, and each line is a write to the store. So these go on slowing down for longer, and
+/// say nothing while nothing happens.
 const CROWDED_SLOWDOWN_MAX: u32 = 10;
 
 pub struct Progress {
@@ -37,10 +38,10 @@ impl Progress {
             root.store().set_stdio(Box::new(screen.stdin()), screen.stdout());
         }
         let tally = Tally::from_end_of(Root::events_path(state));
-        let slowdown_max = if is_crowded { CROWDED_SLOWDOWN_MAX } else { 1 };
-        let watcher = Watcher { slowdown_max, screen: screen.clone(), began, state: state.into(), tally };
-        // The run is no worse without it.
-        _ = std::thread::Builder::new().name("progress".into()).spawn(|| watcher.run());
+        let (panel, state) = (Panel::default(), state.into());
+        let (next_line, told_bytes) = (LINE_GAP_MIN, None);
+        let mut watcher = Watcher { is_crowded, screen: screen.clone(), began, state, tally, panel, next_line, told_bytes };
+        root.repeat(PAUSE, move || watcher.look().ok().map(|()| watcher.pause()));
         Self { screen, began }
     }
 
@@ -62,28 +63,37 @@ struct Watcher {
     began: Instant,
     state: PathBuf,
     tally: Tally,
-    slowdown_max: u32,
+    is_crowded: bool,
+    panel: Panel,
+    next_line: Duration,
+    /// How much of the events the last plain line covered.
+    told_bytes: Option<u64>,
 }
 
 impl Watcher {
-    fn run(mut self) -> io::Result<()> {
-        let (mut panel, mut pause, mut next_line) = (Panel::default(), PAUSE, LINE_GAP_MIN);
-        loop {
-            std::thread::sleep(pause * (self.began.elapsed().as_secs() as u32 / 3).clamp(1, self.slowdown_max));
-            for news in self.tally.catch_up()? {
-                self.screen.say(&news);
-            }
-            let (is_live, elapsed) = (self.screen.is_live(), self.began.elapsed());
-            let Some(engines) = (is_live || elapsed >= next_line).then(|| self.engines()).flatten() else { continue };
-            panel.observe(self.began.elapsed(), engines, &self.tally);
-            pause = PAUSE + PAUSE_PER_ENGINE * panel.engine_count() as u32;
-            if is_live {
-                self.screen.show(|rows_max| panel.rows(&self.tally, rows_max));
-            } else {
-                self.screen.say(&panel.line(&self.tally));
-                next_line = elapsed + elapsed.min(LINE_GAP_MAX * self.slowdown_max);
-            }
+    fn pause(&self) -> Duration {
+        let slowdown_max = if self.is_crowded { CROWDED_SLOWDOWN_MAX } else { 1 };
+        let slowdown = (self.began.elapsed().as_secs() as u32 / 3).clamp(1, slowdown_max);
+        (PAUSE + PAUSE_PER_ENGINE * self.panel.engine_count() as u32) * slowdown
+    }
+
+    fn look(&mut self) -> io::Result<()> {
+        for news in self.tally.catch_up()? {
+            self.screen.say(&news);
         }
+        let (is_live, elapsed) = (self.screen.is_live(), self.began.elapsed());
+        let is_still = self.is_crowded && self.told_bytes == Some(self.tally.bytes_read);
+        let is_due = is_live || elapsed >= self.next_line && !is_still;
+        let Some(engines) = is_due.then(|| self.engines()).flatten() else { return Ok(()) };
+        self.panel.observe(self.began.elapsed(), engines, &self.tally);
+        if is_live {
+            self.screen.show(|rows_max| self.panel.rows(&self.tally, rows_max));
+        } else {
+            self.screen.say(&self.panel.line(&self.tally));
+            let gap_max = if self.is_crowded { LINE_GAP_MAX * CROWDED_SLOWDOWN_MAX } else { LINE_GAP_MAX };
+            (self.next_line, self.told_bytes) = (elapsed + elapsed.min(gap_max), Some(self.tally.bytes_read));
+        }
+        Ok(())
     }
 
     fn engines(&self) -> Option<Vec<EngineReport>> {

@@ -57,7 +57,7 @@ pub struct Output {
 #[derive(Default)]
 pub struct Tally {
     path: PathBuf,
-    bytes_read: u64,
+    pub bytes_read: u64,
     /// The latest subgraph that each live engine took, and which attempt at it that is.
     pub subgraphs: HashMap<EngineId, (String, u32)>,
     /// The attempts at `once` and `live` commands that have yet to finish.

@@ -1,9 +1,9 @@
 //! Carries out the core's journal orders in order, on a thread of its own.
 
+use crate::intermittent::Receiver;
 use offshoot_core::{Ack, Input, JournalOrder, Record};
 use offshoot_storage::Store;
 use offshoot_treatment::Fault;
-use std::sync::mpsc::Receiver;
 
 /// Commits that share one sync. More would only delay the first of them.
 const GROUP_COMMITS_MAX: usize = 4096;
@@ -24,16 +24,16 @@ struct Group {
 /// a commit rests only on those that were answered. So after one has failed, others still save what a `once` or `live`
 /// command has given.
 /// `conclude` is given each [`JournalOrder::Conclude`], with the journal's health if the run has succeeded.
-pub fn write(
+pub async fn write(
     store: &Store,
-    queue: Receiver<JournalOrder>,
+    mut orders: Receiver<JournalOrder>,
     answer: impl Fn(Vec<Input>) + Clone + Send + 'static,
     conclude: impl Fn(u64, Option<Result<(), Fault>>),
     before_commit: impl Fn() -> Result<(), Fault>,
 ) {
     let (mut health, mut next): (Result<(), Fault>, _) = (Ok(()), None);
     let (mut has_claimed, mut saves_on) = (false, false);
-    while let Some(order) = next.take().or_else(|| queue.recv().ok()) {
+    while let Some(order) = if next.is_some() { next.take() } else { orders.next().await } {
         let (mut group, mut salvaged) = (Group::default(), None);
         health = match order {
             JournalOrder::Append { record } => health.and_then(|()| store.append(&record, false)),
@@ -58,7 +58,7 @@ pub fn write(
                 continue;
             }
             commit @ JournalOrder::Commit { .. } => {
-                next = group.gather([commit].into_iter().chain(queue.try_iter()));
+                next = group.gather([commit].into_iter().chain(orders.queue.try_iter()));
                 let acks: Vec<_> = group.acks.iter().map(|ack| &ack.state[..]).collect();
                 group.acks.iter().for_each(|ack| store.note_sink(&ack.sink));
                 let is_revocable = acks.iter().any(|ack| Store::may_be_revoked(ack));
@@ -122,6 +122,7 @@ impl Group {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use futures::FutureExt;
     use std::sync::Arc;
 
     fn commit(id: u64, record: &str) -> JournalOrder {
@@ -130,7 +131,7 @@ mod tests {
 
     /// Gives each commit's id and whether it was saved, in the groups that they were answered in.
     fn answers(store: &Store, orders: Vec<JournalOrder>) -> Vec<Vec<(u64, bool)>> {
-        let ((sender, queue), (answered, answers)) = (std::sync::mpsc::channel(), std::sync::mpsc::channel());
+        let ((sender, queue), (answered, answers)) = (crate::intermittent::channel(), std::sync::mpsc::channel());
         orders.into_iter().for_each(move |order| sender.send(order).unwrap());
         let result =
             |input| if let Input::Journalled { id, result } = input { Some((id, result.is_ok())) } else { None };
@@ -140,7 +141,7 @@ mod tests {
             move |inputs| answered.send(inputs.into_iter().filter_map(result).collect()).unwrap(),
             |_, _| (),
             || Ok(()),
-        );
+        ).now_or_never().unwrap();
         answers.into_iter().collect()
     }
 

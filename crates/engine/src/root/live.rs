@@ -10,6 +10,7 @@ use super::reporting::{self, Notice, Outbox};
 use super::{Launch, Orchestrator, Ports, Root, Scratch, journal};
 use crate::commands;
 use crate::driver::{Driver, Ending, Wiring};
+use crate::intermittent::{self, Sender};
 use crate::network::{Bootstrap, FLUSH_WAIT_MAX, Membership};
 use offshoot_cache::{Dispatcher, Hooks, Patron};
 use offshoot_core::{Engine, EngineId, Input, JournalOrder, Outcome, Run, Setup, Status};
@@ -24,7 +25,6 @@ use offshoot_treatment::Fault;
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
-use std::thread::JoinHandle;
 use std::time::Duration;
 use tokio::runtime::Handle;
 
@@ -53,11 +53,10 @@ pub struct Live {
     checkpoints: Option<Arc<Checkpoints>>,
 }
 
-/// The threads that write the run's record.
+/// The results of the threads that write the run's record.
 struct Writers {
-    journal: JoinHandle<()>,
-    log: JoinHandle<Result<(), Fault>>,
-    /// It closes when the last event is written.
+    journal: mpsc::Receiver<()>,
+    log: mpsc::Receiver<Result<(), Fault>>,
     events: mpsc::Receiver<()>,
 }
 
@@ -337,9 +336,9 @@ impl Writers {
         log_writer: LogWriter,
         echo: Box<dyn io::Write + Send>,
         is_reporting: bool,
-    ) -> io::Result<(Self, mpsc::Sender<JournalOrder>, mpsc::Sender<LogInput>)> {
+    ) -> io::Result<(Self, Sender<JournalOrder>, Sender<LogInput>)> {
         let files = [root.presence().events.try_clone()?].into_iter().chain(copy).collect();
-        let ((orders, order_queue), (printed, printed_queue)) = (mpsc::channel(), mpsc::channel());
+        let ((orders, order_queue), (printed, printed_queue)) = (intermittent::channel(), intermittent::channel());
         let (store, events) = (root.store(), root.events.clone());
 
         let (ownership, interruption) = (ownership.clone(), interruption.clone());
@@ -349,28 +348,27 @@ impl Writers {
             is_reporting.then(|| unsent.flush());
             reporting::send().map_err(|error| write_fault("reports", &error))
         };
-        let journal = spawn("journal", driver, move |driver| {
+        let journal = spawn("journal", driver, |driver| async move {
             let answering = driver.clone();
             let conclude = |id, health| conclude(&driver, &store, (&ownership, &interruption), id, health);
-            journal::write(&store, order_queue, move |inputs| answering.hand_in(inputs), conclude, report);
+            journal::write(&store, order_queue, move |inputs| answering.hand_in(inputs), conclude, report).await;
         })?;
-        let log = spawn("log", driver, move |driver| {
+        let log = spawn("log", driver, |driver| async move {
             let saved = |ids: Vec<u64>, place| {
                 reporting::note_write();
                 driver.hand_in(ids.into_iter().map(|id| Input::Logged { id, place }));
             };
             let failed = |error: &io::Error| driver.hand_in([Input::Fault(write_fault("log", error))]);
-            log_writer.run(printed_queue, echo, saved, failed).map_err(|error| write_fault("log", &error))
+            log_writer.run(printed_queue, echo, saved, failed).await.map_err(|error| write_fault("log", &error))
         })?;
-        let (writing, written) = mpsc::channel();
-        spawn("events", driver, move |driver| {
-            let _writing = writing;
-            events.write_to(files, |error| match driver.has_ended() {
+        let events = spawn("events", driver, |driver| async move {
+            let failed = |error| match driver.has_ended() {
                 true => crate::warn(format!("cannot write the run's last events: {error}")),
                 false => driver.hand_in([Input::Fault(write_fault("events", &error))]),
-            });
+            };
+            events.write_to(files, failed).await;
         })?;
-        Ok((Self { journal, log, events: written }, orders, printed))
+        Ok((Self { journal, log, events }, orders, printed))
     }
 }
 
@@ -384,7 +382,11 @@ fn start_reporting(
     let control = &mut root.presence.as_mut().expect("a root appears before it runs").control;
     let endpoint = root.process.runtime().block_on(control.listen_for_other_machines(listen))?;
     let work = reporting::start(Outbox::for_root(folder, state, root.store.incarnation())?, Notice::Live(endpoint));
-    spawn("reporting", driver, |_| work()).map(drop)
+    root.repeat(reporting::IDLE_PERIOD, || {
+        reporting::catch_up();
+        Some(reporting::IDLE_PERIOD)
+    });
+    intermittent::spawn("reporting", work).map(drop)
 }
 
 /// Lets `finally` start. A success, which comes with the journal's `health`, may first wait for a reader of `stdout`.
@@ -406,7 +408,8 @@ fn conclude(
             driver.hand_in([Input::Journalled { id, result }]);
         }
     };
-    if spawn("conclude", driver, work.clone()).is_err() {
+    let apart = work.clone();
+    if spawn("conclude", driver, |driver| async { apart(driver) }).is_err() {
         work(driver.clone());
     }
 }
@@ -464,17 +467,16 @@ fn connect(
     Ok((Client::connect(runtime, &url, &token, names, bootstrap, grace, on_notice)?, local))
 }
 
-fn spawn<T: Send + 'static>(
-    name: &str,
+fn spawn<F: Future<Output: Send> + Send + 'static>(
+    name: &'static str,
     driver: &Driver,
-    work: impl FnOnce(Driver) -> T + Send + 'static,
-) -> io::Result<JoinHandle<T>> {
-    let driver = driver.clone();
-    std::thread::Builder::new().name(name.into()).spawn(move || work(driver))
+    work: impl FnOnce(Driver) -> F,
+) -> io::Result<mpsc::Receiver<F::Output>> {
+    intermittent::spawn(name, work(driver.clone()))
 }
 
-fn join<T>(thread: JoinHandle<T>) -> T {
-    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+fn join<T>(result: mpsc::Receiver<T>) -> T {
+    result.recv().expect("a thread of the root has panicked")
 }
 
 fn cannot(action: &str) -> impl Fn(io::Error) -> String {

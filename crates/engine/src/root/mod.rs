@@ -288,6 +288,11 @@ impl Root {
         folder::local(state).join(folder::EVENTS)
     }
 
+    /// Does a blocking job after a pause, and again after each pause that it gives.
+    pub fn repeat(&self, pause: Duration, job: impl FnMut() -> Option<Duration> + Send + 'static) {
+        self.process.repeat(pause, job);
+    }
+
     pub fn store(&self) -> Arc<Store> {
         self.store.clone()
     }

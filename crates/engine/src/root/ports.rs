@@ -5,6 +5,7 @@ use super::events::{Events, Line};
 use super::images::ImageFinder;
 use super::logs::{LogInput, Numbering, Printed};
 use crate::driver::Driver;
+use crate::intermittent::Sender;
 use bytes::Bytes;
 use offshoot_cache::Dispatcher;
 use offshoot_core::{AttemptId, CommandEnding, Event, JournalOrder, Reply};
@@ -13,7 +14,6 @@ use offshoot_orchestrator::Client;
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::mpsc::Sender;
 use tokio::sync::oneshot;
 
 /// A queue whose thread has stopped has already reported why, so sending to it can fail unheard.

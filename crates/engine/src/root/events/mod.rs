@@ -7,8 +7,9 @@ mod progress;
 pub use file::EventFile;
 pub use line::Line;
 
+use crate::intermittent::idle_time_max;
 use offshoot_core::Outcome;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use progress::Progress;
 use std::io;
 use std::sync::Arc;
@@ -27,6 +28,8 @@ pub struct Events(Arc<Shared>);
 struct Shared {
     backlog: Mutex<Backlog>,
     added: Condvar,
+    /// The same for a writer that has given up its thread.
+    bell: tokio::sync::Notify,
     /// Ends the pause after a write, so that a run's end doesn't wait for it.
     closed: Condvar,
     written: Condvar,
@@ -65,7 +68,13 @@ impl Events {
         if !backlog.overflowed && !backlog.closed {
             line.encode(&mut backlog.lines);
         }
+        self.wake_writer(backlog);
+    }
+
+    fn wake_writer(&self, backlog: MutexGuard<'_, Backlog>) {
         self.0.added.notify_one();
+        drop(backlog);
+        self.0.bell.notify_one();
     }
 
     /// Adds the last event.
@@ -74,7 +83,7 @@ impl Events {
         Line::from(offshoot_run::as_parked(outcome)).encode(&mut backlog.lines);
         backlog.closed = true;
         self.0.closed.notify_one();
-        self.0.added.notify_one();
+        self.wake_writer(backlog);
     }
 
     /// Returns once the files have the events so far. They must have a writer.
@@ -87,21 +96,29 @@ impl Events {
         }
     }
 
+    /// Waits for lines, and swaps them for these. Says whether the backlog has overflowed and closed, unless none came.
+    fn take(&self, lines: &mut Vec<u8>) -> Option<(bool, bool)> {
+        let mut backlog = self.0.backlog.lock();
+        while !backlog.has_lines() {
+            match backlog.progress.next_due() {
+                Some(due) => _ = self.0.added.wait_until(&mut backlog, due),
+                None if self.0.added.wait_for(&mut backlog, idle_time_max()).timed_out() => return None,
+                None => {}
+            }
+        }
+        std::mem::swap(lines, &mut backlog.lines);
+        backlog.is_writing = true;
+        Some((backlog.overflowed, backlog.closed))
+    }
+
     /// Writes events until the last. After a failure it carries on, so that the other files learn how the run ended.
-    pub fn write_to(&self, mut files: Vec<EventFile>, failed: impl Fn(io::Error)) {
+    pub async fn write_to(&self, mut files: Vec<EventFile>, failed: impl Fn(io::Error)) {
         let mut lines = Vec::new();
         loop {
-            let mut backlog = self.0.backlog.lock();
-            while !backlog.has_lines() {
-                match backlog.progress.next_due() {
-                    Some(due) => _ = self.0.added.wait_until(&mut backlog, due),
-                    None => self.0.added.wait(&mut backlog),
-                }
-            }
-            std::mem::swap(&mut lines, &mut backlog.lines);
-            let (overflowed, closed) = (backlog.overflowed, backlog.closed);
-            backlog.is_writing = true;
-            drop(backlog);
+            let Some((overflowed, closed)) = self.take(&mut lines) else {
+                self.0.bell.notified().await;
+                continue;
+            };
             if overflowed {
                 failed(io::Error::new(io::ErrorKind::QuotaExceeded, "they come faster than they can be written"));
             }
@@ -121,6 +138,7 @@ impl Events {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use futures::FutureExt;
     use offshoot_core::{Event, Status};
     use serde_json::{Value, json};
 
@@ -180,7 +198,7 @@ mod tests {
         events.add(Event::EngineLost { engine: 1_000_000_001, reason: "a \"b\"\n".into() }.into());
         events.close(Outcome::new(Status::NoEngine, "none"));
         events.add(Event::EngineFinished { engine: 1 }.into());
-        events.write_to(vec![opened], |error| panic!("{error}"));
+        events.write_to(vec![opened], |error| panic!("{error}")).now_or_never().unwrap();
 
         let text = std::fs::read_to_string(&file).unwrap();
         let mut lines: Vec<Value> = text.lines().map(|line| serde_json::from_str(line).unwrap()).collect();

@@ -20,12 +20,13 @@ pub use writer::{LogInput, LogWriter, Printed};
 #[cfg(test)]
 mod tests {
     use super::*;
+    use futures::FutureExt;
     use offshoot_run::folder::LOG;
     use std::path::Path;
 
     /// One incarnation's logging. Gives what it echoed.
     fn log(state: &Path, entries: &[(&str, u32, &'static str)]) -> String {
-        let (sender, queue) = std::sync::mpsc::channel();
+        let (sender, queue) = crate::intermittent::channel();
         for (id, &(name, attempt, text)) in (0..).zip(entries) {
             sender.send(LogInput::Printed(Printed { id, name: name.into(), attempt, text: text.into() })).unwrap();
         }
@@ -33,7 +34,7 @@ mod tests {
         let (mut echo, saved) = (Vec::new(), std::cell::RefCell::new(Vec::new()));
         LogWriter::open(state, u64::MAX, false)
             .unwrap()
-            .run(queue, &mut echo, |ids, _| saved.borrow_mut().extend(ids), |_| ())
+            .run(queue, &mut echo, |ids, _| saved.borrow_mut().extend(ids), |_| ()).now_or_never().unwrap()
             .unwrap();
         assert_eq!(saved.into_inner(), (0..entries.len() as u64).collect::<Vec<_>>());
         String::from_utf8(echo).unwrap()
@@ -59,13 +60,13 @@ mod tests {
 
     #[test]
     fn a_log_without_times_gets_them_from_where_it_is_resumed() {
-        let (state, (sender, queue)) = (tempfile::tempdir().unwrap(), std::sync::mpsc::channel());
+        let (state, (sender, queue)) = (tempfile::tempdir().unwrap(), crate::intermittent::channel());
         let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32;
         log(state.path(), &[("a", 1, "x")]);
         sender.send(LogInput::Printed(Printed { id: 0, name: "a".into(), attempt: 1, text: "y".into() })).unwrap();
         drop(sender);
         let (writer, before) = (LogWriter::open(state.path(), u64::MAX, false).unwrap().timed(), now());
-        writer.run(queue, Vec::new(), |_, _| (), |_| ()).unwrap();
+        writer.run(queue, Vec::new(), |_, _| (), |_| ()).now_or_never().unwrap().unwrap();
         let mut seen = Vec::new();
         let visit = |entry: LogEntry, time: Option<u32>| {
             seen.push((entry.attempt, time.map(|time| (before..=now()).contains(&time))));

@@ -6,6 +6,7 @@ use super::file::{Entry, MAGIC, Records};
 use super::limit::{Limit, Part, is_log_of};
 use super::masks::Masks;
 use super::numbering::Numbering;
+use crate::intermittent::Receiver;
 use bytes::Bytes;
 use offshoot_commands::SecretForms;
 use offshoot_core::{LogPlace, LogTail};
@@ -15,7 +16,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::RecvTimeoutError;
 use std::time::{Duration, UNIX_EPOCH};
 
 /// Entries that are written with one call.
@@ -103,9 +104,9 @@ impl LogWriter {
 
     /// Saves and echoes what arrives until the queue closes, and tells `saved` the ids of each batch. After a
     /// failure it only echoes, since the commands of `finally` wait for their answers too.
-    pub fn run(
+    pub async fn run(
         mut self,
-        queue: Receiver<LogInput>,
+        mut inputs: Receiver<LogInput>,
         echo: impl Write,
         saved: impl Fn(Vec<u64>, Option<LogPlace>),
         failed: impl Fn(&io::Error),
@@ -115,10 +116,13 @@ impl LogWriter {
         let mut is_over = false;
         while !is_over {
             let is_holding = echo.is_holding() || self.masks.is_holding();
-            let first = queue.recv_timeout(if is_holding { QUIET_MAX } else { Duration::MAX });
+            let first = match is_holding {
+true => inputs.queue.recv_timeout(QUIET_MAX),
+false => inputs.next().await.ok_or(RecvTimeoutError::Disconnected),
+};
             is_over = matches!(first, Err(RecvTimeoutError::Disconnected));
             let is_quiet = matches!(first, Err(RecvTimeoutError::Timeout));
-            let batch = first.into_iter().chain(queue.try_iter()).take(BATCH_ENTRIES_MAX);
+            let batch = first.into_iter().chain(inputs.queue.try_iter()).take(BATCH_ENTRIES_MAX);
             let (mut ids, mut parts, mut kept) = (Vec::new(), Vec::new(), Vec::new());
             for input in batch {
                 match input {

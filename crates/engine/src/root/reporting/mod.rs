@@ -11,53 +11,76 @@ mod summary;
 pub use notice::Notice;
 pub use outbox::{Outbox, Report};
 
+use crate::intermittent::idle_time_max;
 use parking_lot::{Condvar, Mutex};
 use std::io;
 use std::sync::LazyLock;
 use std::time::Duration;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 /// The pause in which writes gather into one segment grows by the first of these up to the second, so that a short run
 /// is followed closely and a long one has few segments.
 const GATHER_STEP: Duration = Duration::from_millis(5);
 const GATHER_MAX: Duration = Duration::from_secs(1);
 /// Not every line of `stderr` is announced.
-const IDLE_PERIOD: Duration = Duration::from_secs(2);
+pub(super) const IDLE_PERIOD: Duration = Duration::from_secs(2);
 
 // They belong to the process, as its standard error does.
 static OUTBOX: Mutex<Option<Outbox>> = Mutex::new(None);
 /// Whether there is something to send. `None` for a root that sends nothing.
 static HAS_NEWS: Mutex<Option<bool>> = Mutex::new(None);
 static NEWS: Condvar = Condvar::new();
+/// The same for a sender that has given up its thread.
+static BELL: Notify = Notify::const_new();
+/// With its state and incarnation, until the store has it.
+static NOTICE: Mutex<Option<(Notice, String, u32)>> = Mutex::new(None);
 /// Raised when there is more for a follower to read.
 static GROWTH: LazyLock<watch::Sender<()>> = LazyLock::new(Default::default);
 
 /// Gives the work of the thread that sends.
-pub(super) fn start(outbox: Outbox, notice: Notice) -> impl FnOnce() {
-    let (state, incarnation) = (outbox.state.clone(), outbox.incarnation());
+pub(super) fn start(outbox: Outbox, notice: Notice) -> impl Future<Output = ()> {
+    *NOTICE.lock() = Some((notice, outbox.state.clone(), outbox.incarnation()));
     (*OUTBOX.lock(), *HAS_NEWS.lock()) = (Some(outbox), Some(true));
-    move || {
-        let (mut is_posted, mut gather) = (false, Duration::ZERO);
+    async {
+        let mut gather = Duration::ZERO;
+        post_notice();
         loop {
-            is_posted = is_posted || notice.post(&state, incarnation).is_ok();
-            let mut has_news = HAS_NEWS.lock();
-            NEWS.wait_while_for(&mut has_news, |has_news| *has_news != Some(true), IDLE_PERIOD);
-            let had_news = has_news.replace(false) == Some(true);
-            drop(has_news);
-            if had_news {
+            if await_news() {
                 gather = GATHER_MAX.min(gather + GATHER_STEP);
                 std::thread::sleep(gather);
+                // What fails stays on disk, and the next commit reports it.
+                _ = send();
+            } else {
+                BELL.notified().await;
             }
-            // What fails stays on disk, and the next commit reports it.
-            _ = send();
         }
     }
+}
+
+fn await_news() -> bool {
+    let mut has_news = HAS_NEWS.lock();
+    NEWS.wait_while_for(&mut has_news, |has_news| *has_news != Some(true), idle_time_max());
+    has_news.replace(false) == Some(true)
+}
+
+fn post_notice() {
+    NOTICE.lock().take_if(|(notice, state, incarnation)| notice.post(state, *incarnation).is_ok());
+}
+
+/// Sends what wasn't announced, or has failed.
+pub(super) fn catch_up() {
+    post_notice();
+    _ = send();
 }
 
 /// Follows a write to a file that the root reports.
 pub(crate) fn note_write() {
     match &mut *HAS_NEWS.lock() {
-        Some(has_news) => (*has_news, _) = (true, NEWS.notify_one()),
+        Some(has_news) => {
+*has_news = true;
+NEWS.notify_one();
+BELL.notify_one();
+}
         None => note_growth(),
     }
 }
