@@ -132,7 +132,9 @@ def record(options: argparse.Namespace) -> tuple[list[Job], list[Job], list[str]
     """Gives the jobs that the database has kept, those whose acceptance it may have lost, and what other runs broke."""
     # Fewer places than clients, so that some runs are always queued.
     places = max(1, options.clients * 3 // 4) + (SPANNING_RUNS + 1 if options.later else 0)
-    fleet = Fleet(options.binary, options.isolated_in, places, options.orchestrator, bool(options.later), options.roots_on_hosts)
+    fleet = Fleet(
+        options.binary, options.isolated_in, places, options.orchestrator, bool(options.later), options.roots_on_hosts
+    )
     if options.plant:
         fleet.sql(_FORGET_KEYS)
         fleet.forgets_keys = True

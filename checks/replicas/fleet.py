@@ -99,7 +99,15 @@ class Fleet:
     # One host is enough for all runs, but not while it has roots that were replaced.
     roots_per_host = 8
 
-    def __init__(self, binary: Path, folder: Path, places: int, has_orchestrator: bool, keeps_releases: bool, has_hosted_roots: bool) -> None:
+    def __init__(
+        self,
+        binary: Path,
+        folder: Path,
+        places: int,
+        has_orchestrator: bool,
+        keeps_releases: bool,
+        has_hosted_roots: bool,
+    ) -> None:
         self.binary, self.folder = binary, folder
         self.notices: list[tuple[str, Ending]] = []
         self.forgets_keys, self.has_hosted_roots = False, has_hosted_roots

@@ -238,7 +238,14 @@ def main() -> None:
     distance = [Path(__file__).with_name("distance.py"), _DISTANT_PORT, STORE_PORT, 0.025, folder]
     with subprocess.Popen([sys.executable, *map(str, distance)], stderr=subprocess.DEVNULL) as relay:
         try:
-            fleet = DistantFleet(options.binary, folder, 100_000, has_orchestrator=True, keeps_releases=False, has_hosted_roots=options.case == "lose-host")
+            fleet = DistantFleet(
+                options.binary,
+                folder,
+                100_000,
+                has_orchestrator=True,
+                keeps_releases=False,
+                has_hosted_roots=options.case == "lose-host",
+            )
             # A fresh store is slow at first.
             fleet.results(fleet.open_runs(30, fleet.replicas, _QUICK, "engine_requested"))
             # A replica that has just freed a place may claim a run that another has accepted.

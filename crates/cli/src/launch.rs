@@ -37,7 +37,7 @@ impl Served {
         let briefing = self.briefing.as_deref().map(Briefing::take).transpose()?;
         if let Some(shared) = briefing.as_ref().and_then(|briefing| briefing.shared_paths.clone()) {
             offshoot_storage::keep_to_shared_paths(shared);
-            offshoot_s3::keep_to_one_thread();
+            offshoot_engine::keep_to_few_threads();
         }
         briefing.iter().try_for_each(Briefing::confine)?;
         Ok(briefing)

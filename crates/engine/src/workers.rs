@@ -131,7 +131,10 @@ impl Workers {
             }
             let is_last = state.threads == 1;
             let patience = if is_last { crate::intermittent::idle_time_max() } else { IDLE_MAX };
-            if self.0.wake.wait_for(&mut state, patience).timed_out() && state.queue.is_empty() && (is_last || state.threads > 1) {
+            if self.0.wake.wait_for(&mut state, patience).timed_out()
+                && state.queue.is_empty()
+                && (is_last || state.threads > 1)
+            {
                 state.threads -= 1;
                 state.free -= 1;
                 return;

@@ -40,7 +40,8 @@ impl Progress {
         let tally = Tally::from_end_of(Root::events_path(state));
         let (panel, state) = (Panel::default(), state.into());
         let (next_line, told_bytes) = (LINE_GAP_MIN, None);
-        let mut watcher = Watcher { is_crowded, screen: screen.clone(), began, state, tally, panel, next_line, told_bytes };
+        let mut watcher =
+            Watcher { is_crowded, screen: screen.clone(), began, state, tally, panel, next_line, told_bytes };
         root.repeat(PAUSE, move || watcher.look().ok().map(|()| watcher.pause()));
         Self { screen, began }
     }

@@ -15,6 +15,7 @@ mod many_roots;
 mod moving;
 mod object_storage;
 mod old_backups;
+mod old_runs;
 mod page;
 #[path = "../places/mod.rs"]
 mod places;
@@ -24,6 +25,7 @@ mod repeats;
 mod replicas;
 mod reports;
 mod restoring;
+mod roots_on_hosts;
 mod shared_state;
 mod standby;
 mod submit;

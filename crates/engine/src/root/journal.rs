@@ -141,7 +141,9 @@ mod tests {
             move |inputs| answered.send(inputs.into_iter().filter_map(result).collect()).unwrap(),
             |_, _| (),
             || Ok(()),
-        ).now_or_never().unwrap();
+        )
+        .now_or_never()
+        .unwrap();
         answers.into_iter().collect()
     }
 

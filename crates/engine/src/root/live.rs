@@ -197,7 +197,7 @@ impl Live {
         offshoot_run::residence::note_root(&root.place, &launch.id, root.store.incarnation(), launch.is_served)
             .map_err(cannot("write in the state folder"))?;
         if let Some((folder, state)) = launch.outbox.zip(reports_to.as_ref()) {
-            start_reporting(root, &driver, &folder, state, listen).map_err(cannot("start reporting"))?;
+            start_reporting(root, &folder, state, listen).map_err(cannot("start reporting"))?;
         }
         let ports =
             Ports::new((cache, checkpoints.clone()), client, images, root.events.clone(), journal, log, numbering);
@@ -372,13 +372,7 @@ impl Writers {
     }
 }
 
-fn start_reporting(
-    root: &mut Root,
-    driver: &Driver,
-    folder: &Path,
-    state: &str,
-    listen: std::net::IpAddr,
-) -> io::Result<()> {
+fn start_reporting(root: &mut Root, folder: &Path, state: &str, listen: std::net::IpAddr) -> io::Result<()> {
     let control = &mut root.presence.as_mut().expect("a root appears before it runs").control;
     let endpoint = root.process.runtime().block_on(control.listen_for_other_machines(listen))?;
     let work = reporting::start(Outbox::for_root(folder, state, root.store.incarnation())?, Notice::Live(endpoint));

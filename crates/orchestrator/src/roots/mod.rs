@@ -126,8 +126,7 @@ impl RootClient {
             Some(connection) => connection,
             None => {
                 let (mut reader, mut writer, _) = self.dialer.dial().await?;
-                let greeting =
-                    serde_json::json!({ "type": "roots", "version": VERSION, "protocol": PROTOCOL, "token": self.token });
+                let greeting = serde_json::json!({ "type": "roots", "version": VERSION, "protocol": PROTOCOL, "token": self.token });
                 writer.send(&[greeting]).await?;
                 reader.welcome().await.map(|_| (reader, writer))?
             }

@@ -113,7 +113,9 @@ impl Gate {
             ("hello", _) => ("run", None, &self.token),
             ("join", Some((hosts, token))) => ("host", Some(hosts), token),
             ("roots", Some((hosts, _))) => ("service", Some(hosts), &self.token),
-            ("join" | "roots", None) => return deny("the orchestrator takes no hosts: start it with `--backend hosts`"),
+            ("join" | "roots", None) => {
+                return deny("the orchestrator takes no hosts: start it with `--backend hosts`");
+            }
             _ => return deny("the first message must be `hello`"),
         };
         if !transport::same_token(&token, expected) {

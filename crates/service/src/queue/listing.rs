@@ -63,7 +63,9 @@ impl Query<'_> {
         let ended = Vec::from_iter(ended.iter().map(|status| format!("'{}'", status.name())));
         // In this form, no index by team can be taken in place of that of trigrams.
         let condition = format!("coalesce(?5, team) = team || '' AND {HAS_TEXT}");
-        let Some((sql, pattern)) = self.db.ended_runs_with(self.text, &ended, &condition) else { return Ok((found, Some(edge))) };
+        let Some((sql, pattern)) = self.db.ended_runs_with(self.text, &ended, &condition) else {
+            return Ok((found, Some(edge)));
+        };
         found.extend(self.read(&open, 0..edge)?);
         if !ended.is_empty() {
             found.extend(rows::all(self.db, &sql, values![self.text, edge, self.limit, pattern, self.only_team])?);

@@ -109,8 +109,7 @@ impl Uploads {
     /// The folder appears whole and durably, since a resumed run relies on it.
     pub fn unpack(&self, edition: Release, team: &str, submission: &Submission, folder: &Path) -> Result {
         // Earlier releases named parts by their hashes alone.
-        let stored =
-            |ids: &Vec<_>| if edition < Release::V0_3 { Ok(ids.clone()) } else { names(team, ids) };
+        let stored = |ids: &Vec<_>| if edition < Release::V0_3 { Ok(ids.clone()) } else { names(team, ids) };
         let (bodies, index) = (stored(&submission.upload)?, stored(&submission.upload_index)?);
         let fresh = folder.with_extension("new");
         _ = offshoot_filetree::remove_tree(&fresh);

@@ -115,15 +115,19 @@ impl Assignment {
             }
         };
         briefing.write(&folder.briefing()).map_err(Error::cannot_write("brief the root"))?;
-        let stdout =
-            if briefing.outbox.is_some() { Report::Stdout.url(&self.state).into() } else { folder.file(Report::Stdout) };
+        let stdout = if briefing.outbox.is_some() {
+            Report::Stdout.url(&self.state).into()
+        } else {
+            folder.file(Report::Stdout)
+        };
         command.env(offshoot_storage::OWN_STDOUT_VARIABLE, stdout);
         let action = format!("start the root in `{}`", command.get_current_dir().unwrap_or(&folder.path).display());
         spawn(command, folder, lock).map(Root::Child).map_err(Error::cannot_write(action))
     }
 
     fn is_new(&self, folder: &RunFolder) -> Result<bool> {
-        let saved = || offshoot_storage::recorded_run(self.state.as_ref()).map_err(Error::cannot("read the run's state"));
+        let saved =
+            || offshoot_storage::recorded_run(self.state.as_ref()).map_err(Error::cannot("read the run's state"));
         Ok(match self.mode {
             StartMode::Begin => true,
             StartMode::Resume | StartMode::WindUp(_) => false,

@@ -30,5 +30,8 @@ pub enum Order {
 pub enum News {
     Ping,
     /// The root is gone or never began, and the store has its last words.
-    Ended { how: Result<String>, traces: Box<Traces> },
+    Ended {
+        how: Result<String>,
+        traces: Box<Traces>,
+    },
 }

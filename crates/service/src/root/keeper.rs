@@ -60,7 +60,14 @@ pub fn root_keeper(options: &HostOptions) -> Result<Option<Arc<dyn RootKeeper>>>
     let Some(scratch) = options.roots.and(options.scratch.as_ref()) else { return Ok(None) };
     let (data, _lock) = crate::start::lock_data(&scratch.join("roots"), "host")?;
     let (executable, starts) = (crate::start::executable()?, Semaphore::new(STARTS_AT_ONCE_MAX));
-    Ok(Some(Arc::new(Keeper { options: options.clone(), data, _lock, executable, starts, lookouts: Lookouts::default() })))
+    Ok(Some(Arc::new(Keeper {
+        options: options.clone(),
+        data,
+        _lock,
+        executable,
+        starts,
+        lookouts: Lookouts::default(),
+    })))
 }
 
 impl RootKeeper for Keeper {
@@ -110,13 +117,25 @@ impl Keeper {
         }
     }
 
-    async fn run(self: &Arc<Self>, job: Job, path: PathBuf, listen: IpAddr, cancel: &Notify) -> Result<(Result<String>, Traces)> {
+    async fn run(
+        self: &Arc<Self>,
+        job: Job,
+        path: PathBuf,
+        listen: IpAddr,
+        cancel: &Notify,
+    ) -> Result<(Result<String>, Traces)> {
         let assignment = &job.assignment;
         let (term, prefix) = (assignment.term.clone().zip(assignment.prefix.clone()))
             .ok_or_else(|| Error::Invalid("a host can't run a root whose state isn't in a bucket".into()))?;
         let is_ending = matches!(assignment.mode, StartMode::WindUp(_));
         let watch = self.lookouts.join(&prefix, &self.data).await?;
-        let stay = Stay { path, id: assignment.id.clone(), term, prefix, is_first: matches!(assignment.mode, StartMode::Begin) };
+        let stay = Stay {
+            path,
+            id: assignment.id.clone(),
+            term,
+            prefix,
+            is_first: matches!(assignment.mode, StartMode::Begin),
+        };
         let started = {
             let (keeper, stay, bulletin) = (self.clone(), stay.clone(), watch.bulletin.clone());
             let _permit = self.starts.acquire().await;
@@ -203,7 +222,9 @@ async fn save_remains(stay: &Stay) -> Traces {
 async fn remove(path: PathBuf) {
     for pause in [1, 10, 0].map(Duration::from_secs) {
         let path = path.clone();
-        match blocking(move || offshoot_filetree::remove_tree(&path).map_err(Error::cannot("remove a root's folder"))).await {
+        match blocking(move || offshoot_filetree::remove_tree(&path).map_err(Error::cannot("remove a root's folder")))
+            .await
+        {
             Ok(()) => return,
             Err(error) if pause.is_zero() => log!("{error}"),
             Err(_) => sleep(pause).await,

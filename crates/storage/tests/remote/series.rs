@@ -58,7 +58,9 @@ fn a_long_series_is_read_from_its_packs_and_a_gap_still_shows() {
         // A writer that is far behind finds its name free, and is still told what is there.
         let late = Segment { author: author_of(9999), data: vec![b'x'; 20_000].into() };
         let there = wait(series.put(4980, late, &mut Assurance::default())).unwrap();
-        assert!(there.author == author_of(498) && there.data.starts_with(line(498).as_bytes()) && there.data.len() <= 20);
+        assert!(
+            there.author == author_of(498) && there.data.starts_with(line(498).as_bytes()) && there.data.len() <= 20
+        );
         let whole: String = (0..1405).map(line).collect();
         for skipped in [0, 3, 350, 13_999, 14_021, 14_050] {
             assert_eq!(read(&series, skipped).unwrap(), whole[skipped as usize..]);

@@ -34,7 +34,9 @@ mod tests {
         let (mut echo, saved) = (Vec::new(), std::cell::RefCell::new(Vec::new()));
         LogWriter::open(state, u64::MAX, false)
             .unwrap()
-            .run(queue, &mut echo, |ids, _| saved.borrow_mut().extend(ids), |_| ()).now_or_never().unwrap()
+            .run(queue, &mut echo, |ids, _| saved.borrow_mut().extend(ids), |_| ())
+            .now_or_never()
+            .unwrap()
             .unwrap();
         assert_eq!(saved.into_inner(), (0..entries.len() as u64).collect::<Vec<_>>());
         String::from_utf8(echo).unwrap()

@@ -117,9 +117,9 @@ impl LogWriter {
         while !is_over {
             let is_holding = echo.is_holding() || self.masks.is_holding();
             let first = match is_holding {
-true => inputs.queue.recv_timeout(QUIET_MAX),
-false => inputs.next().await.ok_or(RecvTimeoutError::Disconnected),
-};
+                true => inputs.queue.recv_timeout(QUIET_MAX),
+                false => inputs.next().await.ok_or(RecvTimeoutError::Disconnected),
+            };
             is_over = matches!(first, Err(RecvTimeoutError::Disconnected));
             let is_quiet = matches!(first, Err(RecvTimeoutError::Timeout));
             let batch = first.into_iter().chain(inputs.queue.try_iter()).take(BATCH_ENTRIES_MAX);

@@ -77,10 +77,10 @@ pub(super) fn catch_up() {
 pub(crate) fn note_write() {
     match &mut *HAS_NEWS.lock() {
         Some(has_news) => {
-*has_news = true;
-NEWS.notify_one();
-BELL.notify_one();
-}
+            *has_news = true;
+            NEWS.notify_one();
+            BELL.notify_one();
+        }
         None => note_growth(),
     }
 }

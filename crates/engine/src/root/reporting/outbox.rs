@@ -77,7 +77,11 @@ async fn list(series: offshoot_s3::Result<Series>) -> offshoot_s3::Result<(Serie
 }
 
 /// Copies what follows an offset. Gives the end that it has reached, and the last bytes.
-async fn copy((series, index): (Series, SeriesIndex), mut end: u64, mut file: impl Write) -> io::Result<(u64, Vec<u8>)> {
+async fn copy(
+    (series, index): (Series, SeriesIndex),
+    mut end: u64,
+    mut file: impl Write,
+) -> io::Result<(u64, Vec<u8>)> {
     let (listed, mut reader, mut last) = (index.end, series.reader(index, end), Vec::new());
     while end < listed {
         last = reader.read().await.map_err(io::Error::other)?;
@@ -120,7 +124,11 @@ struct Cursor {
 
 impl Progress {
     fn new() -> Self {
-        let cursors = SENT.map(|report| Cursor { file: report.preamble().len() as u64, series: 0, assurance: Assurance::default() });
+        let cursors = SENT.map(|report| Cursor {
+            file: report.preamble().len() as u64,
+            series: 0,
+            assurance: Assurance::default(),
+        });
         Self { author: Author { incarnation: 0, id: offshoot_os::random_id() }, cursors }
     }
 }
@@ -188,7 +196,8 @@ impl Outbox {
         self.send(false)?;
         self.progress = None;
         self.save()?;
-        let listings = wait_for_all(SENT.map(async |it| list(Series::at(&it.url(&self.state))).await.map_err(io::Error::other)))?;
+        let listings =
+            wait_for_all(SENT.map(async |it| list(Series::at(&it.url(&self.state))).await.map_err(io::Error::other)))?;
         let Ok([events, log, (_, stderr)]) = <[_; 3]>::try_from(listings) else { unreachable!("each was listed") };
         let (log_path, new_file) = (Report::Log.path(&self.folder), || tempfile::NamedTempFile::new_in(&self.folder));
         let mut covered = Covered::default();

@@ -23,7 +23,9 @@ pub(super) struct Covered {
 
 impl Covered {
     pub fn at_end_of(summary: &[u8]) -> Self {
-        let Some([_, offsets @ ..]) = summary.last_chunk::<{ Numbering::ENTRY_BYTES }>() else { return Self::default() };
+        let Some([_, offsets @ ..]) = summary.last_chunk::<{ Numbering::ENTRY_BYTES }>() else {
+            return Self::default();
+        };
         let mut offsets = &offsets[..];
         Self { events: offsets.get_u64_le(), log: offsets.get_u64_le() }
     }
@@ -48,7 +50,9 @@ async fn extend(state: &str) -> Result<()> {
     let summary = series(state)?;
     let index = summary.index().await?;
     let (mut end, mut assurance) = (index.end, Assurance::default());
-    let mut covered = Covered::at_end_of(&summary.clone().reader(index, end.saturating_sub(Numbering::ENTRY_BYTES as u64)).read().await?);
+    let mut covered = Covered::at_end_of(
+        &summary.clone().reader(index, end.saturating_sub(Numbering::ENTRY_BYTES as u64)).read().await?,
+    );
     let open = async |report: Report, offset| {
         let series = Series::at(&report.url(state))?;
         let index = series.index().await?;
@@ -56,7 +60,8 @@ async fn extend(state: &str) -> Result<()> {
     };
     let (mut events, mut log) = try_join(open(Report::Events, covered.events), open(Report::Log, covered.log)).await?;
     while covered.events < events.0 || covered.log < log.0 {
-        let (lines, records) = try_join(read(&mut events, &mut covered.events), read(&mut log, &mut covered.log)).await?;
+        let (lines, records) =
+            try_join(read(&mut events, &mut covered.events), read(&mut log, &mut covered.log)).await?;
         let mut entries = Numbering::summarize(&records, &lines);
         entries.put_u8(Numbering::FOREIGN_ENTRY);
         entries.put_u64_le(covered.events);

@@ -213,7 +213,15 @@ impl Table {
         }
         self.hosts.insert(
             self.connections,
-            Host { agent: join.agent, version: join.version, releases: join.releases, machine, roots: RootPlaces::default(), leaving: false, orders },
+            Host {
+                agent: join.agent,
+                version: join.version,
+                releases: join.releases,
+                machine,
+                roots: RootPlaces::default(),
+                leaving: false,
+                orders,
+            },
         );
         self.report(Report::Room);
         self.connections

@@ -307,7 +307,8 @@ impl Supervisor {
             ending.as_ref().is_some_and(|it| it.outcome.status == Status::Cancelled && !it.owes_finally)
                 && self.row.term_in_store().is_none()
                 && blocking(move || Ok(is_last_root_by_hand(&state))).await.unwrap_or(false);
-        let (how, has_left_earlier_root) = (how.unwrap_or_else(|error| error.to_string()), self.has_root_to_replace().await);
+        let (how, has_left_earlier_root) =
+            (how.unwrap_or_else(|error| error.to_string()), self.has_root_to_replace().await);
         Stop { how, ending, cause, is_untried, is_cancelled_by_hand, has_left_earlier_root }
     }
 

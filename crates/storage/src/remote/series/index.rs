@@ -116,7 +116,8 @@ mod tests {
         const STEP: u64 = 1000;
         for seed in 0..200 {
             let mut random = fastrand::Rng::with_seed(seed);
-            let mut stored = Vec::from_iter((0..30).map(|it| Piece { start: it * STEP, end: (it + 1) * STEP, level: 0 }));
+            let mut stored =
+                Vec::from_iter((0..30).map(|it| Piece { start: it * STEP, end: (it + 1) * STEP, level: 0 }));
             let mut doomed = Vec::new();
             for _ in 0..40 {
                 let index = SeriesIndex::of(0, stored.clone(), Assurance::default()).unwrap();

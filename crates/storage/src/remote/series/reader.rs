@@ -22,7 +22,11 @@ pub struct SeriesReader {
 
 impl Series {
     /// Reads what follows the first `skipped` bytes after the start.
-    pub fn reader(self, SeriesIndex { start, end, mut pieces, assurance, .. }: SeriesIndex, skipped: u64) -> SeriesReader {
+    pub fn reader(
+        self,
+        SeriesIndex { start, end, mut pieces, assurance, .. }: SeriesIndex,
+        skipped: u64,
+    ) -> SeriesReader {
         let first = start.saturating_add(skipped);
         pieces.retain(|piece| piece.end > first);
         SeriesReader { series: self, first, next: pieces.front().map_or(end, |it| it.start), listed: pieces, assurance }
@@ -57,7 +61,8 @@ impl SeriesReader {
             let batch = self.listed.iter().take(REQUESTS_MAX).take_while(|piece| piece.start < next + BATCH_BYTES);
             let batch = Vec::from_iter(batch.copied().chain(self.listed.is_empty().then(|| Piece::segment_at(next))));
             let firsts = [next].into_iter().chain(batch.iter().map(|piece| piece.end));
-            let requests = Vec::from_iter(batch.iter().zip(firsts).map(|(&piece, first)| self.series.get(piece, first)));
+            let requests =
+                Vec::from_iter(batch.iter().zip(firsts).map(|(&piece, first)| self.series.get(piece, first)));
             let mut found = Vec::from_iter(try_join_all(requests).await?.into_iter().map_while(|sections| sections));
             if self.assurance.is_fresh() || self.listed.is_empty() && self.assurance.holds_at(next) {
                 match (found.is_empty(), self.listed.is_empty()) {
@@ -66,8 +71,10 @@ impl SeriesReader {
                     (false, _) => {}
                 }
             } else {
-                SeriesIndex { pieces: self.listed, assurance: self.assurance, .. } = self.series.index_from(next).await?;
-                found.truncate(batch.iter().zip(&self.listed).take_while(|(old, new)| old.name() == new.name()).count());
+                SeriesIndex { pieces: self.listed, assurance: self.assurance, .. } =
+                    self.series.index_from(next).await?;
+                found
+                    .truncate(batch.iter().zip(&self.listed).take_while(|(old, new)| old.name() == new.name()).count());
             }
             if !found.is_empty() || self.listed.is_empty() {
                 self.listed.drain(..found.len().min(self.listed.len()));

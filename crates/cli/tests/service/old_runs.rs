@@ -1,0 +1,58 @@
+//! What a run costs once it has worked or waited for long.
+
+use crate::object_storage::seaweed;
+use crate::replicas::with_shared;
+use crate::support::{assert_contains, eventually};
+use serde_json::json;
+use std::fs;
+
+/// The two that wait have started before any of the flood, and only one of them prints.
+const FLOODED: &str = r#"treatment main(gate: String) {
+    let loud = sh('''echo early >&2; echo >> "$G.starts"; while [ -e "$G.hold" ]; do sleep 0.05; done''', env: { G: gate })
+    let quiet = sh('''echo >> "$G.starts"; while [ -e "$G.hold" ]; do sleep 0.05; done; echo late >&2''', env: { G: gate })
+    let flood = sh('''until [ -e "$G.flood" ]; do sleep 0.05; done; [ -e "$G.done" ] || seq 300000 >&2''', env: { G: gate })
+}"#;
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_new_root_numbers_its_attempts_without_fetching_the_start_of_a_long_log() {
+    with_shared(|shared| {
+        let replica = shared.replica(&[]);
+        replica.write("a.hold", "");
+        let parameters = json!({ "gate": replica.path("a") });
+        let id = replica.submit(&json!({ "program": "p", "files": { "p": FLOODED }, "parameters": parameters }));
+        let log = |query: &str| replica.text(&format!("/v1/runs/{id}/logs?{query}"));
+        replica.await_starts("a", 2);
+        eventually("the first line", || log("name=loud").contains("early").then_some(()));
+        replica.write("a.flood", "");
+        eventually("the last line", || log("name=flood").contains("300000").then_some(()));
+        let summary = format!("{}/{id}/.offshoot/reports/attempts", shared.prefix);
+        eventually("the summary", || seaweed::keys(&summary).pop());
+        replica.write("a.done", "");
+        offshoot_os::kill_process(replica.root_pid(&id)).unwrap();
+        replica.await_starts("a", 4);
+        replica.release("a");
+        replica.expect(&id, "succeeded");
+
+        let copy = fs::read(replica.run_path(&id, "state/commands.log")).unwrap();
+        assert!(!String::from_utf8_lossy(&copy).contains("\n1234\n"));
+        assert_contains(log("name=flood&attempt=1"), "1234");
+        for (query, text) in [("loud&attempt=1", "early"), ("loud&attempt=2", "early"), ("quiet&attempt=2", "late")] {
+            assert_eq!(log(&format!("name={query}")).matches(text).count(), 1, "{query}");
+        }
+    });
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_waiting_root_gives_up_most_threads_and_gets_them_back() {
+    with_shared(|shared| {
+        let replica = shared.replica(&[]);
+        let id = crate::replicas::begin(&replica, "a", false);
+        let threads = || Some(fs::read_dir(format!("/proc/{}/task", replica.root_pid(&id))).ok()?.count());
+        eventually("its threads to end", || threads().filter(|count| *count <= 6));
+        crate::replicas::expect_success(&replica, &id, (&replica, "a"), 1);
+        assert_contains(replica.text(&format!("/v1/runs/{id}/events")), "command_finished");
+    });
+}

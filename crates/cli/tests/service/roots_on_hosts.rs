@@ -1,0 +1,134 @@
+//! A service whose roots the orchestrator starts on hosts.
+
+use crate::replicas::{Shared, await_take_over, expect_success, submission, with_shared};
+use crate::support::{Process, Service, assert_contains, eventually};
+use serde_json::json;
+use std::fs;
+use std::path::PathBuf;
+
+struct Fleet {
+    _orchestrator: Process,
+    url: String,
+    replica: Service,
+}
+
+impl Fleet {
+    fn start(shared: &Shared, options: &[&str]) -> Self {
+        let mut replica = Service::stopped();
+        replica.write("token", "0123456789abcdef");
+        let words = ["orchestrator", "--token-file=token", "--listen=127.0.0.1:0", "--warm=0"];
+        let (_orchestrator, url) = Process::announced(&mut replica.offshoot(&words));
+        let usual = ["--orchestrator", &url, "--orchestrator-token-file=token", "--roots-on-hosts"];
+        replica.environment.push(("ONLY_AT_THE_SERVICE", "hidden".into()));
+        shared.start(&mut replica, &[&usual, options].concat());
+        replica.environment.clear();
+        Self { _orchestrator, url, replica }
+    }
+
+    fn host(&self, name: &str, options: &[&str]) -> Process {
+        let words = ["host", &self.url, "--name", name, "--scratch", name, "--roots=1", "--engines=1"];
+        Process(self.replica.offshoot(&words).args(options).env("OFFSHOOT_TOKEN", "0123456789abcdef").spawn().unwrap())
+    }
+
+    fn submit(&self, name: &str, lease: &str) -> String {
+        let mut submission = submission(&self.replica, name, false);
+        submission["options"] = json!({ "lease": lease });
+        self.replica.submit(&submission)
+    }
+
+    fn stays(&self, host: &str) -> Vec<PathBuf> {
+        self.replica.path(host).join("roots/runs").read_dir().unwrap().map(|stay| stay.unwrap().path()).collect()
+    }
+
+    fn kill_root(&self, host: &str, id: &str) {
+        let read = |stay: &PathBuf| fs::read_to_string(stay.join("runs").join(id).join("root.pid")).ok()?.parse().ok();
+        offshoot_os::kill_process(eventually("its root", || self.stays(host).iter().find_map(read))).unwrap();
+    }
+
+    fn await_log(&self, words: &str) {
+        eventually(words, || self.replica.read("service.log").contains(words).then_some(()));
+    }
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn roots_keep_to_their_own_places_and_a_run_that_needs_the_services_machine_stays_there() {
+    with_shared(|shared| {
+        let fleet = Fleet::start(&shared, &[]);
+        let (replica, _host) = (&fleet.replica, fleet.host("a", &[]));
+        let first = fleet.submit("first", "100s");
+        replica.await_starts("first", 1);
+        let cancelled = fleet.submit("cancelled", "100s");
+        fleet.await_log("has all its --roots");
+        replica.order(&cancelled, "cancel", 200);
+        replica.expect(&cancelled, "cancelled");
+
+        replica.write("own.flow", "treatment main(key: Secret) { sh('''[ $KEY = hidden ]''', env: { KEY: key }) }");
+        replica.command(&["submit", "--wait", "own.flow", "key=env:ONLY_AT_THE_SERVICE", "--upload=own.flow"], 0);
+        expect_success(replica, &first, (replica, "first"), 1);
+        assert!(!replica.run_path(&first, "").exists() && replica.starts("cancelled") == 0);
+
+        // The host's only place for a root is then taken, and its only engine isn't.
+        replica.write("in", "quiet");
+        replica.write(
+            "p.flow",
+            r#"treatment main() { read("in") | exec(["tr", "a-z", "A-Z"]) on engine() | write("out") }"#,
+        );
+        replica.command(&["submit", "--wait", "p.flow", "--upload=in", "--download=got"], 0);
+        assert_eq!(replica.read("got/out"), "QUIET");
+        eventually("the folders to go", || fleet.stays("a").is_empty().then_some(()));
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_lost_hosts_root_is_replaced_on_another() {
+    with_shared(|shared| {
+        let fleet = Fleet::start(&shared, &[]);
+        let (replica, lost, id) = (&fleet.replica, fleet.host("a", &[]), fleet.submit("run", "10s"));
+        replica.await_starts("run", 1);
+        drop(lost);
+        fleet.kill_root("a", &id);
+        let _heir = fleet.host("b", &[]);
+        assert_ne!(expect_success(replica, &id, (replica, "run"), 2)["deaths"], 0);
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_root_outlives_its_agent_and_keeps_its_place_and_a_cancel_reaches_the_next() {
+    with_shared(|shared| {
+        let fleet = Fleet::start(&shared, &[]);
+        let (replica, agent, id) = (&fleet.replica, fleet.host("a", &[]), fleet.submit("first", "100s"));
+        replica.await_starts("first", 1);
+        drop(agent);
+        await_take_over(replica, &id);
+        let (_agent, next) = (fleet.host("a", &[]), fleet.submit("next", "100s"));
+        fleet.await_log("has all its --roots");
+        assert_eq!(replica.starts("next"), 0);
+        expect_success(replica, &id, (replica, "first"), 1);
+        replica.await_starts("next", 1);
+        replica.order(&next, "cancel", 200);
+        replica.expect(&next, "cancelled");
+        assert_eq!(replica.read("next.cleaned"), "cancelled\n");
+        eventually("the folders to go", || fleet.stays("a").is_empty().then_some(()));
+    });
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+#[ignore = "needs root, `slirp4netns`, `weed`, `initdb` and `pg_ctl`"]
+fn an_isolated_runs_root_waits_for_a_host_that_isolates() {
+    with_shared(|shared| {
+        let fleet = Fleet::start(&shared, &["--isolate"]);
+        let (replica, _plain) = (&fleet.replica, fleet.host("plain", &[]));
+        let program = r#"treatment main(at: String) { exec(["cat", at]) }"#;
+        let parameters = json!({ "at": replica.path("token") });
+        let id = replica.submit(&json!({ "program": "p", "files": { "p": program }, "parameters": parameters }));
+        fleet.await_log("no host with --isolate has --roots");
+        let _isolating = fleet.host("isolating", &["--isolate"]);
+        replica.expect(&id, "failed");
+        assert_contains(replica.text(&format!("/v1/runs/{id}/stderr")), "No such file");
+        assert!(!replica.run_path(&id, "").exists() && !replica.read("service.log").contains("\"plain\""));
+    });
+}
