@@ -1,6 +1,5 @@
 //! What a run costs once it has worked or waited for long.
 
-use crate::object_storage::seaweed;
 use crate::replicas::with_shared;
 use crate::support::{assert_contains, eventually};
 use serde_json::json;
@@ -26,8 +25,10 @@ fn a_new_root_numbers_its_attempts_without_fetching_the_start_of_a_long_log() {
         eventually("the first line", || log("name=loud").contains("early").then_some(()));
         replica.write("a.flood", "");
         eventually("the last line", || log("name=flood").contains("300000").then_some(()));
-        let summary = format!("{}/{id}/.offshoot/reports/attempts", shared.prefix);
-        eventually("the summary", || seaweed::keys(&summary).pop());
+        let summary = format!("s3://test/{}/{id}/.offshoot/reports/attempts/{:020}", shared.prefix, 0);
+        replica.write("look.flow", &format!(r#"treatment main() {{ read("{summary}") | stdout() }}"#));
+        let look = || replica.offshoot(&["run", "look.flow"]).output().unwrap().status;
+        eventually("the summary", || look().success().then_some(()));
         replica.write("a.done", "");
         offshoot_os::kill_process(replica.root_pid(&id)).unwrap();
         replica.await_starts("a", 4);
