@@ -14,7 +14,7 @@ Only the last was built.
 | Streams and errands, as for `cache: true` | What to send depends on what the engine has, and a graph has no cycles. The folders would also join groups, and be copied and replayed although they are never needed |
 | Only a copy on each machine | Nothing for a new host or a pod, and "the last success" would differ between machines |
 | One object for each file | `node_modules` would take tens of thousands of requests |
-| **A manifest and packs of 1 MiB in the cache, a copy on each machine, and questions to the root that go round the core** | Kept |
+| **A manifest and packs of 1 MiB in the cache, a copy on each machine, and questions to the root that go round the core** | Kept, until [versions](folder-versions.md) replaced the manifest and the packs |
 
 The manifest alone says what is right. A machine's copy is compared with it by hash, and a file is hashed again only if its
 inode, length or either time has changed. So a failed or killed command needs no undoing. A pack that is under half alive is

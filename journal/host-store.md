@@ -66,5 +66,5 @@ Times are from a debug build on a machine with two to three runnable threads for
 
 ## Not built
 
-Cached results and `cache_folders` don't use the store. Nor does an engine with a file system
+The cache keeps only [blobs](folder-versions.md) in the store. Nor is a tree lent to an engine with a file system
 of its own, since a rename can't reach that.

@@ -5,12 +5,14 @@ use crate::eviction::{Eviction, Role};
 use crate::folders::Stored;
 use offshoot_folders::parallel;
 use serde::{Deserialize, Serialize};
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::path::Path;
 use std::time::SystemTime;
 
 const ID_DIGITS: usize = 12;
+/// Each entry takes a request to a bucket.
+const READS_AT_ONCE_MAX: usize = 32;
 
 /// Who made an entry.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -44,7 +46,10 @@ pub struct Entry {
 }
 
 /// Every method blocks. Runs may use the cache meanwhile.
-pub struct Catalogue(BlobStore);
+pub struct Catalogue {
+    files: BlobStore,
+    team: Option<String>,
+}
 
 /// All files of one step's obsolete folders are one entry.
 fn id_of(name: &str) -> String {
@@ -53,18 +58,18 @@ fn id_of(name: &str) -> String {
 }
 
 impl Catalogue {
-    /// `place` is what `--cache` names.
-    pub fn at(place: &Path) -> io::Result<Self> {
-        crate::store::files_at(place).map(Self)
+    /// `place` is what `--cache` names. With a `team`, it has only that one's entries.
+    pub fn at(place: &Path, team: Option<String>) -> io::Result<Self> {
+        crate::store::files_at(place).map(|files| Self { files, team })
     }
 
     /// The last used first.
     pub fn entries(&self) -> io::Result<Vec<Entry>> {
-        let mut listed = self.0.list_below("")?;
+        let mut listed = self.files.list_below("")?;
         listed.sort_unstable_by(|one, other| other.cmp(one));
         let mut entries = Vec::<Entry>::new();
-        let mut places = std::collections::HashMap::new();
-        for entry in parallel::map(&listed, |file| self.describe(file))?.into_iter().flatten() {
+        let mut places = HashMap::new();
+        for entry in parallel::map_on(READS_AT_ONCE_MAX, &listed, |file| self.describe(file))?.into_iter().flatten() {
             match *places.entry(entry.id.clone()).or_insert(entries.len()) {
                 at if at < entries.len() => entries[at].bytes += entry.bytes,
                 _ => entries.push(entry),
@@ -75,27 +80,32 @@ impl Catalogue {
 
     fn describe(&self, Listed { time, name, len }: &Listed) -> io::Result<Option<Entry>> {
         let found = match Role::of(name) {
-            Some(Role::Result) => crate::entry::label(&self.0, name)?.map(|label| (Kind::Result, *len, label)),
-            Some(Role::Version(_)) => Stored::read(&self.0, name)?.map(|it| (Kind::Folders, it.head.bytes, it.label)),
+            Some(Role::Result) => crate::entry::label(&self.files, name)?.map(|label| (Kind::Result, *len, label)),
+            Some(Role::Version(_)) => {
+                Stored::read(&self.files, name)?.map(|it| (Kind::Folders, it.head.bytes, it.label))
+            }
             Some(Role::Obsolete) => None,
             _ => return Ok(None),
         };
         let (kind, bytes, label) = found.unwrap_or((Kind::Unusable, *len, Label::default()));
         let used = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
-        Ok(Some(Entry { id: id_of(name), kind, bytes, used, label }))
+        let is_shown = self.team.as_ref().is_none_or(|team| *team == label.team);
+        Ok(is_shown.then(|| Entry { id: id_of(name), kind, bytes, used, label }))
     }
 
     /// Gives the bytes that this has freed.
-    pub fn remove(&self, entries: &[Entry]) -> io::Result<u64> {
-        let (ids, listed) = (HashSet::<&str>::from_iter(entries.iter().map(|it| &*it.id)), self.0.list_below("")?);
+    pub fn remove(&self, ids: &[String]) -> io::Result<u64> {
+        let (ids, listed) = (HashSet::<&str>::from_iter(ids.iter().map(String::as_str)), self.files.list_below("")?);
         let is_chosen = |file: &&Listed| ids.contains(&*id_of(&file.name));
-        let mut eviction = Eviction::new(&self.0, &listed);
+        let mut eviction = Eviction::new(&self.files, &listed);
         let bytes_before = eviction.staying_bytes();
-        let chosen = HashSet::<&Listed>::from_iter(listed.iter().filter(is_chosen));
+        let named = Vec::from_iter(listed.iter().filter(is_chosen));
+        let own = parallel::map_on(READS_AT_ONCE_MAX, &named, |&file| Ok(self.describe(file)?.map(|_| file)))?;
+        let chosen = HashSet::<&Listed>::from_iter(own.into_iter().flatten());
         chosen.iter().try_for_each(|file| eviction.evict(&file.name))?;
         let freed = bytes_before - eviction.staying_bytes();
         eviction.finish()?;
-        match self.0.list_below("")?.iter().find(|file| chosen.contains(file)) {
+        match self.files.list_below("")?.iter().find(|file| chosen.contains(file)) {
             Some(left) => {
                 Err(io::Error::other(format!("the entry {} is still there. May you write to it?", id_of(&left.name))))
             }

@@ -81,10 +81,11 @@ pub fn connect(
     runner.take_snapshots(exchange);
 }
 
-/// Runs share what hosts keep only within a team and a cache's scope.
+/// Runs share what hosts keep only within a team and a cache's scope. A pull request uses the trees of the scope that
+/// it reads, since nothing that a command does to them reaches another run.
 pub fn scope(cache: &offshoot_cache::Settings) -> Option<String> {
-    let team = std::env::var(offshoot_orchestrator::protocol::TEAM_VARIABLE).unwrap_or_default();
-    cache.place.as_ref().map(|_| format!("{team}\0{}", cache.scope))
+    let (team, scope) = (&cache.team, cache.read_only_scopes.last().unwrap_or(&cache.scope));
+    cache.place.as_ref().map(|_| format!("{team}\0{scope}"))
 }
 
 /// For copies of what is in the run's cache. Their keys have the team in them, and they serve all of its scopes.

@@ -17,6 +17,8 @@ const BATCH_FILES: usize = 2048;
 /// A file's inode, length, and times of modification and of change. No program can write to it and keep all four.
 type Stamp = (u64, u64, i64, i64);
 
+type OnStray = fn(&Path) -> io::Result<()>;
+
 /// The hashes of each file that was last seen, by its path.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Hashes(BTreeMap<Bytes, (Stamp, Box<[Digest]>)>);
@@ -68,10 +70,20 @@ impl Hashes {
     /// All that is in these folders of `root`, and the folders themselves. Links aren't followed. Sockets, pipes and
     /// devices are left out.
     pub fn scan(&mut self, root: &Path, folders: &[Bytes], entries_max: usize) -> io::Result<Tree> {
+        self.scan_with(root, folders, entries_max, |_| Ok(()))
+    }
+
+    /// The same, but it removes those, since no version has them and another scope's command may come next.
+    pub fn scan_kept(&mut self, root: &Path, folders: &[Bytes], entries_max: usize) -> io::Result<Tree> {
+        self.scan_with(root, folders, entries_max, |stray| fs::remove_file(stray))
+    }
+
+    fn scan_with(&mut self, root: &Path, folders: &[Bytes], entries_max: usize, on_stray: OnStray) -> io::Result<Tree> {
         let known = std::mem::take(self);
         let mut scan = Scan {
             root,
             entries_max,
+            on_stray,
             known,
             hashes: self,
             tree: Vec::new(),
@@ -93,6 +105,7 @@ impl Hashes {
 struct Scan<'a> {
     root: &'a Path,
     entries_max: usize,
+    on_stray: OnStray,
     /// Those of the last scan that this one has yet to come to.
     known: Hashes,
     hashes: &'a mut Hashes,
@@ -125,6 +138,8 @@ impl Scan<'_> {
             self.tree.push((path, Entry { content: Content::Link { target }, mode: 0, time }));
         } else if metadata.is_file() {
             self.unhashed.push((path, mode, stamp(&metadata)));
+        } else {
+            (self.on_stray)(&place).map_err(about(&path))?;
         }
         if self.unhashed.len() == BATCH_FILES { self.hash_batch() } else { Ok(()) }
     }

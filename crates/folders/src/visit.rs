@@ -264,7 +264,7 @@ impl Visit {
         let dependencies = objection.is_some().then(|| self.wish.dependencies_in(&whole, &earlier));
         drop(earlier);
         let (wanted, mut hashes) = (dependencies.as_ref().unwrap_or(&whole), self.slot.hashes());
-        let found = match hashes.scan(&kept, folders, self.entries_max.saturating_sub(inputs.len())) {
+        let found = match hashes.scan_kept(&kept, folders, self.entries_max.saturating_sub(inputs.len())) {
             Ok(found) => found,
             Err(_) => remove_tree(&kept).map(|()| Tree::default())?,
         };
@@ -303,7 +303,8 @@ impl Visit {
         self.put_away()?;
         drop(input_hashes);
         let mut hashes = self.slot.hashes();
-        let kept = hashes.scan(&self.slot.kept(), &self.wish.folders, self.entries_max.saturating_sub(inputs.len()))?;
+        let kept =
+            hashes.scan_kept(&self.slot.kept(), &self.wish.folders, self.entries_max.saturating_sub(inputs.len()))?;
         self.slot.keep_hashes(&hashes)?;
         drop(hashes);
         self.kept_bytes = kept.bytes();

@@ -34,6 +34,8 @@ const WAIT_MAX: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug)]
 pub struct PastFile {
     path: PathBuf,
+    /// Those of the scopes that it only reads, for while it has none of its own.
+    fallbacks: Vec<PathBuf>,
     /// Tells orchestrators apart, since each has its own time for a start.
     fleet: String,
 }
@@ -50,14 +52,22 @@ impl PastFile {
     pub fn of(program: &str, options: &Options, working_directory: &Path) -> Option<Self> {
         let digest = |parts: &[&str]| blake3::hash(parts.join("\0").as_bytes()).to_hex()[..32].to_owned();
         let name = Path::new(program).file_name()?.to_string_lossy();
-        let mut path = place(options, working_directory)?.into_os_string();
-        path.push(format!("/{DURATIONS}/{}.json", digest(&[&team(), &options.cache_scope, &name])));
+        let place = place(options, working_directory)?.into_os_string();
+        let path = |scope: &String| {
+            let mut path = place.clone();
+            path.push(format!("/{DURATIONS}/{}.json", digest(&[&team(), scope, &name])));
+            PathBuf::from(path)
+        };
         let fleet = digest(&[&options.orchestrator, &format!("{:?}", options.local.delay)]);
-        Some(Self { path: path.into(), fleet })
+        Some(Self {
+            path: path(&options.cache_scope),
+            fallbacks: options.cache_from.iter().flatten().map(path).collect(),
+            fleet,
+        })
     }
 
     pub fn load(&self) -> Past {
-        let Content { program, start_times } = self.briefly(Self::read).unwrap_or_default();
+        let Content { program, start_times } = self.briefly(Self::read_any).unwrap_or_default();
         Past { start_time: start_times.get(&self.fleet).copied(), ..program }
     }
 
@@ -81,6 +91,11 @@ impl PastFile {
     fn object(&self) -> io::Result<Option<Object>> {
         let path = offshoot_os::path_bytes(&self.path);
         Location::is_object(path).then(|| Object::parse(path).map_err(io::Error::other)).transpose()
+    }
+
+    fn read_any(&self) -> io::Result<Content> {
+        let read_at = |path: &PathBuf| Self { path: path.clone(), ..self.clone() }.read();
+        self.fallbacks.iter().fold(self.read(), |read, path| read.or_else(|_| read_at(path)))
     }
 
     fn read(&self) -> io::Result<Content> {
@@ -186,6 +201,7 @@ mod tests {
         let own = file("a/main.flow", "").unwrap();
         own.save(past.clone()).unwrap();
         assert_eq!(file("b/main.flow", "").unwrap().load(), past);
+        assert_eq!(file("main.flow", "--cache-scope pr --cache-from=").unwrap().load(), past);
         assert_eq!(file("main.flow", "--delay 3").unwrap().load(), Past { start_time: None, ..past });
         assert_eq!(file("main.flow", "--cache-scope other").unwrap().load(), Past::default());
         assert_eq!(file("other.flow", "").unwrap().load(), Past::default());

@@ -83,6 +83,19 @@ pub struct Decision {
     pub comment: String,
 }
 
+/// Entries of the cache.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CacheIds {
+    pub ids: Vec<String>,
+}
+
+/// The room that has been made in the cache.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Freed {
+    pub bytes: u64,
+}
+
 /// Such a field is left out, so that a request has the digest that earlier releases gave it.
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()

@@ -133,6 +133,10 @@ pub struct ServeOptions {
 }
 
 impl ServeOptions {
+    pub(crate) fn cache_place(&self) -> PathBuf {
+        self.cache.clone().unwrap_or_else(|| self.data.join("cache"))
+    }
+
     pub fn takes_runs(&self) -> bool {
         self.concurrency > 0 && self.roots != Some(0)
     }

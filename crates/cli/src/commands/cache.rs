@@ -1,5 +1,6 @@
 //! `offshoot cache`: shows and removes entries.
 
+use super::service::ServiceArgs;
 use crate::describe::size;
 use crate::error::{Error, Result};
 use offshoot_run::cache::{Catalogue, Entry, Label};
@@ -10,6 +11,7 @@ const EXAMPLES: &str = "Runs may use the cache meanwhile.
 
 Examples:
   offshoot cache list
+  offshoot cache list --service https://runs.example:7410 --step build
   offshoot cache drop 3f9c2a7be01d
   offshoot cache drop --cache s3://bucket/cache --scope pr-481";
 const HEADINGS: [&str; 9] = ["ID", "KIND", "SIZE", "USED", "TEAM", "SCOPE", "PROJECT", "PROGRAM", "STEP"];
@@ -20,10 +22,15 @@ const HEADINGS: [&str; 9] = ["ID", "KIND", "SIZE", "USED", "TEAM", "SCOPE", "PRO
 pub struct Args {
     #[command(subcommand)]
     action: Action,
-    /// A folder, or s3://BUCKET/PREFIX
-    #[arg(long, value_name = "DIR", global = true, default_value = offshoot_run::cache::DEFAULT)]
-    #[arg(value_parser = offshoot_run::cache::parse_place)]
-    cache: PathBuf,
+}
+
+#[derive(clap::Args)]
+struct Place {
+    /// A folder, or s3://BUCKET/PREFIX [default: your team's part of the cache of a service that is named, or else .offshoot/cache]
+    #[arg(long, value_name = "DIR", value_parser = offshoot_run::cache::parse_place)]
+    cache: Option<PathBuf>,
+    #[command(flatten)]
+    service: Option<ServiceArgs>,
 }
 
 #[derive(clap::Subcommand)]
@@ -35,6 +42,8 @@ enum Action {
         /// Print a JSON list
         #[arg(long)]
         json: bool,
+        #[command(flatten)]
+        place: Place,
     },
     /// Remove the entries that `list` would show
     Drop {
@@ -43,6 +52,8 @@ enum Action {
         /// Remove every entry
         #[arg(long, conflicts_with = "Filter", required_unless_present = "Filter")]
         all: bool,
+        #[command(flatten)]
+        place: Place,
     },
 }
 
@@ -84,25 +95,45 @@ impl Filter {
     }
 }
 
-pub fn run(Args { action, cache }: Args) -> Result {
-    let (Action::List { filter, .. } | Action::Drop { filter, .. }) = &action;
-    if !offshoot_graph::Location::is_object(offshoot_os::path_bytes(&cache)) && !cache.is_dir() {
-        return Err(Error::invalid(format!("there is no cache at `{}`. Name one with --cache", cache.display())));
+pub fn run(Args { action }: Args) -> Result {
+    let (Action::List { place, .. } | Action::Drop { place, .. }) = &action;
+    if let Place { cache: None, service: Some(service) } = place {
+        return service.with_client(async |client| match action.consider(client.cache_entries().await?)? {
+            Some(ids) => report(&ids, client.drop_cache_entries(&ids).await?),
+            None => Ok(()),
+        });
     }
-    let catalogue = Catalogue::at(&cache).map_err(Error::invalid)?;
-    let mut entries = catalogue.entries().map_err(Error::failed_to("read the cache"))?;
-    if let Some(id) = filter.ids.iter().find(|&id| !entries.iter().any(|entry| entry.id == *id)) {
-        return Err(Error::invalid(format!("the cache has no entry `{id}`. `offshoot cache list` shows their ids")));
+    let cache = place.cache.as_deref().unwrap_or(offshoot_run::cache::DEFAULT.as_ref());
+    if !offshoot_graph::Location::is_object(offshoot_os::path_bytes(cache)) && !cache.is_dir() {
+        return Err(Error::invalid(format!("there is no cache at `{}`. Give --cache or --service", cache.display())));
     }
-    entries.retain(|entry| filter.passes(entry));
-    crate::print(match action {
-        Action::List { json: true, .. } => format!("{:#}\n", serde_json::json!(entries)),
-        Action::List { .. } => table(&entries),
-        Action::Drop { .. } => {
-            let freed = catalogue.remove(&entries).map_err(Error::failed_to("remove from the cache"))?;
-            format!("Entries dropped: {}, which frees {}\n", entries.len(), size(freed))
+    let catalogue = Catalogue::at(cache, None).map_err(Error::invalid)?;
+    match action.consider(catalogue.entries().map_err(Error::failed_to("read the cache"))?)? {
+        Some(ids) => report(&ids, catalogue.remove(&ids).map_err(Error::failed_to("remove from the cache"))?),
+        None => Ok(()),
+    }
+}
+
+impl Action {
+    /// Prints the list, or else gives the ids to drop.
+    fn consider(&self, mut entries: Vec<Entry>) -> Result<Option<Vec<String>>> {
+        let (Self::List { filter, .. } | Self::Drop { filter, .. }) = self;
+        if let Some(id) = filter.ids.iter().find(|&id| !entries.iter().any(|entry| entry.id == *id)) {
+            return Err(Error::invalid(format!(
+                "the cache has no entry `{id}`. `offshoot cache list` shows their ids"
+            )));
         }
-    })
+        entries.retain(|entry| filter.passes(entry));
+        match self {
+            Self::List { json: true, .. } => crate::print(format!("{:#}\n", serde_json::json!(entries))).map(|()| None),
+            Self::List { .. } => crate::print(table(&entries)).map(|()| None),
+            Self::Drop { .. } => Ok(Some(entries.into_iter().map(|entry| entry.id).collect())),
+        }
+    }
+}
+
+fn report(ids: &[String], freed_bytes: u64) -> Result {
+    crate::print(format!("Entries dropped: {}, which frees {}\n", ids.len(), size(freed_bytes)))
 }
 
 /// Empty columns are left out.

@@ -129,7 +129,7 @@ fn a_team_shares_cached_results_and_no_other_team_gets_them() {
 }
 
 #[test]
-fn a_submission_reads_other_scopes_only_of_its_own_team() {
+fn a_team_reads_lists_and_drops_only_its_own_scopes() {
     let service = start(&[]);
     service.write("p.flow", r#"treatment main() { sh("date +%s%N", cache: true) | stdout() }"#);
     let made_for = |(who, scopes): (&str, &str)| {
@@ -142,6 +142,17 @@ fn a_submission_reads_other_scopes_only_of_its_own_team() {
     let [main, read, apart, foreign] =
         [("ana", "--cache-scope main"), ("bob", reader), ("bob", "--cache-scope pr"), ("cleo", reader)].map(made_for);
     assert!(read == main && apart != main && foreign != main && foreign != apart, "{main} {read} {apart} {foreign}");
+
+    let ids_of = |who: &str| {
+        service.write("own", &format!("the-token-of-{who}"));
+        let (listed, _) = service.command(&["cache", "list", "--token-file", "own"], 0);
+        Vec::from_iter(listed.lines().skip(1).map(|line| line.split(' ').next().unwrap().to_owned()))
+    };
+    let as_cleo = service.anonymous(Method::POST, "/v1/cache/drop").bearer_auth("the-token-of-cleo");
+    assert_eq!(answer(as_cleo.json(&json!({ "ids": ids_of("ana") })), 200)["bytes"], 0);
+    assert_eq!([ids_of("cleo").len(), ids_of("ana").len()], [1, 2]);
+    service.command(&["cache", "drop", "--scope", "pr", "--token-file", "own"], 0);
+    assert_eq!([("bob", reader), ("cleo", reader)].map(made_for), [main, foreign]);
 }
 
 #[test]

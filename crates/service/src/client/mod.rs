@@ -1,5 +1,6 @@
 //! The API's client. Every request that it makes can be repeated, so it waits out a restart of the service.
 
+mod cache;
 mod logs;
 mod upload;
 

@@ -1,6 +1,7 @@
 //! The HTTP API. Every path but the page's own files needs a token.
 
 mod approvals;
+mod cache;
 mod control;
 mod follow;
 mod growth;
@@ -101,6 +102,8 @@ fn router(app: App) -> Router {
         .route("/v1/runs/{id}/outputs", get(transfer::outputs))
         .route("/v1/uploads", post(transfer::upload))
         .route("/v1/uploads/missing", post(transfer::missing))
+        .route("/v1/cache", get(cache::cache_entries))
+        .route("/v1/cache/drop", post(cache::drop_cache_entries))
         .route("/v1/openapi.json", get(openapi::document))
         .route(METRICS_PATH, get(inspect::metrics))
         .route_layer(middleware::from_fn_with_state(app.clone(), hide_other_teams))

@@ -78,7 +78,8 @@ fn only_dependencies_stay_when_a_source_has_gone() {
 #[test]
 fn a_pull_request_starts_from_mains_folders_and_results_and_changes_neither() {
     let folder = sources();
-    let script = format!("{COUNT}; test -e target/large || head -c 2000000 /dev/urandom >target/large");
+    let script =
+        format!("{COUNT}; mkfifo target/stray; test -e target/large || head -c 2000000 /dev/urandom >target/large");
     let (main, request) = ("--cache-scope main", "--cache-scope pr --cache-from gone,main");
     assert_eq!(build(&folder, &script, main).0, "1");
     let (count, log) = build(&folder, &script, request);
