@@ -44,6 +44,21 @@ fn explained(folder: &Path, made: io::Result<()>) -> io::Result<()> {
     }
 }
 
+/// A rename that fails if anything is at `to`. Only Linux has this, and not on every file system.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn rename_to_free_name(from: &Path, to: &Path) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    return Ok(rustix::fs::renameat_with(
+        rustix::fs::CWD,
+        from,
+        rustix::fs::CWD,
+        to,
+        rustix::fs::RenameFlags::NOREPLACE,
+    )?);
+    #[cfg(not(target_os = "linux"))]
+    return Err(io::ErrorKind::Unsupported.into());
+}
+
 /// Asks for a written range to start on its way to the disk, so that a later sync is short. Only Linux has this.
 #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
 pub fn start_writeback(file: &File, offset: u64, length: u64) {

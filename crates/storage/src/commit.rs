@@ -9,10 +9,13 @@ use crate::remote;
 use crate::root::Root;
 use crate::sinks::{Kind, Route, SharedSink, SinkState, Sinks};
 use crate::store::OutputEvent;
-use crate::syncs::Syncs;
+use crate::syncs::{Syncs, map_shares};
 use offshoot_treatment::Fault;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+
+/// Work on this many whole files is worth a thread.
+const SHARE_SINKS_MIN: usize = 8;
 
 pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]]) -> Result<()> {
     let mut newest = BTreeMap::<u64, SinkState>::new();
@@ -37,7 +40,10 @@ pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]]) -> Result<()> {
         Ok(())
     };
     let (uploads, local): (Vec<_>, Vec<_>) = newest.into_values().partition(|state| state.kind == Kind::Uploads);
-    let prepared = local.iter().try_for_each(|state| prepare(state, &mut syncs));
+    let (files, others): (Vec<_>, Vec<_>) = local.into_iter().partition(|state| state.kind == Kind::File);
+    let prepare_all =
+        |states: &[SinkState], syncs: &mut Syncs| states.iter().try_for_each(|state| prepare(state, syncs));
+    let prepared = prepare_all(&others, &mut syncs).and_then(|()| syncs.gather(&files, SHARE_SINKS_MIN, prepare_all));
     let prepared = prepared.and_then(|()| remote::at_once(&uploads, |state| prepare(state, &mut Syncs::default())));
     let (sinks, acks): (Vec<_>, Vec<_>) = batch.into_inner().into_iter().unzip();
     // Even after a refusal, since the new folders of other sinks are among them.
@@ -63,9 +69,12 @@ fn publish(root: &Root, batch: Vec<(SharedSink, SinkState)>) -> Result<()> {
     let (uploads, local): (Vec<_>, Vec<_>) = batch.iter().partition(|(_, state)| state.kind == Kind::Uploads);
     // These first, so that a commit which has to be revoked has shown nothing else.
     remote::at_once(&uploads, |(sink, state)| sink.lock().publish(root, state, &mut Syncs::default()))?;
-    for (sink, state) in local {
-        sink.lock().publish(root, state, &mut syncs)?;
-    }
+    let (files, others): (Vec<_>, Vec<_>) = local.into_iter().partition(|(_, state)| state.kind == Kind::File);
+    let publish_all = |share: &[&(SharedSink, SinkState)], syncs: &mut Syncs| {
+        share.iter().try_for_each(|(sink, state)| sink.lock().publish(root, state, syncs))
+    };
+    publish_all(&others, &mut syncs)?;
+    syncs.gather(&files, SHARE_SINKS_MIN, publish_all)?;
     syncs.run()?;
     back_up(root, batch.iter().map(|(_, state)| state))?;
     root.footprint.flush()?;
@@ -78,8 +87,12 @@ fn publish(root: &Root, batch: Vec<(SharedSink, SinkState)>) -> Result<()> {
     if batch.iter().any(|(_, state)| !matches!(state.kind, Kind::Stored | Kind::Stdout)) {
         root.journal.sync()?;
     }
-    for (sink, state) in batch {
-        sink.lock().tidy(&state);
+    others.iter().chain(&uploads).for_each(|(sink, state)| sink.lock().tidy(state));
+    map_shares(&files, SHARE_SINKS_MIN, |share| {
+        share.iter().for_each(|(sink, state)| sink.lock().tidy(state));
+        Ok(())
+    })?;
+    for (_, state) in batch {
         if settles(&state) {
             root.sinks.lock().settle(&state);
         }

@@ -130,8 +130,13 @@ impl Footprint {
 
     /// A file that a reader has already taken away needs no note.
     pub fn note_written(&self, path: &Path, owner: u64) -> Result<()> {
+        self.note_seen(path, owner, found(path.symlink_metadata()).cant("read", path)?)
+    }
+
+    /// The same, for a caller that has looked at the path.
+    pub fn note_seen(&self, path: &Path, owner: u64, metadata: Option<Metadata>) -> Result<()> {
         self.recall_written(path);
-        let Some(metadata) = found(path.symlink_metadata()).cant("read", path)? else { return Ok(()) };
+        let Some(metadata) = metadata else { return Ok(()) };
         let mut written = self.written.lock();
         written.0.push(path, Written::new(owner, &metadata));
         written.1 = written.1.into_iter().chain([file_identity(&metadata).changed_ns]).min();

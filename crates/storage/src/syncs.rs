@@ -17,7 +17,7 @@ const WAITING_FILES_MAX: usize = 4096;
 /// Concurrent syncs share the disk's flushes.
 const THREADS_MAX: usize = 16;
 /// Work on this many files is worth a thread.
-const SHARE_ITEMS_MIN: usize = 32;
+pub const SHARE_ITEMS_MIN: usize = 32;
 /// More threads would mostly wait for the locks of the same folders.
 const SHARES_MAX: usize = 8;
 
@@ -56,14 +56,20 @@ impl Syncs {
     }
 
     /// Does work on many files at once, which may ask for syncs.
-    pub fn gather<T: Sync>(&mut self, items: &[T], work: impl Fn(&T, &mut Self) -> Result<()> + Sync) -> Result<()> {
+    pub fn gather<T: Sync>(
+        &mut self,
+        items: &[T],
+        items_min: usize,
+        work: impl Fn(&[T], &mut Self) -> Result<()> + Sync,
+    ) -> Result<()> {
         let (is_crowded, all) = (self.is_crowded, Mutex::new(self));
-        in_shares(items, |share| {
+        map_shares(items, items_min, |share| {
             let mut own = Self { is_crowded, ..Self::default() };
-            let outcome = share.iter().try_for_each(|item| work(item, &mut own));
+            let outcome = work(share, &mut own);
             all.lock().absorb(own);
             outcome
         })
+        .map(drop)
     }
 
     fn absorb(&mut self, other: Self) {
@@ -119,7 +125,22 @@ fn sync_folder(path: &Path) -> std::io::Result<()> {
 
 /// Deals out work on files among as many threads as it is worth. Its error is that of the earliest share to have one.
 pub fn in_shares<T: Sync>(items: &[T], work: impl Fn(&[T]) -> Result<()> + Sync) -> Result<()> {
-    let shares = items.chunks(items.len().div_ceil(SHARES_MAX).max(SHARE_ITEMS_MIN));
+    map_shares(items, SHARE_ITEMS_MIN, work).map(drop)
+}
+
+/// The same, with a result for each item.
+pub fn map_in_shares<T: Sync, U: Send + Sync>(items: &[T], work: impl Fn(&T) -> Result<U> + Sync) -> Result<Vec<U>> {
+    let shares: Vec<Vec<U>> = map_shares(items, SHARE_ITEMS_MIN, |share| share.iter().map(&work).collect())?;
+    Ok(shares.into_iter().flatten().collect())
+}
+
+/// A share has at least `items_min`.
+pub fn map_shares<T: Sync, U: Send + Sync>(
+    items: &[T],
+    items_min: usize,
+    work: impl Fn(&[T]) -> Result<U> + Sync,
+) -> Result<Vec<U>> {
+    let shares = items.chunks(items.len().div_ceil(SHARES_MAX).max(items_min));
     let shares = Vec::from_iter(shares.map(|share| (share, OnceLock::new())));
     in_parallel(&shares, |(share, outcome)| outcome.set(work(share)).or(Ok(())))?;
     shares.into_iter().filter_map(|(_, outcome)| outcome.into_inner()).collect()
@@ -152,10 +173,12 @@ mod tests {
     fn work_on_several_threads_loses_no_sync_and_fails_like_work_on_one() {
         let paths = Vec::from_iter((0..120).map(|number| PathBuf::from(format!("missing-{number:03}/file"))));
         let (mut syncs, refused) = (Syncs::default(), [&paths[2 * SHARE_ITEMS_MIN - 1], &paths[119]]);
-        let outcome = syncs.gather(&paths, |path, syncs| {
-            syncs.content(path);
-            syncs.name(path);
-            if refused.contains(&path) { crate::error::fail(path.display().to_string()) } else { Ok(()) }
+        let outcome = syncs.gather(&paths, SHARE_ITEMS_MIN, |share, syncs| {
+            share.iter().try_for_each(|path| {
+                syncs.content(path);
+                syncs.name(path);
+                if refused.contains(&path) { crate::error::fail(path.display().to_string()) } else { Ok(()) }
+            })
         });
         assert_eq!(outcome, crate::error::fail(refused[0].display().to_string()));
         assert!(syncs.files.iter().eq(&paths) && syncs.folders.iter().eq(paths.iter().map(|path| folder_of(path))));

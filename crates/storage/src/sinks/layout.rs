@@ -2,14 +2,16 @@
 
 use super::closed::OWNER;
 use super::manifest::Record;
-use super::placing::{Mode, Placing, check_not_overtaken, has_content, has_own_label, nearest_folder, to_replace};
+use super::placing::{
+    LastPlace, Mode, OWNER_USE, Placing, check_not_overtaken, has_content, has_own_label, nearest_folder, to_replace,
+};
 use crate::encoding::key_of;
 use crate::error::{Context, Result, diverged, fail, found};
 use crate::misses::Addition;
 use crate::prefix::{BLOCK_BYTES, Checkpoints, Prefix};
 use crate::root::Root;
 use crate::staging::{Label, NamingMark, Occupant, occupant};
-use crate::syncs::Syncs;
+use crate::syncs::{Syncs, map_in_shares};
 use offshoot_filetree::{Folders, check_relative, locate, lost_first_name, real_place, write_sparse};
 use offshoot_graph::{FileHeader, FileKind};
 use offshoot_os::{file_identity, file_mode, path_from_bytes, read_at, set_file_mode, set_modified, symlink};
@@ -61,9 +63,16 @@ impl Layout {
     }
 
     /// Fails if anything would stop a claimed record from being published. False if its body isn't staged as it says.
-    pub fn check(&self, root: &Root, index: u64, record: &Record, syncs: &mut Syncs) -> Result<bool> {
+    pub fn check(
+        &self,
+        root: &Root,
+        index: u64,
+        record: &Record,
+        last: &mut LastPlace,
+        syncs: &mut Syncs,
+    ) -> Result<bool> {
         if record.header.kind != FileKind::Folder {
-            self.prepare(root, index, record, syncs)?;
+            self.prepare(root, index, record, last, syncs)?;
         }
         if !is_staged(&record.header) {
             return Ok(true);
@@ -96,7 +105,7 @@ impl Layout {
         if is_staged(header) && !has_content(&self.body(index), record.body)? {
             return self.lost(index, record);
         }
-        self.prepare(root, index, record, syncs)
+        self.prepare(root, index, record, &mut LastPlace::default(), syncs)
     }
 
     pub fn claim(&self, root: &Root, index: u64, record: &Record, last: &mut LastFolder) -> Result<()> {
@@ -129,7 +138,7 @@ impl Layout {
         root.misses.check_write(&path, self.sink)
     }
 
-    fn prepare(&self, root: &Root, index: u64, record: &Record, syncs: &mut Syncs) -> Result<()> {
+    fn prepare(&self, root: &Root, index: u64, record: &Record, last: &mut LastPlace, syncs: &mut Syncs) -> Result<()> {
         let (header, path) = (&record.header, self.place(&record.header.path));
         let first = header.layout.same_as.as_ref().filter(|_| header.lacks_content());
         let Some(old) = self.to_replace(root, index, record)? else { return Ok(()) };
@@ -142,7 +151,7 @@ impl Layout {
             syncs.content(&staged);
             syncs.name(&staged);
         }
-        Placing { root, staged: &staged, path: &path, owner, mode: mode_of(header) }.prepare(&old, syncs)
+        Placing { root, staged: &staged, path: &path, owner, mode: mode_of(header) }.prepare_after(last, &old, syncs)
     }
 
     /// Opens a folder to its owner until it is published, if it came read-only. An earlier commit may have closed it.
@@ -311,8 +320,44 @@ impl Layout {
         folders.enter(&completed, |folder| syncs.name(folder)).cant("write", &path)
     }
 
-    /// Gives a record its name, unless it has one. Earlier passes had begun to name `reached` files.
-    pub fn publish(
+    /// Gives records their names in order, unless they have them. Earlier passes had begun to name `reached` files.
+    ///
+    /// A plain file whose name is free takes only a mark and a rename in turn. The looks before and after are made together.
+    pub fn publish_all(
+        &self,
+        root: &Root,
+        (records, reached): (&[(u64, Record)], u64),
+        (folders, mark): (&mut Folders, &NamingMark),
+        syncs: &mut Syncs,
+    ) -> Result<()> {
+        let renames = map_in_shares(records, |(index, Record { header, .. })| {
+            let body = Some(self.body(*index))
+                .filter(|body| *index >= reached && needs_only_a_rename(header) && body.exists());
+            Ok(body.map(|body| (body, self.place(&header.path), self.owner(*index))))
+        })?;
+        let (mut renamed, mut last) = (Vec::new(), None);
+        let outcome = records.iter().zip(renames).try_for_each(|((index, record), rename)| {
+            let is_beside_last =
+                last.replace(&record.header).is_some_and(|last| have_same_folders(last, &record.header));
+            if let Some((body, path, owner)) = rename {
+                if !is_beside_last {
+                    self.enter_folders(root, &record.header, folders, syncs)?;
+                    syncs.name(&path);
+                }
+                mark.reach(*index);
+                if offshoot_os::rename_to_free_name(&body, &path).is_ok() {
+                    renamed.push((path, owner));
+                    return Ok(());
+                }
+            }
+            self.publish(root, (*index, reached), record, (folders, mark), syncs)
+        });
+        let seen = map_in_shares(&renamed, |(path, _)| found(path.symlink_metadata()).cant("read", path))?;
+        renamed.iter().zip(seen).try_for_each(|((path, owner), seen)| root.footprint.note_seen(path, *owner, seen))?;
+        outcome
+    }
+
+    fn publish(
         &self,
         root: &Root,
         (index, reached): (u64, u64),
@@ -369,6 +414,20 @@ impl Layout {
             })),
         }
     }
+}
+
+fn needs_only_a_rename(file: &FileHeader) -> bool {
+    let is_whole = file.layout.same_as.is_none() && file.layout.holes.is_empty();
+    file.kind == FileKind::File && is_whole && file.mode & OWNER_USE == OWNER_USE
+}
+
+/// Whether `next` needs nothing done to the folders that `last` has entered.
+fn have_same_folders(last: &FileHeader, next: &FileHeader) -> bool {
+    let folder = |file: &FileHeader| file.path.slice(..file.path.iter().rposition(|&byte| byte == b'/').unwrap_or(0));
+    last.kind != FileKind::Folder
+        && folder(last) == folder(next)
+        && last.layout.folder_modes == next.layout.folder_modes
+        && last.notes.folder_times == next.notes.folder_times
 }
 
 /// Of a symbolic link, its target.

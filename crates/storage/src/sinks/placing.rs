@@ -22,7 +22,7 @@ const LINK: u64 = u64::MAX - 1;
 /// A few for each thread that prepares files.
 const TRIALS_KEPT: usize = 16;
 /// A staged file has to be read and synced.
-const OWNER_USE: u32 = 0o600;
+pub const OWNER_USE: u32 = 0o600;
 
 /// A file on its way to its place.
 pub struct Placing<'a> {
@@ -75,6 +75,29 @@ pub struct Trial {
 #[derive(Default)]
 pub struct Route(VecDeque<(PathBuf, PathBuf, Trial)>);
 
+/// Where the last file was prepared for: its folder, the nearest that exists, and the longest name that was tried there.
+#[derive(Default)]
+pub struct LastPlace(Option<(PathBuf, PathBuf, usize, Trial)>);
+
+impl LastPlace {
+    /// For files that are staged in one folder. A system that takes a plain name takes a shorter one too.
+    fn move_to(&mut self, root: &Root, staged: &Path, path: &Path) -> Result<(&Path, Trial)> {
+        let name = path.file_name().unwrap_or_default().as_encoded_bytes();
+        let is_plain = name.iter().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(byte));
+        let covers = |last: &(PathBuf, _, usize, _)| is_plain && name.len() <= last.2 && last.0 == folder_of(path);
+        let place = match self.0.take().filter(covers) {
+            Some(last) => last,
+            None => {
+                let nearest = nearest_folder(path)?;
+                let trial = root.route.lock().try_out(root, folder_of(staged), nearest)?;
+                (folder_of(path).into(), nearest.into(), if is_plain { name.len() } else { 0 }, trial)
+            }
+        };
+        let (_, nearest, _, trial) = self.0.insert(place);
+        Ok((nearest, *trial))
+    }
+}
+
 impl Route {
     /// Fails if nothing can be made in `to`.
     pub fn try_out(&mut self, root: &Root, from: &Path, to: &Path) -> Result<Trial> {
@@ -100,9 +123,12 @@ impl Route {
 impl Placing<'_> {
     /// Gets the file ready to replace `old`, which is kept. Its owner can still read and write it.
     pub fn prepare(&self, old: &Occupant, syncs: &mut Syncs) -> Result<()> {
+        self.prepare_after(&mut LastPlace::default(), old, syncs)
+    }
+
+    pub fn prepare_after(&self, last: &mut LastPlace, old: &Occupant, syncs: &mut Syncs) -> Result<()> {
         let Self { root, path, mode, .. } = *self;
-        let folder = nearest_folder(path)?;
-        let Trial { is_direct, allowed, group } = root.route.lock().try_out(root, folder_of(self.staged), folder)?;
+        let (folder, Trial { is_direct, allowed, group }) = last.move_to(root, self.staged, path)?;
         let ready = if is_direct { self.staged.into() } else { self.carry_over(folder)?.0 };
         let metadata = ready.symlink_metadata().cant("read", &ready)?;
         match old {

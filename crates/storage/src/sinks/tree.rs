@@ -3,7 +3,7 @@
 
 use super::layout::{LastFolder, Layout, body_in, is_staged};
 use super::manifest::{self, Place, Record};
-use super::placing::has_content;
+use super::placing::{LastPlace, has_content};
 use super::spellings::Spellings;
 use super::{Publisher, SinkState, Stager, check_movable, not_staged, out_of_order};
 use crate::error::{Context, Result, diverged, fail, found};
@@ -12,7 +12,7 @@ use crate::misses::Addition;
 use crate::prefix::Prefix;
 use crate::root::Root;
 use crate::staging::{NamingMark, Occupant, Staged, occupant};
-use crate::syncs::Syncs;
+use crate::syncs::{SHARE_ITEMS_MIN, Syncs};
 use bytes::Bytes;
 use offshoot_filetree::{check_link_target, check_relative};
 use offshoot_graph::{FileHeader, FileKind, Piece};
@@ -192,8 +192,14 @@ impl Tree {
         root.make_folder(&self.layout.dir)?;
         let mut last_folder = LastFolder::default();
         let spellings = Spellings::if_needed(&self.layout.staging, MANIFEST);
-        let prepare = |(index, record): &(u64, Record), syncs: &mut Syncs| {
-            if self.layout.check(root, *index, record, syncs)? { Ok(()) } else { not_staged(to, &self.layout.staging) }
+        let prepare = |share: &[(u64, Record)], syncs: &mut Syncs| {
+            let mut last = LastPlace::default();
+            share.iter().try_for_each(|(index, record)| {
+                match self.layout.check(root, *index, record, &mut last, syncs)? {
+                    true => Ok(()),
+                    false => not_staged(to, &self.layout.staging),
+                }
+            })
         };
         let mut plain = Vec::new();
         let check = |index, record: Record| {
@@ -205,17 +211,17 @@ impl Tree {
             if record.header.kind == FileKind::File && is_staged(&record.header) {
                 plain.push((index, record));
             } else {
-                prepare(&(index, record), syncs)?;
+                prepare(&[(index, record)], syncs)?;
             }
             if plain.len() == PREPARED_TOGETHER_MAX {
-                syncs.gather(&std::mem::take(&mut plain), prepare)?;
+                syncs.gather(&std::mem::take(&mut plain), SHARE_ITEMS_MIN, prepare)?;
             }
             Ok(true)
         };
         if !is_held || !manifest::visit(&self.manifest, &mut place_of(from), to.log.len, check)? {
             return not_staged(to, &self.layout.staging);
         }
-        syncs.gather(&plain, prepare)?;
+        syncs.gather(&plain, SHARE_ITEMS_MIN, prepare)?;
         if to.open_file.as_ref().is_some_and(|(_, body)| body.len > 0) {
             syncs.content(&self.layout.body(place_of(to).files));
         }
@@ -348,10 +354,17 @@ impl Publisher for Tree {
             }
             manifest.protect(root, to.log.len)?;
             syncs.content(&manifest.path);
-            let publish = |index, record| {
-                self.layout.publish(root, (index, reached), &record, (&mut folders, &mark), syncs).map(|()| true)
-            };
-            manifest::visit(manifest, &mut place_of(from), to.log.len, publish)
+            let mut publish =
+                |records: &[_]| self.layout.publish_all(root, (records, reached), (&mut folders, &mark), syncs);
+            let mut records = Vec::new();
+            manifest::visit(manifest, &mut place_of(from), to.log.len, |index, record| {
+                records.push((index, record));
+                if records.len() == PREPARED_TOGETHER_MAX {
+                    publish(&std::mem::take(&mut records))?;
+                }
+                Ok(true)
+            })?;
+            publish(&records).map(|()| true)
         })?;
         if published != Some(true) {
             return not_staged(to, &self.layout.staging);
