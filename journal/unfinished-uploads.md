@@ -45,6 +45,7 @@ without the steps that take it as a block, and so missed `after:`. The planner n
 Where a result starts in a joined object isn't known until all before it have ended, and a part can't be under 5 MiB.
 Staging elsewhere would need a place that the destination's readers can't read, which no client can tell, and a store
 that copies parts. So these bytes go to the sink, and the `one-object` benchmarks lose their short way for writing.
+[Fast results have since got one back](fast-links.md#one-object-from-many-engines).
 
 Parts are all alike for the first 5,000. Keeping them so to the end would limit every store's objects to 10,000 of them, or
 need parts of 524 MiB from the start.

@@ -10,4 +10,4 @@ Status: fixed
   uploads](../unfinished-uploads.md).
 - **Test:** `an_output_that_is_not_approved_is_in_no_object_and_is_made_again_once_it_has_expired`
   (crates/cli/tests/runs/transfers/staging.rs).
-- **Cost:** Results that are joined in one object, or filtered, go by way of their sink.
+- **Cost:** Results that are filtered go by way of their sink. Those that are joined in one object are copied only once it is approved.

@@ -8,7 +8,7 @@ use crate::object::{Head, Metadata, Object};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use http::Method;
-use http::header::ETAG;
+use http::header::{ETAG, SERVER};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::{Attribute, Attributes, ObjectStoreExt};
 use serde::Deserialize;
@@ -111,6 +111,19 @@ impl Object {
         answer.and_then(|it| parse(it.body())).map_err(|error| self.cant("list the uploads in", error))
     }
 
+    /// For a key that isn't in use: whether an object there could be copied into parts of unequal sizes, and then removed
+    /// for good. Not every store can do the first, so it must be one that is known to. In doubt, it couldn't.
+    pub async fn can_be_a_piece(&self) -> bool {
+        let Ok(answer) = self.bucket.send(Request { query: &[("versioning", "")], ..Default::default() }).await else {
+            return false;
+        };
+        let server = answer.headers().get(SERVER).map_or(&[][..], |name| name.as_bytes());
+        ["AmazonS3", "MinIO", "SeaweedFS"].iter().any(|known| server.starts_with(known.as_bytes()))
+            && element(&String::from_utf8_lossy(answer.body()), "Status").is_none()
+            && matches!(self.head().await, Ok(None))
+            && self.remove_if_unchanged(&Head::default()).await.is_ok()
+    }
+
     /// No byte passes through this machine. `head` is this object's.
     pub async fn copy_to(&self, copy: &Self, head: &Head) -> Result<()> {
         // Not every store can copy a part, and those that can't have no small limit on a whole copy.
@@ -165,7 +178,13 @@ impl Upload {
     }
 
     /// The same for a range of an object in this bucket, which the store copies. With an `etag`, it must have that one.
-    async fn copy_part(&self, index: usize, from: &Object, range: Range<u64>, etag: Option<String>) -> Result<String> {
+    pub async fn copy_part(
+        &self,
+        index: usize,
+        from: &Object,
+        range: Range<u64>,
+        etag: Option<String>,
+    ) -> Result<String> {
         let range = (format!("{COPY_SOURCE}-range"), format!("bytes={}-{}", range.start, range.end - 1));
         let source = [(COPY_SOURCE.into(), from.bucket.path_of(from.key())), range];
         let headers = source.into_iter().chain(etag.map(|etag| (format!("{COPY_SOURCE}-if-match"), etag))).collect();

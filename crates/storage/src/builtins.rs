@@ -71,6 +71,12 @@ const SOURCES: &[(&str, Starter, Fails, &str)] = &[
         "Puts locators in the place of bodies. In a hand-off, it uploads them to where `route` leads.",
     ),
     (
+        "_stage_piece(body: Stream<Byte>, place: String, is_away: Bool) -> Stream<Byte>",
+        remote::upload::piece::start,
+        Fails::Never,
+        "The same for one of the results that are joined in the object `place`.",
+    ),
+    (
         "_missing_read<T>(path: String) -> Stream<T>",
         sources::missing::file,
         Fails::Never,

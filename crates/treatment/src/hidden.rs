@@ -47,6 +47,7 @@ hidden! {
     Salvage "_salvage"
     Sized "_sized"
     Stage "_stage"
+    StagePiece "_stage_piece"
     Starts "_starts"
     Store "_store"
     Stored "_stored"
@@ -57,7 +58,15 @@ hidden! {
     Widen "_widen"
 }
 
+/// How long the output of `_stage_piece` is if it names an upload. Any other holds the bytes themselves.
+pub const PIECE_LOCATOR_BYTES: u64 = 62;
+
 impl Hidden {
+    /// Whether it may put bodies in unfinished uploads.
+    pub fn stages(self) -> bool {
+        matches!(self, Self::Stage | Self::StagePiece)
+    }
+
     pub fn op(self) -> Op {
         Op::Builtin { name: self.name().into(), lambdas: Vec::new() }
     }

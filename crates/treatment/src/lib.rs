@@ -11,7 +11,7 @@ mod registry;
 
 use bytes::Bytes;
 pub use catching::catching;
-pub use hidden::Hidden;
+pub use hidden::{Hidden, PIECE_LOCATOR_BYTES};
 pub use memory::Memory;
 use offshoot_graph::{Arena, EvalError, Expr, Piece, Release, Shape, Value};
 pub use registry::{Builtin, Cost, Fails, Reads, Registry, Role, Takes};

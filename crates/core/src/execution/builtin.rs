@@ -479,7 +479,8 @@ impl Execution {
     }
 
     fn take_result(&mut self, id: NodeId, result: Result<Stepped, Fault>) -> Result<(), Fault> {
-        let stages = || self.nodes[id].is_sink() || Hidden::of(&self.nodes[id].step().node.op) == Some(Hidden::Stage);
+        let stages =
+            || self.nodes[id].is_sink() || Hidden::of(&self.nodes[id].step().node.op).is_some_and(Hidden::stages);
         let Stepped { treatment, taken, pieces, digests, unforeseen_bytes } = match result {
             Err(Fault::StaleState) if stages() && self.builtin(id).started => {
                 self.streams.drop_perished(self.streams.stream_of(self.nodes[id].inputs()[0]));

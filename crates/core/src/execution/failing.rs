@@ -23,7 +23,7 @@ impl Execution {
 
     /// Whether a failure of the node's can't be down to the world outside.
     pub(super) fn fails_on_data_alone(&self, id: NodeId) -> bool {
-        let (node, reaches_out) = (&self.nodes[id], [Hidden::Fetch, Hidden::Ranges, Hidden::Stage]);
+        let (node, reaches_out) = (&self.nodes[id], [Hidden::Fetch, Hidden::Ranges, Hidden::Stage, Hidden::StagePiece]);
         match &node.step().node.op {
             op if Hidden::of(op).is_some_and(|hidden| reaches_out.contains(&hidden)) => false,
             Op::Builtin { name, .. } => self.registry.get(name).is_some_and(|builtin| builtin.role == Role::Pure),

@@ -60,6 +60,8 @@ impl Contents {
     pub const MAY_NOT_END: Self = Self(Self::UNCHECKED.0 | Self::UNBROKEN.0);
     /// Only of a wire: it names uploads that a store may drop. See [`super::perishing`].
     pub const PERISHABLE: Self = Self(1 << 26);
+    /// Only of a wire: it has one result of `_stage_piece`, which is perishable if it turns out to be a locator.
+    pub const ONE_PIECE: Self = Self(1 << 30);
     /// A hand-off to a pool that has a name. Of a wire: it comes from one, or from any hand-off in a linked item.
     pub const POOLED: Self = Self(1 << 27);
     /// A `cache: true` command, or a cache request for one.

@@ -404,7 +404,7 @@ impl Streams {
     pub fn whole(&self, id: StreamId) -> Option<Vec<Piece>> {
         let stream = &self.streams[id];
         let small = stream.head.end.is_final() && stream.is_small(self.limits.whole_bytes_max);
-        (small && !stream.is_perishable).then(|| stream.buffer.whole(stream.head.offset))?
+        (small && !stream.may_name_uploads()).then(|| stream.buffer.whole(stream.head.offset))?
     }
 
     /// Makes the stream end as a finished producer says that it did.

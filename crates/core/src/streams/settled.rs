@@ -93,7 +93,7 @@ impl Streams {
     /// Whether a new reader could have all of it from here.
     pub fn holds_all(&self, id: StreamId) -> bool {
         let stream = &self.streams[id];
-        !stream.is_perishable && stream.head.end.is_final() && stream.buffer.is_unbroken(stream.head.offset)
+        !stream.may_name_uploads() && stream.head.end.is_final() && stream.buffer.is_unbroken(stream.head.offset)
     }
 
     /// All that it has been given, if that is in memory.

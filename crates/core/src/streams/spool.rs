@@ -123,10 +123,11 @@ impl Streams {
 
     /// Lets go of all that names uploads, if this stream does. Some have expired, so a replay must make them again.
     pub fn drop_perished(&mut self, id: StreamId) {
-        if !self.streams[id].is_perishable {
+        if !self.streams[id].may_name_uploads() {
             return;
         }
-        for id in Vec::from_iter(self.streams.iter().filter(|(_, stream)| stream.is_perishable).map(|(id, _)| id)) {
+        for id in Vec::from_iter(self.streams.iter().filter(|(_, stream)| stream.may_name_uploads()).map(|(id, _)| id))
+        {
             let stream = &mut self.streams[id];
             stream.buffer.trim(stream.head.offset, &mut self.spool.dropped);
             stream.has_perished = stream.inbound.is_some();

@@ -67,7 +67,9 @@ pub(super) struct Stream {
     pub is_endless: bool,
     pub is_download: bool,
     /// Whether it names uploads that a store may drop, so that no copy of it can stand for its producer.
-    pub is_perishable: bool,
+    is_perishable: bool,
+    /// Whether it is that only if it is a locator.
+    is_one_piece: bool,
     /// Whether some have expired, which its next seek must say.
     pub has_perished: bool,
     /// The rank up to which its data is settled.
@@ -248,6 +250,7 @@ impl Stream {
             is_endless: false,
             is_download: false,
             is_perishable: false,
+            is_one_piece: false,
             has_perished: false,
             settled: 0,
             ever_settled: 0,
@@ -294,10 +297,15 @@ impl Stream {
         stream
     }
 
+    pub fn may_name_uploads(&self) -> bool {
+        self.is_perishable || self.is_one_piece && self.head.offset == offshoot_treatment::PIECE_LOCATOR_BYTES
+    }
+
     pub fn describe(&mut self, wire: &Wire) {
         self.nondeterministic |= wire.nondeterministic;
         self.is_from_search |= wire.risks.has(Contents::SEARCH);
         self.is_perishable |= wire.risks.has(Contents::PERISHABLE);
+        self.is_one_piece |= wire.risks.has(Contents::ONE_PIECE);
         self.is_endless |= wire.risks.has(Contents::ENDLESS);
         self.remaking = self.remaking.max(if wire.costly { Remaking::Costly } else { Remaking::Cheap });
         self.retained |= wire.retained && !wire.may_be_fleeting;

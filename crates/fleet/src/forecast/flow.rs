@@ -82,7 +82,13 @@ impl Flow {
             "random_bytes" => Self::of_count(amount),
             "bytes" => Self::of_count(text.map(|text| text.len() as u64)),
             "read" => Self::of_count(text.and_then(|path| size_of(&path))),
-            _ if matches!(Hidden::named(name), Some(Hidden::Copy | Hidden::Fetch | Hidden::Stage)) => first,
+            _ if matches!(
+                Hidden::named(name),
+                Some(Hidden::Copy | Hidden::Fetch | Hidden::Stage | Hidden::StagePiece)
+            ) =>
+            {
+                first
+            }
             _ if Hidden::named(name) == Some(Hidden::Content) => first.item(0).1,
             "xor" | "map" | "filter" | "enumerate" | "skip" | "sort_by" | "lines" => Self::of_count(first.count),
             "take" => Self { count: first.count.into_iter().chain(amount).min(), ..first },

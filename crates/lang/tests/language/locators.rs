@@ -8,7 +8,9 @@ use offshoot_graph::{Op, Place, Program, Release, Value};
 fn outline(program: &Program, graph: u32, depth: usize) -> String {
     let inside = |body| if depth < 4 { outline(program, body, depth + 1) } else { String::new() };
     let step = |node: &offshoot_graph::Node| match &node.op {
-        Op::Builtin { name, .. } if ["_fetch", "_ranges", "_stage", "filter", "concat"].contains(&&**name) => {
+        Op::Builtin { name, .. }
+            if ["_fetch", "_ranges", "_stage", "_stage_piece", "filter", "concat"].contains(&&**name) =>
+        {
             name.clone()
         }
         Op::Scope { body, place: Place::Here } => inside(*body),
@@ -31,7 +33,11 @@ const LIBRARY: &str = r#"
 fn bodies_are_fetched_late_and_staged_early() {
     let cases = [
         (r#"read_files("{s3}/*") | each(f => f.data | work() | file(f.path)) | write_files(s3)"#, "{[_fetch _stage]}"),
-        (r#"read("{s3}/a") | chunks(1MiB) | each(f => f.data | work()) | write("{s3}/b")"#, "_ranges {[_fetch]}"),
+        (
+            r#"read("{s3}/a") | chunks(1MiB) | each(f => f.data | work()) | write("{s3}/b")"#,
+            "_ranges {[_fetch _stage_piece]}",
+        ),
+        (r#"range(9) | each(n => bytes("a") | work()) | file("a") | write_files(s3)"#, "{[]}"),
         (r#"read_files("in/*") | each(f => f.data | work() | file(f.path)) | write_files("out")"#, "{[]}"),
         (r#"read_files("in/*") | filter(f => true) | each(f => f.data | work()) | write("o")"#, "filter _fetch {[]}"),
         (r#"read_files("{s3}/*") | map(f => f.path) | unlines() | write("{s3}/b")"#, ""),

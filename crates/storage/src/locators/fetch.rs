@@ -73,7 +73,7 @@ fn open(store: &Arc<Store>, locator: &Locator, buffer_bytes_max: usize) -> Resul
                 .root()
                 .and_then(|root| Ok(Opened::File(OpenFile::open(root, &root.locate(path), *identity)?, layout.into())))
         }
-        Locator::Staged { .. } => misplaced(),
+        Locator::Staged { .. } | Locator::Piece { .. } => misplaced(),
     }
 }
 

@@ -32,6 +32,17 @@ pub enum Locator {
     File { path: Bytes, identity: u64, holes: Vec<Hole>, range: Range<u64> },
     /// A whole body, which is in an unfinished upload at its final key.
     Staged { hash: [u8; 32], content: Prefix },
+    /// A whole result that is to be joined with others, and is in an unfinished upload at a hidden key. Its record always
+    /// has [`offshoot_treatment::PIECE_LOCATOR_BYTES`].
+    Piece {
+        hash: [u8; 32],
+        #[serde(with = "postcard::fixint::le")]
+        step: u64,
+        #[serde(with = "postcard::fixint::le")]
+        len: u64,
+        #[serde(with = "postcard::fixint::le")]
+        crc: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -108,6 +119,14 @@ pub fn misplaced<T>() -> Result<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_locator_of_a_piece_has_the_length_that_the_core_knows_it_by() {
+        for number in [0, u64::MAX] {
+            let locator = Locator::Piece { hash: [0; 32], step: number, len: number, crc: number };
+            assert_eq!(locator.to_record().len() as u64, offshoot_treatment::PIECE_LOCATOR_BYTES);
+        }
+    }
 
     #[test]
     fn records_are_read_however_they_are_cut() {

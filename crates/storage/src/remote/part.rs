@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 /// S3's own limits. It allows parts of 5 GiB.
 pub const PARTS_MAX: usize = 10_000;
-const PART_BYTES_MIN: u64 = 5 << 20;
+pub const PART_BYTES_MIN: u64 = 5 << 20;
 const PART_BYTES_MAX: u64 = 4 << 30;
 /// Parts have this size if memory allows. They are all alike, which Cloudflare R2 demands.
 const FIRST_PART_BYTES: u64 = 8 << 20;

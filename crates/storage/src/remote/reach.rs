@@ -77,7 +77,7 @@ pub(super) async fn read_here(ObjectRange { url, etag, range }: ObjectRange) -> 
     Ok(fetch_version(&Object::parse(url)?, etag, None, range).await?.map(|(_, data)| data))
 }
 
-fn check_allowed(url: &str) -> Result<()> {
+pub(super) fn check_allowed(url: &str) -> Result<()> {
     let Ok(Location::Object(url)) = Location::parse(url.as_bytes()) else { return crate::locators::misplaced() };
     crate::confinement::check_object(&url)
 }

@@ -91,6 +91,12 @@ pub(super) enum Question {
         place: String,
         content: Vec<u8>,
     },
+    /// Gives 1 if this step is to stage its piece of the object, and not send it along.
+    StagesPiece {
+        object: String,
+        step: u64,
+        is_wanted: bool,
+    },
     /// Gives that batch, unless it has gone.
     KeptBatch {
         place: String,
@@ -171,6 +177,9 @@ fn reply(store: &Arc<Store>, question: Question) -> Result<Vec<u8>> {
             .map(done)?,
         Question::Downloads { name, is_whole } => Fact::Downloaded { name, is_whole }.note_once(root).map(done)?,
         Question::FirstSeen { key, value } => root.identities.lock().first_seen(&root.journal, key, value)?,
+        Question::StagesPiece { object, step, is_wanted } => {
+            super::upload::joining::decide(root, &object, step, is_wanted)?
+        }
         Question::RunId => root.run_id,
         Question::Uploads { object } => super::leftovers::note_upload(root, object).map(done)?,
         Question::Endpoint { object } => Object::parse(object).map_or(0, |it| reach::endpoint_of(&it)),

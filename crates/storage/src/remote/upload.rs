@@ -4,6 +4,8 @@
 //! that a new attempt needs.
 
 mod destination;
+pub(super) mod joining;
+pub mod piece;
 mod sender;
 pub mod stage;
 
@@ -55,7 +57,7 @@ pub fn start(store: &Arc<Store>, place: &ObjectUrl, kind: Kind, start: Start) ->
         target,
         is_tree,
         state,
-        sender: Sender::new(store, &start)?,
+        sender: Sender::new(store, start.value_bytes_max, start.scratch)?,
         layout: FileLayout::default(),
         records: extra_argument(start.args, 1).map(|_| Parser::default()),
         saved_at: None,
@@ -151,6 +153,10 @@ impl Uploader {
             match run {
                 Run::Bytes(data) => self.take_data(data)?,
                 Run::At(Locator::Staged { hash, content }) if self.sender.offset() == 0 => self.adopt(hash, content)?,
+                Run::At(Locator::Piece { hash, step, len, crc }) if !self.is_tree => {
+                    self.state.received = self.state.received.joined(Prefix { len, crc });
+                    self.sender.add_piece(step, &hash, Prefix { len, crc })?
+                }
                 Run::At(_) => return misplaced(),
             }
         }
@@ -203,7 +209,9 @@ impl Uploader {
     }
 
     fn end(&mut self) -> Result<()> {
-        self.sender.close().and_then(|()| self.settle())?;
+        self.sender.close()?;
+        self.sender.join_pieces()?;
+        self.settle()?;
         // The root would find a loss too, but could then only fail the run.
         check_staged(&self.store, &self.target, &self.state)
     }

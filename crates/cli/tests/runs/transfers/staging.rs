@@ -231,6 +231,61 @@ fn like_minio(bucket: &mut Bucket, request: &str, body: Vec<u8>) -> Answer {
     (format!("{status}\r\nserver: MinIO"), body)
 }
 
+/// It also says that it keeps no versions, removes objects, and refuses small parts.
+fn joining_store(bucket: &mut Bucket, request: &str, body: Vec<u8>) -> Answer {
+    let completed = query(request, "uploadId").filter(|_| request.starts_with("POST"));
+    match completed {
+        Some(id) if bucket.uploads[id].1.values().rev().skip(1).any(|part| part.len() < 5 << 20) => {
+            refusal("400 Bad", "EntityTooSmall")
+        }
+        _ if query(request, "versioning").is_some() => ("200 OK\r\nserver: AmazonS3".into(), Vec::new()),
+        _ if request.starts_with("DELETE") && query(request, "uploadId").is_none() => ("204 Done".into(), Vec::new()),
+        _ if request.contains("?delete") => bucket.remove(&body),
+        _ => bucket.answer(request, body),
+    }
+}
+
+/// A busy machine may make any piece slow enough to be sent along, but hardly one in every run of these.
+#[test]
+fn pieces_are_unreadable_until_approved_and_are_made_again_once_they_have_expired() {
+    let sizes = "items([3MiB, 2MiB, 6MiB, 7, 11MiB, 0, 5MiB, 1MiB, 6MiB, 9])";
+    let joined = format!("{sizes} | each(size => random_bytes(size, size) on pool(size: 2), width: 2)");
+    let body = format!(
+        "{APPROVAL}\n{joined} | write(\"s3://test/out/film\", after: [approval])\n{joined} | write(\"expected\")"
+    );
+    let has_copied = |_| {
+        let rig = Rig::with(&body, joining_store);
+        let run = rig.start("run p.flow");
+        wait_until("the local copy is there", || rig.folder.has("expected"));
+        assert_eq!(rig.keys(), [""; 0]);
+        rig.expire_uploads();
+        rig.folder.write("verdict", "yes");
+        let ended = run.wait_with_output().unwrap();
+        assert!(ended.status.success(), "{}", String::from_utf8_lossy(&ended.stderr));
+        assert_eq!(rig.keys(), ["out/film"]);
+        assert_same(&rig.object("out/film"), &rig.folder.read("expected"));
+        rig.count(|request| request.contains("x-amz-copy-source-range")) > 0
+    };
+    assert!((0..3).any(has_copied));
+}
+
+#[test]
+fn a_slow_piece_is_settled_so_that_resume_does_not_make_it_again() {
+    let body = r#"range(2) | each(n => sh('''
+        cd "$LC_TEST_FOLDER"; echo >> "started-$N"
+        is_copied() { test "$(cat state/data/*/* 2>&1 | wc -c)" -gt 6000000; }
+        case $N in 0) sleep 4;; 1) until is_copied; do sleep 0.2; done; test -e mended;; esac
+        head -c 6000000 /dev/zero | tr '\0' "$N"
+    ''', env: { N: n }) on pool(size: 2), width: 2, keep_going: true) | write("s3://test/film")"#;
+    let rig = Rig::with(body, joining_store);
+    rig.assert_exits("run p.flow --state state", 1);
+    rig.expire_uploads();
+    rig.folder.write("mended", "");
+    rig.assert_exits("resume state", 0);
+    assert_same(&rig.object("film"), &[b'0', b'1'].map(|byte| vec![byte; 6_000_000]).concat());
+    assert_eq!((rig.keys(), rig.folder.text("started-0")), (vec!["film".into()], "\n".into()));
+}
+
 #[test]
 fn a_lost_upload_is_removed_from_a_store_that_lists_none_by_folder() {
     let body = format!("{APPROVAL}\nrandom_bytes(20MB) | write(\"s3://test/out/film\", after: [approval])");

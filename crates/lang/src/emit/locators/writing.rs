@@ -3,6 +3,9 @@
 //! An upload needs its final key from the start. So a hand-off gets one more argument, its result's *route*: a list of the
 //! sink's URL, and then a name and an argument for each step that names files, from the sink backwards. Where the route
 //! isn't known when the hand-off starts, the bytes go to the sink.
+//!
+//! The results that an `each` joins for `write` have no keys of their own, and are staged as *pieces*. A tree's file may end
+//! before its sink knows that it will appear, so it has none.
 
 use super::known_text::KnownTexts;
 use super::wiring::{DISTANCE_MAX, Reader, Step, Wire, Wiring, builtin_name, is_hand_off};
@@ -29,13 +32,16 @@ struct Way {
     distance: usize,
     is_in_item: bool,
     is_away: bool,
+    /// Whether the sink is `write`.
+    may_join: bool,
+    is_piece: bool,
 }
 
 enum Change {
     /// The step gives its bodies this route.
     Pass(Step, Expr),
     /// Bodies become locators here. They are uploaded only if that is inside a hand-off.
-    Stage { reading: Reading, route: Expr, is_away: bool },
+    Stage { reading: Reading, route: Expr, is_away: bool, is_piece: bool },
 }
 
 /// Says whether it changed anything.
@@ -45,7 +51,16 @@ pub fn stage_early(wiring: &mut Wiring, texts: &KnownTexts) -> bool {
         let url = &wiring.node(sink).args[0];
         if Location::is_object(texts.of(sink.0, url).folder()) && !may_retain(wiring.node(sink)) {
             let route = Expr::List(vec![url.clone()]);
-            let way = Way { route, outer_routes: Vec::new(), distance: 0, is_in_item: false, is_away: false };
+            let may_join = builtin_name(wiring.node(sink)) == "write";
+            let way = Way {
+                route,
+                outer_routes: Vec::new(),
+                distance: 0,
+                is_in_item: false,
+                is_away: false,
+                may_join,
+                is_piece: false,
+            };
             let input = (sink.0, Reader::Node { node: sink.1, port: 0 });
             changes.extend(follow(wiring, texts, input, way).map(|found| (sink, found)));
         }
@@ -62,10 +77,14 @@ pub fn stage_early(wiring: &mut Wiring, texts: &KnownTexts) -> bool {
                     }
                     routes.extend(walk::bodies(&wiring.node(step).op));
                 }
-                Change::Stage { reading: (graph, reader), route, is_away } => {
+                Change::Stage { reading: (graph, reader), route, is_away, is_piece } => {
                     let url = Expr::Index(route.clone().into(), Expr::Const(Value::Int(0)).into());
                     let has_files = wiring.is_files(wiring.wire_of(graph, reader));
-                    wiring.add_step(graph, &[reader], Hidden::Stage, vec![url, route, flag(has_files), flag(is_away)]);
+                    let (step, args) = match is_piece {
+                        true => (Hidden::StagePiece, vec![url, flag(is_away)]),
+                        false => (Hidden::Stage, vec![url, route, flag(has_files), flag(is_away)]),
+                    };
+                    wiring.add_step(graph, &[reader], step, args);
                 }
             }
         }
@@ -117,6 +136,8 @@ fn follow(wiring: &Wiring, texts: &KnownTexts, reading: Reading, mut way: Way) -
     } else {
         // `_stage` can't carry on in the middle of a body. Nor can a command, and an item is short.
         enters = is_hand_off(node) && (way.is_in_item || has_command(wiring, feeders[0].0));
+        way.is_piece |= matches!(node.op, Op::Each { .. }) && !wiring.is_files(wiring.wire_of(reading.0, reading.1));
+        (way.may_join || !way.is_piece).then_some(())?;
         way.is_in_item |= matches!(node.op, Op::Each { .. });
         way.is_away |= enters;
         changes.push(Change::Pass(step, way.route.clone()));
@@ -126,7 +147,9 @@ fn follow(wiring: &Wiring, texts: &KnownTexts, reading: Reading, mut way: Way) -
     way.distance += 1;
     let further: Vec<_> = feeders.iter().map(|&feeder| follow(wiring, texts, feeder, way.clone())).collect();
     (enters || further.iter().any(Option::is_some)).then(|| {
-        let here = |reading| vec![Change::Stage { reading, route: way.route.clone(), is_away: way.is_away }];
+        let here = |reading| {
+            vec![Change::Stage { reading, route: way.route.clone(), is_away: way.is_away, is_piece: way.is_piece }]
+        };
         changes.extend(further.into_iter().zip(feeders).flat_map(|(further, it)| further.unwrap_or_else(|| here(it))));
         changes
     })
@@ -174,7 +197,6 @@ fn feeders(wiring: &Wiring, (graph, reader): Reading) -> Option<(Vec<Reading>, S
     match (&node.op, builtin_name(node), Hidden::of(&node.op)) {
         _ if node.output_for_items().is_some() => None,
         _ if node.outputs.iter().any(|&other| other != wire.1 && is_used(wiring, (graph, other))) => None,
-        (Op::Each { .. }, ..) if !is_files => None,
         (Op::Each { .. } | Op::Scope { .. } | Op::If { .. }, ..) => {
             let results: Vec<_> = wiring.own_bodies(step)?.into_iter().map(|it| (it, Reader::Output(port))).collect();
             let is_alike = |&(body, result): &Reading| wiring.shape(wiring.wire_of(body, result)) == wiring.shape(wire);

@@ -2,11 +2,13 @@
 //!
 //! No attempt ever adds to another's upload, so none can overwrite another's parts.
 
+use super::joining::{self, JoinedPiece};
 use crate::error::{Result, fail};
+use crate::prefix::Prefix;
 use crate::remote::batch::Staged;
 use crate::remote::leftovers::id_key;
 use crate::remote::metadata::{describe, new_stamp};
-use crate::remote::part::{PARTS_MAX, Part};
+use crate::remote::part::{PART_BYTES_MIN, PARTS_MAX, Part};
 use crate::remote::registrar::{Question, ask};
 use crate::remote::wait;
 use crate::store::Store;
@@ -14,7 +16,7 @@ use bytes::Bytes;
 use offshoot_graph::{FileHeader, FileKind};
 use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_s3::{ErrorKind, Metadata, Object, Task, Upload};
-use offshoot_treatment::{Fault, Memory, Start};
+use offshoot_treatment::{Fault, Memory};
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -24,7 +26,7 @@ const PARTS_AHEAD: u64 = 4;
 
 pub struct Sender {
     store: Arc<Store>,
-    run_id: u64,
+    pub run_id: u64,
     buffer_bytes_max: u64,
     scratch: PathBuf,
     /// Until they are taken.
@@ -34,6 +36,8 @@ pub struct Sender {
     parts: usize,
     filling: Option<Part>,
     requests: VecDeque<Request>,
+    /// Those of the last file, whose parts are left out until it has ended.
+    pieces: Vec<JoinedPiece>,
 }
 
 struct File {
@@ -57,17 +61,18 @@ enum Sent {
 }
 
 impl Sender {
-    pub fn new(store: &Arc<Store>, start: &Start) -> Result<Self> {
+    pub fn new(store: &Arc<Store>, buffer_bytes_max: usize, scratch: &Path) -> Result<Self> {
         Ok(Self {
             store: store.clone(),
             run_id: wait(ask(store.clone(), Question::RunId))?,
-            buffer_bytes_max: start.value_bytes_max as u64,
-            scratch: start.scratch.into(),
+            buffer_bytes_max: buffer_bytes_max as u64,
+            scratch: scratch.into(),
             files: Vec::new(),
             open: None,
             parts: 0,
             filling: None,
             requests: VecDeque::new(),
+            pieces: Vec::new(),
         })
     }
 
@@ -111,6 +116,42 @@ impl Sender {
             }
         }
         Ok(())
+    }
+
+    /// Adds what a step has staged apart.
+    pub fn add_piece(&mut self, step: u64, hash: &[u8; 32], content: Prefix) -> Result<()> {
+        if let Some(mut part) = self.filling.take_if(|part| part.len >= PART_BYTES_MIN) {
+            // One that isn't full would be taken for the last.
+            part.capacity = part.len;
+            self.send(part)?;
+        }
+        let (mut short, run_id) = (self.filling.take(), self.run_id);
+        short.iter_mut().try_for_each(|part| part.shed(&self.scratch))?;
+        let File { object, staged, .. } = self.open_file()?;
+        staged.content = staged.content.joined(content);
+        let (hidden, token) = (joining::hidden_object(object, run_id, step)?, joining::token_of(hash));
+        let piece = JoinedPiece { hidden, token, len: content.len, first_part: self.parts, short };
+        self.parts += piece.parts();
+        self.pieces.push(piece);
+        if self.parts <= PARTS_MAX { Ok(()) } else { self.too_large() }
+    }
+
+    fn too_large<T>(&mut self) -> Result<T> {
+        Err(Fault::OverLimit(format!("`{}` is over 5 TiB", self.open_file()?.object)))
+    }
+
+    /// Follows `close`.
+    pub fn join_pieces(&mut self) -> Result<()> {
+        self.await_closed()?;
+        let (pieces, store) = (std::mem::take(&mut self.pieces), &self.store);
+        let Some(File { object, staged, .. }) = self.files.last_mut().filter(|_| !pieces.is_empty()) else {
+            return Ok(());
+        };
+        if staged.id.is_empty() {
+            staged.id = wait(begin(store.clone(), object.clone(), describe(&staged.stamp, None)))?.id;
+        }
+        let whole = Upload { object: object.clone(), id: staged.id.clone() };
+        wait(joining::join(store, pieces, &whole, &mut staged.parts, &self.scratch))
     }
 
     /// Closes the open file, which has been given nothing. `find` gets its object and metadata, and gives its upload.
@@ -168,7 +209,7 @@ impl Sender {
         match self.filling.take() {
             Some(part) => Ok(part),
             None if self.parts < PARTS_MAX => Part::new(self.parts, self.buffer_bytes_max, &self.scratch),
-            None => Err(Fault::OverLimit(format!("`{}` is over 5 TiB", self.open_file()?.object))),
+            None => self.too_large(),
         }
     }
 

@@ -26,7 +26,7 @@ use std::time::Instant;
 /// Staging takes a request more, which a shorter body isn't worth.
 const STAGED_BYTES_MIN: usize = 16 << 10;
 /// A body that is sent along is cut in records of this size.
-const RECORD_BYTES: usize = 256 << 10;
+pub(super) const RECORD_BYTES: usize = 256 << 10;
 /// Earlier files don't wait for more of a body than this.
 const AWAITED_BYTES_MAX: u64 = 1 << 20;
 
@@ -37,7 +37,7 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     if is_away {
         // Later, what it had taken would have to be made again for the root.
         let sink = reach::try_writing(store, &start.args[0].to_text(), destination.is_tree(has_files))?;
-        sender = Some((sink, Sender::new(store, &start)?));
+        sender = Some((sink, Sender::new(store, start.value_bytes_max, start.scratch)?));
     }
     let is_sent_along = decode_state(start.state)?.unwrap_or(false);
     Ok(Box::new(Stager {
@@ -202,10 +202,15 @@ impl Stager {
 
     fn give_up(&self, fault: Fault) -> Fault {
         let Some((sink, _)) = &self.sender else { return fault };
-        match super::try_again(self.step, 0, sink, fault) {
-            Fault::StaleState => Fault::StaleState,
-            fault => reach::give_up(&self.store, sink, fault),
-        }
+        give_up(&self.store, self.step, sink, fault)
+    }
+}
+
+/// What a step that stages for `sink` reports for a fault.
+pub(super) fn give_up(store: &Store, step: u64, sink: &Object, fault: Fault) -> Fault {
+    match super::try_again(step, 0, sink, fault) {
+        Fault::StaleState => Fault::StaleState,
+        fault => reach::give_up(store, sink, fault),
     }
 }
 
