@@ -78,6 +78,7 @@ impl Engine {
     pub fn root(setup: Setup, run: Run, now: Time) -> Result<Self, String> {
         let ((coordinator, checkpoints), me) = (Coordinator::new(&setup, run, now)?, setup.me);
         let mut engine = Self::new(setup, me, Plans::clone(coordinator.plans()), checkpoints, now);
+        engine.execution.placement_mut().share_grants(coordinator.grants());
         engine.coordinator = Some(Box::new(coordinator));
         engine.execution.placement_mut().beat(false);
         engine.route();
@@ -87,6 +88,11 @@ impl Engine {
     /// On the root of a run in which a `try` looks for a source, what tells which sinks depend on that.
     pub fn dependence(&self) -> Option<crate::Dependence> {
         crate::Dependence::new(self.coordinator.as_ref()?.plans())
+    }
+
+    /// Only the root has one.
+    pub fn grantor(&self) -> Option<crate::Grantor> {
+        self.execution.placement().grantor()
     }
 
     pub fn child(setup: Setup, root: Peer, now: Time) -> Self {
@@ -125,6 +131,7 @@ impl Engine {
         // An engine that wakes after its lease does nothing at all, not even what it had decided on before.
         if matches!(self.life, Life::Running | Life::Failed) && self.now >= self.execution.placement().own_expiry() {
             self.actions.clear();
+            self.tell_root(ToRoot::Lapsed);
             self.exit(Some("its lease ran out".into()));
         }
         if self.life == Life::Over {

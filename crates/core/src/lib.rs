@@ -19,6 +19,7 @@
 mod budget;
 mod checkpoints;
 mod coordinator;
+mod deadlines;
 mod engine;
 mod execution;
 mod grace;
@@ -35,6 +36,7 @@ pub use checkpoints::Digests;
 pub use engine::{Engine, Mask, Run, Secrets, Setup};
 pub use io::*;
 pub use offshoot_fleet::EngineId;
+pub use placement::Grantor;
 pub use plan::Dependence;
 pub use recorder::{Clip, DORMANCY_MAX, Recorder, RecorderAction, TapeLimits};
 pub use wire::Message;

@@ -177,7 +177,8 @@ impl Child<'_> {
         let (sender, root) = (driver.clone(), bootstrap.root);
         store.connect_to_root(move |message| sender.send_to_store(root, message));
         *self.folder_line.lock() = Some(questions::folder_line(driver, Some(root), Some(Shortcut::new(store.clone()))));
-        let (network, me) = bootstrap.membership.join(&self.runtime, driver, engine, self.ticket.listen, Some(root))?;
+        let (network, me) =
+            bootstrap.membership.join((&self.runtime, None), driver, engine, self.ticket.listen, Some(root))?;
         let base = bootstrap.slots.as_deref().or(self.ticket.scratch.parent().filter(|above| above.parent().is_some()));
         crate::blobs::connect((&self.runtime, driver, runner), &bootstrap, me, base, store.clone());
         let setup = Setup {

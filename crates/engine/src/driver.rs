@@ -12,13 +12,14 @@ use crate::workers::{Task, Workers};
 use crate::{commands, network};
 use bytes::Bytes;
 use offshoot_commands::Runner;
-use offshoot_core::{Action, Digests, Engine, Input, Message, Outcome, Peer, Reply, Request, Time};
+use offshoot_core::{Action, Digests, Engine, EngineId, Grantor, Input, Message, Outcome, Peer, Reply, Request, Time};
 use offshoot_graph::{CommandEvent, Piece};
 use offshoot_link::{Network, Receiver};
 use offshoot_storage::Store;
 use offshoot_treatment::Fault;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::oneshot;
@@ -52,6 +53,9 @@ pub struct Driver(Arc<Shared>);
 struct Shared {
     /// Inputs that come before the core is here wait for it.
     state: OnceLock<Mutex<State>>,
+    /// The root's.
+    grantor: Mutex<Option<Grantor>>,
+    has_ended: AtomicBool,
     alarm: Condvar,
     workers: Workers,
     spool: Spool,
@@ -75,6 +79,8 @@ impl Driver {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self(Arc::new(Shared {
             state: OnceLock::new(),
+            grantor: Mutex::default(),
+            has_ended: AtomicBool::new(false),
             alarm: Condvar::new(),
             workers: Workers::new(cores.max(EAGER_WORKERS_MIN)),
             squeezes: Mutex::default(),
@@ -88,6 +94,7 @@ impl Driver {
 
     /// Keeps the core's time on this thread until its last action. Later inputs are dropped.
     pub fn run(&self, wiring: Wiring) -> (Ending, Wiring) {
+        *self.0.grantor.lock() = wiring.core.grantor();
         let state = State {
             wiring: Some(wiring),
             ending: None,
@@ -102,6 +109,8 @@ impl Driver {
             loop {
                 if let Some(ending) = state.ending.take() {
                     let wiring = state.wiring.take().expect("the core ends once");
+                    self.0.grantor.lock().take();
+                    self.0.has_ended.store(true, SeqCst);
                     drop(state);
                     self.0.spool.close();
                     return (ending, wiring);
@@ -176,6 +185,7 @@ impl Driver {
 
     /// Stops the core where it stands.
     pub fn abandon(&self, orphaned: Option<String>) {
+        self.0.grantor.lock().take();
         self.0.state.wait().lock().ending.get_or_insert(Ending::Exit { orphaned, last_word: None });
         self.0.alarm.notify_one();
     }
@@ -186,7 +196,12 @@ impl Driver {
     }
 
     pub fn has_ended(&self) -> bool {
-        self.0.state.wait().lock().wiring.is_none()
+        self.0.has_ended.load(SeqCst)
+    }
+
+    /// Root only. It doesn't wait for the core.
+    pub fn grant(&self, engine: EngineId, ask: &Message) -> Option<Message> {
+        self.0.grantor.lock().as_ref()?.answer(offshoot_os::now(), engine, ask)
     }
 
     /// Root only. The answer never comes if the run ends first.

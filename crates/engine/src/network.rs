@@ -50,10 +50,10 @@ pub struct Bootstrap {
 }
 
 impl Membership {
-    /// Listens on `listen`, if given. `root` is `None` on the root itself.
+    /// Listens on `listen`, if given. `root` is `None` on the root itself, which alone has a runtime for leases.
     pub fn join(
         &self,
-        runtime: &Handle,
+        (runtime, for_leases): (&Handle, Option<&Handle>),
         driver: &Driver,
         id: EngineId,
         listen: Option<IpAddr>,
@@ -71,6 +71,7 @@ impl Membership {
             silence: self.settings.lease / 4,
             relay: root.map(link_peer),
             memory_bytes: self.memory_bytes,
+            urgent_runtime: for_leases.cloned(),
             version: crate::version::version()?,
             ..Options::default()
         };
@@ -201,6 +202,13 @@ impl Receiver for Driver {
             }
         }
         self.hand_in(inputs);
+    }
+
+    fn answer(&self, from: offshoot_link::Peer, message: Bytes) -> Option<Vec<Bytes>> {
+        let ask = Message::decode(message.slice_ref(message.strip_suffix(&[FOR_CORE])?))?;
+        let mut parts = self.grant(from.id, &ask)?.encode();
+        parts.push(Bytes::from_static(&[FOR_CORE]));
+        Some(parts)
     }
 
     fn refused(&self, peer: EngineId, why: String) {

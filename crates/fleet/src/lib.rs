@@ -4,12 +4,14 @@
 //! here does I/O, reads a clock or iterates in hash order.
 
 mod broker;
+mod counted;
 mod forecast;
 mod messages;
 mod past;
 mod policy;
 
 pub use broker::Broker;
+pub use counted::{Counted, looks};
 pub use forecast::{Forecast, forecast};
 pub use messages::{
     Backlog, DORMANCY_MAX, Decision, DormancyOrder, EngineId, Milestone, Notice, Order, Priority, RunnerId, Want,

@@ -60,6 +60,11 @@ pub trait Receiver: Send + Sync {
     /// Messages that were read together. Each is the only owner of an allocation of its own size.
     fn receive(&self, from: Peer, messages: Vec<Bytes>);
 
+    /// Takes a message on [`Options::urgent_runtime`], and gives the urgent message to send back. It must never wait.
+    fn answer(&self, _from: Peer, _message: Bytes) -> Option<Vec<Bytes>> {
+        None
+    }
+
     /// The peer can't be talked to, or a message can't be sent to it, and waiting won't help.
     fn refused(&self, peer: u64, why: String);
 

@@ -26,7 +26,8 @@ impl Network {
         options: Options,
         receiver: Arc<dyn Receiver>,
     ) -> io::Result<Network> {
-        let _in_runtime = runtime.enter();
+        let accepting = options.urgent_runtime.as_ref().unwrap_or(&runtime).clone();
+        let _in_runtime = accepting.enter();
         let listener = options.listen.map(offshoot_os::listen).transpose()?;
         let mut address = match &listener {
             Some(listener) => listener.local_addr()?,
@@ -40,7 +41,7 @@ impl Network {
 
         let hub = Arc::new(Hub::new(runtime.clone(), keys, Peer { id, address }, options, receiver)?);
         if let Some(listener) = listener {
-            hub.spawn(driver::accept_all(hub.clone(), listener));
+            hub.spawn_on(&accepting, driver::accept_all(hub.clone(), listener));
         }
         if let Some(relay) = hub.relay() {
             hub.with_contact(relay, |contact| contact.wake(&hub, CONTROL));
@@ -62,13 +63,7 @@ impl Network {
         if to.id == self.hub.local.id {
             return self.refuse(to, "an engine can't send to itself".to_owned());
         }
-        self.hub.with_contact(to, |contact| {
-            let mut state = contact.lock();
-            state.peer = to;
-            let pipe = state.session.push(Instant::now(), class, message);
-            drop(state);
-            contact.wake(&self.hub, pipe);
-        });
+        self.hub.send(to, class, message);
     }
 
     /// Gives [`TrafficClass::Urgent`] a connection of its own, unless it has had one. Until then it is
@@ -87,8 +82,7 @@ impl Network {
 
     /// Whether messages for this peer, or for the relay, have long got nowhere by any way.
     pub fn is_cut_off_from(&self, peer: u64) -> bool {
-        let peers = [peer].into_iter().chain(self.hub.relay().map(|relay| relay.id));
-        peers.filter_map(|peer| self.hub.contact(peer)).any(|contact| contact.lock().session.is_stuck(Instant::now()))
+        self.hub.is_cut_off_from(peer)
     }
 
     /// Drops what is queued for the peer and closes its connections. `Control` messages get a moment to leave first.

@@ -21,6 +21,9 @@ pub struct Options {
     pub tunnels_max: u64,
     /// The engine's memory limit, which sizes buffers and limits the threads for busy connections.
     pub memory_bytes: u64,
+    /// Where to accept connections and to carry [`crate::TrafficClass::Urgent`], so that neither waits for a receiver
+    /// that holds up the network's own runtime. Urgent messages that come there go to [`crate::Receiver::answer`].
+    pub urgent_runtime: Option<tokio::runtime::Handle>,
     /// The product's version. Peers of any other are refused.
     pub version: String,
 }
@@ -34,6 +37,7 @@ impl Default for Options {
             relay: None,
             tunnels_max: u64::MAX,
             memory_bytes: 256 << 20,
+            urgent_runtime: None,
             version: env!("CARGO_PKG_VERSION").to_owned(),
         }
     }

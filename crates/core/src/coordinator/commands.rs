@@ -60,7 +60,7 @@ impl Coordinator {
         let Some(RunningCommand { name, attempt, since, is_remembered }) = self.commands.remove(&(engine, id)) else {
             return;
         };
-        if self.departing.contains_key(&engine) {
+        if self.departing.contains(engine) {
             self.last_words.insert((engine, id), attempt);
         }
         if is_remembered {

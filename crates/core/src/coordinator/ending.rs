@@ -233,6 +233,7 @@ impl Coordinator {
 
     fn shut_down(&mut self, outcome: Outcome) {
         self.stage = Stage::Over;
+        Vec::from_iter(self.members.keys().copied()).into_iter().for_each(|engine| self.stop_granting(engine));
         self.spend_all_tokens();
         self.direct(Directive::FlushCheckpoints);
         // The log is kept whole: the commands that are stopped are heard until they are gone.
@@ -249,7 +250,7 @@ impl Coordinator {
                 .into_iter()
                 .for_each(|engine| self.on_release(engine, false));
         }
-        self.departing.values_mut().for_each(|until| *until = (*until).min(self.now + patience));
+        self.departing.limit(self.now + patience);
         self.direct(Directive::StopCommands);
         self.dismiss_all();
         let (engine_seconds, bytes_redone) = (self.broker.engine_seconds(self.now), self.bytes_redone);
@@ -311,16 +312,17 @@ impl Coordinator {
 
     /// When it next stops waiting for a departing engine, if there is any.
     pub fn departure_deadline(&self) -> Option<Time> {
-        self.departing.values().copied().min()
+        self.departing.earliest()
     }
 
     pub fn abandon_late_departures(&mut self) {
-        let late = Vec::from_iter(self.departing.extract_if(.., |_, until| *until <= self.now));
-        late.into_iter().for_each(|(engine, _)| self.direct(Directive::Forget(engine)));
+        while let Some(engine) = self.departing.pop_due(self.now) {
+            self.direct(Directive::Forget(engine));
+        }
     }
 
     pub(super) fn on_commands_stopped(&mut self, engine: EngineId) {
-        if self.departing.remove(&engine).is_some() {
+        if self.departing.remove(engine).is_some() {
             self.finish_commands_on(engine, crate::CommandEnding::Stopped);
             self.direct(Directive::Forget(engine));
         }
@@ -329,7 +331,7 @@ impl Coordinator {
     /// Call it when the root has no stopped commands of its own left. Says whether it did anything.
     pub fn conclude_if_quiet(&mut self) -> bool {
         let Stage::Stopping { main, concluding: concluding @ None, .. } = &mut self.stage else { return false };
-        if !self.departing.is_empty() || self.orphans_until.is_some() || self.orphans.are_of_earlier_root() {
+        if self.departing.earliest().is_some() || self.orphans_until.is_some() || self.orphans.are_of_earlier_root() {
             return false;
         }
         let (id, succeeded) = (*concluding.insert(self.outbox.new_id()), main.status == Status::Succeeded);

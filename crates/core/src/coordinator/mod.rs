@@ -8,6 +8,7 @@ mod dormancy;
 mod ending;
 mod images;
 mod ledger;
+mod losses;
 mod once;
 mod orphans;
 mod reprieves;
@@ -16,8 +17,10 @@ mod roster;
 mod validation;
 
 use crate::checkpoints::{CheckpointStore, Path};
+use crate::deadlines::Deadlines;
 use crate::execution::Plans;
 use crate::outbox::Outbox;
+use crate::placement::Grants;
 use crate::plan::PlanId;
 use crate::wire::{Body, FromRoot, ToRoot};
 use crate::{Action, Event, MoveReason, Outcome, Peer, Run, Secrets, Settings, Setup, Time};
@@ -25,7 +28,7 @@ use bytes::Bytes;
 pub(crate) use ending::LOG_DELIVERY_MAX;
 use ending::Stage;
 use ledger::Ledger;
-use offshoot_fleet::{Broker, EngineId};
+use offshoot_fleet::{Broker, Counted, EngineId};
 use offshoot_graph::Value;
 use once::OnceCommands;
 use requests::Query;
@@ -81,14 +84,14 @@ pub(crate) struct Coordinator {
     /// The latest [`ToRoot::SpoolFull`], and when it came.
     full_spool: Option<(String, Time)>,
     /// Every engine that has arrived and hasn't been let go or given up, the root included.
-    members: BTreeMap<EngineId, Member>,
+    members: Counted<BTreeMap<EngineId, Member>>,
     /// The broker's number for each want, by its parent and the parent's number; and the other way round.
     wants: BTreeMap<(EngineId, u64), u64>,
     wanters: BTreeMap<u64, (EngineId, u64, String)>,
     /// Only for subgraphs that have been started more than once.
     attempts: BTreeMap<String, Attempts>,
-    /// How many engines each subgraph has lost, by its path. Names needn't differ.
-    losses: BTreeMap<Path, u32>,
+    losses: losses::Losses,
+    grants: Grants,
     /// How often each command has started, by a digest of its name.
     log_attempts: BTreeMap<u64, u32>,
     /// By their engine, and its number for them.
@@ -105,11 +108,11 @@ pub(crate) struct Coordinator {
     /// When the stage's time is up.
     deadline: Option<Time>,
     /// Dismissed engines that have yet to say that their commands are gone, and until when each is waited for.
-    departing: BTreeMap<EngineId, Time>,
+    departing: Deadlines<EngineId>,
     /// When the grace ends, for those of them that were drained.
-    graces: BTreeMap<EngineId, Time>,
+    graces: Deadlines<EngineId>,
     /// Engines that were silent when they were lost, and by when the orchestrator will have ended each.
-    lost_in_silence: BTreeMap<EngineId, Time>,
+    lost_in_silence: Deadlines<EngineId>,
     /// Until when engines that were given up may still run commands, if `finally` has to wait for that.
     orphans_until: Option<Time>,
     orphans: orphans::Orphans,
@@ -143,11 +146,12 @@ impl Coordinator {
             lacks_engines: false,
             lacks_gpus: false,
             full_spool: None,
-            members: BTreeMap::from([(me.id, Member::new(me, setup.pid))]),
+            members: Counted(BTreeMap::from([(me.id, Member::new(me, setup.pid))])),
             wants: BTreeMap::new(),
             wanters: BTreeMap::new(),
             attempts: BTreeMap::new(),
-            losses: BTreeMap::new(),
+            losses: losses::Losses::default(),
+            grants: Grants::default(),
             log_attempts: BTreeMap::new(),
             commands: BTreeMap::new(),
             last_words: BTreeMap::new(),
@@ -155,9 +159,9 @@ impl Coordinator {
             secrets: run.secrets,
             mask: run.mask,
             saving: None,
-            departing: BTreeMap::new(),
-            graces: BTreeMap::new(),
-            lost_in_silence: BTreeMap::new(),
+            departing: Deadlines::default(),
+            graces: Deadlines::default(),
+            lost_in_silence: Deadlines::default(),
             orphans_until: None,
             failure: None,
             orphans: orphans::Orphans::default(),
@@ -187,7 +191,16 @@ impl Coordinator {
     }
 
     pub fn set_time(&mut self, now: Time) {
-        self.now = now;
+        self.now = self.now.max(now);
+    }
+
+    pub fn grants(&self) -> Grants {
+        self.grants.clone()
+    }
+
+    /// Whatever lease the root has given the engine ends within one lease from `now`, which this may move on.
+    fn stop_granting(&mut self, engine: EngineId) {
+        self.set_time(self.grants.close(engine));
     }
 
     pub fn poll_directive(&mut self) -> Option<Directive> {
@@ -206,6 +219,7 @@ impl Coordinator {
             .chain(self.deadline)
             .chain(self.orphans_until)
             .chain(self.orphans.poll_timeout())
+            .chain(self.losses.poll_timeout())
             .chain(self.saving.as_ref().and_then(|saving| saving.lingers_until))
             .chain(self.failure.as_ref().map(|(_, until)| *until))
             .min()
@@ -215,12 +229,15 @@ impl Coordinator {
         self.broker.tick(self.now);
         self.expire_queries();
         self.expire_orphans();
+        self.announce_losses_if_due();
         self.check_deadline();
     }
 
     pub fn is_fenced_off(&self, from: Peer, body: &Body) -> bool {
-        let harmless = matches!(body, Body::ToRoot(ToRoot::Hello { .. } | ToRoot::Redone(_) | ToRoot::CommandsStopped))
-            || self.departing.contains_key(&from.id) && body.concerns_log();
+        let harmless = matches!(
+            body,
+            Body::ToRoot(ToRoot::Hello { .. } | ToRoot::Redone(_) | ToRoot::CommandsStopped | ToRoot::Lapsed)
+        ) || self.departing.contains(from.id) && body.concerns_log();
         !harmless && !self.members.contains_key(&from.id)
     }
 
@@ -259,6 +276,7 @@ impl Coordinator {
                 self.on_lost(engine, &reason, subgraphs, charged);
                 self.await_orphans(from, engine);
             }
+            ToRoot::Lapsed => self.on_lapsed(from.id),
             ToRoot::SpoolFull(subgraph) => self.full_spool = Some((subgraph, self.now)),
             ToRoot::Leaving => self.broker.leaving(self.now, from.id),
             ToRoot::Faulty { engine, reason } => self.revoke(engine, reason, true),
@@ -328,7 +346,7 @@ impl Coordinator {
         self.admit_if_saved(id);
         self.announce_if_spent(id);
         if let Some((to, receipt)) = self.receipts.remove(&id)
-            && (self.members.contains_key(&to.id) || self.departing.contains_key(&to.id))
+            && (self.members.contains_key(&to.id) || self.departing.contains(to.id))
         {
             self.tell(to, receipt);
         }

@@ -2,20 +2,19 @@
 //! Their former parents hold the next attempts until then. The engines of an earlier root can only be waited out.
 
 use super::{Coordinator, Directive};
+use crate::deadlines::Deadlines;
 use crate::wire::FromRoot;
 use crate::wire::journal::{Entry, encode};
 use crate::{EngineId, JournalOrder, Outcome, Peer, Status, Time};
-use std::collections::BTreeMap;
-
-struct Orphan {
-    /// Itself, and the engines that were above it.
-    lineage: Vec<EngineId>,
-    until: Time,
-}
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(super) struct Orphans {
-    engines: BTreeMap<EngineId, Orphan>,
+    engines: Deadlines<EngineId>,
+    /// Each one's own number, and those of the engines that were above it.
+    lineages: BTreeMap<EngineId, Vec<EngineId>>,
+    /// Each engine of a lineage, with the orphan whose it is.
+    by_ancestor: BTreeSet<(EngineId, EngineId)>,
     /// The parents that wait for [`FromRoot::Cleared`], by their former children.
     awaited: BTreeMap<EngineId, Peer>,
     /// The journal's last [`Entry::Orphans`].
@@ -32,31 +31,47 @@ impl Orphans {
 
     /// How much longer the commands of an engine that isn't on the roster may run.
     pub fn time_left(&self, engine: EngineId, now: Time) -> Time {
-        let until = self.engines.get(&engine).map(|orphan| orphan.until).max(self.earlier_until);
+        let until = self.engines.get(engine).max(self.earlier_until);
         until.map_or(Time::ZERO, |until| until.saturating_sub(now))
     }
 
     /// Says whether it was still waited for.
     pub fn prolong(&mut self, engine: EngineId, until: Time) -> bool {
-        self.engines.get_mut(&engine).map(|orphan| orphan.until = orphan.until.max(until)).is_some()
+        self.engines.get(engine).map(|before| self.engines.insert(engine, before.max(until))).is_some()
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.engines.values().map(|orphan| orphan.until).chain(self.earlier_until).min()
+        self.engines.earliest().into_iter().chain(self.earlier_until).min()
+    }
+
+    fn at_or_below(&self, engine: EngineId) -> impl Iterator<Item = EngineId> {
+        self.by_ancestor.range((engine, 0)..=(engine, EngineId::MAX)).map(|&(_, orphan)| orphan)
+    }
+
+    /// Gives its lineage.
+    fn remove(&mut self, engine: EngineId) -> Vec<EngineId> {
+        self.engines.remove(engine);
+        let lineage = self.lineages.remove(&engine).unwrap_or_default();
+        lineage.iter().for_each(|&above| _ = self.by_ancestor.remove(&(above, engine)));
+        lineage
     }
 }
 
 impl Coordinator {
     /// Call it while the engine is still on the roster.
     pub(super) fn follow_orphan(&mut self, engine: EngineId, until: Time) {
-        let lineage = std::iter::successors(Some(engine), |it| self.members.get(it)?.parent).collect();
-        self.orphans.engines.insert(engine, Orphan { lineage, until });
+        let lineage: Vec<_> = std::iter::successors(Some(engine), |it| self.members.get(it)?.parent).collect();
+        self.orphans.remove(engine);
+        self.orphans.engines.insert(engine, until);
+        self.orphans.by_ancestor.extend(lineage.iter().map(|&above| (above, engine)));
+        self.orphans.lineages.insert(engine, lineage);
     }
 
     /// Its parent has only now stopped renewing its lease, so the wait counts from here if it was given up before.
     pub(super) fn renew_orphans(&mut self, engine: EngineId) {
-        let below = self.orphans.engines.values_mut().filter(|orphan| orphan.lineage.contains(&engine));
-        below.for_each(|orphan| orphan.until = self.now + self.settings.lease);
+        for orphan in Vec::from_iter(self.orphans.at_or_below(engine)) {
+            self.orphans.engines.insert(orphan, self.now + self.settings.lease);
+        }
     }
 
     pub(super) fn await_orphans(&mut self, parent: Peer, engine: EngineId) {
@@ -66,13 +81,12 @@ impl Coordinator {
 
     /// The engine's commands are gone.
     pub(super) fn forget_orphan(&mut self, engine: EngineId) {
-        let Some(Orphan { lineage, .. }) = self.orphans.engines.remove(&engine) else { return };
-        lineage.into_iter().for_each(|above| self.answer_if_cleared(above));
+        self.orphans.remove(engine).into_iter().for_each(|above| self.answer_if_cleared(above));
     }
 
     fn answer_if_cleared(&mut self, engine: EngineId) {
         let Some(&parent) = self.orphans.awaited.get(&engine) else { return };
-        if !self.orphans.engines.values().any(|orphan| orphan.lineage.contains(&engine)) {
+        if self.orphans.at_or_below(engine).next().is_none() {
             self.orphans.awaited.remove(&engine);
             if self.members.contains_key(&parent.id) {
                 self.tell(parent, FromRoot::Cleared { engine });
@@ -81,8 +95,9 @@ impl Coordinator {
     }
 
     pub(super) fn expire_orphans(&mut self) {
-        let expired = self.orphans.engines.iter().filter(|(_, orphan)| orphan.until <= self.now);
-        Vec::from_iter(expired.map(|(&engine, _)| engine)).into_iter().for_each(|engine| self.forget_orphan(engine));
+        while let Some(engine) = self.orphans.engines.pop_due(self.now) {
+            self.forget_orphan(engine);
+        }
         if self.orphans.earlier_until.take_if(|until| *until <= self.now).is_some() {
             self.direct(Directive::LetCommandsStart);
         }

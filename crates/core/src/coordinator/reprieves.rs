@@ -10,14 +10,14 @@ use crate::{EngineId, Peer, Time};
 impl Coordinator {
     /// For a vacated engine that has just been told to stop its commands.
     pub(super) fn begin_grace(&mut self, engine: EngineId) {
-        self.graces.retain(|engine, _| self.departing.contains_key(engine));
+        while self.graces.pop_due(self.now).is_some() {}
         self.graces.insert(engine, self.now + self.settings.grace + LOG_DELIVERY_MAX);
     }
 
     pub(super) fn on_stopping(&mut self, from: Peer, sent: Time) {
-        let is_in_grace = !self.is_over() && self.graces.get(&from.id).is_some_and(|&end| self.now < end);
+        let is_in_grace = !self.is_over() && self.graces.get(from.id).is_some_and(|end| self.now < end);
         let until = self.now + self.settings.lease;
-        if is_in_grace && self.departing.contains_key(&from.id) && self.orphans.prolong(from.id, until) {
+        if is_in_grace && self.departing.contains(from.id) && self.orphans.prolong(from.id, until) {
             self.departing.insert(from.id, until);
             self.tell(from, FromRoot::Reprieve { sent });
         }

@@ -12,6 +12,7 @@ const QUERY_PATIENCE: Duration = Duration::from_secs(1);
 pub(super) struct Query {
     pub deadline: Time,
     reports: BTreeMap<EngineId, EngineReport>,
+    unanswered: usize,
     /// The subgraph to move, unless it asks for the status.
     moving: Option<String>,
 }
@@ -72,7 +73,8 @@ impl Coordinator {
                 },
             )
         });
-        self.queries.insert(query, Query { deadline, reports: reports.collect(), moving });
+        self.queries
+            .insert(query, Query { deadline, reports: reports.collect(), unanswered: self.members.len(), moving });
         let peers: Vec<Peer> = self.members.values().map(|member| member.peer).collect();
         peers.into_iter().for_each(|peer| self.tell(peer, question.clone()));
     }
@@ -80,9 +82,10 @@ impl Coordinator {
     pub(super) fn on_report(&mut self, from: EngineId, id: u64, bytes: (u64, u64), parts: Vec<Part>) {
         let Some(query) = self.queries.get_mut(&id) else { return };
         if let Some(report) = query.reports.get_mut(&from) {
+            query.unanswered -= usize::from(!report.answered);
             (report.answered, (report.buffered_bytes, report.spooled_bytes), report.parts) = (true, bytes, parts);
         }
-        if query.reports.values().all(|report| report.answered) {
+        if query.unanswered == 0 {
             self.answer_query(id);
         }
     }

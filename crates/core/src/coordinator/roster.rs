@@ -1,10 +1,10 @@
 //! The run's engines: passes wants to the broker, gives engines to parents, and counts attempts.
 
 use super::{Coordinator, Directive};
-use crate::checkpoints::{Path, without_keys};
+use crate::checkpoints::Path;
 use crate::wire::FromRoot;
 use crate::{Action, CommandEnding, Event, Outcome, Peer, Status, Time};
-use offshoot_fleet::{Decision, EngineId, Notice, Order, Past, Want};
+use offshoot_fleet::{Decision, DormancyOrder, EngineId, Notice, Order, Past, Want};
 use std::collections::BTreeSet;
 
 /// Why an engine is sent away as an orphan although nothing was lost.
@@ -136,8 +136,12 @@ impl Coordinator {
                 if let Order::Release { engine, .. } = order {
                     self.dismiss(engine, None);
                     self.spare_if_dormant(engine);
+                    self.grants.forget(engine);
                 } else if let Order::Start { .. } | Order::Dormancy(_) = order {
                     self.journal_lease();
+                }
+                if let Order::Start { engine, .. } | Order::Dormancy(DormancyOrder::Wake { engine, .. }) = order {
+                    self.grants.expect(engine);
                 }
                 self.send_order(order);
             }
@@ -176,6 +180,7 @@ impl Coordinator {
     fn assign(&mut self, id: u64, engine: EngineId) {
         let Some((parent, want, _)) = self.wanters.remove(&id) else { return self.release_engine(engine, false) };
         self.wants.remove(&(parent, want));
+        self.stop_granting(engine);
         let owner = self.members.get_mut(&parent).expect("a want goes with its parent");
         let (to, depth) = (owner.peer, owner.depth + 1);
         owner.children.insert(engine);
@@ -265,6 +270,7 @@ impl Coordinator {
 
     /// If it `is_awaited`, commands may run there that the root has not heard of, or that are still in their grace.
     pub(super) fn release_engine(&mut self, engine: EngineId, is_awaited: bool) {
+        self.stop_granting(engine);
         for engine in self.subtree(engine).into_iter().rev() {
             if is_awaited {
                 self.follow_orphan(engine, self.now + self.settings.lease);
@@ -274,7 +280,9 @@ impl Coordinator {
                 self.expect_orphans();
                 self.dismiss(engine, Some(PARENT_HAS_MOVED.into()));
             } else {
-                self.departing.extend(is_awaited.then_some((engine, self.now + self.settings.lease)));
+                if is_awaited {
+                    self.departing.insert(engine, self.now + self.settings.lease);
+                }
                 self.dismiss(engine, None);
             }
             self.broker.finished(self.now, engine);
@@ -323,6 +331,7 @@ impl Coordinator {
 
     /// Gives up an engine that is alive. It may not hear of that, and its commands then last until its lease ends.
     pub(super) fn revoke(&mut self, engine: EngineId, reason: String, charged: bool) {
+        self.stop_granting(engine);
         if self.has_commands_on(engine) {
             self.expect_orphans();
         }
@@ -331,6 +340,7 @@ impl Coordinator {
 
     /// Gives an engine up on the word of anyone but its parent, and tells its parent.
     fn give_up_for_parent(&mut self, engine: EngineId, reason: String, charged: bool) {
+        self.stop_granting(engine);
         let parent = self.parent_of(engine);
         if self.members.get(&engine).is_some_and(|member| !member.children.is_empty()) {
             self.expect_orphans();
@@ -343,7 +353,7 @@ impl Coordinator {
     }
 
     fn give_up(&mut self, engine: EngineId, reason: &str) {
-        let engines = self.subtree(engine);
+        let (engines, parent) = (self.subtree(engine), self.parent_of(engine));
         for &lost in &engines {
             if let Some(subgraph) = self.members[&lost].subgraph.clone().filter(|_| lost != engine) {
                 self.note_restart(&subgraph);
@@ -355,9 +365,7 @@ impl Coordinator {
         }
         if !engines.is_empty() {
             self.broker.lost(self.now, &engines);
-            // Any engine may be waiting for a chunk that one of them held.
-            let at_work = self.members.values().filter(|member| member.parent.is_some()).map(|member| member.peer);
-            at_work.collect::<Vec<_>>().into_iter().for_each(|to| self.tell(to, FromRoot::Gone(engines.clone())));
+            self.announce_loss(parent, engines);
         }
     }
 
@@ -377,21 +385,13 @@ impl Coordinator {
         if is_silent && self.broker.is_place_wanted(engine) {
             self.broker.write_off(engine);
         } else if is_silent {
-            self.lost_in_silence.retain(|_, ended_by| self.now < *ended_by);
+            while self.lost_in_silence.pop_due(self.now).is_some() {}
             self.lost_in_silence.insert(engine, self.now + self.settings.grace + crate::DORMANCY_MAX);
         }
         self.give_up(engine, reason);
-        for (subgraph, path) in subgraphs {
-            let most = self.settings.attempts;
-            self.note_restart(&subgraph);
-            let losses = self.losses.entry(without_keys(&path)).or_default();
-            *losses += u32::from(charged);
-            if *losses >= most {
-                let message =
-                    format!("it lost {most} engines, which is all that --attempts allows; the last: {reason}");
-                let status = if offshoot_graph::Lack::is_given_in(reason) { Status::OverLimit } else { Status::Failed };
-                return self.end_run(Outcome::of(&subgraph, status, &message));
-            }
+        subgraphs.iter().for_each(|(subgraph, _)| self.note_restart(subgraph));
+        if charged {
+            self.charge(engine, reason, subgraphs);
         }
     }
 
@@ -404,6 +404,7 @@ impl Coordinator {
     /// Takes an engine off the roster and tells it to stop.
     fn send_away(&mut self, engine: EngineId, lost: Option<String>) {
         let Some(member) = self.members.remove(&engine) else { return };
+        self.stop_granting(engine);
         member.parent.and_then(|parent| self.members.get_mut(&parent)).map(|parent| parent.children.remove(&engine));
         let wants: Vec<u64> = self.wants.range((engine, 0)..=(engine, u64::MAX)).map(|(&(_, want), _)| want).collect();
         wants.into_iter().for_each(|want| self.on_unwant(engine, want));
@@ -416,7 +417,7 @@ impl Coordinator {
             self.expect_departure(engine, parent);
         }
         let loss = lost.clone().filter(|reason| reason != PARENT_HAS_MOVED);
-        if !self.departing.contains_key(&engine) {
+        if !self.departing.contains(engine) {
             self.finish_commands_on(engine, if loss.is_some() { CommandEnding::Lost } else { CommandEnding::Stopped });
         }
         if member.subgraph.is_some() || (loss.is_some() && member.parent.is_some()) {
@@ -425,7 +426,7 @@ impl Coordinator {
                 None => Event::EngineFinished { engine },
             }));
         }
-        if self.departing.contains_key(&engine) {
+        if self.departing.contains(engine) {
             if member.is_vacated {
                 self.begin_grace(engine);
             }
@@ -446,7 +447,7 @@ impl Coordinator {
             }
         }
         // The run doesn't wait out the grace of a process that can't use it.
-        for engine in std::mem::take(&mut self.lost_in_silence).into_keys() {
+        while let Some(engine) = self.lost_in_silence.pop_due(Time::MAX) {
             self.send_order(Order::Release { engine, unused: false, silent: true });
         }
     }

@@ -57,6 +57,7 @@ impl Coordinator {
             | ToRoot::Mask { .. }
             | ToRoot::Saved { .. }
             | ToRoot::Leaving
+            | ToRoot::Lapsed
             | ToRoot::Stopping { .. }
             | ToRoot::SpoolFull(_)
             | ToRoot::Redone(_)

@@ -19,7 +19,7 @@ pub(crate) enum Supply {
 
 impl Pool {
     fn turn_holders(&self) -> impl Iterator<Item = HandOffId> {
-        self.members.values().flat_map(|member| member.lanes.values().map(|lane| lane[0]))
+        self.members.lanes().map(|(.., lane)| lane[0])
     }
 }
 
@@ -55,7 +55,7 @@ impl Placement {
         let is_flowing = |(_, it): &&(_, HandOffId)| self.hand_offs[*it].subgraph.supply == Supply::Flowing;
         if let Some(entry) = self.pools[id].early.iter().find(is_flowing).cloned() {
             self.pools[id].early.remove(&entry);
-            self.pools[id].waiting.insert(entry);
+            self.pools[id].set_waiting(entry.1, &self.hand_offs[entry.1].subgraph, true);
             self.review_pool(id);
         }
     }
@@ -65,14 +65,12 @@ impl Placement {
         if !pool.usage.is_unordered {
             return;
         }
-        let (early, others): (Vec<_>, Vec<_>) = pool.turn_holders().partition(|&it| self.is_early(it));
-        let mut unstarted = pool.waiting.iter().map(|(_, it)| *it).chain(pool.queued());
-        let is_wanted = unstarted.any(|it| !self.is_early(it));
-        drop(unstarted);
-        if pool.waiting.is_empty() && pool.free_slots() > usize::from(others.is_empty()) {
+        let are_all_early = pool.turn_holders().all(|it| self.is_early(it));
+        let is_wanted = || pool.waiting.iter().map(|(_, it)| *it).chain(pool.queued()).any(|it| !self.is_early(it));
+        if pool.waiting.is_empty() && pool.free_slots() > usize::from(are_all_early) {
             self.admit_flowing(id);
-        } else if is_wanted && others.is_empty() && pool.free_slots() == 0 {
-            let restartable = early.into_iter().filter(|&it| self.may_give_way(it));
+        } else if are_all_early && pool.free_slots() == 0 && is_wanted() {
+            let restartable = pool.turn_holders().filter(|&it| self.may_give_way(it));
             if let Some(last) = restartable.max_by_key(|&it| &self.hand_offs[it].subgraph.path) {
                 (self.hand_offs[last].move_reason, self.hand_offs[last].has_given_way) = (MoveReason::GaveWay, true);
                 self.requeue(last);
@@ -164,7 +162,7 @@ impl Placement {
             return;
         };
         self.pools[id].early.remove(&entry);
-        self.pools[id].waiting.insert(entry.clone());
+        self.pools[id].set_waiting(entry.1, &self.hand_offs[entry.1].subgraph, true);
         self.share_slot(id, entry.1);
         self.review_pool(id);
     }

@@ -282,8 +282,13 @@ impl Placement {
 
     /// The hand-offs that a child runs, without understudies.
     pub fn hand_offs_on(&self, engine: EngineId) -> Vec<HandOffId> {
-        let firsts = self.attempts.values().copied().filter(|&id| self.first_of(id) == id);
-        firsts.filter(|&id| self.delegate_of(id) == Some(engine)).collect()
+        let mut all = match self.children.get(&engine).map(|child| child.purpose) {
+            Some(Purpose::HandOff(id)) => vec![id],
+            Some(Purpose::Pool(pool)) => self.pools[pool].members[&engine].running.clone(),
+            Some(Purpose::Idle | Purpose::Holder) | None => Vec::new(),
+        };
+        all.retain(|&id| self.first_of(id) == id && self.delegate_of(id) == Some(engine));
+        all
     }
 
     pub fn is_pooled(&self, id: HandOffId) -> bool {
@@ -357,7 +362,7 @@ impl Placement {
 
     /// Gives a child up, and finds another for whatever it ran.
     pub fn lose_child(&mut self, engine: EngineId, reason: String, charged: bool) {
-        let Some(child) = self.children.remove(&engine) else { return };
+        let Some(child) = self.take_child(engine) else { return };
         let lost = match child.purpose {
             Purpose::Idle | Purpose::Holder => Vec::new(),
             Purpose::Pool(pool) => self.leave_pool(pool, engine),

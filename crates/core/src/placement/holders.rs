@@ -41,7 +41,7 @@ impl Placement {
     }
 
     fn remove_child(&mut self, engine: EngineId) {
-        self.children.remove(&engine);
+        self.take_child(engine);
         self.outbox.tell_root(ToRoot::Release { engine, is_awaited: self.has_remains_on(engine) });
         self.events.push_back(Event::Gone(engine));
     }

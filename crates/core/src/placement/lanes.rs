@@ -7,7 +7,8 @@
 //! A lane's items are in rising order, so none waits behind one that waits for it to be joined.
 
 use super::hand_offs::{Site, Stage};
-use super::pools::{Member, Pool, PoolLifetime};
+use super::members::Member;
+use super::pools::{Pool, PoolLifetime};
 use super::{Event, HandOffId, Home, Placement, PoolId, Remnant};
 use crate::wire::{Lane, ToDelegate};
 use crate::{EngineId, MoveReason, Time};
@@ -37,19 +38,18 @@ impl Pool {
         (QUEUED_WORK.div_duration_f64(turn) as usize).clamp(least, DEPTH_MAX)
     }
 
+    /// Call it when its slots or its depth may have changed.
+    pub(super) fn limit_members(&mut self) {
+        self.members.set_limits(self.usage.slots, self.usage.slots.saturating_mul(self.depth() * RETURNING_DEPTHS));
+    }
+
     pub(super) fn lanes_in_use(&self) -> usize {
-        self.lanes_by_engine().sum()
+        self.members.totals().lanes
     }
 
-    fn lanes_by_engine(&self) -> impl Iterator<Item = usize> {
-        // An understudy on a reserve has the place of its silent first attempt.
-        self.members.values().filter(|member| member.reserve_for.is_none()).map(|member| member.lanes.len())
-    }
-
-    /// Engines that are leaving count against its size for as long as commands run there. A shared slot counts once.
+    /// Engines that are leaving count against its size for as long as commands run there.
     pub(super) fn has_room_for_lane(&self) -> bool {
-        let slots_in_use: usize = self.lanes_by_engine().map(|lanes| lanes.min(self.usage.slots)).sum();
-        slots_in_use < self.usage.size.saturating_mul(self.usage.slots)
+        self.members.totals().used_slots < self.usage.size.saturating_mul(self.usage.slots)
     }
 
     /// How many more items may have a turn at once.
@@ -60,14 +60,6 @@ impl Pool {
         if self.usage.keeps_width { self.usage.width.saturating_sub(self.lanes_in_use()) } else { usize::MAX }
     }
 
-    /// Results that can't leave would fill the engine's disk.
-    pub(super) fn takes_no_items(&self, member: &Member) -> bool {
-        let returning = member.running.len() - member.lanes.values().map(Vec::len).sum::<usize>();
-        member.accuser.is_some()
-            || member.is_silent
-            || returning >= self.usage.slots.saturating_mul(self.depth() * RETURNING_DEPTHS)
-    }
-
     pub(super) fn queued(&self) -> impl Iterator<Item = HandOffId> {
         self.members.values().flat_map(Member::queued)
     }
@@ -76,14 +68,8 @@ impl Pool {
     fn wants_item(&self) -> bool {
         let (usage, lanes) = (&self.usage, self.lanes_in_use());
         let lanes_max = usage.width.min(usage.size.saturating_mul(usage.slots));
-        let unstarted = self.waiting.len() + self.queued().count();
+        let unstarted = self.waiting.len() + self.members.totals().queued;
         usage.keeps_width && !self.is_mixed && lanes + unstarted < lanes_max.saturating_add(lanes * self.depth())
-    }
-}
-
-impl Member {
-    pub(super) fn queued(&self) -> impl Iterator<Item = HandOffId> {
-        self.lanes.values().flat_map(|lane| lane[1..].iter().copied())
     }
 }
 
@@ -93,7 +79,7 @@ impl Placement {
     pub fn items_kept_to_width(&self, each: u64) -> usize {
         let pools =
             self.pools.values().filter(|pool| pool.usage.lifetime == PoolLifetime::Each { each, innermost: true });
-        pools.filter(|pool| pool.wants_item()).map(|pool| pool.running().count() + pool.waiting.len()).sum()
+        pools.filter(|pool| pool.wants_item()).map(|pool| pool.members.totals().running + pool.waiting.len()).sum()
     }
 
     /// Whether its pool keeps its commands, and any duplicate's, to the width of its `each`.
@@ -125,12 +111,17 @@ impl Placement {
     /// Starts the hand-off, which was waiting, at the end of a lane.
     pub(super) fn enter_lane(&mut self, id: PoolId, hand_off: HandOffId, engine: EngineId, lane: u64) {
         let pool = &mut self.pools[id];
-        pool.waiting.remove(&(self.hand_offs[hand_off].subgraph.items.clone(), hand_off));
-        let member = pool.members.get_mut(&engine).expect("it is a member");
-        member.running.push(hand_off);
-        member.lanes.entry(lane).or_default().push(hand_off);
-        (member.used, pool.placed_at) = (pool.items, self.now);
-        let is_queued = member.lanes[&lane].len() > 1;
+        let (user, used) = (&self.hand_offs[hand_off].subgraph, pool.items);
+        pool.set_waiting(hand_off, user, false);
+        pool.has_racers |= user.may_race && user.runs_commands;
+        pool.placed_at = self.now;
+        pool.members.edit(engine, |member| {
+            member.running.push(hand_off);
+            member.understudies += usize::from(self.hand_offs[hand_off].understudy.is_some());
+            member.used = used;
+        });
+        let items_of = |it| self.hand_offs[it].subgraph.items.clone();
+        let is_queued = pool.members.edit_lane((engine, lane), items_of, |lane| lane.push(hand_off)) != Some(hand_off);
         let entry = &mut self.hand_offs[hand_off];
         (entry.lane, entry.is_queued, entry.recall) = (Some(lane), is_queued, Recall::No);
         self.start_attempt(hand_off, self.children[&engine].peer);
@@ -138,12 +129,12 @@ impl Placement {
 
     pub(super) fn leave_lane(&mut self, id: PoolId, engine: EngineId, hand_off: HandOffId) {
         let Some(number) = self.hand_offs[hand_off].lane.take() else { return };
-        let lanes = &mut self.pools[id].members.get_mut(&engine).expect("it is a member").lanes;
-        let lane = lanes.get_mut(&number).expect("it is in a lane");
-        lane.retain(|&other| other != hand_off);
-        match lane.first() {
-            Some(&next) => self.note_turn(next),
-            None => drop(lanes.remove(&number)),
+        let (pool, items_of) = (&mut self.pools[id], |it| self.hand_offs[it].subgraph.items.clone());
+        pool.recalled.remove(&hand_off);
+        if let Some(next) = pool.members.edit_lane((engine, number), items_of, |lane| lane.retain(|&it| it != hand_off))
+        {
+            pool.recalled.remove(&next);
+            self.note_turn(next);
         }
         self.review_pool(id);
     }
@@ -162,6 +153,7 @@ impl Placement {
         self.pools[pool].round_trip = self.pools[pool].round_trip.into_iter().chain(round_trip).min();
         let usual = &mut self.pools[pool].turn_length;
         *usual = Some(usual.map_or(length, |usual| usual / 2 + length / 2));
+        self.pools[pool].limit_members();
         self.note_turn(id);
         self.on_succeeded(id);
         self.leave_lane(pool, engine, id);
@@ -208,55 +200,69 @@ impl Placement {
             return None;
         }
         // A lane that shares a slot would last for as long as items were queued in it.
-        let is_open = |member: &Member| !pool.takes_no_items(member) && member.lanes.len() <= pool.usage.slots;
-        let members = pool.staying().filter(|(_, member)| is_open(member));
-        let lanes = members.flat_map(|(&engine, member)| member.lanes.iter().map(move |lane| (engine, lane)));
-        let open = lanes.filter(|(_, (_, lane))| {
+        let is_open =
+            |it: &Member| it.is_staying() && !pool.members.takes_no_items(it) && it.lanes.len() <= pool.usage.slots;
+        let depth = pool.depth();
+        let mut lanes = pool.members.lanes().take_while(|(.., lane)| lane.len() <= depth);
+        let open = lanes.find(|(engine, _, lane)| {
             let last = lane[lane.len() - 1];
-            lane.len() <= pool.depth()
+            is_open(&pool.members[engine])
                 && self.shares_lane(last)
                 && !self.is_early(last)
                 && (hand_off.subgraph.leaders.is_empty() || !self.hand_offs[lane[0]].subgraph.is_unending)
                 && items_of(last) < items_of(id)
         });
-        open.min_by_key(|(_, (_, lane))| (lane.len(), items_of(lane[0]))).map(|(engine, (&number, _))| (engine, number))
+        open.map(|(engine, number, _)| (engine, number))
     }
 
     /// Asks for queued items back: all on an engine that is leaving, and one for each slot that has nothing to do.
     pub(super) fn recall_queued(&mut self, id: PoolId) {
         let pool = &self.pools[id];
-        let leaving = pool.members.values().filter(|member| member.leaving);
+        let leaving = pool.members.unusual().map(|(_, member)| member).filter(|member| member.leaving);
         // The last first, so that the turn can't pass over one.
         let stranded: Vec<HandOffId> = leaving.flat_map(Member::queued).collect();
         stranded.into_iter().rev().for_each(|hand_off| self.recall(hand_off));
-        let suspects = self.pools[id].members.values().filter(|member| member.accuser.is_some() || member.is_retiring);
-        for hand_off in suspects.flat_map(Member::queued).collect::<Vec<_>>().into_iter().rev() {
+        let suspects = self.pools[id].members.unusual().filter(|(_, it)| it.accuser.is_some() || it.is_retiring);
+        for hand_off in suspects.flat_map(|(_, member)| member.queued()).collect::<Vec<_>>().into_iter().rev() {
             self.consider_recall(hand_off);
         }
         let pool = &self.pools[id];
         let idle = pool.free_slots().min(pool.spare_width());
-        for _ in self.recalls(pool) + pool.waiting.len()..idle {
-            let pool = &self.pools[id];
-            let lanes = pool.members.values().flat_map(|member| member.lanes.values());
-            let lasts = lanes.filter_map(|lane| {
-                let (at, &last) =
-                    lane.iter().enumerate().skip(1).rfind(|(_, it)| self.hand_offs[**it].recall == Recall::No)?;
-                pool.free_member(&self.hand_offs[last]).map(|_| (at, last))
-            });
-            let Some((_, hand_off)) = lasts.max_by_key(|&(at, _)| at) else { return };
-            self.consider_recall(hand_off);
-        }
+        // Those furthest from their turns come first.
+        let longest = pool.members.lanes().next_back().map_or(0, |(.., lane)| lane.len());
+        let queued =
+            (1..longest).rev().flat_map(|at| pool.members.lanes().rev().map_while(move |(.., lane)| lane.get(at)));
+        let may_move = |&&it: &&HandOffId| {
+            self.hand_offs[it].recall == Recall::No && pool.free_member(&self.hand_offs[it]).is_some()
+        };
+        let count = idle.saturating_sub(pool.recalled.len() + pool.waiting.len());
+        Vec::from_iter(queued.filter(may_move).take(count).copied())
+            .into_iter()
+            .for_each(|it| self.consider_recall(it));
     }
 
     fn consider_recall(&mut self, id: HandOffId) {
         if self.hand_offs[id].recall == Recall::No {
-            self.hand_offs[id].recall = Recall::Asked;
+            self.set_recall(id, Recall::Asked);
             self.events.push_back(Event::MayRecall(id));
         }
     }
 
+    /// Gives what it was before.
+    fn set_recall(&mut self, id: HandOffId, recall: Recall) -> Recall {
+        let hand_off = &self.hand_offs[id];
+        if let (&Home::Pool(pool), Some(lane), Some(engine)) = (&hand_off.home, hand_off.lane, self.delegate_of(id)) {
+            let pool = &mut self.pools[pool];
+            match recall == Recall::Asked && pool.members[&engine].lanes[&lane][0] != id {
+                true => pool.recalled.insert(id),
+                false => pool.recalled.remove(&id),
+            };
+        }
+        std::mem::replace(&mut self.hand_offs[id].recall, recall)
+    }
+
     pub fn answer_recall(&mut self, id: HandOffId, has_inputs: bool) {
-        self.hand_offs[id].recall = if has_inputs { Recall::No } else { Recall::TooLate };
+        self.set_recall(id, if has_inputs { Recall::No } else { Recall::TooLate });
         match self.hand_offs[id].home {
             _ if has_inputs => self.recall(id),
             Home::Pool(pool) => self.review_pool(pool),
@@ -268,16 +274,11 @@ impl Placement {
         self.hand_offs[id].is_queued
     }
 
-    /// How many are unanswered.
-    fn recalls(&self, pool: &Pool) -> usize {
-        pool.queued().filter(|&id| self.hand_offs[id].recall == Recall::Asked).count()
-    }
-
     /// Only the delegate knows whether its turn has come meanwhile.
     pub(super) fn recall(&mut self, id: HandOffId) {
         if matches!(self.hand_offs[id].site, Site::On { stage: Stage::Unshipped, .. }) {
             self.replace_delegate(id);
-        } else if std::mem::replace(&mut self.hand_offs[id].recall, Recall::Asked) != Recall::Asked {
+        } else if self.set_recall(id, Recall::Asked) != Recall::Asked {
             self.tell_delegate(id, ToDelegate::Recall);
         }
     }

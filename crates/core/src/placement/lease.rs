@@ -3,7 +3,11 @@
 //! A child counts a grant from when it sent the ask, and its parent from when it received it, so the child always
 //! stops first. A grant never outlasts the parent's own lease, so a whole subtree stops within one lease.
 
-use crate::Time;
+use crate::wire::{Body, Lease};
+use crate::{EngineId, Message, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 /// The child's end.
 #[derive(Debug)]
@@ -29,37 +33,133 @@ impl Held {
 }
 
 /// The parent's end.
-#[derive(Debug)]
-pub(super) struct Granted {
+#[derive(Debug, Default)]
+struct Granted {
     /// When the latest ask arrived, or the child was adopted.
     heard: Time,
     /// When the child says that it sent that ask, and the most that it has been granted for it.
     ask: Option<(Time, Time)>,
+    /// Whether it may be granted more.
+    is_open: bool,
+    /// Whether an ask that only the [`Grantor`] has seen told of progress.
+    has_worked: bool,
 }
 
-impl Granted {
-    pub fn new(now: Time) -> Self {
-        Self { heard: now, ask: None }
+#[derive(Debug, Default)]
+struct Book {
+    leases: BTreeMap<EngineId, Granted>,
+    /// The children, by `heard`. An engine that has yet to greet the root isn't one.
+    children: BTreeSet<(Time, EngineId)>,
+}
+
+impl Book {
+    /// Asks may come twice, and in any order. Says whether this one is news.
+    fn on_ask(&mut self, engine: EngineId, now: Time, sent: Time) -> bool {
+        let is_news = |it: &&mut Granted| it.is_open && it.ask.is_none_or(|(latest, _)| latest < sent);
+        let Some(granted) = self.leases.get_mut(&engine).filter(is_news) else { return false };
+        let is_child = self.children.remove(&(granted.heard, engine));
+        (granted.heard, granted.ask) = (granted.heard.max(now), Some((sent, Time::ZERO)));
+        self.children.extend(is_child.then_some((granted.heard, engine)));
+        true
     }
 
-    /// Asks may come twice, and in any order.
-    pub fn on_ask(&mut self, now: Time, sent: Time) {
-        if self.ask.is_none_or(|(latest, _)| latest < sent) {
-            (self.heard, self.ask) = (now, Some((sent, Time::ZERO)));
+    fn answer(&mut self, engine: EngineId, lease: Time, own_expiry: Time) -> Option<Lease> {
+        let granted = self.leases.get_mut(&engine).filter(|it| it.is_open)?;
+        let length = lease.min(own_expiry.saturating_sub(granted.heard));
+        let (sent, most) = granted.ask.as_mut().filter(|(_, most)| *most < length)?;
+        *most = length;
+        Some(Lease::Grant { sent: *sent, length })
+    }
+}
+
+/// The parent's ends of all its leases. A [`Grantor`] shares them, so any may be renewed between two calls, and at a
+/// time that the core has yet to hear of.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Grants(Arc<Mutex<Book>>);
+
+impl Grants {
+    fn book(&self) -> MutexGuard<'_, Book> {
+        self.0.lock().expect("nothing panics under it")
+    }
+
+    /// The engine has been ordered, and may ask before the core gets to its greeting.
+    pub fn expect(&self, engine: EngineId) {
+        self.book().leases.entry(engine).or_insert(Granted { is_open: true, ..Granted::default() });
+    }
+
+    pub(super) fn adopt(&self, engine: EngineId, now: Time) {
+        let mut book = self.book();
+        let before = book.leases.get(&engine).map_or(now, |it| it.heard);
+        book.children.remove(&(before, engine));
+        book.children.insert((before.max(now), engine));
+        book.leases.insert(engine, Granted { heard: before.max(now), is_open: true, ..Granted::default() });
+    }
+
+    /// Grants it no more. Gives the time from which its last lease counts.
+    pub fn close(&self, engine: EngineId) -> Time {
+        self.book().leases.get_mut(&engine).map_or(Time::ZERO, |granted| {
+            granted.is_open = false;
+            granted.heard
+        })
+    }
+
+    /// It is a child no longer.
+    pub(super) fn disown(&self, engine: EngineId) {
+        let heard = self.close(engine);
+        self.book().children.remove(&(heard, engine));
+    }
+
+    pub fn forget(&self, engine: EngineId) {
+        self.disown(engine);
+        self.book().leases.remove(&engine);
+    }
+
+    pub(super) fn on_ask(&self, engine: EngineId, now: Time, sent: Time) {
+        let mut book = self.book();
+        book.on_ask(engine, now, sent);
+        book.leases.entry(engine).and_modify(|it| it.has_worked &= it.ask.is_some_and(|(latest, _)| sent < latest));
+    }
+
+    /// The answer to the latest ask, if that is more than the child already has.
+    pub(super) fn answer(&self, engine: EngineId, lease: Time, own_expiry: Time) -> Option<Lease> {
+        self.book().answer(engine, lease, own_expiry)
+    }
+
+    pub(super) fn take_progress(&self, engine: EngineId) -> bool {
+        self.book().leases.get_mut(&engine).is_some_and(|it| std::mem::take(&mut it.has_worked))
+    }
+
+    /// The child that follows this one, or the first, in the order in which they were last heard.
+    pub(super) fn heard_after(&self, last: Option<(Time, EngineId)>) -> Option<(Time, EngineId)> {
+        self.book().children.range((last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)).next().copied()
+    }
+
+    /// Disowns a child that has certainly stopped, if there is one.
+    pub(super) fn take_expired(&self, now: Time, lease: Time) -> Option<EngineId> {
+        let mut book = self.book();
+        let &(_, engine) = book.children.first().filter(|(heard, _)| *heard + lease <= now)?;
+        book.children.pop_first();
+        book.leases.entry(engine).and_modify(|granted| granted.is_open = false);
+        Some(engine)
+    }
+}
+
+/// Renews the leases of the root's children from any thread, however busy its core is.
+#[derive(Clone, Debug)]
+pub struct Grantor {
+    pub(super) grants: Grants,
+    pub(super) lease: Time,
+}
+
+impl Grantor {
+    /// The grant to send back, if the message asks for one and may have it. The core is to get a copy of the ask later.
+    pub fn answer(&self, now: Time, from: EngineId, message: &Message) -> Option<Message> {
+        let Body::Lease(Lease::Ask { sent, working }) = message.0 else { return None };
+        let mut book = self.grants.book();
+        if book.on_ask(from, now, sent) {
+            book.leases.entry(from).and_modify(|granted| granted.has_worked |= working);
         }
-    }
-
-    /// The answer to the latest ask, as `sent` and a length, if that is more than the child already has.
-    pub fn answer(&mut self, lease: Time, own_expiry: Time) -> Option<(Time, Time)> {
-        let length = lease.min(own_expiry.saturating_sub(self.heard));
-        let (sent, granted) = self.ask.as_mut().filter(|(_, granted)| *granted < length)?;
-        *granted = length;
-        Some((*sent, length))
-    }
-
-    /// By when the child has certainly stopped.
-    pub fn expiry(&self, lease: Time) -> Time {
-        self.heard + lease
+        book.answer(from, self.lease, Time::MAX).map(|grant| Message(Body::Lease(grant)))
     }
 }
 
@@ -68,43 +168,77 @@ mod tests {
     use super::*;
 
     const LEASE: Time = Time::from_secs(10);
+    const CHILD: EngineId = 1;
 
     fn at(seconds: u64) -> Time {
         Time::from_secs(seconds)
     }
 
+    fn parent() -> Grants {
+        let grants = Grants::default();
+        grants.adopt(CHILD, at(0));
+        grants
+    }
+
+    fn answer(parent: &Grants, own_expiry: Time) -> Option<(Time, Time)> {
+        let Lease::Grant { sent, length } = parent.answer(CHILD, LEASE, own_expiry)? else {
+            panic!("it isn't a grant")
+        };
+        Some((sent, length))
+    }
+
+    fn expiry(parent: &Grants) -> Time {
+        parent.heard_after(None).unwrap().0 + LEASE
+    }
+
+    fn is_granted_aside(grants: &Grants, now: Time) -> bool {
+        let ask = Message(Body::Lease(Lease::Ask { sent: now, working: false }));
+        Grantor { grants: grants.clone(), lease: LEASE }.answer(now, CHILD, &ask).is_some()
+    }
+
     #[test]
     fn a_child_stops_before_its_parent_gives_it_up() {
-        let (mut child, mut parent) = (Held::new(at(0), LEASE), Granted::new(at(0)));
-        parent.on_ask(at(5), at(3));
-        let (sent, length) = parent.answer(LEASE, Time::MAX).unwrap();
+        let (mut child, parent) = (Held::new(at(0), LEASE), parent());
+        parent.on_ask(CHILD, at(5), at(3));
+        let (sent, length) = answer(&parent, Time::MAX).unwrap();
         assert!(child.extend(sent, length));
-        assert_eq!((child.expiry(), parent.expiry(LEASE)), (at(13), at(15)));
+        assert_eq!((child.expiry(), expiry(&parent)), (at(13), at(15)));
     }
 
     #[test]
     fn neither_end_repeats_itself() {
-        let lease = Time::from_secs(10);
-        let (mut held, mut granted) = (Held::new(Time::ZERO, lease), Granted::new(Time::ZERO));
-        granted.on_ask(lease / 2, lease / 2);
-        let (sent, length) = granted.answer(lease, Time::MAX).unwrap();
-        assert_eq!(granted.answer(lease, Time::MAX), None);
+        let (mut held, parent) = (Held::new(Time::ZERO, LEASE), parent());
+        parent.on_ask(CHILD, LEASE / 2, LEASE / 2);
+        let (sent, length) = answer(&parent, Time::MAX).unwrap();
+        assert_eq!(answer(&parent, Time::MAX), None);
         assert!(held.extend(sent, length) && !held.extend(sent, length));
     }
 
     #[test]
     fn a_late_copy_of_an_ask_changes_nothing() {
-        let mut parent = Granted::new(at(0));
-        [(1, 1), (2, 2), (6, 1), (7, 2)].into_iter().for_each(|(now, sent)| parent.on_ask(at(now), at(sent)));
-        assert_eq!((parent.answer(LEASE, Time::MAX), parent.expiry(LEASE)), (Some((at(2), LEASE)), at(12)));
+        let parent = parent();
+        [(1, 1), (2, 2), (6, 1), (7, 2)].into_iter().for_each(|(now, sent)| parent.on_ask(CHILD, at(now), at(sent)));
+        assert_eq!((answer(&parent, Time::MAX), expiry(&parent)), (Some((at(2), LEASE)), at(12)));
     }
 
     #[test]
     fn a_grant_follows_the_parents_own_lease() {
-        let mut parent = Granted::new(at(0));
-        parent.on_ask(at(5), at(5));
-        assert_eq!(parent.answer(LEASE, at(8)), Some((at(5), at(3))));
-        assert_eq!(parent.answer(LEASE, at(8)), None);
-        assert_eq!(parent.answer(LEASE, at(30)), Some((at(5), LEASE)));
+        let parent = parent();
+        parent.on_ask(CHILD, at(5), at(5));
+        assert_eq!(answer(&parent, at(8)), Some((at(5), at(3))));
+        assert_eq!(answer(&parent, at(8)), None);
+        assert_eq!(answer(&parent, at(30)), Some((at(5), LEASE)));
+    }
+
+    #[test]
+    fn a_core_whose_clock_is_behind_counts_from_the_grantors_last_grant() {
+        let grants = Grants::default();
+        assert!(!is_granted_aside(&grants, at(1)));
+        grants.expect(CHILD);
+        assert!(is_granted_aside(&grants, at(8)));
+        grants.adopt(CHILD, at(2));
+        assert_eq!(grants.take_expired(at(17), LEASE), None);
+        assert_eq!(grants.take_expired(at(18), LEASE), Some(CHILD));
+        assert!(!is_granted_aside(&grants, at(18)));
     }
 }

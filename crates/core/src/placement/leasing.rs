@@ -1,6 +1,6 @@
 //! Keeps this engine's lease and its children's.
 
-use super::lease::{Granted, Held};
+use super::lease::{Grantor, Grants, Held};
 use super::{Child, Placement, Purpose};
 use crate::wire::{Body, Lease, ToRoot};
 use crate::{Action, EngineId, Peer, Time};
@@ -18,13 +18,20 @@ impl Placement {
         self.end_notice_if_due();
         let (now, lease) = (self.now, self.lease_length);
         if now >= self.next_expiry {
-            let expired = self.children.iter().filter(|(_, child)| now >= child.lease.expiry(lease));
-            for engine in expired.map(|(&engine, _)| engine).collect::<Vec<_>>() {
+            while let Some(engine) = self.grants.take_expired(now, lease) {
                 self.lose_child(engine, "its lease ran out".into(), true);
             }
-            let expiries = self.children.values().map(|child| child.lease.expiry(lease));
-            self.next_expiry = expiries.min().unwrap_or(Time::MAX);
+            self.next_expiry = self.grants.heard_after(None).map_or(Time::MAX, |(heard, _)| heard + lease);
         }
+    }
+
+    /// Root only: the coordinator has a part in its grants.
+    pub fn share_grants(&mut self, grants: Grants) {
+        self.grants = grants;
+    }
+
+    pub fn grantor(&self) -> Option<Grantor> {
+        self.outbox.is_root().then(|| Grantor { grants: self.grants.clone(), lease: self.lease_length })
     }
 
     pub(super) fn beat_interval(&self) -> Time {
@@ -38,6 +45,9 @@ impl Placement {
     /// `busy` says whether this engine has itself made progress since the last beat.
     pub fn beat(&mut self, busy: bool) {
         self.next_beat = self.now + self.beat_interval();
+        for (_, child) in self.children.iter_mut().filter(|(engine, _)| self.grants.take_progress(**engine)) {
+            (child.working, child.worked_at) = (true, self.now);
+        }
         self.relieve_still_pools();
         self.preempt_pools();
         self.release_unused_members();
@@ -69,14 +79,13 @@ impl Placement {
     }
 
     pub(super) fn add_child(&mut self, peer: Peer, purpose: Purpose) {
-        let lease = Granted::new(self.now);
-        self.next_expiry = self.next_expiry.min(lease.expiry(self.lease_length));
+        self.grants.adopt(peer.id, self.now);
+        self.next_expiry = self.next_expiry.min(self.now + self.lease_length);
         self.children.insert(
             peer.id,
             Child {
                 peer,
                 purpose,
-                lease,
                 plans: BTreeSet::new(),
                 arguments: Default::default(),
                 working: false,
@@ -88,6 +97,16 @@ impl Placement {
         self.note_heard(peer.id);
     }
 
+    pub(super) fn take_child(&mut self, engine: EngineId) -> Option<Child> {
+        let child = self.children.remove(&engine)?;
+        self.grants.disown(engine);
+        // The root has yet to ask when it was last heard.
+        if !self.outbox.is_root() {
+            self.grants.forget(engine);
+        }
+        Some(child)
+    }
+
     /// The root keeps the lease of an engine that has no parent yet.
     pub fn keep_idle(&mut self, peer: Peer) {
         self.add_child(peer, Purpose::Idle);
@@ -95,7 +114,7 @@ impl Placement {
 
     pub fn stop_keeping_idle(&mut self, engine: EngineId) {
         if self.children.get(&engine).is_some_and(|child| child.purpose == Purpose::Idle) {
-            self.children.remove(&engine);
+            self.take_child(engine);
         }
     }
 
@@ -115,7 +134,7 @@ impl Placement {
             }
             Lease::Ask { sent, working } => {
                 let Some(child) = self.children.get_mut(&from.id) else { return };
-                child.lease.on_ask(self.now, sent);
+                self.grants.on_ask(from.id, self.now, sent);
                 if working {
                     (child.working, child.worked_at) = (true, self.now);
                 }
@@ -146,11 +165,8 @@ impl Placement {
     }
 
     fn answer(&mut self, engine: EngineId) {
-        let own_expiry = self.own_expiry();
-        let child = self.children.get_mut(&engine).expect("it is a child");
-        if let Some((sent, length)) = child.lease.answer(self.lease_length, own_expiry) {
-            let to = child.peer;
-            self.outbox.send(to, Body::Lease(Lease::Grant { sent, length }));
+        if let Some(grant) = self.grants.answer(engine, self.lease_length, self.own_expiry()) {
+            self.outbox.send(self.children[&engine].peer, Body::Lease(grant));
         }
     }
 }

@@ -12,6 +12,7 @@ mod holders;
 mod lanes;
 mod lease;
 mod leasing;
+mod members;
 mod moving;
 mod notice;
 mod pools;
@@ -26,6 +27,8 @@ mod waking;
 
 pub(crate) use admission::Supply;
 pub(crate) use hand_offs::{Home, Subgraph};
+pub use lease::Grantor;
+pub(crate) use lease::Grants;
 pub(crate) use pools::{PoolLifetime, PoolUse};
 pub(crate) use remains::Remnant;
 
@@ -33,7 +36,8 @@ use crate::outbox::Outbox;
 use crate::plan::PlanId;
 use crate::{Action, EngineId, Peer, Time};
 use hand_offs::HandOff;
-use lease::{Granted, Held};
+use lease::Held;
+use offshoot_fleet::Counted;
 use pools::Pool;
 use slotmap::SlotMap;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -97,7 +101,6 @@ enum Purpose {
 struct Child {
     peer: Peer,
     purpose: Purpose,
-    lease: Granted,
     /// The plans that it has been sent.
     plans: BTreeSet<PlanId>,
     /// The number of the value that it keeps for each plan and parameter.
@@ -124,7 +127,8 @@ pub(crate) struct Placement {
     next_beat: Time,
     /// Until when the root's last word that capacity is short holds. It says so again with each beat.
     places_wanted_until: Time,
-    children: BTreeMap<EngineId, Child>,
+    children: Counted<BTreeMap<EngineId, Child>>,
+    grants: Grants,
     /// No child's lease runs out before this.
     next_expiry: Time,
     /// When to look for stragglers.
@@ -132,7 +136,7 @@ pub(crate) struct Placement {
     records: BTreeMap<stragglers::Kind, stragglers::Record>,
     vigil: silence::Vigil,
     wants: BTreeMap<u64, Purpose>,
-    hand_offs: SlotMap<HandOffId, HandOff>,
+    hand_offs: Counted<SlotMap<HandOffId, HandOff>>,
     attempts: BTreeMap<u64, HandOffId>,
     /// Each guest's owner and attempt, and the other way round.
     guests: SlotMap<GuestId, (Peer, u64)>,
@@ -162,13 +166,14 @@ impl Placement {
             events: VecDeque::new(),
             next_beat: now,
             places_wanted_until: now,
-            children: BTreeMap::new(),
+            children: Counted::default(),
+            grants: Grants::default(),
             next_expiry: Time::MAX,
             next_watch: Time::MAX,
             records: BTreeMap::new(),
             vigil: silence::Vigil::default(),
             wants: BTreeMap::new(),
-            hand_offs: SlotMap::default(),
+            hand_offs: Counted::default(),
             attempts: BTreeMap::new(),
             guests: SlotMap::default(),
             guests_by_attempt: BTreeMap::new(),

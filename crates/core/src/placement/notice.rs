@@ -27,7 +27,7 @@ impl Placement {
 
     pub(super) fn on_retiring(&mut self, engine: EngineId) {
         if let Some(Purpose::Pool(pool)) = self.children.get(&engine).map(|child| child.purpose) {
-            self.pools[pool].members.entry(engine).and_modify(|member| member.is_retiring = true);
+            self.pools[pool].members.edit(engine, |member| member.is_retiring = true);
             self.review_pool(pool);
         }
     }

@@ -1,6 +1,7 @@
 //! Pools: engines that the items of an `each` share, or all the steps that are given its name.
 
 use super::hand_offs::HandOff;
+use super::members::{Member, Members};
 use super::{Event, HandOffId, Home, Placement, PoolId, Purpose, Subgraph};
 use crate::checkpoints::Path;
 use crate::plan::PlanId;
@@ -28,37 +29,6 @@ pub(crate) enum PoolLifetime {
     Item,
     /// Until the steps that can use it have finished. It is this variable of a frame here.
     Named { frame: u64, variable: u32 },
-}
-
-#[derive(Debug, Default)]
-pub(super) struct Member {
-    /// All that it has been sent, oldest first.
-    pub running: Vec<HandOffId>,
-    /// Those of them that have a turn or wait for one. No lane is empty.
-    pub lanes: BTreeMap<u64, Vec<HandOffId>>,
-    /// The pool's count of items when it was last given one.
-    pub used: usize,
-    pub joined_at: Time,
-    /// It takes no more items, and is let go once they have moved.
-    pub leaving: bool,
-    /// It takes no more items, and is let go once they have finished.
-    pub is_retiring: bool,
-    needs: Needs,
-    /// Items in a row that failed here and then succeeded elsewhere.
-    strikes: u32,
-    /// An item that is slow here. Until it has run elsewhere, the engine takes no more.
-    pub accuser: Option<HandOffId>,
-    pub is_silent: bool,
-    /// The silent member whose place it is ready to take.
-    pub reserve_for: Option<EngineId>,
-    /// The dormant runner that it is.
-    pub woken: Option<RunnerId>,
-}
-
-impl Member {
-    pub(super) fn is_staying(&self) -> bool {
-        !self.leaving && !self.is_retiring && self.reserve_for.is_none()
-    }
 }
 
 /// A pool's request for an engine.
@@ -102,9 +72,11 @@ pub(crate) struct PoolUse {
 #[derive(Debug)]
 pub(super) struct Pool {
     pub usage: PoolUse,
-    pub members: BTreeMap<EngineId, Member>,
+    pub members: Members,
     /// By their item numbers, so the most urgent is first.
     pub waiting: BTreeSet<(Vec<u64>, HandOffId)>,
+    /// The same in the program's order, if its users come in any.
+    waiting_by_path: BTreeSet<(Path, Vec<u64>, HandOffId)>,
     /// Those that wait for their inputs first. See [`super::admission`].
     pub early: BTreeSet<(Vec<u64>, HandOffId)>,
     /// Those of both that wait for a dormant runner.
@@ -116,6 +88,10 @@ pub(super) struct Pool {
     pub understudies: Vec<HandOffId>,
     /// Whether its items have had different needs. Each still gets an engine of just its kind.
     pub is_mixed: bool,
+    /// Queued items that have been asked back, with no answer yet.
+    pub recalled: BTreeSet<HandOffId>,
+    /// Whether it has had a command that may be duplicated.
+    pub has_racers: bool,
     /// How many items have come.
     pub items: usize,
     /// When it last gave an item a slot.
@@ -142,15 +118,23 @@ impl Pool {
     }
 
     pub(super) fn has_free_slot(&self) -> bool {
-        self.staying().any(|(_, member)| self.free_slots_of(member) > 0)
-    }
-
-    pub(super) fn free_slots_of(&self, member: &Member) -> usize {
-        if self.takes_no_items(member) { 0 } else { self.usage.slots.saturating_sub(member.lanes.len()) }
+        self.free_slots() > 0
     }
 
     pub(super) fn free_slots(&self) -> usize {
-        self.staying().map(|(_, member)| self.free_slots_of(member)).fold(0, usize::saturating_add)
+        self.members.totals().free_slots.try_into().unwrap_or(usize::MAX)
+    }
+
+    /// Has a hand-off wait for a slot, or no longer.
+    pub(super) fn set_waiting(&mut self, id: HandOffId, Subgraph { items, path, .. }: &Subgraph, waits: bool) {
+        let place = self.usage.is_unordered.then(|| (path.clone(), items.clone(), id));
+        if waits {
+            self.waiting.insert((items.clone(), id));
+            self.waiting_by_path.extend(place);
+        } else {
+            self.waiting.remove(&(items.clone(), id));
+            place.inspect(|place| _ = self.waiting_by_path.remove(place));
+        }
     }
 
     pub(super) fn fits(&self, member: &Member, needs: &Needs) -> bool {
@@ -167,9 +151,8 @@ impl Pool {
         let is_new = |engine: &EngineId| !item.failed_on.contains(engine);
         let is_picky =
             !item.failed_on.is_empty() && self.members_for(&item.pool_needs).any(|(engine, _)| is_new(engine));
-        let members = self.members_for(&item.pool_needs).filter(|(engine, _)| !is_picky || is_new(engine));
-        let free = members.filter(|(_, member)| self.free_slots_of(member) > 0 && member.suits(item));
-        free.min_by_key(|(_, member)| (member.lanes.len(), member.used)).map(|(&engine, _)| engine)
+        let mut free = self.members.free().filter(|(engine, _)| !is_picky || is_new(engine));
+        free.find(|(_, member)| self.fits(member, &item.pool_needs) && member.suits(item)).map(|(engine, _)| engine)
     }
 
     pub(super) fn running(&self) -> impl Iterator<Item = HandOffId> {
@@ -183,10 +166,14 @@ impl Placement {
         if let Some((id, pool)) = self.pools.iter_mut().find(|(_, pool)| is_same(&pool.usage)) {
             pool.is_mixed |= pool.usage.needs != usage.needs;
             (pool.usage, pool.items) = (PoolUse { width: pool.usage.width, ..usage }, pool.items + 1);
+            pool.limit_members();
             return id;
         }
         let (members, waiting, wants, is_mixed, turn_length, is_due, bad_members) = Default::default();
-        self.pools.insert(Pool {
+        let id = self.pools.insert(Pool {
+            waiting_by_path: BTreeSet::new(),
+            recalled: BTreeSet::new(),
+            has_racers: false,
             usage,
             members,
             waiting,
@@ -203,7 +190,9 @@ impl Placement {
             is_due,
             bad_members,
             thrift: Default::default(),
-        })
+        });
+        self.pools[id].limit_members();
+        id
     }
 
     /// Those of the hand-off that it was last looked up for.
@@ -231,12 +220,12 @@ impl Placement {
     /// An item that passes here shows that its failures elsewhere weren't its own fault.
     pub fn credit_delegate(&mut self, id: HandOffId) {
         let (&Home::Pool(pool), Some(delegate)) = (&self.hand_offs[id].home, self.delegate_of(id)) else { return };
-        self.pools[pool].members.entry(delegate).and_modify(|member| member.strikes = 0);
+        self.pools[pool].members.edit(delegate, |member| member.strikes = 0);
         let failed_on = BTreeSet::from_iter(std::mem::take(&mut self.hand_offs[id].failed_on));
         for &engine in failed_on.iter().filter(|_| !failed_on.contains(&delegate)) {
-            let Some(member) = self.pools[pool].members.get_mut(&engine) else { continue };
-            member.strikes += 1;
-            if member.strikes == STRIKES_MAX && self.count_bad_member(pool) {
+            let Some(strikes) = self.pools[pool].members.get(&engine).map(|it| it.strikes + 1) else { continue };
+            self.pools[pool].members.edit(engine, |member| member.strikes = strikes);
+            if strikes == STRIKES_MAX && self.count_bad_member(pool) {
                 self.vacate_member(pool, engine);
             }
         }
@@ -249,7 +238,7 @@ impl Placement {
 
     fn is_pool_full(&self, id: PoolId) -> bool {
         let pool = &self.pools[id];
-        pool.staying().next().is_some() && !(pool.has_free_slot() && pool.spare_width() > 0)
+        pool.members.totals().staying > 0 && !(pool.has_free_slot() && pool.spare_width() > 0)
     }
 
     /// The hand-off that a pool's engine has been running longest.
@@ -264,9 +253,9 @@ impl Placement {
         for pool in self.pools.values_mut().filter(|pool| pool.thrift.spared_until <= self.now) {
             let is_of_use =
                 |member: &Member| pool.waiting.iter().any(|&(_, it)| pool.fits(member, &self.hand_offs[it].pool_needs));
-            let unused = pool.members.iter().filter(|(_, member)| member.running.is_empty() && !is_of_use(member));
-            for engine in Vec::from_iter(unused.map(|(&engine, _)| engine)) {
-                pool.members.remove(&engine);
+            let unused = pool.members.idle().filter(|(_, member)| !is_of_use(member));
+            for engine in Vec::from_iter(unused.map(|(engine, _)| engine)) {
+                pool.members.remove(engine);
                 idle.push(engine);
             }
         }
@@ -303,20 +292,23 @@ impl Placement {
         let pool = self.pools.remove(id).expect("the pool exists");
         let reserve_wants = pool.reserve_wants.into_iter().map(|(_, request)| request);
         pool.wants.into_iter().chain(reserve_wants).for_each(|request| self.unwant(request.want));
-        pool.members.into_keys().for_each(|engine| self.release_child(engine));
+        pool.members.keys().for_each(|&engine| self.release_child(engine));
     }
 
     pub(super) fn wait_in_pool(&mut self, id: PoolId, hand_off: HandOffId) {
-        let items = self.hand_offs[hand_off].subgraph.items.clone();
+        let user = &self.hand_offs[hand_off].subgraph;
         let (is_early, pool) = (self.is_early(hand_off), &mut self.pools[id]);
-        if is_early { &mut pool.early } else { &mut pool.waiting }.insert((items, hand_off));
+        match is_early {
+            true => _ = pool.early.insert((user.items.clone(), hand_off)),
+            false => pool.set_waiting(hand_off, user, true),
+        }
         self.make_room_if_starved(id);
         self.review_pool(id);
     }
 
     pub(super) fn stop_waiting_in_pool(&mut self, id: PoolId, hand_off: HandOffId) {
         let entry = (self.hand_offs[hand_off].subgraph.items.clone(), hand_off);
-        self.pools[id].waiting.remove(&entry);
+        self.pools[id].set_waiting(hand_off, &self.hand_offs[hand_off].subgraph, false);
         self.pools[id].early.remove(&entry);
         self.pools[id].understudies.retain(|&other| other != hand_off);
         self.review_pool(id);
@@ -345,11 +337,13 @@ impl Placement {
     /// Takes a lost engine out of its pool, and gives the hand-offs that it ran.
     pub(super) fn leave_pool(&mut self, id: PoolId, engine: EngineId) -> Vec<HandOffId> {
         self.review_pool(id);
-        self.pools[id].members.remove(&engine).expect("it is a member").running
+        let running = self.pools[id].members.remove(engine).running;
+        running.iter().for_each(|hand_off| _ = self.pools[id].recalled.remove(hand_off));
+        running
     }
 
     pub(super) fn vacate_member(&mut self, id: PoolId, engine: EngineId) {
-        self.pools[id].members.get_mut(&engine).expect("it is a member").leaving = true;
+        self.pools[id].members.edit(engine, |member| member.leaving = true);
         self.review_pool(id);
     }
 
@@ -362,11 +356,15 @@ impl Placement {
 
     pub(super) fn free_pool_slot(&mut self, id: PoolId, engine: EngineId, hand_off: HandOffId) {
         self.leave_lane(id, engine, hand_off);
-        let member = self.pools[id].members.get_mut(&engine).expect("it is a member");
-        let was_oldest = member.running.first() == Some(&hand_off);
-        member.running.retain(|&other| other != hand_off);
+        let is_understudy = self.first_of(hand_off) != hand_off;
+        let new_oldest = self.pools[id].members.edit(engine, |member| {
+            let was_oldest = member.running.first() == Some(&hand_off);
+            member.running.retain(|&other| other != hand_off);
+            member.understudies -= usize::from(is_understudy);
+            member.running.first().copied().filter(|_| was_oldest)
+        });
         // Otherwise later items would go on waiting for a place that an earlier one seems about to free.
-        if let Some(&next) = member.running.first().filter(|_| was_oldest) {
+        if let Some(next) = new_oldest {
             let Subgraph { items, path, .. } = self.hand_offs[next].subgraph.clone();
             self.outbox.tell_root(ToRoot::Advanced { engine, items, path });
         }
@@ -421,20 +419,15 @@ impl Placement {
 
     /// The waiting user that is earliest in the program.
     pub(super) fn first_waiting(&self, pool: &Pool) -> Option<HandOffId> {
-        let mut waiting = pool.waiting.iter().map(|&(_, hand_off)| hand_off);
-        if pool.usage.is_unordered {
-            waiting.min_by_key(|&it| &self.hand_offs[it].subgraph.path)
-        } else {
-            waiting.next()
-        }
+        let by_path = pool.waiting_by_path.first().map(|&(.., hand_off)| hand_off);
+        by_path.or(pool.waiting.first().map(|&(_, hand_off)| hand_off))
     }
 
     /// The hand-offs on leaving members that can be started again elsewhere, once those queued there have been recalled.
     fn stranded(&self, id: PoolId) -> Vec<HandOffId> {
-        let leaving =
-            self.pools[id].members.values().filter(|member| member.leaving && member.queued().next().is_none());
+        let leaving = self.pools[id].members.unusual().filter(|(_, it)| it.leaving && it.queued().next().is_none());
         leaving
-            .flat_map(|member| member.running.iter().copied())
+            .flat_map(|(_, member)| member.running.iter().copied())
             .filter(|&hand_off| self.may_restart(hand_off))
             .collect()
     }
@@ -460,24 +453,26 @@ impl Placement {
         if pool.is_mixed {
             return self.grow_mixed_pool(id, stranded);
         }
-        let unstarted = || pool.queued().chain(pool.early.first().map(|&(_, hand_off)| hand_off)).next();
+        let queued = || pool.members.lanes().next_back().and_then(|(.., lane)| lane.get(1).copied());
+        let unstarted = || queued().or(pool.early.first().map(|&(_, hand_off)| hand_off));
         let Some(hand_off) = waiting.or(stranded.first().copied()).or_else(unstarted) else { return };
-        let staying = pool.staying().count();
+        let staying = pool.members.totals().staying;
         // A required request that was made for a later item would wait behind steps that need this one.
         let is_served =
-            pool.wants.iter().any(|it| it.serves(&self.hand_offs[hand_off].subgraph, pool.usage.is_unordered));
-        let mut essential = staying == 0 && !pool.waiting.is_empty() && !is_served;
-        let unstarted = (pool.waiting.len() + pool.queued().count()).min(pool.spare_width());
+            || pool.wants.iter().any(|it| it.serves(&self.hand_offs[hand_off].subgraph, pool.usage.is_unordered));
+        let mut essential = staying == 0 && !pool.waiting.is_empty() && !is_served();
+        let unstarted = (pool.waiting.len() + pool.members.totals().queued).min(pool.spare_width());
         let placeless = (unstarted + stranded.len()).saturating_sub(pool.free_slots());
         let foreseen = pool.items.saturating_add(pool.usage.foreseen).min(pool.usage.width).saturating_sub(staying);
         let foreseen = if pool.thrift.has_shrunk { 0 } else { foreseen }.max(pool.min().saturating_sub(staying));
         let room = if self.now < pool.thrift.yields_until { 0 } else { pool.usage.size.saturating_sub(staying) };
         let goal = placeless.max(foreseen).min(room);
-        let least_missed = pool.wants.iter().rposition(|request| request.dormant.is_none());
-        let least_missed =
-            least_missed.or(pool.wants.len().checked_sub(1).filter(|_| pool.wants.len() >= pool.usage.size));
-        let outranked = pool.wants.iter().position(|request| !request.optional).or(least_missed);
-        let replaced = outranked.filter(|_| essential).map(|at| pool.wants.remove(at));
+        let outranked = || {
+            let least_missed = pool.wants.iter().rposition(|request| request.dormant.is_none());
+            let last = pool.wants.len().checked_sub(1).filter(|_| pool.wants.len() >= pool.usage.size);
+            pool.wants.iter().position(|request| !request.optional).or(least_missed).or(last)
+        };
+        let replaced = essential.then(outranked).flatten().map(|at| pool.wants.remove(at));
         while self.pools[id].wants.len() < goal || essential {
             let request = self.request(id, hand_off, !std::mem::take(&mut essential));
             self.pools[id].wants.push(request);
@@ -504,7 +499,7 @@ impl Placement {
         let mut claimed = BTreeMap::<Needs, usize>::new();
         for hand_off in items {
             let (pool, needs) = (&self.pools[id], self.hand_offs[hand_off].pool_needs.clone());
-            let free = pool.members_for(&needs).map(|(_, member)| pool.free_slots_of(member));
+            let free = pool.members_for(&needs).map(|(_, member)| pool.members.free_slots_of(member));
             let coming = pool.wants.iter().filter(|request| request.needs == needs).map(|_| slots);
             let room = free.chain(coming).reduce(usize::saturating_add);
             let claims = claimed.entry(needs.clone()).or_default();
@@ -518,14 +513,14 @@ impl Placement {
                 .position(|it| it.needs == needs && (optional || it.serves(user, pool.usage.is_unordered)))
             {
                 Some(at) => unclaimed.swap_remove(at),
-                None if pool.staying().count() + pool.wants.len() + unclaimed.len() < size => {
+                None if pool.members.totals().staying + pool.wants.len() + unclaimed.len() < size => {
                     self.request(id, hand_off, optional)
                 }
                 None => {
                     let idle = pool.staying().find(|(_, it)| it.running.is_empty() && !claimed.contains_key(&it.needs));
                     match (idle.map(|(&engine, _)| engine), unclaimed.is_empty()) {
                         (Some(engine), _) => {
-                            self.pools[id].members.remove(&engine);
+                            self.pools[id].members.remove(engine);
                             self.release_child(engine);
                         }
                         (None, false) => self.unwant(unclaimed.swap_remove(0).want),
@@ -541,7 +536,7 @@ impl Placement {
 
     fn shrink_pool(&mut self, id: PoolId) {
         let pool = &self.pools[id];
-        let users = (pool.running().filter(|&it| self.first_of(it) == it).count() + pool.waiting.len()) as u64;
+        let users = (pool.members.totals().running - pool.members.totals().understudies + pool.waiting.len()) as u64;
         let no_more_items = match pool.usage.lifetime {
             _ if !pool.early.is_empty() => false,
             PoolLifetime::Each { innermost: true, .. } => pool.usage.last_items.is_some_and(|running| running <= users),
@@ -552,21 +547,26 @@ impl Placement {
             return self.remove_pool(id);
         }
         let unneeded = pool.waiting.is_empty() && pool.understudies.is_empty() && self.stranded(id).is_empty();
-        let no_more_items = no_more_items && (pool.queued().next().is_none() || pool.spare_width() == 0);
+        let no_more_items = no_more_items && (pool.members.totals().queued == 0 || pool.spare_width() == 0);
         // The root would ask for its GPUs only with the next beat.
         let is_rival = |other: &Pool| other.is_starved(self.now) && other.usage.needs == pool.usage.needs;
         let is_wanted = users == 0 && self.pools.values().any(is_rival);
-        let mut keeps_one = no_more_items && self.may_need_duplicate(pool);
+        let mut keeps_one = no_more_items && pool.members.idle().next().is_some() && self.may_need_duplicate(pool);
         let pool = &mut self.pools[id];
         pool.thrift.note_demand(self.now, pool.usage.size.min(users as usize), pool.turn_length);
         // A request that the run can't do without must not outlive the item that made it so.
-        let wants: Vec<_> =
-            pool.wants.extract_if(.., |request| unneeded && (no_more_items || !request.optional)).collect();
-        let idle = pool.members.extract_if(.., |_, member| {
+        let among = ..if unneeded { pool.wants.len() } else { 0 };
+        let wants = Vec::from_iter(pool.wants.extract_if(among, |request| no_more_items || !request.optional));
+        let idle = match is_wanted || no_more_items {
+            true => Vec::from_iter(pool.members.idle()),
+            false => Vec::from_iter(pool.members.unusual().filter(|(_, member)| member.running.is_empty())),
+        };
+        let idle = idle.into_iter().filter(|(_, member)| {
             let mut is_surplus = || no_more_items && member.is_staying() && !std::mem::take(&mut keeps_one);
-            member.running.is_empty() && (member.leaving || member.is_retiring || is_wanted || is_surplus())
+            member.leaving || member.is_retiring || is_wanted || is_surplus()
         });
         let idle: Vec<EngineId> = idle.map(|(engine, _)| engine).collect();
+        idle.iter().for_each(|&engine| _ = pool.members.remove(engine));
         wants.into_iter().for_each(|request| self.unwant(request.want));
         idle.into_iter().for_each(|engine| self.release_member(id, engine));
     }
@@ -583,7 +583,7 @@ impl Placement {
     /// Whether items wait for a pool whose engines are all taken, and do nothing.
     pub fn has_jammed_pool(&self) -> bool {
         self.pools.iter().any(|(id, pool)| {
-            let is_awaited = !pool.waiting.is_empty() || pool.queued().next().is_some();
+            let is_awaited = !pool.waiting.is_empty() || pool.members.totals().queued > 0;
             is_awaited && self.is_pool_full(id) && self.stands_still(pool)
         })
     }

@@ -28,23 +28,25 @@ pub(super) struct Remains {
     /// Paths have no keys here: an attempt with other arguments is at the same place.
     by_path: BTreeMap<Path, BTreeSet<Remnant>>,
     paths: BTreeMap<Remnant, Path>,
-    /// The attempts whose delegates have been told to hold.
-    held: BTreeSet<u64>,
+    /// The attempts whose delegates have been told to hold, by their paths.
+    held: BTreeMap<Path, BTreeSet<u64>>,
     /// The guests that were aborted, whose owners wait to hear that they are gone.
     aborted: Vec<(Peer, u64, Path)>,
 }
 
-impl Remains {
-    /// Those at the path, around it and inside it.
-    fn overlapping(&self, path: &[u64]) -> impl Iterator<Item = Remnant> {
-        let path = without_keys(path);
-        let around = Vec::from_iter((0..path.len()).filter_map(|length| self.by_path.get(&path[..length])));
-        around.into_iter().chain(self.inside(path)).flatten().copied()
-    }
+/// What is at a path that has no keys, around it and inside it.
+fn overlapping<T>(map: &BTreeMap<Path, T>, path: Path) -> impl Iterator<Item = (&Path, &T)> {
+    let around = Vec::from_iter((0..path.len()).filter_map(|length| map.get_key_value(&path[..length])));
+    around.into_iter().chain(inside(map, path))
+}
 
-    fn inside(&self, path: Path) -> impl Iterator<Item = &BTreeSet<Remnant>> {
-        let inside = self.by_path.range(path.clone()..).take_while(move |(other, _)| other.starts_with(&path));
-        inside.map(|(_, remnants)| remnants)
+fn inside<T>(map: &BTreeMap<Path, T>, path: Path) -> impl Iterator<Item = (&Path, &T)> {
+    map.range(path.clone()..).take_while(move |(other, _)| other.starts_with(&path))
+}
+
+impl Remains {
+    fn overlapping(&self, path: &[u64]) -> impl Iterator<Item = Remnant> {
+        overlapping(&self.by_path, without_keys(path)).flat_map(|(_, remnants)| remnants).copied()
     }
 
     fn on(&self, engine: EngineId) -> impl Iterator<Item = Remnant> {
@@ -61,7 +63,8 @@ impl Placement {
     /// Whether something that this engine has stopped inside the path may still run.
     pub fn has_remains_in(&self, path: &[u64]) -> bool {
         let is_own = |it: &Remnant| matches!(it, Remnant::Command(_) | Remnant::Attempt { .. });
-        !self.remains.paths.is_empty() && self.remains.inside(without_keys(path)).flatten().any(is_own)
+        !self.remains.paths.is_empty()
+            && inside(&self.remains.by_path, without_keys(path)).flat_map(|(_, it)| it).any(is_own)
     }
 
     pub(super) fn has_remains_on(&self, engine: EngineId) -> bool {
@@ -79,11 +82,10 @@ impl Placement {
         if emptied {
             self.remains.by_path.remove(&path);
         }
-        for attempt in std::mem::take(&mut self.remains.held) {
-            match self.hand_off_of(attempt) {
-                Some(id) if self.is_held(&self.hand_offs[id].subgraph.path) => _ = self.remains.held.insert(attempt),
-                Some(id) => self.tell_delegate(id, ToDelegate::Proceed),
-                None => {}
+        let freed = overlapping(&self.remains.held, path).map(|(path, _)| path).filter(|path| !self.is_held(path));
+        for path in Vec::from_iter(freed.cloned()) {
+            for attempt in self.remains.held.remove(&path).into_iter().flatten() {
+                self.hand_off_of(attempt).into_iter().for_each(|id| self.tell_delegate(id, ToDelegate::Proceed));
             }
         }
         self.answer_aborts();
@@ -98,7 +100,9 @@ impl Placement {
     /// Says whether the delegate must be told to hold the attempt. It then hears when to proceed.
     pub fn hold(&mut self, id: HandOffId, attempt: u64) -> bool {
         let hand_off = &self.hand_offs[id];
-        hand_off.starts_commands() && self.is_held(&hand_off.subgraph.path) && self.remains.held.insert(attempt)
+        hand_off.starts_commands()
+            && self.is_held(&hand_off.subgraph.path)
+            && self.remains.held.entry(without_keys(&hand_off.subgraph.path)).or_default().insert(attempt)
     }
 
     /// The guest that was at this path has been dropped.

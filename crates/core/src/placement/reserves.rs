@@ -3,16 +3,19 @@
 //! One that may race takes the next free slot of another engine. A silent engine also gets a *reserve*, beyond the pool's
 //! size. That takes only understudies until the silent one is given up, and is let go if it is heard again.
 
-use super::pools::{Member, Pool, Request};
+use super::members::Member;
+use super::pools::{Pool, Request};
 use super::{HandOffId, Placement, PoolId};
 use crate::EngineId;
 
 impl Pool {
-    /// A hand-off carries on the attempt that another began on this member.
+    /// A hand-off carries on the attempt that its understudy began on this member.
     pub(super) fn rename(&mut self, engine: EngineId, old: HandOffId, new: HandOffId) {
-        let member = self.members.get_mut(&engine).expect("it is a member");
-        let ids = member.running.iter_mut().chain(member.lanes.values_mut().flatten());
-        ids.filter(|id| **id == old).for_each(|id| *id = new);
+        self.members.edit(engine, |member| {
+            member.understudies -= 1;
+            let ids = member.running.iter_mut().chain(member.lanes.values_mut().flatten());
+            ids.filter(|id| **id == old).for_each(|id| *id = new);
+        });
     }
 
     /// Whether the engine is a member that may yet be lost, and replaced by its reserve.
@@ -21,17 +24,17 @@ impl Pool {
     }
 
     pub(super) fn has_room_to_grow(&self) -> bool {
-        self.staying().count() + self.wants.len() < self.usage.size
+        self.members.totals().staying + self.wants.len() < self.usage.size
     }
 }
 
 impl Placement {
     pub(super) fn cover_member(&mut self, id: PoolId, engine: EngineId) {
-        let member = self.pools[id].members.get_mut(&engine).expect("it is a member");
-        member.is_silent = true;
+        self.pools[id].members.edit(engine, |member| member.is_silent = true);
+        let member = &self.pools[id].members[&engine];
         let (running, is_staying) = (member.running.clone(), member.is_staying());
         let pool = &self.pools[id];
-        let has_reserve = pool.members.values().any(|member| member.reserve_for == Some(engine))
+        let has_reserve = pool.members.unusual().any(|(_, member)| member.reserve_for == Some(engine))
             || pool.reserve_wants.iter().any(|(silent, _)| *silent == engine);
         if let Some(&oldest) = running.first().filter(|_| is_staying && !has_reserve) {
             let request = self.request(id, oldest, true);
@@ -52,20 +55,18 @@ impl Placement {
     /// Lets go of the silent members that have no work, and of reserves that are no longer needed as such.
     pub(super) fn review_reserves(&mut self, id: PoolId) {
         let pool = &mut self.pools[id];
-        if pool.reserve_wants.is_empty() && pool.members.values().all(|it| !it.is_silent && it.reserve_for.is_none()) {
-            return;
-        }
-        let idle = pool.members.extract_if(.., |_, member| member.is_silent && member.running.is_empty());
+        let idle = pool.members.unusual().filter(|(_, member)| member.is_silent && member.running.is_empty());
         let mut released: Vec<EngineId> = idle.map(|(engine, _)| engine).collect();
-        let reserves = pool.members.iter().filter_map(|(&engine, member)| Some((engine, member.reserve_for?)));
+        released.iter().for_each(|&engine| _ = pool.members.remove(engine));
+        let reserves = pool.members.unusual().filter_map(|(engine, member)| Some((engine, member.reserve_for?)));
         for (engine, silent) in reserves.collect::<Vec<_>>() {
             if pool.is_in_doubt(silent) {
                 continue;
             }
-            if pool.staying().count() < pool.usage.size {
-                pool.members.get_mut(&engine).expect("it is a member").reserve_for = None;
+            if pool.members.totals().staying < pool.usage.size {
+                pool.members.edit(engine, |member| member.reserve_for = None);
             } else if pool.members[&engine].running.is_empty() {
-                pool.members.remove(&engine);
+                pool.members.remove(engine);
                 released.push(engine);
             }
         }
@@ -105,14 +106,12 @@ impl Placement {
         if !self.is_doubted(self.first_of(second)) && pool.spare_width() == 0 {
             return None;
         }
-        let is_open = |engine: EngineId, member: &Member| match member.reserve_for {
-            Some(silent) => Some(silent) == first_engine && !member.leaving,
-            None => may_race && member.is_staying() && Some(engine) != first_engine,
-        };
-        let members = pool.members.iter().filter(|&(&engine, member)| {
-            is_open(engine, member) && pool.fits(member, &entry.pool_needs) && pool.free_slots_of(member) > 0
-        });
-        members.min_by_key(|(_, member)| member.lanes.len()).map(|(&engine, _)| engine)
+        let fits = |it: &Member| pool.fits(it, &entry.pool_needs) && pool.members.free_slots_of(it) > 0;
+        let is_reserve = |it: &Member| it.reserve_for.is_some() && it.reserve_for == first_engine && !it.leaving;
+        let reserve = pool.members.unusual().find(|(_, it)| is_reserve(it) && fits(it));
+        let other =
+            pool.members.free().take_while(|_| may_race).find(|&(engine, it)| Some(engine) != first_engine && fits(it));
+        reserve.into_iter().chain(other).min_by_key(|&(engine, it)| (it.lanes.len(), engine)).map(|(engine, _)| engine)
     }
 
     /// Whether lanes must be left to run dry, since an understudy waits for one.
@@ -122,6 +121,6 @@ impl Placement {
 
     /// Whether an idle engine is worth keeping, since a command that is running may yet need a duplicate.
     pub(super) fn may_need_duplicate(&self, pool: &Pool) -> bool {
-        pool.running().any(|id| self.hand_offs[id].subgraph.runs_commands && self.may_straggle(id))
+        pool.has_racers && pool.running().any(|id| self.hand_offs[id].subgraph.runs_commands && self.may_straggle(id))
     }
 }

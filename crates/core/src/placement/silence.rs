@@ -15,11 +15,13 @@ pub(super) struct Vigil {
     /// No child is silent before this.
     pub due: Time,
     has_waited: bool,
+    /// The last child that was found silent, and when it had been heard.
+    last: Option<(Time, EngineId)>,
 }
 
 impl Default for Vigil {
     fn default() -> Self {
-        Self { due: Time::MAX, has_waited: false }
+        Self { due: Time::MAX, has_waited: false, last: None }
     }
 }
 
@@ -34,15 +36,19 @@ impl Placement {
             return;
         }
         if now > self.vigil.due + OWN_LATENESS_MAX && !self.vigil.has_waited {
-            self.vigil = Vigil { due: now + LATENESS_MIN, has_waited: true };
+            self.vigil = Vigil { due: now + LATENESS_MIN, has_waited: true, ..self.vigil };
             return;
         }
-        self.vigil = Vigil::default();
+        self.vigil = Vigil { last: self.vigil.last, ..Vigil::default() };
         let mut silent = Vec::new();
-        for (&engine, child) in self.children.iter_mut().filter(|(_, child)| !child.is_silent) {
-            let due = child.lease.expiry(silence_max);
-            child.is_silent = due <= now;
-            if child.is_silent { silent.push(engine) } else { self.vigil.due = self.vigil.due.min(due) }
+        while let Some((heard, engine)) = self.grants.heard_after(self.vigil.last) {
+            if now < heard + silence_max {
+                self.vigil.due = heard + silence_max;
+                break;
+            }
+            self.vigil.last = Some((heard, engine));
+            let child = self.children.get_mut(&engine).expect("it is a child");
+            silent.extend((!std::mem::replace(&mut child.is_silent, true)).then_some(engine));
         }
         silent.iter().for_each(|&engine| self.outbox.tell_root(ToRoot::Silence { engine, is_silent: true }));
         silent.into_iter().for_each(|engine| self.cover_if_silent(engine));
@@ -65,7 +71,7 @@ impl Placement {
         }
         self.outbox.tell_root(ToRoot::Silence { engine, is_silent: false });
         if let Purpose::Pool(pool) = child.purpose {
-            self.pools[pool].members.get_mut(&engine).expect("it is a member").is_silent = false;
+            self.pools[pool].members.edit(engine, |member| member.is_silent = false);
             self.review_pool(pool);
         }
         for id in self.hand_offs_on(engine) {

@@ -3,7 +3,7 @@
 //! That happens once for an item. In a pool, its engine takes no more items until the race shows whether it or the item
 //! was to blame, and is replaced if it loses.
 
-use super::pools::Member;
+use super::members::Member;
 use super::{HandOffId, Home, Placement, PoolId};
 use crate::plan::PlanId;
 use crate::{EngineId, Time};
@@ -117,8 +117,8 @@ impl Placement {
         }
         self.records.entry(self.hand_offs[id].subgraph.kind).or_default().duplicates += 1;
         self.call_understudy(id, false);
-        if let Some((pool, _, member)) = self.member_of(id) {
-            member.accuser = Some(id);
+        if let Some((pool, engine, _)) = self.member_of(id) {
+            self.pools[pool].members.edit(engine, |member| member.accuser = Some(id));
             self.review_pool(pool);
         }
     }
@@ -138,15 +138,15 @@ impl Placement {
         }
     }
 
-    fn member_of(&mut self, id: HandOffId) -> Option<(PoolId, EngineId, &mut Member)> {
+    fn member_of(&self, id: HandOffId) -> Option<(PoolId, EngineId, &Member)> {
         let (&Home::Pool(pool), Some(engine)) = (&self.hand_offs[id].home, self.delegate_of(id)) else { return None };
-        Some((pool, engine, self.pools[pool].members.get_mut(&engine)?))
+        Some((pool, engine, self.pools[pool].members.get(&engine)?))
     }
 
     /// The hand-off's engine may take items again.
     pub(super) fn acquit(&mut self, id: HandOffId) {
-        if let Some((pool, _, member)) = self.member_of(id).filter(|(_, _, member)| member.accuser == Some(id)) {
-            member.accuser = None;
+        if let Some((pool, engine, _)) = self.member_of(id).filter(|(_, _, member)| member.accuser == Some(id)) {
+            self.pools[pool].members.edit(engine, |member| member.accuser = None);
             self.review_pool(pool);
         }
     }
@@ -156,7 +156,7 @@ impl Placement {
         if let Some((pool, engine, _)) = self.member_of(id).filter(|(_, _, it)| it.accuser == Some(id) && !it.is_silent)
             && self.count_bad_member(pool)
         {
-            self.pools[pool].members.get_mut(&engine).expect("it is a member").is_retiring = true;
+            self.pools[pool].members.edit(engine, |member| member.is_retiring = true);
         }
     }
 }

@@ -76,19 +76,19 @@ impl Placement {
     pub(super) fn release_unused_members(&mut self) {
         for id in Vec::from_iter(self.pools.keys()) {
             let (now, pool) = (self.now, &mut self.pools[id]);
-            let users = (pool.running().count() + pool.waiting.len()) as f64;
+            let users = (pool.members.totals().running + pool.waiting.len()) as f64;
             pool.thrift.backlog += BACKLOG_WEIGHT * (users - pool.thrift.backlog);
             let idle = pool.idle();
             let is_recent = |at: Time| now < at.saturating_add(idle);
             let peak = pool.thrift.demand_ended.iter().rfind(|(_, at)| is_recent(**at)).map_or(0, |(&peak, _)| peak);
-            let surplus = pool.staying().count().saturating_sub(peak.max(pool.thrift.demand).max(pool.min()));
+            let surplus = pool.members.totals().staying.saturating_sub(peak.max(pool.thrift.demand).max(pool.min()));
             let unused = pool.staying().filter(|(_, member)| member.running.is_empty() && !is_recent(member.joined_at));
             let mut unused = Vec::from_iter(unused.map(|(&engine, member)| (member.used, engine)));
             unused.sort_unstable();
             unused.truncate(surplus);
             if !unused.is_empty() && pool.waiting.is_empty() && pool.understudies.is_empty() {
                 pool.thrift.has_shrunk = true;
-                unused.iter().for_each(|(_, engine)| _ = pool.members.remove(engine));
+                unused.iter().for_each(|&(_, engine)| _ = pool.members.remove(engine));
                 self.drop_optional_wants(id);
                 for (_, engine) in unused {
                     self.release_child(engine);
@@ -146,11 +146,11 @@ impl Placement {
         let is_pipeline = rivals().all(|(_, one)| rivals().all(|(_, other)| is_alike(one, other)));
         let load = |(id, pool): (PoolId, &Pool), added: usize| {
             let backlog = if is_pipeline { pool.items as f64 } else { pool.thrift.backlog };
-            Some((pool.turn_length?.as_secs_f64() * backlog / (pool.staying().count() + added) as f64, id))
+            Some((pool.turn_length?.as_secs_f64() * backlog / (pool.members.totals().staying + added) as f64, id))
         };
-        let is_backed_up = |pool: &Pool| !pool.waiting.is_empty() || pool.queued().next().is_some();
+        let is_backed_up = |pool: &Pool| !pool.waiting.is_empty() || pool.members.totals().queued > 0;
         let takers = rivals().filter(|(_, pool)| pool.lacks_engines(self.now) && is_backed_up(pool));
-        let givers = rivals().filter(|(_, pool)| pool.staying().count() > pool.min().max(1));
+        let givers = rivals().filter(|(_, pool)| pool.members.totals().staying > pool.min().max(1));
         let most = takers
             .filter_map(|it| if it.1.members.is_empty() { Some((f64::INFINITY, it.0)) } else { load(it, 1) })
             .max_by(|a, b| a.0.total_cmp(&b.0));
@@ -159,8 +159,8 @@ impl Placement {
             return;
         };
         let pool = &mut self.pools[giver];
-        let staying = pool.members.values_mut().filter(|member| member.is_staying());
-        staying.min_by_key(|member| member.running.len()).expect("it has several").is_retiring = true;
+        let (&engine, _) = pool.staying().min_by_key(|(_, member)| member.running.len()).expect("it has several");
+        pool.members.edit(engine, |member| member.is_retiring = true);
         pool.thrift.yields_until = until;
         self.drop_optional_wants(giver);
     }

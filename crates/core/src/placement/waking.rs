@@ -4,7 +4,8 @@
 //! and gives them no other engine, until that runner has failed to come or their patience ends.
 
 use super::hand_offs::{HandOff, Site};
-use super::pools::{Member, Pool};
+use super::members::Member;
+use super::pools::Pool;
 use super::{HandOffId, Home, Placement, PoolId};
 use crate::checkpoints::{Token, without_keys};
 use crate::{EngineId, Time};
@@ -118,7 +119,7 @@ impl Placement {
             let want = pool.wants.remove(at).want;
             self.unwant(want);
         } else if let Some(engine) = idle {
-            pool.members.remove(&engine);
+            pool.members.remove(engine);
             self.release_child(engine);
         }
         self.pools[id].has_room_to_grow()

@@ -627,6 +627,8 @@ pub(crate) enum ToRoot {
         names: Vec<String>,
         tail: Box<crate::LogTail>,
     },
+    /// The sender is alive, but stops because its lease has run out.
+    Lapsed,
 }
 
 impl ToRoot {

@@ -3,6 +3,7 @@
 use super::checkpoints::Checkpoints;
 use super::events::{EventFile, Line};
 use super::interruption::Interruption;
+use super::leases::LeaseThread;
 use super::logs::{LogInput, LogWriter};
 use super::ownership::{Loss, Watch};
 use super::records::Records;
@@ -42,6 +43,7 @@ pub struct Live {
     term: Option<Term>,
     writers: Writers,
     ownership: Watch,
+    leases: LeaseThread,
     secrets: Vec<bytes::Bytes>,
     is_served: bool,
     /// The URL of the state, if the root reports there.
@@ -95,8 +97,9 @@ impl Live {
         let checkpoints = Arc::new(Checkpoints::new(&root.place));
         let has_checkpoints = has_command_with(&program, &[CommandOption::Checkpoint]);
         let membership = Membership { keys: RunKeys::generate(), settings: settings.clone(), memory_bytes };
+        let leases = LeaseThread::start().map_err(cannot("start a thread"))?;
         let (network, me) = membership
-            .join(runtime, &driver, id, Some(listen), None)
+            .join((runtime, Some(&leases.runtime)), &driver, id, Some(listen), None)
             .map_err(cannot(&format!("listen on {listen}")))?;
         let is_local = matches!(launch.orchestrator, Orchestrator::Local(_));
         let (commands, slots) = (scratch.commands.clone().filter(|_| is_local), is_local.then(|| scratch.slots()));
@@ -185,7 +188,11 @@ impl Live {
         )
         .map_err(cannot("write in the state folder"))?;
         if root.store.can_be_taken_over() {
-            runtime.spawn(ownership.clone().keep(root.place.to_string_lossy().into(), launch.bulletin));
+            leases.runtime.spawn(ownership.clone().keep(
+                runtime.clone(),
+                root.place.to_string_lossy().into(),
+                launch.bulletin,
+            ));
         }
         mark_as_begun(root, has_finally || launch.is_served)?;
         // An heir names itself and then looks for a record, so one of the two sees the other.
@@ -210,6 +217,7 @@ impl Live {
                 term: launch.term,
                 writers,
                 ownership,
+                leases,
                 secrets,
                 is_served: launch.is_served,
                 reports_to,
@@ -231,6 +239,7 @@ impl Live {
             term,
             writers,
             ownership,
+            leases: _leases,
             secrets,
             is_served,
             reports_to,

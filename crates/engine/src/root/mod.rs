@@ -6,6 +6,7 @@ pub mod events;
 mod images;
 mod interruption;
 mod journal;
+mod leases;
 mod live;
 pub mod logs;
 mod ownership;

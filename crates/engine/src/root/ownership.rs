@@ -51,8 +51,10 @@ impl Watch {
     }
 
     /// Returns when the core has ended. It makes sure four times in a lease, and the rest of one is for the answer. The
-    /// store is asked only if the `bulletin` doesn't vouch for the run.
-    pub async fn keep(self, state: String, bulletin: Option<PathBuf>) {
+    /// store is asked only if the `bulletin` doesn't vouch for the run, and on a thread of `blocking`.
+    ///
+    /// It must run where leases are renewed, so that none is renewed while this is held up.
+    pub async fn keep(self, blocking: tokio::runtime::Handle, state: String, bulletin: Option<PathBuf>) {
         // Nothing says how long ago this root took the run, so the first answer is the store's.
         let (mut sure_at, mut has_asked, period) = (offshoot_os::now(), false, self.lease / 4);
         loop {
@@ -67,7 +69,7 @@ impl Watch {
                 continue;
             }
             let watch = self.clone();
-            if !tokio::task::spawn_blocking(move || watch.confirm()).await.unwrap_or(false) {
+            if !blocking.spawn_blocking(move || watch.confirm()).await.unwrap_or(false) {
                 return;
             }
             (sure_at, has_asked) = (now, true);

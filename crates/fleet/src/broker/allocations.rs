@@ -6,7 +6,7 @@
 
 use crate::forecast::SiteId;
 use crate::past::blank_items;
-use crate::{EngineId, Want};
+use crate::{Counted, EngineId, Want};
 use offshoot_graph::Needs;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -42,8 +42,8 @@ pub(super) struct Allocation {
     /// Where its deadline is counted from.
     pub since: Duration,
     pub engine: Option<EngineId>,
-    /// The engines at or below it, once for each `once` command that they run.
-    pins: Vec<EngineId>,
+    /// How many `once` commands run at or below it.
+    pins: usize,
     /// It was the earliest that waited when nothing moved, so it is essential wherever it stands.
     is_promoted: bool,
     pub activity: Activity,
@@ -77,7 +77,7 @@ type Place = (EngineId, String);
 
 #[derive(Default)]
 pub(super) struct Allocations {
-    all: BTreeMap<AllocationId, Allocation>,
+    all: Counted<BTreeMap<AllocationId, Allocation>>,
     next: AllocationId,
     by_want: BTreeMap<u64, AllocationId>,
     by_engine: BTreeMap<EngineId, AllocationId>,
@@ -85,6 +85,10 @@ pub(super) struct Allocations {
     by_site: BTreeMap<SiteId, BTreeSet<AllocationId>>,
     /// The allocations that aren't optional, in item order.
     places: BTreeMap<Place, BTreeSet<(Vec<u64>, AllocationId)>>,
+    /// How many pins each engine has put on the allocations at and above it. They may outlast it.
+    pins: BTreeMap<EngineId, (usize, Vec<AllocationId>)>,
+    /// Those that have an engine and no pin.
+    unpinned: BTreeSet<AllocationId>,
     /// None is empty.
     queues: BTreeMap<Needs, Queue>,
     /// Whether optional wants that nest are left out of the queues.
@@ -93,7 +97,7 @@ pub(super) struct Allocations {
 
 impl Allocation {
     pub fn is_pinned(&self) -> bool {
-        !self.pins.is_empty()
+        self.pins > 0
     }
 
     pub fn urgency(&self, allocation: AllocationId) -> Urgency {
@@ -137,7 +141,7 @@ impl Allocations {
             criticality: Criticality::Optional,
             since: now,
             engine: None,
-            pins: Vec::new(),
+            pins: 0,
             is_promoted: false,
             activity,
         };
@@ -199,16 +203,19 @@ impl Allocations {
     }
 
     pub fn pin(&mut self, now: Duration, engine: EngineId) {
-        for id in self.lineage(engine).collect::<Vec<_>>() {
-            self.edit(id, |allocation| allocation.pins.push(engine));
+        let lineage = Vec::from_iter(self.lineage(engine));
+        self.pins.entry(engine).or_insert_with(|| (0, lineage.clone())).0 += 1;
+        for id in lineage {
+            self.edit(id, |allocation| allocation.pins += 1);
             self.review(now, Some(id));
         }
     }
 
     pub fn unpin(&mut self, now: Duration, engine: EngineId) {
-        let place = |id, allocation: &Allocation| Some((id, allocation.pins.iter().position(|&it| it == engine)?));
-        for (id, at) in Vec::from_iter(self.working().filter_map(|(_, id, allocation)| place(id, allocation))) {
-            self.edit(id, |allocation| _ = allocation.pins.swap_remove(at));
+        let Some((count, lineage)) = self.pins.remove(&engine) else { return };
+        self.pins.extend((count > 1).then(|| (engine, (count - 1, lineage.clone()))));
+        for id in Vec::from_iter(lineage.into_iter().filter(|id| self.all.contains_key(id))) {
+            self.edit(id, |allocation| allocation.pins -= 1);
             self.review(now, Some(id));
         }
     }
@@ -316,6 +323,10 @@ impl Allocations {
         self.by_engine.iter().map(|(&engine, &id)| (engine, id, &self[id]))
     }
 
+    pub fn unpinned(&self) -> impl Iterator<Item = AllocationId> {
+        self.unpinned.iter().copied()
+    }
+
     pub fn queue(&self, needs: &Needs) -> &Queue {
         static EMPTY: Queue = Queue { order: BTreeSet::new(), essential: BTreeSet::new(), required: BTreeSet::new() };
         self.queues.get(needs).unwrap_or(&EMPTY)
@@ -365,6 +376,7 @@ impl Allocations {
     }
 
     fn list(&mut self, id: AllocationId) {
+        self.unpinned.extend(self.all.get(&id).filter(|it| it.engine.is_some() && !it.is_pinned()).map(|_| id));
         let Some(allocation) =
             self.all.get(&id).filter(|allocation| allocation.engine.is_none() && !self.is_parked(&allocation.want))
         else {
@@ -380,6 +392,7 @@ impl Allocations {
     }
 
     fn unlist(&mut self, id: AllocationId) {
+        self.unpinned.remove(&id);
         let Some(allocation) = self.all.get(&id) else { return };
         let Some(queue) = self.queues.get_mut(&allocation.want.needs) else { return };
         queue.order.remove(&allocation.urgency(id));

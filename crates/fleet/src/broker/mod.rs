@@ -48,6 +48,8 @@ pub struct Broker {
     root_worked_at: Duration,
     /// An engine that is working is reported to [`Self::progress`] more often than this.
     quiet_time: Duration,
+    /// When a sound engine last lost its lease.
+    overloaded_at: Option<Duration>,
     clock: Clock,
     now: Duration,
     /// Whether anything has happened since the last plan.
@@ -71,6 +73,7 @@ impl Broker {
             root,
             root_worked_at: Duration::ZERO,
             quiet_time,
+            overloaded_at: None,
             clock: Clock::default(),
             now: Duration::ZERO,
             stale: false,
@@ -82,7 +85,7 @@ impl Broker {
     pub fn want(&mut self, now: Duration, want: Want) {
         self.unwant(now, want.id);
         // First, or it would count as one of the engines that are foreseen below it.
-        let replaces = want.replaces;
+        let replaces = want.replaces.filter(|_| self.starts_max().is_none());
         self.take_want(want);
         replaces.into_iter().for_each(|engine| self.expect_loss(engine));
     }
@@ -195,6 +198,12 @@ impl Broker {
     /// The engine is silent and about to be released. It would never use its time to stop, so it gets none.
     pub fn write_off(&mut self, engine: EngineId) {
         self.stock.write_off(engine);
+    }
+
+    /// A sound engine has lost its lease. Many starts at once would add to whatever held it up.
+    pub fn overloaded(&mut self, now: Duration) {
+        self.tick(now);
+        self.overloaded_at = Some(self.now);
     }
 
     /// Whether others wait for a place like this engine's.

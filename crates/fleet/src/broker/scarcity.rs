@@ -71,10 +71,9 @@ impl Broker {
     pub fn can_spare(&self, engine: EngineId) -> bool {
         let lineage = Vec::from_iter(self.allocations.lineage(engine));
         self.scarcity.limits_met.iter().all(|among| {
-            let rivals = self.allocations.working().filter(|(.., allocation)| is_among(&allocation.want.needs, among));
-            let (own, others): (Vec<_>, Vec<_>) = rivals.partition(|(_, id, _)| lineage.contains(id));
-            own.is_empty()
-                || others.iter().filter(|(.., allocation)| !allocation.is_pinned()).count() >= UNPINNED_ENGINES_MIN
+            let is_rival = |id: &AllocationId| is_among(&self.allocations[*id].want.needs, among);
+            let mut others = self.allocations.unpinned().filter(|id| !lineage.contains(id) && is_rival(id));
+            !lineage.iter().any(is_rival) || others.nth(UNPINNED_ENGINES_MIN - 1).is_some()
         })
     }
 

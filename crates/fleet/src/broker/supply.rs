@@ -25,6 +25,11 @@ const PROBES_MAX: u32 = 8;
 /// the run's largest, up to this many times its own size.
 const SMALL_BATCH_FACTOR_MAX: usize = 12;
 
+/// How many engines of a kind may be starting just after an overload. It doubles twice in each quiet time, and after this
+/// many doublings there is no limit.
+const OVERLOADED_STARTS: usize = 4;
+const OVERLOADED_DOUBLINGS: u32 = 8;
+
 fn extras(batch: usize, largest_batch: usize, share: f64) -> usize {
     let counted = largest_batch.min(batch * SMALL_BATCH_FACTOR_MAX).max(batch);
     ((counted + batch.saturating_sub(1).min(SMALL_BATCH_BONUS)) as f64 * share).round() as usize
@@ -33,7 +38,7 @@ fn extras(batch: usize, largest_batch: usize, share: f64) -> usize {
 impl Broker {
     pub(super) fn supply(&mut self, needs: &Needs) {
         self.expire_foresight(needs);
-        let hedging = self.stock.starts_are_slow() && !self.is_crowded(needs);
+        let hedging = self.stock.starts_are_slow() && !self.is_crowded(needs) && self.starts_max().is_none();
         let (waiting, probes) = (self.allocations.queue(needs).order.len(), self.probes(needs));
         let largest_batch = self.stock.kinds.values().map(|kind| kind.missing_peak).max().unwrap_or(0);
         let peaks = self.stock.kinds.values().filter(|kind| !kind.is_empty()).map(|kind| kind.peak);
@@ -57,7 +62,18 @@ impl Broker {
         self.trim(needs, &[Stage::Idle], goal);
         self.trim(needs, &[Stage::Overdue], missing);
         self.trim(needs, &UNDER_WAY, under_way);
+        if let Some((most, until)) = self.starts_max() {
+            under_way = under_way.min(most);
+            self.wake(until);
+        }
         self.top_up(needs, under_way);
+    }
+
+    /// The limit that an overload has left, and until when it holds.
+    pub(super) fn starts_max(&self) -> Option<(usize, Duration)> {
+        let (since, period) = (self.overloaded_at?, self.quiet_time / 2);
+        let mut steps = (0..OVERLOADED_DOUBLINGS).map(|step| (OVERLOADED_STARTS << step, since + period * (step + 1)));
+        steps.find(|&(_, until)| self.now < until)
     }
 
     /// Until an engine has arrived, slow starts look just like lost ones. A whole batch is asked for again ever more

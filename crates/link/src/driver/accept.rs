@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::contact::Greeted;
 use super::hub::Hub;
 use super::relay;
-use crate::protocol::PIPES_MAX;
+use crate::protocol::{CONTROL, PIPES_MAX};
 use crate::wire::greeting::{self, Greeting, Heard, Purpose};
 
 /// Connections that haven't yet shown the run's keys. Further ones wait in the kernel's backlog.
@@ -94,10 +94,10 @@ pub(super) async fn welcome(hub: Arc<Hub>, stream: TcpStream, relayed: bool) -> 
             contact.adopt(&hub, Greeted { secured, ours, theirs, dialled_here: false, relayed });
         }
         Purpose::Call { target, haste } => {
-            let call = relay::put_through(hub.clone(), (from.id, secured), target, haste);
+            let call = relay::put_through(hub.clone(), (from.id, hub.hand_over(secured, CONTROL)?), target, haste);
             hub.spawn(async { _ = call.await });
         }
-        Purpose::Meet { ticket } => hub.switchboard.arrive(ticket, secured),
+        Purpose::Meet { ticket } => hub.switchboard.arrive(ticket, hub.hand_over(secured, CONTROL)?),
         _ => {}
     }
     Ok(())

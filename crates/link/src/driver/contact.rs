@@ -72,7 +72,7 @@ impl Contact {
         if self.started[pipe].swap(true, Ordering::AcqRel) {
             self.work[pipe].notify_one();
         } else {
-            hub.spawn(PipeTask { hub: hub.clone(), contact: self.clone(), pipe }.run());
+            hub.spawn_on(hub.runtime_of(pipe), PipeTask { hub: hub.clone(), contact: self.clone(), pipe }.run());
         }
     }
 
@@ -94,6 +94,7 @@ impl Contact {
     pub(super) fn adopt(self: &Arc<Self>, hub: &Arc<Hub>, greeted: Greeted) {
         let Greeted { secured, ours, theirs, dialled_here, relayed } = greeted;
         let pipe = usize::from(ours.pipe);
+        let Ok(secured) = hub.hand_over(secured, pipe) else { return };
         let mut state = self.lock();
         let rank = if hub.local.id < state.peer.id { ours.rank } else { theirs.rank };
         if state.offered[pipe].as_ref().is_none_or(|offered| offered.0.rank < rank) {

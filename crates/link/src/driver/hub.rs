@@ -14,11 +14,11 @@ use tokio::task::JoinHandle;
 use super::contact::Contact;
 use super::hot;
 use super::relay::Switchboard;
-use crate::protocol::{Distance, Session, Upkeep};
+use crate::protocol::{Distance, Message, Session, URGENT, Upkeep};
 use crate::wire::greeting::{self, Greeting, Purpose};
 use crate::wire::handshake::{Secured, Tls};
 use crate::wire::socket;
-use crate::{Options, Peer, Receiver, RunKeys};
+use crate::{Options, Peer, Receiver, RunKeys, TrafficClass};
 
 /// A forgotten peer's counters are kept until it has been unconnected for this many silence timeouts, so that what it
 /// was resending at the time still arrives only once.
@@ -69,14 +69,51 @@ impl Hub {
 
     /// Runs a task until it ends or the network is closed.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
+        self.spawn_on(&self.runtime, task)
+    }
+
+    pub fn spawn_on(&self, runtime: &Handle, task: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
         let (task, mut closed) = (Box::pin(task), self.closed.subscribe());
-        self.runtime.spawn(async move {
+        runtime.spawn(async move {
             tokio::select! {
                 biased;
                 _ = closed.wait_for(|closed| *closed) => {}
                 () = task => {}
             }
         })
+    }
+
+    /// The runtime of the pipe's task, if it isn't the network's own.
+    pub(super) fn runtime_apart(&self, pipe: usize) -> Option<&Handle> {
+        self.options.urgent_runtime.as_ref().filter(|_| pipe == URGENT)
+    }
+
+    pub(super) fn runtime_of(&self, pipe: usize) -> &Handle {
+        self.runtime_apart(pipe).unwrap_or(&self.runtime)
+    }
+
+    /// Has the socket watched by the runtime of the pipe's task.
+    pub(super) fn hand_over(&self, mut secured: Secured, pipe: usize) -> io::Result<Secured> {
+        if self.options.urgent_runtime.is_some() {
+            let _in_runtime = self.runtime_of(pipe).enter();
+            secured.stream = tokio::net::TcpStream::from_std(secured.stream.into_std()?)?;
+        }
+        Ok(secured)
+    }
+
+    pub fn send(self: &Arc<Self>, to: Peer, class: TrafficClass, message: Message) {
+        self.with_contact(to, |contact| {
+            let mut state = contact.lock();
+            state.peer = to;
+            let pipe = state.session.push(Instant::now(), class, message);
+            drop(state);
+            contact.wake(self, pipe);
+        });
+    }
+
+    pub fn is_cut_off_from(&self, peer: u64) -> bool {
+        let peers = [peer].into_iter().chain(self.relay().map(|relay| relay.id));
+        peers.filter_map(|peer| self.contact(peer)).any(|contact| contact.lock().session.is_stuck(Instant::now()))
     }
 
     pub fn close(&self) {

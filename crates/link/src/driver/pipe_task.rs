@@ -5,6 +5,7 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use tokio::time::Sleep;
 
 use super::connection::Connection;
@@ -12,8 +13,9 @@ use super::contact::Contact;
 use super::hot::{self, Courtesy, Meter, Place};
 use super::hub::Hub;
 use super::{dial, relay};
-use crate::protocol::{Action, Arrivals, CONTROL, Ending, PIPES_MAX, Signal, Transmitted, Violation};
+use crate::protocol::{Action, Arrivals, CONTROL, Ending, Message, PIPES_MAX, Signal, Transmitted, Violation};
 use crate::wire::socket;
+use crate::{Peer, TrafficClass};
 
 #[derive(Clone)]
 pub struct PipeTask {
@@ -201,11 +203,21 @@ impl PipeTask {
         let handled = state.session.pipe(now, self.pipe).handle_read(now, frames, unfinished, &mut arrivals);
         let peer = state.peer;
         drop(state);
-        if !arrivals.messages.is_empty() {
+        if self.hub.runtime_apart(self.pipe).is_some() {
+            arrivals.messages.into_iter().for_each(|message| self.answer(peer, message));
+        } else if !arrivals.messages.is_empty() {
             self.hub.receiver.receive(peer, arrivals.messages);
         }
         handled?;
         Ok((read?, arrivals.signals))
+    }
+
+    /// A peer that gets no other message gets no answer. The copy is for a lost packet, which a busy pipe repairs sooner.
+    fn answer(&self, peer: Peer, message: Bytes) {
+        let answer = self.hub.receiver.answer(peer, message).filter(|_| !self.hub.is_cut_off_from(peer.id));
+        let Some(parts) = answer else { return };
+        self.hub.send(peer, TrafficClass::Control, Message::new(parts.clone()));
+        self.hub.send(peer, TrafficClass::Urgent, Message::new(parts));
     }
 
     fn obey(&self, signal: Signal, connection: &Connection) -> Result<(), Violation> {

@@ -63,6 +63,9 @@ impl World<'_> {
             Hazard::Vanish => self.kill(victim, false),
             Hazard::Freeze => {
                 let until = self.outage();
+                if victim == self.root && self.steps.is_multiple_of(2) {
+                    self.occupy_root();
+                }
                 self.machine(victim).held.get_or_insert_default();
                 self.at(until, Due::Wake(victim));
             }
@@ -131,6 +134,7 @@ impl World<'_> {
 
     pub(super) fn wake(&mut self, engine: EngineId) -> Checked {
         let Some(held) = self.machines.get_mut(&engine).and_then(|machine| machine.held.take()) else { return Ok(()) };
+        self.machine(engine).grantor = None;
         self.trace(format_args!("!! #{engine} wakes"));
         // Nothing says that a process which wakes sees its timer before its sockets.
         let timers_last = self.dice.percent(50);

@@ -46,6 +46,8 @@ pub struct Machine {
     buffered_bytes: u64,
     /// While it is frozen, what has come due.
     pub held: Option<Vec<Task>>,
+    /// If it isn't frozen but only busy, what still answers asks for leases.
+    pub grantor: Option<offshoot_core::Grantor>,
     /// Whether any message has reached it.
     pub greeted: bool,
     /// When its guard kills its commands, on the world's clock.
@@ -116,6 +118,7 @@ impl World<'_> {
             unpolled: false,
             buffered_bytes: 0,
             held: None,
+            grantor: None,
             greeted: false,
             guarded_until: None,
             runner: None,
@@ -136,6 +139,13 @@ impl World<'_> {
         self.machines.get_mut(&id).expect("the engine is alive")
     }
 
+    /// Holds up the root's core, but not the rest of its process.
+    pub(super) fn occupy_root(&mut self) {
+        let machine = self.machine(self.root);
+        machine.grantor = machine.core.grantor().filter(|_| machine.held.is_none());
+        machine.held.get_or_insert_default();
+    }
+
     pub(super) fn perform(&mut self, id: EngineId, task: Task) -> Checked {
         if let Task::Runner(runner, task) = task {
             return self.run_runner(runner, task);
@@ -145,7 +155,14 @@ impl World<'_> {
         }
         let Some(machine) = self.machines.get_mut(&id) else { return Ok(()) };
         if let Some(held) = &mut machine.held {
+            let grant = match (&machine.grantor, &task) {
+                (Some(grantor), Task::Input(Input::Message { from, message })) => {
+                    grantor.answer(self.now + machine.skew, from.id, message).map(|grant| (from.id, grant))
+                }
+                _ => None,
+            };
             held.push(task);
+            grant.into_iter().for_each(|(to, grant)| self.send(id, to, grant));
             return Ok(());
         }
         self.guard_commands(id);

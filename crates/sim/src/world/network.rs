@@ -63,7 +63,7 @@ pub struct Network {
     pub sent_bytes: BTreeMap<EngineId, usize>,
     links: BTreeMap<(EngineId, EngineId), Link>,
     partitions: BTreeMap<u64, Partition>,
-    delivered: u64,
+    pub delivered: u64,
     /// Whether the message that is being delivered is a mangled one.
     pub is_lying: bool,
     pub misstates_next_commit: bool,

@@ -212,6 +212,11 @@ impl<'a> Scene<'a> {
         self.world.network.sent_bytes.get(&engine).copied().unwrap_or(0)
     }
 
+    /// How many messages have reached any engine.
+    pub fn messages(&self) -> u64 {
+        self.world.network.delivered
+    }
+
     // Holding things up, which is no fault while it is brief.
 
     /// The command prints what it can, and then stays. So do its later attempts.
@@ -244,6 +249,12 @@ impl<'a> Scene<'a> {
     pub fn freeze(&mut self, engine: EngineId) {
         self.world.note_strike(Hazard::Freeze, engine);
         self.world.machine(engine).held.get_or_insert_default();
+    }
+
+    /// Keeps the root's core busy until it is thawed.
+    pub fn occupy_root(&mut self) {
+        self.world.note_strike(Hazard::Freeze, self.root());
+        self.world.occupy_root();
     }
 
     #[track_caller]

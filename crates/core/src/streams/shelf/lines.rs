@@ -6,6 +6,7 @@
 use super::Shelf;
 use crate::wire::{ChunkName, Note};
 use crate::{EngineId, Peer, Time};
+use offshoot_fleet::Counted;
 use std::collections::{BTreeMap, VecDeque};
 
 /// An engine asks well before it needs a chunk, so waiting this long for the one in front costs it nothing.
@@ -17,6 +18,8 @@ type Log = (EngineId, u64);
 struct Member {
     peer: Peer,
     follows: Option<Peer>,
+    /// The one whose `follows` it is.
+    follower: Option<EngineId>,
     /// It has been told where to get the chunks that it asked for before this offset.
     reached: u64,
     /// What it has asked for and the one in front hasn't, and since when it has waited.
@@ -24,9 +27,19 @@ struct Member {
     waits_since: Time,
 }
 
+type Line = Counted<BTreeMap<EngineId, Member>>;
+
+/// Puts a member behind another, in the place of any that was there, or behind none.
+fn place(line: &mut Line, engine: EngineId, front: Option<Peer>) {
+    let before = std::mem::replace(&mut line.get_mut(&engine).expect("it is a member").follows, front);
+    before.and_then(|it| line.get_mut(&it.id)).into_iter().for_each(|it| it.follower = None);
+    let displaced = front.and_then(|it| line.get_mut(&it.id)?.follower.replace(engine));
+    displaced.and_then(|it| line.get_mut(&it)).into_iter().for_each(|it| it.follows = None);
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Lines {
-    lines: BTreeMap<Log, BTreeMap<EngineId, Member>>,
+    lines: BTreeMap<Log, Line>,
     review_at: Option<Time>,
 }
 
@@ -46,7 +59,14 @@ impl Shelf {
                 |log| self.entries.range(first(log)..).next().is_some_and(|(it, _)| (it.engine, it.log) == log);
             self.lines.lines.retain(|&log, _| is_kept(log));
         }
-        let fresh = || Member { peer, follows: None, reached: 0, early: VecDeque::new(), waits_since: self.now };
+        let fresh = || Member {
+            peer,
+            follows: None,
+            follower: None,
+            reached: 0,
+            early: VecDeque::new(),
+            waits_since: self.now,
+        };
         let member = self.lines.lines.entry(log).or_default().entry(peer.id).or_insert_with(fresh);
         if member.early.is_empty() {
             member.waits_since = self.now;
@@ -63,8 +83,7 @@ impl Shelf {
             while self.answer_next(log, engine) {
                 has_moved = true;
             }
-            let follower = self.lines.lines[&log].values().find(|it| it.follows.is_some_and(|it| it.id == engine));
-            next = follower.map(|follower| follower.peer.id).filter(|_| has_moved);
+            next = self.lines.lines[&log][&engine].follower.filter(|_| has_moved);
         }
     }
 
@@ -80,11 +99,11 @@ impl Shelf {
         let last = entry.and_then(|entry| entry.last_asker.replace(peer));
         let front = follows.or(last.filter(|last| last.id != engine && line.contains_key(&last.id)));
         if follows != front {
-            line.values_mut().for_each(|other| _ = other.follows.take_if(|it| Some(*it) == front));
+            place(line, engine, front);
         }
         let member = line.get_mut(&engine).expect("it is a member");
         member.early.pop_front();
-        (member.follows, member.reached, member.waits_since) = (front, member.reached.max(name.offset + 1), self.now);
+        (member.reached, member.waits_since) = (member.reached.max(name.offset + 1), self.now);
         match front {
             Some(to) => self.tell(peer, Note::Redirect { name, to }),
             None => self.serve(peer, name),
@@ -104,8 +123,9 @@ impl Shelf {
             // Those that only wait because the one in front does will move with it.
             let is_first = line[&engine].follows.is_some_and(|front| line[&front.id].early.is_empty());
             let patience = OVERTAKING_PATIENCE * if is_first { 1 } else { 4 };
-            let member = line.get_mut(&engine).expect("it is a member");
-            member.follows.take_if(|_| self.now >= member.waits_since + patience);
+            if self.now >= line[&engine].waits_since + patience {
+                place(line, engine, None);
+            }
             self.advance_line(log, engine);
         }
     }
@@ -114,10 +134,11 @@ impl Shelf {
     pub(super) fn leave_lines(&mut self, engine: EngineId) {
         for log in self.lines.lines.keys().copied().collect::<Vec<_>>() {
             let line = self.lines.lines.get_mut(&log).expect("the line exists");
-            let Some(Member { follows: front, .. }) = line.remove(&engine) else { continue };
-            if let Some(follower) = line.values_mut().find(|it| it.follows.is_some_and(|it| it.id == engine)) {
-                follower.follows = front.filter(|&front| front != follower.peer);
-                let follower = follower.peer.id;
+            let Some(&Member { follows: front, follower, .. }) = line.get(&engine) else { continue };
+            place(line, engine, None);
+            line.remove(&engine);
+            if let Some(follower) = follower {
+                place(line, follower, front.filter(|front| front.id != follower));
                 self.advance_line(log, follower);
             }
         }

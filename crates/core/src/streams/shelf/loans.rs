@@ -33,10 +33,9 @@ impl Shelf {
     pub fn lend(&mut self, reference: &Reference, to: Peer) -> Loan {
         let entry = self.entries.get_mut(&reference.name).expect("a void chunk is in no stream");
         self.lent += usize::from(entry.borrowers.is_empty());
-        match entry.borrowers.iter_mut().find(|borrower| borrower.peer.id == to.id) {
-            Some(borrower) => (borrower.loans, borrower.taken) = (borrower.loans + 1, false),
-            None => entry.borrowers.push(Party { peer: to, loans: 1, taken: false }),
-        }
+        entry
+            .borrowers
+            .replace(to.id, |old| Some(Party { peer: to, loans: old.map_or(1, |it| it.loans + 1), taken: false }));
         self.active_at = self.now;
         Loan {
             name: reference.name,
@@ -68,14 +67,14 @@ impl Shelf {
     pub(super) fn on_returned(&mut self, from: Peer, name: ChunkName, loans: u32, is_released: bool) {
         self.active_at = self.now;
         let Some(entry) = self.entries.get_mut(&name) else { return };
-        let Some(at) = entry.borrowers.iter().position(|borrower| borrower.peer.id == from.id) else { return };
-        let borrower = &mut entry.borrowers[at];
-        if !is_released {
-            borrower.taken = borrower.loans == loans;
-        } else if borrower.loans > loans {
-            borrower.loans -= loans;
-        } else {
-            entry.borrowers.swap_remove(at);
+        let was_borrower = entry.borrowers.replace(from.id, |old| match old? {
+            old if !is_released => Some(Party { taken: old.loans == loans, ..old }),
+            old => (old.loans > loans).then(|| Party { loans: old.loans - loans, ..old }),
+        });
+        if !was_borrower {
+            return;
+        }
+        if !entry.borrowers.contains(from.id) {
             self.detours.note_copy(from, name);
             self.lent -= usize::from(entry.borrowers.is_empty());
         }
@@ -83,7 +82,7 @@ impl Shelf {
     }
 
     pub(super) fn on_lost(&mut self, from: Peer, name: ChunkName) {
-        let entry = self.entries.get(&name).filter(|it| it.borrowers.iter().any(|it| it.peer.id == from.id));
+        let entry = self.entries.get(&name).filter(|it| it.borrowers.contains(from.id));
         match entry.map(|entry| (entry.holder, entry.lender)) {
             None => self.tell(from, Note::Void(name)),
             Some((holder, lender)) => {
@@ -107,7 +106,9 @@ impl Shelf {
     fn set_holder(&mut self, name: ChunkName, holder: Peer) {
         let entry = self.entries.get_mut(&name).expect("the chunk exists");
         if std::mem::replace(&mut entry.holder, holder) != holder {
-            entry.borrowers.clone().into_iter().for_each(|it| self.tell(it.peer, Note::Moved { name, holder }));
+            Vec::from_iter(entry.borrowers.peers())
+                .into_iter()
+                .for_each(|it| self.tell(it, Note::Moved { name, holder }));
             self.fetch_again(name);
         }
     }
@@ -133,10 +134,9 @@ impl Shelf {
     pub(super) fn end_loans_with(&mut self, engine: EngineId) {
         let mut names = Vec::new();
         for (&name, entry) in &mut self.entries {
-            let borrowers = entry.borrowers.len();
-            entry.borrowers.retain(|borrower| borrower.peer.id != engine);
-            self.lent -= usize::from(borrowers > 0 && entry.borrowers.is_empty());
-            if entry.borrowers.len() < borrowers || entry.lender.is_some_and(|lender| lender.peer.id == engine) {
+            let was_borrower = entry.borrowers.remove(engine);
+            self.lent -= usize::from(was_borrower && entry.borrowers.is_empty());
+            if was_borrower || entry.lender.is_some_and(|lender| lender.peer.id == engine) {
                 names.push(name);
             }
         }
@@ -162,7 +162,7 @@ impl Shelf {
     /// Asks every borrower to take its own copy, so that this engine can go. It `insists` if its place is wanted.
     pub fn recall(&mut self, insists: bool) {
         (self.active_at, self.is_hurried) = (self.now, false);
-        let mut borrowers: Vec<Peer> = self.entries.values().flat_map(|it| &it.borrowers).map(|it| it.peer).collect();
+        let mut borrowers: Vec<Peer> = self.entries.values().flat_map(|it| it.borrowers.peers()).collect();
         borrowers.sort_unstable();
         borrowers.dedup();
         borrowers.into_iter().for_each(|borrower| self.tell(borrower, Note::Recall { insists }));

@@ -6,6 +6,7 @@
 //! - A chunk is *void* only on its lender's word, or when that is gone. It then leaves a gap, like a lost page.
 //! - A holder sends a shared chunk once. It points each later engine to the one before, so they form a line.
 
+mod borrowers;
 mod detours;
 mod fetching;
 mod lines;
@@ -78,7 +79,7 @@ struct Entry {
     held: Weak<Token>,
     unread: Weak<Token>,
     lender: Option<Party>,
-    borrowers: Vec<Party>,
+    borrowers: borrowers::Borrowers,
     bytes: Option<Bytes>,
     page: Option<u64>,
     fetch: Fetch,
@@ -106,7 +107,7 @@ impl Entry {
 
     /// Whether some reader, here or further on, has yet to read it.
     fn is_unread(&self) -> bool {
-        self.unread.strong_count() > 0 || self.borrowers.iter().any(|borrower| !borrower.taken)
+        self.unread.strong_count() > 0 || !self.borrowers.have_all_read()
     }
 
     fn is_referred_to(&self) -> bool {
@@ -309,7 +310,7 @@ impl Shelf {
             held: Weak::new(),
             unread: Weak::new(),
             lender: None,
-            borrowers: Vec::new(),
+            borrowers: Default::default(),
             bytes: None,
             page: None,
             fetch: Fetch::No,
@@ -369,7 +370,7 @@ impl Shelf {
         self.discard(name);
         let entry = self.entries.remove(&name).expect("the chunk exists");
         self.lent -= usize::from(!entry.borrowers.is_empty());
-        entry.borrowers.iter().for_each(|borrower| self.tell(borrower.peer, Note::Void(name)));
+        entry.borrowers.peers().for_each(|borrower| self.tell(borrower, Note::Void(name)));
         entry.askers.iter().for_each(|&asker| self.tell(asker, Note::Missing(name)));
         if entry.is_referred_to() {
             self.news.push(News::Voided);

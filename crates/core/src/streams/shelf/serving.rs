@@ -36,7 +36,7 @@ struct Customer {
 
 #[derive(Debug, Default)]
 pub(super) struct Serving {
-    customers: BTreeMap<EngineId, Customer>,
+    customers: offshoot_fleet::Counted<BTreeMap<EngineId, Customer>>,
     unconfirmed: u64,
     turns: u64,
     pace: Pace,

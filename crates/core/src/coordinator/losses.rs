@@ -1,0 +1,90 @@
+//! Charges lost engines to their subgraphs, and tells the other engines of them.
+//!
+//! An engine has *lapsed* if it says itself that its lease ran out. It was then alive and in reach, and only late, as on
+//! a starved machine. That is little evidence against its subgraph, and a reason to start engines more slowly.
+
+use super::Coordinator;
+use crate::checkpoints::{Path, without_keys};
+use crate::wire::FromRoot;
+use crate::{EngineId, Outcome, Peer, Status, Time};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Lapses count for something, so that work which stalls every engine that it gets comes to an end.
+const LAPSES_A_LOSS: u32 = 10;
+/// A run of up to this many engines hears of each loss at once.
+const PROMPT_ENGINES_MAX: usize = 64;
+/// In a larger one, losses are gathered for this long for each further engine that is to be told.
+const GATHERING_AN_ENGINE: Time = Time::from_micros(500);
+
+#[derive(Default)]
+struct Count {
+    engines: u32,
+    /// How many of those had lapsed.
+    lapses: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Losses {
+    /// By each subgraph's path. Names needn't differ.
+    counts: BTreeMap<Path, Count>,
+    /// An engine's own word may come before its parent's, or after it.
+    lapsed: BTreeSet<EngineId>,
+    charged: BTreeMap<EngineId, Vec<Path>>,
+    unannounced: Vec<EngineId>,
+    next_announcement: Time,
+}
+
+impl Losses {
+    pub fn poll_timeout(&self) -> Option<Time> {
+        (!self.unannounced.is_empty()).then_some(self.next_announcement)
+    }
+}
+
+impl Coordinator {
+    pub(super) fn charge(&mut self, engine: EngineId, reason: &str, subgraphs: Vec<(String, Path)>) {
+        let paths = Vec::from_iter(subgraphs.iter().map(|(_, path)| without_keys(path)));
+        paths.iter().for_each(|path| self.losses.counts.entry(path.clone()).or_default().engines += 1);
+        self.losses.charged.insert(engine, paths);
+        if self.losses.lapsed.remove(&engine) {
+            self.on_lapsed(engine);
+        }
+        for (subgraph, path) in subgraphs {
+            let Count { engines, lapses } = self.losses.counts[&without_keys(&path)];
+            if engines - lapses + lapses / LAPSES_A_LOSS >= self.settings.attempts {
+                let message =
+                    format!("it lost {engines} engines, which is all that --attempts allows; the last: {reason}");
+                let status = if offshoot_graph::Lack::is_given_in(reason) { Status::OverLimit } else { Status::Failed };
+                return self.end_run(Outcome::of(&subgraph, status, &message));
+            }
+        }
+    }
+
+    pub(super) fn on_lapsed(&mut self, engine: EngineId) {
+        let Some(paths) = self.losses.charged.remove(&engine) else {
+            self.losses.lapsed.insert(engine);
+            return;
+        };
+        paths.into_iter().for_each(|path| self.losses.counts.entry(path).or_default().lapses += 1);
+        self.broker.overloaded(self.now);
+    }
+
+    /// Any engine may be waiting for a chunk that one of them held. `parent` is that of the first.
+    pub(super) fn announce_loss(&mut self, parent: Option<Peer>, engines: Vec<EngineId>) {
+        self.losses.unannounced.extend(&engines);
+        self.announce_losses_if_due();
+        if let Some(parent) = parent.filter(|it| it.id != self.outbox.me.id && !self.losses.unannounced.is_empty()) {
+            self.tell(parent, FromRoot::Gone(engines));
+        }
+    }
+
+    pub(super) fn announce_losses_if_due(&mut self) {
+        if self.losses.poll_timeout().is_none_or(|due| self.now < due) {
+            return;
+        }
+        let engines = std::mem::take(&mut self.losses.unannounced);
+        let at_work = Vec::from_iter(self.members.values().filter(|it| it.parent.is_some()).map(|it| it.peer));
+        let further = at_work.len().saturating_sub(PROMPT_ENGINES_MAX);
+        self.losses.next_announcement = self.now + GATHERING_AN_ENGINE * further as u32;
+        at_work.into_iter().for_each(|to| self.tell(to, FromRoot::Gone(engines.clone())));
+    }
+}
