@@ -131,8 +131,7 @@ impl Engine {
         // An engine that wakes after its lease does nothing at all, not even what it had decided on before.
         if matches!(self.life, Life::Running | Life::Failed) && self.now >= self.execution.placement().own_expiry() {
             self.actions.clear();
-            self.tell_root(ToRoot::Lapsed);
-            self.exit(Some("its lease ran out".into()));
+            self.exit(Some(("its lease ran out".into(), ToRoot::Lapsed)));
         }
         if self.life == Life::Over {
             return;
@@ -204,10 +203,7 @@ impl Engine {
         self.execution.placement_mut().note_peer(from);
         match body {
             Body::FromRoot(FromRoot::Shutdown { orphaned }) => {
-                let word = (self.root, Message(Body::ToRoot(ToRoot::CommandsStopped)));
-                let last_word = orphaned.is_some().then_some(word);
-                self.act(Action::Exit { orphaned, last_word });
-                self.life = Life::Over;
+                self.exit(orphaned.map(|why| (why, ToRoot::CommandsStopped)))
             }
             Body::FromRoot(FromRoot::StopCommands) => {
                 self.stop_commands();
@@ -514,8 +510,10 @@ impl Engine {
         }
     }
 
-    fn exit(&mut self, orphaned: Option<String>) {
-        self.act(Action::Exit { orphaned, last_word: None });
+    /// An orphan has a reason, and a last word for the root once its commands are gone.
+    fn exit(&mut self, orphaned: Option<(String, ToRoot)>) {
+        let (orphaned, word) = orphaned.unzip();
+        self.act(Action::Exit { orphaned, last_word: word.map(|word| (self.root, Message(Body::ToRoot(word)))) });
         self.life = Life::Over;
     }
 }

@@ -111,12 +111,12 @@ impl Child<'_> {
                     Some(tapes) => tapes.freeze(&runner).await,
                     None => runner.shutdown(orphaned.is_none()).await,
                 }
+                if let Some((to, message)) = last_word {
+                    Outgoing::new(to, &message, &mut Default::default()).send(&network);
+                    network.flush(FLUSH_WAIT_MAX).await;
+                }
             };
             self.runtime.block_on(async { tokio::join!(stop, network.flush(FLUSH_WAIT_MAX)) });
-            if let Some((to, message)) = last_word {
-                Outgoing::new(to, &message, &mut Default::default()).send(&network);
-                self.runtime.block_on(network.flush(FLUSH_WAIT_MAX));
-            }
             let Some(mut tapes) = tapes else { return Ok(orphaned) };
 
             drop((core, network));

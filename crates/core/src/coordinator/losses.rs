@@ -35,6 +35,10 @@ pub(super) struct Losses {
 }
 
 impl Losses {
+    pub fn has_lapsed(&self, engine: EngineId) -> bool {
+        self.lapsed.contains(&engine)
+    }
+
     pub fn poll_timeout(&self) -> Option<Time> {
         (!self.unannounced.is_empty()).then_some(self.next_announcement)
     }
@@ -45,8 +49,8 @@ impl Coordinator {
         let paths = Vec::from_iter(subgraphs.iter().map(|(_, path)| without_keys(path)));
         paths.iter().for_each(|path| self.losses.counts.entry(path.clone()).or_default().engines += 1);
         self.losses.charged.insert(engine, paths);
-        if self.losses.lapsed.remove(&engine) {
-            self.on_lapsed(engine);
+        if self.losses.has_lapsed(engine) {
+            self.refund(engine);
         }
         for (subgraph, path) in subgraphs {
             let Count { engines, lapses } = self.losses.counts[&without_keys(&path)];
@@ -60,10 +64,15 @@ impl Coordinator {
     }
 
     pub(super) fn on_lapsed(&mut self, engine: EngineId) {
-        let Some(paths) = self.losses.charged.remove(&engine) else {
-            self.losses.lapsed.insert(engine);
-            return;
-        };
+        self.losses.lapsed.insert(engine);
+        self.refund(engine);
+        if !self.members.contains_key(&engine) {
+            self.on_gone(engine);
+        }
+    }
+
+    fn refund(&mut self, engine: EngineId) {
+        let Some(paths) = self.losses.charged.remove(&engine) else { return };
         paths.into_iter().for_each(|path| self.losses.counts.entry(path).or_default().lapses += 1);
         self.broker.overloaded(self.now);
     }

@@ -60,6 +60,9 @@ impl Orphans {
 impl Coordinator {
     /// Call it while the engine is still on the roster.
     pub(super) fn follow_orphan(&mut self, engine: EngineId, until: Time) {
+        if self.losses.has_lapsed(engine) {
+            return;
+        }
         let lineage: Vec<_> = std::iter::successors(Some(engine), |it| self.members.get(it)?.parent).collect();
         self.orphans.remove(engine);
         self.orphans.engines.insert(engine, until);

@@ -627,7 +627,7 @@ pub(crate) enum ToRoot {
         names: Vec<String>,
         tail: Box<crate::LogTail>,
     },
-    /// The sender is alive, but stops because its lease has run out.
+    /// The sender is alive, but its lease has run out, and its commands are gone.
     Lapsed,
 }
 

@@ -351,9 +351,11 @@ fn a_thaw_does_not_wait_out_the_lease_of_an_earlier_root() {
         work(run, &["job"], 10);
         run.freeze(run.root());
         run.until(|run| run.count("engines fell dormant") == 1);
-        let killed_at = run.now();
-        run.kill(run.root());
+        let first = run.root();
+        run.kill(first);
+        run.until(|run| run.root() != first);
+        let resumed_at = run.now();
         run.until(|run| run.count("commands thawed") == 1);
-        assert!((run.now() - killed_at).as_secs() < 5);
+        assert!((run.now() - resumed_at).as_secs() < 1);
     });
 }
