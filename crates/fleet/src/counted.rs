@@ -6,63 +6,64 @@ use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
 
 thread_local! {
-    static LOOKS: Cell<u64> = const { Cell::new(0) };
+    static LOOKS: [Cell<u64>; 2] = const { [Cell::new(0), Cell::new(0)] };
 }
 
-/// How many elements of [`Counted`] collections this thread has looked up or passed over.
-pub fn looks() -> u64 {
-    LOOKS.get()
+/// How many elements of [`Counted`] collections this thread has looked up or passed over, on each meter.
+pub fn looks() -> [u64; 2] {
+    LOOKS.with(|meters| meters.each_ref().map(Cell::get))
 }
 
 #[inline]
-fn count(looks: usize) {
+fn count(meter: usize, looks: usize) {
     if cfg!(debug_assertions) {
-        LOOKS.set(LOOKS.get() + looks as u64);
+        LOOKS.with(|meters| meters[meter].update(|sum| sum + looks as u64));
     }
 }
 
+/// Readers are looked at far more often than all else, and would hide a scan there. So they have `METER` 1.
 #[derive(Clone, Debug, Default)]
-pub struct Counted<C>(pub C);
+pub struct Counted<C, const METER: usize = 0>(pub C);
 
-impl<C> Deref for Counted<C> {
+impl<C, const METER: usize> Deref for Counted<C, METER> {
     type Target = C;
 
     fn deref(&self) -> &C {
-        count(1);
+        count(METER, 1);
         &self.0
     }
 }
 
-impl<C> DerefMut for Counted<C> {
+impl<C, const METER: usize> DerefMut for Counted<C, METER> {
     fn deref_mut(&mut self) -> &mut C {
-        count(1);
+        count(METER, 1);
         &mut self.0
     }
 }
 
-impl<K: Ord, V> Counted<BTreeMap<K, V>> {
+impl<K: Ord, V, const METER: usize> Counted<BTreeMap<K, V>, METER> {
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&K, &V)> + Clone {
-        self.0.iter().inspect(|_| count(1))
+        self.0.iter().inspect(|_| count(METER, 1))
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (&K, &mut V)> {
-        self.0.iter_mut().inspect(|_| count(1))
+        self.0.iter_mut().inspect(|_| count(METER, 1))
     }
 
     pub fn keys(&self) -> impl DoubleEndedIterator<Item = &K> + Clone {
-        self.0.keys().inspect(|_| count(1))
+        self.0.keys().inspect(|_| count(METER, 1))
     }
 
     pub fn values(&self) -> impl DoubleEndedIterator<Item = &V> + Clone {
-        self.0.values().inspect(|_| count(1))
+        self.0.values().inspect(|_| count(METER, 1))
     }
 
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
-        self.0.values_mut().inspect(|_| count(1))
+        self.0.values_mut().inspect(|_| count(METER, 1))
     }
 
     pub fn retain(&mut self, keep: impl FnMut(&K, &mut V) -> bool) {
-        count(self.0.len());
+        count(METER, self.0.len());
         self.0.retain(keep);
     }
 }

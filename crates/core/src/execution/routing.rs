@@ -15,7 +15,7 @@ impl Execution {
     }
 
     pub fn tick(&mut self) {
-        self.streams.tick_shelf();
+        self.streams.tick();
         self.watch_hand_offs();
         self.review_stalls();
         self.review_feeding();

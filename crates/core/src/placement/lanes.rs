@@ -218,11 +218,11 @@ impl Placement {
     /// Asks for queued items back: all on an engine that is leaving, and one for each slot that has nothing to do.
     pub(super) fn recall_queued(&mut self, id: PoolId) {
         let pool = &self.pools[id];
-        let leaving = pool.members.unusual().map(|(_, member)| member).filter(|member| member.leaving);
+        let leaving = pool.members.shedding().map(|(_, member)| member).filter(|member| member.leaving);
         // The last first, so that the turn can't pass over one.
         let stranded: Vec<HandOffId> = leaving.flat_map(Member::queued).collect();
         stranded.into_iter().rev().for_each(|hand_off| self.recall(hand_off));
-        let suspects = self.pools[id].members.unusual().filter(|(_, it)| it.accuser.is_some() || it.is_retiring);
+        let suspects = self.pools[id].members.shedding().filter(|(_, it)| it.accuser.is_some() || it.is_retiring);
         for hand_off in suspects.flat_map(|(_, member)| member.queued()).collect::<Vec<_>>().into_iter().rev() {
             self.consider_recall(hand_off);
         }

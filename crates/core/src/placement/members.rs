@@ -70,7 +70,8 @@ struct Share {
     free: Option<(usize, usize, EngineId)>,
     returning: Option<(usize, EngineId)>,
     idle: Option<EngineId>,
-    unusual: Option<EngineId>,
+    shedding: Option<EngineId>,
+    doubtful: Option<EngineId>,
 }
 
 /// Shorter lanes come first, and of those the one that will be free first.
@@ -93,7 +94,10 @@ pub(super) struct Members {
     /// By how many results they have yet to return, if any.
     returning: BTreeSet<(usize, EngineId)>,
     idle: BTreeSet<EngineId>,
-    unusual: BTreeSet<EngineId>,
+    shedding: BTreeSet<EngineId>,
+    doubtful: BTreeSet<EngineId>,
+    /// Whether one of those has changed, or the number that stay.
+    has_doubtful_news: bool,
     lanes: BTreeSet<LaneRank>,
     lane_ranks: BTreeMap<u64, LaneRank>,
 }
@@ -137,9 +141,18 @@ impl Members {
         self.idle.iter().map(|&engine| (engine, &self.all[&engine]))
     }
 
-    /// Those that are accused or silent, or don't stay.
-    pub fn unusual(&self) -> impl Iterator<Item = (EngineId, &Member)> {
-        self.unusual.iter().map(|&engine| (engine, &self.all[&engine]))
+    /// Those that are silent, and their reserves.
+    pub fn doubtful(&self) -> impl Iterator<Item = (EngineId, &Member)> {
+        self.doubtful.iter().map(|&engine| (engine, &self.all[&engine]))
+    }
+
+    pub fn take_doubtful_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_doubtful_news)
+    }
+
+    /// Those that are leaving, retiring or accused.
+    pub fn shedding(&self) -> impl Iterator<Item = (EngineId, &Member)> {
+        self.shedding.iter().map(|&engine| (engine, &self.all[&engine]))
     }
 
     /// Each with its engine and number, by [`LaneRank`].
@@ -218,7 +231,8 @@ impl Members {
             free: (free_slots > 0).then_some((member.lanes.len(), member.used, engine)),
             returning: (member.returning() > 0).then_some((member.returning(), engine)),
             idle: member.running.is_empty().then_some(engine),
-            unusual: (!member.is_staying() || member.is_silent || member.accuser.is_some()).then_some(engine),
+            shedding: (member.leaving || member.is_retiring || member.accuser.is_some()).then_some(engine),
+            doubtful: (member.is_silent || member.reserve_for.is_some()).then_some(engine),
         }
     }
 
@@ -236,7 +250,9 @@ impl Members {
         };
         replace_in(&mut self.free, old.free, new.free);
         replace_in(&mut self.returning, old.returning, new.returning);
+        self.has_doubtful_news |= old.doubtful.or(new.doubtful).is_some() || less.staying != more.staying;
+        replace_in(&mut self.doubtful, old.doubtful, new.doubtful);
         replace_in(&mut self.idle, old.idle, new.idle);
-        replace_in(&mut self.unusual, old.unusual, new.unusual);
+        replace_in(&mut self.shedding, old.shedding, new.shedding);
     }
 }

@@ -425,7 +425,7 @@ impl Placement {
 
     /// The hand-offs on leaving members that can be started again elsewhere, once those queued there have been recalled.
     fn stranded(&self, id: PoolId) -> Vec<HandOffId> {
-        let leaving = self.pools[id].members.unusual().filter(|(_, it)| it.leaving && it.queued().next().is_none());
+        let leaving = self.pools[id].members.shedding().filter(|(_, it)| it.leaving && it.queued().next().is_none());
         leaving
             .flat_map(|(_, member)| member.running.iter().copied())
             .filter(|&hand_off| self.may_restart(hand_off))
@@ -559,7 +559,7 @@ impl Placement {
         let wants = Vec::from_iter(pool.wants.extract_if(among, |request| no_more_items || !request.optional));
         let idle = match is_wanted || no_more_items {
             true => Vec::from_iter(pool.members.idle()),
-            false => Vec::from_iter(pool.members.unusual().filter(|(_, member)| member.running.is_empty())),
+            false => Vec::from_iter(pool.members.shedding().filter(|(_, member)| member.running.is_empty())),
         };
         let idle = idle.into_iter().filter(|(_, member)| {
             let mut is_surplus = || no_more_items && member.is_staying() && !std::mem::take(&mut keeps_one);

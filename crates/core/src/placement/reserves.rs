@@ -34,7 +34,7 @@ impl Placement {
         let member = &self.pools[id].members[&engine];
         let (running, is_staying) = (member.running.clone(), member.is_staying());
         let pool = &self.pools[id];
-        let has_reserve = pool.members.unusual().any(|(_, member)| member.reserve_for == Some(engine))
+        let has_reserve = pool.members.doubtful().any(|(_, member)| member.reserve_for == Some(engine))
             || pool.reserve_wants.iter().any(|(silent, _)| *silent == engine);
         if let Some(&oldest) = running.first().filter(|_| is_staying && !has_reserve) {
             let request = self.request(id, oldest, true);
@@ -55,10 +55,13 @@ impl Placement {
     /// Lets go of the silent members that have no work, and of reserves that are no longer needed as such.
     pub(super) fn review_reserves(&mut self, id: PoolId) {
         let pool = &mut self.pools[id];
-        let idle = pool.members.unusual().filter(|(_, member)| member.is_silent && member.running.is_empty());
+        if !pool.members.take_doubtful_news() {
+            return;
+        }
+        let idle = pool.members.doubtful().filter(|(_, member)| member.is_silent && member.running.is_empty());
         let mut released: Vec<EngineId> = idle.map(|(engine, _)| engine).collect();
         released.iter().for_each(|&engine| _ = pool.members.remove(engine));
-        let reserves = pool.members.unusual().filter_map(|(engine, member)| Some((engine, member.reserve_for?)));
+        let reserves = pool.members.doubtful().filter_map(|(engine, member)| Some((engine, member.reserve_for?)));
         for (engine, silent) in reserves.collect::<Vec<_>>() {
             if pool.is_in_doubt(silent) {
                 continue;
@@ -108,7 +111,7 @@ impl Placement {
         }
         let fits = |it: &Member| pool.fits(it, &entry.pool_needs) && pool.members.free_slots_of(it) > 0;
         let is_reserve = |it: &Member| it.reserve_for.is_some() && it.reserve_for == first_engine && !it.leaving;
-        let reserve = pool.members.unusual().find(|(_, it)| is_reserve(it) && fits(it));
+        let reserve = pool.members.doubtful().find(|(_, it)| is_reserve(it) && fits(it));
         let other =
             pool.members.free().take_while(|_| may_race).find(|&(engine, it)| Some(engine) != first_engine && fits(it));
         reserve.into_iter().chain(other).min_by_key(|&(engine, it)| (it.lanes.len(), engine)).map(|(engine, _)| engine)

@@ -10,6 +10,7 @@
 
 mod appetite;
 mod buffer;
+mod crowds;
 mod downloads;
 mod firmness;
 mod fleeting;
@@ -41,6 +42,7 @@ use crate::checkpoints::{Digests, End, Ending, Marks, Pos, SPAN_BYTES_MIN, Span,
 use crate::outbox::Outbox;
 use crate::plan::Wire;
 use crate::{Action, Limits, Peer, Settings, Time};
+use offshoot_fleet::Counted;
 use offshoot_graph::{Piece, Shape};
 use receiving::Inbound;
 use shelf::Shelf;
@@ -112,7 +114,7 @@ pub(crate) struct Streams {
     outbox: Outbox,
     events: VecDeque<Event>,
     streams: SlotMap<StreamId, Stream>,
-    readers: SlotMap<ReaderId, Reader>,
+    readers: Counted<SlotMap<ReaderId, Reader>, 1>,
     senders: BTreeMap<u64, ReaderId>,
     /// The inbound stream that each open channel fills.
     channels: BTreeMap<u64, StreamId>,
@@ -121,6 +123,7 @@ pub(crate) struct Streams {
     /// See [`downloads`].
     excused: Vec<StreamId>,
     stall_review: Option<Time>,
+    crowds: crowds::Crowds,
     large: large::LargeValues,
     backlog: Backlog,
     usage: Usage,
@@ -152,12 +155,13 @@ impl Streams {
             outbox,
             events: VecDeque::new(),
             streams: SlotMap::default(),
-            readers: SlotMap::default(),
+            readers: Counted::default(),
             senders: BTreeMap::new(),
             channels: BTreeMap::new(),
             blocked: Vec::new(),
             excused: Vec::new(),
             stall_review: None,
+            crowds: Default::default(),
             large: Default::default(),
             backlog: Backlog::default(),
             usage: Usage::default(),
@@ -190,7 +194,10 @@ impl Streams {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        [self.stall_review_at(), self.shelf.poll_timeout(), self.large.poll_timeout()].into_iter().flatten().min()
+        [self.stall_review_at(), self.shelf.poll_timeout(), self.large.poll_timeout(), self.crowds.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// How much its streams have been given since this was last asked.
@@ -312,14 +319,6 @@ impl Streams {
         }
     }
 
-    /// Has the stream looked at soon.
-    fn touch(&mut self, id: StreamId) {
-        if let Some(stream) = self.streams.get_mut(id).filter(|stream| !stream.queued) {
-            stream.queued = true;
-            self.events.push_back(Event::Due(id));
-        }
-    }
-
     /// Says what the data that it is given from now on rests on. A block is known by its end alone.
     pub fn mark(&mut self, id: StreamId, stamp: Stamp) {
         let stream = &mut self.streams[id];
@@ -384,6 +383,7 @@ impl Streams {
         stream.furthest = stream.furthest.max(stream.head.offset);
         stream.produced = stream.produced.max(stream.head.rank());
         self.redone_bytes = self.redone_bytes.max(stream.redone);
+        self.crowds.note_produced(id, stream.head.offset - before);
         self.produced_bytes += stream.head.offset - before;
         self.account(id);
         self.touch(id);
@@ -430,12 +430,14 @@ impl Streams {
     pub fn serve(&mut self, id: StreamId) {
         let Some(stream) = self.streams.get_mut(id) else { return };
         stream.queued = false;
+        self.crowds.note_served(id, stream.readers.len(), self.now);
         if !self.is_bypassed(id) {
             self.pull(id);
             self.check_readers(id);
             self.remake_missing(id);
+            let window = self.window(id);
             for at in 0..self.streams[id].readers.len() {
-                self.serve_reader(self.streams[id].readers[at]);
+                self.serve_reader(self.streams[id].readers[at], window);
             }
             self.trim(id);
             self.grant_credit(id);
@@ -447,10 +449,10 @@ impl Streams {
         }
     }
 
-    fn serve_reader(&mut self, id: ReaderId) {
+    fn serve_reader(&mut self, id: ReaderId, stream_window: u64) {
         let reader = &self.readers[id];
         if reader.sender.is_some() {
-            return self.send_batches(id);
+            return self.send_batches(id, stream_window);
         }
         let (stream, is_active) = (&self.streams[reader.stream], reader.mode == Mode::Active);
         // A reader that has begun to fetch goes on as more references come, even while its step is busy.

@@ -156,7 +156,8 @@ impl Streams {
         self.follow_shelf();
     }
 
-    pub fn tick_shelf(&mut self) {
+    pub fn tick(&mut self) {
+        self.serve_crowds();
         self.shelf.tick();
         self.serve_shelf();
     }

@@ -156,9 +156,9 @@ impl Streams {
     }
 
     /// Sends all that the credit allows.
-    pub(super) fn send_batches(&mut self, id: ReaderId) {
+    pub(super) fn send_batches(&mut self, id: ReaderId, stream_window: u64) {
         while let Some(told) = self.channel(id).map(|channel| channel.settled) {
-            let (batch, settled) = (self.next_batch(id), self.settled_part(id));
+            let (batch, settled) = (self.next_batch(id, stream_window), self.settled_part(id));
             let Some(batch) = batch.or_else(|| (settled > told).then(Batch::default)) else { return };
             let has_gap = self.readers[id].mode == Mode::Stopped || self.channel(id).is_some_and(|it| it.batches == 0);
             let reader = &self.readers[id];
@@ -182,7 +182,7 @@ impl Streams {
         if counts { stream.settled_rank().min(reader.pos.rank()) } else { 0 }
     }
 
-    fn next_batch(&mut self, id: ReaderId) -> Option<Batch> {
+    fn next_batch(&mut self, id: ReaderId, stream_window: u64) -> Option<Batch> {
         let Channel { consumer, credit, batches: sent, ref unconfirmed, announced, .. } = *self.channel(id)?;
         let is_crowded = unconfirmed.len() >= UNCONFIRMED_BATCHES_MAX;
         let reader = &self.readers[id];
@@ -235,7 +235,7 @@ impl Streams {
         batch.fresh = pos != from && self.take_news(id, from);
         batch.is_download = self.is_download(stream);
         batch.limited = pos.offset >= credit.limit;
-        let unconfirmed_max = (window.min(self.window(stream)) / 4).min(self.limits.chunk_bytes_max - 1);
+        let unconfirmed_max = (window.min(stream_window) / 4).min(self.limits.chunk_bytes_max - 1);
         let channel = self.channel(id)?;
         batch.confirm = batch.end.is_some() || pos.offset - channel.confirming > unconfirmed_max;
         if batch.after.is_some() {

@@ -1,5 +1,8 @@
 //! Getting engines when they are few, or go missing.
 
+mod overload;
+mod scale;
+
 use crate::story;
 use offshoot_core::Event;
 use offshoot_sim::Hazard;

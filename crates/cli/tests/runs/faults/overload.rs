@@ -1,5 +1,7 @@
 //! A link that is asked for far more than it carries costs only time.
 
+mod busy_root;
+
 use crate::support::namespace::{Namespace, isolated};
 use crate::support::*;
 use std::io::{BufRead, BufReader};

@@ -7,12 +7,13 @@ use offshoot_fleet::looks;
 use offshoot_sim::{Hazard, Scene};
 use std::cell::RefCell;
 
-const SMALL: usize = 100;
-const LARGE: usize = 800;
+const SMALL: usize = 160;
+const LARGE: usize = 640;
 /// A scan for each event would give up to `LARGE / SMALL`.
 const GROWTH_MAX: f64 = 1.5;
 
-const LEAF: &str = r#"treatment leaf(n: Int, input: Stream<Byte>) -> Stream<Byte> { "{n} {input | count()}\n" | bytes() }"#;
+const LEAF: &str =
+    r#"treatment leaf(n: Int, input: Stream<Byte>) -> Stream<Byte> { "{n} {input | count()}\n" | bytes() }"#;
 const INPUT: &str = r#"let input = concat(random_bytes(100000), exec(["gate"]))"#;
 
 /// Ends a phase of the story.
@@ -20,19 +21,22 @@ type Lap<'a> = &'a dyn Fn(&Scene<'_>, &'static str);
 
 fn assert_even(program: impl Fn(usize) -> String, script: impl Fn(&mut Scene<'_>, usize, Lap<'_>)) {
     let [small, large] = [SMALL, LARGE].map(|engines| {
-        let laps = RefCell::new(vec![("", [looks(), 0])]);
+        let laps = RefCell::new(vec![("", [looks()[0], looks()[1], 0])]);
         story(&program(engines)).with(|it| it.settings.limits = Limits::new(1 << 30, 1 << 30)).tell_once(|run| {
-            let lap = |run: &Scene<'_>, phase| laps.borrow_mut().push((phase, [looks(), run.messages()]));
+            let lap =
+                |run: &Scene<'_>, phase| laps.borrow_mut().push((phase, [looks()[0], looks()[1], run.messages()]));
             script(run, engines, &lap);
             run.finish();
             lap(run, "ending");
         });
-        let each = |pair: &[(_, [u64; 2])]| (pair[1].0, [0, 1].map(|at| (pair[1].1[at] - pair[0].1[at]) as f64 / engines as f64));
+        let each = |pair: &[(_, [u64; 3])]| {
+            (pair[1].0, [0, 1, 2].map(|at| (pair[1].1[at] - pair[0].1[at]) as f64 / engines as f64))
+        };
         Vec::from_iter(laps.into_inner().windows(2).map(each))
     });
-    println!("looks and messages for each engine:\n{small:.1?}\n{large:.1?}");
+    println!("looks, looks at readers and messages for each engine:\n{small:.1?}\n{large:.1?}");
     for ((phase, small), (_, large)) in small.into_iter().zip(large) {
-        assert!(large[0] <= small[0] * GROWTH_MAX && large[1] <= small[1] * GROWTH_MAX, "{phase} grows");
+        assert!((0..3).all(|at| large[at] <= small[at] * GROWTH_MAX), "{phase} grows");
     }
 }
 
@@ -49,7 +53,9 @@ fn lose_a_tenth(run: &mut Scene<'_>, engines: usize, lap: Lap<'_>) {
     run.strike(Hazard::Status, run.root());
     run.wait_ms(5000);
     lap(run, "waiting");
-    for (at, hazard, phase, wait_ms) in [(0, Hazard::Kill, "deaths", 2000), (1, Hazard::Vanish, "silent deaths", 12_000)] {
+    for (at, hazard, phase, wait_ms) in
+        [(0, Hazard::Kill, "deaths", 2000), (1, Hazard::Vanish, "silent deaths", 12_000)]
+    {
         leaves.iter().skip(at).step_by(10).for_each(|&engine| run.strike(hazard, engine));
         run.wait_ms(wait_ms);
         lap(run, phase);
@@ -59,33 +65,50 @@ fn lose_a_tenth(run: &mut Scene<'_>, engines: usize, lap: Lap<'_>) {
 
 #[test]
 fn children_of_the_root_that_share_an_input() {
-    let program = |n| format!(r#"{LEAF} --- {INPUT}
-        range({n}) | each(n => leaf(n, input) on engine(), width: {n}) | write("data")"#);
+    let program = |n| {
+        format!(
+            r#"{LEAF} --- {INPUT}
+        range({n}) | each(n => leaf(n, input) on engine(), width: {n}) | write("data")"#
+        )
+    };
     assert_even(program, lose_a_tenth);
 }
 
 #[test]
 fn a_tree_that_shares_an_input() {
-    let program = |n: usize| format!(r#"{LEAF}
+    let program = |n: usize| {
+        format!(
+            r#"{LEAF}
         treatment branch(b: Int, input: Stream<Byte>) -> Stream<Byte> {{
             range(10) | each(n => leaf(b * 10 + n, input) on engine(), width: 10)
         }}
         --- {INPUT}
-        range({0}) | each(b => branch(b, input) on engine(), width: {0}) | write("data")"#, n / 10);
+        range({0}) | each(b => branch(b, input) on engine(), width: {0}) | write("data")"#,
+            n / 10
+        )
+    };
     assert_even(program, lose_a_tenth);
 }
 
 #[test]
 fn a_pool_that_shares_an_input() {
-    let program = |n| format!(r#"{LEAF} --- {INPUT}
-        range({n}) | each(n => leaf(n, input) on pool(size: {n}), width: {n}) | write("data")"#);
+    let program = |n| {
+        format!(
+            r#"{LEAF} --- {INPUT}
+        range({n}) | each(n => leaf(n, input) on pool(size: {n}), width: {n}) | write("data")"#
+        )
+    };
     assert_even(program, lose_a_tenth);
 }
 
 #[test]
 fn commands_on_a_pool() {
-    let program = |n: usize| format!(
-        r#"range({}) | each(n => exec(["work{{n}}", "works_ms={{200 + n % 97}}"]) on pool(size: {n}, slots: 2), width: {}) | write("data")"#,
-        n * 8, n * 2);
+    let program = |n: usize| {
+        format!(
+            r#"range({}) | each(n => exec(["work{{n}}", "works_ms={{200 + n % 97}}"]) on pool(size: {n}, slots: 2), width: {}) | write("data")"#,
+            n * 8,
+            n * 2
+        )
+    };
     assert_even(program, |_, _, _| {});
 }

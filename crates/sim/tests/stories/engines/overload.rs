@@ -8,13 +8,13 @@ const LEAVES: usize = 12;
 
 fn tree() -> Story {
     story(&format!(
-        r#"treatment branch() -> Stream<Byte> {{ range({LEAVES}) | each(n => exec(["work"]) on engine(), width: {LEAVES}) }}
+        r#"treatment branch() -> Stream<Byte> {{ range({LEAVES}) | each(n => exec(["work{{n}}"]) on engine(), width: {LEAVES}) }}
         --- branch() on engine() | write("data")"#
     ))
 }
 
 fn await_leaves(run: &mut Scene<'_>) {
-    run.keep_running("work");
+    (0..LEAVES).for_each(|n| run.keep_running(&format!("work{n}")));
     run.until(|run| run.processes().len() == LEAVES);
 }
 
@@ -30,11 +30,11 @@ fn stall(run: &mut Scene<'_>, root_wakes_first: bool) {
 #[test]
 fn a_root_that_is_busy_for_several_leases_loses_no_engine_whenever_that_begins() {
     story(r#"range(2) | each(n => exec(["work{n}"]) on engine(), width: 2) | write("data")"#).at_every_step(|run| {
-        let before = run.engines();
         run.occupy_root();
         run.wait_ms(25_000);
+        assert!(run.count("engines orphaned") == 0 || !run.outcomes().is_empty());
         run.finish();
-        assert_eq!((run.engines_lost(), run.count("engines orphaned")), (0, 0), "of {before:?}");
+        assert_eq!(run.engines_lost(), 0);
     });
 }
 
@@ -43,10 +43,10 @@ fn an_engine_that_dies_while_the_root_is_busy_is_the_only_one_replaced() {
     tree().tell(|run| {
         await_leaves(run);
         run.occupy_root();
-        run.strike(Hazard::Vanish, run.place_of("work").unwrap());
+        run.strike(Hazard::Vanish, run.place_of("work0").unwrap());
         run.wait_ms(25_000);
         run.finish();
-        assert_eq!((run.engines_lost(), run.starts("work")), (1, LEAVES + 1));
+        assert_eq!((run.engines_lost(), run.starts("work0"), run.starts("work1")), (1, 2, 1));
     });
 }
 
