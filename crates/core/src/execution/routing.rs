@@ -210,7 +210,10 @@ impl Execution {
             FromRoot::Vacate { engine } => self.placement.vacate(engine),
             FromRoot::Frozen { id } if super::freezing::is_for_rewind(id) => self.on_frozen(id),
             FromRoot::Frozen { id } => self.placement.on_frozen(id),
-            FromRoot::Gone(engines) => engines.into_iter().for_each(|engine| self.forget(engine)),
+            FromRoot::Gone(mut engines) => {
+                engines.retain(|&engine| self.placement.is_peer(engine));
+                engines.into_iter().for_each(|engine| self.forget(engine));
+            }
             FromRoot::EnoughCopies => self.may_copy = false,
             FromRoot::Cleared { engine } => self.placement.on_cleared(engine),
             FromRoot::GpusShort(kinds) => self.placement.on_gpus_short(&kinds),

@@ -71,7 +71,8 @@ struct Share {
     returning: Option<(usize, EngineId)>,
     idle: Option<EngineId>,
     shedding: Option<EngineId>,
-    doubtful: Option<EngineId>,
+    reserve: Option<(EngineId, EngineId)>,
+    is_silent: bool,
 }
 
 /// Shorter lanes come first, and of those the one that will be free first.
@@ -95,9 +96,10 @@ pub(super) struct Members {
     returning: BTreeSet<(usize, EngineId)>,
     idle: BTreeSet<EngineId>,
     shedding: BTreeSet<EngineId>,
-    doubtful: BTreeSet<EngineId>,
-    /// Whether one of those has changed, or the number that stay.
-    has_doubtful_news: bool,
+    /// Each after the member that it is for.
+    reserves: BTreeSet<(EngineId, EngineId)>,
+    /// Silent members and reserves that have changed or left, until the pool has looked at them.
+    pub unreviewed: BTreeSet<EngineId>,
     lanes: BTreeSet<LaneRank>,
     lane_ranks: BTreeMap<u64, LaneRank>,
 }
@@ -141,13 +143,8 @@ impl Members {
         self.idle.iter().map(|&engine| (engine, &self.all[&engine]))
     }
 
-    /// Those that are silent, and their reserves.
-    pub fn doubtful(&self) -> impl Iterator<Item = (EngineId, &Member)> {
-        self.doubtful.iter().map(|&engine| (engine, &self.all[&engine]))
-    }
-
-    pub fn take_doubtful_news(&mut self) -> bool {
-        std::mem::take(&mut self.has_doubtful_news)
+    pub fn reserves_for(&self, silent: EngineId) -> impl Iterator<Item = (EngineId, &Member)> {
+        self.reserves.range((silent, 0)..=(silent, EngineId::MAX)).map(|&(_, engine)| (engine, &self.all[&engine]))
     }
 
     /// Those that are leaving, retiring or accused.
@@ -232,7 +229,8 @@ impl Members {
             returning: (member.returning() > 0).then_some((member.returning(), engine)),
             idle: member.running.is_empty().then_some(engine),
             shedding: (member.leaving || member.is_retiring || member.accuser.is_some()).then_some(engine),
-            doubtful: (member.is_silent || member.reserve_for.is_some()).then_some(engine),
+            reserve: member.reserve_for.map(|silent| (silent, engine)),
+            is_silent: member.is_silent,
         }
     }
 
@@ -250,8 +248,8 @@ impl Members {
         };
         replace_in(&mut self.free, old.free, new.free);
         replace_in(&mut self.returning, old.returning, new.returning);
-        self.has_doubtful_news |= old.doubtful.or(new.doubtful).is_some() || less.staying != more.staying;
-        replace_in(&mut self.doubtful, old.doubtful, new.doubtful);
+        self.unreviewed.extend([old, new].iter().any(|it| it.is_silent || it.reserve.is_some()).then_some(engine));
+        replace_in(&mut self.reserves, old.reserve, new.reserve);
         replace_in(&mut self.idle, old.idle, new.idle);
         replace_in(&mut self.shedding, old.shedding, new.shedding);
     }

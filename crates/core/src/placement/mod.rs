@@ -224,6 +224,10 @@ impl Placement {
         self.wants.len() > self.attempts.len().min(CROWD)
     }
 
+    pub fn is_peer(&self, engine: EngineId) -> bool {
+        self.peers.contains(&engine)
+    }
+
     pub fn note_peer(&mut self, peer: Peer) {
         self.peers.insert(peer.id);
     }

@@ -34,7 +34,7 @@ impl Placement {
         let member = &self.pools[id].members[&engine];
         let (running, is_staying) = (member.running.clone(), member.is_staying());
         let pool = &self.pools[id];
-        let has_reserve = pool.members.doubtful().any(|(_, member)| member.reserve_for == Some(engine))
+        let has_reserve = pool.members.reserves_for(engine).next().is_some()
             || pool.reserve_wants.iter().any(|(silent, _)| *silent == engine);
         if let Some(&oldest) = running.first().filter(|_| is_staying && !has_reserve) {
             let request = self.request(id, oldest, true);
@@ -55,14 +55,17 @@ impl Placement {
     /// Lets go of the silent members that have no work, and of reserves that are no longer needed as such.
     pub(super) fn review_reserves(&mut self, id: PoolId) {
         let pool = &mut self.pools[id];
-        if !pool.members.take_doubtful_news() {
+        let changed = std::mem::take(&mut pool.members.unreviewed);
+        if changed.is_empty() {
             return;
         }
-        let idle = pool.members.doubtful().filter(|(_, member)| member.is_silent && member.running.is_empty());
-        let mut released: Vec<EngineId> = idle.map(|(engine, _)| engine).collect();
+        let is_idle =
+            |engine: &EngineId| pool.members.get(engine).is_some_and(|it| it.is_silent && it.running.is_empty());
+        let mut released = Vec::from_iter(changed.iter().copied().filter(is_idle));
         released.iter().for_each(|&engine| _ = pool.members.remove(engine));
-        let reserves = pool.members.doubtful().filter_map(|(engine, member)| Some((engine, member.reserve_for?)));
-        for (engine, silent) in reserves.collect::<Vec<_>>() {
+        let reserves = changed.iter().flat_map(|&it| pool.members.reserves_for(it)).map(|(engine, _)| engine);
+        for engine in BTreeSet::from_iter(reserves.chain(changed.iter().copied())) {
+            let Some(silent) = pool.members.get(&engine).and_then(|member| member.reserve_for) else { continue };
             if pool.is_in_doubt(silent) {
                 continue;
             }
@@ -71,12 +74,16 @@ impl Placement {
             } else if pool.members[&engine].running.is_empty() {
                 pool.members.remove(engine);
                 released.push(engine);
+            } else {
+                pool.members.unreviewed.insert(engine);
             }
         }
         let mut unwanted: Vec<Request> = Vec::new();
         for (silent, request) in std::mem::take(&mut pool.reserve_wants) {
             match () {
-                () if pool.is_in_doubt(silent) => pool.reserve_wants.push((silent, request)),
+                () if !changed.contains(&silent) || pool.is_in_doubt(silent) => {
+                    pool.reserve_wants.push((silent, request))
+                }
                 () if pool.has_room_to_grow() => pool.wants.push(request),
                 () => unwanted.push(request),
             }
@@ -110,8 +117,8 @@ impl Placement {
             return None;
         }
         let fits = |it: &Member| pool.fits(it, &entry.pool_needs) && pool.members.free_slots_of(it) > 0;
-        let is_reserve = |it: &Member| it.reserve_for.is_some() && it.reserve_for == first_engine && !it.leaving;
-        let reserve = pool.members.doubtful().find(|(_, it)| is_reserve(it) && fits(it));
+        let mut reserves = first_engine.into_iter().flat_map(|it| pool.members.reserves_for(it));
+        let reserve = reserves.find(|(_, it)| !it.leaving && fits(it));
         let other =
             pool.members.free().take_while(|_| may_race).find(|&(engine, it)| Some(engine) != first_engine && fits(it));
         reserve.into_iter().chain(other).min_by_key(|&(engine, it)| (it.lanes.len(), engine)).map(|(engine, _)| engine)

@@ -9,6 +9,10 @@ use std::time::Duration;
 /// A start that takes longer than this is worth hedging. A process on a busy machine takes less.
 const SLOW_START: Duration = Duration::from_secs(1);
 
+/// How many engines of a kind may be on their way and not yet slow. Thousands at once would starve their machines and the
+/// root until their first leases ran out.
+const FRESH_STARTS_MAX: usize = 96;
+
 /// An engine may die on its way with nobody to say so. Another is asked for after this long, and each time that
 /// proves too soon, because starts do take minutes, after twice as long.
 pub(super) const OVERDUE_FIRST: Duration = Duration::from_secs(45);
@@ -48,6 +52,8 @@ pub(super) struct Shortage {
 pub(super) struct Kind {
     /// By stage, oldest first.
     engines: [BTreeSet<EngineId>; Stage::Leaving as usize + 1],
+    /// Those on their way that aren't yet slow.
+    fresh: BTreeSet<EngineId>,
     pub pace: Pace,
     /// Wants that are expected, and haven't come yet.
     pub foreseen: usize,
@@ -154,6 +160,12 @@ impl Stock {
         self.slow_starts > self.quick_starts
     }
 
+    /// How many more may be asked for. Quick starts go at the pace of arrivals, and slow ones double with each round.
+    pub fn room_to_start(&self, needs: &Needs) -> usize {
+        let most = FRESH_STARTS_MAX + self.slow_starts.saturating_sub(self.quick_starts) as usize;
+        most.saturating_sub(self.kinds.get(needs).map_or(0, |kind| kind.fresh.len()))
+    }
+
     /// When the oldest overdue engine of a kind was asked for, if no engine of the run has ever arrived.
     pub fn silent_since(&self, needs: &Needs) -> Option<Duration> {
         let oldest = self.kinds.get(needs)?.at(Stage::Overdue).first().filter(|_| self.arrivals == 0)?;
@@ -179,7 +191,7 @@ impl Stock {
     pub fn ask(&mut self, now: Duration, needs: &Needs, priority: Priority) {
         let engine = self.new_id();
         self.add(engine, needs, Stage::Asked, now, priority);
-        self.check_at(engine, Some(now + SLOW_START));
+        self.note_fresh(now, engine);
         self.decisions.push_back(Decision::Order(Order::Start { engine, needs: needs.clone(), priority }));
     }
 
@@ -211,7 +223,7 @@ impl Stock {
             self.quick_starts += u64::from(now - record.since < SLOW_START);
         }
         match (before, stage) {
-            (Stage::Queued, Stage::Starting) => self.check_at(engine, Some(now + SLOW_START)),
+            (Stage::Queued, Stage::Starting) => self.note_fresh(now, engine),
             (_, Stage::Starting) => {}
             _ => self.check_at(engine, None),
         }
@@ -267,8 +279,14 @@ impl Stock {
         self.spent + self.engines.values().map(|engine| engine.cost(now)).sum()
     }
 
+    fn note_fresh(&mut self, now: Duration, engine: EngineId) {
+        self.check_at(engine, Some(now + SLOW_START));
+        self.kinds.get_mut(&self.engines[&engine].needs).map(|kind| kind.fresh.insert(engine));
+    }
+
     fn check_at(&mut self, engine: EngineId, at: Option<Duration>) {
         let Some(record) = self.engines.get_mut(&engine) else { return };
+        self.kinds.get_mut(&record.needs).map(|kind| kind.fresh.remove(&engine));
         if let Some(old) = std::mem::replace(&mut record.check_at, at) {
             self.checks.remove(&(old, engine));
         }

@@ -115,10 +115,13 @@ impl Broker {
             _ if position < waiting => Priority::Wanted,
             _ => Priority::Ahead,
         };
+        let room = self.stock.room_to_start(needs);
         let kind = self.stock.kind(needs);
         let (placed, open, retry_at) = (kind.unused(), kind.open(), kind.pace.retry_at());
-        let count =
-            under_way.saturating_sub(kind.count(&UNDER_WAY)).min(kind.pace.room(open, kind.count(&[Stage::Starting])));
+        let count = under_way
+            .saturating_sub(kind.count(&UNDER_WAY))
+            .min(room)
+            .min(kind.pace.room(open, kind.count(&[Stage::Starting])));
         let queued: Vec<_> = kind.at(Stage::Queued).iter().copied().collect();
         for (position, engine) in (placed..).zip(queued) {
             self.stock.prioritize(engine, priority(position));

@@ -40,7 +40,7 @@ pub async fn accept_all(hub: Arc<Hub>, listener: TcpListener) {
             };
         };
         let welcome = timeout(STRANGER_TIME_MAX, welcome(hub.clone(), stream, false));
-        let task = hub.spawn(async move {
+        let task = hub.spawn_on(&tokio::runtime::Handle::current(), async move {
             let _ = welcome.await;
             drop(place);
         });

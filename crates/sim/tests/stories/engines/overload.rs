@@ -32,9 +32,8 @@ fn a_root_that_is_busy_for_several_leases_loses_no_engine_whenever_that_begins()
     story(r#"range(2) | each(n => exec(["work{n}"]) on engine(), width: 2) | write("data")"#).at_every_step(|run| {
         run.occupy_root();
         run.wait_ms(25_000);
-        assert!(run.count("engines orphaned") == 0 || !run.outcomes().is_empty());
         run.finish();
-        assert_eq!(run.engines_lost(), 0);
+        assert_eq!((run.engines_lost(), run.most_starts()), (0, 1));
     });
 }
 
