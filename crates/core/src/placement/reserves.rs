@@ -7,6 +7,7 @@ use super::members::Member;
 use super::pools::{Pool, Request};
 use super::{HandOffId, Placement, PoolId};
 use crate::EngineId;
+use std::collections::BTreeSet;
 
 impl Pool {
     /// A hand-off carries on the attempt that its understudy began on this member.
