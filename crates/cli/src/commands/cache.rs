@@ -50,14 +50,14 @@ enum Action {
         #[command(flatten)]
         filter: Filter,
         /// Remove every entry
-        #[arg(long, conflicts_with = "Filter", required_unless_present = "Filter")]
+        #[arg(long, conflicts_with = "Filter")]
         all: bool,
         #[command(flatten)]
         place: Place,
     },
 }
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default, PartialEq)]
 struct Filter {
     /// Only these entries
     #[arg(value_name = "ID")]
@@ -96,6 +96,11 @@ impl Filter {
 }
 
 pub fn run(Args { action }: Args) -> Result {
+    if matches!(&action, Action::Drop { filter, all: false, .. } if *filter == Filter::default()) {
+        return Err(Error::invalid(
+            "say what to drop: ids from `offshoot cache list`, an option such as --scope, or --all",
+        ));
+    }
     let (Action::List { place, .. } | Action::Drop { place, .. }) = &action;
     if let Place { cache: None, service: Some(service) } = place {
         return service.with_client(async |client| match action.consider(client.cache_entries().await?)? {

@@ -41,8 +41,9 @@ impl Attempt {
         for step in &spec.step_settings {
             command = postcard::to_extend(&(step.is_wanted, step.when, &step.env), command).expect("plain data");
         }
+        let (name, _item_numbers) = about.0.rsplit_once(" [").unwrap_or((&about.0, ""));
         let wish = Wish::new(
-            about.0.clone(),
+            name.into(),
             [&spec.cache_folders, &spec.dependency_folders],
             spec.same_path,
             blake3::hash(&command).into(),

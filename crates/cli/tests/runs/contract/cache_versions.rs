@@ -113,7 +113,7 @@ fn clones_of_one_repository_share_folders_and_other_projects_do_not() {
     let clones =
         [("c", "git@git.invalid:x.git"), ("d", "https://ci:token@git.invalid/x"), ("e", "git@git.invalid:y.git")];
     assert_eq!(clones.map(|(project, origin)| count(project, origin, "")), ["1", "2", "1"]);
-    assert_eq!(list(&folder, "--cache cache --project git.invalid/x").len(), 1);
+    assert_eq!(list(&folder, "--cache cache --project git.invalid/x --step sh").len(), 1);
 }
 
 #[test]
