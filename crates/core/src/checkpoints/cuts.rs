@@ -73,8 +73,10 @@ impl<'a, F: Facts> Search<'a, F> {
             let mut search = Self { facts, group, purpose, lists, unkept };
             search.step_back();
             let mut kept = search.kept_connections().peekable();
-            let frozen = if kept.peek().is_some() { search.frozen() } else { Vec::new() };
-            let loose = kept.filter(|it| it.producer.is_some_and(|producer| !frozen.contains(&producer.step)));
+            let mut frozen = if kept.peek().is_some() { search.frozen() } else { Vec::new() };
+            frozen.sort_unstable();
+            let loose =
+                kept.filter(|it| it.producer.is_some_and(|producer| frozen.binary_search(&producer.step).is_err()));
             let loose: Vec<WireId> = loose.map(|connection| connection.wire).collect();
             if loose.is_empty() {
                 return search;
@@ -129,18 +131,18 @@ impl<'a, F: Facts> Search<'a, F> {
     /// The members that nothing can need again once the cut is committed, readers first. They have finished, and what
     /// they gave is kept or is read only by such members.
     pub fn frozen(&self) -> Vec<u32> {
-        let (plan, mut frozen) = (self.facts.plan(), Vec::new());
-        let is_unneeded = |wire: WireId, frozen: &[u32]| match self.group.connections.iter().find(|it| it.wire == wire)
-        {
+        let (plan, mut frozen, mut is_frozen) = (self.facts.plan(), Vec::new(), vec![false; self.lists.len()]);
+        let is_unneeded = |wire: WireId, is_frozen: &[bool]| match self.connection(wire) {
             Some(it) if self.is_kept(it) || self.facts.keeping(wire) == Keeping::Done => true,
-            Some(it) => !it.leaves && self.readers(it).all(|reader| frozen.contains(&reader.step)),
+            Some(it) => !it.leaves && self.readers(it).all(|reader| is_frozen[self.member(reader.step)]),
             None => !plan.wires[wire as usize].read,
         };
         loop {
             let before = frozen.len();
-            for &step in self.group.members.iter().rev().filter(|&&step| self.chosen(step).is_some_and(|it| it.done)) {
-                let outputs = &plan.steps[step as usize].node.outputs;
-                if !frozen.contains(&step) && outputs.iter().all(|&wire| is_unneeded(wire, &frozen)) {
+            for (at, &step) in self.group.members.iter().enumerate().rev() {
+                let may_freeze = !is_frozen[at] && self.lists[at].last().is_some_and(|it| it.done);
+                if may_freeze && plan.steps[step as usize].node.outputs.iter().all(|&it| is_unneeded(it, &is_frozen)) {
+                    is_frozen[at] = true;
                     frozen.push(step);
                 }
             }
@@ -152,8 +154,13 @@ impl<'a, F: Facts> Search<'a, F> {
 
     /// Whether the cut needs nothing unsettled from one of the graph's inputs.
     pub fn is_free_of(&self, input: WireId) -> bool {
-        let connection = self.group.connections.iter().find(|connection| connection.wire == input);
-        connection.is_some_and(|connection| self.readers(connection).all(|reader| self.is_settled(reader)))
+        self.connection(input).is_some_and(|connection| self.readers(connection).all(|reader| self.is_settled(reader)))
+    }
+
+    /// They are in the order of their wires.
+    fn connection(&self, wire: WireId) -> Option<&'a Connection> {
+        let all = &self.group.connections;
+        all.binary_search_by_key(&wire, |it| it.wire).ok().map(|at| &all[at])
     }
 
     fn member(&self, step: u32) -> usize {

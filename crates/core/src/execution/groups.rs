@@ -69,6 +69,16 @@ pub(super) struct Committing {
 /// A running frame, as the search for a cut sees it.
 struct Running<'a>(&'a Execution, FrameId);
 
+impl Running<'_> {
+    /// Whether some cut could settle a connection, hold a sink or be final. It spares most searches in a long chain.
+    fn may_have_cause_to_commit(&self, group: &Group) -> bool {
+        let members = || group.members.iter().rev().map(|&step| (step, self.checkpoints(step)));
+        self.0.frames[self.1].copies.keys().any(|&wire| self.keeping(wire) != Keeping::Done)
+            || members().all(|(step, all)| all.iter().any(|it| it.done) || self.is_spare(step))
+            || members().any(|(_, all)| all.iter().any(|it| it.holds_sink()))
+    }
+}
+
 impl Facts for Running<'_> {
     fn plan(&self) -> &Plan {
         &self.0.frames[self.1].plan
@@ -221,6 +231,9 @@ impl Execution {
         let is_checked = std::mem::take(&mut self.frames[frame].groups[number].is_checked);
         let (running, plan) = (Running(self, frame), self.frames[frame].plan.clone());
         let (group, state) = (&plan.groups[number], &self.frames[frame].groups[number]);
+        if !state.eager && !running.may_have_cause_to_commit(group) {
+            return;
+        }
         let search = Search::run(&running, group, Use::Commit);
         let (choice, kept, is_final) = (search.choice(), search.kept(), search.is_final());
         let acknowledges = news(&choice, &state.committed).any(|it| it.holds_sink());
