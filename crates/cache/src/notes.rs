@@ -221,6 +221,7 @@ impl Notebook {
         }
         if let Some((sender, thread)) = self.writer.take() {
             drop(sender);
+            thread.thread().unpark();
             _ = thread.join();
         }
         if !keeps {
@@ -229,10 +230,20 @@ impl Notebook {
     }
 }
 
+/// The pause after a write, in which notes gather without waking the writer.
+const GATHER: std::time::Duration = std::time::Duration::from_millis(20);
+
 fn write(folder: &Path, incarnation: u64, notes: mpsc::Receiver<Vec<u8>>) -> io::Result<()> {
     offshoot_os::create_private_dir(folder)?;
-    let mut file = File::create_new(folder.join(incarnation.to_string()))?;
-    notes.iter().try_for_each(|it| file.write_all(&[&(it.len() as u32).to_le_bytes()[..], &seal(&it), &it].concat()))
+    let mut file = io::BufWriter::new(File::create_new(folder.join(incarnation.to_string()))?);
+    for first in &notes {
+        for note in [first].into_iter().chain(notes.try_iter()) {
+            file.write_all(&[&(note.len() as u32).to_le_bytes()[..], &seal(&note), &note].concat())?;
+        }
+        file.flush()?;
+        std::thread::park_timeout(GATHER);
+    }
+    Ok(())
 }
 
 #[cfg(test)]

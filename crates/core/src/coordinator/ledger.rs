@@ -19,6 +19,7 @@ pub(super) struct Ledger {
     added_bytes: usize,
     /// The output that has been copied to settle it, in all incarnations.
     settled_bytes: u64,
+    do_events_lag: bool,
     /// Since the last commit.
     restarts: u32,
 }
@@ -143,6 +144,23 @@ impl Coordinator {
         if self.has_enough_copies() && !had_enough {
             let peers = Vec::from_iter(self.members.values().map(|member| member.peer));
             peers.into_iter().for_each(|to| self.tell(to, FromRoot::EnoughCopies));
+        }
+    }
+
+    pub fn on_events_lag(&mut self, do_lag: bool) {
+        if std::mem::replace(&mut self.ledger.do_events_lag, do_lag) != do_lag {
+            let peers = Vec::from_iter(self.members.values().map(|member| member.peer));
+            peers.into_iter().for_each(|to| self.tell(to, FromRoot::EventsLag(do_lag)));
+        }
+    }
+
+    /// Tells an engine that has just arrived what the others have heard about the run's state.
+    pub(super) fn brief(&mut self, peer: crate::Peer) {
+        if self.has_enough_copies() {
+            self.tell(peer, FromRoot::EnoughCopies);
+        }
+        if self.ledger.do_events_lag {
+            self.tell(peer, FromRoot::EventsLag(true));
         }
     }
 

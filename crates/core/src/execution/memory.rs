@@ -3,6 +3,7 @@
 use super::{Execution, FrameId, NodeId, Parent};
 use crate::Time;
 use crate::budget::Rank;
+use crate::plan::Contents;
 use crate::wire::Place;
 use offshoot_treatment::Fault;
 use slotmap::SecondaryMap;
@@ -58,6 +59,8 @@ pub(super) struct Waiters {
     later_admitted_at: Time,
     /// Whether a call may expand although the engine is busy.
     is_call_overdue: bool,
+    /// Whether the run's events come faster than they can be written.
+    pub do_events_lag: bool,
 }
 
 impl Waiters {
@@ -140,6 +143,18 @@ impl Execution {
             }
             _ => false,
         })
+    }
+
+    pub(super) fn note_lag_of_events(&mut self, do_lag: bool) {
+        self.waiters.do_events_lag = do_lag;
+        let eaches = self.nodes.iter().filter(|(_, node)| matches!(node.state, super::State::Each(_)));
+        Vec::from_iter(eaches.map(|(id, _)| id)).into_iter().for_each(|id| self.wake(id));
+    }
+
+    /// Whether an `each` may start no item for now, not even its first.
+    pub(super) fn waits_for_events(&self, id: NodeId) -> bool {
+        let has = |contents| self.nodes[id].step().contents.has(contents);
+        self.waiters.do_events_lag && [Contents::COMMAND, Contents::HAND_OFF, Contents::SINK].into_iter().any(has)
     }
 
     /// Whether an `each` that has items may start another.

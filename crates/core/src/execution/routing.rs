@@ -215,6 +215,7 @@ impl Execution {
                 engines.into_iter().for_each(|engine| self.forget(engine));
             }
             FromRoot::EnoughCopies => self.may_copy = false,
+            FromRoot::EventsLag(do_lag) => self.note_lag_of_events(do_lag),
             FromRoot::Cleared { engine } => self.placement.on_cleared(engine),
             FromRoot::GpusShort(kinds) => self.placement.on_gpus_short(&kinds),
             FromRoot::Shed => self.placement.shed_idle_members(),

@@ -14,10 +14,12 @@ const HELD_GATE_PATIENCE: Time = Time::from_secs(5);
 impl Execution {
     /// Whether a command is running that waits for neither input nor a reader. One that pauses will go on by itself.
     pub fn has_working_command(&self) -> bool {
-        // A held command's wait ends by itself, as a pause does.
-        self.commands
-            .nodes()
-            .any(|id| self.is_held(id) || matches!(self.wait_of(id), Some(Wait::Nothing | Wait::Retry)))
+        // A held command's wait ends by itself, as a pause does, and a wait for events.
+        self.waiters.do_events_lag
+            || self
+                .commands
+                .nodes()
+                .any(|id| self.is_held(id) || matches!(self.wait_of(id), Some(Wait::Nothing | Wait::Retry)))
     }
 
     pub(super) fn parts(&self) -> Vec<Part> {
@@ -94,6 +96,7 @@ impl Execution {
             State::Command(_) if self.is_reading_on(id) => Wait::RestOfInput,
             State::Command(run) if run.is_put_off() => Wait::Input,
             State::Waiting if node.step().duty == Duty::Gate => Wait::Command(self.holder_of_gate(id)?),
+            State::Each(_) if self.waits_for_events(id) => Wait::Disk,
             _ if self.waiters.contains(id) => Wait::Memory,
             State::Builtin(run) if let Some(wait) = run.job_wait() => wait,
             State::Builtin(_) if self.is_ahead_of_commit(id) => Wait::Disk,

@@ -717,6 +717,8 @@ pub(crate) enum FromRoot {
     },
     /// The run's state has no room for more spare copies.
     EnoughCopies,
+    /// Whether to start no more items that would add to the run's events.
+    EventsLag(bool),
     /// This child waits for an engine that is starting, so it doesn't stand still.
     Expectant {
         engine: EngineId,

@@ -413,10 +413,10 @@ impl Execution {
     /// Starts or skips the first item that is ready, and says whether it did. The first unfinished one always finds a
     /// place, since later ones may be unable to finish before it.
     fn start_next(&mut self, id: NodeId) -> bool {
-        let has_memory = self.has_memory_for_item(id);
+        let (has_memory, is_held) = (self.has_memory_for_item(id), self.waits_for_events(id));
         let each = self.each(id);
         let links = each.links.as_ref().expect("its items are linked");
-        let Some(&number) = links.ready.first().filter(|_| each.exhausted) else { return false };
+        let Some(&number) = links.ready.first().filter(|_| each.exhausted && !is_held) else { return false };
         let (front, started) = (each.front, each.running - links.unstarted);
         let is_kept_free = number != front && each.item(front).is_none_or(|it| it.frame.is_none());
         let has_place = started + u64::from(is_kept_free) < each.width;

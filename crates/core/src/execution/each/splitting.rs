@@ -75,8 +75,10 @@ impl Execution {
             return false;
         }
         let (reader, is_linked) = (self.items_reader(id), self.is_linked(id));
-        let has_place =
-            is_linked || (self.has_place(id) && (self.each(id).items.is_empty() || self.ask_to_add_item(id)));
+        let has_place = is_linked
+            || (!self.waits_for_events(id)
+                && self.has_place(id)
+                && (self.each(id).items.is_empty() || self.ask_to_add_item(id)));
         let start = self.streams.pos(reader);
         let is_opened = self.streams.is_opened(self.streams.stream_of(reader));
         let peek = if is_opened { Streams::peek } else { Streams::peek_headers };
