@@ -15,7 +15,8 @@ use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::SeqCst};
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::time::Duration;
 
-const THREADS_MAX: usize = 4;
+/// As many as the starts that an engine has in flight.
+const THREADS_MAX: usize = 8;
 /// The C library copies the arguments of a script with no `#!` to the stack.
 const ARGUMENTS_MAX: usize = 4096;
 const STACK_BYTES: usize = 256 << 10;
