@@ -19,6 +19,9 @@ use std::time::{Duration, Instant};
 const BACKLOG_BYTES_MAX: usize = 16 << 20;
 /// The pause after a write, in which a busy run's events gather into the next one.
 const GATHER: Duration = Duration::from_millis(2);
+/// The same after a write of this much, when commands come by the thousand.
+const BUSY_GATHER: Duration = Duration::from_millis(20);
+const BUSY_BYTES: usize = 4 << 10;
 
 /// Takes events from any thread, and never waits for a disk.
 #[derive(Clone, Default)]
@@ -30,8 +33,8 @@ struct Shared {
     added: Condvar,
     /// The same for a writer that has given up its thread.
     bell: tokio::sync::Notify,
-    /// Ends the pause after a write, so that a run's end doesn't wait for it.
-    closed: Condvar,
+    /// Ends the pause after a write, so that a flush or the run's end doesn't wait for it.
+    hurried: Condvar,
     written: Condvar,
 }
 
@@ -40,6 +43,8 @@ struct Backlog {
     lines: Vec<u8>,
     progress: Progress,
     is_writing: bool,
+    /// Whether a flush waits for `lines`.
+    is_awaited: bool,
     overflowed: bool,
     closed: bool,
 }
@@ -82,13 +87,15 @@ impl Events {
         let mut backlog = self.0.backlog.lock();
         Line::from(offshoot_run::as_parked(outcome)).encode(&mut backlog.lines);
         backlog.closed = true;
-        self.0.closed.notify_one();
+        self.0.hurried.notify_one();
         self.wake_writer(backlog);
     }
 
     /// Returns once the files have the events so far. They must have a writer.
     pub fn flush(&self) {
         let mut backlog = self.0.backlog.lock();
+        backlog.is_awaited = !backlog.lines.is_empty();
+        self.0.hurried.notify_one();
         for _ in 0..usize::from(backlog.is_writing) + usize::from(!backlog.lines.is_empty()) {
             if backlog.is_writing || !backlog.lines.is_empty() {
                 self.0.written.wait(&mut backlog);
@@ -107,7 +114,7 @@ impl Events {
             }
         }
         std::mem::swap(lines, &mut backlog.lines);
-        backlog.is_writing = true;
+        (backlog.is_writing, backlog.is_awaited) = (true, false);
         Some((backlog.overflowed, backlog.closed))
     }
 
@@ -129,8 +136,9 @@ impl Events {
             if closed {
                 return;
             }
+            let pause = if lines.len() >= BUSY_BYTES { BUSY_GATHER } else { GATHER };
             lines.clear();
-            self.0.closed.wait_while_for(&mut self.0.backlog.lock(), |backlog| !backlog.closed, GATHER);
+            self.0.hurried.wait_while_for(&mut self.0.backlog.lock(), |it| !it.closed && !it.is_awaited, pause);
         }
     }
 }
