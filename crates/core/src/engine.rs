@@ -176,6 +176,7 @@ impl Engine {
             Input::Leave => self.execution.placement_mut().leave(),
             Input::LeaveWithin(length) => self.execution.on_notice(length),
             Input::ShortOfDisk => self.execution.placement_mut().report_short_of_disk(),
+            Input::EventsLag(do_lag) => self.coordinator().on_events_lag(do_lag),
             Input::Journalled { id, result } => self.coordinator().on_journalled(id, result),
             Input::Fault(fault) => match &mut self.coordinator {
                 Some(coordinator) => coordinator.interrupt(fault.into()),

@@ -102,9 +102,7 @@ impl Coordinator {
             self.members.insert(peer.id, Member::new(peer, pid));
             self.direct(Directive::KeepIdle(peer));
             self.note_if_woken(peer.id);
-            if self.has_enough_copies() {
-                self.tell(peer, FromRoot::EnoughCopies);
-            }
+            self.brief(peer);
             self.outbox.act(Action::Order(Order::Arrived { engine: peer.id }));
         } else {
             self.tell(peer, FromRoot::Shutdown { orphaned: None });

@@ -79,6 +79,8 @@ pub enum Input {
     Resident {
         bytes: u64,
     },
+    /// Root only: whether events come faster than they can be written. The run is held back meanwhile.
+    EventsLag(bool),
     /// Root only: from the orchestrator.
     Notice(Notice),
     /// Root only: answers a [`JournalOrder`] that has an id.

@@ -375,6 +375,7 @@ impl Writers {
                 true => crate::warn(format!("cannot write the run's last events: {error}")),
                 false => driver.hand_in([Input::Fault(write_fault("events", &error))]),
             };
+            events.hold_back(driver.clone());
             events.write_to(files, failed).await;
         })?;
         Ok((Self { journal, log, events }, orders, printed))

@@ -301,6 +301,10 @@ impl<'a> Scene<'a> {
         must(self.world.perform(engine, Task::Input(Input::LeaveWithin(Time::from_millis(milliseconds)))));
     }
 
+    pub fn let_events_lag(&mut self, do_lag: bool) {
+        must(self.world.perform(self.root(), Task::Input(Input::EventsLag(do_lag))));
+    }
+
     pub fn run_short_of_disk(&mut self, engine: EngineId) {
         self.world.note_strike(Hazard::Leave, engine);
         must(self.world.perform(engine, Task::Input(Input::ShortOfDisk)));

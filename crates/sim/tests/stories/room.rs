@@ -130,3 +130,24 @@ fn small_pages_that_are_only_retained_make_way_for_new_ones() {
     assert!(unbounded > 15000 && bounded < 5000, "{unbounded} and {bounded}");
     small_pages(32 << 10).weathers(&[Hazard::Drain, Hazard::Partition, Hazard::Wave], 40);
 }
+
+#[test]
+fn no_engine_starts_items_while_events_lag() {
+    let each = r#"range(40) | each(n => exec(["job-{n}", "works_ms=100"]) on pool(size: 2), width: 2)"#;
+    let starts = |run: &offshoot_sim::Scene| (0..40).map(|n| run.starts(&format!("job-{n}"))).sum::<usize>();
+    for (place, first) in [("", 3), ("on engine()", 3), ("on engine()", 0)] {
+        story(&format!("let all = {each} {place}\nall | write(\"data\")"))
+            .with(|it| it.settings.policy.deadline = std::time::Duration::from_secs(10))
+            .tell(|run| {
+                run.until(|run| starts(run) >= first);
+                run.let_events_lag(true);
+                run.wait_ms(10_000);
+                let before = starts(run);
+                run.wait_ms(30_000);
+                assert!(starts(run) == before && before < 20 && !run.is_over(), "{before}");
+                run.let_events_lag(false);
+                run.finish();
+                assert_eq!((starts(run), run.engines_lost()), (40, 0));
+            });
+    }
+}

@@ -198,3 +198,23 @@ fn a_command_says_which_of_its_steps_began_and_why_it_failed() {
     assert_eq!(Vec::from_iter(events.of("step_started").iter().map(|it| &it["step"])), ["wait"]);
     assert_eq!(events.of("command_finished")[0]["reason"], "the command reached its timeout");
 }
+
+#[test]
+fn a_reader_of_events_that_stalls_holds_the_run_back() {
+    let (folder, name) = (Folder::new(), "n".repeat(8000));
+    let each = "each(n => range(1) | count() on pool(size: 1, slots: 8), width: 8)";
+    let body = format!("let {name} = range(3000) | {each}\n{name} | count() | to_string() | bytes() | write(\"out\")");
+    folder.write("p.flow", format!("treatment main() {{\n{body}\n}}"));
+    let script = r#"
+        "$0" run p.flow --state state --events /dev/stdout | {
+            until "$0" status state --json 2>&1 | grep '"disk"' > /dev/null || [ -e out ]; do
+                test $SECONDS -lt 100; sleep .1
+            done
+            test ! -e out && wc -c
+        }"#;
+    let output =
+        folder.command("bash").args(["-eo", "pipefail", "-c", script]).arg(crate::places::binary()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert!(String::from_utf8_lossy(&output.stdout).trim().parse::<usize>().unwrap() > 20 * MIB);
+    assert_eq!(folder.text("out"), "3000");
+}

@@ -7,16 +7,17 @@ mod progress;
 pub use file::EventFile;
 pub use line::Line;
 
+use crate::driver::Driver;
 use crate::intermittent::idle_time_max;
-use offshoot_core::Outcome;
+use offshoot_core::{Input, Outcome};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use progress::Progress;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// Seconds of the fastest run's events. A disk that falls further behind ends the run.
-const BACKLOG_BYTES_MAX: usize = 16 << 20;
+/// A disk or a reader that falls further behind holds the run back, which then adds only the events of work under way.
+const BACKLOG_BYTES_MAX: usize = 4 << 20;
 /// The pause after a write, in which a busy run's events gather into the next one.
 const GATHER: Duration = Duration::from_millis(2);
 /// The same after a write of this much, when commands come by the thousand.
@@ -45,7 +46,9 @@ struct Backlog {
     is_writing: bool,
     /// Whether a flush waits for `lines`.
     is_awaited: bool,
-    overflowed: bool,
+    lags: bool,
+    /// It hears of changes to that, until the run has ended.
+    driver: Option<Driver>,
     closed: bool,
 }
 
@@ -69,11 +72,29 @@ impl Events {
             Line::OutputAcknowledged { path, complete: true, .. } => backlog.progress.complete(path),
             _ => {}
         }
-        backlog.overflowed |= backlog.lines.len() > BACKLOG_BYTES_MAX;
-        if !backlog.overflowed && !backlog.closed {
+        if !backlog.closed {
             line.encode(&mut backlog.lines);
+            self.review_lag(&mut backlog);
         }
         self.wake_writer(backlog);
+    }
+
+    /// Has the run wait whenever its events lag.
+    pub(super) fn hold_back(&self, driver: Driver) {
+        let mut backlog = self.0.backlog.lock();
+        backlog.driver = (!backlog.closed).then_some(driver);
+    }
+
+    fn review_lag(&self, backlog: &mut Backlog) {
+        let lags = backlog.lines.len() > BACKLOG_BYTES_MAX;
+        if let Some(driver) = &backlog.driver
+            && std::mem::replace(&mut backlog.lags, lags) != lags
+        {
+            // It is read under the core's lock, so the last word is right in whatever order they come.
+            let events = self.clone();
+            let news = std::iter::once_with(move || Input::EventsLag(events.0.backlog.lock().lags));
+            driver.in_background(|driver| driver.hand_in(news));
+        }
     }
 
     fn wake_writer(&self, backlog: MutexGuard<'_, Backlog>) {
@@ -86,7 +107,7 @@ impl Events {
     pub fn close(&self, outcome: Outcome) {
         let mut backlog = self.0.backlog.lock();
         Line::from(offshoot_run::as_parked(outcome)).encode(&mut backlog.lines);
-        backlog.closed = true;
+        (backlog.closed, backlog.driver) = (true, None);
         self.0.hurried.notify_one();
         self.wake_writer(backlog);
     }
@@ -103,8 +124,8 @@ impl Events {
         }
     }
 
-    /// Waits for lines, and swaps them for these. Says whether the backlog has overflowed and closed, unless none came.
-    fn take(&self, lines: &mut Vec<u8>) -> Option<(bool, bool)> {
+    /// Waits for lines, and swaps them for these. Says whether the backlog has closed, unless none came.
+    fn take(&self, lines: &mut Vec<u8>) -> Option<bool> {
         let mut backlog = self.0.backlog.lock();
         while !backlog.has_lines() {
             match backlog.progress.next_due() {
@@ -115,20 +136,18 @@ impl Events {
         }
         std::mem::swap(lines, &mut backlog.lines);
         (backlog.is_writing, backlog.is_awaited) = (true, false);
-        Some((backlog.overflowed, backlog.closed))
+        self.review_lag(&mut backlog);
+        Some(backlog.closed)
     }
 
     /// Writes events until the last. After a failure it carries on, so that the other files learn how the run ended.
     pub async fn write_to(&self, mut files: Vec<EventFile>, failed: impl Fn(io::Error)) {
         let mut lines = Vec::new();
         loop {
-            let Some((overflowed, closed)) = self.take(&mut lines) else {
+            let Some(closed) = self.take(&mut lines) else {
                 self.0.bell.notified().await;
                 continue;
             };
-            if overflowed {
-                failed(io::Error::new(io::ErrorKind::QuotaExceeded, "they come faster than they can be written"));
-            }
             files.retain_mut(|file| file.write(&lines, closed).map_err(&failed).is_ok());
             self.0.backlog.lock().is_writing = false;
             self.0.written.notify_all();
