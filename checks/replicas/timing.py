@@ -223,7 +223,9 @@ def start(fleet: DistantFleet, count: int) -> Figures:
     figures["store_cpu_s"] = round(fleet.store_cpu_seconds() - store_before)
     figures["requests_per_run"] = round((fleet.requests() - before) / len(runs))
     waits = (printed - began - number / 50 for number, printed in enumerate(fleet.results(runs)))
-    return figures | {"first_command_s": _spread(waits)}
+    figures["first_command_s"] = _spread(waits)
+    asked = (fleet.await_event(run, "engine_requested", fleet.replicas) for run in runs)
+    return figures | {"engine_requested_s": _spread(time - began - number / 50 for number, time in enumerate(asked))}
 
 
 def main() -> None:

@@ -13,7 +13,7 @@ use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 use tokio::sync::Notify;
 
-const CROWDED_IDLE_TIME_MAX: Duration = Duration::from_secs(3);
+const CROWDED_IDLE_TIME_MAX: Duration = Duration::from_millis(2500);
 const REFUSAL_PAUSE: Duration = Duration::from_millis(5);
 
 static IS_CROWDED: AtomicBool = AtomicBool::new(false);

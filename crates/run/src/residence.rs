@@ -17,6 +17,9 @@ pub fn note_root(state: &Path, run_id: &str, incarnation: u32, is_served: bool) 
     let local = folder::local(state);
     if local == state && !is_served {
         Ok(())
+    } else if local != state && incarnation == 1 && is_served {
+        // Its service asks the store if a power loss has taken the note.
+        fs::write(local.join(FILE), name(run_id, incarnation))
     } else {
         offshoot_os::replace_private_file(&local.join(FILE), name(run_id, incarnation).as_bytes())
     }

@@ -1,13 +1,14 @@
 //! Lets a replica look for take-overs on behalf of all its roots, so that none of them need poll the store.
 //!
-//! Whoever takes a run over [`announce`]s that beside the run's state, before its fence and again after. Each replica
+//! Whoever takes a run over [`announce`]s that beside the run's state, before its fence, and again if that was slow. Each replica
 //! lists those notes, and writes what it saw in a [`Bulletin`] on its own disk. A root looks for a fence itself only if
-//! the bulletin names its run or is late. Every call blocks.
+//! the bulletin has another's note for its run, or is late. Every call blocks.
 
 use offshoot_s3::{Result, notes};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::sync::{LazyLock, Mutex};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -15,9 +16,19 @@ use std::{fs, io};
 const GAP_MAX: Duration = Duration::from_secs(30);
 const NOTE_LIFE: Duration = Duration::from_secs(60);
 
+/// It marks this process's notes.
+static AUTHOR: LazyLock<String> = LazyLock::new(|| format!("{:x}", offshoot_os::random_id()));
+
+/// It does nothing if this process's last note will outlast any root's trust in a bulletin from before now.
 pub fn announce(state: &str) -> Result<()> {
-    let (prefix, run) = state.rsplit_once('/').unwrap_or_default();
-    notes::write(&format!("{}/{run}-{:x}", folder(prefix), offshoot_os::random_id()), b"yes".into())
+    static SUFFICES_UNTIL: Mutex<Duration> = Mutex::new(Duration::ZERO);
+    let (mut suffices_until, now) = (SUFFICES_UNTIL.lock().unwrap(), offshoot_os::now());
+    if now >= *suffices_until {
+        let (prefix, run) = state.rsplit_once('/').unwrap_or_default();
+        notes::write(&format!("{}/{run}.{}-{:x}", folder(prefix), *AUTHOR, now.as_millis()), Vec::new())?;
+        *suffices_until = now + (NOTE_LIFE - GAP_MAX) / 2;
+    }
+    Ok(())
 }
 
 fn folder(prefix: &str) -> String {
@@ -28,6 +39,7 @@ fn folder(prefix: &str) -> String {
 pub struct Bulletin {
     /// When the listing was asked for, by [`offshoot_os::now`].
     time: Duration,
+    /// Each as `RUN.AUTHOR`.
     runs: BTreeSet<String>,
 }
 
@@ -43,7 +55,8 @@ impl Bulletin {
 
     /// No other root had been at work on the run by `sure_at`. Gives a later time of which that is true.
     pub fn vouches(&self, state: &str, sure_at: Duration, now: Duration) -> Option<Duration> {
-        let is_named = self.runs.contains(state.rsplit('/').next()?);
+        let run = format!("{}.", state.rsplit('/').next()?);
+        let is_named = self.runs.range(run.clone()..).map_while(|it| it.strip_prefix(&run)).any(|it| it != *AUTHOR);
         (!is_named && sure_at < self.time && self.time <= now && now < sure_at + GAP_MAX).then_some(self.time)
     }
 }
@@ -76,7 +89,10 @@ mod tests {
 
     #[test]
     fn a_bulletin_vouches_only_for_a_root_that_can_have_missed_no_note() {
-        let bulletin = Bulletin { time: Duration::from_secs(100), runs: ["taken".to_owned()].into() };
+        let bulletin = Bulletin {
+            time: Duration::from_secs(100),
+            runs: ["taken.1".into(), format!("taken.{}", *AUTHOR), format!("other.{}", *AUTHOR)].into(),
+        };
         let vouches = |run, sure_at, now| {
             bulletin.vouches(&format!("s3://b/{run}"), Duration::from_secs(sure_at), Duration::from_secs(now))
         };

@@ -78,7 +78,7 @@ impl Term {
     /// Ends this term and all that have been inherited from it, but for `own`.
     fn end_by_hand(mut self, own: Option<&Self>) -> Result<()> {
         while Some(&self) != own
-            && let Heir::Term(next) = self.propose_heir(&Heir::ByHand)?
+            && let Heir::Term(next) = self.heir()?.map_or_else(|| self.propose_heir(&Heir::ByHand), Ok)?
         {
             self.name = next;
         }

@@ -9,6 +9,7 @@ mod key_notes;
 mod listing;
 mod local_paths;
 mod moving;
+mod new_ids;
 mod opening;
 mod reasons;
 mod recent_parts;
@@ -91,6 +92,7 @@ pub struct Queue {
     /// A cancel may have put a run in this replica's care, although the database's answer was lost.
     has_unanswered_claims: AtomicBool,
     starts: Semaphore,
+    new_ids: new_ids::NewIds,
     /// In Unix seconds. A row from before then may be from a backup, and not know that its run has begun.
     opened_at: f64,
     /// Locked until the runs that an earlier service left have been looked over.
@@ -138,6 +140,7 @@ impl Queue {
             dispatch: Notify::new(),
             has_unanswered_claims: AtomicBool::new(false),
             starts: Semaphore::new(STARTS_AT_ONCE_MAX),
+            new_ids: Default::default(),
             opened_at: now(),
             adopting: Arc::default(),
         });
@@ -281,6 +284,7 @@ impl Queue {
     /// A new one, unless the key is that of a run which the database has forgotten.
     async fn choose_id(&self, key: Option<&Key>, digest: &str, team: &str) -> Result<String> {
         let id = random_hex(ID_BYTES)?;
+        self.new_ids.add(&id);
         let Some(note) = KeyNote::of(&self.options, key) else { return Ok(id) };
         let (digest, team, queued_max) = (digest.to_owned(), team.to_owned(), self.options.queue);
         // So that a full queue leaves no note.

@@ -122,7 +122,9 @@ impl Assignment {
         };
         command.env(offshoot_storage::OWN_STDOUT_VARIABLE, stdout);
         let action = format!("start the root in `{}`", command.get_current_dir().unwrap_or(&folder.path).display());
-        spawn(command, folder, lock).map(Root::Child).map_err(Error::cannot_write(action))
+        spawn(command, folder, lock, !self.was_accepted_as_movable)
+            .map(Root::Child)
+            .map_err(Error::cannot_write(action))
     }
 
     fn is_new(&self, folder: &RunFolder) -> Result<bool> {
@@ -216,10 +218,18 @@ fn lay_out(folder: &RunFolder, submission: &Submission) -> io::Result<(PathBuf, 
     Ok((programs.join(&submission.program), submission.directory.clone().map_or_else(|| folder.work(), PathBuf::from)))
 }
 
-fn spawn(mut command: Command, folder: &RunFolder, lock: File) -> io::Result<tokio::process::Child> {
+/// A folder that `is_only_copy` of something must outlast a power loss.
+fn spawn(
+    mut command: Command,
+    folder: &RunFolder,
+    lock: File,
+    is_only_copy: bool,
+) -> io::Result<tokio::process::Child> {
     let output = |file| File::options().append(true).create(true).open(folder.file(file));
     command.stdin(lock).stdout(output(Report::Stdout)?).stderr(output(Report::Stderr)?);
-    offshoot_os::sync_dir(&folder.path)?;
+    if is_only_copy {
+        offshoot_os::sync_dir(&folder.path)?;
+    }
     command.env(offshoot_run::folder::LOCAL_STATE_VARIABLE, &folder.local_state);
     command.env_remove(TOKEN_VARIABLE).env_remove(WEBHOOK_VARIABLE).env_remove(DATABASE_VARIABLE);
     offshoot_os::own_process_group(&mut command);

@@ -17,6 +17,7 @@ pub struct Job {
     pub release: String,
     pub orchestrator_token: String,
     pub upload_max: u64,
+    pub keep_for: Duration,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -4,7 +4,7 @@
 
 use super::hosted::{Job, News, Order, PING_PERIOD};
 use super::lookouts::Lookouts;
-use super::{Root, Site, StartMode, Traces};
+use super::{Root, Site, StartMode, Traces, remains};
 use crate::folder::RunFolder;
 use crate::queue::{Uploads, persist};
 use crate::{Error, Result, blocking, random_hex, reports, reuse};
@@ -27,6 +27,7 @@ use tokio::time::{sleep, timeout};
 const STARTS_AT_ONCE_MAX: usize = 128;
 const JOB_WAIT_MAX: Duration = Duration::from_secs(30);
 const STAY_FILE: &str = "stay.json";
+const REMAINS: &str = "ended";
 
 #[derive(Debug)]
 struct Keeper {
@@ -47,6 +48,7 @@ struct Stay {
     term: Term,
     prefix: String,
     is_first: bool,
+    keep_for: Duration,
 }
 
 impl Stay {
@@ -85,6 +87,7 @@ impl RootKeeper for Keeper {
     }
 
     fn adopt(self: Arc<Self>) -> Vec<BoxFuture<'static, ()>> {
+        tokio::spawn(remains::keep_sweeping(self.data.join(REMAINS)));
         let stays = self.data.join("runs").read_dir().into_iter().flatten().flatten();
         stays.map(|entry| self.clone().see_out(entry.path()).boxed()).collect()
     }
@@ -134,6 +137,7 @@ impl Keeper {
             id: assignment.id.clone(),
             term,
             prefix,
+            keep_for: job.keep_for,
             is_first: matches!(assignment.mode, StartMode::Begin),
         };
         let started = {
@@ -148,7 +152,7 @@ impl Keeper {
                 () = cancel.notified() => root.cancel(&folder, is_ending).await,
             })
         };
-        Ok((wait.await, save_remains(&stay).await))
+        Ok((wait.await, save_remains(&self.data, &stay).await))
     }
 
     fn start(&self, mut job: Job, stay: &Stay, listen: IpAddr, bulletin: PathBuf) -> Result<Root> {
@@ -203,18 +207,23 @@ impl Keeper {
                 let _watch = self.lookouts.join(&stay.prefix, &self.data).await;
                 root.wait().await;
             }
-            save_remains(&stay).await;
+            save_remains(&self.data, &stay).await;
         }
         remove(path).await;
     }
 }
 
-async fn save_remains(stay: &Stay) -> Traces {
+async fn save_remains(data: &Path, stay: &Stay) -> Traces {
     let (folder, state) = (stay.folder(), &stay.term.state);
     reports::send_rest(&folder, state, Some(&stay.term)).await;
     let traces = Traces::read(folder.clone()).await;
     let has_succeeded = traces.ending.as_ref().is_some_and(|ending| ending.outcome.status == Status::Succeeded);
     reuse::save_soon(folder, state.clone(), has_succeeded && traces.has_begun && !stay.is_first).await;
+    let (all, stay) = (data.join(REMAINS), stay.clone());
+    let keep = move || {
+        remains::keep(&all, &stay.id, &stay.folder(), stay.keep_for).map_err(Error::cannot("keep a run's test reports"))
+    };
+    _ = blocking(keep).await.inspect_err(|error| log!("{error}"));
     traces
 }
 

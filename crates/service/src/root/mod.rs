@@ -4,6 +4,7 @@ mod assignment;
 pub mod hosted;
 mod keeper;
 mod lookouts;
+mod remains;
 
 pub use assignment::{Assignment, Site, StartMode};
 pub use keeper::root_keeper;

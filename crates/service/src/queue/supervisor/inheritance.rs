@@ -24,6 +24,9 @@ impl Supervisor {
     /// one by then.
     pub(super) async fn inherit(&mut self) -> Option<Outcome> {
         let (own, claimed) = (self.row.term_in_store()?, Instant::now());
+        if self.is_first && self.queue.new_ids.has(&self.row.run.id) && own.state.ends_with(&self.row.run.id) {
+            return None;
+        }
         let mut keeper = self.keeper().await;
         if let Some(ending) = self.outlast(keeper.as_ref(), claimed).await {
             return Some(ending);
@@ -91,7 +94,7 @@ impl Supervisor {
                     if let Some(ending) = ending_of(&keeper).await {
                         return Some(ending);
                     }
-                    let newer = if misses > 1 || is_last { self.endpoint().await } else { None };
+                    let newer = if misses > 1 && endpoint.is_none() || is_last { self.endpoint().await } else { None };
                     match newer.filter(|newer| Some(newer) != endpoint.as_ref()) {
                         None if is_last => return None,
                         newer => endpoint = newer.or(endpoint),

@@ -23,7 +23,8 @@ impl Supervisor {
         let assignment = self.assignment(mode).await?;
         self.spend_again().await;
         let orchestrator_token = queue.engines.token()?;
-        let job = Job { assignment, release, orchestrator_token, upload_max: queue.options.upload_max };
+        let crate::ServeOptions { upload_max, keep_for, .. } = queue.options;
+        let job = Job { assignment, release, orchestrator_token, upload_max, keep_for };
         let watch = async {
             tether.send(job).await?;
             if let Some(ended) = self.unless_cancelled(await_end(&mut tether)).await {
