@@ -15,6 +15,8 @@ use tokio::time::{Instant, timeout_at};
 /// How often a root on another machine is asked whether it lives, and the least time that it has to pick up.
 const ASK_PERIOD: Duration = Duration::from_millis(500);
 const REACH_TIME_MIN: Duration = Duration::from_secs(1);
+/// A watch may take nearly this long to notice silence.
+const WATCH_PATIENCE_MIN: Duration = Duration::from_secs(6);
 const LOOK_EVERY_MISSES: u32 = 12;
 /// However long the run's `--lease` is.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
@@ -85,7 +87,8 @@ impl Supervisor {
             let pause_end = Instant::now() + ASK_PERIOD.min(left);
             let reply = async { endpoint.clone()?.ask_if_reached_in(wait, request).await.ok() }.await;
             if reply.is_some_and(|reply| !self.waits_for_its_replica(&reply)) {
-                (deadline, misses) = (Instant::now() + patience, 0);
+                let is_watched = self.queue.options.orchestrator.is_some() && patience >= WATCH_PATIENCE_MIN;
+                (deadline, misses) = (self.listen_to(endpoint.clone().filter(|_| is_watched)).await + patience, 0);
             } else {
                 misses += 1;
                 let is_last = left <= REACH_TIME_MIN && Instant::now() >= deadline;
@@ -105,6 +108,15 @@ impl Supervisor {
                 self.refresh().await;
             }
         }
+    }
+
+    /// Holds one connection in place of many calls, until it breaks or the run is cancelled. Gives the time of its last sign.
+    async fn listen_to(&mut self, endpoint: Option<Endpoint>) -> Instant {
+        let heard = parking_lot::Mutex::new(Instant::now());
+        if let Some(endpoint) = endpoint {
+            self.unless_cancelled(endpoint.watch(|_| *heard.lock() = Instant::now())).await;
+        }
+        heard.into_inner()
     }
 
     async fn endpoint(&self) -> Option<Endpoint> {
