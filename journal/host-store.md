@@ -51,6 +51,23 @@ The root still asks for each object's metadata in each run, since a mode can cha
   They may now get 32 jobs ahead.
 - An engine passed a batch on only once it had all earlier ones, but replies come in any order. With 40 MB for four hosts at
   100 Mbit/s, the last command started at 8.2 s. With each batch passed on by itself it starts at 3.9 s, and with streams at 3.8 s.
+- A first run of `job-release` took 17% longer than with streams, and the suspect was the fetching. A trace of each link showed that the
+  sources came nearly in time, and that two packages crossed the root's link twice. A snapshot's stream ends at once, so the 5 s of
+  fetching counted as the command's work, which made its output seem worth a [spare copy](settling.md).
+- In the same trace the head of the line was ready 0.7 s before the others. It got 8 MB of text compressed, and its own link had had no
+  queue until then, so it had no reason to compress. A reply now says at what level its sender compresses.
+
+## A large tree
+
+With 100,000 files, a debug build took 12 µs a file to walk, and 15 to keep the journal's lists and make the pages. Only then did the
+engine begin its 22. These changes were made together, and only their threads' processor times were measured apart.
+
+| Change | Gain |
+|---|---|
+| One thread lists folders, and four call `stat` and read ACLs | None in processor time, but it is no longer one thread's |
+| The journal's lists have a thread of their own | 8 µs there, and 4 for the pages |
+| A Bloom filter before the tables that have spilled | The kernel's part of those two fell from 3.2 µs to 2.2 |
+| An engine takes its tree once the first page leaves no doubt which | Its `stat` of each file, and the comparison of the listings, run beside the scan |
 
 ## Results
 

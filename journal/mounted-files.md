@@ -49,6 +49,16 @@ A film of 488 MB, four workers on links of 400 Mbit/s, a debug build on a busy m
 | `mounted` | 8.3, 8.7, 8.5 | 1.9 to 2.1 | 1.10 | 3 MB |
 | ffmpeg on a signed URL | 7.5, 7.3, 7.1 | 1.7 | 1.19 | 3 MB |
 
-The cause of the gap in time hasn't been measured. A longer read-ahead would fit within 1.2 times, and hasn't been tried.
+The guess was that the read-ahead was too short. It was wrong: with a release build on 32 idle cores, most of the gap is gone, and more
+read-ahead only moves more bytes. Each setting was run once, and the signed URL three times.
+
+| Distance ahead, for N bytes read | Least block | Seconds | Bytes over those read |
+|---|---|---|---|
+| N/2 up to 2 MiB, or N/12 (kept) | 256 KiB | 5.1 | 1.09 |
+| N/2 up to 2 MiB, or N/7 | 256 KiB | 5.0 | 1.14 |
+| 4N up to 2 MiB, or N/7 | 256 KiB | 5.2 | 1.19 |
+| N up to 4 MiB, or N/7 | 512 KiB | 5.2 | 1.16 |
+| 4N up to 4 MiB, or N/7 | 256 KiB, 1 MiB | 5.3, 5.2 | 1.22, 1.19 |
+| A signed URL | | 4.9, 5.1, 4.8 | 1.13 to 1.17 |
 
 The first version read the list of stubs from inside the namespace. A container has no path to it, so every image fetched whole.

@@ -4,12 +4,14 @@ import os
 import random
 from collections.abc import Callable
 from contextlib import ExitStack
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
 from harness import checks
 from harness.capped_network import capped_network
 from harness.cluster import cluster
+from harness.object_store import BUCKET, object_store
 from harness.rows import Figure, Row, Samples
 from harness.run import start
 from harness.settings import MB
@@ -80,6 +82,33 @@ def measure(option: str, trial: Trial) -> Samples:
     return samples | {f"% of the first's bytes, {name}": 100 * count / first for name, count in moved.items()}
 
 
+def measure_objects(trial: Trial) -> Samples:
+    with ExitStack() as stack:
+        folder = stack.enter_context(temporary_folder(trial.disk))
+        samples: dict[str, float] = {}
+        program, size = folder / "shards.flow", trial.scaled(5 * MB, MB // 10)
+        program.write_text(PROGRAM.format(source=f"s3://{BUCKET}/in", shards=SHARDS, option="shared"))
+        network = stack.enter_context(capped_network([*[MBIT] * (1 + SHARDS), None], 0))
+        store = stack.enter_context(object_store(trial, network.machines[-1]))
+        root, *hosts = (replace(it, enter=[*it.enter, *store.environment]) for it in network.machines[:-1])
+        engines = stack.enter_context(cluster(trial, root, hosts, "--engines", "1", on_disk=True))
+        flags, sums = [*engines.flags, "--cache", str(folder / "cache")], {}
+        for name, count in OBJECTS_PUT.items():
+            for path in (put(folder / name / f"{number:02}", size) for number in range(count)):
+                sums[path.name] = f"{checks.file_sha256(path)}  {path.name}\n"
+            store.upload(folder / name, "in")
+            before = network.carried_bytes()
+            with start(trial, program, *flags, prefix=root.enter, test="sha256sum *") as run:
+                run.finish()
+                checks.check_bytes(run.out, "".join(sums.values()).encode() * SHARDS)
+            moved = [(now - then) / MB for now, then in zip(network.carried_bytes(), before, strict=True)]
+            values = zip(OBJECT_FIGURES, [run.seconds, moved[-1], moved[0]], strict=True)
+            samples |= {f"{figure}, {name}": value for figure, value in values}
+    return samples
+
+
+OBJECTS_PUT = {"first": 50, "later": 1}
+OBJECT_FIGURES = ["s", "MB from the bucket", "MB on the root's link"]
 FIGURES = [Figure(f"s, {name}") for name in CHANGES]
 FIGURES += [Figure(f"% of the first's bytes, {name}", target=3) for name in list(CHANGES)[1:]]
 ROWS = [
@@ -88,3 +117,11 @@ ROWS = [
     )
     for it in ("files", "shared")
 ]
+ROWS.append(
+    Row(
+        "later-objects",
+        "50 objects of 5 MB as `shared` to three shards, and again with one replaced (needs root)",
+        measure_objects,
+        [Figure(f"{figure}, {name}") for name in OBJECTS_PUT for figure in OBJECT_FIGURES],
+    )
+)

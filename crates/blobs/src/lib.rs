@@ -16,7 +16,7 @@ mod following;
 mod lines;
 mod listing;
 pub mod markers;
-mod parallel;
+pub mod parallel;
 mod receipts;
 mod scan;
 mod sketch;

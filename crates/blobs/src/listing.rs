@@ -161,18 +161,24 @@ pub fn encode_page(entries: &[Entry]) -> Vec<u8> {
     text
 }
 
+/// The paths share one buffer.
 pub fn decode_page(mut text: &[u8]) -> io::Result<Vec<Entry>> {
-    let mut entries = Vec::<Entry>::new();
+    let (mut fields, mut paths, mut last) = (Vec::new(), Vec::new(), 0..0);
     while !text.is_empty() {
-        let Ok(((shared, rest, mode, time, kind, etag), after)) = postcard::take_from_bytes(text) else {
+        let Ok(((shared, rest, others), after)) = postcard::take_from_bytes::<(usize, _, _)>(text) else {
             return damaged();
         };
-        let last = entries.last().map_or(&[][..], |last| &last.path);
-        let Some((shared, _)) = last.split_at_checked(shared) else { return damaged() };
-        entries.push(Entry { path: [shared, rest].concat().into(), mode, time, kind, etag });
-        text = after;
+        if shared > last.len() {
+            return damaged();
+        }
+        paths.extend_from_within(last.start..last.start + shared);
+        paths.extend_from_slice(rest);
+        (last, text) = (last.end..paths.len(), after);
+        fields.push((last.clone(), others));
     }
-    Ok(entries)
+    let paths = Bytes::from(paths);
+    let entry = |(path, (mode, time, kind, etag))| Entry { path: paths.slice(path), mode, time, kind, etag };
+    Ok(fields.into_iter().map(entry).collect())
 }
 
 /// Tells where a page ends.

@@ -48,6 +48,8 @@ impl Stamps {
 pub struct Cursor<'a> {
     listing: &'a Listing,
     stamps: &'a Stamps,
+    /// Has the listing get the page with this number, if there is to be one.
+    await_page: &'a (dyn Fn(usize) -> io::Result<()> + Sync),
     next_page: usize,
     /// The next is last.
     ahead: Vec<(Entry, Stamp)>,
@@ -55,10 +57,18 @@ pub struct Cursor<'a> {
 
 impl<'a> Cursor<'a> {
     pub fn new(listing: &'a Listing, stamps: &'a Stamps) -> Self {
-        Self { listing, stamps, next_page: 0, ahead: Vec::new() }
+        Self { listing, stamps, await_page: &|_| Ok(()), next_page: 0, ahead: Vec::new() }
+    }
+
+    /// For a listing that is still growing.
+    pub fn awaiting(self, await_page: &'a (dyn Fn(usize) -> io::Result<()> + Sync)) -> Self {
+        Self { await_page, ..self }
     }
 
     pub fn next_if(&mut self, is_wanted: impl Fn(&Entry) -> bool) -> io::Result<Option<(Entry, Stamp)>> {
+        if self.ahead.is_empty() {
+            (self.await_page)(self.next_page)?;
+        }
         if self.ahead.is_empty() && self.next_page < self.listing.page_count() {
             let page = self.listing.page(self.next_page)?;
             let stamps = self.stamps.of(&page)?;

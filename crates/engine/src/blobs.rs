@@ -28,7 +28,8 @@ const READS_AT_ONCE: usize = 4;
 #[derive(Serialize, Deserialize)]
 enum Message {
     Request(u64, Request),
-    Reply(u64, Reply),
+    /// With the level at which its sender compresses.
+    Reply(u64, Reply, Option<i32>),
 }
 
 #[derive(Default)]
@@ -167,7 +168,10 @@ impl AsRef<[u8]> for Buffered {
 /// Gives `None` if the message can't be read.
 pub fn receive(driver: &Driver, from: Peer, message: &Bytes) -> Option<()> {
     match postcard::from_bytes(message).ok()? {
-        Message::Reply(number, reply) => _ = driver.blobs().askers.lock().get(&number).map(|asker| asker.send(reply)),
+        Message::Reply(number, reply, level) => {
+            level.inspect(|&level| driver.squeezes().follow_level(level));
+            _ = driver.blobs().askers.lock().get(&number).map(|asker| asker.send(reply));
+        }
         Message::Request(number, request) => {
             let (Server { exchange, runtime, buffers, .. }, driver) =
                 (driver.blobs().server.get()?.clone(), driver.clone());
@@ -175,7 +179,9 @@ pub fn receive(driver: &Driver, from: Peer, message: &Bytes) -> Option<()> {
                 let buffer = if request.has_large_reply() { buffers.acquire_owned().await.ok() } else { None };
                 driver.in_background(move |driver| {
                     if let Some(exchange) = exchange.upgrade() {
-                        send(driver, from, &Message::Reply(number, exchange.answer(request)), buffer);
+                        let reply = exchange.answer(request);
+                        let level = buffer.as_ref().and_then(|_| driver.squeezes().own_level());
+                        send(driver, from, &Message::Reply(number, reply, level), buffer);
                     }
                 });
             });

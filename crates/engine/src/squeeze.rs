@@ -40,6 +40,17 @@ impl Squeezes {
         self.peers.entry(peer).or_insert_with(fresh).clone()
     }
 
+    /// `None` unless this engine's own link has lately been the limit.
+    pub fn own_level(&self) -> Option<i32> {
+        self.own.lock().level(offshoot_os::now())
+    }
+
+    /// For an engine that passes on what another sends at this level. Its own link has no queue until that data shrinks.
+    pub fn follow_level(&mut self, level: i32) {
+        let known = LEVELS.iter().find(|(_, known)| *known == level);
+        self.own.lock().level = known.map(|_| (level, offshoot_os::now() + MEMORY));
+    }
+
     pub fn forget(&mut self, peer: EngineId) {
         self.peers.remove(&peer);
     }

@@ -22,7 +22,7 @@ pub use folders::{Folders, ModeRule, saved_folder_mode};
 pub use glob::{Glob, braced_folder, refuse_braces};
 pub use holes::{LongestHoles, locate, write_sparse};
 pub use own::{is_own, mark_own, mark_service_data};
-pub use reader::{Body, Entry, TreeReader};
+pub use reader::{Body, Entry, Seen, Sighting, TreeReader};
 pub use remove::remove_tree;
 pub use unpacked::path_hash;
 pub use walk::{Found, KEY_BYTES_MAX, Walk};

@@ -1,9 +1,9 @@
 //! Describes the matches of a walk as the files of a stream.
 
-use crate::walk::Found;
+use crate::walk::{Found, Place, mode_of};
 use crate::{Walk, about, holes};
 use bytes::Bytes;
-use offshoot_graph::{FileForm, FileHeader, FileKind};
+use offshoot_graph::{FileForm, FileHeader, FileKind, FileTime};
 use offshoot_os::{FileIdentity, file_identity, may_have_holes, name_count, path_bytes, path_from_bytes};
 use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
@@ -22,6 +22,19 @@ pub struct TreeReader {
     names: Option<FirstNames>,
     /// The walk's folder, if that is about to be removed.
     left: Option<PathBuf>,
+}
+
+/// A match of which only the path is known, and the mode and time of each folder that it is in.
+pub struct Sighting {
+    place: Place,
+    folders: Vec<(u32, FileTime)>,
+}
+
+/// A match with all that doesn't depend on the reader, or on other matches.
+pub struct Seen {
+    header: FileHeader,
+    on_disk: PathBuf,
+    metadata: Metadata,
 }
 
 pub struct Entry {
@@ -79,13 +92,23 @@ impl TreeReader {
         Ok(if way.as_os_str().is_empty() { b".".to_vec() } else { path_bytes(&way).to_vec() })
     }
 
-    fn describe(&mut self, found: Found) -> io::Result<Entry> {
-        let Found { path, on_disk, metadata } = found;
-        let mut header = match metadata.file_type() {
-            kind if kind.is_symlink() => FileHeader::link(path.clone(), self.target_of(&path, &on_disk)?),
-            kind if kind.is_dir() => FileHeader::new(path, FileKind::Folder, self.walk.mode_of(&on_disk, &metadata)?),
-            _ => FileHeader::new(path, FileKind::File, self.walk.mode_of(&on_disk, &metadata)?),
-        };
+    /// Parts the walk from the reader, so that other threads can [look](Sighting::look) at the matches. Each must then be
+    /// [described](Self::describe), in order.
+    pub fn sightings(&mut self) -> impl Iterator<Item = io::Result<Sighting>> + use<> {
+        let ended = self.walk.ended();
+        let mut walk = std::mem::replace(&mut self.walk, ended);
+        std::iter::from_fn(move || Sighting::next_in(&mut walk))
+    }
+
+    pub fn describe(&mut self, seen: Seen) -> io::Result<Entry> {
+        let path = seen.header.path.clone();
+        self.add_content(seen).map_err(|error| about(&path, error))
+    }
+
+    fn add_content(&mut self, Seen { mut header, on_disk, metadata }: Seen) -> io::Result<Entry> {
+        if header.kind == FileKind::Symlink {
+            header.layout.target = self.target_of(&header.path, &on_disk)?.into();
+        }
         let content = self.content_of(&mut header, on_disk, &metadata)?;
         let mut length = 0;
         if let Some((path, metadata)) = &content {
@@ -95,8 +118,6 @@ impl TreeReader {
             }
             length = metadata.len() - header.layout.hole_bytes();
         }
-        (header.layout.folder_modes, header.notes.folder_times) =
-            self.walk.folders().map(|(mode, time)| (Some(mode), Some(time))).unzip();
         header.notes.time = Some(file_identity(&metadata).modified_ns);
         (header.notes.body_bytes, header.notes.origin) = (Some(length), self.origin);
         let body = content.map_or(Body::Empty, |(path, metadata)| Body::OnDisk(path, metadata));
@@ -150,10 +171,31 @@ impl Iterator for TreeReader {
     type Item = io::Result<Entry>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        Some(self.walk.next()?.and_then(|found| {
-            let path = found.path.clone();
-            self.describe(found).map_err(|error| about(&path, error))
-        }))
+        let seen = Sighting::next_in(&mut self.walk)?.and_then(Sighting::look);
+        Some(seen.inspect_err(|_| self.walk = self.walk.ended()).and_then(|seen| self.describe(seen)))
+    }
+}
+
+impl Sighting {
+    fn next_in(walk: &mut Walk) -> Option<io::Result<Self>> {
+        Some(walk.next_place()?.map(|place| Self { place, folders: walk.folders().collect() }))
+    }
+
+    pub fn path_bytes(&self) -> usize {
+        self.place.on_disk.as_os_str().len()
+    }
+
+    pub fn look(self) -> io::Result<Seen> {
+        let Found { path, on_disk, metadata } = self.place.look()?;
+        let mut header = if metadata.is_symlink() {
+            FileHeader::link(path, Vec::new())
+        } else {
+            let mode = mode_of(&on_disk, &metadata).map_err(|error| about(&path, error))?;
+            FileHeader::new(path, if metadata.is_dir() { FileKind::Folder } else { FileKind::File }, mode)
+        };
+        (header.layout.folder_modes, header.notes.folder_times) =
+            self.folders.into_iter().map(|(mode, time)| (Some(mode), Some(time))).unzip();
+        Ok(Seen { header, on_disk, metadata })
     }
 }
 

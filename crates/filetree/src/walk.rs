@@ -87,11 +87,24 @@ pub struct Found {
     pub metadata: Metadata,
 }
 
+/// A match that hasn't been looked at.
+pub(crate) struct Place {
+    pub path: Bytes,
+    pub on_disk: PathBuf,
+}
+
+impl Place {
+    pub fn look(self) -> io::Result<Found> {
+        let metadata = fs::symlink_metadata(&self.on_disk).map_err(|error| about(&self.path, error))?;
+        Ok(Found { path: self.path, on_disk: self.on_disk, metadata })
+    }
+}
+
 impl Iterator for Walk {
     type Item = io::Result<Found>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.next_match().inspect_err(|_| self.open.clear()).transpose()
+        Some(self.next_place()?.and_then(Place::look).inspect_err(|_| self.open.clear()))
     }
 }
 
@@ -133,11 +146,6 @@ impl Walk {
             || self.root.canonicalize().is_ok_and(|root| canonical.starts_with(root))
     }
 
-    /// An ACL doesn't travel, so the mode must shut out whoever that does.
-    pub(crate) fn mode_of(&self, on_disk: &Path, metadata: &Metadata) -> io::Result<u32> {
-        offshoot_os::mode_without_acl(on_disk, file_mode(metadata))
-    }
-
     pub(crate) fn follows_links(&self) -> bool {
         !self.glob.confined
     }
@@ -153,12 +161,21 @@ impl Walk {
         whole.take_while(|found| !found.as_ref().is_ok_and(|found| found.path > self.after))
     }
 
-    fn next_match(&mut self) -> io::Result<Option<Found>> {
+    /// One with the same glob and start, which gives nothing.
+    pub(crate) fn ended(&self) -> Self {
+        Self { open: Vec::new(), ..Self::new(self.glob.clone(), self.root.clone(), self.after.clone()) }
+    }
+
+    pub(crate) fn next_place(&mut self) -> Option<io::Result<Place>> {
+        self.next_match().inspect_err(|_| self.open.clear()).transpose()
+    }
+
+    fn next_match(&mut self) -> io::Result<Option<Place>> {
         while let Some(folder) = self.open.last_mut() {
             if let Some(key) = folder.keys.pop() {
                 let path = [&folder.prefix[..], &key].concat();
                 let Some(name) = key.strip_suffix(b"/") else {
-                    let found = describe(path, folder.on_disk.join(path_from_bytes(&key)))?;
+                    let found = Place { path: path.into(), on_disk: folder.on_disk.join(path_from_bytes(&key)) };
                     folder.taken_to = key;
                     if folder.is_forbidden && !self.may_link_to(&found.on_disk) {
                         let why = "a link leads to it out of the glob's fixed folders. To allow that, name the folder \
@@ -212,7 +229,7 @@ impl Walk {
         folder.keys = Vec::new();
         if listed_to.is_empty() {
             let metadata = fs::metadata(on_disk)?;
-            folder.mode_and_time = (self.mode_of(on_disk, &metadata)?, file_identity(&metadata).modified_ns);
+            folder.mode_and_time = (mode_of(on_disk, &metadata)?, file_identity(&metadata).modified_ns);
         }
         // What a command has made is listed once, and by its exact names even where the file system ignores case.
         let wanted = if self.glob.confined { Wanted::All } else { self.glob.wanted(&folder.position) };
@@ -318,9 +335,9 @@ fn leads_nowhere(error: &io::Error) -> bool {
     matches!(error.kind(), NotFound | NotADirectory | InvalidFilename) || offshoot_os::is_link_loop(error)
 }
 
-fn describe(path: Vec<u8>, on_disk: PathBuf) -> io::Result<Found> {
-    let metadata = fs::symlink_metadata(&on_disk).map_err(|error| about(&path, error))?;
-    Ok(Found { path: path.into(), on_disk, metadata })
+/// An ACL doesn't travel, so the mode must shut out whoever that does.
+pub(crate) fn mode_of(on_disk: &Path, metadata: &Metadata) -> io::Result<u32> {
+    offshoot_os::mode_without_acl(on_disk, file_mode(metadata))
 }
 
 impl Folder {

@@ -19,5 +19,7 @@ pub fn decode_state<'a, T: Deserialize<'a>>(state: Option<&'a [u8]>) -> Result<O
 
 /// The same on every machine. A million keys collide once in thirty million runs.
 pub fn key_of(value: &impl Serialize) -> u64 {
-    u64::from_le_bytes(*blake3::hash(&encode(value)).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    let short = postcard::to_slice(value, &mut [0; 256]).map(|encoded| blake3::hash(encoded));
+    let hash = short.unwrap_or_else(|_| blake3::hash(&encode(value)));
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }

@@ -17,6 +17,9 @@ const ENTRY_BYTES: usize = 16;
 /// Each run is at least this many times as long as the next, which keeps them few.
 const RUN_RATIO: usize = 4;
 
+/// Half a megabyte. It spares nine reads in ten until there are 700,000 entries.
+const FILTER_WORDS: usize = 64 << 10;
+
 type Entry = (u64, u64);
 
 pub struct Table {
@@ -24,17 +27,29 @@ pub struct Table {
     newest: BTreeMap<u64, u64>,
     /// Oldest first.
     runs: Vec<Run>,
+    /// A Bloom filter of the runs' keys. Empty while there are none.
+    filter: Vec<u64>,
     newest_max: usize,
 }
 
 impl Table {
     pub fn new(folder: &Path) -> Self {
-        Self { folder: folder.to_owned(), newest: BTreeMap::new(), runs: Vec::new(), newest_max: NEWEST_MAX }
+        Self {
+            folder: folder.to_owned(),
+            newest: BTreeMap::new(),
+            runs: Vec::new(),
+            filter: Vec::new(),
+            newest_max: NEWEST_MAX,
+        }
     }
 
     pub fn get(&self, key: u64) -> Result<Option<u64>> {
         if let Some(&value) = self.newest.get(&key) {
             return Ok(Some(value));
+        }
+        let (word, bits) = place_in_filter(key);
+        if self.filter.get(word).is_none_or(|word| word & bits != bits) {
+            return Ok(None);
         }
         let found = self.runs.iter().rev().find_map(|run| run.get(key).transpose());
         found.transpose().cant("read an index in", &self.folder)
@@ -50,7 +65,10 @@ impl Table {
     /// Changes nothing that `get` can see, even if it fails.
     fn spill(&mut self) -> io::Result<()> {
         self.runs.push(Run::write(&self.folder, self.newest.iter().map(|(&key, &value)| Ok((key, value))))?);
-        self.newest.clear();
+        self.filter.resize(FILTER_WORDS, 0);
+        for (word, bits) in std::mem::take(&mut self.newest).into_keys().map(place_in_filter) {
+            self.filter[word] |= bits;
+        }
         while let [.., older, newer] = &self.runs[..]
             && older.len < newer.len * RUN_RATIO
         {
@@ -60,6 +78,10 @@ impl Table {
         }
         Ok(())
     }
+}
+
+fn place_in_filter(key: u64) -> (usize, u64) {
+    (key as usize % FILTER_WORDS, 1 << (key >> 32 & 63) | 1 << (key >> 40 & 63) | 1 << (key >> 48 & 63))
 }
 
 /// Entries in the order of their keys.

@@ -32,13 +32,15 @@ impl<'a> Pages<'a> {
 
     /// `None` past the last.
     pub fn get(&self, page: usize) -> io::Result<Option<Page>> {
-        while self.listing.page_count() <= page {
-            if self.listing.has_ended() {
-                return Ok(None);
-            }
+        self.await_page(page)?;
+        (page < self.listing.page_count()).then(|| self.listing.page(page)).transpose()
+    }
+
+    pub fn await_page(&self, page: usize) -> io::Result<()> {
+        while self.listing.page_count() <= page && !self.listing.has_ended() {
             self.fetch_more()?;
         }
-        self.listing.page(page).map(Some)
+        Ok(())
     }
 
     fn recall(&self, hash: &Hash) -> Option<Bytes> {

@@ -157,6 +157,8 @@ impl Planner<'_> {
             if *stamp == Stamp::MISSING {
                 *stamp = Stamp::UNFINISHED;
                 self.begin(&entry).map_err(entry.blame())?;
+                // It would hold the paths of its whole page.
+                let entry = Entry { path: Bytes::copy_from_slice(&entry.path), ..entry };
                 self.wanted.extend(entry.chunk().is_some().then_some(Wanted {
                     number,
                     entry,

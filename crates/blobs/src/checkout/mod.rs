@@ -28,6 +28,7 @@ const TREE: &str = "tree";
 const TRASH: &str = "trash";
 /// A tree that has a smaller percentage in common with a snapshot is left for another.
 const LIKENESS_MIN: usize = 10;
+const LIKENESS_OBVIOUS: usize = 80;
 /// The listings of this many trees are searched for pages.
 const LISTINGS_LEARNT_MAX: usize = 4;
 
@@ -81,7 +82,7 @@ impl Checkout {
         let mut tree = Tree { folder: place.join(TREE), listing: listing.clone(), stamps, receipts, note, laid_out };
         let trash = place.join(TRASH);
         if rank(earlier, asker.snapshot, &mut pages)?.iter().any(|it| fs::rename(it, trash.join(TREE)).is_ok()) {
-            lack = Some(take_over(&mut tree, &trash)?);
+            lack = Some(take_over(&mut tree, &trash, &pages)?);
         }
         [FILES, LINKS, SPARE].iter().try_for_each(|part| offshoot_os::create_private_dir(&tree.folder.join(part)))?;
         let (checkout, offer) = (
@@ -200,7 +201,8 @@ impl Checkout {
     }
 }
 
-/// The trees that are worth starting from, best first. It waits for the whole listing only if one may be.
+/// The trees that are worth starting from, best first. It waits for the whole listing only if its start leaves that in doubt.
+/// Otherwise the tree is checked while the root still scans.
 fn rank(mut trees: Vec<(Note, PathBuf)>, snapshot: u64, pages: &mut Pages) -> io::Result<Vec<PathBuf>> {
     trees.sort_by_key(|(note, _)| note.snapshot != snapshot);
     let listings = trees.iter().filter_map(|(_, tree)| Listing::open(&tree.join(LISTING)).ok());
@@ -212,6 +214,13 @@ fn rank(mut trees: Vec<(Note, PathBuf)>, snapshot: u64, pages: &mut Pages) -> io
         page.entries.iter().for_each(|entry| sketch.add(entry));
         if next == 0 {
             trees.retain(|(note, _)| note.snapshot == snapshot || note.opening.likeness(&sketch) > 0);
+            let is_obvious = |(note, _): &(Note, _)| {
+                note.snapshot == snapshot
+                    && note.opening.likeness(&sketch).min(note.whole.likeness(&trees[0].0.whole)) >= LIKENESS_OBVIOUS
+            };
+            if trees.iter().all(is_obvious) {
+                return Ok(trees.into_iter().map(|(_, tree)| tree).collect());
+            }
         }
         next += 1;
     }
@@ -221,7 +230,7 @@ fn rank(mut trees: Vec<(Note, PathBuf)>, snapshot: u64, pages: &mut Pages) -> io
 }
 
 /// Has `tree` inherit from the earlier one that has been moved to `trash`.
-fn take_over(tree: &mut Tree, trash: &Path) -> io::Result<u64> {
+fn take_over(tree: &mut Tree, trash: &Path, pages: &Pages) -> io::Result<u64> {
     let (taken, folder) = (trash.join(TREE), tree.folder.clone());
     let is_folder = |path: &PathBuf| path.symlink_metadata().is_ok_and(|it| it.is_dir());
     let is_whole =
@@ -255,5 +264,5 @@ fn take_over(tree: &mut Tree, trash: &Path) -> io::Result<u64> {
             link.and_then(|link| fs::rename(link.path(), links.join(link.file_name())))?;
         }
     }
-    tree.inherit(&old, old.note.boot.is_some() && old.note.boot == offshoot_os::boot_id())
+    tree.inherit(&old, pages, old.note.boot.is_some() && old.note.boot == offshoot_os::boot_id())
 }

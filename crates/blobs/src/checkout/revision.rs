@@ -1,5 +1,6 @@
 //! Takes out of an earlier tree what a new listing doesn't have, and notes what it can keep.
 
+use super::fetching::Pages;
 use super::tree::{FILES, SPARE, Tree, hex, hex_of_path};
 use crate::entry::{Entry, Kind};
 use crate::stamps::{Cursor, Stamp};
@@ -29,8 +30,9 @@ fn next_item(cursor: &mut Cursor, is_wanted: impl Fn(&Entry) -> bool) -> io::Res
 impl Tree {
     /// Takes over the files of `old`, which has the same folder and has just been salvaged. Unless `are_stamps_trusted`, each
     /// file is displaced, so that its content is checked. Gives a hash of which entries are missing.
-    pub fn inherit(&mut self, old: &Self, are_stamps_trusted: bool) -> io::Result<u64> {
-        let (mut olds, mut news) = (Cursor::new(&old.listing, &old.stamps), Cursor::new(&self.listing, &self.stamps));
+    pub fn inherit(&mut self, old: &Self, pages: &Pages, are_stamps_trusted: bool) -> io::Result<u64> {
+        let (mut olds, await_page) = (Cursor::new(&old.listing, &old.stamps), |page| pages.await_page(page));
+        let mut news = Cursor::new(&self.listing, &self.stamps).awaiting(&await_page);
         let (mut clearance, mut lack) = (Clearance { old, folder: None, spare_bytes: 0 }, blake3::Hasher::new());
         let (mut written, mut stamps) = (0, Vec::new());
         while let Some(new) = next_item(&mut news, |_| true)? {

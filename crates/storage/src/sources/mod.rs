@@ -1,5 +1,6 @@
 //! Sources. One that is started again gives the same bytes, or fails and says what has changed.
 
+mod ahead;
 pub mod file;
 pub mod files;
 pub mod git;

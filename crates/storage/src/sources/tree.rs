@@ -1,5 +1,6 @@
 //! `read_files`: the files of a local folder.
 
+use super::ahead;
 use super::file::{OpenFile, identity_in};
 use super::files::{self, Listing, Match};
 use super::identities::{Matches, changed, listing_changed};
@@ -23,12 +24,9 @@ use offshoot_treatment::{Memory, Start, Treatment};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::mpsc::sync_channel;
 use std::{fs, io};
 
 const UNRECORDED_MAX: usize = 1024;
-const BATCH_MATCHES: usize = 128;
-const BATCHES_AHEAD: usize = 8;
 
 /// The glob of a call, and where it starts on disk.
 pub struct LocalGlob {
@@ -205,7 +203,7 @@ pub fn list(
         listing_bytes: if source.only_file().is_some() { 0 } else { key_bytes_max },
         body,
         base: source.base.clone(),
-        last_folder: PathBuf::new(),
+        last_folder: Vec::new(),
         first,
         matches,
         unrecorded: Vec::new(),
@@ -233,7 +231,7 @@ pub struct LocalListing {
     body: Body,
     base: PathBuf,
     /// That of the last match, by the way that the glob took.
-    last_folder: PathBuf,
+    last_folder: Vec<u8>,
     /// The index of the first of `unrecorded`.
     first: u64,
     /// A hash of each match since the last step, and then of the end.
@@ -258,12 +256,13 @@ impl LocalListing {
 
     /// Notes the innermost link that the glob has gone through to a match, whose target depends on all before it.
     fn note_way_to(&mut self, path: &[u8]) -> Result<()> {
-        let place = self.base.join(path_from_bytes(path));
-        if folder_of(&place) == self.last_folder {
+        let folder = &path[..path.iter().rposition(|&byte| byte == b'/').unwrap_or(0)];
+        if folder == self.last_folder {
             return Ok(());
         }
-        self.last_folder = folder_of(&place).into();
-        let mut below = self.last_folder.ancestors().take_while(|it| it.starts_with(&self.base) && *it != self.base);
+        folder.clone_into(&mut self.last_folder);
+        let place = self.base.join(path_from_bytes(path));
+        let mut below = folder_of(&place).ancestors().take_while(|it| it.starts_with(&self.base) && *it != self.base);
         let Some(link) = below.find(|folder| folder.is_symlink()) else { return Ok(()) };
         note_link(self.store.root()?, link, &fs::canonicalize(link).cant("read", link)?)
     }
@@ -313,21 +312,17 @@ impl LocalListing {
         Ok(())
     }
 
-    /// For a snapshot, which reads few of the files. A thread walks ahead.
+    /// For a snapshot, which reads few of the files.
     pub fn unopened(mut self) -> io::Result<impl Iterator<Item = Result<offshoot_blobs::Found>>> {
-        let (mut reader, (sender, batches)) = (self.reader.take().into_iter().flatten(), sync_channel(BATCHES_AHEAD));
-        // An empty batch is the end.
-        let walk = move || while sender.send(Vec::from_iter(reader.by_ref().take(BATCH_MATCHES))).is_ok() {};
-        std::thread::Builder::new().name("walk".into()).spawn(walk)?;
-        let batches = std::iter::repeat_with(move || batches.recv().expect("the walk outlasts its reader"));
-        let mut matches = batches.take_while(|batch| !batch.is_empty()).flatten();
+        let mut matches = self.reader.take().map(ahead::read).transpose()?.into_iter().flatten();
         // After an error, the walk's end must not be noted as the listing's.
         let mut goes_on = true;
-        Ok(std::iter::from_fn(move || {
+        let taken = std::iter::from_fn(move || {
             let found = goes_on.then(|| self.take_unopened(matches.next()))?;
             goes_on = matches!(found, Ok(Some(_)));
             found.transpose()
-        }))
+        });
+        ahead::take(taken, |found| found.as_ref().map_or(0, |it| it.header.path.len()))
     }
 
     fn take_unopened(&mut self, found: Option<io::Result<filetree::Entry>>) -> Result<Option<offshoot_blobs::Found>> {
