@@ -83,7 +83,9 @@ class UpgradeSession(Session):
             text = _write_for(release, plan.workload, must_resume)
             text += " s3://" * (IN_BUCKET in traits) + " --reuse" * ("reuses" in plan.workload.traits)
             self._changes = changes.used(release, text)
-            is_too_new = "checkpoint:" in text or "dependency_folders:" in text or "retain:" in text
+            is_too_new = any(
+                f"{option}:" in text for option in ("checkpoint", "dependency_folders", "retain", "restart")
+            )
             if not is_too_new and not (must_resume and self._changes):
                 break
         self._release, self._prints = release, "stdout()" in text

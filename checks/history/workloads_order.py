@@ -93,4 +93,12 @@ def rolling(_: Random) -> Workload:
     return workload
 
 
-WORKLOADS = {make.__name__: (make, 14.0) for make in (published, stepwise, camera, segments, rolling)}
+def channel(_: Random) -> Workload:
+    def counted(first: int, last: int) -> bytes:
+        return b"".join(b"%d\n" % n for n in range(first, last + 1))
+
+    files = {f"out/segments/{n}.ts": counted(n, 9000) for n in range(16)} | {"out/feed": counted(1, 200000)}
+    return with_kit("channel", {"out/feed": "append", "out/segments": "write_files"}, lambda _: Expected(files), 1.4, 3)
+
+
+WORKLOADS = {make.__name__: (make, 14.0) for make in (published, stepwise, camera, segments, rolling, channel)}

@@ -48,6 +48,9 @@ struct Arguments {
     /// The share of commands that have `checkpoint`
     #[arg(long, value_name = "PERCENT", default_value_t = 0)]
     checkpoints: u64,
+    /// The share of `live` commands that have `restart`
+    #[arg(long, value_name = "PERCENT", default_value_t = 0)]
+    restarts: u64,
     /// Let each of a seed's runs reuse the commands that those before it finished
     #[arg(long)]
     reuse: bool,
@@ -95,6 +98,7 @@ impl Arguments {
             Options { plant: self.plant, overtaking: self.overtaking, mangled_runs: self.mangle, ..Options::default() };
         (options.recipe.steps_max, options.program) = (self.size, self.program.clone());
         options.recipe.checkpoint_percent = self.checkpoints;
+        options.recipe.restart_percent = self.restarts;
         (options.recipe.cached_percent, options.reuses) = (self.cached, self.reuse);
         options.recipe.feeds_followers = self.reuse;
         options.dormancy = self.dormancy;

@@ -1,6 +1,7 @@
 //! What a simulated command computes. The world runs it a piece at a time, and the oracle all at once.
 
 use crate::dice::{DIGEST_START, digest};
+use crate::oracle::Ending;
 use bytes::Bytes;
 use offshoot_graph::file::digested_part;
 use offshoot_graph::{CommandSpec, FileHeader, Piece};
@@ -95,6 +96,8 @@ pub fn reading_order(spec: &CommandSpec) -> Vec<usize> {
 pub struct Process {
     pub script: Script,
     pub nonce: u64,
+    /// For a `live` command: how much of `stdout` was saved of each earlier attempt.
+    cut_offs: Vec<u64>,
     /// Everything that it has printed so far.
     pub stdout: Vec<u8>,
     pub stderr: Vec<u8>,
@@ -104,9 +107,23 @@ pub struct Process {
 
 impl Process {
     pub fn start(script: Script, nonce: u64) -> Self {
+        Self::start_after(script, nonce, &[])
+    }
+
+    /// Its output begins with what was saved of the earlier attempts.
+    pub fn start_after(script: Script, nonce: u64, attempts: &[Ending]) -> Self {
+        let saved = |ending: &Ending| if let Ending::CutOff { saved } = ending { Some(*saved) } else { None };
+        let cut_offs = attempts.iter().map_while(saved).collect();
         let (prelude, first) = (script.prelude, digest(DIGEST_START, script.name.as_bytes()) % 251);
-        let mut process =
-            Self { script, nonce, stdout: Vec::new(), stderr: Vec::new(), input_bytes: 0, input_digest: DIGEST_START };
+        let mut process = Self {
+            script,
+            nonce,
+            cut_offs,
+            stdout: Vec::new(),
+            stderr: Vec::new(),
+            input_bytes: 0,
+            input_digest: DIGEST_START,
+        };
         (first..first + prelude).for_each(|n| process.print(if n % 13 == 0 { b'\n' } else { b'a' + (n % 23) as u8 }));
         process
     }
@@ -130,7 +147,8 @@ impl Process {
     }
 
     fn noise(&self, place: u64) -> u64 {
-        digest(digest(DIGEST_START, &place.to_le_bytes()), &self.nonce.to_le_bytes()) >> 24
+        let nonce = self.cut_offs.iter().position(|&saved| place < saved).map_or(self.nonce, |at| at as u64 + 1);
+        digest(digest(DIGEST_START, &place.to_le_bytes()), &nonce.to_le_bytes()) >> 24
     }
 
     fn print(&mut self, byte: u8) {

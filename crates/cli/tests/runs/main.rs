@@ -79,6 +79,7 @@ mod faults {
     mod orphans;
     mod overlaps;
     mod overload;
+    mod restarting;
     mod resume;
     mod stragglers;
     mod system_calls;

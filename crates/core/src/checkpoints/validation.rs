@@ -90,7 +90,9 @@ impl<'a> Territory<'a> {
             Op::Each { .. } if !checkpoint.done => {
                 checkpoint.joined_items().is_some_and(|(count, _)| count <= OFFSET_MAX)
             }
-            Op::Command(_) if step.contents.has(crate::plan::Contents::LIVE) => checkpoint.state.is_empty(),
+            Op::Command(_) if step.contents.has(crate::plan::Contents::LIVE) => {
+                [0, size_of::<u64>()].contains(&checkpoint.state.len())
+            }
             _ => checkpoint.done && super::is_provenance(&checkpoint.state),
         };
         require(fits, "a checkpoint that its step couldn't have made")

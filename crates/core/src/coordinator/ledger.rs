@@ -22,6 +22,8 @@ pub(super) struct Ledger {
     do_events_lag: bool,
     /// Since the last commit.
     restarts: u32,
+    /// When a commit last had anything new.
+    pub progressed_at: Time,
 }
 
 impl Coordinator {
@@ -129,9 +131,14 @@ impl Coordinator {
         }
     }
 
+    /// Whether the run reads `stdin()`, or has a `live` command.
+    pub(super) fn is_endless(&self) -> bool {
+        self.plans[&0].steps.iter().any(|step| step.contents.has(Contents::ENDLESS.with(Contents::LIVE, true)))
+    }
+
     /// A source that is stored waits for its readers, for as long as any work goes on that may let it be trimmed.
     pub fn review_patience(&mut self, is_root_at_work: bool) {
-        if self.plans[&0].steps.iter().any(|step| step.contents.has(Contents::ENDLESS)) {
+        if self.is_endless() {
             let is_busy = is_root_at_work || self.broker.is_busy(self.now);
             self.journal(JournalOrder::Patience(if is_busy { Time::MAX } else { self.settings.lease }));
         }
@@ -202,7 +209,7 @@ impl Coordinator {
         };
         self.append(execution.take_unjournalled());
         if is_progress {
-            self.ledger.restarts = 0;
+            (self.ledger.restarts, self.ledger.progressed_at) = (0, self.now);
         }
         commit.cut.iter().filter(|(_, checkpoint)| checkpoint.done).for_each(|(path, _)| self.on_stored(path));
         let sinks = commit.cut.iter().filter(|(_, checkpoint)| checkpoint.sink.is_some());

@@ -21,6 +21,7 @@ struct Count {
     engines: u32,
     /// How many of those had lapsed.
     lapses: u32,
+    last_at: Time,
 }
 
 #[derive(Default)]
@@ -47,7 +48,15 @@ impl Losses {
 impl Coordinator {
     pub(super) fn charge(&mut self, engine: EngineId, reason: &str, subgraphs: Vec<(String, Path)>) {
         let paths = Vec::from_iter(subgraphs.iter().map(|(_, path)| without_keys(path)));
-        paths.iter().for_each(|path| self.losses.counts.entry(path.clone()).or_default().engines += 1);
+        if self.is_endless() {
+            let Losses { counts, charged, .. } = &mut self.losses;
+            counts.retain(|_, count| self.ledger.progressed_at < count.last_at + crate::STEADY_TIME);
+            charged.retain(|_, paths| paths.iter().all(|path| counts.contains_key(path)));
+        }
+        for path in &paths {
+            let count = self.losses.counts.entry(path.clone()).or_default();
+            (count.engines, count.last_at) = (count.engines + 1, self.now);
+        }
         self.losses.charged.insert(engine, paths);
         if self.losses.has_lapsed(engine) {
             self.refund(engine);

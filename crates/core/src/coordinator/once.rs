@@ -64,6 +64,11 @@ impl Coordinator {
             }
             return self.recall_claims();
         }
+        if self.restarts(&path) {
+            self.note_running(path, from.id);
+            // What it has been told is saved must be durable before it starts.
+            return self.journal_durably(Vec::new(), Vec::new(), from, FromRoot::Claimed { id });
+        }
         const CUT_OFF: &str = "has started before, and no success of it was saved";
         let (once, again) = (&self.once, &self.settings.again);
         let is_allowed = |name: &str| again.iter().any(|given| is_within(name, given) || is_within(given, name));
@@ -107,8 +112,14 @@ impl Coordinator {
         );
     }
 
+    fn restarts(&self, path: &Path) -> bool {
+        self.territory_of(path).step(path).is_ok_and(|(_, step)| step.restarts())
+    }
+
     fn note_running(&mut self, path: Path, engine: EngineId) {
-        self.once.started_here.insert(path.clone());
+        if !self.restarts(&path) {
+            self.once.started_here.insert(path.clone());
+        }
         self.once.running.insert(path, engine);
         self.broker.pin(engine);
     }
@@ -151,12 +162,13 @@ impl Coordinator {
     }
 
     fn grant_freezes(&mut self) {
-        let OnceCommands { running, freezes, .. } = &mut self.once;
-        let mut grants = Vec::new();
+        let (mut freezes, mut grants) = (std::mem::take(&mut self.once.freezes), Vec::new());
         for freeze in freezes.iter_mut().filter(|freeze| !freeze.granted) {
-            freeze.granted = !running.keys().any(|path| path.starts_with(&freeze.path));
+            let is_in_the_way = |path: &Path| path.starts_with(&freeze.path) && !self.restarts(path);
+            freeze.granted = !self.once.running.keys().any(is_in_the_way);
             grants.extend(freeze.granted.then_some((freeze.owner, freeze.id)));
         }
+        self.once.freezes = freezes;
         grants.into_iter().for_each(|(owner, id)| self.tell(owner, FromRoot::Frozen { id }));
     }
 

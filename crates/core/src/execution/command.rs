@@ -191,6 +191,7 @@ impl Execution {
         spec.held = spec.once || spec.live || paused_until.is_some() || is_held || !self.has_turn(id);
         let thawing = self.plan_thawing(id, &spec);
         spec.held |= thawing.must_spend();
+        spec.saved = spec.live.then(|| self.saved_output(id));
         spec.shared_tree = self.shared_tree(id);
         spec.limits =
             self.needs_around(id).filter(|_| !self.single).map(offshoot_graph::Limits::of).unwrap_or_default();
@@ -385,7 +386,7 @@ impl Execution {
         (self.nodes[id].worked, self.command(id).working_since) = (Time::ZERO, Some(self.now));
         self.command(id).is_announced = true;
         let subject = self.command(id).memento.as_ref().and_then(|memento| memento.subject.clone());
-        let once = self.nodes[id].step().contents.has(Contents::ONCE);
+        let once = self.nodes[id].step().contents.has(Contents::ONCE) && !self.nodes[id].step().restarts();
         let thawed = self.command(id).thawing.has_thawed();
         let begun = Begun {
             id: self.command(id).id,
@@ -895,6 +896,10 @@ impl Execution {
     /// A command may be killing itself, and would then start again for ever.
     fn count_kill(&mut self, id: NodeId) -> CommandOutcome {
         const KILLS_MAX: u8 = 5;
+        self.count_work(id, false);
+        if self.nodes[id].step().restarts() && self.nodes[id].worked >= crate::STEADY_TIME {
+            self.nodes[id].kills = 0;
+        }
         self.nodes[id].kills = self.nodes[id].kills.saturating_add(1);
         if self.nodes[id].kills < KILLS_MAX {
             return CommandOutcome::Lost;
@@ -942,6 +947,9 @@ impl Execution {
                 };
                 return self.give_last(id, CommandOutput::Status, &status);
             }
+            CommandOutcome::Lost if self.nodes[id].step().restarts() => {
+                return self.go_back(id, Going::ToRollBack, |_| true);
+            }
             // The root refuses, and names it. Going back first would contradict what a live one has had acknowledged.
             CommandOutcome::Lost
                 if self.nodes[id].step().contents.has(Contents::ONCE) && self.command(id).has_started() =>
@@ -983,7 +991,7 @@ impl Execution {
     }
 
     fn fail_command(&mut self, id: NodeId, message: &str, exit_code: Option<i64>) {
-        let is_once = self.nodes[id].step().contents.has(Contents::ONCE);
+        let is_once = self.nodes[id].step().contents.has(Contents::ONCE) && !self.nodes[id].step().restarts();
         let (name, run) = (self.node_name(id), self.command(id));
         let is_spent = is_once && run.has_started() && run.on_failure != OnFailure::Catch;
         let advice = if is_spent {

@@ -2,7 +2,8 @@
 //!
 //! Both give their outputs only to the root's store. A live one also checkpoints after everything that it gives, so that
 //! it and its stores have cuts to commit while it runs, and its readers follow those. A checkpoint doesn't let the
-//! process carry on, though: another attempt needs the user's word, reads its inputs from their start, and appends.
+//! process carry on, though: another attempt needs the user's word or `restart`, reads its inputs from their start, and
+//! appends. A checkpoint's state is the number of files given, so that the attempt can be told where to go on.
 
 use super::recovery::Going;
 use super::{NodeId, State};
@@ -11,7 +12,11 @@ use crate::execution::Execution;
 use crate::plan::Contents;
 use crate::streams::StreamId;
 use bytes::Bytes;
-use offshoot_graph::Piece;
+use offshoot_graph::{CommandOutput, Piece, SavedOutput};
+
+fn files_before(checkpoint: &Checkpoint) -> u64 {
+    checkpoint.state.first_chunk().map_or(0, |count| u64::from_le_bytes(*count))
+}
 
 impl Execution {
     /// For a command's node.
@@ -35,9 +40,23 @@ impl Execution {
         followers.into_iter().for_each(|follower| self.wake(follower));
     }
 
+    /// What the attempt that starts now follows.
+    pub(super) fn saved_output(&self, id: NodeId) -> SavedOutput {
+        self.nodes[id].checkpoints.last().map_or_else(SavedOutput::default, |last| SavedOutput {
+            stdout_bytes: last.outs[CommandOutput::Stdout as usize].offset,
+            stderr_bytes: last.outs[CommandOutput::Stderr as usize].offset,
+            files: files_before(last),
+        })
+    }
+
     /// Goes back to what is acknowledged, and gives whether it had to. Its stores might otherwise ask for less than a
     /// later checkpoint has, once it has started and can't go back.
     pub(super) fn drop_unacknowledged_output(&mut self, id: NodeId) -> bool {
+        let node = &self.nodes[id];
+        // Only its process was lost. This engine still has what that gave, and nobody could make it again.
+        if node.step().restarts() && node.outs.iter().any(|&out| self.streams.is_only_copy(out)) {
+            return false;
+        }
         let acknowledged = self.checkpoints.committed(&self.node_path(id)).map_or(0, |it| it.progress());
         let is_ahead = self.nodes[id].checkpoints.last().is_some_and(|last| last.progress() > acknowledged);
         if is_ahead {
@@ -52,11 +71,13 @@ impl Execution {
         let whole = pieces.iter().rposition(|piece| !is_files || *piece == Piece::FileEnd).map_or(0, |at| at + 1);
         let rest = pieces.split_off(whole);
         if !pieces.is_empty() {
+            let files = pieces.iter().filter(|piece| **piece == Piece::FileEnd).count() as u64;
+            let state = Bytes::copy_from_slice(&self.saved_output(id).files.saturating_add(files).to_le_bytes());
             self.streams.produce(out, pieces);
             let node = &self.nodes[id];
             let mut outs = node.checkpoints.last().map_or(vec![Pos::START; node.outs.len()], |last| last.outs.clone());
             outs[node.port_of(out)] = self.streams.head(out);
-            let mut checkpoint = Checkpoint { aligned: true, outs, ..self.checkpoint_here(id, Bytes::new()) };
+            let mut checkpoint = Checkpoint { aligned: true, outs, ..self.checkpoint_here(id, state) };
             checkpoint.ins[node.step().node.blocks.len()..].fill(Pos::START);
             self.add_checkpoint(id, checkpoint);
             self.streams.checkpoint_barrier(out, true);

@@ -171,6 +171,11 @@ pub(crate) struct Terminal {
 }
 
 impl Step {
+    /// Whether it is a `live` command that may start again unasked.
+    pub fn restarts(&self) -> bool {
+        matches!(&self.node.op, Op::Command(command) if command.has(offshoot_graph::CommandOption::Restart))
+    }
+
     pub fn is_sink(&self) -> bool {
         matches!(self.node.op, Op::Builtin { .. }) && self.contents.has(Contents::SINK)
     }

@@ -210,6 +210,10 @@ impl Streams {
         self.streams[id].is_only_copy = true;
     }
 
+    pub fn is_only_copy(&self, id: StreamId) -> bool {
+        self.streams[id].is_only_copy
+    }
+
     fn write_page(&mut self, pressed: bool) -> bool {
         let limits = &self.limits;
         let candidates = self.streams.iter().filter(|&(id, stream)| {

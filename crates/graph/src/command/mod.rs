@@ -14,7 +14,7 @@ pub use events::{CommandEvent, CommandOutcome, CommandOutput};
 pub use findings::{AttachedFile, Attachment, FailedTest, Findings, Tests};
 pub use kinds::{Bodies, EmitWhen, OptionKind, Service, ServiceProgram};
 pub use limits::{Lack, Limits, Usage};
-pub use options::{CommandOption, CommandSpec, OptionRow, SharedTree};
+pub use options::{CommandOption, CommandSpec, OptionRow, SavedOutput, SharedTree};
 pub use provenance::Provenance;
 pub use steps::{Standing, StepSettings, When};
 

@@ -27,6 +27,21 @@ pub struct SharedTree {
     pub is_new: bool,
 }
 
+/// How much of a `live` command's output is saved. That of its next attempt follows.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct SavedOutput {
+    pub stdout_bytes: u64,
+    pub stderr_bytes: u64,
+    pub files: u64,
+}
+
+impl SavedOutput {
+    pub(super) fn variables(self) -> [(String, Bytes); 3] {
+        [("STDOUT", self.stdout_bytes), ("STDERR", self.stderr_bytes), ("FILES", self.files)]
+            .map(|(output, count)| (format!("OFFSHOOT_SAVED_{output}"), count.to_string().into()))
+    }
+}
+
 macro_rules! options {
     ($($option:ident $field:ident: $kind:ident $(<$given:ty>)?, keyed: $keyed:literal, $(not_with($other:ident, $why:literal),)* $doc:literal)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -89,6 +104,9 @@ macro_rules! options {
             pub has_gpus: bool,
             #[serde(skip_serializing_if = "Option::is_none")]
             pub image: Option<crate::Image>,
+            /// If it is `live`: what its earlier attempts have given.
+            #[serde(skip)]
+            pub saved: Option<SavedOutput>,
             /// If so, nothing is run: it is for the root's cache.
             pub cache_request: Option<Box<crate::CacheRequest>>,
             $(#[doc = $doc] pub $field: held::$kind $(<$given>)?,)*
@@ -193,4 +211,6 @@ options! {
     DependencyFolders dependency_folders: Globs, keyed: false, not_with(Worker, "has its folder to itself"),
         not_with(Shared, "gives its inputs their times"), not_with(Mounted, "compares its inputs' content"),
         "Like `cache_folders`, for those such as `node_modules` that hold nothing made from its sources. They stay when an input has gone."
+    Restart restart: Flag, keyed: false,
+        "`true` has a `live` command [start again](live.md) by itself if it is lost. Its output follows what was saved."
 }

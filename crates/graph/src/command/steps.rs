@@ -64,7 +64,8 @@ impl FromValue for StepSettings {
 impl CommandSpec {
     /// A later variable replaces an earlier one of its name.
     pub fn env_of(&self, step: usize) -> Vec<(String, Bytes)> {
-        self.env.iter().chain(self.step_settings.get(step).into_iter().flat_map(|own| &own.env)).cloned().collect()
+        let given = self.env.iter().chain(self.step_settings.get(step).into_iter().flat_map(|own| &own.env));
+        self.saved.into_iter().flat_map(|saved| saved.variables()).chain(given.cloned()).collect()
     }
 
     pub fn timeout_of(&self, step: usize) -> Option<Duration> {

@@ -72,6 +72,10 @@ impl Checker<'_> {
                 Diagnostic::at(span, "`item_files` needs `worker: true`").help("any other command takes `files`"),
             );
         }
+        if options.values.contains_key(&CommandOption::Restart) && !options.values.contains_key(&CommandOption::Live) {
+            let error = Diagnostic::at(spans[&CommandOption::Restart], "`restart` needs `live: true`");
+            return self.fail(error.help("a command that isn't `live` or `once` starts again anyway if it is lost"));
+        }
         match (spans.get(&CommandOption::Emit), spans.get(&CommandOption::EmitWhen)) {
             (Some(&span), None) if options.values.contains_key(&CommandOption::Emit) => {
                 let error =

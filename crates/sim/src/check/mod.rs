@@ -205,19 +205,26 @@ pub fn is_refusal(outcome: &Outcome) -> bool {
 pub fn blames_once_command(outcome: &Outcome, scenario: &Scenario) -> bool {
     let names_one = |name: &String| {
         let labels: Vec<&str> = name.split('/').filter_map(|part| part.split('[').next()).collect();
-        leads_to_once_command(&scenario.program, scenario.program.main, &labels)
+        leads_to_once_command(
+            &scenario.program,
+            scenario.program.main,
+            &labels,
+            outcome.message.ends_with("its input failed"),
+        )
     };
     outcome.status == Status::Failed && outcome.exit_code.is_none() && outcome.subgraph.as_ref().is_some_and(names_one)
 }
 
-fn leads_to_once_command(program: &Program, graph: GraphId, labels: &[&str]) -> bool {
+fn leads_to_once_command(program: &Program, graph: GraphId, labels: &[&str], has_bad_input: bool) -> bool {
     program.graphs[graph as usize].nodes.iter().any(|node| {
         let own: Vec<&str> = node.label.split('/').filter(|label| !label.is_empty()).collect();
         let Some(rest) = labels.strip_prefix(&own[..]) else { return false };
-        let leads = |body: &GraphId| leads_to_once_command(program, *body, rest);
+        let leads = |body: &GraphId| leads_to_once_command(program, *body, rest, has_bad_input);
         match &node.op {
             Op::Command(command) => {
-                rest.is_empty() && (command.has(CommandOption::Once) || command.has(CommandOption::Live))
+                rest.is_empty()
+                    && (has_bad_input || !command.has(CommandOption::Restart))
+                    && (command.has(CommandOption::Once) || command.has(CommandOption::Live))
             }
             Op::Scope { body, .. } | Op::Each { body, .. } => leads(body),
             Op::If { then, otherwise, .. } => leads(then) || leads(otherwise),

@@ -79,7 +79,9 @@ impl Generator {
     }
 
     fn script(&mut self, scope: &Scope, ports: &Ports, input_size: u64) -> Script {
-        let once = !scope.is_search && self.sometimes(Feature::Once, 20);
+        let is_extra =
+            self.has_many_live_commands && self.lifetimes.percent(30) && scope.on_failure == OnFailure::EndRun;
+        let once = !scope.is_search && (self.sometimes(Feature::Once, 20) || is_extra);
         let unrepeatable = once || self.sometimes(Feature::Unrepeatable, 65);
         let prelude = self.dice.range(0..=if ports.stdin { 8 } else { self.input_bytes_max });
         let stops = input_size > 3 * self.input_bytes_max || self.sometimes(Feature::Stops, 15);
@@ -102,7 +104,9 @@ impl Generator {
     fn command_options(&mut self, scope: &mut Scope, script: &Script) -> Vec<String> {
         let after = self.sometimes(Feature::Blocks, 15).then(|| self.read(scope, Kind::Int).name);
         // In a `try`, timing decides how much a live command has printed when its input fails.
-        let is_live = !self.real_commands && scope.on_failure != OnFailure::Catch && self.lifetimes.percent(40);
+        let is_live = !self.real_commands
+            && scope.on_failure != OnFailure::Catch
+            && (self.lifetimes.percent(40) || self.has_many_live_commands);
         let options = [
             script.differs_from.is_none().then(|| "repeatable: true".into()),
             script.once.then(|| format!("{}: true", if is_live { "live" } else { "once" })),

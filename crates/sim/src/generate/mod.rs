@@ -11,6 +11,7 @@ mod failures;
 mod hoarding;
 mod linking;
 mod nesting;
+mod restarts;
 mod results;
 mod scope;
 mod searches;
@@ -101,6 +102,8 @@ pub struct Recipe {
     pub cached_percent: u64,
     /// Of the commands that could have `checkpoint`.
     pub checkpoint_percent: u64,
+    /// Of the `live` commands. With any, there are more of those.
+    pub restart_percent: u64,
     /// Whether some commands look at what those that they wait for have done to the world outside.
     pub has_followers: bool,
     /// Whether those have an input, so that they can be reused.
@@ -117,6 +120,7 @@ impl Default for Recipe {
             steps_max: 40,
             cached_percent: 0,
             checkpoint_percent: 0,
+            restart_percent: 0,
             has_followers: false,
             feeds_followers: false,
         }
@@ -169,6 +173,7 @@ pub fn generate(seed: u64, recipe: &Recipe) -> Generated {
         features,
         real_commands: recipe.real_commands,
         has_followers: recipe.has_followers,
+        has_many_live_commands: recipe.restart_percent > 0,
         feeds_followers: recipe.feeds_followers,
         input_bytes_max: recipe.input_bytes_max.max(8),
         steps_left: dice.magnitude(recipe.steps_max.min(3)..=recipe.steps_max),
@@ -182,6 +187,7 @@ pub fn generate(seed: u64, recipe: &Recipe) -> Generated {
     generator.main();
     let text =
         checkpoints::add(&generator.generated.text, recipe.checkpoint_percent, &mut Dice::new(seed, "checkpoints"));
+    let text = restarts::add(&text, recipe.restart_percent, &mut Dice::new(seed, "restarts"));
     Generated { text, ..generator.generated }
 }
 
@@ -190,6 +196,7 @@ struct Generator {
     features: BTreeSet<Feature>,
     real_commands: bool,
     has_followers: bool,
+    has_many_live_commands: bool,
     feeds_followers: bool,
     input_bytes_max: u64,
     steps_left: u64,

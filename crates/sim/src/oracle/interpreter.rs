@@ -346,8 +346,9 @@ impl Interpreter<'_> {
         let spec = command.specify(|expr| offshoot_graph::eval(expr, variables, VALUE_BYTES_MAX));
         let spec = spec.map_err(|error| format!("{error:?}"))?;
         let script = Script::parse(&spec.argv);
+        let attempts = self.history.get(&script.name).map_or(&[][..], Vec::as_slice);
         let run = |nonce| {
-            let mut process = Process::start(script.clone(), nonce);
+            let mut process = Process::start_after(script.clone(), nonce, attempts);
             let order = reading_order(&spec);
             order.into_iter().flat_map(|input| inputs[input].iter()).for_each(|piece| process.read(piece));
             process
@@ -356,7 +357,6 @@ impl Interpreter<'_> {
         let mut process = run(0);
         let awaited = script.follows.as_ref().and_then(|name| self.chosen.get(name)).copied().unwrap_or(0);
         let has_passed = |ending: Ending| matches!(ending, Ending::Accepted { input_digest, followed } if input_digest == process.input_digest && followed >= awaited);
-        let attempts = self.history.get(&script.name).map_or(&[][..], Vec::as_slice);
         self.reference.unaffected_by_retries.extend((!self.retried).then(|| script.name.clone()));
         let has_ended = |it: &Ending| matches!(it, Ending::Accepted { .. } | Ending::Salvaged { .. });
         let is_remade = attempts.iter().rev().skip(1).any(has_ended);

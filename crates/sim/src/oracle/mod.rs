@@ -21,6 +21,10 @@ pub enum Ending {
     /// It is running, or was killed.
     Unfinished,
     Rejected,
+    /// It was `live`, and a later attempt was told that `stdout` is saved as far as this.
+    CutOff {
+        saved: u64,
+    },
     /// It was rejected, inside a `try` that takes its output.
     Salvaged {
         input_digest: u64,

@@ -4,10 +4,11 @@
 
 use super::cache::Witness;
 use crate::dice::Dice;
+use crate::oracle::Ending;
 use crate::script::{Process, Script, reading_order};
 use bytes::Bytes;
 use offshoot_core::{CommandOrder, EngineId, Time};
-use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Piece, SharedTree};
+use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Piece, SavedOutput, SharedTree};
 use std::collections::{BTreeMap, VecDeque};
 
 const OUTPUTS: [CommandOutput; 3] = [CommandOutput::Stdout, CommandOutput::Stderr, CommandOutput::Files];
@@ -61,6 +62,7 @@ pub struct Command {
     requests: [Option<usize>; 3],
     /// How much of `stdout` and `stderr` has been given out.
     given: [usize; 2],
+    pub saved: Option<SavedOutput>,
     files: VecDeque<Piece>,
     pipe_bytes: usize,
     logs_left: u64,
@@ -98,7 +100,8 @@ impl Command {
             unread,
             read: spec.read,
             requests: [None; 3],
-            given: [0; 2],
+            given: spec.saved.map_or([0; 2], |saved| [saved.stdout_bytes as usize, saved.stderr_bytes as usize]),
+            saved: spec.saved,
             files: VecDeque::new(),
             pipe_bytes: dice.magnitude(1..=4096) as usize,
             logs_left: dice.one_of([0, 0, 1, 3]),
@@ -109,9 +112,9 @@ impl Command {
     }
 
     /// Starts its process, as this attempt.
-    pub fn start(&mut self, attempt: usize, ends_at: Time) {
+    pub fn start(&mut self, attempt: usize, attempts: &[Ending], ends_at: Time) {
         (self.attempt, self.ends_at, self.has_started) = (attempt, ends_at, true);
-        self.process = Process::start(self.process.script.clone(), attempt as u64 + 1);
+        self.process = Process::start_after(self.process.script.clone(), attempt as u64 + 1, attempts);
         self.laid_out.drain(..).for_each(|piece| self.process.read(&piece));
     }
 
@@ -250,14 +253,16 @@ impl Command {
             return;
         }
         let (files, status) = self.process.exit();
-        self.files.extend(files.into_iter().filter(|_| self.read[2]));
+        let files = files.split_inclusive(|piece| *piece == Piece::FileEnd);
+        let unsaved = files.skip(self.saved.map_or(0, |saved| saved.files as usize));
+        self.files.extend(unsaved.flatten().filter(|_| self.read[2]).cloned());
         self.outcome = Some(if fails { CommandOutcome::Rejected(1) } else { CommandOutcome::Accepted(status) });
         events.extend((self.reports_exit && !fails).then_some(CommandEvent::Exited));
     }
 
     fn pending(&self, index: usize) -> &[u8] {
         let printed = [&self.process.stdout, &self.process.stderr][index];
-        if self.read[index] { &printed[self.given[index]..] } else { &[] }
+        if self.read[index] { printed.get(self.given[index]..).unwrap_or_default() } else { &[] }
     }
 
     fn answer(&mut self, index: usize, dice: &mut Dice) -> Option<CommandEvent> {

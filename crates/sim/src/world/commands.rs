@@ -71,6 +71,9 @@ impl World<'_> {
         let ends_at = self.now
             + Time::from_millis(script.works_ms + if attempt == 0 { script.straggles_ms } else { 0 })
             + self.scenario.extra_work(&script.name);
+        if let Some(saved) = self.machine(engine).commands[&id].saved.filter(|_| attempt > 0) {
+            self.cut_off_attempts(&script.name, saved.stdout_bytes);
+        }
         self.record_start(engine, &script)?;
         if let Some(runner) = self.machine(engine).runner {
             let started = Started { script: script.clone(), attempt, era: self.era, thaws: 0 };
@@ -83,8 +86,18 @@ impl World<'_> {
         let command = self.machine(engine).commands.get_mut(&id).expect("it is spawned");
         command.followed = followed;
         self.swap_checkpoint(engine, id);
-        self.machine(engine).commands.get_mut(&id).expect("it is spawned").start(attempt, ends_at);
+        let attempts = self.history[&script.name].clone();
+        self.machine(engine).commands.get_mut(&id).expect("it is spawned").start(attempt, &attempts, ends_at);
         Ok(())
+    }
+
+    /// A `live` command starts again, and has been told that so much is saved.
+    fn cut_off_attempts(&mut self, name: &str, told: u64) {
+        self.count(if told > 0 { "live commands carried on" } else { "live commands started afresh" });
+        for ending in self.history.get_mut(name).into_iter().flatten() {
+            let saved = if let Ending::CutOff { saved } = *ending { saved.min(told) } else { told };
+            *ending = Ending::CutOff { saved };
+        }
     }
 
     /// A command starts after the output whose result it waits for, and never after one that it is part of.

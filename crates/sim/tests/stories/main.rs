@@ -26,6 +26,7 @@ mod queueing;
 mod refused_commits;
 mod remaking;
 mod repeating;
+mod restarting;
 mod resuming;
 mod retrying;
 mod reusing;

@@ -1,0 +1,38 @@
+//! A `live` command with `restart` goes on from exactly what is saved.
+
+use crate::story;
+use offshoot_sim::{Options, Tally, simulate};
+
+const CHANNEL: &str = r#"
+    let camera = exec(["camera", "prelude=400", "differs_from=0", "same_length=1"], live: true, restart: true) on engine()
+    camera | append("feed")
+"#;
+
+#[test]
+fn every_promise_holds_when_live_commands_start_again() {
+    let mut tally = Tally::new();
+    for seed in 0..400 {
+        let mut options = Options { dormancy: seed % 4 == 0, ..Options::default() };
+        (options.recipe.restart_percent, options.recipe.steps_max) = (100, 12);
+        let verdict = simulate(seed, &options, None);
+        assert_eq!(verdict.failure, None, "seed {seed}");
+        tally.extend(verdict.tally);
+    }
+    assert!(tally.contains_key("live commands carried on"));
+}
+
+#[test]
+fn losses_that_are_far_apart_never_use_up_the_attempts() {
+    let clock = r#"range(4) | each(n => exec(["tick{n}", "prelude=1", "differs_from=0", "works_ms=690000"])) | append("ticks")"#;
+    story(&format!("{CHANNEL}{clock}")).with(|it| it.weather.attempts = Some(2)).tell_once(|run| {
+        run.keep_running("camera");
+        for starts in 1..=3 {
+            run.until(|run| run.starts("camera") == starts && run.acknowledged("feed") == 400);
+            run.kill(run.place_of("camera").unwrap());
+            run.wait_ms(700_000);
+        }
+        run.finish();
+        assert_eq!(run.starts("camera"), 4);
+        assert_eq!(run.outcomes().len(), 1);
+    });
+}
