@@ -214,7 +214,10 @@ impl Engine {
                 self.actions.extend(self.grace.on_reprieve(self.now, sent).map(Action::LeaseUntil));
             }
             Body::FromRoot(message) => self.execution.on_root_message(message),
-            Body::ToRoot(message) => self.coordinator().on_engine_message(from, message),
+            Body::ToRoot(message) => {
+                let coordinator = self.coordinator.as_mut().expect("only the root hears these");
+                coordinator.on_engine_message(from, message, self.execution.checkpoints());
+            }
             Body::Climbing { origin, message } if self.coordinator.is_some() => {
                 self.on_message(origin, Body::ToRoot(message));
             }

@@ -123,6 +123,10 @@ impl Recalled {
                 stored_bytes += if state.kind == Kind::Stored { state.log.len } else { 0 };
                 untidy.extend((state.kind == Kind::Tree).then(|| state.clone()));
             }
+            Entry::Removed { sink, bytes } => {
+                sinks.forget(*sink);
+                stored_bytes = u64::saturating_sub(stored_bytes, *bytes);
+            }
             Entry::Placed { sink, dir } => _ = placed.insert(*sink, moved(dir)),
             Entry::Uploaded(folder) => _ = uploaded.set(moved(folder)),
             Entry::Relinked { file, changed_ns } => relinked.recall(*file, *changed_ns),

@@ -201,6 +201,14 @@ impl Quota {
         }
     }
 
+    /// A stream that was stored whole is about to be removed. An earlier root's was part of the allowance.
+    pub fn note_removed(&self, sink: u64, bytes: u64) {
+        let mut state = self.state.lock();
+        if !state.excused.contains_key(&sink) {
+            state.allowance = state.allowance.saturating_sub(bytes);
+        }
+    }
+
     /// Sets how much of what a sink staged is still stored though it has been published.
     pub fn excuse(&self, sink: u64, bytes: u64) {
         let mut state = self.state.lock();

@@ -215,6 +215,11 @@ impl Store {
         })
     }
 
+    /// The finished sink with this state will never start again, and nothing will read what it has stored.
+    pub fn retire(&self, state: &[u8]) -> Result<(), Fault> {
+        crate::sinks::stored::remove(self.root()?, &crate::encoding::decode(state)?)
+    }
+
     /// Whether committing this state ends `stdout`. All other outputs are visible by the time that `commit` returns.
     pub fn ends_stdout(ack: &[u8]) -> bool {
         crate::encoding::decode::<SinkState>(ack).is_ok_and(|state| state.kind == Kind::Stdout && state.complete)

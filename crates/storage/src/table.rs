@@ -62,6 +62,11 @@ impl Table {
         }
     }
 
+    /// The key won't be asked for again. An old one stays on the disk.
+    pub fn forget(&mut self, key: u64) {
+        self.newest.remove(&key);
+    }
+
     /// Changes nothing that `get` can see, even if it fails.
     fn spill(&mut self) -> io::Result<()> {
         self.runs.push(Run::write(&self.folder, self.newest.iter().map(|(&key, &value)| Ok((key, value))))?);

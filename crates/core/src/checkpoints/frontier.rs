@@ -3,15 +3,21 @@
 //! It works back from what the sinks have acknowledged. Each step on the way gets a *floor*: its latest checkpoint whose
 //! outputs are all at or before the floors of their readers. Floors are committed, so they are never thinned out, and a
 //! step that goes back stops at its own. A step with no such checkpoint, such as a command, needs all of its input.
+//! The items that an `each` had joined well before its floor are *retired*.
 
 use super::{Checkpoint, CheckpointStore, End, Path, Update, without_keys};
 use crate::plan::{Need, Plan, PlanId, reads};
+use bytes::Bytes;
 use offshoot_graph::{Op, WireId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// How many steps a stream is followed through. It bounds the stack.
 const DISTANCE_MAX: usize = 256;
+
+/// So many items before a floor are kept, and one more for each that has been joined since. Another engine may go back a
+/// little too far before it has heard of its steps' floors.
+const SPARE_ITEMS: u64 = 4;
 
 /// A plan at its place in the run.
 struct Level<'a> {
@@ -25,14 +31,16 @@ pub(crate) struct Frontier<'a> {
     plans: &'a BTreeMap<PlanId, Arc<Plan>>,
     store: &'a CheckpointStore,
     floors: BTreeMap<Path, Option<Arc<Checkpoint>>>,
-    /// The floors that are yet to be committed.
+    /// The floors that are yet to be committed, and the items that are yet to be retired.
     pub updates: Vec<Update>,
+    /// The last states of the sinks in those items.
+    pub retired_sinks: Vec<Bytes>,
     distance: usize,
 }
 
 impl<'a> Frontier<'a> {
     pub fn new(plans: &'a BTreeMap<PlanId, Arc<Plan>>, store: &'a CheckpointStore) -> Self {
-        Self { plans, store, floors: BTreeMap::new(), updates: Vec::new(), distance: 0 }
+        Self { plans, store, floors: BTreeMap::new(), updates: Vec::new(), retired_sinks: Vec::new(), distance: 0 }
     }
 
     /// The floor of the source at `path`, which is `spare` bytes earlier than it need be. `plan` runs at `start`.
@@ -85,8 +93,21 @@ impl<'a> Frontier<'a> {
         self.updates.extend(
             floor.clone().filter(is_new).map(|checkpoint| Update::Committed { path: path.clone(), checkpoint }),
         );
+        if let (Op::Each { .. }, Some(floor)) = (&step.node.op, &floor) {
+            self.retire_items(&path, floor);
+        }
         self.floors.insert(path, floor.clone());
         floor
+    }
+
+    fn retire_items(&mut self, each: &Path, floor: &Checkpoint) {
+        let joined = |checkpoint: &Checkpoint| checkpoint.joined_items().map_or(0, |(count, _)| count);
+        let latest = self.store.checkpoints(each).iter().map(|it| joined(it)).max().unwrap_or(0);
+        let below = joined(floor).saturating_sub(SPARE_ITEMS + latest.saturating_sub(joined(floor)));
+        if let Some(sinks) = self.store.sinks_in_items(each, below) {
+            self.retired_sinks.extend(sinks);
+            self.updates.push(Update::RetireItems { each: each.clone(), below });
+        }
     }
 
     /// The lowest offset that any reader of a wire may seek.

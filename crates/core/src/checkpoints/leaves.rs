@@ -20,11 +20,12 @@ pub(super) struct Entry {
     pub checkpoints: Vec<Arc<Checkpoint>>,
     pub committed: Option<Arc<Checkpoint>>,
     pub settled: Option<Pos>,
+    pub retired_items: u64,
 }
 
 impl Entry {
     pub fn is_empty(&self) -> bool {
-        self.checkpoints.is_empty() && self.committed.is_none() && self.settled.is_none()
+        self.checkpoints.is_empty() && self.committed.is_none() && self.settled.is_none() && self.retired_items == 0
     }
 
     /// The updates that would give an empty store this entry.
@@ -32,10 +33,12 @@ impl Entry {
         let listed = (!self.checkpoints.is_empty()).then(|| self.checkpoints.clone());
         let listed = listed.map(|checkpoints| Update::Checkpoints { path: path.clone(), keep: 0, checkpoints });
         let committed = self.committed.clone().map(|checkpoint| Update::Committed { path: path.clone(), checkpoint });
+        let retired = Some(self.retired_items).filter(|&count| count > 0);
         listed
             .into_iter()
             .chain(committed)
             .chain(self.settled.map(|end| Update::Settled { path: path.clone(), end: Some(end) }))
+            .chain(retired.map(|below| Update::RetireItems { each: path.clone(), below }))
     }
 
     /// 0 if it is empty.
@@ -70,6 +73,7 @@ impl Leaf {
                 Update::Checkpoints { checkpoints, .. } => entry.checkpoints = checkpoints,
                 Update::Committed { checkpoint, .. } => entry.committed = Some(checkpoint),
                 Update::Settled { end, .. } => entry.settled = end,
+                Update::RetireItems { below, .. } => entry.retired_items = below,
                 Update::ForgetItems { .. } => unreachable!("an entry has no such update"),
             }
         }

@@ -4,6 +4,7 @@ use super::leaves::{Entry, Leaves};
 use super::{Checkpoint, Path, Pos};
 use crate::budget::Account;
 use crate::{Archive, Limits, Record};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,8 @@ pub(crate) enum Update {
     ForgetItems { each: Path, below: u64 },
     /// The connection that this step replays is settled, and ends here. With no end, the root has refused that.
     Settled { path: Path, end: Option<Pos> },
+    /// The items of an `each` before this one never run again, and nothing of them is kept. Only the root decides that.
+    RetireItems { each: Path, below: u64 },
 }
 
 impl Update {
@@ -28,6 +31,7 @@ impl Update {
         let (Self::Checkpoints { path, .. }
         | Self::Committed { path, .. }
         | Self::ForgetItems { each: path, .. }
+        | Self::RetireItems { each: path, .. }
         | Self::Settled { path, .. }) = self;
         path
     }
@@ -46,6 +50,10 @@ pub(crate) struct CheckpointStore {
 
 fn under(prefix: &[u64]) -> Range<Path> {
     prefix.to_vec()..[prefix, &[u64::MAX]].concat()
+}
+
+fn items_before(each: &[u64], below: u64) -> Range<Path> {
+    [each, &[0]].concat()..[each, &[below]].concat()
 }
 
 impl CheckpointStore {
@@ -97,7 +105,26 @@ impl CheckpointStore {
             }),
             Update::ForgetItems { each, below } => self.forget_items(each, below),
             Update::Settled { path, end } => entries.change(path, |entry| entry.settled = end),
+            Update::RetireItems { each, below } => {
+                entries.prune(items_before(&each, below), |_, entry| *entry = Entry::default());
+                entries.change(each, |entry| entry.retired_items = entry.retired_items.max(below));
+            }
         }
+    }
+
+    pub fn retired_items(&self, each: &[u64]) -> u64 {
+        self.entries.borrow_mut().get(each, |entry| Some(entry.retired_items)).unwrap_or(0)
+    }
+
+    /// The last states of the sinks in the items before this one, or `None` if nothing at all is kept of those items.
+    pub fn sinks_in_items(&self, each: &[u64], below: u64) -> Option<Vec<Bytes>> {
+        let mut states: Option<Vec<Bytes>> = None;
+        self.entries.borrow_mut().visit(items_before(each, below), |_, entry| {
+            let last = entry.committed.iter().filter(|it| it.done && it.sink.is_some());
+            states.get_or_insert_default().extend(last.map(|it| it.state.clone()));
+            ControlFlow::Continue(())
+        });
+        states
     }
 
     fn forget_items(&mut self, each: Path, below: u64) {

@@ -56,7 +56,9 @@ impl<'a> Territory<'a> {
                 let is_possible = end.is_none_or(|end| end.is_possible() && end.end.is_final());
                 require(matches!(step.duty, Duty::Replay(_)) && is_possible, "a connection that can't be settled")
             }
-            Update::ForgetItems { .. } => require(matches!(step.node.op, Op::Each { .. }), "items of a plain step"),
+            Update::ForgetItems { .. } | Update::RetireItems { .. } => {
+                require(matches!(step.node.op, Op::Each { .. }), "items of a plain step")
+            }
         }
     }
 

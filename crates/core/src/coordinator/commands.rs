@@ -4,12 +4,44 @@ use super::Coordinator;
 use crate::wire::{Begun, FromRoot};
 use crate::{Action, CommandEnding, EngineId, Event, Finished, LogPlace, LogTail, Memo, Time};
 use offshoot_graph::{Attachment, Findings, Usage};
+use std::collections::BTreeMap;
 
 pub(super) struct RunningCommand {
     name: String,
     attempt: u32,
     since: Time,
     is_remembered: bool,
+}
+
+/// A run that may never end remembers at least so many of its items' commands, and at most twice as many.
+const REMEMBERED_COMMANDS: usize = 8192;
+
+/// How often each command has started, by a digest of its name.
+#[derive(Default)]
+pub(super) struct Starts {
+    outside_items: BTreeMap<u64, u32>,
+    recent: BTreeMap<u64, u32>,
+    older: BTreeMap<u64, u32>,
+    /// How many of the recent ones were running when the oldest were last forgotten.
+    carried_over: usize,
+}
+
+impl Starts {
+    pub fn of(&mut self, name: &str) -> &mut u32 {
+        let key = crc_fast::crc64_nvme(name.as_bytes());
+        let counts = if name.contains('[') { &mut self.recent } else { &mut self.outside_items };
+        counts.entry(key).or_insert_with(|| self.older.remove(&key).unwrap_or(0))
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.recent.len() == self.carried_over + REMEMBERED_COMMANDS
+    }
+
+    pub fn forget_oldest<'a>(&mut self, running: impl Iterator<Item = &'a RunningCommand>) {
+        self.older = std::mem::take(&mut self.recent);
+        running.for_each(|command| _ = self.of(&command.name));
+        self.carried_over = self.recent.len();
+    }
 }
 
 impl Coordinator {

@@ -2,7 +2,7 @@
 
 use super::{Coordinator, Directive};
 use crate::checkpoints::{Checkpoint, CheckpointStore, End, Path, Pos, Staging, Update, digest_of, without_keys};
-use crate::execution::Execution;
+use crate::execution::{Execution, Trimming};
 use crate::plan::{Contents, bodies};
 use crate::wire::journal::{Entry, decode, encode};
 use crate::wire::{Commit, FromRoot};
@@ -64,6 +64,7 @@ impl Coordinator {
                         if let Update::Settled { end: Some(end), .. } = update {
                             self.note_settled(end.offset * u64::from(checkpoints.settled(update.path()).is_none()));
                         }
+                        self.once.forget_retired(&update);
                         checkpoints.apply(update);
                     }
                     Entry::Orphans(lease) => self.orphans.journalled = lease,
@@ -176,9 +177,11 @@ impl Coordinator {
     }
 
     fn trim(&mut self, execution: &mut Execution) {
-        let (floors, sources) = execution.trim_sources();
-        if !sources.is_empty() {
-            self.journal(JournalOrder::Trim { record: encode(floors.into_iter().map(Entry::Update)), sources });
+        let Trimming { updates, sources, retired_sinks } = execution.trim_sources();
+        if !updates.is_empty() || !sources.is_empty() {
+            updates.iter().for_each(|update| self.once.forget_retired(update));
+            let record = encode(updates.into_iter().map(Entry::Update));
+            self.journal(JournalOrder::Trim { record, sources, retired_sinks });
         }
     }
 

@@ -13,6 +13,7 @@ mod once;
 mod orphans;
 mod reprieves;
 mod requests;
+mod room;
 mod roster;
 mod validation;
 
@@ -92,8 +93,7 @@ pub(crate) struct Coordinator {
     attempts: BTreeMap<String, Attempts>,
     losses: losses::Losses,
     grants: Grants,
-    /// How often each command has started, by a digest of its name.
-    log_attempts: BTreeMap<u64, u32>,
+    log_attempts: commands::Starts,
     /// By their engine, and its number for them.
     commands: BTreeMap<(EngineId, u64), commands::RunningCommand>,
     /// The attempts whose logs those of a departing engine still write to, once they have been told to stop.
@@ -152,7 +152,7 @@ impl Coordinator {
             attempts: BTreeMap::new(),
             losses: losses::Losses::default(),
             grants: Grants::default(),
-            log_attempts: BTreeMap::new(),
+            log_attempts: Default::default(),
             commands: BTreeMap::new(),
             last_words: BTreeMap::new(),
             arguments: run.arguments,
@@ -249,7 +249,7 @@ impl Coordinator {
         self.outbox.send(to, Body::FromRoot(message));
     }
 
-    pub fn on_engine_message(&mut self, from: Peer, message: ToRoot) {
+    pub fn on_engine_message(&mut self, from: Peer, message: ToRoot, store: &CheckpointStore) {
         match message {
             ToRoot::Hello { pid } => self.on_hello(from, pid),
             ToRoot::Want(want) => self.on_want(*want),
@@ -292,7 +292,9 @@ impl Coordinator {
             ToRoot::Reached { name, milestone } => self.broker.command(self.now, from.id, &name, milestone),
             ToRoot::Working(engines) => engines.into_iter().for_each(|id| self.broker.progress(self.now, id)),
             ToRoot::Claim { .. } if self.is_winding_up() || self.is_given_back(from.id) => {}
-            ToRoot::Claim { id, may_wait: true, .. } if !self.broker.can_spare(from.id) => {
+            ToRoot::Claim { id, path, name, may_wait: true, .. }
+                if self.must_wait_for_room(from.id, &path, &name, store) =>
+            {
                 self.tell(from, FromRoot::ClaimLater { id });
             }
             ToRoot::Claim { id, path, name, thaws, .. } => self.on_claim(from, id, path, &name, thaws),
@@ -353,7 +355,10 @@ impl Coordinator {
     }
 
     fn log_attempt(&mut self, name: &str) -> &mut u32 {
-        self.log_attempts.entry(crc_fast::crc64_nvme(name.as_bytes())).or_default()
+        if self.log_attempts.is_full() && self.is_endless() {
+            self.log_attempts.forget_oldest(self.commands.values());
+        }
+        self.log_attempts.of(name)
     }
 
     fn on_log(&mut self, from: Peer, command: u64, name: String, text: Bytes) {

@@ -1,7 +1,7 @@
 //! Lets each `once` command start at most once, and keeps moves from cutting one short.
 
 use super::Coordinator;
-use crate::checkpoints::Path;
+use crate::checkpoints::{Path, Update};
 use crate::plan::{Contents, PlanId, bodies};
 use crate::wire::FromRoot;
 use crate::wire::journal::{Entry, encode};
@@ -20,7 +20,7 @@ struct Freeze {
 
 #[derive(Default)]
 pub(super) struct OnceCommands {
-    /// Every one that has ever been let start.
+    /// Every one that has been let start, unless its item is retired.
     pub started: BTreeSet<Path>,
     /// The names of those whose outputs were never stored, as far as the journal has them.
     pub unfinished: BTreeMap<Path, String>,
@@ -37,6 +37,13 @@ impl OnceCommands {
     /// Those that may have output which isn't stored yet.
     pub fn engines(&self) -> BTreeSet<EngineId> {
         self.running.values().copied().collect()
+    }
+
+    pub fn forget_retired(&mut self, update: &Update) {
+        let Update::RetireItems { each, below } = update else { return };
+        let items = [&each[..], &[0]].concat()..[&each[..], &[*below]].concat();
+        self.started.extract_if(items.clone(), |_| true).for_each(drop);
+        self.started_here.extract_if(items, |_| true).for_each(drop);
     }
 }
 

@@ -33,6 +33,8 @@ pub(super) struct Member {
     is_given_back: bool,
     /// Whether its work has been moved elsewhere on purpose.
     pub is_vacated: bool,
+    /// Whether another engine has come, only to show that there is a place for one.
+    pub has_had_room_beside: bool,
 }
 
 impl Member {
@@ -49,6 +51,7 @@ impl Member {
             has_had_others: false,
             is_given_back: false,
             is_vacated: false,
+            has_had_room_beside: false,
         }
     }
 }
@@ -176,7 +179,10 @@ impl Coordinator {
     }
 
     fn assign(&mut self, id: u64, engine: EngineId) {
-        let Some((parent, want, _)) = self.wanters.remove(&id) else { return self.release_engine(engine, false) };
+        let Some((parent, want, _)) = self.wanters.remove(&id) else {
+            self.note_if_probe(id);
+            return self.release_engine(engine, false);
+        };
         self.wants.remove(&(parent, want));
         self.stop_granting(engine);
         let owner = self.members.get_mut(&parent).expect("a want goes with its parent");

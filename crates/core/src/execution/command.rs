@@ -73,7 +73,7 @@ pub(crate) struct CommandRun {
     stage: Stage,
     feeds: Vec<Feed>,
     usage: offshoot_graph::Usage,
-    /// The inputs of which one must have begun before it is claimed.
+    /// The inputs of which one must have begun before it is claimed, unless it is `live`.
     piped: Vec<usize>,
     /// If the root has put its claim off until those have ended: when it looks next.
     put_off_until: Option<Time>,
@@ -209,7 +209,7 @@ impl Execution {
         let mut piped = Vec::from_iter(piped.map(|(input, _)| input));
         // It may have a question to ask before such an input comes.
         let is_interactive = piped.iter().any(|&input| self.input_risks(id, input).has(Contents::STDIN));
-        piped.retain(|_| spec.once && !spec.live && !is_interactive);
+        piped.retain(|_| (spec.once || spec.live) && !is_interactive);
         let number = self.outbox.new_id();
         let run = CommandRun {
             path,
@@ -289,7 +289,7 @@ impl Execution {
         let is_ready = matches!(run.stage, Stage::AwaitingInput) && !run.is_paused(self.now);
         if is_ready
             && !self.is_held(id)
-            && (has_input || run.piped.is_empty() || run.thawing.matched().is_some())
+            && (has_input || run.piped.is_empty() || self.is_live(id) || run.thawing.matched().is_some())
             && self.await_turn(id)
             && !self.spend_token(id)
         {
@@ -322,7 +322,9 @@ impl Execution {
         let thaws = self.command(id).thawing.matched();
         // One that was lost claims only to be refused.
         let may_wait = may_wait && thaws.is_none() && matches!(self.command(id).stage, Stage::AwaitingInput);
-        if let Some(due) = self.command(id).put_off_until.as_mut().filter(|_| may_wait) {
+        // The root lets a `live` one start as soon as it finds room for what that waits for.
+        let asks_again = is_due && self.is_live(id);
+        if let Some(due) = self.command(id).put_off_until.as_mut().filter(|_| may_wait && !asks_again) {
             if is_due {
                 *due = now + WHOLE_INPUT_INTERVAL;
                 self.set_alarm(now + WHOLE_INPUT_INTERVAL, id);
@@ -348,7 +350,11 @@ impl Execution {
     pub(super) fn on_claim_later(&mut self, command: u64) {
         let Some(id) = self.claiming(command) else { return };
         self.inputs_to_come(id).into_iter().for_each(|input| self.streams.await_whole(input));
-        (self.command(id).stage, self.command(id).put_off_until) = (Stage::AwaitingInput, Some(self.now));
+        let due = self.now + if self.is_live(id) { WHOLE_INPUT_INTERVAL } else { Time::ZERO };
+        (self.command(id).stage, self.command(id).put_off_until) = (Stage::AwaitingInput, Some(due));
+        if due > self.now {
+            self.set_alarm(due, id);
+        }
         self.wake(id);
     }
 

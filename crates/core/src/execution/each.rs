@@ -456,7 +456,9 @@ impl Execution {
 
     fn remembers_items(&self, id: NodeId) -> bool {
         let node = &self.nodes[id];
-        node.step().acknowledges && (!node.outs.is_empty() || node.step().nondeterministic)
+        // What they have stored is found by their checkpoints when they are retired.
+        let will_retire = node.step().contents.has(Contents::ONCE) && self.holds_source_back(id);
+        node.step().acknowledges && (!node.outs.is_empty() || node.step().nondeterministic || will_retire)
     }
 
     /// Whether a rollback of the stream of items leaves those that were joined alone.

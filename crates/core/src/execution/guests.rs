@@ -35,6 +35,7 @@ impl Execution {
                 self.follow_premises(id);
             }
             (ToDelegate::Acknowledged(heads), Some(id)) => self.acknowledge_items_in(id, &heads),
+            (ToDelegate::Floors(updates), Some(id)) => self.take_floors(id, &updates),
             (ToDelegate::Abort, id) => {
                 let path = id.map(|id| self.guest(id).place.path.clone());
                 id.into_iter().for_each(|id| self.drop_guest(id));

@@ -57,6 +57,8 @@ mod validation;
 mod values;
 mod winding_up;
 
+pub(crate) use trimming::Trimming;
+
 use crate::budget::Budget;
 use crate::checkpoints::{CheckpointStore, Path, Token, Tokens, Update};
 use crate::outbox::Outbox;
@@ -190,6 +192,8 @@ pub(crate) struct Execution {
     tokens: Tokens,
     /// Root only: the running sources whose data is in the state folder, and may go on for ever.
     stored_sources: BTreeSet<NodeId>,
+    /// When the root last looked for items to retire.
+    retired_at: Time,
 }
 
 impl Execution {
@@ -247,6 +251,7 @@ impl Execution {
             unjournalled: Vec::new(),
             tokens: Tokens::default(),
             stored_sources: BTreeSet::new(),
+            retired_at: Time::ZERO,
         }
     }
 

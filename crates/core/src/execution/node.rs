@@ -294,7 +294,10 @@ impl Execution {
                 let (body, branch) = if values.one(condition)?.as_bool() { (*then, 0) } else { (*otherwise, 1) };
                 self.run_here(id, Scope::new(body, args), Some(branch));
             }
-            Op::Each { body, width, .. } => self.begin_each(id, *body, values.at_least(1, "width", width)?, args),
+            Op::Each { body, width, .. } => {
+                self.check_not_retired(id)?;
+                self.begin_each(id, *body, values.at_least(1, "width", width)?, args);
+            }
         }
         Ok(())
     }

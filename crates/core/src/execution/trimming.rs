@@ -1,16 +1,30 @@
-//! Root only: lets the state folder drop the old part of `stdin()`, and of what `live` commands have given.
+//! The root lets the state folder drop the old part of `stdin()` and of what `live` commands have given, and all that is
+//! kept of the items that were cut from it. It tells the other engines how far back their steps may still go.
 
-use super::{Execution, NodeId, Parent, State};
-use crate::Trim;
+use super::scope::Site;
+use super::{Execution, FrameId, NodeId, Parent, State};
 use crate::checkpoints::{Checkpoint, Frontier, Pos, Update};
 use crate::plan::{Contents, PlanId, bodies};
+use crate::wire::ToDelegate;
+use crate::{Time, Trim};
 use bytes::Bytes;
-use offshoot_graph::Op;
+use offshoot_graph::{Op, Place};
+use offshoot_treatment::Fault;
 use std::collections::BTreeMap;
 
-/// The share of the spool that such sources keep although it isn't needed. Other engines don't know their steps' floors,
-/// and may go back a little further.
+/// The share of the spool that such sources keep although it isn't needed. Other engines hear of their steps' floors
+/// a moment late, and may go back a little further.
 const SPARE_SHARE: u64 = 4;
+/// How often items are retired between trims.
+const RETIRING_INTERVAL: Time = Time::from_secs(1);
+
+/// What may be dropped, once the updates are durable.
+#[derive(Default)]
+pub(crate) struct Trimming {
+    pub updates: Vec<Update>,
+    pub sources: Vec<Trim>,
+    pub retired_sinks: Vec<Bytes>,
+}
 
 impl Execution {
     /// A built-in is about to start.
@@ -49,8 +63,7 @@ impl Execution {
         }
     }
 
-    /// What may be dropped, once the updates are durable.
-    pub fn trim_sources(&mut self) -> (Vec<Update>, Vec<Trim>) {
+    pub fn trim_sources(&mut self) -> Trimming {
         let is_running = |id: &NodeId| self.nodes.get(*id).is_some_and(|node| matches!(node.state, State::Builtin(_)));
         self.stored_sources.retain(is_running);
         let Some(main) = self.frames.get(self.main).filter(|_| !self.stored_sources.is_empty()) else {
@@ -65,13 +78,17 @@ impl Execution {
             let key = self.frames[self.nodes[id].frame].variables.first().map(|key| key.as_bytes().clone());
             readers.entry(key).or_default().push(id);
         }
+        let (may_retire, mut is_worth_a_sync) = (self.retired_at + RETIRING_INTERVAL <= self.now, false);
+        if may_retire {
+            self.retired_at = self.now;
+        }
         for (key, ids) in readers {
             let trimmed =
                 |&id: &NodeId| self.checkpoints.committed(&self.node_path(id)).map_or(0, |it| it.outs[0].offset);
             let trimmed = ids.iter().map(trimmed).min().unwrap_or(0);
             let is_due =
                 ids.iter().all(|&id| self.streams.head(self.nodes[id].outs[0]).offset > trimmed + spare + spare / 4);
-            if !is_due
+            if !(is_due || may_retire)
                 || (key.is_none() && self.stdin_calls(self.frames[self.main].plan_id, &mut Vec::new()) > ids.len())
             {
                 continue;
@@ -81,11 +98,46 @@ impl Execution {
             let floor = floors.into_iter().flatten().min_by_key(|floor| floor.outs[0].offset);
             if let Some(floor) = floor.filter(|floor| !floor.done && floor.outs[0].offset > trimmed) {
                 trims.push(Trim { key, state: floor.state.clone() });
+                is_worth_a_sync |= is_due;
             }
         }
-        let updates = if trims.is_empty() { Vec::new() } else { frontier.updates };
+        let Frontier { updates, retired_sinks, .. } = frontier;
+        if !is_worth_a_sync && !updates.iter().any(|update| matches!(update, Update::RetireItems { .. })) {
+            return Trimming::default();
+        }
+        self.take_floors(self.main, &updates);
+        Trimming { updates, sources: trims, retired_sinks }
+    }
+
+    /// Applies the root's updates for an outermost frame, and passes them on to the engines below it.
+    pub(super) fn take_floors(&mut self, top: FrameId, updates: &[Update]) {
         updates.iter().for_each(|update| self.checkpoints.apply(update.clone()));
-        (updates, trims)
+        for (hand_off, id) in Vec::from_iter(self.hand_offs.iter().map(|(hand_off, &id)| (hand_off, id))) {
+            let node = &self.nodes[id];
+            let is_away = matches!(&node.state, State::Scope(scope) if matches!(scope.site, Site::Away));
+            if is_away && !matches!(node.step().node.op, Op::Scope { place: Place::Root, .. }) && self.top_of(id) == top
+            {
+                let path = self.node_path(id);
+                let inside = Vec::from_iter(
+                    updates.iter().filter(|it| it.path().starts_with(&path) && it.path() != path).cloned(),
+                );
+                if !inside.is_empty() {
+                    self.placement.tell_delegate(hand_off, ToDelegate::Floors(inside));
+                }
+            }
+        }
+    }
+
+    /// An `each` is about to begin. Nothing would keep a retired item from running its `once` commands and sinks again.
+    pub(super) fn check_not_retired(&self, id: NodeId) -> Result<(), Fault> {
+        let first =
+            self.nodes[id].checkpoints.last().and_then(|last| last.joined_items()).map_or(0, |(count, _)| count);
+        if first < self.checkpoints.retired_items(&self.node_path(id)) {
+            return Err(Fault::Trouble(
+                "it would have to run items again that are too old for that. Use `resume`".into(),
+            ));
+        }
+        Ok(())
     }
 
     /// The most calls of `stdin()` that a plan may make. `callers` are the plans that it runs in.

@@ -2,7 +2,7 @@
 
 use super::{Execution, State};
 use crate::Peer;
-use crate::checkpoints::{Territory, validate_ending};
+use crate::checkpoints::{Territory, Update, validate_ending};
 use crate::plan::PlanId;
 use crate::streams::StreamId;
 use crate::validation::{Validity, require};
@@ -39,6 +39,11 @@ impl Execution {
             (ToDelegate::Promote(Role::Understudy { .. }), _) => Err("a promotion that isn't one"),
             (ToDelegate::NeedOutput { port }, Some(frame)) => {
                 require(frame.plan.outputs.len() > *port as usize, NO_SUCH_PORT)
+            }
+            (ToDelegate::Floors(updates), Some(frame)) => {
+                let super::Parent::Guest(guest) = &frame.parent else { unreachable!("it is a guest") };
+                let territory = Territory::new(&self.plans, frame.plan_id, &guest.place.path);
+                updates.iter().try_for_each(|update| territory.validate_update(update))
             }
             (ToDelegate::Premises(_) | ToDelegate::Acknowledged(_) | ToDelegate::Abort | ToDelegate::Recall, _)
             | (ToDelegate::Unshare(_) | ToDelegate::Hold | ToDelegate::Proceed, _)
@@ -87,6 +92,10 @@ impl Execution {
             ToOwner::NeedInput { port } => require(node.inputs().len() > *port as usize, NO_SUCH_PORT),
             ToOwner::Checkpoints { updates, .. } => {
                 let territory = territory();
+                require(
+                    !updates.iter().any(|it| matches!(it, Update::RetireItems { .. })),
+                    "what only the root decides",
+                )?;
                 updates.iter().try_for_each(|update| territory.validate_update(update))
             }
             // Each item of a pool ends with one, and few hold paths.

@@ -261,7 +261,7 @@ pub enum JournalOrder {
     /// one another may be merged by joining their records end to end, and their `acks`.
     Commit { id: u64, record: Vec<u8>, acks: Vec<Ack> },
     /// Append and sync the record, and then drop what the sources no longer need.
-    Trim { record: Vec<u8>, sources: Vec<Trim> },
+    Trim { record: Vec<u8>, sources: Vec<Trim>, retired_sinks: Vec<Bytes> },
     /// From now on, a state folder that is full may stand still for this long before the run fails.
     Patience(Time),
     /// Earlier roots have settled this much output, which doesn't count against the state folder's quota.

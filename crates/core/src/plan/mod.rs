@@ -11,6 +11,7 @@ mod endless;
 mod groups;
 mod opening;
 mod perishing;
+mod realigning;
 mod rewrite;
 mod risks;
 mod setbacks;

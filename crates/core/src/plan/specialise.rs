@@ -3,7 +3,7 @@
 use super::contents::Inventory;
 use super::rewrite::Draft;
 use super::setbacks::{self, Setback};
-use super::{Contents, Duty, Plan, PlanId, Step, Wire, caching, endless, groups, reads, risks, settling};
+use super::{Contents, Duty, Plan, PlanId, Step, Wire, caching, endless, groups, reads, realigning, risks, settling};
 use offshoot_graph::{Graph, GraphId, Node, Op, Place, Program, Shape, Type};
 use offshoot_treatment::{Hidden, Registry, Role};
 use std::collections::{BTreeMap, BTreeSet};
@@ -310,6 +310,13 @@ impl Planner<'_> {
             demands.iter_mut().zip(setbacks::find(&draft.graph, &self.inventory, &context.input_setbacks))
         {
             demand.setback = setback;
+        }
+        // A stored run of an earlier release has checkpoints of the plan without this.
+        if !context.blanket && self.release >= offshoot_graph::Release::V0_3 {
+            let inputs = context.input_risks.iter().zip(&context.nondeterministic_inputs);
+            let inputs = inputs.map(|(&risks, &varies)| realigning::Course::of_input(risks, varies)).collect();
+            let wires = realigning::wires_to_store(&draft.graph, &self.graphs, &self.inventory, inputs);
+            wires.into_iter().for_each(|wire| demands[wire as usize].feeds_once = true);
         }
         let needs_stored_values = self.needs_stored_values(draft, context);
         for (node, needs_stored_values) in draft.graph.nodes.iter().zip(needs_stored_values).rev() {

@@ -227,6 +227,8 @@ pub(crate) enum ToDelegate {
     /// None of its commands may start, since those of an earlier attempt may still run.
     Hold,
     Proceed,
+    /// The root's word on how far back the steps behind an endless source may still go.
+    Floors(Vec<Update>),
 }
 
 /// Whether an attempt at a scope has another beside it.

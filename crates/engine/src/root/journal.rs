@@ -37,9 +37,9 @@ pub async fn write(
         let (mut group, mut salvaged) = (Group::default(), None);
         health = match order {
             JournalOrder::Append { record } => health.and_then(|()| store.append(&record, false)),
-            JournalOrder::Trim { record, sources } => {
-                health.and_then(|()| store.trim(&record, sources.iter().map(|it| (it.key.as_deref(), &it.state[..]))))
-            }
+            JournalOrder::Trim { record, sources, retired_sinks } => health
+                .and_then(|()| store.trim(&record, sources.iter().map(|it| (it.key.as_deref(), &it.state[..]))))
+                .and_then(|()| retired_sinks.iter().try_for_each(|state| store.retire(state))),
             JournalOrder::Compact { records } => health.and_then(|()| store.compact(records.iter().map(Record::read))),
             JournalOrder::Patience(length) => {
                 store.set_patience(length);

@@ -98,6 +98,11 @@ pub enum Entry<'a> {
     Added(crate::misses::Addition),
     /// A source has given a snapshot. Kept in the ledger.
     Snapshot(crate::sources::snapshot::Call),
+    /// A stored stream of this length has been removed.
+    Removed {
+        sink: u64,
+        bytes: u64,
+    },
 }
 
 impl Entry<'_> {
@@ -202,7 +207,11 @@ impl Summary {
             Entry::Printed(offset) => self.printed = *offset,
             Entry::Piped(offset, piping) => (self.printed, self.piping) = (self.printed.max(*offset), Some(*piping)),
             Entry::Revoked => self.sinks.values_mut().for_each(|sink| sink.acknowledged = sink.published.clone()),
-            Entry::Record(_) | Entry::Source { .. } | Entry::Listed { .. } | Entry::Folders(_) => {}
+            Entry::Record(_)
+            | Entry::Removed { .. }
+            | Entry::Source { .. }
+            | Entry::Listed { .. }
+            | Entry::Folders(_) => {}
             Entry::WrittenSince(_) | Entry::BackedUp(_) | Entry::Missed(_) | Entry::Added(_) | Entry::Snapshot(_) => {}
             Entry::Glob(_) | Entry::GlobBase { .. } | Entry::Uploaded(_) | Entry::Relinked { .. } => {}
             Entry::Area(_) | Entry::Read(_) | Entry::Written(_) | Entry::Remote(_) | Entry::Placed { .. } => {}

@@ -9,12 +9,17 @@ mod log;
 use crate::encoding::{decode, encode};
 use crate::error::{Context, Result, fail, found};
 use crate::folder::{Folder, JOURNAL, LEDGER, NEXT_JOURNAL};
+use crate::sinks::{Kind, SinkState};
 pub use entry::{Entry, Header, OpenSink, Summary};
 pub use log::Log;
 use parking_lot::RwLock;
+use std::collections::VecDeque;
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
+
+/// So many stored streams are kept out of the ledger, since they may soon be removed.
+const RECENT_STREAMS_MAX: usize = 4096;
 
 pub struct Journal {
     folder: Arc<Folder>,
@@ -59,17 +64,33 @@ impl Journal {
             Some(ledger) => ledger,
             None => logs.ledger.insert(Log::open(&self.folder, LEDGER, 0, |_| Ok(()))?),
         };
-        let mut summary = Summary::default();
+        let (mut summary, mut stored) = (Summary::default(), VecDeque::<SinkState>::new());
         logs.journal.scan(|payload| {
             let entry: Entry = decode(payload)?;
             summary.apply(&entry);
-            if entry.belongs_in_ledger() { ledger.append(payload) } else { Ok(()) }
+            match entry {
+                Entry::Settled(state) if state.kind == Kind::Stored => {
+                    let is_full = stored.len() == RECENT_STREAMS_MAX;
+                    let oldest = stored.pop_front_if(|_| is_full);
+                    stored.push_back(state);
+                    oldest.map_or(Ok(()), |oldest| ledger.append(&encode(&Entry::Settled(oldest))))
+                }
+                Entry::Removed { sink, .. } => {
+                    let recent = stored.iter().position(|state| state.id == sink).and_then(|at| stored.remove(at));
+                    if recent.is_some() { Ok(()) } else { ledger.append(payload) }
+                }
+                _ if entry.belongs_in_ledger() => ledger.append(payload),
+                _ => Ok(()),
+            }
         })?;
         ledger.sync()?;
         summary.header.iter_mut().for_each(|header| header.ledger_len = ledger.len());
         let next = Log::open(&self.folder, NEXT_JOURNAL, 0, |_| Ok(()))?;
         let incarnation = summary.incarnation;
-        summary.into_entries().try_for_each(|entry| next.append(&encode(&entry)))?;
+        summary
+            .into_entries()
+            .chain(stored.into_iter().map(Entry::Settled))
+            .try_for_each(|entry| next.append(&encode(&entry)))?;
         snapshot.into_iter().try_for_each(|record| next.append(&encode(&Entry::Record(record.as_ref()))))?;
         logs.journal = next.replace(&logs.journal)?;
         // A frame after the sync is what tells damage to the snapshot from a torn tail.

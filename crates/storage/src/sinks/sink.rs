@@ -69,6 +69,11 @@ impl Sinks {
         }
     }
 
+    pub fn forget(&mut self, id: u64) {
+        self.settled.forget(id);
+        self.stored.forget(id);
+    }
+
     /// Takes over a sink from the journal.
     pub fn recall(&mut self, open: OpenSink) -> SharedSink {
         let shared = Sink::shared(open.published);

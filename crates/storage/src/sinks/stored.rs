@@ -3,11 +3,12 @@
 //! Each piece is a tag, its length (8 bytes), its CRC-64/NVME (8 bytes), the low half of the CRC of those fields, and its
 //! bytes. The journal has where they end.
 
-use super::{Publisher, SinkState, Stager, not_staged};
+use super::{Kind, Publisher, SinkState, Stager, not_staged};
 use crate::encoding::key_of;
 use crate::error::{Result, fail};
 use crate::folder::DATA;
 use crate::prefix::{Prefix, checksum};
+use crate::journal::Entry;
 use crate::root::Root;
 use crate::staging::{Segmented, Segments, read_segments};
 use crate::syncs::Syncs;
@@ -20,6 +21,18 @@ const HEADER_BYTES: usize = FIELD_BYTES + 4;
 
 pub fn id(key: &[u8]) -> u64 {
     key_of(&("stored", key))
+}
+
+/// Does nothing for a sink of another kind.
+pub fn remove(root: &Root, state: &SinkState) -> Result<()> {
+    if state.kind != Kind::Stored || !root.keeps_records {
+        return Ok(());
+    }
+    root.journal.append(&Entry::Removed { sink: state.id, bytes: state.log.len })?;
+    root.sinks.lock().forget(state.id);
+    root.folder.quota.note_removed(state.id, state.log.len);
+    Segmented::new(root, state.id).discard();
+    Ok(())
 }
 
 fn seal(fields: &[u8]) -> [u8; 4] {
