@@ -185,6 +185,12 @@ impl Ready {
             events,
             echo: progress.as_ref().map_or_else(|| Box::new(std::io::sink()) as _, Progress::stderr),
             is_served: briefing.is_some(),
+            service_folder: options
+                .events
+                .as_deref()
+                .and_then(Path::parent)
+                .filter(|_| briefing.is_some())
+                .map(Into::into),
             bulletin: briefing.as_ref().and_then(|it| it.bulletin.clone()).filter(|_| record.announces_take_overs),
             outbox: briefing.as_ref().and_then(|briefing| briefing.outbox.clone()),
             term: briefing.and_then(|briefing| briefing.term),

@@ -36,7 +36,7 @@ const RUN: &[&str] = &[
     "control.*",
     "outcome.*",
     "commands.log*",
-    "events.jsonl",
+    "events.jsonl*",
 ];
 
 const SERVICE: &[&str] = &["queue.db*", "runs", "uploads", "engines", "*token*", "*lock", "*.pem", SERVICE_MARK];

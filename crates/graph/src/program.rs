@@ -25,14 +25,18 @@ pub struct Program {
 }
 
 impl Program {
-    /// Has each command that could be taken from an earlier run look there first.
-    pub fn reuse(&mut self) {
-        let ops = || self.graphs.iter().flat_map(|graph| &graph.nodes).map(|node| &node.op);
-        let may_be_endless = ops().any(|op| match op {
+    /// Whether it reads `stdin()`, or has a `live` command.
+    pub fn may_be_endless(&self) -> bool {
+        self.graphs.iter().flat_map(|graph| &graph.nodes).any(|node| match &node.op {
             Op::Command(command) => command.has(CommandOption::Live),
             Op::Builtin { name, .. } => name == "stdin",
             _ => false,
-        });
+        })
+    }
+
+    /// Has each command that could be taken from an earlier run look there first.
+    pub fn reuse(&mut self) {
+        let may_be_endless = self.may_be_endless();
         for node in self.graphs.iter_mut().flat_map(|graph| &mut graph.nodes) {
             if let Op::Command(command) = &mut node.op {
                 // What it gives would be acknowledged only at its end.

@@ -74,6 +74,16 @@ pub fn start_writeback(file: &File, offset: u64, length: u64) {
     }
 }
 
+/// Frees the disk space of a range, which then reads as zeros. Only Linux has this, and not on every file system.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn punch_hole(file: &File, offset: u64, length: u64) {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::fs::{FallocateFlags, fallocate};
+        _ = fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, length);
+    }
+}
+
 pub use system::*;
 
 #[cfg(unix)]

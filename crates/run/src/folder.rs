@@ -13,6 +13,8 @@ pub const SERVICE: &str = ".offshoot/service";
 pub(crate) const APPROVALS: &str = "approvals-1";
 pub const CONTROL: &str = "control.json";
 pub const EVENTS: &str = "events.jsonl";
+/// Those before, once a run that may never end has begun that file afresh.
+pub const EARLIER_EVENTS: &str = "events.jsonl.1";
 pub const LOG: &str = "commands.log";
 /// Stands for the start of the log and of the events, if a service has left those in the store.
 pub const ATTEMPTS: &str = "commands.attempts";

@@ -30,7 +30,7 @@ pub const LOCK: &str = "lock";
 pub const CHECKPOINTS_FOLDER: &str = "checkpoints-1";
 
 /// All that a run keeps in its state folder, the store's names first. Besides these there are `options-*.json`.
-pub const STATE_NAMES: [&str; 17] = [
+pub const STATE_NAMES: [&str; 20] = [
     JOURNAL,
     NEXT_JOURNAL,
     LEDGER,
@@ -43,11 +43,14 @@ pub const STATE_NAMES: [&str; 17] = [
     "outcome.new",
     "commands.log",
     "commands.attempts",
+    "commands.log.kept",
+    "commands.log.new",
     "commands.reports",
     "commands.failed",
     "control.json",
     "control.new",
     "events.jsonl",
+    "events.jsonl.1",
 ];
 
 pub struct Folder {

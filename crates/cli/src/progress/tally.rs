@@ -80,7 +80,17 @@ impl Tally {
 
     /// Reads the new events, and gives those that deserve a line of their own.
     pub fn catch_up(&mut self) -> io::Result<Vec<String>> {
-        let mut file = BufReader::new(File::open(&self.path)?);
+        let (file, mut news) = (File::open(&self.path)?, Vec::new());
+        if file.metadata()?.len() < self.bytes_read {
+            let earlier = File::open(self.path.with_file_name(offshoot_run::folder::EARLIER_EVENTS));
+            news = earlier.and_then(|earlier| self.read_rest(earlier)).unwrap_or_default();
+            self.bytes_read = 0;
+        }
+        Ok([news, self.read_rest(file)?].concat())
+    }
+
+    fn read_rest(&mut self, file: File) -> io::Result<Vec<String>> {
+        let mut file = BufReader::new(file);
         file.seek(SeekFrom::Start(self.bytes_read))?;
         let (mut line, mut news) = (Vec::new(), Vec::new());
         while file.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {

@@ -7,7 +7,7 @@ use super::leases::LeaseThread;
 use super::logs::{LogInput, LogWriter};
 use super::ownership::{Loss, Watch};
 use super::records::Records;
-use super::reporting::{self, Notice, Outbox};
+use super::reporting::{self, Notice, Outbox, Report};
 use super::{Launch, Orchestrator, Ports, Root, Scratch, journal};
 use crate::commands;
 use crate::driver::{Driver, Ending, Wiring};
@@ -35,6 +35,9 @@ const ENGINES_PER_INCARNATION_MAX: EngineId = 1_000_000_000;
 const LAST_EVENTS_WAIT: Duration = Duration::from_secs(5);
 
 /// What runs beside the root's core.
+/// Of `--log-limit`, for the events in the state folder of a run that may never end.
+const EVENTS_SHARE: u64 = 16;
+
 pub struct Live {
     driver: Driver,
     local: Option<Local>,
@@ -152,6 +155,7 @@ impl Live {
             scratch: folder,
         };
         let records = root.records.take().map(Records::read).transpose().map_err(cannot("copy the journal"))?;
+        let is_endless = program.may_be_endless();
         let (has_finally, has_secrets) = (program.finally.is_some(), !secrets.is_empty());
         let may_be_resumed = launch.is_served && launch.ended.is_none();
         let interruption = Interruption::new(may_be_resumed.then(|| root.place.clone()), root.reception.clone());
@@ -174,14 +178,24 @@ impl Live {
 
         // A service keeps the echo in a file, so the limit is for that too.
         let log_writer = LogWriter::open(&root.state, launch.log_bytes_max, launch.is_served);
-        let log_writer = log_writer.map_err(cannot("write in the state folder"))?.timed().hiding(&secrets);
+        let mut log_writer = log_writer.map_err(cannot("write in the state folder"))?.timed().hiding(&secrets);
+        let mut events = root.presence().events.try_clone().map_err(cannot("write in the state folder"))?;
+        let mut events_copy = launch.events;
+        if is_endless {
+            let (served, events_bytes_max) = (launch.service_folder.as_deref(), launch.log_bytes_max / EVENTS_SHARE);
+            log_writer = log_writer.rolling(launch.log_bytes_max, served.map(|it| Report::Stderr.path(it)));
+            events = events.rotated(Root::events_path(&root.state), events_bytes_max);
+            if let Some(folder) = served {
+                events_copy = events_copy.map(|copy| copy.rolling(Report::Events.path(folder), launch.log_bytes_max));
+            }
+        }
         let reports_to = launch.outbox.as_ref().map(|_| root.place.to_string_lossy().into_owned());
         let numbering = log_writer.numbering.clone();
         let (writers, journal, log) = Writers::start(
             root,
             &driver,
             (&ownership, &interruption),
-            launch.events,
+            [events].into_iter().chain(events_copy).collect(),
             log_writer,
             launch.echo,
             reports_to.is_some(),
@@ -341,12 +355,11 @@ impl Writers {
         root: &Root,
         driver: &Driver,
         (ownership, interruption): (&Watch, &Interruption),
-        copy: Option<EventFile>,
+        files: Vec<EventFile>,
         log_writer: LogWriter,
         echo: Box<dyn io::Write + Send>,
         is_reporting: bool,
     ) -> io::Result<(Self, Sender<JournalOrder>, Sender<LogInput>)> {
-        let files = [root.presence().events.try_clone()?].into_iter().chain(copy).collect();
         let ((orders, order_queue), (printed, printed_queue)) = (intermittent::channel(), intermittent::channel());
         let (store, events) = (root.store(), root.events.clone());
 

@@ -14,6 +14,7 @@ mod ports;
 mod reception;
 mod records;
 pub mod reporting;
+mod rolling;
 mod scratch;
 
 pub use ownership::REPLACED;
@@ -115,6 +116,8 @@ pub struct Launch {
     pub cache: offshoot_cache::Settings,
     /// A service started this root, and acts on how it ends.
     pub is_served: bool,
+    /// Where that keeps its events and its `stderr`.
+    pub service_folder: Option<PathBuf>,
     pub term: Option<Term>,
     /// The service's folder for the run, if what the root writes there is to be sent to the store.
     pub outbox: Option<PathBuf>,

@@ -204,7 +204,7 @@ impl Client {
     pub async fn stdout_start(&self, id: &str) -> Result<Option<u64>> {
         let request = || self.request(Method::HEAD, &["runs", id, RunFile::Stdout.name()]);
         let response = self.send(request, FIRST_OUTAGE_MAX).await?;
-        Ok(response.headers().get(START_HEADER).and_then(|it| it.to_str().ok()?.parse().ok()))
+        Ok(first_offset(&response))
     }
 
     /// Fails if the service lacks some of what a run that has succeeded has printed.
@@ -227,6 +227,9 @@ impl Client {
             let query = format!("follow=true&offset={offset}");
             let request = || self.request_with(Method::GET, &["runs", id, file.name()], Some(&query));
             let mut response = self.send(request, OUTAGE_MAX).await?;
+            if !matches!(file, RunFile::Stdout) {
+                offset = offset.max(first_offset(&response).unwrap_or(0));
+            }
             while let Ok(chunk) = response.chunk().await {
                 let Some(chunk) = chunk else {
                     if self.has_ended_at(id, file, offset).await? {
@@ -331,4 +334,8 @@ fn explain(error: reqwest::Error) -> Error {
 pub(crate) fn cause(error: &reqwest::Error) -> String {
     let causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
     causes.last().unwrap_or(error).to_string().trim_start_matches("other error: ").to_owned()
+}
+
+fn first_offset<T: std::str::FromStr>(response: &reqwest::Response) -> Option<T> {
+    response.headers().get(START_HEADER)?.to_str().ok()?.parse().ok()
 }

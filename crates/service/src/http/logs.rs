@@ -144,8 +144,11 @@ impl Reading {
     fn open(&mut self, folder: &RunFolder) -> io::Result<()> {
         let Self { selection, reader, copy, is_local, .. } = self;
         if reader.is_none() && (copy.is_some() || *is_local && folder.file(Report::Log).exists()) {
-            let file = copy.as_ref().map_or_else(|| File::open(folder.file(Report::Log)), File::try_clone)?;
-            *reader = Some(LogReader::of_file(file, selection.name.as_deref().unwrap_or_default())?);
+            let name = selection.name.as_deref().unwrap_or_default();
+            *reader = Some(match copy {
+                Some(copy) => LogReader::of_file(copy.try_clone()?, name)?,
+                None => LogReader::open(&folder.local_state, name)?,
+            });
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use crate::folder::RunFolder;
 use crate::{Error, Result, blocking, reports};
-use offshoot_engine::reporting::Report;
+use offshoot_engine::reporting::{Report, kept_from};
 use offshoot_s3::Task;
 use offshoot_storage::series::{Series, SeriesReader};
 use std::fs::File;
@@ -15,7 +15,7 @@ pub struct Source {
     pub folder: RunFolder,
     pub state: String,
     report: Report,
-    /// Of the next byte, from `start`.
+    /// Of the next byte.
     offset: u64,
     /// `None` while it reads a file.
     series: Option<SeriesReader>,
@@ -29,11 +29,18 @@ impl Source {
     pub async fn open(folder: RunFolder, state: String, report: Report, offset: u64) -> Result<Self> {
         let path = folder.file(report);
         let look = move || {
-            Ok((path.metadata().map_or(0, |file| file.len()), offshoot_storage::own_stdout_start(&path).unwrap_or(0)))
+            let start = match counts_dropped_bytes(report) {
+                true => kept_from(&path),
+                false => offshoot_storage::own_stdout_start(&path).unwrap_or(0),
+            };
+            Ok((path.metadata().map_or(0, |file| file.len()), start))
         };
         let (length, start) = blocking(look).await?;
         let mut source = Self { folder, state, report, offset, series: None, start, length };
-        source.is_in_store().await.map(|_| source)
+        if !source.is_in_store().await? && counts_dropped_bytes(report) {
+            source.offset = offset.max(start);
+        }
+        Ok(source)
     }
 
     /// Those of an earlier release move there when the run gets another root, and keep their offsets.
@@ -45,8 +52,10 @@ impl Source {
                 Ok((series.index().await?, series))
             })
             .await?;
-            (self.start, self.length) = (index.start, index.end - index.start);
-            self.series = Some(series.reader(index, self.offset));
+            let dropped = if counts_dropped_bytes(self.report) { index.start } else { 0 };
+            (self.start, self.length) = (index.start, index.end - index.start + dropped);
+            self.offset = self.offset.max(dropped);
+            self.series = Some(series.reader(index, self.offset - dropped));
         }
         Ok(self.series.is_some())
     }
@@ -55,7 +64,7 @@ impl Source {
     pub async fn seek_last_segments(&mut self, bytes: u64) -> Result<bool> {
         (self.series, self.offset) = (None, self.length.saturating_sub(bytes));
         self.is_in_store().await?;
-        self.offset -= self.series.as_mut().map_or(self.offset, SeriesReader::align);
+        self.offset -= self.series.as_mut().map_or(self.offset, SeriesReader::align).min(self.offset);
         Ok(self.offset == 0)
     }
 
@@ -78,6 +87,11 @@ impl Source {
     }
 }
 
+/// Whether its offsets stay the same when a run that may never end drops its old part. Others count from `start`.
+fn counts_dropped_bytes(report: Report) -> bool {
+    matches!(report, Report::Events | Report::Stderr)
+}
+
 async fn in_store<T: Send + 'static>(work: impl Future<Output = offshoot_s3::Result<T>> + Send + 'static) -> Result<T> {
     async { Task::spawn(work)?.await }.await.map_err(Error::cannot("read the run's reports"))
 }
@@ -85,7 +99,7 @@ async fn in_store<T: Send + 'static>(work: impl Future<Output = offshoot_s3::Res
 /// With `is_lines` it leaves out an unfinished line, which the next root would remove. A file that `was_there` and has
 /// gone, as by retention, is an error.
 fn read_chunk(path: PathBuf, offset: u64, is_lines: bool, was_there: bool) -> io::Result<Vec<u8>> {
-    let mut file = match File::open(path) {
+    let mut file = match File::open(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound && !was_there => return Ok(Vec::new()),
         other => other?,
     };
@@ -93,6 +107,9 @@ fn read_chunk(path: PathBuf, offset: u64, is_lines: bool, was_there: bool) -> io
     file.seek(SeekFrom::Start(offset.min(file.metadata()?.len())))?;
     if file.stream_position()? == offset {
         file.by_ref().take(CHUNK_BYTES_MAX as u64).read_to_end(&mut chunk)?;
+    }
+    if chunk.contains(&0) && offset < kept_from(&path) {
+        return Err(io::Error::other("that part has been dropped"));
     }
     if is_lines && chunk.len() == CHUNK_BYTES_MAX {
         BufReader::new(file).read_until(b'\n', &mut chunk)?;

@@ -1,18 +1,33 @@
 //! A file of events, which may hold those of earlier roots.
 
 use super::Line;
+use crate::root::rolling::{Rolling, kept_from};
 use offshoot_core::Outcome;
+use offshoot_run::folder::EARLIER_EVENTS;
 use serde::de::IgnoredAny;
 use std::fs::{File, TryLockError};
-use std::io::{self, BufRead, BufReader, Read, Write};
-use std::path::Path;
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
 
 const SCAN_BYTES: usize = 256 << 10;
 /// More than any event takes.
 const LINE_BYTES_MAX: u64 = 16 << 20;
 
 /// A file that events are written to. One run at a time may hold it.
-pub struct EventFile(File);
+pub struct EventFile {
+    file: File,
+    bound: Option<Bound>,
+}
+
+/// How a run that may never end keeps the file small.
+enum Bound {
+    /// People read it with their own tools. It is copied and emptied, since the file itself is the root's lock.
+    Rotated {
+        path: PathBuf,
+        bytes_max: u64,
+    },
+    Rolling(Rolling),
+}
 
 impl EventFile {
     /// Opens a file that the user named, unless it holds something other than events.
@@ -23,7 +38,7 @@ impl EventFile {
         }
         // The shell may have led it to a log, which is only added to.
         if ["/dev/stdout", "/dev/stderr", "/dev/fd"].iter().any(|descriptor| path.starts_with(descriptor)) {
-            return File::options().append(true).open(path).map(Self);
+            return File::options().append(true).open(path).map(Self::from);
         }
         if path.is_file() && !holds_only_events(path, append)? {
             return Err(io::Error::other("it holds something other than events. Name another file, or remove it"));
@@ -48,12 +63,20 @@ impl EventFile {
                 File::options().write(true).open(path)?.set_len(kept)?;
             }
         }
-        Ok(Self(file))
+        Ok(file.into())
     }
 
     /// It shares the lock.
     pub(crate) fn try_clone(&self) -> io::Result<Self> {
-        self.0.try_clone().map(Self)
+        self.file.try_clone().map(Self::from)
+    }
+
+    pub(in crate::root) fn rotated(self, path: PathBuf, bytes_max: u64) -> Self {
+        Self { bound: Some(Bound::Rotated { path, bytes_max }), ..self }
+    }
+
+    pub(in crate::root) fn rolling(self, path: PathBuf, bytes_max: u64) -> Self {
+        Self { bound: Some(Bound::Rolling(Rolling::new(path, bytes_max))), ..self }
     }
 
     /// Whether a new run can keep its events at this path without harm to a user's file.
@@ -69,9 +92,23 @@ impl EventFile {
     }
 
     pub(super) fn write(&mut self, lines: &[u8], are_last: bool) -> io::Result<()> {
-        self.0.write_all(lines)?;
+        match &mut self.bound {
+            Some(Bound::Rotated { path, bytes_max }) if self.file.metadata()?.len() >= *bytes_max / 2 => {
+                std::fs::copy(&path, path.with_file_name(EARLIER_EVENTS))?;
+                File::options().write(true).open(path)?.set_len(0)?;
+            }
+            Some(Bound::Rolling(rolling)) => rolling.note_length(self.file.metadata()?.len())?,
+            _ => {}
+        }
+        self.file.write_all(lines)?;
         // No later root will repair the file of a run that has ended.
-        if are_last && self.0.metadata()?.is_file() { self.0.sync_data() } else { Ok(()) }
+        if are_last && self.file.metadata()?.is_file() { self.file.sync_data() } else { Ok(()) }
+    }
+}
+
+impl From<File> for EventFile {
+    fn from(file: File) -> Self {
+        Self { file, bound: None }
     }
 }
 
@@ -99,7 +136,9 @@ fn holds_only_events(path: &Path, may_be_torn: bool) -> io::Result<bool> {
 
 /// The length of a file's whole lines, as far as the first zero byte. A power loss can leave zeros anywhere.
 fn whole_lines_bytes(path: &Path) -> io::Result<u64> {
-    let (mut file, mut offset, mut kept) = (BufReader::with_capacity(SCAN_BYTES, File::open(path)?), 0, 0);
+    let start = kept_from(path);
+    let (mut file, mut offset, mut kept) = (BufReader::with_capacity(SCAN_BYTES, File::open(path)?), start, start);
+    file.seek(SeekFrom::Start(start))?;
     loop {
         let block = file.fill_buf()?;
         let (length, zero) = (block.len(), memchr::memchr(0, block));

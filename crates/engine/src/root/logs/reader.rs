@@ -3,7 +3,7 @@
 use super::file::{Entry, Records, name_key};
 use std::collections::HashMap;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// Records that are put in order together, at about 50 bytes of memory each. A command whose output spans more than
 /// this many is shown in several sections.
@@ -13,6 +13,8 @@ pub struct LogReader {
     records: Records,
     /// The first record that hasn't been looked at.
     next: u64,
+    /// Unless it is a copy. Its old part may be dropped at any time.
+    path: Option<PathBuf>,
     prefix: String,
     /// As the last clock before `next` had it.
     time: u32,
@@ -21,17 +23,24 @@ pub struct LogReader {
 impl LogReader {
     /// Reads the commands that are named `prefix` or lie within it. An empty one gives all.
     pub fn open(state: &Path, prefix: &str) -> io::Result<Self> {
-        Self::of_file(std::fs::File::open(offshoot_run::folder::local(state).join(offshoot_run::folder::LOG))?, prefix)
+        let path = offshoot_run::folder::local(state).join(offshoot_run::folder::LOG);
+        let reader = Self::of_file(std::fs::File::open(&path)?, prefix)?;
+        Ok(Self { path: Some(path), ..reader })
     }
 
     /// The same for a copy of the log.
     pub fn of_file(file: std::fs::File, prefix: &str) -> io::Result<Self> {
         let records = Records::of_file(file)?;
-        Ok(Self { records, next: Records::START, prefix: prefix.trim_end_matches('/').into(), time: 0 })
+        Ok(Self { records, next: Records::START, path: None, prefix: prefix.trim_end_matches('/').into(), time: 0 })
+    }
+
+    fn skip_dropped(&mut self) {
+        self.next = self.next.max(self.path.as_deref().map_or(0, crate::root::rolling::kept_from));
     }
 
     /// Passes over all but the fewest last records that hold this much text. Says whether there is so much.
     pub fn skip_to_last(&mut self, bytes: u64, attempt: Option<u32>) -> io::Result<bool> {
+        self.skip_dropped();
         let counted = |entry: &Entry<'_>| {
             let is_wanted = is_within(entry.name, &self.prefix) && attempt.is_none_or(|it| it == entry.attempt);
             if is_wanted { entry.text.len() as u64 } else { 0 }
@@ -61,6 +70,7 @@ impl LogReader {
         mut visit: impl FnMut(Entry<'_>, Option<u32>) -> io::Result<()>,
     ) -> io::Result<()> {
         self.records.forget_buffer()?;
+        self.skip_dropped();
         loop {
             let window = self.next_window()?;
             for &(_, _, offset, time) in &window {

@@ -7,10 +7,11 @@ use super::limit::{Limit, Part, is_log_of};
 use super::masks::Masks;
 use super::numbering::Numbering;
 use crate::intermittent::Receiver;
+use crate::root::rolling::{Rolling, kept_from};
 use bytes::Bytes;
 use offshoot_commands::SecretForms;
 use offshoot_core::{LogPlace, LogTail};
-use offshoot_run::folder::LOG;
+use offshoot_run::folder::{EARLIER_EVENTS, LOG};
 use parking_lot::Mutex;
 use std::fs::File;
 use std::io::{self, Write};
@@ -26,6 +27,7 @@ const QUIET_MAX: Duration = Duration::from_millis(250);
 const GAP_NOTE: &str = "[offshoot: lines are missing here, which were lost with an earlier root]\n";
 /// What follows a gap may be the rest of a secret, so this much of it is only shown to the mask.
 const AFTER_GAP_BYTES: usize = 4 << 10;
+const RECALLED_BYTES: u64 = 8 << 20;
 
 /// Each command has one of these under way at most, which bounds their queue.
 pub struct Printed {
@@ -52,6 +54,9 @@ pub struct LogWriter {
     masks: Masks,
     attachments: Attachments,
     limit: Limit,
+    /// In place of that limit: for the log, and for the echo if a service keeps it in a file.
+    rolling: Option<Rolling>,
+    rolling_echo: Option<Rolling>,
     /// The echo shows only what is saved.
     limits_echo: bool,
     /// Gives the Unix time. `time` is the last that was written.
@@ -63,10 +68,16 @@ impl LogWriter {
     /// Carries on after the last whole record. The caller must hold the state folder's lock.
     pub fn open(state: &Path, bytes_max: u64, limits_echo: bool) -> io::Result<Self> {
         let mut file = offshoot_os::private_file_options().append(true).create(true).open(state.join(LOG))?;
-        let (mut records, mut end, mut numbering) = (Records::open(state)?, Records::START, Numbering::default());
+        let start = Records::START.max(kept_from(&state.join(LOG)));
+        let (mut records, mut end, mut numbering) = (Records::open(state)?, start, Numbering::default());
+        // A run whose events have been rotated has gone on for long, and its old items never run again.
+        let is_old = state.join(EARLIER_EVENTS).exists();
+        let recent_from = if is_old { file.metadata()?.len().saturating_sub(RECALLED_BYTES) } else { 0 };
         let mut last = end;
         while let Some((entry, next)) = records.at(end)? {
-            numbering.recall(entry.name, entry.attempt);
+            if end >= recent_from || !entry.name.contains('[') {
+                numbering.recall(entry.name, entry.attempt);
+            }
             (last, end) = (end, next);
         }
         let last_record = records.place(last)?;
@@ -88,6 +99,8 @@ impl LogWriter {
             masks,
             attachments: Attachments::new(state),
             limit: Limit::new(bytes_max, end),
+            rolling: None,
+            rolling_echo: None,
             limits_echo,
             clock: || 0,
             time: 0,
@@ -96,6 +109,13 @@ impl LogWriter {
 
     pub fn hiding(self, secrets: &[Bytes]) -> Self {
         Self { masks: Masks::new(SecretForms::new(secrets)), attachments: self.attachments.hiding(secrets), ..self }
+    }
+
+    /// Has it take everything, and drop the oldest.
+    pub(in crate::root) fn rolling(self, bytes_max: u64, echo: Option<PathBuf>) -> Self {
+        let [rolling, rolling_echo] =
+            [Some(self.state.join(LOG)), echo].map(|path| Some(Rolling::new(path?, bytes_max)));
+        Self { limit: Limit::new(u64::MAX, 0), rolling, rolling_echo, ..self }
     }
 
     pub fn timed(self) -> Self {
@@ -215,7 +235,11 @@ impl LogWriter {
             self.last_record = Some(LogPlace { offset: self.length + place.offset, ..place });
         }
         self.length += encoded.len() as u64;
-        self.file.write_all(&encoded)
+        self.file.write_all(&encoded)?;
+        if let Some(echo) = self.rolling_echo.as_mut().filter(|_| !parts.is_empty()) {
+            echo.note_length(echo.path.metadata()?.len())?;
+        }
+        self.rolling.as_mut().map_or(Ok(()), |rolling| rolling.note_length(self.length))
     }
 
     fn part(&mut self, Printed { name, attempt, text, .. }: Printed) -> Part {

@@ -7,7 +7,8 @@
 use super::summary::{self, Covered};
 use crate::root::logs::{LOG_MAGIC, leave_out_start, whole_records_bytes};
 use offshoot_run::folder::{ATTEMPTS, EVENTS, LOG};
-use offshoot_s3::wait;
+use crate::root::rolling;
+use offshoot_s3::{Task, wait};
 use offshoot_storage::series::{Assurance, Author, Segment, Series, SeriesIndex, report_url};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
@@ -82,7 +83,9 @@ async fn copy(
     mut end: u64,
     mut file: impl Write,
 ) -> io::Result<(u64, Vec<u8>)> {
-    let (listed, mut reader, mut last) = (index.end, series.reader(index, end), Vec::new());
+    end = end.max(index.start);
+    let skipped = end - index.start;
+    let (listed, mut reader, mut last) = (index.end, series.reader(index, skipped), Vec::new());
     while end < listed {
         last = reader.read().await.map_err(io::Error::other)?;
         if last.is_empty() {
@@ -120,6 +123,9 @@ struct Cursor {
     series: u64,
     #[serde(skip)]
     assurance: Assurance,
+    /// Where the file started when the series was last cut to match.
+    #[serde(default)]
+    kept_from: u64,
 }
 
 impl Progress {
@@ -127,6 +133,7 @@ impl Progress {
         let cursors = SENT.map(|report| Cursor {
             file: report.preamble().len() as u64,
             series: 0,
+            kept_from: 0,
             assurance: Assurance::default(),
         });
         Self { author: Author { incarnation: 0, id: offshoot_os::random_id() }, cursors }
@@ -208,9 +215,10 @@ impl Outbox {
         }
         let (events_copy, mut log_copy) = (new_file()?, new_file()?);
         log_copy.write_all(LOG_MAGIC)?;
-        let left_out = leave_out_start(log_copy.as_file(), covered.log)?;
+        let left_out = leave_out_start(log_copy.as_file(), covered.log.max(log.1.start))?;
         let copied = wait_for_all([copy(events, covered.events, &events_copy), copy(log, left_out, &log_copy)])?;
         let (events_end, log_end, mut progress) = (copied[0].0, copied[1].0, Progress::new());
+        SENT.into_iter().try_for_each(|report| rolling::forget(&report.path(&self.folder)))?;
         for report in [Report::Events, Report::Stderr] {
             File::create(report.path(&self.folder))?;
         }
@@ -239,6 +247,14 @@ impl Cursor {
             file => file?,
         };
         let length = file.metadata()?.len();
+        let kept_from = if self.file < length { rolling::kept_from(&report.path(folder)) } else { 0 };
+        self.file = self.file.max(kept_from);
+        if self.kept_from < kept_from {
+            let series = Series::at(&report.url(state)).map_err(io::Error::other)?;
+            // What it fails to remove goes the next time.
+            Task::detach(async move { series.keep_last(length.saturating_sub(kept_from)).await });
+            self.kept_from = kept_from;
+        }
         while self.file < length {
             let read = |bytes_max: usize| {
                 let mut bytes =

@@ -13,6 +13,8 @@ use tokio::sync::Mutex;
 
 /// About this much of the log, and of the events, may be left for a new root to read.
 pub(super) const STEP_BYTES: u64 = 1 << 20;
+/// This much is kept for a run that drops its old events, whose old items never run again.
+const ROLLING_BYTES: u64 = 1 << 20;
 
 /// Offsets in the two series.
 #[derive(Clone, Copy, Default)]
@@ -50,15 +52,21 @@ async fn extend(state: &str) -> Result<()> {
     let summary = series(state)?;
     let index = summary.index().await?;
     let (mut end, mut assurance) = (index.end, Assurance::default());
+    let length = index.end - index.start;
     let mut covered = Covered::at_end_of(
-        &summary.clone().reader(index, end.saturating_sub(Numbering::ENTRY_BYTES as u64)).read().await?,
+        &summary.clone().reader(index, length.saturating_sub(Numbering::ENTRY_BYTES as u64)).read().await?,
     );
-    let open = async |report: Report, offset| {
+    let open = async |report: Report, offset: &mut u64| {
         let series = Series::at(&report.url(state))?;
         let index = series.index().await?;
-        Result::<_>::Ok((index.end, series.reader(index, offset)))
+        if index.start > 0 && report == Report::Events && length > 2 * ROLLING_BYTES {
+            summary.keep_last(ROLLING_BYTES).await?;
+        }
+        *offset = index.start.max(*offset);
+        let skipped = *offset - index.start;
+        Result::<_>::Ok((index.end, series.reader(index, skipped)))
     };
-    let (mut events, mut log) = try_join(open(Report::Events, covered.events), open(Report::Log, covered.log)).await?;
+    let (mut events, mut log) = try_join(open(Report::Events, &mut covered.events), open(Report::Log, &mut covered.log)).await?;
     while covered.events < events.0 || covered.log < log.0 {
         let (lines, records) =
             try_join(read(&mut events, &mut covered.events), read(&mut log, &mut covered.log)).await?;

@@ -1,7 +1,8 @@
 //! Finds the fewest objects that hold a series.
 
 use super::{Assurance, HEADER_BYTES, KEPT_BYTES, Series};
-use offshoot_s3::Result;
+use futures::TryStreamExt;
+use offshoot_s3::{Listed, Object, Result};
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 
@@ -104,6 +105,21 @@ impl Series {
 
     pub async fn start_afresh(&self, offset: u64) -> Result<()> {
         self.0.below(&format!("{offset:020}{START_SUFFIX}"))?.write([]).await
+    }
+
+    /// Moves its start as far as leaves this much, and removes all before that.
+    pub async fn keep_last(&self, bytes: u64) -> Result<()> {
+        let index = self.index().await?;
+        let mut starts = index.pieces.iter().map(|piece| piece.start);
+        let Some(start) = starts.rfind(|&start| start > index.start && index.end - start >= bytes) else { return Ok(()) };
+        self.start_afresh(start).await?;
+        let is_before = |object: &Object| {
+            let digits = object.key().rsplit('/').next().and_then(|name| name.split('.').next());
+            digits.and_then(|digits| digits.parse().ok()).is_some_and(|offset: u64| offset < start)
+        };
+        let objects: Vec<Object> = self.0.list_tree("").map_ok(Listed::into_object).try_collect().await?;
+        self.0.remove_all(Vec::from_iter(objects.into_iter().filter(is_before))).await;
+        Ok(())
     }
 }
 
