@@ -19,3 +19,21 @@ files out, says that it is ready, and starts the process only after the claim. T
 Readers use `_follow`, which gives what is acknowledged so far. A group commits at most every 250 ms, and that bounds the
 delay. Eight runs whose root was killed at different times and resumed with `--again` all kept what they had shown, and
 then appended the whole second attempt.
+
+## Starting again
+
+A channel ended with its ingest machine, and `--again` gave segment 0 a second time. A node already starts at its last checkpoint, so
+`restart` only has the root grant each claim. The checkpoint's state now counts the files, and the attempt finds that and its offsets in
+its environment. The claim is still a commit, so that what the attempt is told is durable.
+
+| Option | Verdict |
+|---|---|
+| Pass over names that were saved | It would drop a camera's new segment 0 in silence. |
+| Put the counts in `env` | They would be part of a tape's basis, so nothing would thaw, and of the key of `cache_folders`. |
+| Start again after a failure too | A wrong URL would loop for ever. A script can loop by itself, and knows where it is. |
+
+`--attempts` would have ended a channel at its fifth loss in a month. Resetting it on progress would let a command that prints a line
+and kills its engine loop, so it is reset by ten minutes without a loss.
+
+In the simulator each attempt prints other bytes, and the oracle takes each byte from the last attempt that was told of an earlier
+offset. So output of a lost attempt that gets through, or a wrong count, shows as wrong bytes.

@@ -26,3 +26,20 @@ started below its floor. In 3,000 seeds there were 2,196 trims and no such start
 **Measured.** 2 GiB went through `stdin() | chunks | each(gzip) | append` with a spool of 100 MB in 5.3 s, and the state
 folder held at most 50 MiB at each second. With so small a spool, a `live` command that is held back gives about 17 MB/s,
 an eighth of the spool for each commit.
+
+## Retiring items
+
+**The problem.** Only the source was trimmed. `checks/soak` played 45,000 segments of 4 KiB with a spool of 32 MiB. The root rose to
+143 MiB and the ingest's engine to 116, since streams that are kept for a loss filled the buffer and then the spool. Events grew by 719 bytes
+a segment, the log by 170, and the root by a counter for each command. By reading, an item with a sink, a `once` command or a settled
+output also left checkpoints, a claim and a stored stream.
+
+The floors are now found once a second, and sent down the tree with the lowest offset that each wire's readers may seek. Engines drop
+what is before that. The items well before an `each`'s floor are *retired*: their checkpoints, claims and stored streams go.
+
+| Question | Chosen | The other way |
+|---|---|---|
+| What keeps a retired `once` item from running again | A count in the `each`'s entry, below which it refuses to begin | Its committed checkpoint won't do: behind a slow reader an `each` rightly goes back past that, and replays settled items |
+| Where a stored stream's end is recorded | The newest 4,096 stay in the journal | The ledger is never rewritten, and would have gained two entries for each |
+| How the log is cut | A hole, and a note of where the rest starts | Renaming would change the offsets that followers, thawed commands and the outbox hold |
+| How `events.jsonl` is cut | It is copied and emptied | Zeros would break `jq`, and renaming would lose the root's lock, which is on that file |

@@ -2,6 +2,7 @@
 
 from groups import (
     builtins,
+    channel,
     commands,
     crowds,
     data,
@@ -38,7 +39,7 @@ GROUPS = {
     "later-builds": later_builds.ROWS,
     "later-runs": later_runs.ROWS,
     "memory": storms.ROWS + memory.ROWS,
-    "recovery": recovery.ROWS + moves.ROWS,
+    "recovery": recovery.ROWS + moves.ROWS + channel.ROWS,
     "builtins": builtins.ROWS,
     "features": features.ROWS,
     "frames": frames.ROWS,

@@ -70,11 +70,12 @@ def insist(trial: Trial, store: Store, path: str, words: Sequence[str]) -> None:
 
 
 @contextmanager
-def object_store(trial: Trial, machine: Machine) -> Iterator[Store]:
+def object_store(trial: Trial, machine: Machine, is_public: bool = False) -> Iterator[Store]:
     with ExitStack() as stack:
         folder, port = stack.enter_context(temporary_folder(trial.fast)), secrets.choice(FIRST_PORTS)
         user = {"name": KEY, "credentials": [{"accessKey": KEY, "secretKey": KEY}], "actions": ["Admin"]}
-        (folder / "keys.json").write_text(json.dumps({"identities": [user]}))
+        readers = [{"name": "anonymous", "actions": ["Read"]}] if is_public else []
+        (folder / "keys.json").write_text(json.dumps({"identities": [user, *readers]}))
         ports = [f"-{part}.port={port + n}" for n, part in enumerate(["s3", "master", "volume", "filer"])]
         limits = ["-master.volumeSizeLimitMB=2000", "-volume.max=100", "-master.telemetry=false", *QUICK_ELECTION]
         weed = ["weed", "server", "-s3", "-s3.config=keys.json", "-dir=.", f"-ip={machine.address}", *ports, *limits]

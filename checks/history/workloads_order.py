@@ -6,7 +6,7 @@ from random import Random
 
 from oracle import UNSEEN_STAMP, emitted, numbered, stamp_of, taken_in, xor
 from record import Expected, Rules
-from workloads import Workload, with_stamps
+from workloads import Workload, with_kit, with_stamps
 from workloads_holding import LINES, holding
 
 

@@ -1,6 +1,6 @@
 # again-live-files-dead-end
 
-Status: open
+Status: fixed
 
 - **Found by:** a model, testing others' leads. A model worked on the fix.
 - **How it showed:** Once a `live` command has saved one file, `resume --again` runs it again and then fails with
@@ -12,5 +12,5 @@ Status: open
   before the start would refuse a command whose names are new. It would have to be told where to go on, which is a new feature.
   Passing over only files with the same content would lose nothing, but it was left too: a camera's next segment 0 differs, so it
   would mend little besides the case.
-- **Test:** For the advice, `a_live_command_that_emits_a_saved_name_again_is_not_told_to_resume`
-  (crates/cli/tests/runs/faults/again.rs).
+- **Fix:** Every `live` command is told how many of its files are saved. One that gives a saved name regardless still fails the run.
+- **Test:** `without_restart_it_is_told_the_same_when_it_is_let_run_again` (crates/cli/tests/runs/faults/restarting.rs).

@@ -1,6 +1,6 @@
 # finished-reader-stops-acknowledging
 
-Status: open
+Status: fixed
 
 - **Found by:** a model, checking a record of runs against the promises. A model worked on it.
 - **How it shows:** The result of an `each` of commands goes to `append`, and also to a `first()` or a `take`. Nothing is
@@ -14,3 +14,6 @@ Status: open
     checkpoint has outputs that have ended while its step has not, which validation, restoring and going back all rule out
     today. A reader on another engine would also have to hear of items that it is no longer sent.
   - Storing the result and following it: see [recut-stream-never-acknowledged](recut-stream-never-acknowledged.md).
+- **Fix:** As for that bug, where the second reader has `first` or `take`. A command that stops reading can't be told from one
+  that reads everything, and holds the source back as that does.
+- **Test:** `a_reader_of_an_each_that_has_finished_holds_nothing_back` (crates/cli/tests/runs/limits/endless.rs).

@@ -9,6 +9,7 @@ use super::{Checkpoint, CheckpointStore, End, Path, Update, without_keys};
 use crate::plan::{Need, Plan, PlanId, reads};
 use bytes::Bytes;
 use offshoot_graph::{Op, WireId};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -27,20 +28,37 @@ struct Level<'a> {
     outer: Option<(&'a Level<'a>, usize)>,
 }
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Floors {
+    /// Those that are yet to be committed, and the items that are yet to be retired.
+    pub updates: Vec<Update>,
+    /// For a wire of the frame at a path, the lowest offset that any reader may seek.
+    pub needs: Vec<(Path, WireId, u64)>,
+}
+
+impl Floors {
+    /// What concerns the frame at this path, and those in it.
+    pub fn inside(&self, frame: &[u64]) -> Option<Self> {
+        let updates = self.updates.iter().filter(|it| it.path().starts_with(frame) && it.path() != frame);
+        let needs = self.needs.iter().filter(|(path, ..)| path.starts_with(frame));
+        let inside = Self { updates: updates.cloned().collect(), needs: needs.cloned().collect() };
+        (!inside.updates.is_empty() || !inside.needs.is_empty()).then_some(inside)
+    }
+}
+
 pub(crate) struct Frontier<'a> {
     plans: &'a BTreeMap<PlanId, Arc<Plan>>,
     store: &'a CheckpointStore,
     floors: BTreeMap<Path, Option<Arc<Checkpoint>>>,
-    /// The floors that are yet to be committed, and the items that are yet to be retired.
-    pub updates: Vec<Update>,
-    /// The last states of the sinks in those items.
+    pub found: Floors,
+    /// The last states of the sinks in the items that it retires.
     pub retired_sinks: Vec<Bytes>,
     distance: usize,
 }
 
 impl<'a> Frontier<'a> {
     pub fn new(plans: &'a BTreeMap<PlanId, Arc<Plan>>, store: &'a CheckpointStore) -> Self {
-        Self { plans, store, floors: BTreeMap::new(), updates: Vec::new(), retired_sinks: Vec::new(), distance: 0 }
+        Self { plans, store, floors: BTreeMap::new(), found: Floors::default(), retired_sinks: Vec::new(), distance: 0 }
     }
 
     /// The floor of the source at `path`, which is `spare` bytes earlier than it need be. `plan` runs at `start`.
@@ -90,7 +108,7 @@ impl<'a> Frontier<'a> {
         };
         let floor = candidates.into_iter().rfind(|it| stands(it) && suffices(it));
         let is_new = |it: &Arc<Checkpoint>| !it.done && committed.is_none_or(|old| old.progress() < it.progress());
-        self.updates.extend(
+        self.found.updates.extend(
             floor.clone().filter(is_new).map(|checkpoint| Update::Committed { path: path.clone(), checkpoint }),
         );
         if let (Op::Each { .. }, Some(floor)) = (&step.node.op, &floor) {
@@ -106,7 +124,7 @@ impl<'a> Frontier<'a> {
         let below = joined(floor).saturating_sub(SPARE_ITEMS + latest.saturating_sub(joined(floor)));
         if let Some(sinks) = self.store.sinks_in_items(each, below) {
             self.retired_sinks.extend(sinks);
-            self.updates.push(Update::RetireItems { each: each.clone(), below });
+            self.found.updates.push(Update::RetireItems { each: each.clone(), below });
         }
     }
 
@@ -124,6 +142,7 @@ impl<'a> Frontier<'a> {
             let outside = level.outer.map(|(outer, at)| self.need(outer, outer.plan.steps[at].node.outputs[port]));
             need = need.min(outside.unwrap_or(0));
         }
+        self.found.needs.extend((need > 0).then(|| (level.path.clone(), wire, need)));
         need
     }
 

@@ -17,7 +17,7 @@ mod validation;
 
 pub use digests::Digests;
 pub(crate) use digests::SPAN_BYTES_MIN;
-pub(crate) use frontier::Frontier;
+pub(crate) use frontier::{Floors, Frontier};
 pub(crate) use marks::{Marks, Variation};
 pub(crate) use position::{End, OFFSET_MAX, Pos, Stamp, digest_of};
 pub(crate) use span::Span;

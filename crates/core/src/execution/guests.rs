@@ -35,7 +35,7 @@ impl Execution {
                 self.follow_premises(id);
             }
             (ToDelegate::Acknowledged(heads), Some(id)) => self.acknowledge_items_in(id, &heads),
-            (ToDelegate::Floors(updates), Some(id)) => self.take_floors(id, &updates),
+            (ToDelegate::Floors(floors), Some(id)) => self.take_floors(id, &floors),
             (ToDelegate::Abort, id) => {
                 let path = id.map(|id| self.guest(id).place.path.clone());
                 id.into_iter().for_each(|id| self.drop_guest(id));

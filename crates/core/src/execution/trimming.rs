@@ -3,19 +3,21 @@
 
 use super::scope::Site;
 use super::{Execution, FrameId, NodeId, Parent, State};
-use crate::checkpoints::{Checkpoint, Frontier, Pos, Update};
+use crate::checkpoints::{Checkpoint, Floors, Frontier, Pos, Update};
 use crate::plan::{Contents, PlanId, bodies};
 use crate::wire::ToDelegate;
 use crate::{Time, Trim};
 use bytes::Bytes;
-use offshoot_graph::{Op, Place};
+use offshoot_graph::{Op, Place, WireId};
 use offshoot_treatment::Fault;
 use std::collections::BTreeMap;
 
 /// The share of the spool that such sources keep although it isn't needed. Other engines hear of their steps' floors
 /// a moment late, and may go back a little further.
 const SPARE_SHARE: u64 = 4;
-/// How often items are retired between trims.
+/// A root that takes a channel over has to fetch this first, if the state is in a bucket.
+const LIVE_SPARE_BYTES_MAX: u64 = 128 << 20;
+/// How often floors are found between trims.
 const RETIRING_INTERVAL: Time = Time::from_secs(1);
 
 /// What may be dropped, once the updates are durable.
@@ -83,6 +85,7 @@ impl Execution {
             self.retired_at = self.now;
         }
         for (key, ids) in readers {
+            let spare = if key.is_some() { spare.min(LIVE_SPARE_BYTES_MAX) } else { spare };
             let trimmed =
                 |&id: &NodeId| self.checkpoints.committed(&self.node_path(id)).map_or(0, |it| it.outs[0].offset);
             let trimmed = ids.iter().map(trimmed).min().unwrap_or(0);
@@ -101,29 +104,39 @@ impl Execution {
                 is_worth_a_sync |= is_due;
             }
         }
-        let Frontier { updates, retired_sinks, .. } = frontier;
-        if !is_worth_a_sync && !updates.iter().any(|update| matches!(update, Update::RetireItems { .. })) {
-            return Trimming::default();
+        let Frontier { found: mut floors, retired_sinks, .. } = frontier;
+        if !is_worth_a_sync && !floors.updates.iter().any(|update| matches!(update, Update::RetireItems { .. })) {
+            (floors.updates, trims) = Default::default();
         }
-        self.take_floors(self.main, &updates);
-        Trimming { updates, sources: trims, retired_sinks }
+        if may_retire || !floors.updates.is_empty() {
+            self.take_floors(self.main, &floors);
+        }
+        Trimming { updates: floors.updates, sources: trims, retired_sinks }
     }
 
-    /// Applies the root's updates for an outermost frame, and passes them on to the engines below it.
-    pub(super) fn take_floors(&mut self, top: FrameId, updates: &[Update]) {
-        updates.iter().for_each(|update| self.checkpoints.apply(update.clone()));
-        for (hand_off, id) in Vec::from_iter(self.hand_offs.iter().map(|(hand_off, &id)| (hand_off, id))) {
-            let node = &self.nodes[id];
-            let is_away = matches!(&node.state, State::Scope(scope) if matches!(scope.site, Site::Away));
-            if is_away && !matches!(node.step().node.op, Op::Scope { place: Place::Root, .. }) && self.top_of(id) == top
-            {
-                let path = self.node_path(id);
-                let inside = Vec::from_iter(
-                    updates.iter().filter(|it| it.path().starts_with(&path) && it.path() != path).cloned(),
-                );
-                if !inside.is_empty() {
-                    self.placement.tell_delegate(hand_off, ToDelegate::Floors(inside));
+    /// For an outermost frame.
+    pub(super) fn take_floors(&mut self, frame: FrameId, floors: &Floors) {
+        floors.updates.iter().for_each(|update| self.checkpoints.apply(update.clone()));
+        self.pass_floors(frame, floors, 0);
+    }
+
+    /// The wires before `first_own` have readers in the frame around it too.
+    fn pass_floors(&mut self, frame: FrameId, floors: &Floors, first_own: WireId) {
+        let path = self.frame_path(frame);
+        for (_, wire, need) in floors.needs.iter().filter(|(of, wire, _)| *of == path && *wire >= first_own) {
+            self.frames[frame].streams.get(*wire as usize).inspect(|&&it| self.streams.retain_only_from(it, *need));
+        }
+        for id in self.frames[frame].nodes.clone() {
+            let State::Scope(scope) = &self.nodes[id].state else { continue };
+            let Some(inside) = floors.inside(&self.node_path(id)) else { continue };
+            match (scope.site, scope.hand_off) {
+                (Site::Here(body), _) => self.pass_floors(body, &inside, self.frames[body].plan.inputs),
+                (Site::Away, Some(hand_off)) => {
+                    let is_on_root = matches!(self.nodes[id].step().node.op, Op::Scope { place: Place::Root, .. });
+                    let inside = if is_on_root { Floors { updates: Vec::new(), ..inside } } else { inside };
+                    self.placement.tell_delegate(hand_off, ToDelegate::Floors(inside.into()));
                 }
+                _ => {}
             }
         }
     }

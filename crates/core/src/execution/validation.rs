@@ -40,10 +40,11 @@ impl Execution {
             (ToDelegate::NeedOutput { port }, Some(frame)) => {
                 require(frame.plan.outputs.len() > *port as usize, NO_SUCH_PORT)
             }
-            (ToDelegate::Floors(updates), Some(frame)) => {
+            (ToDelegate::Floors(floors), Some(frame)) => {
                 let super::Parent::Guest(guest) = &frame.parent else { unreachable!("it is a guest") };
                 let territory = Territory::new(&self.plans, frame.plan_id, &guest.place.path);
-                updates.iter().try_for_each(|update| territory.validate_update(update))
+                require(floors.updates.is_empty() || !self.outbox.is_root(), "what only the root decides")?;
+                floors.updates.iter().try_for_each(|update| territory.validate_update(update))
             }
             (ToDelegate::Premises(_) | ToDelegate::Acknowledged(_) | ToDelegate::Abort | ToDelegate::Recall, _)
             | (ToDelegate::Unshare(_) | ToDelegate::Hold | ToDelegate::Proceed, _)

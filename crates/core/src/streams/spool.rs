@@ -107,7 +107,7 @@ impl Streams {
         let retained_from = self.retained_from(&self.streams[id]);
         let stream = &mut self.streams[id];
         stream.buffer.pass(pin.min(stream.head.offset));
-        let kept_from = retained_from.filter(|_| stream.stall.overflows == 0);
+        let kept_from = retained_from.filter(|_| stream.stall.overflows == 0).map(|from| from.max(stream.needed_from));
         if stream.deposit == Deposit::Kept && stream.stall.overflows > 0 {
             stream.deposit = Deposit::Spoiled;
         }
@@ -119,6 +119,14 @@ impl Streams {
         }
         self.drop_pages();
         self.unload_pages(id, false);
+    }
+
+    /// What is before this offset is no longer kept in case of a loss.
+    pub fn retain_only_from(&mut self, id: StreamId, offset: u64) {
+        if !self.streams[id].is_block() {
+            self.streams[id].needed_from = offset;
+            self.touch(id);
+        }
     }
 
     /// Lets go of all that names uploads, if this stream does. Some have expired, so a replay must make them again.

@@ -86,6 +86,8 @@ pub(super) struct Stream {
     pub retained: bool,
     /// The same, until it has proved to come fast. See [`super::fleeting`].
     pub is_retained_if_slow: bool,
+    /// No reader will go back before this offset.
+    pub needed_from: u64,
     /// When its producer last began, or was sent for.
     pub began_at: Option<Time>,
     /// Whether nothing could make it again. What is unread then stays in memory, since the spool is only a cache.
@@ -257,6 +259,7 @@ impl Stream {
             fixed: None,
             worked_since: None,
             is_retained_if_slow: false,
+            needed_from: 0,
             began_at: None,
             has_costly_readers: false,
             remaking: Remaking::Cheap,

@@ -228,7 +228,7 @@ pub(crate) enum ToDelegate {
     Hold,
     Proceed,
     /// The root's word on how far back the steps behind an endless source may still go.
-    Floors(Vec<Update>),
+    Floors(Box<crate::checkpoints::Floors>),
 }
 
 /// Whether an attempt at a scope has another beside it.

@@ -1,7 +1,7 @@
 //! A `live` command with `restart` goes on from exactly what is saved.
 
 use crate::story;
-use offshoot_sim::{Options, Tally, simulate};
+use offshoot_sim::{Hazard, Options, Tally, simulate};
 
 const CHANNEL: &str = r#"
     let camera = exec(["camera", "prelude=400", "differs_from=0", "same_length=1"], live: true, restart: true) on engine()
@@ -34,5 +34,40 @@ fn losses_that_are_far_apart_never_use_up_the_attempts() {
         run.finish();
         assert_eq!(run.starts("camera"), 4);
         assert_eq!(run.outcomes().len(), 1);
+    });
+}
+
+/// Its first `each` is read by one of other pieces, and by a reader that stops.
+#[test]
+fn old_items_are_retired_whatever_is_lost() {
+    let coded = r#"
+        let coded = camera | chunks(16)
+            | each(it => it.data | exec(["{out}/code{it.path}", "differs_from=0", "works_ms=150"])) on engine()
+        coded | chunks(61) | each(it => it.data | exec(["{out}/pack{it.path}", "differs_from=0"])) | append("packed")
+        coded | take(3) | write("head")"#;
+    let hazards = [Hazard::Kill, Hazard::RootCrash, Hazard::PowerLoss, Hazard::HandOff];
+    story(&format!("{CHANNEL}{coded}")).weathers(&hazards, 30);
+}
+
+const FED: &str = r#"
+    let made = exec(["maker", "prelude=9"], after: [exec(["slow", "works_ms=2000"])]) on engine()
+    made | exec(["server", "once=1"], live: true) on engine() | write("out")"#;
+
+#[test]
+fn a_live_command_leaves_the_last_place_to_the_step_that_feeds_it() {
+    story(FED).tell(|run| {
+        run.set_capacity(1);
+        run.until(|run| run.successes("server") == 1);
+        run.finish();
+    });
+}
+
+#[test]
+fn with_a_place_to_spare_it_starts_before_that_step() {
+    story(FED).tell(|run| {
+        run.set_capacity(2);
+        run.keep_running("slow");
+        run.until(|run| run.starts("server") == 1);
+        run.finish();
     });
 }

@@ -2,6 +2,7 @@
 
 mod build;
 mod hls;
+mod live;
 mod logs;
 mod manual;
 mod sharing;

@@ -98,3 +98,61 @@ fn a_live_command_that_outruns_its_readers_waits_for_them() {
     folder.start_body(body, "--spool 16MiB --lease 5s").succeeds();
     assert_eq!(folder.read("out").len(), 30_000_000);
 }
+
+const COPIED: &str = r#"let copied = input | chunks(500kB) | each(piece => piece.data | exec(["cat"]), width: 2)"#;
+
+#[test]
+fn the_result_of_an_each_can_be_cut_anew_for_another() {
+    let cuts =
+        ["lines() | batches(731) | each(batch => items(batch) | unlines()", "chunks(731kB) | each(it => it.data"];
+    for cut in cuts {
+        let folder = outlasts_the_spool(&format!("{COPIED}\ncopied | {cut} | exec([\"cat\"])) | append(\"all\")"));
+        assert_eq!(folder.read("all").len(), LINES * LINE_BYTES);
+    }
+}
+
+#[test]
+fn a_reader_of_an_each_that_has_finished_holds_nothing_back() {
+    let readers = "copied | append(\"all\")\n{ copied | lines() | first() | bytes() } on engine() | write(\"head\")";
+    let folder = outlasts_the_spool(&format!("{COPIED}\n{readers}"));
+    assert_eq!((folder.read("all").len(), folder.read("head").len()), (LINES * LINE_BYTES, LINE_BYTES - 1));
+}
+
+#[test]
+fn what_old_items_have_stored_is_removed_and_they_never_run_again() {
+    let folder = Folder::new();
+    let body = r#"{ stdin() | lines() | each(n => sh("tally item", once: true)) } on engine() | append("out")"#;
+    let (mut run, mut lines) = (folder.start_in("state", &format!("treatment main() {{ {body} }}"), ""), 0);
+    while lines < 30 || folder.files("state/data").len() > lines {
+        run.feed(b"line\n");
+        lines += 1;
+        run.until("the item is shown", |_| folder.has("out") && folder.text("out").lines().count() == lines);
+    }
+    let (state, _) = run.crash();
+    let mut run = folder.resume(&state, "");
+    run.take_input().write_all("line\n".repeat(lines + 1).as_bytes()).unwrap();
+    run.succeeds();
+    assert_eq!(folder.text("out"), String::from_iter((1..=lines + 1).map(|n| format!("{n}\n"))));
+}
+
+#[test]
+fn the_oldest_events_and_logs_make_room_for_the_newest() {
+    use std::os::unix::fs::MetadataExt;
+    let folder = Folder::new();
+    let program = r#"treatment main() {
+        stdin() | lines() | each(n => sh('''printf "%020000d\n" $N >&2; echo''', env: { N: n }), width: 4) | append("out")
+    }"#;
+    let numbers = |count: usize| String::from_iter((0..count).map(|n| format!("{n}\n")));
+    let mut run = folder.start_in("state", program, "--log-limit 1MiB -q");
+    run.feed(numbers(150).as_bytes());
+    run.until("those are shown", |events| events.acknowledged("out") == 150);
+    let mut run = folder.resume(&run.crash().0, "-q");
+    run.take_input().write_all(numbers(300).as_bytes()).unwrap();
+    run.succeeds();
+    let disk_bytes = |name: &str| folder.path(&format!("state/{name}")).metadata().unwrap().blocks() as usize * 512;
+    assert!(disk_bytes("commands.log") < 2 * MIB);
+    let events = folder.text("state/events.jsonl.1") + &folder.text("state/events.jsonl");
+    assert!(events.contains("[299]") && events.contains("run_finished") && !events.contains("[0]"));
+    let logs = folder.ask("logs state");
+    assert!(logs.contains("000299\n") && !logs.contains("000100\n"));
+}
