@@ -198,6 +198,7 @@ impl Engine {
         if is_unheard || is_fenced_off || is_shunned {
             return;
         }
+        let Some(body) = self.execution.hold_behind_instalments(from, body) else { return };
         if let Err(why) = self.validate(from, &body) {
             return self.refuse(from, why);
         }
@@ -228,6 +229,10 @@ impl Engine {
             Body::Lending(notes) => self.execution.streams_mut().on_notes(from, notes),
             Body::Chunks { portions, pieces } => self.execution.streams_mut().on_chunks(from, portions, pieces),
             Body::ToDelegate { attempt, order } => self.execution.on_order(from, attempt, order),
+            Body::NextInstalment => self.execution.send_instalment(from),
+            Body::Instalment(updates) => {
+                self.execution.on_instalment(updates).into_iter().for_each(|order| self.on_message(from, order));
+            }
             Body::ToOwner { attempt, news } => self.execution.on_delegate_news(from.id, attempt, news),
         }
     }
@@ -243,6 +248,8 @@ impl Engine {
             _ if from.id == self.me.id => Ok(()),
             Body::ToDelegate { attempt, order } => self.execution.validate_order(from, *attempt, order),
             Body::ToOwner { attempt, news } => self.execution.validate_delegate_news(from, *attempt, news),
+            Body::Instalment(updates) => self.execution.validate_instalment(from, updates),
+            Body::NextInstalment => Ok(()),
             Body::Lease(message) => self.execution.placement().validate_lease(from, message),
             Body::ToRoot(message) => self.coordinator().validate_engine_message(from, message),
             Body::Climbing { origin, message } => {

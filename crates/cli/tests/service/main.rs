@@ -7,6 +7,7 @@ mod by_id;
 mod database_faults;
 mod downloads;
 mod endings;
+mod endless;
 mod faults;
 mod groups;
 mod interruptions;

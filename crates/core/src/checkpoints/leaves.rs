@@ -94,7 +94,7 @@ pub(super) struct Leaves {
     len: usize,
     charge: Charge,
     bytes_max: u64,
-    archive: Archive,
+    pub archive: Archive,
 }
 
 impl Leaves {

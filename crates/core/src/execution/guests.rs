@@ -22,6 +22,7 @@ impl Execution {
 
     pub fn on_order(&mut self, owner: Peer, attempt: u64, order: ToDelegate) {
         match (order, self.placement.guest(owner.id, attempt).map(|guest| self.guests[guest])) {
+            (ToDelegate::Start(start), _) if start.instalments > 0 => self.await_instalments(owner, attempt, start),
             (ToDelegate::Start(start), _) => self.delegate(owner, attempt, *start),
             (ToDelegate::Input { port, source }, Some(id)) => {
                 self.streams.set_source(self.frames[id].streams[port as usize], source)

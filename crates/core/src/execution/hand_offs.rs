@@ -79,7 +79,10 @@ impl Execution {
         match event {
             Event::PoolDue(pool) => self.agenda.defer(Deferred::Pool(pool)),
             Event::Room { each } => self.wake(KeyData::from_ffi(each).into()),
-            Event::Gone(engine) => self.streams.on_gone(engine),
+            Event::Gone(engine) => {
+                self.instalments.forget(engine);
+                self.streams.on_gone(engine);
+            }
             Event::Dismissed { is_place_wanted } => self.streams.close(is_place_wanted),
             Event::Recalled => self.streams.recall(),
             Event::RemnantGone => {
@@ -134,16 +137,14 @@ impl Execution {
         let inputs = senders.iter().map(|&sender| self.new_offer(sender).unwrap_or_default()).collect();
         let suspects = senders.iter().map(|&sender| self.suspect(self.streams.stream_of(sender))).collect();
         let place = self.body_place(id);
-        let mut checkpoints = PackedUpdates::pack(|add| {
-            self.checkpoints.export(&place.path, |update| {
-                if update.path().len() > place.path.len() {
-                    add(update);
-                }
-            })
-        });
+        let delegate = self.placement.delegate_of(hand_off).expect("it is placed");
+        let (mut checkpoints, instalments) = self.pack_checkpoints(&place.path, delegate);
         // From a slow attempt's checkpoints a duplicate could succeed without the output that it is wanted for.
         let is_duplicate = is_understudy && !self.placement.is_doubted(self.placement.first_of(hand_off));
-        if is_duplicate && checkpoints.clone().all(|update| matches!(update, Update::Checkpoints { .. })) {
+        if is_duplicate
+            && instalments.is_empty()
+            && checkpoints.clone().all(|update| matches!(update, Update::Checkpoints { .. }))
+        {
             checkpoints = PackedUpdates::default();
         }
         let (plans, pooled) = (self.unsent_plans(hand_off, plan), self.placement.is_pooled(hand_off));
@@ -168,11 +169,13 @@ impl Execution {
             inputs,
             suspects,
             checkpoints,
+            instalments: instalments.len() as u32,
             pooled,
             failures,
             earlier_failures: self.failures_in(id).into_iter().collect(),
             tokens: self.tokens_in(id),
         };
+        self.owe_instalments(delegate, instalments);
         start.digest = start.compute_digest(attempt);
         self.placement.tell_delegate(hand_off, ToDelegate::Start(Box::new(start)));
     }

@@ -28,6 +28,7 @@ mod freezing;
 mod groups;
 mod guests;
 mod hand_offs;
+mod instalments;
 mod live;
 mod memory;
 mod named_pools;
@@ -194,6 +195,7 @@ pub(crate) struct Execution {
     stored_sources: BTreeSet<NodeId>,
     /// When the root last looked for items to retire.
     retired_at: Time,
+    instalments: instalments::Instalments,
 }
 
 impl Execution {
@@ -252,6 +254,7 @@ impl Execution {
             tokens: Tokens::default(),
             stored_sources: BTreeSet::new(),
             retired_at: Time::ZERO,
+            instalments: Default::default(),
         }
     }
 

@@ -56,6 +56,9 @@ pub(crate) enum Body {
         origin: Peer,
         message: ToRoot,
     },
+    /// More of the checkpoints of a [`Start`], and the request for them.
+    Instalment(PackedUpdates),
+    NextInstalment,
 }
 
 impl Body {
@@ -265,6 +268,8 @@ pub(crate) struct Start {
     /// For each input, the command to name if a replay of it differs.
     pub suspects: Vec<Option<String>>,
     pub checkpoints: PackedUpdates,
+    /// How many follow with more of those.
+    pub instalments: u32,
     /// Whether the delegate may be given more items afterwards.
     pub pooled: bool,
     /// If its one command is to be retried by its owner: how often it has failed.
@@ -283,7 +288,7 @@ pub(crate) struct Start {
 
 impl Start {
     pub fn compute_digest(&self, attempt: u64) -> u64 {
-        let part = (self.lane, self.role, self.is_held, &self.earlier_failures, &self.tokens);
+        let part = (self.lane, self.role, self.is_held, &self.earlier_failures, &self.tokens, self.instalments);
         digest_of(&(attempt, self.plan, &self.place, &self.args, &self.blocks, &self.shared, part))
     }
 }

@@ -7,14 +7,15 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PackedUpdates(Bytes);
 
-impl PackedUpdates {
-    /// Of the updates that `give` passes to its argument.
-    pub fn pack(give: impl FnOnce(&mut dyn FnMut(Update))) -> Self {
-        let mut bytes = Vec::new();
-        give(&mut |update| {
-            bytes = postcard::to_extend(&update, std::mem::take(&mut bytes)).expect("an update always encodes");
-        });
+impl From<Vec<u8>> for PackedUpdates {
+    fn from(bytes: Vec<u8>) -> Self {
         Self(bytes.into_boxed_slice().into())
+    }
+}
+
+impl PackedUpdates {
+    pub fn add(bytes: &mut Vec<u8>, update: &Update) {
+        *bytes = postcard::to_extend(update, std::mem::take(bytes)).expect("an update always encodes");
     }
 
     pub fn bytes(&self) -> &Bytes {

@@ -89,9 +89,12 @@ export async function call(path, signal, method = "GET", body) {
  * @template T @param {string} path @param {AbortSignal} signal @param {(line: T, bytes: number) => void} visit
  */
 export async function readLines(path, signal, visit) {
-  const reader = (await request(path, signal)).body?.getReader();
+  const response = await request(path, signal);
+  const reader = response.body?.getReader();
   const decoder = new TextDecoder();
-  let [text, bytes] = ["", 0];
+  // The first line also stands for those before it that the run has dropped.
+  const wanted = Number(new URLSearchParams(path.split("?")[1]).get("offset"));
+  let [text, bytes] = ["", Math.max(0, Number(response.headers.get("offshoot-first-offset")) - wanted)];
   for (let chunk; (chunk = (await reader?.read())?.value);) {
     while (chunk.length > 0 && !signal.aborted) {
       const piece = chunk.subarray(0, chunk.indexOf(NEWLINE) + 1 || chunk.length);

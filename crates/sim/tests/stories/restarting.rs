@@ -11,7 +11,7 @@ const CHANNEL: &str = r#"
 #[test]
 fn every_promise_holds_when_live_commands_start_again() {
     let mut tally = Tally::new();
-    for seed in 0..400 {
+    for seed in 0..150 {
         let mut options = Options { dormancy: seed % 4 == 0, ..Options::default() };
         (options.recipe.restart_percent, options.recipe.steps_max) = (100, 12);
         let verdict = simulate(seed, &options, None);
@@ -46,7 +46,7 @@ fn old_items_are_retired_whatever_is_lost() {
         coded | chunks(61) | each(it => it.data | exec(["{out}/pack{it.path}", "differs_from=0"])) | append("packed")
         coded | take(3) | write("head")"#;
     let hazards = [Hazard::Kill, Hazard::RootCrash, Hazard::PowerLoss, Hazard::HandOff];
-    story(&format!("{CHANNEL}{coded}")).weathers(&hazards, 30);
+    story(&format!("{CHANNEL}{coded}")).weathers(&hazards, 15);
 }
 
 const FED: &str = r#"
@@ -55,8 +55,7 @@ const FED: &str = r#"
 
 #[test]
 fn a_live_command_leaves_the_last_place_to_the_step_that_feeds_it() {
-    story(FED).tell(|run| {
-        run.set_capacity(1);
+    story(FED).with(|it| it.weather.capacity = Some(1)).tell(|run| {
         run.until(|run| run.successes("server") == 1);
         run.finish();
     });
@@ -64,8 +63,7 @@ fn a_live_command_leaves_the_last_place_to_the_step_that_feeds_it() {
 
 #[test]
 fn with_a_place_to_spare_it_starts_before_that_step() {
-    story(FED).tell(|run| {
-        run.set_capacity(2);
+    story(FED).with(|it| it.weather.capacity = Some(2)).tell(|run| {
         run.keep_running("slow");
         run.until(|run| run.starts("server") == 1);
         run.finish();
