@@ -3,7 +3,6 @@
 import os
 import re
 import signal
-import statistics
 import subprocess
 import time
 from collections.abc import Callable
@@ -15,7 +14,7 @@ from harness.cluster import Cluster, cluster
 from harness.failure import require
 from harness.object_store import BUCKET, Store, object_store
 from harness.rows import Figure, Row, Samples, limit
-from harness.run import Run, start
+from harness.run import Event, Run, start
 from harness.settings import REPOSITORY
 from harness.trial import Trial
 
@@ -45,15 +44,16 @@ class Viewer:
             time.sleep(0.03)
 
     def delay_after(self, fault: int) -> float:
-        usual = statistics.median(self.lags[number] for number in range(fault - 2, fault + 1))
+        usual = min(self.lags[number] for number in range(fault - 2, fault + 1))
         return max(self.lags[number] for number in range(fault + 1, fault + 5)) - usual
 
 
-def host_at_work(run: Run, step: str) -> str | None:
-    ended = {(event["name"], event["attempt"]) for event in run.events("command_finished")}
-    running = (it for it in run.events("command_started") if (it["name"], it["attempt"]) not in ended)
-    engines = {event["engine"] for event in running if step in event["name"].split("/")}
-    return next((engine["host"] for engine in run.engines() if engine["engine"] in engines), None)
+def starts_of(run: Run, step: str) -> list[Event]:
+    return [event for event in run.events("command_started") if step in event["name"].split("/")]
+
+
+def host_of(run: Run, command: Event) -> str:
+    return str(next(engine["host"] for engine in run.engines() if engine["engine"] == command["engine"]))
 
 
 def tree(pid: int) -> list[int]:
@@ -101,9 +101,14 @@ def lose_each(trial: Trial) -> Samples:
         player = launch(
             "ffmpeg", "-v", "error", "-xerror", *source, "-map", "0", "-vsync", "0", "-f", "framecrc", frames
         )
-        for segment, step in (ENCODER, "encode"), (INGEST, "ingest"):
-            viewer.until_listed(segment, is_going)
-            power_off(network, hosts, run.wait_for(f"`{step}` ran", lambda: host_at_work(run, step)))  # noqa: B023
+        viewer.until_listed(ENCODER, is_going)
+        earlier = len(starts_of(run, "encode"))
+        victim, *_ = run.wait_for("an encoder started", lambda: starts_of(run, "encode")[earlier:])
+        power_off(network, hosts, host_of(run, victim))
+        viewer.until_listed(INGEST, is_going)
+        ends = [event["outcome"] for event in run.events("command_finished") if event["engine"] == victim["engine"]]
+        require(ends[-1] != "succeeded", "the encoder's machine was lost with no work on it")
+        power_off(network, hosts, host_of(run, starts_of(run, "ingest")[-1]))
         viewer.until_listed(ROOT, is_going)
         run.kill_root()
         resumed = launch(trial.binary, "resume", run.state, "-q")
