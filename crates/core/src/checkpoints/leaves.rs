@@ -94,7 +94,7 @@ pub(super) struct Leaves {
     len: usize,
     charge: Charge,
     bytes_max: u64,
-    pub archive: Archive,
+    archive: Archive,
 }
 
 impl Leaves {

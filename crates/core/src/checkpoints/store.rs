@@ -63,10 +63,6 @@ impl CheckpointStore {
         Self { entries, spared_below: BTreeMap::new(), gap: None.into(), account, archive }
     }
 
-    pub fn put_on_disk(&self, bytes: Vec<u8>) -> Record {
-        (self.entries.borrow().archive)(bytes)
-    }
-
     /// What it has in memory.
     pub fn account(&self) -> Account {
         self.account.clone()

@@ -460,6 +460,7 @@ impl Execution {
             if members.iter().any(|&member| self.nodes[member].step().contents.has(Contents::LIVE)) {
                 let cut = self.flatten(frame, &plan.groups[group], &self.frames[frame].groups[group].accepted, false);
                 self.trim_tapes(&cut);
+                members.iter().for_each(|&member| self.release_saved_output(member, &cut));
             }
             kept.iter().for_each(|&(wire, end)| self.settle(frame, wire, end));
         } else {

@@ -37,9 +37,10 @@ impl Execution {
         let is_split = self.placement.is_child(delegate);
         let bytes_max = if is_split { INSTALMENT_BYTES_MAX.min(self.limits.work_bytes) as usize } else { usize::MAX };
         let (mut first, mut later, mut bytes) = (None, Vec::new(), Vec::new());
+        let archive = self.checkpoints.archive();
         let mut end_part = |bytes: Vec<u8>| match first {
             None => first = Some(PackedUpdates::from(bytes)),
-            Some(_) => later.push(self.checkpoints.put_on_disk(bytes)),
+            Some(_) => later.push(archive(bytes)),
         };
         self.checkpoints.export(path, |update: Update| {
             if update.path().len() > path.len() {

@@ -7,7 +7,7 @@
 
 use super::recovery::Going;
 use super::{NodeId, State};
-use crate::checkpoints::{Checkpoint, Pos};
+use crate::checkpoints::{Checkpoint, Cut, Pos};
 use crate::execution::Execution;
 use crate::plan::Contents;
 use crate::streams::StreamId;
@@ -38,6 +38,15 @@ impl Execution {
         let steps = node.plan.steps.iter().zip(self.frames[frame].nodes.clone());
         let followers = Vec::from_iter(steps.filter(|(step, _)| step.after == Some(node.index as u32)).map(|it| it.1));
         followers.into_iter().for_each(|follower| self.wake(follower));
+    }
+
+    /// The root has accepted this cut, so nothing asks a live command in it for earlier output.
+    pub(super) fn release_saved_output(&mut self, id: NodeId, cut: &Cut) {
+        let (node, path) = (&self.nodes[id], self.node_path(id));
+        let is_command = self.is_live(id) && matches!(node.state, State::Command(_));
+        for (_, saved) in cut.iter().filter(|(of, _)| is_command && *of == path) {
+            node.outs.iter().zip(&saved.outs).for_each(|(&out, pos)| self.streams.retain_only_from(out, pos.offset));
+        }
     }
 
     /// What the attempt that starts now follows.

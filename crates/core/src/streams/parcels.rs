@@ -95,6 +95,7 @@ impl Streams {
         let name = ChunkName { engine: self.outbox.me.id, log, offset: from.offset };
         let reference = self.shelf.shelve_parcel(name, Span::between(from, end), &bytes, stream.shared)?;
         stream.buffer.replace(from, end, reference.clone());
+        self.note_chunk(id, name);
         self.account(id);
         Some((Part::Far(reference), end))
     }

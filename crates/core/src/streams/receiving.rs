@@ -263,6 +263,7 @@ impl Streams {
                 self.produce(id, pieces.by_ref().take((after - std::mem::replace(&mut taken, after)) as usize));
                 let (part, start) = (Part::Far(self.shelf.refer(loan.name, loan.shared)), self.streams[id].head);
                 self.forward(id, start, [(part, loan.extent().end_from(start))]);
+                self.note_chunk(id, loan.name);
                 // Its chunks may be on many engines, which can all send at once, and a line mustn't wait for a reader.
                 self.streams[id].eager |= loan.shared;
             }

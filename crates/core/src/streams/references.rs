@@ -86,6 +86,7 @@ impl Streams {
         let name = ChunkName { engine: self.outbox.me.id, log, offset: start.offset };
         let reference = self.shelf.shelve(name, Span::between(start, end), bytes, stream.shared);
         stream.buffer.replace(start, end, reference.clone());
+        self.note_chunk(id, name);
         self.account(id);
         reference
     }
@@ -166,7 +167,14 @@ impl Streams {
         self.shelf.has_work()
     }
 
+    pub(super) fn note_chunk(&mut self, id: StreamId, name: ChunkName) {
+        if self.streams[id].is_endless {
+            self.shelf.let_expire(name);
+        }
+    }
+
     pub fn serve_shelf(&mut self) {
+        self.shelf.drop_expired();
         while (self.shelf.has_excess_cache() || self.spooled_bytes() > self.spool_quota() / 2)
             && self.shelf.evict(false)
         {}

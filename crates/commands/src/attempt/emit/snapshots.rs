@@ -11,7 +11,7 @@ use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 
 /// From this many declared files on, those that the command has removed are forgotten. Each takes about 60 bytes.
-const REMEMBERED_MIN: usize = 100_000;
+const REMEMBERED_MIN: usize = 10_000;
 
 /// A file's time of change says nothing, since each new link moves it.
 #[derive(Clone, Copy, PartialEq)]

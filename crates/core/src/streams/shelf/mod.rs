@@ -8,6 +8,7 @@
 
 mod borrowers;
 mod detours;
+mod expiry;
 mod fetching;
 mod lines;
 mod loans;

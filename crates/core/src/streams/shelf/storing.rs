@@ -58,6 +58,7 @@ pub(super) struct Storage {
     dropped: Vec<u64>,
     /// Whether this engine is in a pool, whose next items may want what earlier ones have read.
     expects_items: bool,
+    pub expiry: super::expiry::Expiry,
 }
 
 impl Rank {
@@ -178,7 +179,7 @@ impl Shelf {
     }
 
     /// It may have been wanted again since it was last ranked.
-    fn lose_unless_wanted(&mut self, name: ChunkName) {
+    pub(super) fn lose_unless_wanted(&mut self, name: ChunkName) {
         let rank = self.entries[&name].rank;
         self.rank(name);
         if self.entries[&name].rank == rank {

@@ -6,8 +6,8 @@
 
 use super::summary::{self, Covered};
 use crate::root::logs::{LOG_MAGIC, leave_out_start, whole_records_bytes};
-use offshoot_run::folder::{ATTEMPTS, EVENTS, LOG};
 use crate::root::rolling;
+use offshoot_run::folder::{ATTEMPTS, EVENTS, LOG};
 use offshoot_s3::{Task, wait};
 use offshoot_storage::series::{Assurance, Author, Segment, Series, SeriesIndex, report_url};
 use serde::{Deserialize, Serialize};

@@ -66,7 +66,8 @@ async fn extend(state: &str) -> Result<()> {
         let skipped = *offset - index.start;
         Result::<_>::Ok((index.end, series.reader(index, skipped)))
     };
-    let (mut events, mut log) = try_join(open(Report::Events, &mut covered.events), open(Report::Log, &mut covered.log)).await?;
+    let (mut events, mut log) =
+        try_join(open(Report::Events, &mut covered.events), open(Report::Log, &mut covered.log)).await?;
     while covered.events < events.0 || covered.log < log.0 {
         let (lines, records) =
             try_join(read(&mut events, &mut covered.events), read(&mut log, &mut covered.log)).await?;

@@ -111,7 +111,9 @@ impl Series {
     pub async fn keep_last(&self, bytes: u64) -> Result<()> {
         let index = self.index().await?;
         let mut starts = index.pieces.iter().map(|piece| piece.start);
-        let Some(start) = starts.rfind(|&start| start > index.start && index.end - start >= bytes) else { return Ok(()) };
+        let Some(start) = starts.rfind(|&start| start > index.start && index.end - start >= bytes) else {
+            return Ok(());
+        };
         self.start_afresh(start).await?;
         let is_before = |object: &Object| {
             let digits = object.key().rsplit('/').next().and_then(|name| name.split('.').next());
