@@ -117,5 +117,3 @@ with 2 GiB, where they hold up to 1.3 GiB.
 - The index of small pages that a reader has yet to pass, which can't be dropped.
 - The index of leaves on disk, by one path for each few dozen checkpoints.
 - The paths of `once` commands that have started.
-- The order that starts a hand-off again holds all its checkpoints, encoded. So an `each` with very many saved items on an engine
-  that is lost can take its parent past the limit for a moment.
