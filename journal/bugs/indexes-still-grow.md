@@ -8,7 +8,7 @@ Found by a model, by reading. See "What still grows" in [memory](../memory.md).
 `--memory`, and each checkpoint lists the stamps of all its step's earlier output.
 
 **Mended.** The order that starts a lost `each` again held all its checkpoints, about 12 MiB for each 20,000 saved items. They now follow it in
-instalments (`execution/instalments.rs`), and `checks/cases/indexes-still-grow` passes. Behind an endless source, the checkpoints and claims of
+instalments (`execution/instalments.rs`), and `checks/soak/lost-each.sh` passes. Behind an endless source, the checkpoints and claims of
 [retired items](../trimming.md#retiring-items) go.
 
 **Left.** Other runs retire nothing, since their sources can be read again from any point. Old stamps can't be dropped by one engine alone:

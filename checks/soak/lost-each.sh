@@ -1,6 +1,6 @@
 #!/bin/bash
-# The order that starts a lost `each` again holds the checkpoints of all its saved items, and takes the root past `--memory`.
-. "$(dirname "$0")/../lib.sh"
+# Losing an `each` with 60,000 saved items keeps its parent within `--memory`. It takes minutes, and needs $OFFSHOOT.
+. "$(dirname "$0")/../cases/lib.sh"
 cat > p.flow <<P
 treatment main(count: Int) {
     let sizes = range(count) | each(n => {
