@@ -33,7 +33,7 @@ its environment. The claim is still a commit, so that what the attempt is told i
 | Start again after a failure too | A wrong URL would loop for ever. A script can loop by itself, and knows where it is. |
 
 `--attempts` would have ended a channel at its fifth loss in a month. Resetting it on progress would let a command that prints a line
-and kills its engine loop, so it is reset by ten minutes without a loss.
+and kills its engine loop, so it is reset by ten minutes of progress without a loss.
 
 In the simulator each attempt prints other bytes, and the oracle takes each byte from the last attempt that was told of an earlier
 offset. So output of a lost attempt that gets through, or a wrong count, shows as wrong bytes.

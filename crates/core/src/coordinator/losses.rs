@@ -62,7 +62,7 @@ impl Coordinator {
             self.refund(engine);
         }
         for (subgraph, path) in subgraphs {
-            let Count { engines, lapses } = self.losses.counts[&without_keys(&path)];
+            let Count { engines, lapses, .. } = self.losses.counts[&without_keys(&path)];
             if engines - lapses + lapses / LAPSES_A_LOSS >= self.settings.attempts {
                 let message =
                     format!("it lost {engines} engines, which is all that --attempts allows; the last: {reason}");

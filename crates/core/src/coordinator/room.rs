@@ -52,7 +52,7 @@ impl Coordinator {
 
     /// An engine has come for a want that no engine has.
     pub(super) fn note_if_probe(&mut self, want: u64) {
-        for (&engine, member) in &mut self.members {
+        for (&engine, member) in self.members.iter_mut() {
             if self.wants.get(&(engine, PROBE)) == Some(&want) {
                 self.wants.remove(&(engine, PROBE));
                 member.has_had_room_beside = true;
