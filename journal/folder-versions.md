@@ -48,6 +48,20 @@ source would need a way to adopt what the command has changed, and a tree for ea
 The program's text would be the same for two projects that use one template, and would change with each edit. An absolute path differs
 between CI's checkouts. So the default is the Git origin and the path in the repository, and the log names it when nothing is found.
 
+## Measured
+
+`python3 bench later-builds` builds ripgrep 15.1.0 with one line changed, after a branch that added a file, in turn with a kept checkout.
+These are medians of three pairs, with `--jobs 4`, from a debug build on a machine with two to four runnable threads for each core, so they are rough.
+
+| Cargo's profile | From nothing | A later run | A kept checkout | Ratio, and the worst | Target of 1.1 |
+|---|---:|---:|---:|---:|---|
+| `release` | 41.8 s | 17.8 s | 16.4 s | 1.07, 1.08 | Met |
+| `dev` | 25.7 s | 2.46 s | 1.90 s | 1.26, 1.60 | Missed |
+
+The whole run adds about 0.6 s to a `dev` build, where the target allows 0.2 s. How that divides between the start, the restoring and the save wasn't measured.
+
+With 40,000 files of 2 kB, of which one changes, a save sends 0.5 MB, against 2.4 to 3.3 MB with 0.2.0. Each run takes about 0.9 s of processor time with either.
+
 ## Not done
 
 Engines don't fetch these blobs from each other, since two seldom run one step at once. A run that overlaps another on its machine
