@@ -3,6 +3,11 @@
 use crate::fleets::orchestrator;
 use crate::registry::{Layer, PASSWORD};
 use crate::site::*;
+use std::io::{self, Read};
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread::spawn;
 
 /// Each host has room for one engine, and stores of its own.
 struct Fleet {
@@ -83,4 +88,44 @@ fn a_host_with_no_login_gets_no_private_layer_from_another() {
     fleet.add_host();
     assert!(run.ends_with(1).contains("refused access"));
     assert_eq!(fleet.site.shell("find host1 -name busybox -o -name content 2>&- || :"), "");
+}
+
+/// Gives the address of a relay, and whether it has stalled. The first answer to pass 1.25 MiB goes no further.
+fn stall_once(registry: String) -> (String, Arc<AtomicBool>) {
+    let (listener, has_stalled) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<AtomicBool>::default());
+    let given = (listener.local_addr().unwrap().to_string(), has_stalled.clone());
+    spawn(move || {
+        for client in listener.incoming().flatten().map(Arc::new) {
+            let (server, has_stalled) = (Arc::new(TcpStream::connect(&registry)?), has_stalled.clone());
+            let (from, to) = (client.clone(), server.clone());
+            spawn(move || io::copy(&mut &*from, &mut &*to));
+            spawn(move || {
+                let is_long = io::copy(&mut (&*server).take(5 << 18), &mut &*client)? == 5 << 18;
+                if is_long && !has_stalled.swap(true, SeqCst) { Ok(0) } else { io::copy(&mut &*server, &mut &*client) }
+            });
+        }
+        io::Result::Ok(())
+    });
+    given
+}
+
+#[test]
+#[ignore = "needs root, docker-registry and a static busybox"]
+fn a_follower_finishes_a_layer_whose_puller_is_killed() {
+    let mut fleet = Fleet::new(Site::new(ROOT));
+    let has_stalled;
+    (fleet.site.registry.address, has_stalled) = stall_once(fleet.site.registry.address.clone());
+    fleet.add_host();
+    let _run = fleet.start(2);
+    wait_for(|| has_stalled.load(SeqCst).then_some(()));
+    fleet.add_host();
+    let for_engines = |host: usize, script: &str| {
+        let engines = format!("$(cat /proc/{}/task/*/children 2>&-)", fleet.hosts[host].id());
+        fleet.site.shell(&format!("for it in {engines}; do {script} 2>&- || :; done"))
+    };
+    let has_part = || for_engines(1, "stat -Lc %s /proc/$it/fd/*").lines().any(|size| size == "1048576");
+    wait_for(|| (has_part() || !for_engines(1, "find host1/scratch -name started").is_empty()).then_some(()));
+    for_engines(0, "kill -KILL $it");
+    fleet.await_commands(2);
+    println!("{} ranges", fleet.site.registry.server.log().matches("\" 206 ").count());
 }
