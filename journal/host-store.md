@@ -71,7 +71,7 @@ engine begin its 22. These changes were made together, and only their threads' p
 
 ## Results
 
-Times are from a debug build on a machine with two to three runnable threads for each core, so they are rough.
+The first version's times are from a debug build on a machine with two to three runnable threads for each core, so they are rough.
 
 | Case | Result | Target |
 |---|---|---|
@@ -79,7 +79,14 @@ Times are from a debug build on a machine with two to three runnable threads for
 | 30,000 files and the tools, later runs, over rsync's time, before the walk had its own thread | 0.54 as `files`, 0.63 as `shared` | 0.5: missed |
 | 200,000 files, a later run's first command | 7 to 9 s. One thread walks and one keeps the journal's lists, at about 10 and 15 µs a file | 3 s for 500,000: missed |
 | A first run: 40 MB to four hosts at 100 Mbit/s | 6.0 s, and 5.9 s with 0.2.0 | 5% dearer: met |
-| A first run: `python3 bench job-release` | 1.27 to 1.45 times its floor, and 1.08 to 1.19 with streams. The cause is unknown | 5% dearer: missed |
+| A first run: `python3 bench job-release` | 1.27 to 1.45 times its floor, and 1.08 to 1.19 with streams | 5% dearer: missed |
+
+These came after the changes above, with release builds on 32 cores.
+
+| Case | Result | Target |
+|---|---|---|
+| 60,000 files and the tools, three later runs in turn with rsync | 0.71 to 0.86 s as `files`, 0.89 to 0.91 s as `shared`, and rsync 3.2 to 3.7 s | Half: met |
+| A first run: `python3 bench job-release`, over its floor | 1.17, 1.19 and 1.22, each beside another benchmark. 0.2.0, alone: 1.14, 1.19 and 1.15 | 5% dearer: met, at 3.5% |
 
 ## Not built
 
