@@ -77,10 +77,29 @@ would take a lost file for one that a reader had removed.
 The same for the files of many `write` calls gained nothing, and was taken out again. Commit 1c0d28b8 has it. 10,000 calls took
 4.56 s (4.62) without and 4.43 (4.85) with it.
 
+A later profile still had over half of the round trip in the commit. Two changes were made together. A thread remembers the last
+folder that it prepared a file for. And a plain file whose name is free takes only its mark and a rename that refuses to replace, in
+turn: the looks before and after are shared among threads. That is 2 system calls in turn, where there were 7.
+
+| There and back, without link-time optimisation | Before | After | `tar` |
+|---|---:|---:|---:|
+| 30,000 files in memory | 2.48 (2.60) | 1.98 (2.02) | 1.27 |
+| 10,000 on ext4 | 1.56 (1.58) | 1.49 (1.50) | 0.85 |
+
+The gain on disk is within the noise. A file still costs 186 µs of CPU against `tar`'s 59, in phases that can't overlap: the source
+is hashed, sent and laid out, the result is staged by one thread, and then it is prepared and renamed. Not built: staging a tree
+in its own shape, so that a new folder takes one rename.
+
+The files of many `write` calls are now shared among threads after all. A commit has about 25 of them, and a share had at least 32,
+which may be why the first try gained nothing. With shares of 8, 7,000 calls take 2.81 s (2.83) against 2.94 (2.98), for 30% more CPU.
+70,000 took 42 s against 48, in one run each. Each call still has an `fsync` of its own, and nearly a new thread for it. Starting
+its writeback early showed no gain in a small script, on a busy disk.
+
 ## Small objects
 
 150 objects took 18 s to write to a store 50 ms away, and the guess was that they went one at a time. The requests' times showed 32 at
-once, after a first part that took 13 s. A new SeaweedFS takes that long over its first object of some size, also from `curl`.
+once, after a first part that took 13 s. A new SeaweedFS takes that long over its first object of some size, also from `curl`. Its
+master waits 15 s from its start for volume servers. Once that is over, the 150 objects take 3.2 s.
 
 There was a real case beside it. A sink waited for the store after each file if less than a chunk of its input was unread, which is
 always so for locators. It now goes on while a later file or item is whole. 150 results of a pool took 9.1 s against 15.5, in one run
@@ -88,10 +107,26 @@ each of debug builds on a busy machine. An object still takes 7 requests, or up 
 
 ## One object from many engines
 
-Its bytes still [cross the root](unfinished-uploads.md#joined-objects). These designs were worked through, and none was built.
+Its bytes [crossed the root](unfinished-uploads.md#joined-objects), so `one-object-4` took 38.6 s where 0.2.0 took 7.2. Only the last of these designs was built.
 
 | Design | What stands against it |
 |---|---|
 | Hidden objects under a customer's key, copied in as parts | It needs HTTPS, such keys, copies of parts and unequal parts |
 | Each item learns its offset from the root, uploads its whole parts, and sends only the ends | Its result is perishable and never settled, so a root's death repeats every encode. An item that comes again with another length voids all after it |
 | The sink looks ahead at references, and has their holders upload the parts that lie within one | The best: recovery is unchanged. It needs a window over many items, and a new exchange on the shelf |
+| Unfinished uploads at hidden keys, which the sink completes, copies and removes once its input has ended | The store writes each byte twice, and the copies overlap with nothing. A piece can be read for a moment, but only when the whole is approved |
+
+It takes 7.94 s (8.22 the worse of two), and the root's link carries 0.001 of the payload. The floor is 5 s.
+
+Taken alone, it would have made every joined result perishable, so that a root's death repeated an hour's encodes. So only a result
+that gives 5 MiB within 3 s goes this way, and few of those would be settled anyway. The root journals each step's first choice, since a
+replay must give the same bytes. The core tells a locator from a result that can be settled by its fixed length.
+
+Parts of one size would mean reading and sending again one part for each piece. Instead the root allows pieces only on stores that are known to take unequal ones.
+
+## From S3 and back
+
+This wasn't changed. 512 MB take 0.82 s (1.27) against Dask's 0.48. The engines use 8.9 CPU-s/GB against 2.9, and the store 18.6
+against 12.6. The peers make one `GET` and one `PUT` for each object, eight at once. We pass four at once through `cat`, in about 25
+ranges and 6 signed parts each. On a busy machine, SeaweedFS took 0.45 CPU-s to serve 128 MB in ranges and 0.22 whole, and the same for
+parts as for whole puts. Ranges of 4 MiB left 0.38. One long `GET` would suit this store, but not a distant one, where a connection is slow.

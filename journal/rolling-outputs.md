@@ -28,6 +28,9 @@ and an object takes two requests. The price is that the bytes cross the root, an
 
 What the ledger did is done by a label or a stamp on each file, with its index in the stream.
 
+A million segments of 100 bytes, with a playlist and `retain: 12`, on a local disk and with `--memory 64MiB`, peaked at 34 MB and left a
+journal of 2.1 MB and a ledger under 4 KB. A tenth as many gave 31 MB and 1.7 MB.
+
 ## Never going back
 
 | Guard | What it misses |
