@@ -7,18 +7,20 @@ import gzip
 import os
 import random
 import shutil
-import subprocess
+from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
 from harness import checks, inputs
-from harness.capped_job import OBJECTS_IN, Job, link_seconds, rough_row, row
+from harness.capped_job import OBJECTS_IN, Job, rough_row, row
 from harness.parallel import parallel
 from harness.run import Run, timed
 from harness.settings import MB
-from harness.trial import Trial
+from harness.trial import Trial, temporary_folder
 
-TARGET = 1.15
+TARGET = 1.10
+FAST_MBIT = 10_000
 QUICK_DIVISOR = 8
 
 CUT = (
@@ -28,6 +30,7 @@ CUT = (
 ENCODE = "ffmpeg -v error -threads 1 -i - -s 426x240 -c:v libx264 -preset ultrafast -threads 1 -f mpegts -"
 ENCRYPT = f"openssl enc -aes-128-ctr -K {'5' * 32} -iv {'0' * 32}"
 PACK = f'{ENCRYPT} -in "$1" -out "$1.pak"'
+TRY = 'tar xzf "$1.tar.gz"; out/check out/check >&2; sha256sum "$1.tar.gz"'
 SUM = """awk '{ n[$1] += $2; b[$1] += $3 } END { for (r in n) printf "%s %.0f %.0f\\n", r, n[r], b[r] }'"""
 MIRROR = """import json, pathlib, sys
 for request in map(json.loads, sys.stdin):
@@ -97,25 +100,24 @@ def same_files(expected: Path, run: Run) -> None:
     checks.check_same_files(expected, run.out)
 
 
-def encode(expected: Path, segment: Path) -> None:
-    with segment.open("rb") as plain, (expected / segment.name).open("wb") as encoded:
-        subprocess.run(["sh", "-c", ENCODE], stdin=plain, stdout=encoded, check=True)
-
-
 def video(trial: Trial) -> Job:
-    """The film leaves the root, and a segment leaves the cutter only when it is whole. Grain makes them uneven."""
+    """The film leaves the root, and a segment leaves the cutter only when it is whole. Grain makes them uneven.
+
+    On fast links, the first segment is cut and then the workers share the encoding evenly.
+    """
     source, expected = folders(trial)
     film, workers = trial.fast / "film.ts", 6
     grain = f"noise=alls=12:allf=t:all_seed={random.getrandbits(30)}:enable='lt(mod(t,13),7)'"
     picture = ["-f", "lavfi", "-i", f"testsrc2=size=640x360:rate=30:duration={trial.scaled(80, 10)}", "-vf", grain]
     timed(trial, "ffmpeg", "-v", "error", *picture, "-c:v", "libx264", "-preset", "ultrafast", "-g", "30", film)
     shell(trial, source, f'{CUT} < "$1"', film)
-    parallel(partial(encode, expected), list(source.iterdir()))
+    segments = sorted(source.iterdir())
+    encoding = sum(best_seconds(trial, expected, f'{ENCODE} < "$1" > "$2"', it, it.name) for it in segments)
+    with temporary_folder(trial.fast) as spare:
+        first = best_seconds(trial, spare, f'{CUT} < "$1"', segments[0])
     given, size = {"source": film, "cut": CUT, "encode": ENCODE, "workers": workers}, size_of(film)
-    path = size + max(map(size_of, source.iterdir()))
-    return Job(
-        "job_video", given, partial(same_files, expected), 50, workers, payload=size, least=size, path_bytes=path
-    )
+    return Job("job_video", given, partial(same_files, expected), 50, workers, payload=size, least=size,
+               path_bytes=size + max(map(size_of, segments)), other_paths=[(0, first + encoding / workers)])  # fmt: skip
 
 
 def make_checkout(trial: Trial, folder: Path) -> None:
@@ -151,33 +153,43 @@ def build(trial: Trial) -> Job:
 
 
 def release(trial: Trial) -> Job:
-    """The checkout leaves the root. From when any package is made, it and all that take longer have yet to come back."""
+    """The checkout leaves the root. From when any package is made, it and all that take longer have yet to come back.
+
+    It has also yet to reach the engine that tries it, and to be tried.
+    """
     source, expected = folders(trial)
     make_checkout(trial, source)
     work = shutil.copytree(source, trial.fast / "work")
     making = [best_seconds(trial, work, 'sh package.sh "$1"', name) for name in EDITIONS]
+    trying = [best_seconds(trial, work, TRY, name) for name in EDITIONS]
     packages = [shutil.move(work / f"{name}.tar.gz", expected) for name in EDITIONS]
     sums = (f"{checks.file_sha256(Path(path))}  {Path(path).name}\n" for path in packages)
     (expected / "SHA256SUMS").write_text("".join(sums))
     there, back = compressed_size(trial, source), size_of(expected)
     made = [(seconds, size_of(Path(path))) for seconds, path in zip(making, packages, strict=True)]
-    paths = [(seconds, sum(size for later, size in made if later >= seconds)) for seconds in making]
-    wait, rest = max(paths, key=lambda path: path[0] + link_seconds(path[1], 100))
+    paths = [(there + sum(size for later, size in made if later >= seconds), seconds) for seconds in making]
+    paths += [(there + size, seconds + more) for (seconds, size), more in zip(made, trying, strict=True)]
     given, check = {"source": source, "editions": ",".join(EDITIONS)}, partial(same_files, expected)
     return Job("job_release", given, check, 100, 2 * len(EDITIONS), payload=there + back, least=max(there, back),
-               path_bytes=there + rest, path_seconds=wait)  # fmt: skip
+               other_paths=paths)  # fmt: skip
 
 
 def assets(trial: Trial) -> Job:
-    """One asset is a third of all. Each of the others leaves the root before it has, or comes back after it starts to."""
+    """One asset is a third of all. Each of the others leaves the root before it has, or comes back after it starts to.
+
+    On fast links, that one goes out, is packed and comes back.
+    """
     source, expected = folders(trial)
     total, width = trial.scaled(240 * MB, 240 * MB // QUICK_DIVISOR), trial.scaled(16, 4)
     sizes = [total // 3, *uneven(total // 3 * 2, trial.scaled(59, 7))]
-    for number, size in enumerate(random.sample(sizes, len(sizes))):
-        shell(trial, source, PACK, inputs.random_file(source / f"{number:02}.bin", size).name)
+    paths = [
+        (2 * size, shell(trial, source, PACK, inputs.random_file(source / f"{number:02}.bin", size).name)[0])
+        for number, size in enumerate(random.sample(sizes, len(sizes)))
+    ]
     shell(trial, source, 'mv *.pak "$1"', expected)
     given, check = {"source": source, "pack": PACK, "width": width}, partial(same_files, expected)
-    return Job("job_assets", given, check, 200, width, payload=total, least=total, path_bytes=total + sizes[0])
+    return Job("job_assets", given, check, 200, width, payload=total, least=total, path_bytes=total + sizes[0],
+               other_paths=paths)  # fmt: skip
 
 
 def photos(trial: Trial) -> Job:
@@ -201,18 +213,24 @@ def write_log(folder: Path, numbered_size: tuple[int, int]) -> None:
 
 
 def logs(trial: Trial) -> Job:
-    """The workers' links share the logs evenly, unless one log is more than a share."""
+    """The workers' links share the logs evenly, unless one log is more than a share. So do their processors."""
     source, _ = folders(trial)
     workers, sizes = 4, uneven(trial.scaled(150 * MB, 150 * MB // QUICK_DIVISOR), 48)
     parallel(partial(write_log, source), enumerate(sizes))
     answer, total = shell(trial, source, f"gzip -dc *.gz | {SUM} | LC_ALL=C sort")[1], size_of(source)
     least = max(total / workers, *map(size_of, source.iterdir()))
+    work = sum(best_seconds(trial, source, f'gzip -dc < "$1" | {SUM}', log) for log in source.iterdir()) / workers
     given = {"source": OBJECTS_IN, "sum": SUM, "workers": workers}
 
     def check(run: Run) -> None:
         checks.check_bytes(run.out, answer)
 
-    return Job("job_logs", given, check, 25, workers, payload=total, least=least, objects=source)
+    return Job("job_logs", given, check, 25, workers, payload=total, least=least, other_paths=[(0, work)],
+               objects=source)  # fmt: skip
+
+
+def on_fast_links(job: Callable[[Trial], Job], trial: Trial) -> Job:
+    return replace(job(trial), mbit=FAST_MBIT)
 
 
 JOBS = [
@@ -223,5 +241,8 @@ JOBS = [
     ("job-photos", "1,500 files of 150 KB go to a pool of 4 workers and come back, at 300 Mbit/s", photos),
     ("job-logs", "48 gzipped logs in a store are summed up on a pool of 4, at 25 Mbit/s", logs),
 ]
+FAST_JOBS = [(name, partial(on_fast_links, job)) for name, _, job in JOBS]
 ROWS = [row(name, about, job, TARGET, spares_root=job is logs) for name, about, job in JOBS]
+ROWS += [row(f"{name}-fast", f"`{name}` at 10 Gbit/s", job, TARGET) for name, job in FAST_JOBS]
 ROUGH_ROWS = [rough_row(name, job) for name, _, job in JOBS]
+ROUGH_ROWS += [rough_row(f"{name}-fast", job) for name, job in FAST_JOBS]

@@ -3,7 +3,7 @@
 import os
 import random
 import signal
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, replace
 from functools import partial
@@ -39,6 +39,8 @@ class Job:
     """The bytes that must cross links one after another, where that is more than `least`."""
     path_seconds: float = 0
     """The work on that path, during which none of those bytes can move."""
+    other_paths: Sequence[tuple[float, float]] = ()
+    """The bytes and seconds of more paths, which may be the longest on faster links."""
     root_capped: bool = True
     round_trip: float = 0
     """In seconds, between the root and the hosts."""
@@ -47,7 +49,8 @@ class Job:
 
     @property
     def floor(self) -> float:
-        return link_seconds(max(self.least, self.path_bytes), self.mbit) + self.path_seconds
+        paths = [(max(self.least, self.path_bytes), self.path_seconds), *self.other_paths]
+        return max(link_seconds(count, self.mbit) + seconds for count, seconds in paths)
 
 
 def link_seconds(count: float, mbit: int) -> float:
