@@ -1,7 +1,8 @@
 //! The plain text of a connection: frames of a one-byte tag and a little-endian `u64`. A message's frame gives its
 //! length, and its bytes follow. A message may come as several fragments, each numbered and acknowledged like a message.
+//! The upper half of the first one's value is the length of the others, so that the receiver can make room for all.
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 
 use crate::MESSAGE_BYTES_MAX;
 
@@ -62,7 +63,7 @@ impl Signal {
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Frame {
-    Message(Portion, Bytes),
+    Message(Portion, BytesMut),
     Signal(Signal),
 }
 
@@ -73,8 +74,8 @@ pub enum Piece {
 }
 
 impl Piece {
-    pub fn message_header(portion: Portion, bytes: usize) -> Piece {
-        Piece::header(portion as u8, bytes as u64)
+    pub fn message_header(portion: Portion, bytes: usize, later_bytes: usize) -> Piece {
+        Piece::header(portion as u8, bytes as u64 | (later_bytes as u64) << u32::BITS)
     }
 
     fn header(tag: u8, value: u64) -> Piece {
@@ -118,7 +119,8 @@ pub struct Decoder {
     header: [u8; HEADER_BYTES],
     header_filled: usize,
     portion: Portion,
-    body: Vec<u8>,
+    /// With room for the later fragments of its message.
+    body: BytesMut,
     body_missing: usize,
 }
 
@@ -131,7 +133,11 @@ impl Decoder {
                 self.body.extend_from_slice(taken);
                 self.body_missing -= taken.len();
                 if self.body_missing == 0 {
-                    frames.push(Frame::Message(self.portion, std::mem::take(&mut self.body).into()));
+                    let body = match self.portion {
+                        Portion::First | Portion::Middle => self.body.split(),
+                        Portion::Whole | Portion::Last => std::mem::take(&mut self.body),
+                    };
+                    frames.push(Frame::Message(self.portion, body));
                 }
             } else {
                 let (taken, rest) = input.split_at((HEADER_BYTES - self.header_filled).min(input.len()));
@@ -154,14 +160,18 @@ impl Decoder {
         self.header_filled = 0;
         let [tag, value @ ..] = self.header;
         let portions = [Portion::Whole, Portion::First, Portion::Middle, Portion::Last];
-        match (portions.into_iter().find(|&portion| portion as u8 == tag), u64::from_le_bytes(value)) {
-            (Some(portion), 0) => Ok(Some(Frame::Message(portion, Bytes::new()))),
-            (Some(portion), bytes) if bytes <= MESSAGE_BYTES_MAX as u64 => {
+        let value = u64::from_le_bytes(value);
+        let (bytes, later_bytes) = (u64::from(value as u32), value >> u32::BITS);
+        match portions.into_iter().find(|&portion| portion as u8 == tag) {
+            Some(portion) if bytes == 0 => Ok(Some(Frame::Message(portion, BytesMut::new()))),
+            Some(portion) if bytes + later_bytes <= MESSAGE_BYTES_MAX as u64 => {
                 (self.portion, self.body_missing) = (portion, bytes as usize);
-                self.body = Vec::with_capacity(self.body_missing);
+                if matches!(portion, Portion::Whole | Portion::First) || self.body.capacity() < self.body_missing {
+                    self.body = BytesMut::with_capacity((bytes + later_bytes) as usize);
+                }
                 Ok(None)
             }
-            (_, value) => Ok(Some(Frame::Signal(Signal::parse(tag, value)?))),
+            _ => Ok(Some(Frame::Signal(Signal::parse(tag, value)?))),
         }
     }
 }

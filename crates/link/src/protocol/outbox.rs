@@ -13,11 +13,13 @@ pub struct Message {
     parts: Vec<Bytes>,
     bytes: usize,
     portion: Portion,
+    /// Of a first fragment: the length of the others.
+    later_bytes: usize,
 }
 
 impl Message {
     pub fn new(parts: Vec<Bytes>) -> Message {
-        Message { bytes: parts.iter().map(Bytes::len).sum(), parts, portion: Portion::Whole }
+        Message { bytes: parts.iter().map(Bytes::len).sum(), parts, portion: Portion::Whole, later_bytes: 0 }
     }
 
     /// Cuts it up, without copying.
@@ -40,7 +42,7 @@ impl Message {
                 (false, false) => Portion::Middle,
                 (false, true) => Portion::Last,
             };
-            Message { parts: taken, bytes, portion }
+            Message { parts: taken, bytes, portion, later_bytes: if number == 1 { self.bytes - bytes } else { 0 } }
         })
     }
 
@@ -154,7 +156,7 @@ impl Outbox {
             self.cursor += 1;
             self.announced = Some(self.cursor);
             self.waiting_bytes -= framed_bytes(message.bytes);
-            out.push(Piece::message_header(message.portion, message.bytes));
+            out.push(Piece::message_header(message.portion, message.bytes, message.later_bytes));
             *budget = budget.saturating_sub(framed_bytes(0));
             self.started.extend(message.parts.iter().filter(|part| !part.is_empty()).cloned());
             self.continue_message(budget, out);

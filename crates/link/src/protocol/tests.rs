@@ -335,11 +335,13 @@ fn a_relayed_connection_is_closed_once_it_rests() {
 
 #[test]
 fn impossible_frames_are_violations() {
-    let too_long = Piece::message_header(Portion::Whole, crate::MESSAGE_BYTES_MAX + 1);
-    assert_eq!(Decoder::default().feed(too_long.as_slice(), &mut Vec::new()), Err(Violation));
+    for (bytes, later_bytes) in [(crate::MESSAGE_BYTES_MAX + 1, 0), (1, crate::MESSAGE_BYTES_MAX)] {
+        let too_long = Piece::message_header(Portion::Whole, bytes, later_bytes);
+        assert_eq!(Decoder::default().feed(too_long.as_slice(), &mut Vec::new()), Err(Violation));
+    }
     assert_eq!(Decoder::default().feed(&[0xff; 9], &mut Vec::new()), Err(Violation));
 
-    let message = || Frame::Message(Portion::Whole, Bytes::new());
+    let message = || Frame::Message(Portion::Whole, Default::default());
     let last_number = Frame::Signal(Signal::Number(u64::MAX));
     for frames in [vec![Frame::Signal(Signal::Ack(1))], vec![message()], vec![last_number, message()]] {
         let World { now, sessions: [mut session, _], .. } = World::new(6);
