@@ -606,9 +606,20 @@ impl Execution {
         (0..self.nodes[id].inputs().len()).for_each(|input| self.feed(id, input));
         self.give_basis_if_fed(id);
         if matches!(&self.nodes[id].state, State::Command(run) if matches!(run.stage, Stage::Started)) {
-            self.count_work(id, self.wait_of(id) == Some(crate::Wait::Nothing));
+            self.count_work(id, self.wait_of(id) == Some(crate::Wait::Nothing) && !self.is_taking_files(id));
         }
         self.start_if_due(id);
+    }
+
+    /// For a snapshot, that lasts until the whole tree has been fetched.
+    fn is_taking_files(&self, id: NodeId) -> bool {
+        let node = &self.nodes[id];
+        let State::Command(run) = &node.state else { return false };
+        let is_of_files = |reader| {
+            *self.streams.shape(self.streams.stream_of(reader))
+                == offshoot_graph::Shape::Stream(offshoot_graph::Type::File)
+        };
+        node.inputs().iter().zip(&run.feeds).any(|(&reader, &feed)| feed == Feed::Busy && is_of_files(reader))
     }
 
     /// Adds up the time that the command works, as its `timeout` does.
