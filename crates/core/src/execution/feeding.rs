@@ -16,6 +16,11 @@ use offshoot_graph::Needs;
 use std::collections::{BTreeMap, VecDeque};
 
 const REVIEW_INTERVAL: Time = Time::from_millis(10);
+/// While the first items flow, which may take less than the usual interval.
+const FIRST_REVIEW_INTERVAL: Time = Time::from_millis(2);
+const FIRST_REVIEWS_TIME: Time = Time::from_millis(100);
+/// For this long after the link has proved fast, items take no turns.
+const FAST_TIME: Time = Time::from_secs(1);
 /// Items may come this much faster than they have so far.
 const PACE_MARGIN: f64 = 2.0;
 
@@ -26,6 +31,7 @@ pub(super) struct Feeding {
     waiting: VecDeque<(NodeId, Needs)>,
     /// From when an item first had to wait, until none does.
     spell: Option<Spell>,
+    fast_until: Time,
     /// As the root was last told them.
     backlogs: BTreeMap<Needs, Backlog>,
 }
@@ -59,7 +65,7 @@ impl Execution {
     /// Hands a scope off, now or when its turn comes.
     pub(super) fn hand_off_in_turn(&mut self, id: NodeId, home: Home) {
         let needs = match home {
-            Home::Engine(needs) if self.large_body(id).is_some() => needs,
+            Home::Engine(needs) if self.now >= self.feeding.fast_until && self.large_body(id).is_some() => needs,
             _ => return self.hand_off(id, home),
         };
         let (now, gauge) = (self.now, Gauge::new(self.now));
@@ -113,10 +119,15 @@ impl Execution {
             inputs.clone().any(|&it| self.streams.has_more_to_send(it))
         });
         let spell = self.feeding.spell.as_mut().expect("it is due");
-        spell.review_at = self.now + REVIEW_INTERVAL;
+        let is_early = !spell.gauge.has_rate() && (hungry.flowing > 0 || self.now < spell.began + FIRST_REVIEWS_TIME);
+        let is_urgent = is_early && !self.feeding.waiting.is_empty();
+        spell.review_at = self.now + if is_urgent { FIRST_REVIEW_INTERVAL } else { REVIEW_INTERVAL };
         // With places to spare, a low rate says nothing about the link.
         if !self.feeding.waiting.is_empty() {
             spell.gauge.observe(self.now, hungry, bytes, self.limits.chunk_bytes_max);
+            if spell.gauge.is_fast() {
+                self.feeding.fast_until = self.now + FAST_TIME;
+            }
         }
         self.give_turns();
         self.report_backlogs();

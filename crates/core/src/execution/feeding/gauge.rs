@@ -15,6 +15,8 @@ const TOLERANCE: f64 = 1.35;
 const SMOOTHING: f64 = 0.25;
 /// At this rate the cores are the limit sooner than the link, and every item can use its own.
 const FAST_BYTES_A_SECOND: f64 = 400e6;
+/// A slow link may pass a burst at any rate, but not one of this size.
+const SPRINT_BYTES_MIN: u64 = 4 << 20;
 const SAMPLES_A_TRY: u32 = 6;
 
 /// Items that take data as fast as it comes.
@@ -39,13 +41,33 @@ pub(super) struct Gauge {
     /// Until it tries more. With 0 it is trying.
     samples_left: u32,
     has_been_full: bool,
+    /// All that has arrived, and for how long items have been flowing.
+    sprint: (u64, Time),
+    observed_at: Time,
 }
 
 impl Gauge {
     pub fn new(now: Time) -> Self {
         let (sample_bytes, sample_items, bytes_a_second, enough, samples_left, has_been_full) = Default::default();
         let (at_once, sample_start) = (AT_ONCE_MIN, now);
-        Self { at_once, sample_start, sample_bytes, sample_items, bytes_a_second, enough, samples_left, has_been_full }
+        let (sprint, observed_at) = (Default::default(), now);
+        Self {
+            at_once,
+            sample_start,
+            sample_bytes,
+            sample_items,
+            bytes_a_second,
+            enough,
+            samples_left,
+            has_been_full,
+            sprint,
+            observed_at,
+        }
+    }
+
+    /// Whether items needn't take turns at all.
+    pub fn is_fast(&self) -> bool {
+        self.at_once == usize::MAX
     }
 
     pub fn at_once(&self) -> usize {
@@ -58,6 +80,9 @@ impl Gauge {
 
     /// `bytes` more have arrived. Arrivals are heard of in steps of about `grain`.
     pub fn observe(&mut self, now: Time, hungry: Hungry, bytes: u64, grain: u64) {
+        if self.has_sprinted(now, hungry, bytes) {
+            return self.at_once = usize::MAX;
+        }
         self.sample_items = self.sample_items.max(hungry.flowing);
         if self.sample_bytes.is_none() && bytes > 0 {
             return (self.sample_start, self.sample_bytes) = (now, Some(0));
@@ -77,6 +102,16 @@ impl Gauge {
             _ if self.samples_left == 0 => self.judge_try(rate, items, hungry),
             _ => self.follow(rate, items),
         };
+    }
+
+    /// On a fast link an item arrives in less time than its engine takes to start, which a whole sample would hide.
+    fn has_sprinted(&mut self, now: Time, hungry: Hungry, bytes: u64) -> bool {
+        let elapsed = now - std::mem::replace(&mut self.observed_at, now);
+        if hungry.flowing > 0 || bytes > 0 {
+            self.sprint = (self.sprint.0 + bytes, self.sprint.1 + elapsed);
+        }
+        let (bytes, time) = self.sprint;
+        bytes >= SPRINT_BYTES_MIN && bytes as f64 >= FAST_BYTES_A_SECOND * time.as_secs_f64()
     }
 
     fn judge_try(&mut self, rate: f64, items: usize, hungry: Hungry) -> usize {
@@ -123,6 +158,19 @@ mod tests {
     #[test]
     fn a_link_that_one_item_fills_gets_few() {
         assert!(allowed(25e6, 25e6).iter().all(|&items| (2..=6).contains(&items)));
+    }
+
+    #[test]
+    fn a_fast_link_is_known_from_its_first_items_however_late_their_engines_are() {
+        for (bytes_a_tick, is_fast) in [(2_000_000, true), (500_000, false)] {
+            let mut gauge = Gauge::new(Time::ZERO);
+            for tick in 1..40 {
+                let flowing = usize::from(tick > 25);
+                let bytes = bytes_a_tick * flowing as u64;
+                gauge.observe(Time::from_millis(2) * tick, Hungry { flowing, all: 2 }, bytes, 1 << 20);
+            }
+            assert_eq!(gauge.is_fast(), is_fast);
+        }
     }
 
     #[test]
