@@ -3,6 +3,7 @@
 //! The reader of `stderr` gets what the log does, with secrets masked.
 
 use super::checkpoint::Transcript;
+use super::gathering::Gathering;
 use super::tail::Tail;
 use super::{Attempt, Reads, Step, broken_pipe};
 use crate::mask::Mask;
@@ -47,20 +48,21 @@ impl Output {
         if let Some(transcript) = &self.transcript {
             Box::pin(self.give_inherited(attempt, transcript, reads, &mut record)).await?;
         }
-        let mut growth = attempt.resources.pipe_growth();
+        let (mut growth, mut gathering) = (attempt.resources.pipe_growth(), Gathering::default());
         loop {
             tokio::select! {
                 biased;
                 _ = attempt.exited[self.step].wait() => break,
                 readable = self.pipe.readable() => if !readable? { break },
             }
-            growth.carried(self.carry_some(attempt, reads, &mut record).await?, |bytes| self.pipe.grow(bytes));
+            let bytes = self.carry_some(attempt, reads, &mut record, &mut gathering).await?;
+            growth.carried(bytes, |bytes| self.pipe.grow(bytes));
             tokio::task::coop::consume_budget().await;
         }
         // Counted once, since a process that could not be killed might write for ever.
         let mut left = self.pipe.queued_bytes();
         while left > 0 && self.pipe.queued_bytes() > 0 {
-            left = left.saturating_sub(self.carry_some(attempt, reads, &mut record).await?);
+            left = left.saturating_sub(self.carry_some(attempt, reads, &mut record, &mut gathering).await?);
         }
         let rest = match record {
             Record::All(mut mask) => mask.flush(),
@@ -106,7 +108,13 @@ impl Output {
 
     /// Call it only when the pipe holds bytes. They are taken even if nobody wants them, so that a command that is
     /// being stopped can print while it cleans up.
-    async fn carry_some(&self, attempt: &Attempt, reads: &mut Reads, record: &mut Record) -> io::Result<usize> {
+    async fn carry_some(
+        &self,
+        attempt: &Attempt,
+        reads: &mut Reads,
+        record: &mut Record,
+        gathering: &mut Gathering,
+    ) -> io::Result<usize> {
         let request = if self.is_masked(attempt) { None } else { self.next_request(attempt, reads).await };
         if self.logged {
             attempt.turn_to_log().await;
@@ -115,7 +123,7 @@ impl Output {
         let bytes_max = if self.logged { bytes_max.min(LOG_BYTES_MAX) } else { bytes_max };
         let data = match &self.transcript {
             Some(transcript) => Box::pin(transcript.take(&attempt.resources, bytes_max)).await?,
-            None => self.pipe.read(bytes_max)?.into(),
+            None => gathering.read(&self.pipe, bytes_max).await?.into(),
         };
         let length = data.len();
         if length == 0 {
