@@ -134,9 +134,7 @@ impl Driver {
 
     /// The caller has just read any output, and so has it in its cache.
     pub fn hand_in_event(&self, id: u64, event: CommandEvent) {
-        let digests =
-            if let CommandEvent::Output { pieces, .. } = &event { Digests::of(pieces) } else { Digests::default() };
-        let digests = Some(digests).filter(|digests| !digests.is_empty()).map(Input::Digests);
+        let digests = Some(Digests::of_output(&event)).filter(|digests| !digests.is_empty()).map(Input::Digests);
         self.hand_in(digests.into_iter().chain([Input::Command { id, event }]));
     }
 
@@ -157,6 +155,10 @@ impl Driver {
     /// Under the lock, unless the core has ended.
     pub fn with_wiring<T>(&self, work: impl FnOnce(&Wiring) -> T) -> Option<T> {
         self.0.state.wait().lock().wiring.as_ref().map(work)
+    }
+
+    pub fn spool(&self) -> &Spool {
+        &self.0.spool
     }
 
     pub fn blobs(&self) -> &crate::blobs::Desk {
@@ -296,9 +298,7 @@ impl Driver {
                 wiring.runner.extend_lease(time);
             }
             Action::WritePage { page, pieces } => tasks.push(self.task(move |spool| write_page(spool, page, pieces))),
-            Action::ReadPage { page } => {
-                tasks.push(self.task(move |spool| [Input::PageRead { page, pieces: spool.read(page) }]));
-            }
+            Action::ReadPage { page } => tasks.push(self.task(move |spool| read_page(spool, page))),
             Action::DropPages { pages } => {
                 let files = Vec::from_iter(pages.into_iter().flat_map(|page| self.0.spool.forget(page)));
                 if !files.is_empty() {
@@ -337,6 +337,12 @@ impl Wiring {
     fn root(&mut self) -> &mut Ports {
         self.root.as_mut().expect("only the root's core gives the root's actions")
     }
+}
+
+fn read_page(spool: &Spool, page: u64) -> [Input; 2] {
+    let mut digests = Digests::default();
+    let pieces = spool.read(page, &mut digests);
+    [Input::Digests(digests), Input::PageRead { page, pieces }]
 }
 
 fn write_page(spool: &Spool, page: u64, pieces: Vec<Piece>) -> impl Iterator<Item = Input> + use<> {

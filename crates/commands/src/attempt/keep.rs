@@ -2,6 +2,7 @@
 
 use super::emit::Version;
 use super::{Attempt, KILLED, Reads, Step, failure};
+use crate::Original;
 use bytes::Bytes;
 use offshoot_filetree::{Body, Entry, Found, Glob, TreeReader, braced_folder, locate, refuse_braces};
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader, FileKind, Piece};
@@ -9,9 +10,15 @@ use offshoot_os::supervise::open_beneath;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use tokio::runtime::Handle;
 
 /// What a file costs in memory besides its header and body, so that a batch of empty files is bounded too.
 const FILE_OVERHEAD_BYTES: usize = 3 * size_of::<Piece>();
+/// A smaller file isn't worth a descriptor in the spool.
+const ORIGINAL_BYTES_MIN: u64 = 4 << 20;
+/// Later commands need the disk too, so it must have this much free for each byte of all originals.
+const FREE_BYTES_AN_ORIGINAL_BYTE: u64 = 8;
 
 pub struct Keep {
     pub all: Glob,
@@ -26,9 +33,11 @@ struct Kept {
     /// The attempt's folder, if its files were made in a container.
     beneath: Option<PathBuf>,
     left_out: Option<Glob>,
-    modes: std::sync::Arc<super::modes::Modes>,
+    modes: Arc<super::modes::Modes>,
     /// How its one file must stay until it has been read.
     version: Option<Version>,
+    /// The working folder, if nothing will change its files before they are removed.
+    final_folder: Option<PathBuf>,
     /// The file that is next, or under way. It is found ahead, so that the end is known without a request.
     current: Option<Current>,
 }
@@ -38,6 +47,7 @@ struct Current {
     /// What has yet to be sent before the body.
     start: Vec<Piece>,
     file: Option<File>,
+    original: Option<Arc<Original>>,
     sent: u64,
     length: u64,
 }
@@ -141,8 +151,10 @@ pub async fn send(
 ) -> Step<()> {
     // A file with a version is a snapshot, which no container sees.
     let beneath = work.parent().filter(|_| attempt.has_container() && version.is_none()).map(PathBuf::from);
+    let final_folder = (version.is_none() && has_final_files(attempt)).then(|| work.clone());
     let reader = reader.leaving(attempt.as_seen(work));
-    let mut kept = Kept { reader, beneath, left_out, version, modes: attempt.modes.clone(), current: None };
+    let mut kept =
+        Kept { reader, beneath, left_out, version, final_folder, modes: attempt.modes.clone(), current: None };
     kept = attempt.resources.on_disk(move || kept.find_next().map(|()| kept)).await.map_err(uncollected)?;
     while kept.current.is_some() {
         let bytes_max = reads.recv().await.ok_or(KILLED)?;
@@ -152,6 +164,22 @@ pub async fn send(
         attempt.emit(CommandEvent::Output { output: CommandOutput::Files, pieces });
     }
     Ok(())
+}
+
+/// Whether its folder is of no further use, and its files may outlast it without counting against a later command.
+fn has_final_files(attempt: &Attempt) -> bool {
+    let spec = &attempt.spec;
+    let is_used_again = spec.worker || spec.shared || spec.step.is_some() || attempt.borrowed.get().is_some();
+    let is_limited = spec.limits.memory.or(spec.limits.disk).is_some() || attempt.resources.own_disk.get().is_some();
+    cfg!(unix) && !is_used_again && !is_limited
+}
+
+fn original_of(file: &File, folder: &Path) -> Option<Arc<Original>> {
+    let (metadata, device) = (file.metadata().ok()?, |it: &std::fs::Metadata| offshoot_os::file_identity(it).device);
+    let is_own = offshoot_os::name_count(&metadata) == 1 && device(&metadata) == device(&folder.metadata().ok()?);
+    let has_room = offshoot_os::free_disk_bytes(folder).ok()? / FREE_BYTES_AN_ORIGINAL_BYTE
+        >= Original::total_bytes() + metadata.len();
+    (is_own && has_room).then(|| Some(Original::new(file.try_clone().ok()?, metadata.len(), Handle::current())))?
 }
 
 impl Kept {
@@ -164,15 +192,25 @@ impl Kept {
             return Ok(());
         };
         self.modes.restore(&mut entry.header);
-        let mut current =
-            Current { start: vec![entry.header.to_piece()], header: entry.header, file: None, sent: 0, length: 0 };
+        let mut current = Current {
+            start: vec![entry.header.to_piece()],
+            header: entry.header,
+            file: None,
+            original: None,
+            sent: 0,
+            length: 0,
+        };
         match entry.body {
             Body::Empty => {}
             Body::OnDisk(path, metadata) => {
                 let file =
                     self.beneath.as_ref().map_or_else(|| File::open(&path), |folder| open_beneath(folder, &path));
-                current.file = Some(file.map_err(|error| current.about(error))?);
+                let file = file.map_err(|error| current.about(error))?;
                 current.length = metadata.len() - current.header.layout.hole_bytes();
+                let is_large = current.header.kind == FileKind::File && current.length >= ORIGINAL_BYTES_MIN;
+                current.original =
+                    self.final_folder.as_ref().filter(|_| is_large).and_then(|it| original_of(&file, it));
+                current.file = Some(file);
             }
         }
         self.current = Some(current);
@@ -192,7 +230,7 @@ impl Kept {
             }
             while let Some(data) = current.read(room).map_err(|error| current.about(error))? {
                 room -= data.len();
-                pieces.push(Piece::Data(data.into()));
+                pieces.push(Piece::Data(data));
             }
             if current.sent < current.length {
                 break;
@@ -211,13 +249,19 @@ impl Kept {
 
 impl Current {
     /// More of the body, unless it has ended or there is no room.
-    fn read(&mut self, room: usize) -> io::Result<Option<Vec<u8>>> {
+    fn read(&mut self, room: usize) -> io::Result<Option<Bytes>> {
         let (place, run) = locate(&self.header.layout, self.sent);
         let length = run.min(self.length - self.sent).min(room as u64) as usize;
         let Some(file) = self.file.as_ref().filter(|_| length > 0) else { return Ok(None) };
         let data = offshoot_os::read_at(file, place, length)?;
         self.sent += length as u64;
-        if data.len() < length { Err(io::Error::other("it shrank while it was read")) } else { Ok(Some(data)) }
+        if data.len() < length {
+            return Err(io::Error::other("it shrank while it was read"));
+        }
+        Ok(Some(match &self.original {
+            Some(original) => original.excerpt(place, data),
+            None => data.into(),
+        }))
     }
 
     fn about(&self, error: io::Error) -> io::Error {

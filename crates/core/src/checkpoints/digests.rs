@@ -3,7 +3,7 @@
 
 use super::{Pos, Span};
 use bytes::Bytes;
-use offshoot_graph::Piece;
+use offshoot_graph::{CommandEvent, Piece};
 
 /// Below this, going over the bytes again is faster than working their digest out.
 pub(crate) const SPAN_BYTES_MIN: u64 = 64 << 10;
@@ -17,10 +17,20 @@ fn large(piece: &Piece) -> Option<&Bytes> {
 }
 
 impl Digests {
-    pub fn of(pieces: &[Piece]) -> Self {
+    pub fn of_output(event: &CommandEvent) -> Self {
         let mut digests = Self::default();
-        digests.learn(pieces);
+        if let CommandEvent::Output { pieces, .. } = event {
+            digests.learn(pieces);
+        }
         digests
+    }
+
+    /// Carries a checksum on over all of a piece's bytes, and learns the piece on the way.
+    pub fn add_to_checksum(&mut self, checksum: u64, piece: &Piece) -> u64 {
+        let Some(data) = large(piece) else { return super::position::crc(checksum, piece.parts().1) };
+        let span = Span::of(data);
+        self.0.push((data.clone(), span));
+        span.end_from(Pos::at(0, checksum)).digest
     }
 
     pub fn is_empty(&self) -> bool {

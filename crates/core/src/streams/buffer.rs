@@ -101,12 +101,12 @@ pub(crate) struct Page {
 
 impl Page {
     /// Its cells, given the pieces that were written.
-    pub fn cells_of(&self, pieces: Vec<Piece>) -> VecDeque<Cell> {
+    pub fn cells_of(&self, pieces: Vec<Piece>, digests: &mut crate::Digests) -> VecDeque<Cell> {
         let (mut pieces, mut far, mut start) = (pieces.into_iter(), self.far.iter().peekable(), self.start);
         let next = || {
             let (end, part) = match far.next_if(|cell| cell.start == start) {
                 Some(cell) => (cell.end, cell.clone().passed().part),
-                None => pieces.next().map(|piece| (start.after(&piece), Part::Here(piece)))?,
+                None => pieces.next().map(|piece| (digests.after(start, &piece), Part::Here(piece)))?,
             };
             Some(Cell { start: std::mem::replace(&mut start, end), end, part })
         };

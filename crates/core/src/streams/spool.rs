@@ -387,8 +387,9 @@ impl Streams {
     }
 
     pub fn on_page_read(&mut self, page: u64, pieces: Option<Vec<Piece>>) {
+        let digests = &mut std::mem::take(&mut self.digests);
         if self.shelf.has_page(page) {
-            self.shelf.on_page_read(page, pieces);
+            self.shelf.on_page_read(page, pieces, digests);
             self.follow_shelf();
             return self.serve_shelf();
         }
@@ -399,7 +400,7 @@ impl Streams {
         let stream = &mut self.streams[id];
         let page = &mut stream.buffer.pages[at];
         page.loading = false;
-        let cells = page.cells_of(pieces.unwrap_or_default());
+        let cells = page.cells_of(pieces.unwrap_or_default(), digests);
         let end = cells.back().map_or(page.start, |last| last.end);
         if end == page.end || end.offset > page.end.offset {
             stream.loaded.push(page.start.offset);

@@ -2,9 +2,13 @@
 //!
 //! The file of a dropped page is written over by a later one, which costs the system no new blocks or cache pages.
 //! So disk use never passes the most that was live at once, and it falls when few pages are left.
+//!
+//! Bytes that were read from a command's finished file aren't written again: their pages keep that file open.
 
 mod page;
 
+use offshoot_commands::{Extent, Original};
+use offshoot_core::Digests;
 use offshoot_graph::Piece;
 use page::Seal;
 use parking_lot::{Mutex, RwLock};
@@ -12,6 +16,7 @@ use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
+use std::sync::{Arc, Weak};
 
 /// The spare files that an empty spool keeps: a window's worth, which is how pages are often dropped.
 const SPARE_BYTES_MIN: u64 = 32 << 20;
@@ -23,6 +28,10 @@ const FREE_BYTES_MIN: u64 = 256 << 20;
 
 /// The spool leaves a quarter of its own size free on its disk, up to this much.
 const HEADROOM_BYTES_MAX: u64 = 1 << 30;
+/// One page may keep a whole original, and the quota counts only the page. So originals come to one of this many parts of
+/// the quota at most.
+const ORIGINALS_QUOTA_PARTS: u64 = 8;
+const ORIGINALS_MAX: usize = 64;
 
 pub struct Spool {
     folder: PathBuf,
@@ -38,6 +47,8 @@ struct State {
     spares: Vec<Slot>,
     files_made: u64,
     room: Room,
+    originals: Vec<(Weak<Original>, u64)>,
+    original_bytes_max: u64,
 }
 
 /// A file, and how much it holds.
@@ -60,6 +71,10 @@ impl Spool {
         Self { folder, state: Mutex::default(), closed: RwLock::new(false) }
     }
 
+    pub fn set_quota(&self, bytes: u64) {
+        self.state.lock().original_bytes_max = bytes / ORIGINALS_QUOTA_PARTS;
+    }
+
     /// Whether the page was saved.
     pub fn write(&self, page: u64, pieces: &[Piece]) -> bool {
         let closed = self.closed.read();
@@ -74,6 +89,7 @@ impl Spool {
             offshoot_os::create_private_dir(&self.folder)?;
             self.write_to(&slot, pieces)
         });
+        let is_saved = written.is_ok();
         match written {
             Ok(seal) => {
                 let mut state = self.state.lock();
@@ -86,13 +102,13 @@ impl Spool {
                 _ = fs::remove_file(self.path(slot.number));
             }
         }
-        written.is_ok()
+        is_saved
     }
 
     /// `None` if the page is missing or damaged.
-    pub fn read(&self, page: u64) -> Option<Vec<Piece>> {
-        let (number, seal) = *self.state.lock().pages.get(&page)?;
-        page::read(&mut File::open(self.path(number)).ok()?, seal)
+    pub fn read(&self, page: u64, digests: &mut Digests) -> Option<Vec<Piece>> {
+        let (number, seal) = self.state.lock().pages.get(&page)?.clone();
+        page::read(&mut File::open(self.path(number)).ok()?, &seal, digests)
     }
 
     /// Forgets a page without touching the disk. It gives the files that the caller is to [`Self::remove`].
@@ -139,6 +155,18 @@ impl Spool {
         offshoot_os::free_disk_bytes(&self.folder).is_ok_and(|free| free < headroom)
     }
 
+    fn may_keep(&self, Extent { original, .. }: &Extent) -> bool {
+        let State { originals, original_bytes_max, .. } = &mut *self.state.lock();
+        if originals.iter().any(|(known, _)| known.as_ptr() == Arc::as_ptr(original)) {
+            return true;
+        }
+        originals.retain(|(known, _)| known.strong_count() > 0);
+        let bytes = originals.iter().map(|(_, length)| length).sum::<u64>() + original.length;
+        let has_room = originals.len() < ORIGINALS_MAX && bytes <= *original_bytes_max;
+        originals.extend(has_room.then(|| (Arc::downgrade(original), original.length)));
+        has_room
+    }
+
     fn take_slot(&self) -> Slot {
         let mut state = self.state.lock();
         state.spares.pop().unwrap_or_else(|| {
@@ -149,7 +177,7 @@ impl Spool {
 
     fn write_to(&self, slot: &Slot, pieces: &[Piece]) -> io::Result<Seal> {
         let mut file = File::options().write(true).create(true).truncate(false).open(self.path(slot.number))?;
-        let seal = page::write(&mut file, pieces)?;
+        let seal = page::write(&mut file, pieces, |extent| self.may_keep(extent))?;
         if seal.bytes < slot.bytes {
             file.set_len(seal.bytes)?;
         }
@@ -186,13 +214,13 @@ mod tests {
             assert!(spool.write(page, &model.last().unwrap().1));
             if random.bool() {
                 let (page, pieces) = model.swap_remove(random.usize(..model.len()));
-                assert_eq!(spool.read(page), Some(pieces));
+                assert_eq!(spool.read(page, &mut Digests::default()), Some(pieces));
                 drop_page(page);
-                assert_eq!(spool.read(page), None);
+                assert_eq!(spool.read(page, &mut Digests::default()), None);
             }
         }
         for (page, pieces) in model {
-            assert_eq!(spool.read(page), Some(pieces));
+            assert_eq!(spool.read(page, &mut Digests::default()), Some(pieces));
             drop_page(page);
         }
         let sizes = fs::read_dir(&spool.folder).unwrap().map(|entry| entry.unwrap().metadata().unwrap().len());
@@ -200,10 +228,35 @@ mod tests {
     }
 
     #[test]
+    fn bytes_stay_in_their_original_if_the_quota_allows_and_a_change_to_it_is_noticed() {
+        const LENGTH: usize = 300_000;
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let body = Vec::from_iter((0..LENGTH).map(|at| (at % 251) as u8));
+        for (quota, is_kept) in [(LENGTH as u64 * ORIGINALS_QUOTA_PARTS, true), (LENGTH as u64, false)] {
+            let (folder, file) = (tempfile::tempdir().unwrap(), tempfile::tempfile().unwrap());
+            offshoot_os::write_at(&file, 0, &body).unwrap();
+            let spool = Spool::new(folder.path().join("spool"));
+            spool.set_quota(quota);
+            let original = Original::new(file.try_clone().unwrap(), LENGTH as u64, runtime.handle().clone());
+            let around =
+                |middle| [Piece::Data("a".into()), Piece::Data(middle), Piece::FileEnd, Piece::Data("z".into())];
+            assert!(spool.write(1, &around(original.excerpt(1000, body[1000..].into()).slice(7..200_007))));
+            let read = || spool.read(1, &mut Digests::default());
+            assert_eq!(read().unwrap(), around(body[1007..201_007].to_vec().into()));
+            assert_eq!(spool.state.lock().page_bytes < 1000, is_kept);
+
+            offshoot_os::write_at(&file, 5000, b"changed").unwrap();
+            assert_eq!(read().is_none(), is_kept);
+            spool.forget(1);
+            assert_eq!(Arc::strong_count(&original), 1);
+        }
+    }
+
+    #[test]
     fn a_page_that_cannot_be_written_is_not_saved() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let spool = Spool::new(file.path().join("spool"));
         assert!(!spool.write(1, &[Piece::FileEnd]));
-        assert_eq!(spool.read(1), None);
+        assert_eq!(spool.read(1, &mut Digests::default()), None);
     }
 }

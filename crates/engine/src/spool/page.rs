@@ -1,9 +1,12 @@
-//! One page in one file: a table with each piece's kind and length, and then the pieces' bytes.
+//! One page in one file: a table with each piece's kind and length, and then the pieces' bytes. Those that are
+//! still in a command's file are left there.
 //!
 //! A page never outlives its process, so what is needed to check it stays in memory, as a [`Seal`].
 
 use bytes::{Buf, BufMut, Bytes};
-use crc_fast::{CrcAlgorithm, Digest};
+use crc_fast::crc64_nvme;
+use offshoot_commands::Extent;
+use offshoot_core::Digests;
 use offshoot_graph::Piece;
 use std::io::{self, IoSlice, Read, Write};
 
@@ -11,23 +14,33 @@ const ENTRY_BYTES: usize = 9;
 /// Pieces that are read back share allocations of about this size, so that one which lingers pins little.
 const ALLOCATION_BYTES: u64 = 8 << 10;
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Seal {
+    /// In the page's own file.
     pub bytes: u64,
     pieces: usize,
     checksum: u64,
+    /// The pieces that are elsewhere, by their places.
+    extents: Vec<(usize, Extent)>,
 }
 
-pub fn write(file: &mut impl Write, pieces: &[Piece]) -> io::Result<Seal> {
+pub fn write(file: &mut impl Write, pieces: &[Piece], may_keep: impl Fn(&Extent) -> bool) -> io::Result<Seal> {
     let mut table = Vec::with_capacity(pieces.len() * ENTRY_BYTES);
     for (kind, bytes) in pieces.iter().map(Piece::parts) {
         table.put_u8(kind);
         table.put_u64_le(bytes.len() as u64);
     }
-    let contents = [&table[..]].into_iter().chain(pieces.iter().map(|piece| &piece.parts().1[..]));
-    let mut slices: Vec<_> = contents.filter(|bytes| !bytes.is_empty()).map(IoSlice::new).collect();
-    let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
-    slices.iter().for_each(|slice| digest.update(slice));
+    let (mut slices, mut extents) = (vec![IoSlice::new(&table)], Vec::new());
+    let (mut checksum, mut digests) = (crc64_nvme(&table), Digests::default());
+    for (index, piece) in pieces.iter().enumerate() {
+        checksum = digests.add_to_checksum(checksum, piece);
+        let bytes = piece.parts().1;
+        match (bytes.len() as u64 > ALLOCATION_BYTES).then(|| Extent::of(bytes)).flatten().filter(&may_keep) {
+            Some(extent) => extents.push((index, extent)),
+            None => slices.push(IoSlice::new(bytes)),
+        }
+    }
+    slices.retain(|slice| !slice.is_empty());
     let bytes = slices.iter().map(|slice| slice.len() as u64).sum();
     let mut rest = &mut slices[..];
     while !rest.is_empty() {
@@ -36,27 +49,28 @@ pub fn write(file: &mut impl Write, pieces: &[Piece]) -> io::Result<Seal> {
             written => IoSlice::advance_slices(&mut rest, written),
         }
     }
-    Ok(Seal { bytes, pieces: pieces.len(), checksum: digest.finalize() })
+    Ok(Seal { bytes, pieces: pieces.len(), checksum, extents })
 }
 
-/// `None` if the page can't be read, or isn't what was written.
-pub fn read(file: &mut impl Read, seal: Seal) -> Option<Vec<Piece>> {
-    let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
+/// `None` if the page can't be read, or isn't what was written. `digests` learns its pieces.
+pub fn read(file: &mut impl Read, seal: &Seal, digests: &mut Digests) -> Option<Vec<Piece>> {
     let mut left = seal.bytes;
     let mut next = |length: u64| {
         // A damaged table must not cause a huge allocation.
         left = left.checked_sub(length)?;
         let mut bytes = Vec::with_capacity(length as usize);
         let read = file.by_ref().take(length).read_to_end(&mut bytes).ok()?;
-        digest.update(&bytes);
         (read as u64 == length).then(|| Bytes::from(bytes))
     };
     let mut table = next((seal.pieces * ENTRY_BYTES) as u64)?;
+    let (mut checksum, mut extents) = (crc64_nvme(&table), seal.extents.iter().peekable());
     let entries: Vec<_> = (0..seal.pieces).map(|_| (table.get_u8(), table.get_u64_le())).collect();
     let mut pieces = Vec::with_capacity(entries.len());
     let mut shared = Bytes::new();
     for (index, &(kind, length)) in entries.iter().enumerate() {
-        if shared.is_empty() && length > 0 {
+        if let Some((_, extent)) = extents.next_if(|(place, _)| *place == index) {
+            shared = extent.read().ok().filter(|bytes| bytes.len() as u64 == length)?.into();
+        } else if shared.is_empty() && length > 0 {
             let totals = entries[index..].iter().scan(0u64, |total, entry| {
                 *total = total.saturating_add(entry.1);
                 Some(*total)
@@ -64,8 +78,9 @@ pub fn read(file: &mut impl Read, seal: Seal) -> Option<Vec<Piece>> {
             shared = next(totals.take_while(|&total| total <= ALLOCATION_BYTES).last().unwrap_or(length))?;
         }
         pieces.push(Piece::from_parts(kind, shared.split_to(length as usize))?);
+        checksum = digests.add_to_checksum(checksum, &pieces[index]);
     }
-    (digest.finalize() == seal.checksum).then_some(pieces)
+    (checksum == seal.checksum).then_some(pieces)
 }
 
 #[cfg(test)]
@@ -73,18 +88,26 @@ mod tests {
     use super::*;
     use offshoot_graph::FileHeader;
 
+    fn write(file: &mut impl Write, pieces: &[Piece]) -> io::Result<Seal> {
+        super::write(file, pieces, |_| true)
+    }
+
+    fn read(file: &mut impl Read, seal: &Seal) -> Option<Vec<Piece>> {
+        super::read(file, seal, &mut Digests::default())
+    }
+
     #[test]
     fn every_damaged_byte_and_every_truncation_is_noticed() {
         let pieces = [FileHeader::plain("head").to_piece(), Piece::Data("body".into()), Piece::FileEnd];
         let mut file = Vec::new();
         let seal = write(&mut file, &pieces).unwrap();
-        assert_eq!(read(&mut &file[..], seal).unwrap(), pieces);
+        assert_eq!(read(&mut &file[..], &seal).unwrap(), pieces);
         for place in 0..file.len() {
-            assert_eq!(read(&mut &file[..place], seal), None);
+            assert_eq!(read(&mut &file[..place], &seal), None);
             for bit in 0..8 {
                 let mut damaged = file.clone();
                 damaged[place] ^= 1 << bit;
-                assert_eq!(read(&mut &damaged[..], seal), None);
+                assert_eq!(read(&mut &damaged[..], &seal), None);
             }
         }
     }
@@ -107,7 +130,7 @@ mod tests {
                 let value = [0, 1, 0xff, random.u8(..)][random.usize(..4)];
                 damaged[random.usize(..pieces.len() * ENTRY_BYTES)] = value;
             }
-            assert_eq!(read(&mut &damaged[..], seal), (damaged == file).then(|| pieces.to_vec()));
+            assert_eq!(read(&mut &damaged[..], &seal), (damaged == file).then(|| pieces.to_vec()));
         }
     }
 

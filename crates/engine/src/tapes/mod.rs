@@ -6,7 +6,9 @@ use crate::commands;
 use crate::driver::Driver;
 use clips::{ClipFiles, FreshClips};
 use offshoot_commands::Runner;
-use offshoot_core::{Clip, CommandOrder, DORMANCY_MAX, Input, Recorder, RecorderAction, Settings, TapeLimits, Time};
+use offshoot_core::{
+    Clip, CommandOrder, DORMANCY_MAX, Digests, Input, Recorder, RecorderAction, Settings, TapeLimits, Time,
+};
 use offshoot_fleet::RunnerId;
 use offshoot_graph::{CommandEvent, Piece};
 use parking_lot::Mutex;
@@ -27,7 +29,7 @@ const TAPED_BYTES_MAX: u64 = 8 << 30;
 const FRESH_PARTS: u64 = 32;
 
 enum News {
-    Event(u64, CommandEvent),
+    Event(u64, CommandEvent, Digests),
     Replayed(Clip, Option<Vec<Piece>>),
     Written,
 }
@@ -49,7 +51,8 @@ pub struct Mailbox {
 
 impl Mailbox {
     pub fn post_event(&self, attempt: u64, event: CommandEvent) {
-        self.post(News::Event(attempt, event));
+        let digests = Digests::of_output(&event);
+        self.post(News::Event(attempt, event, digests));
     }
 
     pub fn set_driver(&self, driver: Option<Driver>) {
@@ -117,7 +120,14 @@ impl Tapes {
         let all = std::mem::take(&mut self.mailbox.state.lock().0);
         for news in all {
             match news {
-                News::Event(attempt, event) => self.recorder.on_event(now, attempt, event),
+                News::Event(attempt, event, digests) => {
+                    // They serve only the input that comes next.
+                    if !digests.is_empty() {
+                        self.follow(runner);
+                        self.inputs.push_back(Input::Digests(digests));
+                    }
+                    self.recorder.on_event(now, attempt, event);
+                }
                 News::Replayed(clip, pieces) => self.recorder.on_replayed(now, clip, pieces),
                 News::Written => self.writes -= 1,
             }

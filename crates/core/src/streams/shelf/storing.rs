@@ -1,7 +1,7 @@
 //! Keeps chunks' bytes in memory and in the spool. What has been read is spilled and evicted first.
 
 use super::{Entry, Shelf};
-use crate::checkpoints::Span;
+use crate::checkpoints::Digests;
 use crate::outbox::Outbox;
 use crate::wire::ChunkName;
 use crate::{Action, Time};
@@ -297,14 +297,14 @@ impl Shelf {
         self.storage.dropped.drain(..).for_each(|page| outbox.drop_page(page));
     }
 
-    pub fn on_page_read(&mut self, id: u64, pieces: Option<Vec<Piece>>) {
+    pub fn on_page_read(&mut self, id: u64, pieces: Option<Vec<Piece>>, digests: &mut Digests) {
         self.storage.loading -= 1;
         let pieces = pieces.unwrap_or_default();
         for (at, name) in self.names_in(id) {
             let entry = &self.entries[&name];
             match pieces.get(at) {
                 _ if entry.bytes.is_some() || !entry.is_asked_for() => {}
-                Some(Piece::Data(bytes)) if Span::of(bytes) == entry.span => {
+                Some(Piece::Data(bytes)) if digests.span_of(bytes) == entry.span => {
                     self.storage.loaded.insert(name, Some(self.now));
                     self.store(name, bytes.clone());
                     self.deliver(name);
