@@ -24,6 +24,9 @@ const BACKLOG_BYTES: usize = 1 << 20;
 const CONTROL_BACKLOG_BYTES: usize = 64 << 10;
 /// Another pipe is opened when all have been behind for this long.
 const BACKLOG_PATIENCE: Duration = Duration::from_millis(30);
+/// On a short path, one pipe that goes slower than this is held back by the link. More would only have later messages
+/// share it with the earlier ones that their reader waits for.
+const WIDENING_BYTES_A_SECOND_MIN: f64 = 150e6;
 /// How long control messages may still take to leave once their peer is forgotten.
 const FAREWELL_GRACE: Duration = Duration::from_millis(500);
 
@@ -52,6 +55,8 @@ pub struct Session {
     /// Only for a remote peer.
     throttle: Option<Throttle>,
     behind_since: Option<Instant>,
+    /// By the bulk pipes to a remote peer, since then.
+    written_bytes: usize,
     /// Whether the peer was forgotten, and nothing has been sent to it since.
     forgotten: bool,
 }
@@ -61,7 +66,7 @@ impl Session {
         let patience = Patience { until_redial: Some(silence), until_hang_up: silence * CROWDED_SILENCES };
         let pipes = vec![Pipe::new(now, silence, patience, control_upkeep, seed)];
         let throttle = (distance == Distance::Remote).then(|| Throttle::new(now, silence));
-        Session { silence, seed, pipes, throttle, behind_since: None, forgotten: false }
+        Session { silence, seed, pipes, throttle, behind_since: None, written_bytes: 0, forgotten: false }
     }
 
     pub fn pipe(&mut self, now: Instant, index: usize) -> &mut Pipe {
@@ -144,7 +149,9 @@ impl Session {
         let mut wake_at = pipe.poll_timeout(budget > 0);
         if let Some(throttle) = throttle {
             wake_at = wake_at.into_iter().chain(throttle.poll_timeout(now)).min();
-            if throttle.handle_written(now, unwritten - pipe.unwritten_bytes()) {
+            let written = unwritten - pipe.unwritten_bytes();
+            self.written_bytes += if self.behind_since.is_some() { written } else { 0 };
+            if throttle.handle_written(now, written) {
                 self.control().ping();
                 wake = CONTROL..FIRST_BULK;
             }
@@ -173,14 +180,18 @@ impl Session {
             self.pipes.iter().enumerate().take(URGENT).skip(FIRST_BULK).filter(|(_, pipe)| pipe.terms().is_some());
         let backlogs = connected.map(|(index, pipe)| (pipe.unwritten_bytes().max(BACKLOG_BYTES - 1), index));
         let (backlog, index) = backlogs.min().unwrap_or((0, FIRST_BULK));
+        if self.behind_since.is_none() {
+            self.written_bytes = 0;
+        }
         self.behind_since = (backlog >= BACKLOG_BYTES).then(|| self.behind_since.unwrap_or(now));
         index
     }
 
     fn widen(&mut self, now: Instant) -> Option<usize> {
-        self.behind_since.filter(|since| now >= *since + BACKLOG_PATIENCE)?;
+        let since = self.behind_since.filter(|since| now >= *since + BACKLOG_PATIENCE)?;
         self.behind_since = None;
-        if self.throttle.as_ref().is_some_and(Throttle::is_strained) {
+        let is_slow = (self.written_bytes as f64) < WIDENING_BYTES_A_SECOND_MIN * (now - since).as_secs_f64();
+        if self.throttle.as_ref().is_some_and(|it| it.is_strained() || (is_slow && !it.is_far())) {
             return None;
         }
         let spare = (FIRST_BULK..URGENT).find(|&index| self.pipes.get(index).and_then(Pipe::terms).is_none())?;

@@ -239,6 +239,19 @@ fn bulk_to_a_remote_peer_waits_while_control_gets_no_answer() {
 }
 
 #[test]
+fn bulk_on_a_slow_short_link_keeps_to_one_pipe_and_so_to_its_order() {
+    let mut world = World::new(1);
+    world.send(0, TrafficClass::Control, "first".into());
+    world.run(SILENCE);
+    for number in 0..30 {
+        world.send(0, TrafficClass::Bulk, vec![number; 60_000].into());
+        world.run(TICK * 20);
+    }
+    world.run(Duration::from_secs(20));
+    assert_eq!(Vec::from_iter(world.received[1][1..].iter().map(|message| message[0])), Vec::from_iter(0..30));
+}
+
+#[test]
 fn a_socket_that_is_full_before_anything_is_written_is_given_up_too() {
     let mut world = World::new(7);
     world.send(0, TrafficClass::Control, "first".into());

@@ -41,6 +41,8 @@ const CLEAR_DELAY_DIVISOR: u32 = 8;
 const IDLE_KEPT_MIN: Duration = Duration::from_millis(2500);
 /// A sender that doesn't fill its window still pings this often.
 const PING_PERIOD: Duration = Duration::from_millis(100);
+/// From this round trip on, one connection's window or its losses may limit it.
+const FAR: Duration = Duration::from_millis(10);
 
 /// What the kernel says of a bulk connection.
 #[derive(Clone, Copy)]
@@ -89,6 +91,11 @@ impl Throttle {
     /// Whether a recent answer was late.
     pub fn is_strained(&self) -> bool {
         self.growth_parts < GROWTH_PARTS
+    }
+
+    /// False until an answer has come.
+    pub fn is_far(&self) -> bool {
+        (FAR..self.silence / DISTANCES_A_SILENCE).contains(&self.quickest)
     }
 
     pub fn awaits_answer(&self) -> bool {
