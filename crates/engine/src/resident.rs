@@ -22,6 +22,8 @@ const LAVISH_HEAP_BYTES_MIN: u64 = 2 << 20;
 const LAVISH_MEMORY_BYTES_MIN: u64 = 192 << 20;
 /// Clearing huge pages only pays in a longer run, and by then a storm has shown itself.
 const LAVISH_AFTER: Duration = Duration::from_millis(100);
+/// Unless its heap has already grown this much.
+const LAVISH_AT_ONCE_HEAP_BYTES: u64 = 8 << 20;
 /// With more hand-offs waiting for engines, speed gains nothing, and the engine is meant to stay small.
 const LAVISH_BACKLOG_MAX: u64 = 8;
 
@@ -93,9 +95,10 @@ impl Resident {
         // Huge pages stay once they are made, so any backlog may be the start of a storm.
         let backlog_max = if self.thrift == Thrift::Lavish { LAVISH_BACKLOG_MAX } else { 0 };
         self.busy_since = (is_busy && backlog <= backlog_max).then(|| self.busy_since.unwrap_or(now));
+        let patience = if self.heap.bytes() < LAVISH_AT_ONCE_HEAP_BYTES { LAVISH_AFTER } else { Duration::ZERO };
         let thrift = match () {
             () if is_near => Thrift::Frugal,
-            () if self.busy_since.is_some_and(|since| now >= since + LAVISH_AFTER) => Thrift::Lavish,
+            () if self.busy_since.is_some_and(|since| now >= since + patience) => Thrift::Lavish,
             () => Thrift::Usual,
         };
         if std::mem::replace(&mut self.thrift, thrift) != thrift {
