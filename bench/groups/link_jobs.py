@@ -74,6 +74,11 @@ def best_seconds(trial: Trial, folder: Path, script: str, *words: object) -> flo
     return min(shell(trial, folder, script, *words)[0] for _ in range(2))
 
 
+def pool_seconds(trial: Trial, folder: Path, workers: int, script: str, *words: object) -> float:
+    """For so many workers to run the script on the folder's files in order. Each file's name follows the `words`."""
+    return best_seconds(trial, folder, f'ls | xargs -n 1 -P {workers} sh -c "$@"', script, "sh", *words)
+
+
 def uneven(total: int, count: int) -> list[int]:
     """Sizes that are spread as files' are: most are small, and the largest is several times the mean."""
     weights = [random.lognormvariate(0, 0.8) for _ in range(count)]
@@ -103,7 +108,7 @@ def same_files(expected: Path, run: Run) -> None:
 def video(trial: Trial) -> Job:
     """The film leaves the root, and a segment leaves the cutter only when it is whole. Grain makes them uneven.
 
-    On fast links, the first segment is cut and then the workers share the encoding evenly.
+    On fast links, the first segment is cut and then the workers share the encoding.
     """
     source, expected = folders(trial)
     film, workers = trial.fast / "film.ts", 6
@@ -112,12 +117,12 @@ def video(trial: Trial) -> Job:
     timed(trial, "ffmpeg", "-v", "error", *picture, "-c:v", "libx264", "-preset", "ultrafast", "-g", "30", film)
     shell(trial, source, f'{CUT} < "$1"', film)
     segments = sorted(source.iterdir())
-    encoding = sum(best_seconds(trial, expected, f'{ENCODE} < "$1" > "$2"', it, it.name) for it in segments)
+    encoding = pool_seconds(trial, source, workers, f'{ENCODE} < "$2" > "$1/$2"', expected)
     with temporary_folder(trial.fast) as spare:
         first = best_seconds(trial, spare, f'{CUT} < "$1"', segments[0])
     given, size = {"source": film, "cut": CUT, "encode": ENCODE, "workers": workers}, size_of(film)
     return Job("job_video", given, partial(same_files, expected), 50, workers, payload=size, least=size,
-               path_bytes=size + max(map(size_of, segments)), other_paths=[(0, first + encoding / workers)])  # fmt: skip
+               path_bytes=size + max(map(size_of, segments)), other_paths=[(0, first + encoding)])  # fmt: skip
 
 
 def make_checkout(trial: Trial, folder: Path) -> None:
@@ -213,13 +218,13 @@ def write_log(folder: Path, numbered_size: tuple[int, int]) -> None:
 
 
 def logs(trial: Trial) -> Job:
-    """The workers' links share the logs evenly, unless one log is more than a share. So do their processors."""
+    """The workers' links share the logs evenly, unless one log is more than a share. On fast links their work is the limit."""
     source, _ = folders(trial)
     workers, sizes = 4, uneven(trial.scaled(150 * MB, 150 * MB // QUICK_DIVISOR), 48)
     parallel(partial(write_log, source), enumerate(sizes))
     answer, total = shell(trial, source, f"gzip -dc *.gz | {SUM} | LC_ALL=C sort")[1], size_of(source)
     least = max(total / workers, *map(size_of, source.iterdir()))
-    work = sum(best_seconds(trial, source, f'gzip -dc < "$1" | {SUM}', log) for log in source.iterdir()) / workers
+    work = pool_seconds(trial, source, workers, f'gzip -dc < "$1" | {SUM}')
     given = {"source": OBJECTS_IN, "sum": SUM, "workers": workers}
 
     def check(run: Run) -> None:
