@@ -208,6 +208,28 @@ fn output_that_fits_in_a_checkpoint_is_settled_with_no_copy() {
 }
 
 #[test]
+fn the_time_that_a_command_takes_to_get_its_files_pays_for_no_copy() {
+    story(
+        r#"
+        let tree = range(400) | each(n => "x" | bytes() | file("{n}"))
+        let build = exec(["build", "prelude=20", "differs_from=0"], files: tree)
+        build | exec(["test", "differs_from=0"]) | write("report")
+        "#,
+    )
+    .with(|it| {
+        let limits = &mut it.settings.limits;
+        (limits.chunk_bytes_max, limits.whole_bytes_max, limits.copy_bytes_a_worked_second) = (64, 1, 20);
+        it.timing.command = std::time::Duration::from_millis(20);
+    })
+    .tell_once(|run| {
+        until_the_build_is_settled(run);
+
+        assert_eq!(run.copied_bytes(), 0);
+        run.finish();
+    });
+}
+
+#[test]
 fn no_copy_is_made_of_work_that_may_yet_be_void() {
     story(
         r#"
