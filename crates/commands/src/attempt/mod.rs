@@ -10,7 +10,6 @@ mod disk;
 mod emit;
 mod feeds;
 mod folder;
-mod gathering;
 mod image;
 mod input;
 mod keep;

@@ -3,7 +3,6 @@
 //! The reader of `stderr` gets what the log does, with secrets masked.
 
 use super::checkpoint::Transcript;
-use super::gathering::Gathering;
 use super::tail::Tail;
 use super::{Attempt, Reads, Step, broken_pipe};
 use crate::mask::Mask;
@@ -48,21 +47,20 @@ impl Output {
         if let Some(transcript) = &self.transcript {
             Box::pin(self.give_inherited(attempt, transcript, reads, &mut record)).await?;
         }
-        let (mut growth, mut gathering) = (attempt.resources.pipe_growth(), Gathering::default());
+        let mut growth = attempt.resources.pipe_growth();
         loop {
             tokio::select! {
                 biased;
                 _ = attempt.exited[self.step].wait() => break,
                 readable = self.pipe.readable() => if !readable? { break },
             }
-            let bytes = self.carry_some(attempt, reads, &mut record, &mut gathering).await?;
-            growth.carried(bytes, |bytes| self.pipe.grow(bytes));
+            growth.carried(self.carry_some(attempt, reads, &mut record).await?, |bytes| self.pipe.grow(bytes));
             tokio::task::coop::consume_budget().await;
         }
         // Counted once, since a process that could not be killed might write for ever.
         let mut left = self.pipe.queued_bytes();
         while left > 0 && self.pipe.queued_bytes() > 0 {
-            left = left.saturating_sub(self.carry_some(attempt, reads, &mut record, &mut gathering).await?);
+            left = left.saturating_sub(self.carry_some(attempt, reads, &mut record).await?);
         }
         let rest = match record {
             Record::All(mut mask) => mask.flush(),
@@ -108,13 +106,7 @@ impl Output {
 
     /// Call it only when the pipe holds bytes. They are taken even if nobody wants them, so that a command that is
     /// being stopped can print while it cleans up.
-    async fn carry_some(
-        &self,
-        attempt: &Attempt,
-        reads: &mut Reads,
-        record: &mut Record,
-        gathering: &mut Gathering,
-    ) -> io::Result<usize> {
+    async fn carry_some(&self, attempt: &Attempt, reads: &mut Reads, record: &mut Record) -> io::Result<usize> {
         let request = if self.is_masked(attempt) { None } else { self.next_request(attempt, reads).await };
         if self.logged {
             attempt.turn_to_log().await;
@@ -123,7 +115,7 @@ impl Output {
         let bytes_max = if self.logged { bytes_max.min(LOG_BYTES_MAX) } else { bytes_max };
         let data = match &self.transcript {
             Some(transcript) => Box::pin(transcript.take(&attempt.resources, bytes_max)).await?,
-            None => gathering.read(&self.pipe, bytes_max).await?.into(),
+            None => self.pipe.read(bytes_max)?.into(),
         };
         let length = data.len();
         if length == 0 {

@@ -130,21 +130,15 @@ impl PipeReader {
     /// Takes what is there now, up to `bytes_max`, and allocates only that much.
     pub fn read(&self, bytes_max: usize) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::with_capacity(self.queued_bytes().min(bytes_max));
-        self.read_into(&mut bytes).map(|()| bytes)
-    }
-
-    /// Adds what is there now, as far as `bytes` has room. Call it only when the pipe holds some.
-    pub fn read_into(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
-        let room = bytes.capacity() - bytes.len();
-        if room > 0 {
+        if bytes.capacity() > 0 {
             let mut source = self.0.pipe.get_ref();
             if let Some((exit, entrance)) = self.0.porch.get() {
-                kernel::move_pages(source, entrance, room)?;
+                kernel::move_pages(source, entrance, bytes.capacity())?;
                 source = exit;
             }
-            rustix::io::read(source, rustix::buffer::spare_capacity(bytes))?;
+            rustix::io::read(source, rustix::buffer::spare_capacity(&mut bytes))?;
         }
-        Ok(())
+        Ok(bytes)
     }
 
     /// Gives whether the system allowed it.

@@ -117,10 +117,6 @@ impl PipeReader {
         (&self.0).read_exact(&mut bytes).map(|()| bytes)
     }
 
-    pub fn read_into(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
-        self.read(bytes.capacity() - bytes.len()).map(|more| bytes.extend(more))
-    }
-
     pub fn grow(&self, _bytes: usize) -> bool {
         false
     }
