@@ -24,9 +24,9 @@ const BACKLOG_BYTES: usize = 1 << 20;
 const CONTROL_BACKLOG_BYTES: usize = 64 << 10;
 /// Another pipe is opened when all have been behind for this long.
 const BACKLOG_PATIENCE: Duration = Duration::from_millis(30);
-/// On a short path, one pipe that goes slower than this is held back by the link. More would only have later messages
-/// share it with the earlier ones that their reader waits for.
-const WIDENING_BYTES_A_SECOND_MIN: f64 = 150e6;
+/// On a short path one pipe keeps up with 10 Gbit/s. Below this rate, more would only cost CPU and have later messages
+/// share the link with the earlier ones that their reader waits for.
+const WIDENING_BYTES_A_SECOND_MIN: f64 = 1.5e9;
 /// How long control messages may still take to leave once their peer is forgotten.
 const FAREWELL_GRACE: Duration = Duration::from_millis(500);
 
