@@ -15,6 +15,9 @@ use super::pipe_task::{PipeTask, Stop};
 const PERIOD: Duration = Duration::from_millis(100);
 /// A connection that moves this much within a period gets a thread.
 const HOT_BYTES: usize = 4 << 20;
+/// So does one that moves this much in this time. Many short transfers on a fast link would take up the shared workers.
+const BURST_BYTES: usize = 384 << 10;
+const BURST_TIME: Duration = Duration::from_millis(4);
 /// One that moves less than this in a period gives it up.
 const CALM_BYTES: usize = 1 << 20;
 /// A thread costs under 1 MiB, and gets this much of the engine's memory beyond what any engine needs.
@@ -56,11 +59,13 @@ pub struct Meter {
     place: Place,
     period_end: Instant,
     bytes: usize,
+    burst_end: Instant,
+    burst_bytes: usize,
 }
 
 impl Meter {
     pub fn new(now: Instant, place: Place) -> Meter {
-        Meter { place, period_end: now + PERIOD, bytes: 0 }
+        Meter { place, period_end: now + PERIOD, bytes: 0, burst_end: now, burst_bytes: 0 }
     }
 
     pub fn should_move(&mut self, now: Instant, bytes: usize) -> bool {
@@ -70,8 +75,11 @@ impl Meter {
             }
             *self = Meter::new(now, self.place);
         }
-        self.bytes += bytes;
-        self.place == Place::Shared && self.bytes >= HOT_BYTES
+        if now >= self.burst_end {
+            (self.burst_end, self.burst_bytes) = (now + BURST_TIME, 0);
+        }
+        (self.bytes, self.burst_bytes) = (self.bytes + bytes, self.burst_bytes + bytes);
+        self.place == Place::Shared && (self.bytes >= HOT_BYTES || self.burst_bytes >= BURST_BYTES)
     }
 
     /// When to ask again, even with no traffic.
