@@ -15,6 +15,8 @@ use tokio::runtime::Handle;
 
 /// What a file costs in memory besides its header and body, so that a batch of empty files is bounded too.
 const FILE_OVERHEAD_BYTES: usize = 3 * size_of::<Piece>();
+/// Only an engine with memory to spare asks for this much at a time.
+const READ_AHEAD_BYTES_MIN: usize = 512 << 10;
 /// A smaller file isn't worth a descriptor in the spool.
 const ORIGINAL_BYTES_MIN: u64 = 4 << 20;
 /// Later commands need the disk too, so it must have this much free for each byte of all originals.
@@ -156,12 +158,32 @@ pub async fn send(
     let mut kept =
         Kept { reader, beneath, left_out, version, final_folder, modes: attempt.modes.clone(), current: None };
     kept = attempt.resources.on_disk(move || kept.find_next().map(|()| kept)).await.map_err(uncollected)?;
+    // The middle of a large file is read while the core takes the part before it.
+    let mut ahead = Bytes::new();
     while kept.current.is_some() {
         let bytes_max = reads.recv().await.ok_or(KILLED)?;
-        let read = move || kept.batch(bytes_max).map(|pieces| (kept, pieces));
         let pieces;
-        (kept, pieces) = attempt.resources.on_disk(read).await.map_err(uncollected)?;
-        attempt.emit(CommandEvent::Output { output: CommandOutput::Files, pieces });
+        (kept, pieces) = if ahead.is_empty() {
+            let read = move || kept.batch(bytes_max).map(|pieces| (kept, pieces));
+            attempt.resources.on_disk(read).await.map_err(uncollected)?
+        } else {
+            (kept, vec![Piece::Data(ahead.split_to(ahead.len().min(bytes_max)))])
+        };
+        let give = async { attempt.emit(CommandEvent::Output { output: CommandOutput::Files, pieces }) };
+        let is_in_middle = |it: &mut Current| it.start.is_empty() && it.length - it.sent > bytes_max as u64;
+        let is_worth_it = ahead.is_empty() && bytes_max >= READ_AHEAD_BYTES_MIN;
+        let Some(mut current) = kept.current.take_if(|it| is_worth_it && is_in_middle(it)) else {
+            give.await;
+            continue;
+        };
+        let read = move || {
+            current
+                .read(bytes_max)
+                .map_err(|error| current.about(error))
+                .map(|data| (Some(current), data.unwrap_or_default()))
+        };
+        (kept.current, ahead) =
+            tokio::join!(biased; Box::pin(attempt.resources.on_disk(read)), give).0.map_err(uncollected)?;
     }
     Ok(())
 }
