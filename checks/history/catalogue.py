@@ -15,8 +15,8 @@ from workloads import WORKLOADS, Workload
 
 _OF_COMMANDS = workloads_holding.WORKLOADS | workloads_order.WORKLOADS | workloads_control.WORKLOADS
 _OF_COMMANDS |= workloads_sharing.WORKLOADS | workloads_keeping.WORKLOADS | workloads_checkpoints.WORKLOADS
-# The claims about these go by their subgraphs' names.
-_NAMED = {"queued", "camera", "logged"}
+# The claims about these go by their subgraphs' names, and earlier releases are spared the last by its own.
+_NAMED = {"queued", "camera", "logged", "recut"}
 
 
 def lowered(random: Random) -> Workload:

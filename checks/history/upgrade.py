@@ -37,7 +37,7 @@ CLAIMS = [
 ]
 # The others can't succeed, or add only bulk.
 _PROGRAMS = [name for name in WORKLOADS if name not in ("poison", "liar", "orphans", "unrepeatable", "live_cut")]
-_LATER_PROGRAMS = _PROGRAMS + [name for name in PROGRAMS if name not in WORKLOADS]
+_LATER_PROGRAMS = _PROGRAMS + [name for name in PROGRAMS if name not in (*WORKLOADS, "recut")]
 # Each release's commit, and the programs that it can run.
 RELEASES = {"e4f34fd": _PROGRAMS, "7c2986b": _LATER_PROGRAMS, "c1bc4a6": _LATER_PROGRAMS}
 _STORES = [[], [], [], [IN_BUCKET], [STATE_IN_BUCKET], [IN_BUCKET, STATE_IN_BUCKET]]

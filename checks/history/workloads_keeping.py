@@ -38,6 +38,15 @@ def trimmed(random: Random) -> Workload:
     return _outgrowing(workload)
 
 
+def recut(random: Random) -> Workload:
+    data, size = noise(random, 48 * MIB, 64 * MIB), 1500 << 10
+    sums = b"".join(sha256([data[at : at + size]]) + b"  -\n" for at in range(0, len(data), size))
+    expected = Expected({"out/sums": sums, "out/head": data[:100]})
+    workload = with_kit("recut", {"out/sums": "append", "out/head": "write"}, lambda _: expected, 2.0, 2)
+    workload.stdin = data
+    return _outgrowing(workload)
+
+
 def logged(_: Random) -> Workload:
     def attempt(stamp: str) -> bytes:
         return "".join(f"camera {stamp} {n + 1}000\n" for n in range(1600)).encode()
@@ -119,4 +128,5 @@ def branched(random: Random) -> Workload:
 
 # The slow and the heavy ones come up less often.
 _WEIGHTS = {mended: 12.0, incremental: 12.0, interleaved: 12.0, branched: 12.0, packed: 6.0, trimmed: 6.0, logged: 6.0}
+_WEIGHTS |= {recut: 4.0}
 WORKLOADS = {make.__name__: (make, weight) for make, weight in _WEIGHTS.items()}

@@ -142,7 +142,10 @@ impl Streams {
     /// Whether a command that went on from the middle for one reader would have to start again for another.
     pub fn will_be_needed_whole(&self, id: StreamId) -> bool {
         let is_new = |reader: &Reader| reader.is_new && reader.mode == Mode::Unsought && !reader.abandoned;
-        self.streams[id].remaking >= super::Remaking::Costly && self.counted_readers(id).any(is_new)
+        // The reader of a scope stays new while those inside it read, and the start of an endless stream may be gone.
+        let stream = &self.streams[id];
+        let has_start = stream.needed_from == 0 && (stream.nondeterministic || !stream.is_endless);
+        has_start && stream.remaking >= super::Remaking::Costly && self.counted_readers(id).any(is_new)
     }
 
     pub fn set_dispensable(&mut self, id: ReaderId) {

@@ -69,3 +69,19 @@ fn with_a_place_to_spare_it_starts_before_that_step() {
         run.finish();
     });
 }
+
+#[test]
+fn a_let_that_is_moved_asks_for_no_retired_item() {
+    let steps = r#"
+        let coded = camera | chunks(10)
+            | each(it => it.data | exec(["code{it.path}", "differs_from=0", "works_ms=300"]), width: 1) on engine()
+        let work = { coded | chunks(31) | each(it => it.data | exec(["pack{it.path}", "differs_from=0"])) } on engine()
+        work | append("packed")
+        coded | take(3) | write("head")"#;
+    story(&format!("{CHANNEL}{steps}")).tell_once(|run| {
+        run.wait_ms(9000);
+        run.hand_off("work");
+        run.finish();
+        assert_eq!(run.outcomes().len(), 1);
+    });
+}
