@@ -43,3 +43,21 @@ what is before that. The items well before an `each`'s floor are *retired*: thei
 | Where a stored stream's end is recorded | The newest 4,096 stay in the journal | The ledger is never rewritten, and would have gained two entries for each |
 | How the log is cut | A hole, and a note of where the rest starts | Renaming would change the offsets that followers, thawed commands and the outbox hold |
 | How `events.jsonl` is cut | It is copied and emptied | Zeros would break `jq`, and renaming would lose the root's lock, which is on that file |
+
+**Measured,** with a debug build on a busy machine, 4 KiB segments, `--spool 32MiB` and `--log-limit 4MiB`. Each cell is the median
+MiB in the second and the last third of the run.
+
+| Run | Root | Ingest's engine | Saved data | Journal | Events | Log |
+|---|---|---|---|---|---|---|
+| The first 360,000 segments, 11 engines killed | 14.3, 14.7 | 9.5, 9.7 | 16.2, 16.3 | 1.1, 1.0 | 0.2, 0.2 | 3.1, 3.0 |
+| 150,000, with 8 engines and 4 roots killed | 13.9, 14.1 | 5.7, 5.7 | 16.3, 16.5 | 1.1, 1.1 | 0.2, 0.2 | 3.0, 3.0 |
+| 60,000 whose outputs are stored, 8 engines killed | 16.5, 16.8 | 4.9, 5.7 | 20.5, 21.4 | 1.5, 1.6 | 0.2, 0.2 | 2.9, 3.2 |
+
+With its state and its output in SeaweedFS, for 29,000 segments, the state stayed between 14 and 27 MB once it had filled, and the output
+under 0.5 MB. The soak first compared peaks, which called one sample of 37 MiB, taken as a root resumed, growth.
+
+**What went wrong.**
+
+- With its streams trimmed, the ingest's engine still filled its spool, with cached chunks. Those of an endless stream now expire.
+- Moving a `let` sent the `each` before it back to item 0, which retiring turned from waste into a failure. The scope's own reader had
+  never sought, and so counted as one that wants everything. `checks/history` found it, and the simulator's random moves hadn't.

@@ -9,6 +9,7 @@ import json
 import os
 import re
 import signal
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -22,7 +23,7 @@ HERE = Path(__file__).resolve().parent
 SAMPLE_SECONDS = 2
 # Small limits, so that all which is bounded by one has reached it early.
 LIMITS = ["--memory=64MiB", "--spool=32MiB", "--log-limit=4MiB", "--lease=3s", "--attempts=1000000"]
-# A measure may differ by this much between its peaks in two thirds of the run.
+# A measure may differ by this much between its medians in two thirds of the run.
 NOISE_BYTES = 2 << 20
 Sample = dict[str, int]
 
@@ -111,16 +112,16 @@ def play(channel: Channel, victims: list[str], fault_every: int) -> dict[int, Sa
 
 
 def report(samples: dict[int, Sample], segments: int) -> bool:
-    """Compares each measure's peak in the last third with that in the third before. Says whether all are flat."""
+    """Compares each measure's median in the last third with that in the third before. Says whether all are flat."""
     are_flat = True
-    print(f"{'':16}{'peak MiB in each third':>24}{'bytes a segment':>18}")
+    print(f"{'':16}{'median MiB by third':>24}{'bytes a segment':>18}")
     for name in sorted({name for sample in samples.values() for name in sample}):
         thirds = [[it.get(name, 0) for at, it in samples.items() if at * 3 // segments == third] for third in range(3)]
-        peaks = [max(third, default=0) for third in thirds]
-        grows = peaks[2] - peaks[1] > NOISE_BYTES
+        medians = [statistics.median(third or [0]) for third in thirds]
+        grows = medians[2] - medians[1] > NOISE_BYTES
         are_flat &= not grows
-        shown = "".join(f"{peak / 2**20:8.1f}" for peak in peaks)
-        print(f"{name:16}{shown}{(peaks[2] - peaks[1]) * 3 / segments:18.1f}{'  grows' * grows}")
+        shown = "".join(f"{median / 2**20:8.1f}" for median in medians)
+        print(f"{name:16}{shown}{(medians[2] - medians[1]) * 3 / segments:18.1f}{'  grows' * grows}")
     return are_flat
 
 

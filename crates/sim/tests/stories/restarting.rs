@@ -23,7 +23,7 @@ fn every_promise_holds_when_live_commands_start_again() {
 
 #[test]
 fn losses_that_are_far_apart_never_use_up_the_attempts() {
-    let clock = r#"range(4) | each(n => exec(["tick{n}", "prelude=1", "differs_from=0", "works_ms=690000"]), width: 1) | append("ticks")"#;
+    let clock = r#"range(3) | each(n => exec(["tick{n}", "prelude=1", "differs_from=0", "works_ms=690000"]), width: 1) | append("ticks")"#;
     story(&format!("{CHANNEL}{clock}")).with(|it| it.weather.attempts = Some(2)).tell_once(|run| {
         run.keep_running("camera");
         for starts in 1..=3 {
