@@ -35,7 +35,8 @@ fn handover(folder: &Folder) -> (f64, Option<f64>) {
 /// `fault` hits level 2, and returns once it is in force. `heal` follows when the work has been started again.
 fn check(folder: &Folder, fault: impl FnOnce(&Engine), heal: impl FnOnce(&mut Run<'_>, &Engine)) {
     let mut run = start(folder, false);
-    let (parent, victim) = (run.engine_at(1), run.engine_at(2));
+    // The victim must have reported its own child.
+    let [parent, victim, ..] = [1, 2, 3, 4].map(|depth| run.engine_at(depth));
     fault(&victim);
     let fault_time = now();
     run.until_lost(&victim);

@@ -245,8 +245,9 @@ fn no_read_fails_between_the_end_of_an_engine_and_that_of_its_command() {
     for reader in ["cat a/b/clip", "dd if=a/b/clip bs=64k iflag=direct"] {
         let scene = Scene::new();
         scene.store.is_stalled.store(true, SeqCst);
-        let [guard, ended] = ["guard", "ended"].map(|name| scene.folder.path(name));
-        let script = format!("echo $PPID > {guard:?}; {reader} || :; : > {ended:?}");
+        let [guard, said, ended] = ["guard", "said", "ended"].map(|name| scene.folder.path(name));
+        // A write to the engine would end it with SIGPIPE.
+        let script = format!("echo $PPID > {guard:?}; {reader} > /dev/null 2> {said:?} || :; : > {ended:?}");
         let body = format!(r#"sh('''{script} ''', mounted: read_files("s3://test/in/**"))"#);
         let mut run = scene.command(&body, "").spawn().unwrap();
         wait_until("a read waits", || scene.store.stalls.load(SeqCst) > 0);
@@ -257,7 +258,7 @@ fn no_read_fails_between_the_end_of_an_engine_and_that_of_its_command() {
         // The system may have woken it already, as an orphan.
         scene.folder.try_signal(guard, Signal::CONT);
         wait_until("its processes have gone", || scene.folder.processes().is_empty());
-        assert!(!ended.exists(), "{reader}");
+        assert!(!ended.exists(), "{reader}: {}", scene.folder.text("said"));
         scene.store.is_stalled.store(false, SeqCst);
     }
 }
