@@ -9,7 +9,7 @@ use offshoot_treatment::Fault;
 const GROUP_COMMITS_MAX: usize = 4096;
 const GROUP_RECORD_BYTES_MAX: usize = 1 << 20;
 
-/// Commits that follow one another, as one.
+/// Commits that follow one another, and the records between them, as one.
 #[derive(Default)]
 struct Group {
     ids: Vec<u64>,
@@ -18,6 +18,8 @@ struct Group {
     record: Vec<u8>,
     acks: Vec<Ack>,
     has_claim: bool,
+    has_plain_records: bool,
+    is_revocable: bool,
 }
 
 /// Runs until the queue closes. Nothing is written after a failure, since later records may rest on the lost one. But
@@ -58,10 +60,10 @@ pub async fn write(
                 continue;
             }
             commit @ JournalOrder::Commit { .. } => {
-                next = group.gather([commit].into_iter().chain(orders.queue.try_iter()));
+                next = group.gather([commit].into_iter().chain(orders.queue.try_iter()), health.is_ok());
                 let acks: Vec<_> = group.acks.iter().map(|ack| &ack.state[..]).collect();
                 group.acks.iter().for_each(|ack| store.note_sink(&ack.sink));
-                let is_revocable = acks.iter().any(|ack| Store::may_be_revoked(ack));
+                let is_revocable = group.is_revocable;
                 if health.is_ok() {
                     let ready = if group.has_claim { store.outdate_copies() } else { Ok(()) };
                     let covers_work = !acks.is_empty() || !offshoot_core::is_lease(&group.record);
@@ -95,7 +97,10 @@ pub async fn write(
 impl Group {
     /// Takes commits until it is full, and gives back any other order that it meets. Those of stored streams stay apart,
     /// so that they don't fail with an output.
-    fn gather(&mut self, orders: impl Iterator<Item = JournalOrder>) -> Option<JournalOrder> {
+    ///
+    /// A sync after each plain record would put a distant store ever further behind a busy run. So those are taken too,
+    /// unless a record before them is lost, or they could be revoked with a commit.
+    fn gather(&mut self, orders: impl Iterator<Item = JournalOrder>, is_healthy: bool) -> Option<JournalOrder> {
         let is_stored = |acks: &[Ack]| acks.iter().all(|ack| Store::is_stored_stream(&ack.state));
         let mut holds_stored = None;
         for order in orders {
@@ -105,12 +110,22 @@ impl Group {
             {
                 return Some(order);
             }
-            let JournalOrder::Commit { id, record, acks } = order else { return Some(order) };
-            self.ids.push(id);
-            self.printing.extend(acks.iter().any(|ack| Store::ends_stdout(&ack.state)).then_some(id));
-            self.has_claim |= acks.is_empty() && offshoot_core::is_claim(&record);
-            self.record.extend(record);
-            self.acks.extend(acks);
+            let is_revocable = |acks: &[Ack]| acks.iter().any(|ack| Store::may_be_revoked(&ack.state));
+            match order {
+                JournalOrder::Append { record } if is_healthy && !self.is_revocable => {
+                    self.has_plain_records = true;
+                    self.record.extend(record);
+                }
+                JournalOrder::Commit { id, record, acks } if !(self.has_plain_records && is_revocable(&acks)) => {
+                    self.ids.push(id);
+                    self.printing.extend(acks.iter().any(|ack| Store::ends_stdout(&ack.state)).then_some(id));
+                    self.has_claim |= acks.is_empty() && offshoot_core::is_claim(&record);
+                    self.is_revocable |= is_revocable(&acks);
+                    self.record.extend(record);
+                    self.acks.extend(acks);
+                }
+                other => return Some(other),
+            }
             if self.ids.len() == GROUP_COMMITS_MAX || self.record.len() >= GROUP_RECORD_BYTES_MAX {
                 break;
             }
@@ -148,13 +163,13 @@ mod tests {
     }
 
     #[test]
-    fn only_commits_that_follow_one_another_are_merged() {
+    fn commits_share_a_sync_with_the_records_between_them() {
         let state = tempfile::tempdir().unwrap();
         let store = Store::create(state.path(), b"", state.path(), Arc::new(drop)).unwrap();
         let orders = vec![commit(1, "a"), commit(2, "b"), JournalOrder::Append { record: "c".into() }, commit(3, "d")];
-        assert_eq!(answers(&store, orders), [vec![(1, true), (2, true)], vec![(3, true)]]);
+        assert_eq!(answers(&store, orders), [[(1, true), (2, true), (3, true)]]);
         drop(store);
-        assert_eq!(Store::open(state.path(), Arc::new(drop)).unwrap().1.records, [&b"ab"[..], b"c", b"d"]);
+        assert_eq!(Store::open(state.path(), Arc::new(drop)).unwrap().1.records, [b"abcd"]);
     }
 
     #[test]
@@ -167,7 +182,7 @@ mod tests {
             acks: vec![Ack { state: "not a sink's state".into(), sink: Default::default() }],
         };
         let orders = vec![wrong, JournalOrder::Append { record: "b".into() }, commit(2, "c")];
-        assert_eq!(answers(&store, orders), [vec![(1, false)], vec![], vec![(2, false)]]);
+        assert_eq!(answers(&store, orders), [[(1, false), (2, false)]]);
         drop(store);
         assert!(Store::open(state.path(), Arc::new(drop)).unwrap().1.records.is_empty());
     }
