@@ -27,13 +27,23 @@ timed only together. What each saves is counted from the trace.
 wouldn't tell it of a `resume` by hand. One shared object that every successor rewrites would make all roots look at once, and a repeated
 put could bring an old value back. So a successor leaves a note of its own, and each replica lists those for all its roots.
 
-**Packs only add.** Removing packed segments would free their names. A replaced root could then write there unopposed, and a follower
-would take a missing segment for the end. So small segments are stored twice or more until the run expires.
+[Old runs](old-runs.md) and [roots on hosts](roots-on-hosts.md) came later.
 
-**Roots on hosts.** A root needs the bucket's keys, the run's secrets, its upload and a supervisor, which is most of a replica. So in
-place of a new kind of launch, a replica got a quota, `--roots`. The price is four connections to the database for each such machine.
-
-**What is left.** Two targets are missed. A start still has five round trips, and took 0.23 s alone in a debug build. A take-over has
+**What that left.** Two targets were missed. A start still had five round trips, and took 0.23 s alone in a debug build. A take-over has
 about 50 requests, most of them in turn. SeaweedFS took 64 ms of processor time for a run of about 22 requests, so 2,000 take-overs would
 cost it some 300 s, on the same 32 cores as the roots. That estimate would explain most of the 14 s that they took, but a store on
-machines of its own hasn't been tried. A new root also still fetches the run's whole log and events.
+machines of its own hasn't been tried.
+
+## Threads, and fewer requests
+
+A root's writers are now futures that may block, and give up their threads after 2.5 s without work. That took a few lines in each
+loop, where a pool would have needed each loop's state in a struct. Other roots keep their threads, since the system may refuse new
+ones. The runtime keeps two workers, so that a lease doesn't wait for one that waits for the core. A waiting root went from 12 threads to 6.
+
+| Change | What it saves, counted from traces |
+|---|---|
+| A root passes over its own note of a take-over | 24 polls after each |
+| The note is repeated only after a slow take-over, an heir is read before it is proposed, and a silent root's address is read less often | Four requests of a take-over |
+| A run whose id was drawn a moment ago has no keeper to look for | One of a start's five round trips |
+| A first root's folder isn't synced where the store has all that matters | Three of a start's five syncs |
+| No line of progress while there are no events | A waiting root's last requests |

@@ -19,3 +19,9 @@ The summary and the journal still grow: by about 50 and 25 bytes for each comman
   after its request. A pack overrules what is put within it, and keeps its authors, so a late writer is told what it would have been.
 
 Packs are now named by their ends. A listing from any offset then finds those that cover it, and meets each after what it replaces.
+
+**A journal that fell behind.** With 30,000 commands the next one started after 9.9 s, against 9.5 s with 1,000. With 150,000 the new
+root had its first event only after 21 s, and started no command for minutes. The old one had 42 MB of journal, and had acknowledged
+nothing for 98 s. The store had been slow for a moment, so items were settled one by one, and any plain record between two commits ended
+their group. Each group cost two round trips, which kept acknowledgements late, which settled more items. Plain records now join
+the group. After a pause of the store for 3 s, 6,000 commands then had 93 acknowledgements in place of 14.

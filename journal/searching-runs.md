@@ -24,5 +24,19 @@ database in memory.
 The first try compared `(status, number)` as a pair, to hold PostgreSQL to that index. SQLite didn't use the pair to seek. It
 also read the latest 20,000 runs of any status, which left a rare status to the index.
 
-PostgreSQL misses the target in the last three. Its index gives matches in no order, so all are fetched, and `pg_trgm` has no
-trigram that spans two words. Partitions by number would let it stop early. They weren't tried.
+PostgreSQL missed the target in the last three. Its index gives matches in no order, so all were fetched, and `pg_trgm` has no
+trigram that spans two words.
+
+## PostgreSQL, again
+
+Letters now stand in for blanks and punctuation, so trigrams span words. The index also has a label for each status within a block of
+32,768 numbers, so a search goes through the blocks from the newest and stops early. That needs no partitions. These are single
+runs of the index's statement, in ms, with over 100 processes waiting for 32 cores:
+
+| Search | By blocks, sorted again at the end | One pass for few matches, and no last sort |
+|---|---|---|
+| A name of 100,000 old runs | 196 | 76 |
+| The start of an old id | 211 | 17 |
+
+Blocks alone made a rare text slower than before: for each block, the index reads the trigrams' lists on to their next match. So a
+search first asks for 501 matches in one pass. The last sort made the server read one more block, to see that the first had ended.

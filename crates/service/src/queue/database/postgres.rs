@@ -25,6 +25,8 @@ const BEGIN: &str = "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT pg_advisory_xa
 const SESSION: &str = "SET search_path = offshoot; SET idle_in_transaction_session_timeout = '3s'; SET jit = off;
     SELECT set_config('synchronous_commit', 'on', FALSE) WHERE current_setting('synchronous_commit') = 'off'";
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
+/// A search can fetch this many runs in a few milliseconds.
+const FEW_MATCHES_MAX: u32 = if cfg!(test) { 5 } else { 500 };
 const TLS_ADVICE: &str = "Add sslrootcert=FILE to the URL for the certificates to trust, or sslmode=disable on a \
     network that you trust";
 
@@ -106,7 +108,9 @@ impl Postgres {
             Purpose::Writes => self.migrate(),
             Purpose::Heartbeats(hear) => self.script("LISTEN offshoot").map(|()| hear(News::Connected)),
             // The best plan depends on what is looked for.
-            Purpose::Searches => self.script("SET plan_cache_mode = force_custom_plan; SET work_mem = '32MB'"),
+            Purpose::Searches => {
+                self.script("SET plan_cache_mode = force_custom_plan; SET work_mem = '32MB'; SET enable_seqscan = off")
+            }
             Purpose::Reads => Ok(()),
         }
     }
@@ -208,17 +212,21 @@ impl Db for Postgres {
     }
 
     fn ended_runs_with(&self, text: &str, statuses: &[String], condition: &str) -> Option<(String, Value)> {
-        // The sum keeps the server from reading all runs in order instead.
+        let may_match = "finished_at IS NOT NULL
+            AND as_one_word(run_text(name, id, owner, team, group_name, message)) LIKE '%' || as_one_word(?4) || '%'";
+        let (statuses, labels) = (statuses.join(", "), statuses.join(" || block, "));
+        // A few matches are found in one pass, and many by blocks. The sums keep the server from reading all runs in order.
         let sql = format!(
-            "SELECT found.* FROM generate_series(run_block(?2), (SELECT run_block(min(number)) FROM runs), -1)
-                WITH ORDINALITY AS blocks (block, age),
-            LATERAL (SELECT * FROM runs WHERE finished_at IS NOT NULL AND number + 0 < ?2 AND {condition}
-                AND as_one_word(run_text(name, id, owner, team, group_name, message)) LIKE '%' || as_one_word(?4) || '%'
-                AND run_labels(number, status, team) && ARRAY[{} || block]
-                AND (CAST(?5 AS TEXT) IS NULL OR run_labels(number, status, team) @> ARRAY[' ' || ?5])
-                ORDER BY number + 0 DESC LIMIT ?3) AS found
-            ORDER BY age, number DESC LIMIT ?3",
-            statuses.join(" || block, ")
+            "WITH some_runs AS MATERIALIZED (SELECT * FROM runs WHERE {may_match} LIMIT {FEW_MATCHES_MAX} + 1)
+            (SELECT * FROM some_runs WHERE (SELECT count(*) FROM some_runs) <= {FEW_MATCHES_MAX}
+                AND number < ?2 AND status IN ({statuses}) AND {condition} ORDER BY number DESC LIMIT ?3)
+            UNION ALL (SELECT found.* FROM generate_series(run_block(?2), (SELECT run_block(min(number)) FROM runs), -1)
+                    WITH ORDINALITY AS blocks (block, age),
+                LATERAL (SELECT * FROM runs WHERE {may_match} AND number + 0 < ?2 AND {condition}
+                    AND run_labels(number, status, team) && ARRAY[{labels} || block]
+                    AND (CAST(?5 AS TEXT) IS NULL OR run_labels(number, status, team) @> ARRAY[' ' || ?5])
+                    ORDER BY number + 0 DESC LIMIT ?3) AS found
+                WHERE (SELECT count(*) FROM some_runs) > {FEW_MATCHES_MAX} ORDER BY age LIMIT ?3)"
         );
         let is_indexed = |it: char| it.is_alphanumeric() || it.is_ascii_punctuation() || it == ' ';
         text.split(|it| !is_indexed(it)).any(|word| word.chars().count() >= 3).then(|| (sql, text.into()))
