@@ -38,6 +38,8 @@ macro_rules! on_both {
                 let server = super::postgres::Postgres::new(super::ports::reserve());
                 let open = || super::Database::postgres(crate::queue::Address::parse(&server.url()).unwrap(), |_| {});
                 let (one, other) = tokio::try_join!(open(), open()).unwrap();
+                // So that a few runs span several blocks of the index for searches.
+                one.write(|db| db.execute("ALTER TABLE runs ALTER number SET INCREMENT 1000", &[])).await.unwrap();
                 super::$test([&one, &other]).await.unwrap();
             }
         )*}
