@@ -38,7 +38,7 @@ machines of its own hasn't been tried.
 
 A root's writers are now futures that may block, and give up their threads after 2.5 s without work. That took a few lines in each
 loop, where a pool would have needed each loop's state in a struct. Other roots keep their threads, since the system may refuse new
-ones. The runtime keeps two workers, so that a lease doesn't wait for one that waits for the core. A waiting root went from 12 threads to 6.
+ones. A waiting root went from 12 threads to 6. Leases have since got one of their own.
 
 | Change | What it saves, counted from traces |
 |---|---|

@@ -51,8 +51,12 @@ fn a_waiting_root_gives_up_most_threads_and_gets_them_back() {
     with_shared(|shared| {
         let replica = shared.replica(&[]);
         let id = crate::replicas::begin(&replica, "a", false);
-        let threads = || Some(fs::read_dir(format!("/proc/{}/task", replica.root_pid(&id))).ok()?.count());
-        eventually("its threads to end", || threads().filter(|count| *count <= 6));
+        let tasks = format!("/proc/{}/task", replica.root_pid(&id));
+        let is_unwanted = |task: fs::DirEntry| {
+            let name = fs::read_to_string(task.path().join("comm")).unwrap_or_default();
+            ["journal", "log", "events", "reporting", "worker", "stderr"].contains(&name.trim())
+        };
+        eventually("its threads to end", || (!fs::read_dir(&tasks).unwrap().flatten().any(is_unwanted)).then_some(()));
         crate::replicas::expect_success(&replica, &id, (&replica, "a"), 1);
         assert_contains(replica.text(&format!("/v1/runs/{id}/events")), "command_finished");
     });
