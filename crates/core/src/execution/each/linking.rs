@@ -32,6 +32,8 @@ pub(super) struct Links {
     pub open: BTreeMap<u64, Box<Open>>,
     pub watchers: BTreeMap<ReaderId, u64>,
     pub spent: BTreeSet<u64>,
+    /// Whether an item has had to run again.
+    pub has_gone_back: bool,
     pub stowage: Stowage,
     pub stowage_charge: Charge,
     /// Items whose watchers have news, or that may have come to rest.
@@ -109,6 +111,7 @@ impl Execution {
             open: BTreeMap::new(),
             watchers: BTreeMap::new(),
             spent: BTreeSet::new(),
+            has_gone_back: false,
             stowage: Stowage::new(&self.limits, self.checkpoints.archive()),
             stowage_charge: self.budget.tables.charge(0),
             due: BTreeSet::new(),
@@ -337,6 +340,7 @@ impl Execution {
             self.set_item_done(id, number, None);
             self.drop_linked_frame(id, number);
             self.links(id).unstarted += 1;
+            self.links(id).has_gone_back = true;
         }
     }
 

@@ -129,9 +129,13 @@ impl Execution {
                 .all(|(at, &out)| self.streams.is_at_rest(out, readers(at)))
     }
 
+    /// Making unsettled data again takes its followers back, and they need their other results again. If those were
+    /// dropped once more meanwhile, that might never end.
     fn is_spent(&mut self, id: NodeId, number: u64) -> bool {
-        let result = self.outputs_of(id, number)[0];
-        number < self.each(id).head && (self.link(id, number).kept_for == 0 || self.streams.fits_in_stowage(result))
+        let outputs = self.outputs_of(id, number);
+        number < self.each(id).head
+            && (self.link(id, number).kept_for == 0 || self.streams.fits_in_stowage(outputs[0]))
+            && (!self.links(id).has_gone_back || outputs.iter().all(|&out| self.streams.is_wholly_settled(out)))
     }
 
     fn stow_item(&mut self, id: NodeId, number: u64) {
