@@ -12,13 +12,20 @@ room for one running item. A larger graph was refused, since its list had to fit
 
 An item now keeps about 400 bytes in memory. Its record, with outputs of up to 4 KiB, goes to the scratch disk in bundles of
 64 KiB. One that hasn't changed isn't written again, or a result with many followers would be written once for each. Opening
-and stowing are 4% of the root's samples in a graph of commands.
+and stowing are about 5% of the root's samples in a graph of commands.
 
 That table has an account of its own, which scales the other limits down and isn't counted against them. Running fewer items
 would free none of it.
 
 The sort takes a stream, and keeps its entries encoded. As decoded values they would take about 700 bytes each, by a count of
 their allocations. So the plan has one step fewer, and older stored runs with `after` are refused.
+
+| Release build | Result |
+|---|---|
+| 200,000 commands, each after two others, with the default memory | Right, with a peak of 208 MiB in the root |
+| The same on 32 idle cores, for 110 s | 846 a second, at 1.25 CPU-ms of the root each. The aim was 0.3. The root is the limit, and its profile is flat |
+| 200,000 items of built-ins | Finished in 120 MiB |
+| A million, with `--memory 1GiB` | Finished in 408 MiB |
 
 ## Events
 
@@ -37,4 +44,5 @@ A backlog of 16 MiB used to fail the run. Now at 4 MiB the root tells every engi
 - Once the table has half of its limit, such data is dropped as soon as it has been read. A later loss then runs more again.
   At first it was dropped after a loss too. With 6,000 unsettled results of 30 kB in 64 MiB, each one that was made again
   took back followers that needed other dropped ones. Now an `each` that has gone back drops only settled data.
+  That run then ended right, though an earlier try had reached 71 MiB, so such items may take more than is counted.
 - `write` in each item takes 1.5 KiB until the `each` ends.
