@@ -87,6 +87,10 @@ These came after the changes above, with release builds on 32 cores.
 |---|---|---|
 | 60,000 files and the tools, three later runs in turn with rsync | 0.71 to 0.86 s as `files`, 0.89 to 0.91 s as `shared`, and rsync 3.2 to 3.7 s | Half: met |
 | A first run: `python3 bench job-release`, over its floor | 1.17, 1.19 and 1.22, each beside another benchmark. 0.2.0, alone: 1.14, 1.19 and 1.15 | 5% dearer: met, at 3.5% |
+| 500,000 files and 20 GB, of which 1% changes, to a local engine: the first command of three later runs | 4.9, 4.9 and 4.6 s. The first run's took 33 s | 3 s: missed |
+
+In a debug build's profile of that tree, the busiest thread was the one that keeps the journal's lists. After the scan, the engine still goes
+through the listing four times.
 
 ## Not built
 

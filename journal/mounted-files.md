@@ -49,7 +49,7 @@ A film of 488 MB, four workers on links of 400 Mbit/s, a debug build on a busy m
 | `mounted` | 8.3, 8.7, 8.5 | 1.9 to 2.1 | 1.10 | 3 MB |
 | ffmpeg on a signed URL | 7.5, 7.3, 7.1 | 1.7 | 1.19 | 3 MB |
 
-The guess was that the read-ahead was too short. It was wrong: with a release build on 32 idle cores, most of the gap is gone, and more
+The guess was that the read-ahead was too short. It was wrong: with a release build on 32 nearly idle cores, most of the gap is gone, and more
 read-ahead only moves more bytes. Each setting was run once, and the signed URL three times.
 
 | Distance ahead, for N bytes read | Least block | Seconds | Bytes over those read |
