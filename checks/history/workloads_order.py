@@ -97,7 +97,9 @@ def channel(_: Random) -> Workload:
     def counted(first: int, last: int) -> bytes:
         return b"".join(b"%d\n" % n for n in range(first, last + 1))
 
-    files = {f"out/segments/{n}.ts": counted(n, 9000) for n in range(16)} | {"out/feed": counted(1, 200000)}
+    # A lost attempt has its output logged, and the check of the log takes long over many different lines.
+    feed = b"".join(b"%01999d\n" % n for n in range(1, 651))
+    files = {f"out/segments/{n}.ts": counted(n, 9000) for n in range(16)} | {"out/feed": feed}
     return with_kit("channel", {"out/feed": "append", "out/segments": "write_files"}, lambda _: Expected(files), 1.4, 3)
 
 
