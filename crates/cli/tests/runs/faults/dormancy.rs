@@ -108,8 +108,9 @@ impl Orchestrator {
     }
 
     /// Gives the state folder, once the job is frozen.
-    fn orphan_job(&self, folder: &Folder) -> String {
-        let mut run = folder.start_body(&below_a_parent(&format!("{JOB})")), &format!("--memory 64MiB {}", self.1));
+    fn orphan_job(&self, folder: &Folder, options: &str) -> String {
+        let mut run =
+            folder.start_body(&below_a_parent(&format!("{JOB}{options})")), &format!("--memory 64MiB {}", self.1));
         until_protected(&mut run, 0);
         let (state, _) = run.crash();
         wait_until("the job was frozen", || is_frozen(folder.text("job.tally").trim()));
@@ -135,10 +136,10 @@ fn is_frozen(pid: &str) -> bool {
     })
 }
 
-fn outlive_the_root(setup: &str) {
+fn outlive_the_root(setup: &str, options: &str) {
     let folder = Folder::new();
     let orchestrator = Orchestrator::start(&folder, setup);
-    let state = orchestrator.orphan_job(&folder);
+    let state = orchestrator.orphan_job(&folder, options);
     folder.release("job");
     let ended = folder.resume(&state, "").exits();
     assert_eq!((&*ended.status, thaws(&ended.events), folder.tally("job")), ("succeeded", 1, 1));
@@ -198,7 +199,7 @@ fn the_log_says_so_if_it_has_lost_more_than_a_thaw_restores() {
 fn give_way_to_another_run(setup: &str) {
     let folder = Folder::new();
     let orchestrator = Orchestrator::start(&folder, setup);
-    orchestrator.orphan_job(&folder);
+    orchestrator.orphan_job(&folder, "");
     let body = r#"{ sh("echo done") on engine() } on engine() | stdout()"#;
     assert_eq!(folder.start_body(body, &format!("{} --deadline 60s", orchestrator.1)).exits().text(), "done\n");
     orchestrator.assert_is_all_that_is_left(&folder);
@@ -210,13 +211,19 @@ const ONLY_VERSION_1: &str = "[ ! -d /sys/fs/cgroup/freezer ] || umount --all --
 #[test]
 #[ignore = "needs root and cgroups"]
 fn a_resumed_root_thaws_what_the_last_one_left() {
-    outlive_the_root("true");
+    outlive_the_root("true", "");
+}
+
+#[test]
+#[ignore = "needs root and cgroups"]
+fn so_it_does_a_live_command_which_needs_no_again() {
+    outlive_the_root("true", ", live: true");
 }
 
 #[test]
 #[ignore = "needs root and cgroups"]
 fn so_it_does_with_the_freezer_of_cgroup_v1() {
-    outlive_the_root(ONLY_VERSION_1);
+    outlive_the_root(ONLY_VERSION_1, "");
 }
 
 #[test]
