@@ -103,6 +103,7 @@ impl Catalogue {
         let own = parallel::map_on(READS_AT_ONCE_MAX, &named, |&file| Ok(self.describe(file)?.map(|_| file)))?;
         let chosen = HashSet::<&Listed>::from_iter(own.into_iter().flatten());
         chosen.iter().try_for_each(|file| eviction.evict(&file.name))?;
+        eviction.evict_strays();
         let freed = bytes_before - eviction.staying_bytes();
         eviction.finish()?;
         match self.files.list_below("")?.iter().find(|file| chosen.contains(file)) {

@@ -95,6 +95,18 @@ impl<'a> Eviction<'a> {
         Ok(())
     }
 
+    /// Removes the other blobs of each step that has lost its last version, such as those of a damaged one.
+    pub fn evict_strays(&mut self) {
+        let mut bare = self.counted_parts.clone();
+        for name in self.staying.keys() {
+            if let Some(Role::Version(part)) = Role::of(name) {
+                bare.remove(part);
+            }
+        }
+        let is_stray = |name: &&str| matches!(Role::of(name), Some(Role::Blob(part, _)) if bare.contains(part));
+        Vec::from_iter(self.staying.keys().copied().filter(is_stray)).into_iter().for_each(|it| self.take(it.into()));
+    }
+
     fn take(&mut self, name: String) {
         if let Some(bytes) = self.staying.remove(&*name) {
             self.staying_bytes -= bytes;

@@ -96,7 +96,8 @@ impl Step<'_> {
                     versions.extend(self.heads(scope, &path)?.into_iter().map(|head| (scope.clone(), head)));
                 }
                 let (project, bucket) = (settings.project.clone(), files.url(&self.part(BLOBS)));
-                Reply::Opened(Some(Opened { bytes_max: settings.bytes_max, project, versions, bucket }))
+                let scopes = self.store.scopes().cloned().collect();
+                Reply::Opened(Some(Opened { bytes_max: settings.bytes_max, project, scopes, versions, bucket }))
             }
             Request::Get { blob, .. } => Reply::Blob(files.peek(&self.blob(&blob))?),
             Request::Put { blob, content, .. } => {

@@ -50,6 +50,8 @@ pub enum Reply {
 pub struct Opened {
     pub bytes_max: u64,
     pub project: String,
+    /// Those that the run reads, with its own first.
+    pub scopes: Vec<String>,
     /// With their scopes. The run's own come first, and in each scope the newest.
     pub versions: Vec<(String, Head)>,
     /// The `s3://` prefix below which the step's blobs have their names in hex, if they are in a bucket.

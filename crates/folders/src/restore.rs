@@ -72,7 +72,7 @@ pub fn restore(
         if want.content == Content::Folder || stays != Some(true) {
             label(&on_disk(root, path), want).map_err(about(path))?;
             if let Content::File { hashes: own, .. } = &want.content {
-                hashes.note(root, path, own)?;
+                hashes.note(root, path, own, stays.is_none())?;
             }
         }
     }

@@ -21,7 +21,15 @@ type OnStray = fn(&Path) -> io::Result<()>;
 
 /// The hashes of each file that was last seen, by its path.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Hashes(BTreeMap<Bytes, (Stamp, Box<[Digest]>)>);
+pub struct Hashes(BTreeMap<Bytes, Seen>);
+
+#[derive(Serialize, Deserialize)]
+struct Seen {
+    stamp: Stamp,
+    hashes: Box<[Digest]>,
+    /// It was made from a version, and no command has touched it since.
+    is_pristine: bool,
+}
 
 fn stamp(metadata: &Metadata) -> Stamp {
     let identity = file_identity(metadata);
@@ -47,15 +55,35 @@ pub fn shown(path: &[u8]) -> String {
 }
 
 impl Hashes {
-    /// Notes what has just been written, or given another time.
-    pub fn note(&mut self, root: &Path, path: &Bytes, hashes: &[Digest]) -> io::Result<()> {
-        self.0.insert(path.clone(), (stamp(&on_disk(root, path).symlink_metadata()?), hashes.into()));
+    /// Notes what has just been made from a version, or else given another time.
+    pub fn note(&mut self, root: &Path, path: &Bytes, hashes: &[Digest], is_new: bool) -> io::Result<()> {
+        let is_pristine = is_new || self.0.get(path).is_some_and(|it| it.is_pristine);
+        let stamp = stamp(&on_disk(root, path).symlink_metadata()?);
+        self.0.insert(path.clone(), Seen { stamp, hashes: hashes.into(), is_pristine });
         Ok(())
+    }
+
+    pub fn count_all_as_touched(&mut self) {
+        self.0.values_mut().for_each(|seen| seen.is_pristine = false);
+    }
+
+    /// Moves the pristine files into new folders below `to`, and forgets the rest.
+    pub fn move_pristine(&mut self, from: &Path, to: &Path) {
+        self.0.retain(|path, seen| {
+            let (from, to) = (on_disk(from, path), on_disk(to, path));
+            let carry = || {
+                fs::create_dir_all(to.parent().expect("it is below a root"))?;
+                fs::rename(&from, &to).and_then(|()| to.symlink_metadata())
+            };
+            seen.is_pristine
+                && from.symlink_metadata().is_ok_and(|now| stamp(&now) == seen.stamp)
+                && carry().map(|moved| seen.stamp = stamp(&moved)).is_ok()
+        });
     }
 
     /// The paths of each file that has several.
     pub fn hard_links(&self) -> Vec<Vec<&Bytes>> {
-        let mut files = Vec::from_iter(self.0.iter().map(|(path, (stamp, _))| (stamp, path)));
+        let mut files = Vec::from_iter(self.0.iter().map(|(path, seen)| (&seen.stamp, path)));
         files.sort_unstable();
         let linked = files.chunk_by(|one, other| one.0 == other.0).filter(|names| names.len() > 1);
         linked.map(|names| names.iter().map(|&(_, path)| path).collect()).collect()
@@ -64,7 +92,7 @@ impl Hashes {
     /// Whether a file is no longer as it was when it was hashed.
     pub fn is_touched(&self, root: &Path, path: &Bytes) -> bool {
         let now = on_disk(root, path).symlink_metadata().ok().map(|metadata| stamp(&metadata));
-        self.0.get(path).is_some_and(|(then, _)| now != Some(*then))
+        self.0.get(path).is_some_and(|then| now != Some(then.stamp))
     }
 
     /// All that is in these folders of `root`, and the folders themselves. Links aren't followed. Sockets, pipes and
@@ -146,12 +174,12 @@ impl Scan<'_> {
 
     fn hash_batch(&mut self) -> io::Result<()> {
         let all_hashes = parallel::map(&self.unhashed, |(path, _, stamp)| match self.known.0.get(path) {
-            Some((known, hashes)) if known == stamp => Ok(hashes.clone()),
+            Some(known) if known.stamp == *stamp => Ok(known.hashes.clone()),
             _ => hash(&on_disk(self.root, path), stamp.1).map_err(about(path)),
         })?;
         for ((path, mode, stamp @ (_, len, time, _)), hashes) in self.unhashed.drain(..).zip(all_hashes) {
-            self.known.0.remove(&path);
-            self.hashes.0.insert(path.clone(), (stamp, hashes.clone()));
+            let is_pristine = self.known.0.remove(&path).is_some_and(|it| it.is_pristine && it.stamp == stamp);
+            self.hashes.0.insert(path.clone(), Seen { stamp, hashes: hashes.clone(), is_pristine });
             self.tree.push((path, Entry { content: Content::File { hashes, len }, mode, time }));
         }
         Ok(())

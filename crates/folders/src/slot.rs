@@ -7,6 +7,8 @@
 //! | `aside` | What its container must not see |
 //! | `kept` | The folders, between commands |
 //! | `hashes` | What is known of the files in them |
+//! | `scope` | A hash of the scope whose command had them last |
+//! | `foreign` | What another scope left, while it is sifted |
 //! | `lists` | What the command that is running started with |
 //! | `bytes` | How much they take, as text. Its time is that of the last use |
 
@@ -21,11 +23,15 @@ use std::time::{Duration, SystemTime};
 /// The number is the version of this layout. A name is short, since a socket's path may have only about 100 bytes.
 const PREFIX: &str = "osf1-";
 const AT: &str = "at";
-const HASHES_FORMAT: &str = "offshoot slot hashes 2";
+const FOREIGN: &str = "foreign";
+const SCOPE: &str = "scope";
+const HASHES_FORMAT: &str = "offshoot slot hashes 3";
 const KEY_DIGITS: usize = 16;
 const UNUSED_AGE_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Two readings of when the machine started differ by less than this, unless it has started again.
 const BOOT_SLACK_S: u64 = 5;
+/// The clock that dates files ticks at least this often, unless the disk is too coarse.
+const TICK_MS_MAX: usize = 11;
 
 pub struct Slot {
     pub folder: PathBuf,
@@ -73,6 +79,7 @@ impl Slot {
 
     pub fn clear_command(&self) -> io::Result<()> {
         remove_tree(&self.aside())?;
+        remove_tree(&self.folder.join(FOREIGN))?;
         remove_tree(&self.at())
     }
 
@@ -91,8 +98,45 @@ impl Slot {
         Ok(offshoot_os::file_identity(&path.metadata()?).modified_ns)
     }
 
-    /// Nothing is synced, so after the machine has stopped every file is read again.
+    /// A change in the same tick as the last leaves a file's stamp as it was. `false` if no tick comes soon.
+    pub fn await_tick(&self) -> bool {
+        let first = self.now().ok();
+        let has_ticked = |waits| {
+            std::thread::sleep(Duration::from_millis(u64::from(waits > 0)));
+            self.now().ok() > first
+        };
+        (0..=TICK_MS_MAX).any(has_ticked)
+    }
+
+    pub fn was_last_used_by(&self, scope: &str) -> bool {
+        fs::read(self.folder.join(SCOPE)).is_ok_and(|noted| blake3::hash(scope.as_bytes()) == noted[..])
+    }
+
+    pub fn note_scope(&self, scope: &str) -> io::Result<()> {
+        if self.was_last_used_by(scope) {
+            return Ok(());
+        }
+        let mut file = File::create(self.folder.join(SCOPE))?;
+        file.write_all(blake3::hash(scope.as_bytes()).as_bytes()).and_then(|()| file.sync_data())
+    }
+
+    /// Leaves only pristine files, in new folders. A command can change much that no scan sees: owners, ACLs, flags, hard
+    /// links and, through a mapping on some disks, even content.
+    pub fn sift(&self, hashes: &mut Hashes) -> io::Result<()> {
+        let foreign = self.folder.join(FOREIGN);
+        match fs::rename(self.kept(), &foreign) {
+            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+            _ => hashes.move_pristine(&foreign, &self.kept()),
+        }
+        remove_tree(&foreign)
+    }
+
+    /// Nothing is synced, so after the machine has stopped every file is read again. So it always is on a disk where a
+    /// write may leave no trace.
     pub fn hashes(&self) -> Hashes {
+        if !offshoot_os::dates_every_change(&self.folder) {
+            return Hashes::default();
+        }
         let stored = fs::read(self.folder.join("hashes")).unwrap_or_default();
         let sound =
             stored.split_at_checked(32).filter(|(hash, rest)| blake3::derive_key(HASHES_FORMAT, rest) == **hash);

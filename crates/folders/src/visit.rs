@@ -60,14 +60,17 @@ impl Wish {
             let path = written.strip_suffix(b"/").unwrap_or(written);
             let (top, path) = path.strip_prefix(b"~/").map_or(("work/", path), |rest| ("home/", rest));
             let path = path.strip_prefix(b"./").unwrap_or(path);
-            check_relative(path).map_err(|why| format!("in `cache_folders`, {why}"))?;
+            let option = if dependencies.contains(written) { "dependency_folders" } else { "cache_folders" };
+            check_relative(path).map_err(|why| format!("in `{option}`, {why}"))?;
             if path.contains(&b'*') {
-                return Err("`cache_folders` takes the names of folders, and no wildcards".to_owned());
+                return Err(format!("`{option}` takes the names of folders, and no wildcards"));
             }
             Ok(Bytes::from([top.as_bytes(), path].concat()))
         };
-        let all = folders.iter().map(|folder| Ok((place(folder)?, dependencies.contains(folder))));
-        let named: BTreeMap<Bytes, bool> = all.collect::<Result<_, String>>()?;
+        let mut named = BTreeMap::new();
+        for folder in folders {
+            *named.entry(place(folder)?).or_insert(true) &= dependencies.contains(folder);
+        }
         let is_outermost = |path: &&Bytes| !ancestors(path).skip(1).any(|it| named.contains_key(&it));
         Ok(Self { folders: named.keys().filter(is_outermost).cloned().collect(), named, same_path, command, step_name })
     }
@@ -209,6 +212,9 @@ impl Visit {
                 format!("they start empty, since {why}")
             }
         };
+        if let Some(scope) = self.cache.as_ref().ok().and_then(|cache| cache.scopes.first()) {
+            self.slot.note_scope(scope)?;
+        }
         // One file has one time, and is changed if any of its names is.
         for names in input_hashes.hard_links() {
             let latest = names.iter().map(|&name| inputs[name].time).max().expect("it has names");
@@ -226,7 +232,7 @@ impl Visit {
         // Only now, since dating a file touches its other names too.
         for (path, input) in inputs.iter() {
             if let Content::File { hashes, .. } = &input.content {
-                input_hashes.note(&root, path, hashes)?;
+                input_hashes.note(&root, path, hashes, false)?;
             }
         }
         drop(given);
@@ -238,7 +244,7 @@ impl Visit {
 
     /// Makes the slot's copy that of the nearest version, and works out the inputs' times. Gives its bytes, and a report.
     fn restore(&self, inputs: &mut Tree, chosen: &mut Option<Digest>, now: i64) -> io::Result<(u64, String)> {
-        let Opened { versions: heads, project, .. } =
+        let Opened { versions: heads, project, scopes, .. } =
             self.cache.as_ref().map_err(|why| io::Error::other(why.clone()))?;
         let Some((_, newest)) = heads.first() else {
             let project = if project.is_empty() { String::new() } else { format!(", in the project `{project}`") };
@@ -264,12 +270,18 @@ impl Visit {
         let dependencies = objection.is_some().then(|| self.wish.dependencies_in(&whole, &earlier));
         drop(earlier);
         let (wanted, mut hashes) = (dependencies.as_ref().unwrap_or(&whole), self.slot.hashes());
+        if !scopes.iter().any(|scope| self.slot.was_last_used_by(scope)) {
+            self.slot.sift(&mut hashes)?;
+        }
         let found = match hashes.scan_kept(&kept, folders, self.entries_max.saturating_sub(inputs.len())) {
             Ok(found) => found,
             Err(_) => remove_tree(&kept).map(|()| Tree::default())?,
         };
         folders.iter().filter_map(parent).try_for_each(|above| fs::create_dir_all(on_disk(&kept, &above)))?;
         restore::restore(&kept, found, [wanted, &whole], &mut hashes, &carrier)?;
+        if !self.slot.await_tick() {
+            hashes.count_all_as_touched();
+        }
         self.slot.keep_hashes(&hashes)?;
 
         let scope = if scope.is_empty() { String::new() } else { format!(", of the scope `{scope}`") };

@@ -21,17 +21,20 @@ fn place(folder: &Path) -> String {
         output.status.success().then(|| String::from_utf8_lossy(&output.stdout).trim_end().to_owned())
     };
     let in_repository = || {
-        let origin = repository(&git(&["config", "--local", "--get", "remote.origin.url"])?);
+        let origin = repository(&git(&["config", "--local", "--get", "remote.origin.url"])?)?;
         Some(format!("{origin}/{}", git(&["rev-parse", "--show-prefix"])?).trim_end_matches('/').to_owned())
     };
     in_repository().unwrap_or_else(|| folder.canonicalize().as_deref().unwrap_or(folder).to_string_lossy().into())
 }
 
-/// Without what differs between ways to reach it, such as a token.
-fn repository(url: &str) -> String {
-    let rest = url.split_once("://").map_or(url, |(_, rest)| rest);
-    let rest = rest.split('?').next().and_then(|it| it.rsplit('@').next()).unwrap_or(rest);
-    rest.trim_end_matches('/').trim_end_matches(".git").replacen(':', "/", 1)
+/// Without what differs between ways to reach it, such as a token. `None` if it isn't clear which part may be secret, as
+/// in a remote helper's command, or with an `@` that may end a password or lie in a query.
+fn repository(url: &str) -> Option<String> {
+    let (address, query) = url.split_once(['?', '#']).unwrap_or((url, ""));
+    let rest = address.rsplit('@').next()?;
+    let rest = rest.split_once("://").map_or(rest, |(_, rest)| rest);
+    let is_clear = !url.starts_with("ext::") && !query.contains('@');
+    is_clear.then(|| rest.trim_end_matches('/').trim_end_matches(".git").replacen(':', "/", 1))
 }
 
 #[cfg(test)]
@@ -39,7 +42,13 @@ mod tests {
     #[test]
     fn every_way_to_a_repository_gives_one_name_and_no_token() {
         for url in ["git@git.example:a/b.git", "https://ci:se/cret@git.example/a/b/", "ssh://git@git.example/a/b.git"] {
-            assert_eq!(super::repository(url), "git.example/a/b");
+            assert_eq!(super::repository(url).unwrap(), "git.example/a/b");
+        }
+        for url in ["https://git.example/a?key=secret", "https://git.example/a#secret", "https://c:s@t@git.example/a"] {
+            assert_eq!(super::repository(url).unwrap(), "git.example/a");
+        }
+        for url in ["https://ci:sec?ret@git.example/a", "https://git.example/a?k=sec@ret", "ext::pass secret %S a"] {
+            assert_eq!(super::repository(url), None);
         }
     }
 }

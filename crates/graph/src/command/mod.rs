@@ -147,6 +147,8 @@ impl Command {
             }
             spec.set(option, &value);
         }
+        // One that is named in both may hold products.
+        spec.dependency_folders.retain(|folder| !spec.cache_folders.contains(folder));
         spec.cache_folders.extend_from_slice(&spec.dependency_folders);
         Ok(spec)
     }

@@ -97,6 +97,45 @@ fn a_pull_request_starts_from_mains_folders_and_results_and_changes_neither() {
 }
 
 #[test]
+fn a_folder_that_is_named_in_both_lists_keeps_no_product_of_a_removed_source() {
+    for spelling in ["target", "./target/"] {
+        let folder = sources();
+        let body = format!(
+            r#"sh("mkdir -p target; cp ? target; ls target", files: read_files("src/**"),
+                cache_folders: ["target"], dependency_folders: ["{spelling}"]) | stdout()"#
+        );
+        assert_eq!(start(&folder, &body, "").succeeds().text(), "a\nb\n");
+        fs::remove_file(folder.path("src/b")).unwrap();
+        assert_eq!(start(&folder, &body, "").succeeds().text(), "a\n");
+    }
+}
+
+#[test]
+fn what_a_pull_request_changes_unseen_on_a_machine_does_not_reach_main() {
+    const LOOK: &str = "echo changed >target/x; echo >target/new; cat target/y; stat -c '%n %A %h' target/*
+        getfacl --skip-base -R target";
+    let folder = sources();
+    let run = |script: &str, words: &str| {
+        folder.write("src/script", script);
+        let body =
+            r#"sh(". ./script", files: read_files("src/**"), cache_folders: ["target"], check: false) | stdout()"#;
+        start(&folder, body, words).succeeds().text().to_owned()
+    };
+    run("mkdir target; echo same | tee target/x >target/z; cp -p target/x target/y; echo >target/alone", "");
+    change_machine(&folder, "first", "second");
+    let right = run(&format!("{LOOK}; exit 1"), "");
+    for status in [0, 1] {
+        let harm = "setfacl -dm o::rwx target; setfacl -m u:1234:r target/z; ln -f target/x target/y; echo done";
+        assert_eq!(
+            run(&format!("{harm}; exit {status}"), &format!("--cache-scope pr{status} --cache-from=")),
+            "done\n"
+        );
+        assert_eq!(run(&format!("{LOOK}; exit 1"), ""), right);
+    }
+    assert!(right.starts_with("same\ntarget/alone"), "{right}");
+}
+
+#[test]
 fn clones_of_one_repository_share_folders_and_other_projects_do_not() {
     let folder = Folder::new();
     let count = |project: &str, origin: &str, words: &str| {
@@ -142,6 +181,8 @@ fn entries_are_listed_and_dropped_without_harm_to_those_that_share_their_content
     assert_eq!(counts(), [0, 1, 2]);
     change_machine(&folder, "first", "second");
     assert_eq!(["pr", "main"].map(|scope| make(&folder, "a1", &format!("--cache-scope {scope}")).0), [" a1", "a a1"]);
+    let versions = folder.files(".offshoot/cache").into_iter().filter(|name| name.contains(".versions."));
+    versions.for_each(|name| folder.write(&format!(".offshoot/cache/{name}"), "damaged"));
     folder.ask("cache drop --all");
     assert_eq!(counts(), [0, 0, 0]);
     assert!(!folder.files(".offshoot/cache").iter().any(|name| name.contains("folders-")));
@@ -158,42 +199,44 @@ fn run_tapped(folder: &Folder, body: &str, others_bytes_max: usize) -> (String, 
     (String::from_utf8(output.stdout).unwrap(), tap.root.total(), tap.others.total())
 }
 
-#[test]
-#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
 fn folders_in_a_bucket_cross_the_root_only_for_an_engine_that_it_refuses() {
     const BODY: &str = r#"sh('''mkdir -p t; test -e t/large || head -c 4M /dev/urandom >t/large; cksum t/large''',
         cache_folders: ["t"]) on engine() | stdout()"#;
-    with_bucket(|| {
-        put("first", b"write");
-        for allowed in [usize::MAX, 0] {
-            let folder = Folder::new();
-            let [first, second] = ["first", "second"].map(|name| {
-                let (printed, root, others) = run_tapped(&folder, BODY, allowed);
-                let (carrier, bystander) = if allowed == 0 { (root, others) } else { (others, root) };
-                assert!(carrier >= 4 * MIB && bystander < MIB / 4, "{root} and {others}");
-                change_machine(&folder, name, "new");
-                printed
-            });
-            assert_eq!(first, second);
-        }
-    });
+    for allowed in [usize::MAX, 0] {
+        let folder = Folder::new();
+        let [first, second] = ["first", "second"].map(|name| {
+            let (printed, root, others) = run_tapped(&folder, BODY, allowed);
+            let (carrier, bystander) = if allowed == 0 { (root, others) } else { (others, root) };
+            assert!(carrier >= 4 * MIB && bystander < MIB / 4, "{root} and {others}");
+            change_machine(&folder, name, "new");
+            printed
+        });
+        assert_eq!(first, second);
+    }
 }
 
+fn a_hit_in_a_bucket_fetches_only_the_chunks_that_the_host_lacks() {
+    let folder = Folder::new();
+    let hit = |name: &str| {
+        let body = format!(r#"sh("seq 1000000; tally {name}", cache: true) | stdout()"#);
+        let (printed, root, _) = run_tapped(&folder, &body, 0);
+        assert!(printed.lines().map(|line| line.parse::<u32>().unwrap()).eq((1..=1_000_000).chain([1])));
+        root / MIB
+    };
+    assert_eq!(["a", "a", "a", "b", "b"].map(hit), [6, 6, 0, 6, 0]);
+    let stored = folder.files("near").into_iter().filter(|name| name.starts_with("osb"));
+    stored.for_each(|name| folder.write(&format!("near/{name}"), "wrong"));
+    assert_eq!(["a", "a"].map(hit), [6, 0]);
+}
+
+/// They share a server, which takes longer to start than they do to run.
 #[test]
 #[ignore = "needs `weed`, from SeaweedFS, on PATH"]
-fn a_hit_in_a_bucket_fetches_only_the_chunks_that_the_host_lacks() {
+fn only_what_is_needed_moves_to_and_from_a_bucket() {
     with_bucket(|| {
+        // A new server takes longer over its first write than a run waits for a cache.
         put("first", b"write");
-        let folder = Folder::new();
-        let hit = |name: &str| {
-            let body = format!(r#"sh("seq 1000000; tally {name}", cache: true) | stdout()"#);
-            let (printed, root, _) = run_tapped(&folder, &body, 0);
-            assert!(printed.lines().map(|line| line.parse::<u32>().unwrap()).eq((1..=1_000_000).chain([1])));
-            root / MIB
-        };
-        assert_eq!(["a", "a", "a", "b", "b"].map(hit), [6, 6, 0, 6, 0]);
-        let stored = folder.files("near").into_iter().filter(|name| name.starts_with("osb"));
-        stored.for_each(|name| folder.write(&format!("near/{name}"), "wrong"));
-        assert_eq!(["a", "a"].map(hit), [6, 0]);
+        folders_in_a_bucket_cross_the_root_only_for_an_engine_that_it_refuses();
+        a_hit_in_a_bucket_fetches_only_the_chunks_that_the_host_lacks();
     });
 }
