@@ -179,6 +179,11 @@ impl Notebook {
         }
     }
 
+    /// Whether a step may have started without a note.
+    pub fn has_gap(&self) -> bool {
+        self.has_gap
+    }
+
     /// Gives the request's step a result of the earlier run, unless another has it or this one may have started.
     pub fn take_over(&mut self, about: &CacheRequest, finished: &Finished) -> bool {
         let &CacheRequest { step, identity, awaited, .. } = about;

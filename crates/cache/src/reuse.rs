@@ -89,6 +89,9 @@ impl Earlier {
             } else {
                 match self.outputs_of(finished) {
                     Some(outputs) if notebook.lock().take_over(about, finished) => return Ok(outputs),
+                    Some(_) if notebook.lock().has_gap() => {
+                        why = "this run may have started it already: a root was killed, or too many starts were noted"
+                    }
                     Some(_) => {}
                     None => why = "the earlier run didn't keep all of its output",
                 }
