@@ -11,6 +11,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 const OWNER: u32 = 0o700;
+const OWNER_SEARCH: u32 = 0o100;
 
 /// The mode that a folder gets, from the one that it came with, the one that it has, and whether it was there already.
 pub type ModeRule = fn(u32, u32, bool) -> u32;
@@ -69,6 +70,11 @@ impl Folders {
             open.set_mode(open.final_mode | OWNER);
         }
         Ok(())
+    }
+
+    /// Whether their owner can still look at the last file once its folders have been left.
+    pub fn stay_searchable(&self) -> bool {
+        self.open.iter().all(|open| open.final_mode & OWNER_SEARCH != 0)
     }
 
     /// Leaves all but the first `depth` of the open folders.

@@ -345,16 +345,17 @@ impl Layout {
                     syncs.name(&path);
                 }
                 mark.reach(*index);
-                if offshoot_os::rename_to_free_name(&body, &path).is_ok() {
+                if folders.stay_searchable() && offshoot_os::rename_to_free_name(&body, &path).is_ok() {
                     renamed.push((path, owner));
                     return Ok(());
                 }
+            } else if record.header.layout.same_as.is_some() {
+                // Without labels, only its note says that the link's first name is this run's.
+                note_all_written(root, &std::mem::take(&mut renamed))?;
             }
             self.publish(root, (*index, reached), record, (folders, mark), syncs)
         });
-        let seen = map_in_shares(&renamed, |(path, _)| found(path.symlink_metadata()).cant("read", path))?;
-        renamed.iter().zip(seen).try_for_each(|((path, owner), seen)| root.footprint.note_seen(path, *owner, seen))?;
-        outcome
+        note_all_written(root, &renamed).and(outcome)
     }
 
     fn publish(
@@ -414,6 +415,12 @@ impl Layout {
             })),
         }
     }
+}
+
+/// Each path comes with its owner.
+fn note_all_written(root: &Root, files: &[(PathBuf, u64)]) -> Result<()> {
+    let seen = map_in_shares(files, |(path, _)| found(path.symlink_metadata()).cant("read", path))?;
+    files.iter().zip(seen).try_for_each(|((path, owner), seen)| root.footprint.note_seen(path, *owner, seen))
 }
 
 fn needs_only_a_rename(file: &FileHeader) -> bool {

@@ -57,6 +57,15 @@ fn a_new_file_follows_the_umask_or_its_folders_default_acl() {
 
 #[test]
 #[ignore = "needs root and setfacl"]
+fn a_tree_may_have_a_folder_that_its_owner_cannot_enter() {
+    let pack = "mkdir d e; echo x > d/x; echo y > e/y; chmod 600 d; tar -cf in.tar d e";
+    let program = r#"treatment main() { read("in.tar") | untar() | write_files("out") }"#;
+    let scene = Scene::after(&format!("{pack}; echo '{program}' > main.flow"), "022");
+    assert_eq!(scene.shell("cat out/d/x out/e/y; stat -c %a out/d"), "x\ny\n600\n");
+}
+
+#[test]
+#[ignore = "needs root and setfacl"]
 fn a_replaced_file_keeps_its_group_and_its_acl() {
     let scene = Scene::after(&format!("{OLD} chgrp 47101 $ALL; chmod 640 $ALL"), "022");
     assert_eq!([47101, 47100].map(|group| scene.readable_by(47002, group)), [3, 0]);

@@ -99,6 +99,16 @@ fn without_labels_an_old_state_folder_cannot_take_staged_bytes_back() {
 
 #[test]
 #[ignore = "needs root and nftables"]
+fn without_labels_a_hard_link_finds_a_file_of_the_same_commit() {
+    isolated(|_, folder| {
+        shell(folder, "mkdir disk in; mount -t ramfs ramfs disk; echo a > in/a; ln in/a in/b");
+        assert_eq!(folder.start_body(r#"read_files("in/**") | write_files("disk")"#, "").exits().status, "succeeded");
+        shell(folder, "test disk/a -ef disk/b");
+    });
+}
+
+#[test]
+#[ignore = "needs root and nftables"]
 fn without_labels_a_replaced_output_is_still_noticed() {
     isolated(|_, folder| {
         shell(folder, "mkdir disk; mount -t ramfs ramfs disk");
