@@ -1,7 +1,7 @@
 //! The root's half of a sink on object storage: it completes the uploads that an acknowledged state names.
 
 use super::batch::{self, Staged};
-use super::metadata::{run_of, stamp_of};
+use super::metadata::{has_numbered_stamp, run_of, stamp_of};
 use super::{Fact, keeping, offers, unlisted, wait};
 use crate::encoding::key_of;
 use crate::error::{Result, diverged, fail};
@@ -357,6 +357,10 @@ async fn is_published(root: &Root, object: &Object, head: &Head, staged: &Staged
     }
     if run_of(&head.metadata) != Some(root.run_id) {
         return Ok(false);
+    }
+    // Even with the same bytes, since its rolling sink may yet remove it.
+    if has_numbered_stamp(&head.metadata) {
+        return root.claims.lock().written_twice(Path::new(&object.to_string()));
     }
     let mut content = Prefix::default();
     while head.len == staged.content.len && content.len < head.len {

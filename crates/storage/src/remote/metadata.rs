@@ -25,6 +25,10 @@ pub fn numbered_stamp(run_id: u64, sink: u64, index: u64, crc: u64) -> String {
     format!("{RUN_PREFIX}{run_id:016x}.{sink:x}-{index}-{crc:x}")
 }
 
+pub fn has_numbered_stamp(metadata: &Metadata) -> bool {
+    stamp_of(metadata).and_then(|stamp| stamp.rsplit_once('.')).is_some_and(|(_, own)| own.contains('-'))
+}
+
 /// The index in such a stamp, if it is of this sink.
 pub fn place_in_stream(metadata: &Metadata, sink: u64) -> Option<u64> {
     stamp_of(metadata)?.rsplit_once(&format!(".{sink:x}-"))?.1.split_once('-')?.0.parse().ok()

@@ -75,6 +75,8 @@ impl BucketOutlet {
 
     fn show_one(&self, root: &Root, record: &Record, bodies: &Path) -> Result<()> {
         let object = self.object(record)?;
+        // A retained file claims nothing, so a later one of its commit may have taken its name, as for a folder.
+        root.claims.lock().check_writable(&self.place(record)?, self.sink)?;
         if record.is_version() && root.incarnation > 1 && self.fenced.lock().insert(object.key().into()) {
             wait(abort_uploads_to(&object))?;
         }

@@ -50,6 +50,7 @@ pub fn only_its_own_older_files_are_removed(base: &Path, place: &dyn Place) {
     place.put("b", "b");
     ["c", "d", "e", "a"].into_iter().try_for_each(&mut add).unwrap();
     assert_eq!(place.names(), ["a", "b", "e", "other", "sibling"]);
+    assert_fails(root.save("write", 10, &format!("{}/a", place.url()), &data(b"a")), "twice");
     assert_fails(add("e"), "twice");
 }
 

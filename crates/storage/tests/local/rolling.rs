@@ -37,6 +37,21 @@ fn a_disk_keeps_the_promises_of_rolling_sinks() {
 }
 
 #[test]
+fn a_file_that_was_written_over_in_place_is_not_removed() {
+    let base = tempdir().unwrap();
+    let (root, place) = (Engine::create(base.path()), Folder(base.path().join("out")));
+    let mut sink = retaining(&root, &place, "1", None);
+    for name in ["a", "b", "c"] {
+        let pieces = [FileHeader::plain(name).to_piece(), Piece::Data("ours".into()), Piece::FileEnd];
+        show(&root, &mut sink, &pieces).unwrap();
+        if name == "a" {
+            fs::write(place.0.join(name), "mine").unwrap();
+        }
+    }
+    assert_eq!(place.names(), ["a", "c"]);
+}
+
+#[test]
 fn what_is_staged_stays_small_however_many_files_pass() {
     let base = tempdir().unwrap();
     let (root, place) = (Engine::create(base.path()), Folder(base.path().join("out")));

@@ -40,6 +40,17 @@ fn a_bucket_keeps_the_promises_of_rolling_sinks() {
     });
 }
 
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_retained_object_is_not_also_a_folder_of_the_same_commit() {
+    with_bucket(|| {
+        let base = tempdir().unwrap();
+        let (root, place) = (Engine::create(base.path()), Prefix("hiding".into()));
+        let pieces = [file("a", b"object"), file("a/b", b"below")].concat();
+        assert_fails(show(&root, &mut retaining(&root, &place, "2", None), &pieces), "twice");
+    });
+}
+
 /// Relays to `server`. If the file `hold` is in `gate`, the first request that has its text renames it to `held`, and
 /// waits until that has gone.
 fn start_relay(server: &str, gate: &Path) -> String {

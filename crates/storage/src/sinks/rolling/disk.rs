@@ -152,11 +152,11 @@ impl Outlet for DiskOutlet {
         let (_lock, mut syncs) = (self.lock(root)?, Syncs::default());
         for record in records {
             let Ok(path) = real_place(&self.target, &record.header.path) else { continue };
-            let is_own = match Label::read(root.run_id, &path) {
-                Ok(label) => !path.is_symlink() && label.is_some_and(|it| it.owner == self.label(record.index).owner),
-                Err(_) => has_body(&path, &record.header, record.body) == Ok(true),
-            };
-            if is_own {
+            let is_own = |label: Option<Label>| label.is_some_and(|it| it.owner == self.label(record.index).owner);
+            // A file that is written over in place, as by `cp`, keeps its label.
+            if Label::read(root.run_id, &path).map_or(true, is_own)
+                && has_body(&path, &record.header, record.body) == Ok(true)
+            {
                 found(fs::remove_file(&path)).cant("remove", &path)?;
                 syncs.name(&path);
             }
