@@ -55,6 +55,8 @@ pub struct PathReport {
     /// Smoothed.
     pub round_trip: Duration,
     pub least_round_trip: Duration,
+    /// Whether the other machine has confirmed every packet.
+    pub is_confirmed: bool,
 }
 
 /// `None` where the system doesn't say.
@@ -69,7 +71,12 @@ pub fn path_report(stream: &TcpStream) -> Option<PathReport> {
         (libc::getsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length), info)
     };
     let [round_trip, least_round_trip] = [info.tcpi_rtt, info.tcpi_min_rtt].map(|it| Duration::from_micros(it.into()));
-    (status == 0).then_some(PathReport { resent_bytes: info.tcpi_bytes_retrans, round_trip, least_round_trip })
+    (status == 0).then_some(PathReport {
+        resent_bytes: info.tcpi_bytes_retrans,
+        round_trip,
+        least_round_trip,
+        is_confirmed: info.tcpi_unacked == 0,
+    })
 }
 
 #[cfg(not(target_os = "linux"))]

@@ -13,7 +13,7 @@ use super::contact::Contact;
 use super::hot::{self, Courtesy, Meter, Place};
 use super::hub::Hub;
 use super::{dial, relay};
-use crate::protocol::{Action, Arrivals, CONTROL, Ending, Message, PIPES_MAX, Signal, Transmitted, Violation};
+use crate::protocol::{Action, Arrivals, CONTROL, Ending, Message, PIPES_MAX, Signal, Transmitted, URGENT, Violation};
 use crate::wire::socket;
 use crate::{Peer, TrafficClass};
 
@@ -155,8 +155,15 @@ impl PipeTask {
         }
 
         connection.unblock()?;
+        let is_unread = overdue && offshoot_os::path_report(&connection.stream).is_some_and(|path| path.is_confirmed);
         let (now, mut pieces, mut released) = (Instant::now(), Vec::new(), Vec::new());
         let mut state = self.contact.lock();
+        if is_unread
+            && state.session.pipes().get(URGENT).is_some_and(|urgent| urgent.was_heard_lately(now))
+            && self.pipe != URGENT
+        {
+            state.session.pipe(now, self.pipe).excuse_silence(now);
+        }
         let pipe = state.session.pipe(now, self.pipe);
         // Silence is judged as of the read, however long delivering has taken since.
         let action = pipe.poll_action(started, &mut released);

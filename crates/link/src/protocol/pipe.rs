@@ -97,6 +97,8 @@ struct Attachment {
     direct_tried_at: Instant,
     /// When the wait for an answer began, or was last renewed by hearing something.
     waiting_since: Option<Instant>,
+    /// When its silence was last put down to a busy peer.
+    excused_at: Instant,
     /// The number of the next message to arrive.
     incoming: Option<u64>,
     ack_due: Option<Instant>,
@@ -188,6 +190,16 @@ impl Pipe {
         self.headway.set_queued(now, is_queued);
     }
 
+    pub fn was_heard_lately(&self, now: Instant) -> bool {
+        self.attachment.as_ref().is_some_and(|attachment| now < attachment.heard_at + self.silence * 2)
+    }
+
+    /// The peer is alive, and has yet to read what has reached it. Another connection would only add to its work, so none is
+    /// dialled for now. This one is still given up in the end.
+    pub fn excuse_silence(&mut self, now: Instant) {
+        self.attachment.iter_mut().filter(|it| !it.terms.relayed).for_each(|it| it.excused_at = now);
+    }
+
     pub fn shuns_direct(&self, now: Instant) -> bool {
         self.headway.shuns_direct(now)
     }
@@ -266,6 +278,7 @@ impl Pipe {
             used_at: now,
             direct_tried_at: now,
             waiting_since: None,
+            excused_at: now,
             incoming: None,
             // Tells the peer early what it needn't resend.
             ack_due: (self.delivered > 0).then_some(now),
@@ -468,7 +481,8 @@ impl Pipe {
     }
 
     fn redial_at(&self) -> Option<Instant> {
-        Some(self.attachment.as_ref()?.waiting_since? + self.patience.until_redial?)
+        let attachment = self.attachment.as_ref()?;
+        Some(attachment.waiting_since?.max(attachment.excused_at) + self.patience.until_redial?)
     }
 
     fn hang_up_at(&self) -> Option<Instant> {

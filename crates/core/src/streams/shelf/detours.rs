@@ -6,23 +6,31 @@
 use super::Shelf;
 use crate::wire::{ChunkName, Note};
 use crate::{EngineId, Peer, Time};
+use offshoot_fleet::Counted;
 use std::collections::BTreeMap;
 
 /// How many logs are remembered for each borrower. The oldest are the least likely to be still there.
 const LOGS_A_BORROWER_MAX: usize = 64;
 const DETOUR_TIME: Time = Time::from_secs(10);
 
+/// How many borrowers one search for a copy looks at.
+const CANDIDATES_MAX: usize = 64;
+
+type Offsets = BTreeMap<(u64, EngineId), u64>;
+
 #[derive(Debug, Default)]
 pub(super) struct Detours {
     /// For each borrower and log, the highest offset that it has released.
-    copies: BTreeMap<Peer, BTreeMap<(u64, EngineId), u64>>,
+    copies: Counted<BTreeMap<EngineId, (Peer, Offsets)>>,
+    /// The borrower from which the next search for a copy starts.
+    next: EngineId,
     /// Whom to ask in a holder's place, and until when.
     taken: BTreeMap<EngineId, (Peer, Time)>,
 }
 
 impl Detours {
     pub fn note_copy(&mut self, borrower: Peer, name: ChunkName) {
-        let logs = self.copies.entry(borrower).or_default();
+        let (_, logs) = self.copies.entry(borrower.id).or_insert((borrower, Offsets::new()));
         logs.entry((name.log, name.engine)).and_modify(|it| *it = name.offset.max(*it)).or_insert(name.offset);
         if logs.len() > LOGS_A_BORROWER_MAX {
             logs.pop_first();
@@ -39,7 +47,7 @@ impl Detours {
     }
 
     pub fn forget(&mut self, engine: EngineId) {
-        self.copies.retain(|borrower, _| borrower.id != engine);
+        self.copies.remove(&engine);
         self.taken.remove(&engine);
         self.avoid(engine);
     }
@@ -50,10 +58,14 @@ impl Shelf {
     pub(super) fn suggest_detour(&mut self, to: Peer, name: ChunkName) {
         let has_copy =
             |logs: &BTreeMap<_, u64>| logs.get(&(name.log, name.engine)).is_some_and(|&it| it >= name.offset);
-        let others = self.detours.copies.iter().filter(|(other, logs)| other.id != to.id && has_copy(logs));
-        let others: Vec<Peer> = others.map(|(&other, _)| other).collect();
-        if let Some(turn) = to.id.wrapping_add(self.now.as_secs()).checked_rem(others.len() as u64) {
-            self.tell(to, Note::Detour { name, to: others[turn as usize] });
+        let Detours { copies, next, .. } = &mut self.detours;
+        let mut others = copies.range(*next..).chain(copies.range(..*next)).take(CANDIDATES_MAX);
+        let found = others.find(|(other, (_, logs))| {
+            *next = other.wrapping_add(1);
+            **other != to.id && has_copy(logs)
+        });
+        if let Some((_, &(other, _))) = found {
+            self.tell(to, Note::Detour { name, to: other });
         }
     }
 

@@ -18,6 +18,8 @@ const SHUNNING: Time = Time::from_secs(10);
 const REVIEW_INTERVAL: Time = Time::from_millis(250);
 /// How often a lender is asked about a chunk that its holder doesn't have, or doesn't send.
 const LOST_INTERVAL: Time = Time::from_secs(1);
+/// A holder that is only silent may be busy with such questions, so each doubles that, this many times at most.
+const DOUBLINGS_MAX: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Fetch {
@@ -54,6 +56,8 @@ pub(super) struct Fetches {
     referrers: BTreeSet<Peer>,
     lost: BTreeSet<ChunkName>,
     lost_at: Time,
+    /// How often lenders have been asked since a chunk last came.
+    questions: u32,
     review_at: Option<Time>,
     /// Whether the spool has room for chunks that no reader waits for.
     pub has_room: bool,
@@ -250,8 +254,9 @@ impl Shelf {
             self.fetches.shunned.insert(engine, now + SHUNNING);
             self.pass_over(engine, name);
         }
-        if !doubtful.is_empty() && now >= self.fetches.lost_at + LOST_INTERVAL {
-            self.fetches.lost_at = now;
+        let doublings = if self.fetches.lost.is_empty() { self.fetches.questions.min(DOUBLINGS_MAX) } else { 0 };
+        if !doubtful.is_empty() && now >= self.fetches.lost_at + LOST_INTERVAL * (1 << doublings) {
+            (self.fetches.lost_at, self.fetches.questions) = (now, doublings + 1);
             for name in doubtful {
                 self.entries[&name].lender.into_iter().for_each(|lender| self.tell(lender.peer, Note::Lost(name)));
             }
@@ -280,6 +285,7 @@ impl Shelf {
     ) -> Validity {
         require(portions.len() == pieces.len(), "chunks without their data")?;
         self.tell(from, Note::Received(pieces.iter().map(|piece| piece.size() as u64).sum()));
+        self.fetches.questions = 0;
         if let Some(supplier) = self.fetches.suppliers.get_mut(&from.id) {
             (supplier.heard_at, supplier.served_at) = (self.now, self.now);
         }

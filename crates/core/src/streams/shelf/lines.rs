@@ -2,6 +2,9 @@
 //!
 //! An engine follows whichever asked just before it, and then stays behind that one: a line that changed with each
 //! chunk would open a connection between every two engines. If the one in front is slow to ask, it is overtaken.
+//!
+//! A chunk would take many seconds to pass thousands of engines. So a line is cut into *sections*, and the first of each
+//! fetches from the first of the section before.
 
 use super::Shelf;
 use crate::wire::{ChunkName, Note};
@@ -12,6 +15,9 @@ use std::collections::{BTreeMap, VecDeque};
 /// An engine asks well before it needs a chunk, so waiting this long for the one in front costs it nothing.
 const OVERTAKING_PATIENCE: Time = Time::from_millis(300);
 
+/// The first of a section sends each chunk twice, so a line of up to this many is left whole.
+const SECTION_LENGTH: u32 = 128;
+
 type Log = (EngineId, u64);
 
 #[derive(Debug)]
@@ -20,6 +26,8 @@ struct Member {
     follows: Option<Peer>,
     /// The one whose `follows` it is.
     follower: Option<EngineId>,
+    /// The first of its section, and how far behind that it was when it last asked.
+    section: (Peer, u32),
     /// It has been told where to get the chunks that it asked for before this offset.
     reached: u64,
     /// What it has asked for and the one in front hasn't, and since when it has waited.
@@ -63,6 +71,7 @@ impl Shelf {
             peer,
             follows: None,
             follower: None,
+            section: (peer, 0),
             reached: 0,
             early: VecDeque::new(),
             waits_since: self.now,
@@ -101,10 +110,18 @@ impl Shelf {
         if follows != front {
             place(line, engine, front);
         }
+        let (section, supplier) = match front.map(|front| line[&front.id].section) {
+            None => ((peer, 0), None),
+            Some((first, behind)) if behind + 1 < SECTION_LENGTH => ((first, behind + 1), front),
+            Some((first, _)) => {
+                ((peer, 0), Some(first).filter(|it| it.id != engine && line.contains_key(&it.id)).or(front))
+            }
+        };
         let member = line.get_mut(&engine).expect("it is a member");
+        member.section = section;
         member.early.pop_front();
         (member.reached, member.waits_since) = (member.reached.max(name.offset + 1), self.now);
-        match front {
+        match supplier {
             Some(to) => self.tell(peer, Note::Redirect { name, to }),
             None => self.serve(peer, name),
         }

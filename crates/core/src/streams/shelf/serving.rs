@@ -3,6 +3,7 @@
 use super::pace::Pace;
 use super::slices::SLICES_A_CHUNK;
 use super::{Fetch, Shelf};
+use crate::deadlines::Deadlines;
 use crate::outbox::Outbox;
 use crate::wire::{Body, ChunkName, Note, Portion};
 use crate::{EngineId, Peer, Time};
@@ -11,6 +12,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Well within the silence after which an engine in a line is passed over.
 const REASSURANCE_INTERVAL: Time = Time::from_millis(300);
+/// Only a holder has so many waiting that this counts, and it is never passed over.
+const REASSURANCE_AN_ENGINE: Time = Time::from_millis(1);
 /// What a customer that has confirmed nothing for this long, beyond its round trip, has been sent holds nobody up.
 const STALL: Time = Time::from_millis(200);
 /// Portions go together until they would take this long.
@@ -18,6 +21,10 @@ const MESSAGE_TIME: Time = Time::from_millis(5);
 /// How many of a customer's next chunks are read from the spool together.
 const READ_AHEAD_CHUNKS: usize = 4;
 const READ_AHEAD_PORTIONS: usize = READ_AHEAD_CHUNKS * SLICES_A_CHUNK as usize;
+
+/// A log that is dealt out goes in its own order, since its items are joined in that order. Shared chunks go in turn,
+/// to those whose links have taken what they were sent.
+type Urgency = (Option<(u64, u64)>, u64, u64);
 
 #[derive(Debug)]
 struct Customer {
@@ -32,18 +39,24 @@ struct Customer {
     round_trip: Option<Time>,
     /// When it was last sent one, in the order of all that have been.
     turn: u64,
+    urgency: Option<Urgency>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Serving {
     customers: offshoot_fleet::Counted<BTreeMap<EngineId, Customer>>,
     unconfirmed: u64,
+    /// Those with something queued that may be able to take it.
+    ready: BTreeSet<(Urgency, EngineId)>,
+    /// Those with something to confirm, until each counts as stalled, and how much that is.
+    moving: Deadlines<EngineId>,
+    on_its_way: u64,
     turns: u64,
     pace: Pace,
     /// When a customer that holds the others up will count as stalled.
     stall_at: Option<Time>,
     /// Engines that wait for chunks from this one, and when they are next told that those are coming.
-    waiting: BTreeSet<Peer>,
+    waiting: BTreeMap<EngineId, Peer>,
     reassure_at: Option<Time>,
 }
 
@@ -64,9 +77,21 @@ impl Serving {
         if customer.unconfirmed == 0 {
             customer.heard_at = now;
         }
-        (self.turns, self.unconfirmed) = (self.turns + 1, self.unconfirmed + bytes);
-        (customer.turn, customer.unconfirmed) = (self.turns, customer.unconfirmed + bytes);
+        self.turns += 1;
+        customer.turn = self.turns;
         customer.sent_at.push_back(now);
+        self.set_unconfirmed(engine, |before| before + bytes);
+    }
+
+    /// Unless that is nothing, the customer then counts as moving until it is next found to have stalled.
+    fn set_unconfirmed(&mut self, engine: EngineId, change: impl FnOnce(u64) -> u64) {
+        let Some(customer) = self.customers.get_mut(&engine) else { return };
+        let (before, after) = (customer.unconfirmed, change(customer.unconfirmed));
+        (customer.unconfirmed, self.unconfirmed) = (after, self.unconfirmed - before + after);
+        self.on_its_way = self.on_its_way - self.moving.remove(engine).map_or(0, |_| before) + after;
+        if after > 0 {
+            self.moving.insert(engine, customer.heard_at + STALL + customer.round_trip.unwrap_or_default());
+        }
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
@@ -86,7 +111,7 @@ impl Shelf {
         let Some(entry) = self.entries.get_mut(&name).filter(|entry| entry.is_here() || is_coming(entry.fetch)) else {
             return self.tell(to, Note::Missing(name));
         };
-        self.serving.waiting.insert(to);
+        self.serving.waiting.insert(to.id, to);
         self.serving.reassure_at.get_or_insert(self.now + REASSURANCE_INTERVAL);
         if entry.is_here() {
             self.queue_chunk(to, name)
@@ -112,8 +137,10 @@ impl Shelf {
             heard_at: self.now,
             round_trip: None,
             turn: 0,
+            urgency: None,
         };
         self.serving.customers.entry(to.id).or_insert_with(fresh).queue.push_back(portion);
+        self.rank_customer(to.id);
     }
 
     pub(super) fn reassure_askers(&mut self) {
@@ -121,45 +148,49 @@ impl Shelf {
             return;
         }
         let askers: BTreeSet<Peer> = self.entries.values().flat_map(|entry| entry.askers.iter().copied()).collect();
-        self.serving.waiting.retain(|peer| askers.contains(peer) || self.serving.customers.contains_key(&peer.id));
-        self.serving.waiting.clone().into_iter().for_each(|peer| self.tell(peer, Note::Coming));
-        self.serving.reassure_at = (!self.serving.waiting.is_empty()).then_some(self.now + REASSURANCE_INTERVAL);
+        self.serving.waiting.retain(|_, peer| askers.contains(peer) || self.serving.customers.contains_key(&peer.id));
+        self.serving.waiting.clone().into_values().for_each(|peer| self.tell(peer, Note::Coming));
+        let interval = REASSURANCE_INTERVAL.max(REASSURANCE_AN_ENGINE * self.serving.waiting.len() as u32);
+        self.serving.reassure_at = (!self.serving.waiting.is_empty()).then_some(self.now + interval);
     }
 
-    /// A log that is dealt out goes in its own order, since its items are joined in that order. Shared chunks go in turn,
-    /// to those whose links have taken what they were sent.
-    fn urgency(&self, customer: &Customer) -> Option<impl Ord + use<>> {
-        let next = &customer.queue.front()?.name;
-        let is_shared = self.entries.get(next).is_none_or(|entry| entry.shared);
-        Some(((!is_shared).then_some((next.log, next.offset)), customer.unconfirmed, customer.turn))
+    /// Call it when a customer's queue, or what it has to confirm, has changed.
+    fn rank_customer(&mut self, engine: EngineId) {
+        let Some(customer) = self.serving.customers.get_mut(&engine) else { return };
+        customer.urgency.take().inspect(|&urgency| _ = self.serving.ready.remove(&(urgency, engine)));
+        if let Some(Portion { name: next, .. }) = customer.queue.front() {
+            let is_shared = self.entries.get(next).is_none_or(|entry| entry.shared);
+            let urgency = ((!is_shared).then_some((next.log, next.offset)), customer.unconfirmed, customer.turn);
+            self.serving.ready.insert((*customer.urgency.insert(urgency), engine));
+        } else if customer.unconfirmed == 0 {
+            self.serving.customers.remove(&engine);
+        }
     }
 
     pub(super) fn send_chunks(&mut self, outbox: &mut Outbox) {
-        let (allowed, now) = (self.limits.buffer_bytes / 4, self.now);
-        let stalls_at = |it: &Customer| it.heard_at + STALL + it.round_trip.unwrap_or_default();
-        let moving = || self.serving.customers.values().filter(|it| it.unconfirmed > 0 && now < stalls_at(it));
-        let (mut on_its_way, stall_at) =
-            (moving().map(|it| it.unconfirmed).sum::<u64>(), moving().map(stalls_at).min());
-        let customers = self.serving.customers.values();
-        let mut waiting: BTreeSet<_> = customers.filter_map(|it| Some((self.urgency(it)?, it.peer.id))).collect();
+        let allowed = self.limits.buffer_bytes / 4;
+        while let Some(engine) = self.serving.moving.pop_due(self.now) {
+            self.serving.on_its_way -= self.serving.customers[&engine].unconfirmed;
+        }
         self.serving.stall_at = None;
-        while let Some((_, engine)) = waiting.pop_first().filter(|_| self.serving.unconfirmed < allowed) {
+        let mut loading = Vec::new();
+        while let Some(&(_, engine)) = self.serving.ready.first().filter(|_| self.serving.unconfirmed < allowed) {
             let customer = &self.serving.customers[&engine];
             let window = self.serving.pace.window(customer.round_trip.unwrap_or_default());
-            if customer.unconfirmed > allowed / 2 || (customer.unconfirmed > 0 && now >= stalls_at(customer)) {
-                continue;
-            }
-            if on_its_way >= window.max(self.limits.chunk_bytes_max) {
-                self.serving.stall_at = Some(stall_at.unwrap_or(now + STALL));
+            if customer.unconfirmed > allowed / 2 || (customer.unconfirmed > 0 && !self.serving.moving.contains(engine))
+            {
+                // Its next confirmation brings it back.
+                self.serving.ready.pop_first();
+            } else if self.serving.on_its_way >= window.max(self.limits.chunk_bytes_max) {
+                self.serving.stall_at = self.serving.moving.earliest();
                 break;
-            }
-            let before = self.serving.unconfirmed;
-            if self.send_next(engine, outbox) {
-                on_its_way += self.serving.unconfirmed - before;
-                waiting.extend(self.urgency(&self.serving.customers[&engine]).map(|urgency| (urgency, engine)));
+            } else if self.send_next(engine, outbox) {
+                self.rank_customer(engine);
+            } else {
+                loading.extend(self.serving.ready.pop_first());
             }
         }
-        self.serving.customers.retain(|_, customer| !customer.queue.is_empty() || customer.unconfirmed > 0);
+        self.serving.ready.extend(loading);
     }
 
     /// Sends the customer's next portions. Small ones go together, and so can be compressed.
@@ -205,23 +236,24 @@ impl Shelf {
         self.active_at = self.now;
         if let Some(customer) = self.serving.customers.get_mut(&from.id) {
             let bytes = bytes.min(customer.unconfirmed);
-            customer.unconfirmed -= bytes;
-            self.serving.unconfirmed -= bytes;
             let took = customer.sent_at.pop_front().map(|sent_at| self.now - sent_at);
             (customer.heard_at, customer.round_trip) = (self.now, customer.round_trip.into_iter().chain(took).min());
             self.serving.pace.on_received(self.now, bytes);
+            self.serving.set_unconfirmed(from.id, |before| before - bytes);
+            self.rank_customer(from.id);
         }
     }
 
     pub(super) fn stop_serving(&mut self, engine: EngineId) {
         self.leave_lines(engine);
-        self.serving.waiting.retain(|peer| peer.id != engine);
+        self.serving.waiting.remove(&engine);
         for (&name, entry) in self.entries.iter_mut().filter(|(_, entry)| !entry.askers.is_empty()) {
             entry.askers.retain(|asker| asker.id != engine);
             self.changed.lock().expect("nothing panics under it").push(name);
         }
+        self.serving.set_unconfirmed(engine, |_| 0);
         let Some(customer) = self.serving.customers.remove(&engine) else { return };
-        self.serving.unconfirmed -= customer.unconfirmed;
+        customer.urgency.inspect(|&urgency| _ = self.serving.ready.remove(&(urgency, engine)));
         for Portion { name, .. } in customer.queue {
             self.entries.get_mut(&name).into_iter().for_each(|entry| entry.queued = entry.queued.saturating_sub(1));
             self.touch(name);

@@ -101,6 +101,30 @@ fn a_pool_that_shares_an_input() {
     assert_even(program, lose_a_tenth);
 }
 
+/// They all doubt the holder, and some leave their line for it.
+#[test]
+fn readers_that_wait_for_a_busy_root() {
+    let program = |n| {
+        format!(
+            r#"{LEAF} --- let input = concat(exec(["gate"]), random_bytes(100000))
+        range({n}) | each(n => leaf(n, input) on engine(), width: {n}) | write("data")"#
+        )
+    };
+    assert_even(program, |run, _, lap| {
+        run.keep_running("gate");
+        run.wait_ms(5000);
+        lap(run, "starting");
+        run.let_exit("gate");
+        run.until(|run| run.sent_bytes(run.root()) > 50_000);
+        run.engines().into_iter().step_by(2).for_each(|engine| run.freeze(engine));
+        run.occupy_root();
+        run.wait_ms(2500);
+        run.thaw(run.root());
+        run.wait_ms(500);
+        lap(run, "catching up");
+    });
+}
+
 #[test]
 fn commands_on_a_pool() {
     let program = |n: usize| {
