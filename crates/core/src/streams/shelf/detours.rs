@@ -22,8 +22,6 @@ type Offsets = BTreeMap<(u64, EngineId), u64>;
 pub(super) struct Detours {
     /// For each borrower and log, the highest offset that it has released.
     copies: Counted<BTreeMap<EngineId, (Peer, Offsets)>>,
-    /// The borrower from which the next search for a copy starts.
-    next: EngineId,
     /// Whom to ask in a holder's place, and until when.
     taken: BTreeMap<EngineId, (Peer, Time)>,
 }
@@ -58,12 +56,11 @@ impl Shelf {
     pub(super) fn suggest_detour(&mut self, to: Peer, name: ChunkName) {
         let has_copy =
             |logs: &BTreeMap<_, u64>| logs.get(&(name.log, name.engine)).is_some_and(|&it| it >= name.offset);
-        let Detours { copies, next, .. } = &mut self.detours;
-        let mut others = copies.range(*next..).chain(copies.range(..*next)).take(CANDIDATES_MAX);
-        let found = others.find(|(other, (_, logs))| {
-            *next = other.wrapping_add(1);
-            **other != to.id && has_copy(logs)
-        });
+        let copies = &self.detours.copies;
+        let Some((first, last)) = copies.keys().next().zip(copies.keys().next_back()) else { return };
+        let start = first + to.id.wrapping_add(self.now.as_secs()) % (last - first).saturating_add(1);
+        let mut others = copies.range(start..).chain(copies.range(..start)).take(CANDIDATES_MAX);
+        let found = others.find(|(other, (_, logs))| **other != to.id && has_copy(logs));
         if let Some((_, &(other, _))) = found {
             self.tell(to, Note::Detour { name, to: other });
         }

@@ -18,8 +18,10 @@ const SHUNNING: Time = Time::from_secs(10);
 const REVIEW_INTERVAL: Time = Time::from_millis(250);
 /// How often a lender is asked about a chunk that its holder doesn't have, or doesn't send.
 const LOST_INTERVAL: Time = Time::from_secs(1);
-/// A holder that is only silent may be busy with such questions, so each doubles that, this many times at most.
-const DOUBLINGS_MAX: u32 = 3;
+/// An engine that was only slow still sends what it was asked for, so asking others too adds to an overload. Each doubt
+/// therefore doubles these times, so often at most, until there has been none for a while.
+const DOUBLINGS_MAX: u32 = 6;
+const DOUBT_MEMORY: Time = Time::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Fetch {
@@ -56,8 +58,9 @@ pub(super) struct Fetches {
     referrers: BTreeSet<Peer>,
     lost: BTreeSet<ChunkName>,
     lost_at: Time,
-    /// How often lenders have been asked since a chunk last came.
-    questions: u32,
+    /// How often its patience has doubled, and until when that holds.
+    doublings: u32,
+    doubled_until: Time,
     review_at: Option<Time>,
     /// Whether the spool has room for chunks that no reader waits for.
     pub has_room: bool,
@@ -237,10 +240,12 @@ impl Shelf {
             return;
         }
         self.fetches.shunned.retain(|_, until| now < *until);
+        let doublings = if now < self.fetches.doubled_until { self.fetches.doublings } else { 0 };
+        let factor = 1 << doublings;
         // A holder that is silent may have left. Word of that can overtake the loan, and is then lost.
         let (mut late, mut doubtful) = (Vec::new(), Vec::from_iter(self.fetches.lost.iter().copied()));
         for (&engine, supplier) in &self.fetches.suppliers {
-            if now >= (supplier.heard_at + SILENCE_MAX).min(supplier.served_at + COMING_MAX) {
+            if now >= (supplier.heard_at + SILENCE_MAX * factor).min(supplier.served_at + COMING_MAX * factor) {
                 for &name in &supplier.asked {
                     if self.entries[&name].holder.id == engine {
                         doubtful.push(name)
@@ -250,13 +255,17 @@ impl Shelf {
                 }
             }
         }
+        let asks_lenders = !doubtful.is_empty() && now >= self.fetches.lost_at + LOST_INTERVAL;
+        if !late.is_empty() || (asks_lenders && doubtful.len() > self.fetches.lost.len()) {
+            self.fetches.doublings = (doublings + 1).min(DOUBLINGS_MAX);
+            self.fetches.doubled_until = now + COMING_MAX * factor * 2 + DOUBT_MEMORY;
+        }
         for (engine, name) in late {
             self.fetches.shunned.insert(engine, now + SHUNNING);
             self.pass_over(engine, name);
         }
-        let doublings = if self.fetches.lost.is_empty() { self.fetches.questions.min(DOUBLINGS_MAX) } else { 0 };
-        if !doubtful.is_empty() && now >= self.fetches.lost_at + LOST_INTERVAL * (1 << doublings) {
-            (self.fetches.lost_at, self.fetches.questions) = (now, doublings + 1);
+        if asks_lenders {
+            self.fetches.lost_at = now;
             for name in doubtful {
                 self.entries[&name].lender.into_iter().for_each(|lender| self.tell(lender.peer, Note::Lost(name)));
             }
@@ -285,7 +294,6 @@ impl Shelf {
     ) -> Validity {
         require(portions.len() == pieces.len(), "chunks without their data")?;
         self.tell(from, Note::Received(pieces.iter().map(|piece| piece.size() as u64).sum()));
-        self.fetches.questions = 0;
         if let Some(supplier) = self.fetches.suppliers.get_mut(&from.id) {
             (supplier.heard_at, supplier.served_at) = (self.now, self.now);
         }
