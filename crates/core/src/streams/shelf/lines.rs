@@ -17,6 +17,10 @@ const OVERTAKING_PATIENCE: Time = Time::from_millis(300);
 
 /// The first of a section sends each chunk twice, so a line of up to this many is left whole.
 const SECTION_LENGTH: u32 = 128;
+/// In a longer line, each engine that takes a place displaces another, until all are connected to all. So one keeps its
+/// supplier for this long, and twice as long after each change.
+const LOYALTY: Time = Time::from_secs(8);
+const LOYALTY_MAX: Time = Time::from_secs(120);
 
 type Log = (EngineId, u64);
 
@@ -28,6 +32,8 @@ struct Member {
     follower: Option<EngineId>,
     /// The first of its section, and how far behind that it was when it last asked.
     section: (Peer, u32),
+    /// Whom it was last pointed to, since when, and for how long it gets no other.
+    supplier: Option<(Peer, Time, Time)>,
     /// It has been told where to get the chunks that it asked for before this offset.
     reached: u64,
     /// What it has asked for and the one in front hasn't, and since when it has waited.
@@ -71,6 +77,7 @@ impl Shelf {
             peer,
             follows: None,
             follower: None,
+            supplier: None,
             section: (peer, 0),
             reached: 0,
             early: VecDeque::new(),
@@ -104,7 +111,11 @@ impl Shelf {
             self.lines.review_at.get_or_insert(self.now + OVERTAKING_PATIENCE);
             return false;
         }
-        let entry = self.entries.get_mut(&name);
+        let is_long = line.len() > SECTION_LENGTH as usize;
+        let before = line[&engine].supplier.filter(|(it, ..)| is_long && line.contains_key(&it.id));
+        let kept = before.map(|(it, ..)| it).filter(|it| line[&it.id].reached > name.offset);
+        let is_loyal = before.is_some_and(|(_, since, length)| self.now < since + length);
+        let entry = self.entries.get_mut(&name).filter(|_| follows.is_some() || !is_loyal);
         let last = entry.and_then(|entry| entry.last_asker.replace(peer));
         let front = follows.or(last.filter(|last| last.id != engine && line.contains_key(&last.id)));
         if follows != front {
@@ -119,6 +130,10 @@ impl Shelf {
         };
         let member = line.get_mut(&engine).expect("it is a member");
         member.section = section;
+        let supplier = if is_loyal { kept } else { supplier };
+        if let Some(new) = supplier.filter(|&new| member.supplier.is_none_or(|(old, ..)| old != new)) {
+            member.supplier = Some((new, self.now, before.map_or(LOYALTY, |(.., length)| LOYALTY_MAX.min(length * 2))));
+        }
         member.early.pop_front();
         (member.reached, member.waits_since) = (member.reached.max(name.offset + 1), self.now);
         match supplier {
