@@ -7,7 +7,7 @@
 //! | `aside` | What its container must not see |
 //! | `kept` | The folders, between commands |
 //! | `hashes` | What is known of the files in them |
-//! | `scope` | A hash of the scope whose command had them last |
+//! | `scope` | The scope whose command had them last |
 //! | `foreign` | What another scope left, while it is sifted |
 //! | `lists` | What the command that is running started with |
 //! | `bytes` | How much they take, as text. Its time is that of the last use |
@@ -108,16 +108,14 @@ impl Slot {
         (0..=TICK_MS_MAX).any(has_ticked)
     }
 
-    pub fn was_last_used_by(&self, scope: &str) -> bool {
-        fs::read(self.folder.join(SCOPE)).is_ok_and(|noted| blake3::hash(scope.as_bytes()) == noted[..])
+    /// The note isn't synced, so it counts only until the machine stops.
+    pub fn last_scope(&self) -> Option<String> {
+        let (boot, scope): (u64, String) = postcard::from_bytes(&fs::read(self.folder.join(SCOPE)).ok()?).ok()?;
+        (boot.abs_diff(boot_time()) < BOOT_SLACK_S).then_some(scope)
     }
 
     pub fn note_scope(&self, scope: &str) -> io::Result<()> {
-        if self.was_last_used_by(scope) {
-            return Ok(());
-        }
-        let mut file = File::create(self.folder.join(SCOPE))?;
-        file.write_all(blake3::hash(scope.as_bytes()).as_bytes()).and_then(|()| file.sync_data())
+        fs::write(self.folder.join(SCOPE), postcard::to_stdvec(&(boot_time(), scope)).map_err(io::Error::other)?)
     }
 
     /// Leaves only pristine files, in new folders. A command can change much that no scan sees: owners, ACLs, flags, hard

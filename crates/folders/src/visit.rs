@@ -270,7 +270,7 @@ impl Visit {
         let dependencies = objection.is_some().then(|| self.wish.dependencies_in(&whole, &earlier));
         drop(earlier);
         let (wanted, mut hashes) = (dependencies.as_ref().unwrap_or(&whole), self.slot.hashes());
-        if !scopes.iter().any(|scope| self.slot.was_last_used_by(scope)) {
+        if self.slot.last_scope().is_none_or(|last| !scopes.contains(&last)) {
             self.slot.sift(&mut hashes)?;
         }
         let found = match hashes.scan_kept(&kept, folders, self.entries_max.saturating_sub(inputs.len())) {
