@@ -212,13 +212,13 @@ fn the_time_that_a_command_takes_to_get_its_files_pays_for_no_copy() {
     story(
         r#"
         let tree = range(400) | each(n => "x" | bytes() | file("{n}"))
-        let build = exec(["build", "prelude=20", "differs_from=0"], files: tree)
+        let build = exec(["build", "prelude=20", "head=1", "differs_from=0"], files: tree)
         build | exec(["test", "differs_from=0"]) | write("report")
         "#,
     )
     .with(|it| {
         let limits = &mut it.settings.limits;
-        (limits.chunk_bytes_max, limits.whole_bytes_max, limits.copy_bytes_a_worked_second) = (64, 1, 20);
+        (limits.chunk_bytes_max, limits.whole_bytes_max, limits.copy_bytes_a_worked_second) = (64, 1, 300);
         it.timing.command = std::time::Duration::from_millis(20);
     })
     .tell_once(|run| {
