@@ -1,6 +1,6 @@
 //! What the engines of a run ask each other about snapshots, and how they answer.
 //!
-//! Whoever reads a chunk from a disk checks its hash. Only the root's refusal is final.
+//! Whoever gives a chunk has just checked its hash. Only the root's refusal is final.
 
 use crate::blob::Prefix;
 use crate::entry::{Chunk, Entry};
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use offshoot_graph::objects::{ObjectRange, ReadError};
 use parking_lot::{Condvar, Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -109,53 +109,22 @@ pub struct Offer {
     receipts: Arc<Receipts>,
     /// Where its files are. Whoever moves them holds this for writing.
     pub place: RwLock<PathBuf>,
-    stock: Mutex<Stock>,
-    has_more: Condvar,
-}
-
-#[derive(Default)]
-struct Stock {
     /// The numbers of the entries that have their content. Replies come in any order, and a follower that waited for the
     /// first would fall behind by a whole window.
-    filled: Vec<Range<u64>>,
-    /// The latest batches, with their entries' numbers. A follower that keeps up waits for no disk.
-    fresh: VecDeque<(Vec<u64>, Vec<Bytes>)>,
-}
-
-impl Stock {
-    fn is_filled(&self, numbers: &[Range<u64>]) -> bool {
-        numbers.iter().all(|wanted| self.filled.iter().any(|it| it.start <= wanted.start && wanted.end <= it.end))
-    }
-
-    fn find_fresh(&self, numbers: &[Range<u64>]) -> Option<&Vec<Bytes>> {
-        let found = self.fresh.iter().find(|(own, _)| own.iter().copied().eq(numbers.iter().cloned().flatten()));
-        found.map(|(_, chunks)| chunks)
-    }
+    filled: Mutex<Vec<Range<u64>>>,
+    has_filled_more: Condvar,
 }
 
 impl Offer {
     pub fn new(listing: Arc<Listing>, receipts: Arc<Receipts>, place: PathBuf) -> Self {
-        Self { listing, receipts, place: place.into(), stock: Mutex::default(), has_more: Condvar::new() }
+        Self { listing, receipts, place: place.into(), filled: Mutex::default(), has_filled_more: Condvar::new() }
     }
 
     pub fn set_filled(&self, entries: Range<u64>) {
-        let filled = &mut self.stock.lock().filled;
+        let mut filled = self.filled.lock();
         filled.retain(|known| known.start < entries.start || known.end > entries.end);
         filled.push(entries);
-        self.has_more.notify_all();
-    }
-
-    /// Gives followers a batch that has just been fetched, until `batches_max` later ones have been.
-    pub fn pass_on(&self, numbers: Vec<u64>, chunks: Vec<Bytes>, batches_max: usize) {
-        let fresh = &mut self.stock.lock().fresh;
-        fresh.push_front((numbers, chunks));
-        fresh.truncate(batches_max);
-        self.has_more.notify_all();
-    }
-
-    pub fn set_complete(&self) {
-        self.set_filled(0..u64::MAX);
-        self.stock.lock().fresh.clear();
+        self.has_filled_more.notify_all();
     }
 }
 
@@ -280,14 +249,14 @@ impl Exchange {
             },
             Wish::Chunks(Some(checkout), numbers) => {
                 let offer = self.offers.lock().get(&checkout).cloned().ok_or(io::ErrorKind::NotFound)?;
-                let is_early = |stock: &mut Stock| !stock.is_filled(&numbers) && stock.find_fresh(&numbers).is_none();
-                let mut stock = offer.stock.lock();
-                if offer.has_more.wait_while_for(&mut stock, is_early, HOLD_MAX).timed_out() {
+                let is_early = |filled: &mut Vec<Range<u64>>| {
+                    !numbers
+                        .iter()
+                        .all(|wanted| filled.iter().any(|it| it.start <= wanted.start && wanted.end <= it.end))
+                };
+                if offer.has_filled_more.wait_while_for(&mut offer.filled.lock(), is_early, HOLD_MAX).timed_out() {
                     return Ok(Reply::NotYet);
-                } else if let Some(chunks) = stock.find_fresh(&numbers) {
-                    return Ok(Reply::Parts(chunks.clone()));
                 }
-                drop(stock);
                 read_chunks(&offer.listing, &offer.place.read(), Some(&offer.receipts), numbers)?
             }
             Wish::Bytes(copy, range) => {

@@ -50,13 +50,13 @@ impl Tree {
         parallel::in_order(
             follower.window(),
             batches,
-            |batch| self.write_batch(batch, files, follower, offer).inspect(|filled| offer.set_filled(filled.clone())),
+            |batch| self.write_batch(batch, files, follower).inspect(|filled| offer.set_filled(filled.clone())),
             |filled| {
                 offer.set_filled(0..filled.end);
                 Ok(())
             },
         )?;
-        offer.set_complete();
+        offer.set_filled(0..u64::MAX);
         self.note = planner.note;
         if self.note.has_hard_links {
             self.for_each(|entry| {
@@ -76,18 +76,10 @@ impl Tree {
     }
 
     /// Gives the numbers that it spans.
-    fn write_batch(
-        &self,
-        batch: Vec<Wanted>,
-        files: &Path,
-        follower: &Follower,
-        offer: &Offer,
-    ) -> io::Result<Range<u64>> {
+    fn write_batch(&self, batch: Vec<Wanted>, files: &Path, follower: &Follower) -> io::Result<Range<u64>> {
         let spares = Vec::from_iter(batch.iter().map(|wanted| self.find_spare(wanted)));
         let absent = Vec::from_iter(batch.iter().zip(&spares).filter(|(_, it)| it.is_none()).map(|(it, _)| it.number));
-        let fetched = get_chunks(follower, &absent)?;
-        offer.pass_on(absent, fetched.clone(), follower.window() / 2);
-        let mut fetched = fetched.into_iter();
+        let mut fetched = get_chunks(follower, &absent)?.into_iter();
         for (Wanted { entry, .. }, spare) in batch.iter().zip(spares) {
             let Some(bytes) = spare.or_else(|| fetched.next()) else { return damaged() };
             self.write_chunk(entry, &entry.place_in(files), &bytes).map_err(entry.blame())?;
