@@ -59,7 +59,7 @@ Only the hashing bears on these. On 10 Gbit/s:
 | Shuffle, 1 GB | 0.87 (0.88) | 0.81 (0.84) | 0.20 |
 
 In the last two a command writes files, they travel, and only then does a command read them, so the floor is one of three phases.
-The shuffle dirties 3.8 GB of page cache, of which its commands' files are 2. Not built: spool pages that point into a kept file.
+The shuffle dirties 3.8 GB of page cache, of which its commands' files are 2. Spool pages have [since](main-job.md) come to point into kept files.
 
 Against the better of warm Ray and Dask, a build without link-time optimisation took 0.92 of the time for the chain, 1.03 for the
 scatter, 0.67 for the fan-out, 2.21 for the shuffle, and 1.52 from S3 and back.
