@@ -53,7 +53,9 @@ fn a_second_run_asks_for_no_engine_and_a_third_runs_only_what_changed() {
     (0..8).for_each(|number| folder.write(&format!("in/{number}"), format!("segment {number}\n")));
     let first = run(&folder, SEGMENTS, "");
     let made = folder.text("out/all");
-    assert_eq!((folder.tally("encode"), folder.tally("join"), first.events.distinct_engines()), (8, 1, 3));
+    assert_eq!((folder.tally("encode"), folder.tally("join")), (8, 1));
+    // The pool's first engine may do everything before its second has started.
+    assert!(matches!(first.events.distinct_engines(), 2 | 3));
 
     fs::remove_dir_all(folder.path("out")).unwrap();
     let second = run(&folder, SEGMENTS, "--refuse 1");
