@@ -116,7 +116,9 @@ fn what_a_killed_download_leaves_is_hidden_from_globs_and_removed_by_the_next() 
     });
     let words = ["submit", "p.flow", "--key=k", "--download=got"];
     let cut = Process(service.offshoot(&words).args(["--service", &url]).spawn().unwrap());
-    eventually("half a file", || Some(service.shell("find . -path './got/*' -name new")).filter(|it| !it.is_empty()));
+    eventually("half a file", || {
+        Some(service.shell("find . -name .offshoot -prune -o -path './got/*/new' -print")).filter(|it| !it.is_empty())
+    });
     drop(cut);
     service.write(
         "count.flow",
