@@ -2,14 +2,12 @@
 
 use crate::check::Ty;
 use crate::diagnostics::suggest_or_list;
+use crate::logins;
 use crate::units::{parse_duration, parse_whole};
-use offshoot_graph::{Arena, EvalError, Op, Parameter, Program, Type, Value, View, eval, json};
+use offshoot_graph::{Arena, EvalError, Parameter, Program, Type, Value, View, eval, json};
 
 /// Defaults are evaluated before any engine, with its own limit, exists.
 const DEFAULT_BYTES_MAX: usize = 16 << 20;
-
-pub(crate) const LOGIN_REFUSAL: &str =
-    "a URL can't hold a login, since the run would store it. Give `read_git` a secret as its `token`";
 
 /// Gives a value for each of [`Program::parameters`], or says everything that is wrong, one thing to a line.
 pub fn bind_arguments(program: &Program, arguments: &[String]) -> Result<Vec<Value>, String> {
@@ -36,8 +34,8 @@ pub fn bind_arguments(program: &Program, arguments: &[String]) -> Result<Vec<Val
     for (parameter, text) in parameters.iter().zip(given) {
         let Parameter { name, ty, default } = parameter;
         let value = match (text, default) {
-            (Some(text), _) if has_login(text) && reads_git(program) => {
-                Err(format!("parameter `{name}`: {LOGIN_REFUSAL}"))
+            (Some(text), _) if logins::is_in_argument(program, text) => {
+                Err(format!("parameter `{name}`: {}", logins::REFUSAL))
             }
             (Some(text), _) => {
                 from_text(text, ty).map_err(|why| format!("parameter `{name}: {}`: {why}", Ty::from(ty)))
@@ -58,23 +56,10 @@ pub fn bind_arguments(program: &Program, arguments: &[String]) -> Result<Vec<Val
             Err(problem) => problems.push(problem),
         }
     }
+    if problems.is_empty() && logins::is_in_known_address(program, &values) {
+        problems.push(logins::REFUSAL.into());
+    }
     if problems.is_empty() { Ok(values) } else { Err(problems.join("\n")) }
-}
-
-fn reads_git(program: &Program) -> bool {
-    let mut nodes = program.graphs.iter().flat_map(|graph| &graph.nodes);
-    nodes.any(|node| matches!(&node.op, Op::Builtin { name, .. } if name == "read_git"))
-}
-
-/// Whether the text has a URL that could be a repository's, with a password, or with a user that may be a token.
-pub(crate) fn has_login(text: &str) -> bool {
-    let text = text.to_ascii_lowercase();
-    let logins = |scheme| {
-        let servers = text.split(scheme).skip(1).filter_map(|rest| rest.split(['/', '?', '#', '"']).next());
-        servers.filter_map(|server| Some(server.rsplit_once('@')?.0))
-    };
-    ["http://", "https://"].into_iter().flat_map(logins).next().is_some()
-        || ["ssh://", "git://"].into_iter().flat_map(logins).any(|login| login.contains(':'))
 }
 
 /// The parameters that these arguments leave to their defaults, each as `NAME=VALUE`, for people to read.

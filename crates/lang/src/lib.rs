@@ -11,6 +11,7 @@ mod emit;
 mod format;
 pub mod limits;
 mod load;
+mod logins;
 pub mod render;
 mod syntax;
 mod units;

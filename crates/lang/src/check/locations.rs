@@ -1,8 +1,8 @@
 //! Refuses a source's or a sink's location as soon as enough of it is written out.
 
 use super::Checker;
-use crate::arguments::{LOGIN_REFUSAL, has_login};
 use crate::diagnostics::Diagnostic;
+use crate::logins;
 use crate::syntax::ast;
 use offshoot_graph::{Expr, Location, Value};
 use offshoot_treatment::Role;
@@ -12,8 +12,8 @@ impl Checker<'_> {
     pub fn check_location(&mut self, call: &ast::Call, args: &[Expr]) -> Option<()> {
         let role = self.registry.get(&call.name.text).map_or(Role::Pure, |builtin| builtin.role);
         let is_repository = &*call.name.text == "read_git";
-        if is_repository && args.first().is_some_and(|address| has_login(&written_out(address))) {
-            return self.fail(Diagnostic::at(call.span, LOGIN_REFUSAL));
+        if is_repository && args.first().is_some_and(|address| logins::is_in_address(&written_out(address))) {
+            return self.fail(Diagnostic::at(call.span, logins::REFUSAL));
         }
         let has_location = role != Role::Pure && !is_repository;
         let checked = match args.first().filter(|_| has_location && self.diagnostics.wants_lints()) {

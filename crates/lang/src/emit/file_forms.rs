@@ -126,11 +126,18 @@ fn may_keep_several(command: &Command) -> bool {
 /// which has no hard links. It also lets bodies travel as [`super::locators`]. The same
 /// arguments must be given whenever the run is resumed.
 pub fn fit_to_arguments(program: &mut Program, arguments: &[Value]) {
-    let entries =
-        [(program.main, arguments.len())].into_iter().chain(program.finally.map(|id| (id, arguments.len() + 1)));
-    let entries: Vec<_> = entries.collect();
+    let entries = entries_of(program, arguments);
     settle(&mut program.graphs, &entries, arguments);
     super::locators::introduce(program, &known_arguments(&entries, arguments));
+}
+
+/// The graphs that a run starts, with how many arguments each takes.
+fn entries_of(program: &Program, arguments: &[Value]) -> Vec<(GraphId, usize)> {
+    [(program.main, arguments.len())].into_iter().chain(program.finally.map(|id| (id, arguments.len() + 1))).collect()
+}
+
+pub fn known_entries(program: &Program, arguments: &[Value]) -> Vec<(GraphId, Vec<Option<Value>>)> {
+    known_arguments(&entries_of(program, arguments), arguments)
 }
 
 fn known_arguments(entries: &[(GraphId, usize)], arguments: &[Value]) -> Vec<(GraphId, Vec<Option<Value>>)> {

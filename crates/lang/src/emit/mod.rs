@@ -18,9 +18,10 @@ mod unheeded;
 mod verify;
 pub mod walk;
 
-pub use file_forms::fit_to_arguments;
+pub use file_forms::{fit_to_arguments, known_entries};
 pub use finish::finish;
 pub use guards::{is_sink, runs_once};
+pub use locators::KnownTexts;
 use offshoot_graph::{Expr, Graph, GraphId, Node, Op, Shape, WireId};
 pub use provisional::racing_tries;
 use std::collections::{BTreeSet, HashMap, HashSet};

@@ -73,10 +73,12 @@ fn an_address_or_a_revision_is_only_text() {
         ("url=ext::mark", "must be a path"),
         ("url=app.git revision=--upload-pack=mark", "has no branch or tag"),
         ("url=app.git revision=ma*", "has no branch or tag"),
-        ("url=https://git.invalid/app?query", "can't hold a login or a query"),
     ] {
         folder.start(PROGRAM, &format!("{words} --no-cache")).ends("failed").assert_says(why);
     }
+    let pieced_together = PROGRAM.replace("read_git(url", r#"read_git(replace(url, "!", "?")"#);
+    let run = folder.start(&pieced_together, "url=https://git.invalid/app!query --no-cache");
+    run.ends("failed").assert_says("can't hold a login or a query");
     assert_eq!(folder.tally("ran"), 0);
 }
 
@@ -143,6 +145,11 @@ fn a_login_in_an_address_is_refused_before_anything_is_stored() {
         ("url", "url=HTTPS://word@git.invalid/app"),
         ("url", "url=ssh://me:word@git.invalid/app"),
         (r#""https://me:{url}@git.invalid/app""#, "url=word"),
+        ("url", "url=https://git.invalid/app?token=word"),
+        ("trim(url)", "url=https://git.invalid/app.git?token=word"),
+        (r#""https://git.invalid/app?token={url}""#, "url=word"),
+        (r#""https://{url}""#, "url=git.invalid/app?token=word"),
+        (r#""https://{url}""#, "url=me:word@git.invalid/app"),
     ] {
         folder.write("p.flow", PROGRAM.replace("read_git(url", &format!("read_git({address}")));
         let (before, mut run) = (folder.files(""), folder.command(&crate::places::binary()));
@@ -154,4 +161,12 @@ fn a_login_in_an_address_is_refused_before_anything_is_stored() {
         );
         assert_eq!(folder.files(""), before);
     }
+}
+
+#[test]
+fn an_argument_that_is_no_repository_may_have_a_query() {
+    let program = PROGRAM.replace("main(", "main(link: String, ");
+    let folder = Folder::new();
+    let run = folder.start(&program, "url=ext::mark link=https://ci.invalid/job?id=1 --no-cache");
+    run.ends("failed").assert_says("must be a path");
 }

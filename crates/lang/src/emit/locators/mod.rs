@@ -15,7 +15,7 @@ mod wiring;
 mod writing;
 
 use super::local_paths::LocalPaths;
-use known_text::KnownTexts;
+pub use known_text::KnownTexts;
 use offshoot_graph::{GraphId, Program, Release, Value};
 use wiring::Wiring;
 
