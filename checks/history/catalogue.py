@@ -22,7 +22,7 @@ _NAMED = {"queued", "camera", "logged", "recut"}
 def lowered(random: Random) -> Workload:
     """One of those programs with all of its `main` handed off, so that its holders' parent isn't the root."""
     workload = _OF_COMMANDS[random.choice(sorted(_OF_COMMANDS.keys() - _NAMED))][0](random)
-    text = workload.program.read_text()
+    text = (workload.inputs.get(str(workload.program)) or workload.program.read_bytes()).decode()
     (parameters,) = re.findall(r"treatment main\((.*)\)", text)
     arguments = ", ".join(re.findall(r"(\w+):", parameters))
     main = f"treatment main({parameters}) {{ lowered({arguments}) on engine() }}\n"

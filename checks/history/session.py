@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
+import objects
 import processes
 from background import Watchers, feed
 from observer import EVENTS, Observer, output_files, read_traces, stdout_offset
@@ -49,8 +50,12 @@ class Session:
         program = self.plan.workload.lay_out(f"here={shlex.quote(os.getcwd())}; . {shlex.quote(str(KIT))}")
         self.history.command = ["run", *program, f"--state={self.history.state}", *self.plan.options]
         self._program = program
+        if self.plan.workload.objects:
+            objects.serve()
         if self.plan.workload.earlier:
+            objects.CONTENT = self.plan.workload.earlier_objects
             self._run_earlier()
+        objects.CONTENT = self.plan.workload.objects
         self._launch([*self.history.command, f"--events={EVENTS}"], self.plan.starts_starved)
         self._watchers.every(0.003, self.observer.read_events)
         if self.history.rules.after:

@@ -40,6 +40,9 @@ class Workload:
     earlier: list[str] = field(default_factory=list)
     # Those of each run that comes even before that.
     earliest: list[list[str]] = field(default_factory=list)
+    # What a bucket holds for the earlier run, and what it holds after that.
+    earlier_objects: dict[str, bytes] = field(default_factory=dict)
+    objects: dict[str, bytes] = field(default_factory=dict)
     # The speed of the loopback link, where a run has its own.
     link_mbit: int | None = None
 

@@ -1,5 +1,6 @@
 """Programs about what is kept and what is dropped: settled items, old input, `--reuse` and `cache_folders`."""
 
+from pathlib import Path
 from random import Random
 
 from oracle import emitted, numbered, sha256, taken_in
@@ -126,7 +127,19 @@ def branched(random: Random) -> Workload:
     return workload
 
 
+def restocked(random: Random) -> Workload:
+    """As `branched`, but the later tree has replaced the earlier one in a bucket."""
+    workload = branched(random)
+    workload.earlier_objects, workload.objects = (
+        {path.replace(branch, "tree"): data for path, data in workload.inputs.items() if path.startswith(branch)}
+        for branch in ("branch-1", "branch-2")
+    )
+    text = workload.program.read_bytes().replace(b"./branch-{edition}", b"s3://sources/tree")
+    workload.program, workload.inputs = Path("restocked.flow"), {"restocked.flow": text}
+    return workload
+
+
 # The slow and the heavy ones come up less often.
 _WEIGHTS = {mended: 12.0, incremental: 12.0, interleaved: 12.0, branched: 12.0, packed: 6.0, trimmed: 6.0, logged: 6.0}
-_WEIGHTS |= {recut: 4.0}
+_WEIGHTS |= {recut: 4.0, restocked: 8.0}
 WORKLOADS = {make.__name__: (make, weight) for make, weight in _WEIGHTS.items()}
