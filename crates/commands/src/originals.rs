@@ -6,25 +6,38 @@ use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use tokio::runtime::Handle;
 
+/// A few bytes, in memory or in a page, may keep a whole original, and limits count only those. So originals come to one of
+/// this many parts at most, of the spool's quota and of the disk's free room.
+const ROOM_PARTS: u64 = 8;
+/// The same for the files that the process may open.
+const DESCRIPTOR_PARTS: u64 = 16;
+const COUNT_MAX: u64 = 64;
+
 /// By the address of their bytes, for as long as those are in memory.
 static EXTENTS: Mutex<BTreeMap<usize, Extent>> = Mutex::new(BTreeMap::new());
-static TOTAL_BYTES: AtomicU64 = AtomicU64::new(0);
+static BUDGET: Mutex<Budget> = Mutex::new(Budget { count: 0, bytes: 0, spool_bytes: 0 });
+
+/// For all the originals of this process.
+struct Budget {
+    count: u64,
+    bytes: u64,
+    spool_bytes: u64,
+}
 
 /// It takes its room on the disk until it is dropped, whether or not it still has a name.
 pub struct Original {
     file: Option<File>,
-    pub length: u64,
+    length: u64,
     runtime: Handle,
 }
 
 /// A part of an original.
 #[derive(Clone)]
 pub struct Extent {
-    pub original: Arc<Original>,
+    original: Arc<Original>,
     offset: u64,
     length: usize,
 }
@@ -32,14 +45,21 @@ pub struct Extent {
 struct Excerpt(Vec<u8>);
 
 impl Original {
-    pub fn new(file: File, length: u64, runtime: Handle) -> Arc<Self> {
-        TOTAL_BYTES.fetch_add(length, Relaxed);
-        Arc::new(Self { file: Some(file), length, runtime })
+    pub fn set_spool_quota(bytes: u64) {
+        lock(&BUDGET).spool_bytes = bytes;
     }
 
-    /// The length of all that this process has.
-    pub fn total_bytes() -> u64 {
-        TOTAL_BYTES.load(Relaxed)
+    /// `None` if the process can't afford another. `free_bytes` are those of its disk.
+    pub fn new(file: &File, length: u64, free_bytes: u64, runtime: Handle) -> Option<Arc<Self>> {
+        let count_max = COUNT_MAX.min(offshoot_os::raise_open_file_limit().ok()? / DESCRIPTOR_PARTS);
+        let mut budget = lock(&BUDGET);
+        if budget.count >= count_max || budget.bytes + length > budget.spool_bytes.min(free_bytes) / ROOM_PARTS {
+            return None;
+        }
+        let file = Some(file.try_clone().ok()?);
+        budget.count += 1;
+        budget.bytes += length;
+        Some(Arc::new(Self { file, length, runtime }))
     }
 
     /// Takes what has been read from `offset` on.
@@ -52,9 +72,13 @@ impl Original {
 impl Drop for Original {
     /// Closing a large file that has been removed takes a while.
     fn drop(&mut self) {
-        TOTAL_BYTES.fetch_sub(self.length, Relaxed);
-        let file = self.file.take();
-        self.runtime.spawn_blocking(move || drop(file));
+        let (file, length) = (self.file.take(), self.length);
+        self.runtime.spawn_blocking(move || {
+            drop(file);
+            let mut budget = lock(&BUDGET);
+            budget.count -= 1;
+            budget.bytes -= length;
+        });
     }
 }
 

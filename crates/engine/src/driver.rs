@@ -157,10 +157,6 @@ impl Driver {
         self.0.state.wait().lock().wiring.as_ref().map(work)
     }
 
-    pub fn spool(&self) -> &Spool {
-        &self.0.spool
-    }
-
     pub fn blobs(&self) -> &crate::blobs::Desk {
         &self.0.blobs
     }

@@ -76,7 +76,7 @@ impl Membership {
             ..Options::default()
         };
         let network = Network::bind(runtime.clone(), &self.keys, id, options, Arc::new(driver.clone()))?;
-        driver.spool().set_quota(self.settings.limits.spool_bytes);
+        offshoot_commands::Original::set_spool_quota(self.settings.limits.spool_bytes);
         let me = core_peer(network.local());
         Ok((network, me))
     }

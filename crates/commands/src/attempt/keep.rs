@@ -19,8 +19,6 @@ const FILE_OVERHEAD_BYTES: usize = 3 * size_of::<Piece>();
 const READ_AHEAD_BYTES_MIN: usize = 512 << 10;
 /// A smaller file isn't worth a descriptor in the spool.
 const ORIGINAL_BYTES_MIN: u64 = 4 << 20;
-/// Later commands need the disk too, so it must have this much free for each byte of all originals.
-const FREE_BYTES_AN_ORIGINAL_BYTE: u64 = 8;
 
 pub struct Keep {
     pub all: Glob,
@@ -199,9 +197,8 @@ fn has_final_files(attempt: &Attempt) -> bool {
 fn original_of(file: &File, folder: &Path) -> Option<Arc<Original>> {
     let (metadata, device) = (file.metadata().ok()?, |it: &std::fs::Metadata| offshoot_os::file_identity(it).device);
     let is_own = offshoot_os::name_count(&metadata) == 1 && device(&metadata) == device(&folder.metadata().ok()?);
-    let has_room = offshoot_os::free_disk_bytes(folder).ok()? / FREE_BYTES_AN_ORIGINAL_BYTE
-        >= Original::total_bytes() + metadata.len();
-    (is_own && has_room).then(|| Some(Original::new(file.try_clone().ok()?, metadata.len(), Handle::current())))?
+    let free_bytes = offshoot_os::free_disk_bytes(folder).ok()?;
+    is_own.then(|| Original::new(file, metadata.len(), free_bytes, Handle::current()))?
 }
 
 impl Kept {

@@ -7,7 +7,6 @@
 
 mod page;
 
-use offshoot_commands::{Extent, Original};
 use offshoot_core::Digests;
 use offshoot_graph::Piece;
 use page::Seal;
@@ -16,7 +15,6 @@ use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
-use std::sync::{Arc, Weak};
 
 /// The spare files that an empty spool keeps: a window's worth, which is how pages are often dropped.
 const SPARE_BYTES_MIN: u64 = 32 << 20;
@@ -28,10 +26,6 @@ const FREE_BYTES_MIN: u64 = 256 << 20;
 
 /// The spool leaves a quarter of its own size free on its disk, up to this much.
 const HEADROOM_BYTES_MAX: u64 = 1 << 30;
-/// One page may keep a whole original, and the quota counts only the page. So originals come to one of this many parts of
-/// the quota at most.
-const ORIGINALS_QUOTA_PARTS: u64 = 8;
-const ORIGINALS_MAX: usize = 64;
 
 pub struct Spool {
     folder: PathBuf,
@@ -47,8 +41,6 @@ struct State {
     spares: Vec<Slot>,
     files_made: u64,
     room: Room,
-    originals: Vec<(Weak<Original>, u64)>,
-    original_bytes_max: u64,
 }
 
 /// A file, and how much it holds.
@@ -69,10 +61,6 @@ impl Spool {
     /// The folder is made when the first page is written.
     pub fn new(folder: PathBuf) -> Self {
         Self { folder, state: Mutex::default(), closed: RwLock::new(false) }
-    }
-
-    pub fn set_quota(&self, bytes: u64) {
-        self.state.lock().original_bytes_max = bytes / ORIGINALS_QUOTA_PARTS;
     }
 
     /// Whether the page was saved.
@@ -155,18 +143,6 @@ impl Spool {
         offshoot_os::free_disk_bytes(&self.folder).is_ok_and(|free| free < headroom)
     }
 
-    fn may_keep(&self, Extent { original, .. }: &Extent) -> bool {
-        let State { originals, original_bytes_max, .. } = &mut *self.state.lock();
-        if originals.iter().any(|(known, _)| known.as_ptr() == Arc::as_ptr(original)) {
-            return true;
-        }
-        originals.retain(|(known, _)| known.strong_count() > 0);
-        let bytes = originals.iter().map(|(_, length)| length).sum::<u64>() + original.length;
-        let has_room = originals.len() < ORIGINALS_MAX && bytes <= *original_bytes_max;
-        originals.extend(has_room.then(|| (Arc::downgrade(original), original.length)));
-        has_room
-    }
-
     fn take_slot(&self) -> Slot {
         let mut state = self.state.lock();
         state.spares.pop().unwrap_or_else(|| {
@@ -177,7 +153,7 @@ impl Spool {
 
     fn write_to(&self, slot: &Slot, pieces: &[Piece]) -> io::Result<Seal> {
         let mut file = File::options().write(true).create(true).truncate(false).open(self.path(slot.number))?;
-        let seal = page::write(&mut file, pieces, |extent| self.may_keep(extent))?;
+        let seal = page::write(&mut file, pieces)?;
         if seal.bytes < slot.bytes {
             file.set_len(seal.bytes)?;
         }
@@ -192,6 +168,8 @@ impl Spool {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use offshoot_commands::Original;
+    use std::sync::Arc;
 
     fn random_page(random: &mut fastrand::Rng) -> Vec<Piece> {
         let piece = |random: &mut fastrand::Rng| match random.u8(..6) {
@@ -232,24 +210,25 @@ mod tests {
         const LENGTH: usize = 300_000;
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let body = Vec::from_iter((0..LENGTH).map(|at| (at % 251) as u8));
-        for (quota, is_kept) in [(LENGTH as u64 * ORIGINALS_QUOTA_PARTS, true), (LENGTH as u64, false)] {
-            let (folder, file) = (tempfile::tempdir().unwrap(), tempfile::tempfile().unwrap());
-            offshoot_os::write_at(&file, 0, &body).unwrap();
-            let spool = Spool::new(folder.path().join("spool"));
-            spool.set_quota(quota);
-            let original = Original::new(file.try_clone().unwrap(), LENGTH as u64, runtime.handle().clone());
-            let around =
-                |middle| [Piece::Data("a".into()), Piece::Data(middle), Piece::FileEnd, Piece::Data("z".into())];
-            assert!(spool.write(1, &around(original.excerpt(1000, body[1000..].into()).slice(7..200_007))));
-            let read = || spool.read(1, &mut Digests::default());
-            assert_eq!(read().unwrap(), around(body[1007..201_007].to_vec().into()));
-            assert_eq!(spool.state.lock().page_bytes < 1000, is_kept);
+        let (folder, file) = (tempfile::tempdir().unwrap(), tempfile::tempfile().unwrap());
+        offshoot_os::write_at(&file, 0, &body).unwrap();
+        let spool = Spool::new(folder.path().join("spool"));
+        let open = |quota: usize, free: usize| {
+            Original::set_spool_quota(quota as u64);
+            Original::new(&file, LENGTH as u64, free as u64, runtime.handle().clone())
+        };
+        assert!(open(7 * LENGTH, 8 * LENGTH).or(open(8 * LENGTH, 7 * LENGTH)).is_none());
+        let original = open(8 * LENGTH, 8 * LENGTH).unwrap();
+        let around = |middle| [Piece::Data("a".into()), Piece::Data(middle), Piece::FileEnd, Piece::Data("z".into())];
+        assert!(spool.write(1, &around(original.excerpt(1000, body[1000..].into()).slice(7..200_007))));
+        let read = || spool.read(1, &mut Digests::default());
+        assert_eq!(read().unwrap(), around(body[1007..201_007].to_vec().into()));
+        assert!(spool.state.lock().page_bytes < 1000);
 
-            offshoot_os::write_at(&file, 5000, b"changed").unwrap();
-            assert_eq!(read().is_none(), is_kept);
-            spool.forget(1);
-            assert_eq!(Arc::strong_count(&original), 1);
-        }
+        offshoot_os::write_at(&file, 5000, b"changed").unwrap();
+        assert_eq!(read(), None);
+        spool.forget(1);
+        assert_eq!(Arc::strong_count(&original), 1);
     }
 
     #[test]

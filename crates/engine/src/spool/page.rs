@@ -24,7 +24,7 @@ pub struct Seal {
     extents: Vec<(usize, Extent)>,
 }
 
-pub fn write(file: &mut impl Write, pieces: &[Piece], may_keep: impl Fn(&Extent) -> bool) -> io::Result<Seal> {
+pub fn write(file: &mut impl Write, pieces: &[Piece]) -> io::Result<Seal> {
     let mut table = Vec::with_capacity(pieces.len() * ENTRY_BYTES);
     for (kind, bytes) in pieces.iter().map(Piece::parts) {
         table.put_u8(kind);
@@ -35,7 +35,7 @@ pub fn write(file: &mut impl Write, pieces: &[Piece], may_keep: impl Fn(&Extent)
     for (index, piece) in pieces.iter().enumerate() {
         checksum = digests.add_to_checksum(checksum, piece);
         let bytes = piece.parts().1;
-        match (bytes.len() as u64 > ALLOCATION_BYTES).then(|| Extent::of(bytes)).flatten().filter(&may_keep) {
+        match (bytes.len() as u64 > ALLOCATION_BYTES).then(|| Extent::of(bytes)).flatten() {
             Some(extent) => extents.push((index, extent)),
             None => slices.push(IoSlice::new(bytes)),
         }
@@ -87,10 +87,6 @@ pub fn read(file: &mut impl Read, seal: &Seal, digests: &mut Digests) -> Option<
 mod tests {
     use super::*;
     use offshoot_graph::FileHeader;
-
-    fn write(file: &mut impl Write, pieces: &[Piece]) -> io::Result<Seal> {
-        super::write(file, pieces, |_| true)
-    }
 
     fn read(file: &mut impl Read, seal: &Seal) -> Option<Vec<Piece>> {
         super::read(file, seal, &mut Digests::default())

@@ -58,3 +58,17 @@ fn a_limit_on_file_size_ends_the_run_by_name() {
     assert!(matches!(ended.status.code(), Some(1 | 5)), "{ended:?}");
     assert!(String::from_utf8_lossy(&ended.stderr).contains("File too large"), "{ended:?}");
 }
+
+#[test]
+fn small_parts_of_many_large_kept_files_hold_few_descriptors() {
+    let program = r#"treatment main() {
+        range(130)
+            | each(n => sh("head -c 4200000 /dev/zero | tr -c a a > f", keep: ["f"]).files | each(f => f.data | take(20000)), width: 2)
+            | sh("cat")
+            | write("out")
+    }"#;
+    let folder = Folder::new();
+    let ended = run_under(&folder, "ulimit -n 128; exec", program);
+    assert!(ended.status.success(), "{ended:?}");
+    assert!(std::fs::read(folder.path("out")).unwrap() == vec![b'a'; 130 * 20_000]);
+}
