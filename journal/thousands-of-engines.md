@@ -59,3 +59,37 @@ The broker's `victim` and `rivals` still scan. They run four times a second at m
 One machine has 32,768 process ids, and an engine takes five to seven. Do 5,000 engines come up under one root with default options,
 flat and as a tree, and does the loss of 500 at once take any others? Ten hosts of 4 cores and a root of 8 are the least that lets one
 machine be a tenth.
+
+## On separate machines
+
+[The benchmarks](../docs/benchmarks.md#one-large-run) have the figures. **The first two runs collapsed**, although 2,500 engines had passed on one
+machine. Starts stalled after 12 s, at 4,700 and at 3,200, and in the first the engines began to go at 48 s. Three changes together cured it:
+
+- A chunk takes milliseconds for each hop, so the end of a line of thousands waits beyond the 8 s after which a reader turns to the holder.
+  That fits when the stall began, but wasn't traced. Lines now have sections of 128.
+- Each reader that waited asked the root about each chunk every second. The root looked at every borrower for a detour, and at every customer
+  for what to send next: 42% of its time. Both are bounded now.
+- The core then answered late, so every engine dialled again every 2.5 s, and handshakes filled the lease thread. A connection whose bytes
+  the other kernel has confirmed is no longer dialled again early while leases still come.
+
+### A larger input
+
+With 8 MB in place of 1 MiB, the hosts are the limit, and [this is open](bugs/wide-input-starves-hosts.md). One run each, all stopped by hand:
+
+| Build | Result |
+|---|---|
+| Debug | 4,600 lost in 3 minutes. The 300 that were left each had up to 680 connections. |
+| Debug, with a reader's patience doubling at each doubt | No better: 3,800 up, 700 lost in 90 s, and 25,000 connections on a host. The guess that repeated fetches were the load was wrong: a host had sent only 350 MB. |
+| Debug, and a reader in a long line keeps its supplier | All up in 37 s, with 8,000 to 13,000 connections on a host, but 1,421 lost by 112 s |
+| The same, optimised | 75 lost by 96 s, and 311 soon after |
+
+Connections between engines that no longer exchange anything stay open, and a fetch that is passed over isn't cancelled. Those are the next
+things to try, with fixed places in a long line.
+
+## What still grows
+
+For items of a `worker` pool, the root took about 0.11 ms each with 8 engines and 0.33 ms with 512, in 2 s of profile each on a busy machine.
+Whole runs, with their starts, gave 0.22 and 0.65 ms, against 0.12 and 1.17 for 0.2.0. No function of `placement` is among the costliest
+any more. `follow_settled` and the collecting of lists are, and the simulator doesn't count looks at an `each`'s running items.
+
+Nothing was found to grow with bytes: the root's heap peaked at 12.0 MB for 3 GB and 12.5 MB for 15 GB, under `--memory 64MiB`.
