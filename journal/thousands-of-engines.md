@@ -33,7 +33,8 @@ been given work. They were up after 22 and 38 s. Two things changed together, an
 
 - Handshakes were accepted on the lease thread, but a mistake ran them on the core's. The profile showed X25519 under the wrong name.
 - At most 96 starts of a kind are under a second old. Quick starts thus go at the pace at which the root takes greetings. Each start
-  that turns out slow widens that by one, so a cloud is asked for 5,000 within 6 s.
+  that turns out slow widens that by one, so a cloud is asked for 5,000 within 6 s. That still delayed a storm of 300 slow starts, so the limit is 320
+  until one has been quick. The runs on separate machines came before that change.
 
 ## Scans
 

@@ -12,6 +12,8 @@ const SLOW_START: Duration = Duration::from_secs(1);
 /// How many engines of a kind may be on their way and not yet slow. Thousands at once would starve their machines and the
 /// root until their first leases ran out.
 const FRESH_STARTS_MAX: usize = 96;
+/// The same while no start has been quick, so that a storm of slow ones is asked for at once.
+const UNPROVEN_STARTS_MAX: usize = 320;
 
 /// An engine may die on its way with nobody to say so. Another is asked for after this long, and each time that
 /// proves too soon, because starts do take minutes, after twice as long.
@@ -162,7 +164,8 @@ impl Stock {
 
     /// How many more may be asked for. Quick starts go at the pace of arrivals, and slow ones double with each round.
     pub fn room_to_start(&self, needs: &Needs) -> usize {
-        let most = FRESH_STARTS_MAX + self.slow_starts.saturating_sub(self.quick_starts) as usize;
+        let least = if self.quick_starts == 0 { UNPROVEN_STARTS_MAX } else { FRESH_STARTS_MAX };
+        let most = least + self.slow_starts.saturating_sub(self.quick_starts) as usize;
         most.saturating_sub(self.kinds.get(needs).map_or(0, |kind| kind.fresh.len()))
     }
 
