@@ -114,27 +114,34 @@ impl Courtesy {
 }
 
 /// Serves the connection on a new thread until it ends or calms down. Dropping the future ends the thread.
+///
+/// It comes back at once if the system has no thread or descriptors to spare.
 pub async fn serve_on_own_thread(
     task: PipeTask,
     connection: Connection,
     permit: OwnedSemaphorePermit,
 ) -> io::Result<(Connection, Stop)> {
-    let connection = connection.map_stream(TcpStream::into_std)?;
+    let ((says_ready, ready), (gives, given)) =
+        (oneshot::channel(), oneshot::channel::<Connection<std::net::TcpStream>>());
     let (mut sender, outcome) = oneshot::channel();
-    std::thread::Builder::new().name("link-bulk".to_owned()).spawn(move || {
+    let thread = std::thread::Builder::new().name("link-bulk".to_owned()).spawn(move || {
         let _permit = permit;
-        let serve = async {
-            let mut connection = connection.map_stream(TcpStream::from_std)?;
+        let Ok(runtime) = tokio::runtime::Builder::new_current_thread().enable_all().build() else { return };
+        let _ = says_ready.send(());
+        let outcome = runtime.block_on(async {
+            let mut connection = given.await.map_err(io::Error::other)?.map_stream(TcpStream::from_std)?;
             let stop = tokio::select! {
                 stop = task.serve(&mut connection, Place::OwnThread) => stop?,
-                () = sender.closed() => return Err(io::ErrorKind::Interrupted.into()),
+                () = sender.closed() => return Err(io::Error::from(io::ErrorKind::Interrupted)),
             };
             Ok((connection.map_stream(TcpStream::into_std)?, stop))
-        };
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        let outcome = runtime.and_then(|runtime| runtime.block_on(serve));
+        });
         let _ = sender.send(outcome);
-    })?;
+    });
+    if thread.is_err() || ready.await.is_err() {
+        return Ok((connection, Stop::Move));
+    }
+    let _ = gives.send(connection.map_stream(TcpStream::into_std)?);
     let (connection, stop) = outcome.await.map_err(io::Error::other)??;
     Ok((connection.map_stream(TcpStream::from_std)?, stop))
 }
