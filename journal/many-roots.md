@@ -47,3 +47,15 @@ ones. A waiting root went from 12 threads to 6. Leases have since got one of the
 | A run whose id was drawn a moment ago has no keeper to look for | One of a start's five round trips |
 | A first root's folder isn't synced where the store has all that matters | Three of a start's five syncs |
 | No line of progress while there are no events | A waiting root's last requests |
+
+| One run of each, with all changes together | Before | After |
+|---|---|---|
+| The first command, with 1,200 open: median, slowest 1% | 0.46 s, 0.82 s | 0.31 s, 0.39 s |
+| The same with 3,000 open | | 0.58 s, 0.80 s |
+| The whole fleet's idle requests a second, with 20, 1,200 and 3,000 open | 127 with 1,200 | 8 with each |
+| The last of 2,000 new roots | 22.4 s | 25.3 s |
+
+Both targets are still missed. All but 45 ms of a start pass before the root asks for an engine, and that part grows with the open
+runs, for a reason that hasn't been found. The take-overs gained nothing. The store took 88 s of processor time for them, and not the
+300 s that were guessed above. No more than 18 cores were busy, so something else takes turns. That machine also waited for its host's
+processors, for 83 s in all.
