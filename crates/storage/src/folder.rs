@@ -30,7 +30,7 @@ pub const LOCK: &str = "lock";
 pub const CHECKPOINTS_FOLDER: &str = "checkpoints-1";
 
 /// All that a run keeps in its state folder, the store's names first. Besides these there are `options-*.json`.
-pub const STATE_NAMES: [&str; 20] = [
+pub const STATE_NAMES: [&str; 22] = [
     JOURNAL,
     NEXT_JOURNAL,
     LEDGER,
@@ -51,6 +51,8 @@ pub const STATE_NAMES: [&str; 20] = [
     "control.new",
     "events.jsonl",
     "events.jsonl.1",
+    "events.jsonl.new",
+    "events.jsonl.starts",
 ];
 
 pub struct Folder {

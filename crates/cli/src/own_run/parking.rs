@@ -1,9 +1,8 @@
 //! Ends a service's root once its run only waits for approvals, so that it holds no engine and no place.
 
 use super::OwnRun;
-use crate::progress::Tally;
 use offshoot_core::{EngineReport, Part, Reply, Request, Wait};
-use offshoot_engine::{Root, ask_root};
+use offshoot_engine::ask_root;
 use std::sync::{Mutex, MutexGuard, Once};
 use std::time::Duration;
 
@@ -55,11 +54,11 @@ impl Drop for Waiter {
 }
 
 fn park_when_still(run: &OwnRun) {
-    let (mut tally, mut last) = (Tally::of(Root::events_path(&run.state)), None);
+    let mut last = None;
     while !offshoot_run::is_parking() {
         std::thread::sleep(if last.is_some() { STILLNESS } else { STILLNESS / 4 });
         let departures = waiters().departures;
-        let look = idle_parts(run, &mut tally);
+        let look = idle_parts(run);
         let (look, waiters) = (look.map(|parts| (parts, departures)), waiters());
         if look.is_some() && look == last && waiters.departures == departures {
             offshoot_run::begin_parking();
@@ -72,7 +71,7 @@ fn park_when_still(run: &OwnRun) {
 }
 
 /// All that is unfinished, if none of it can go on without an answer, and all of it can start again.
-fn idle_parts(run: &OwnRun, tally: &mut Tally) -> Option<Vec<Part>> {
+fn idle_parts(run: &OwnRun) -> Option<Vec<Part>> {
     let steps = Some(waiters().steps.clone()).filter(|steps| !steps.is_empty())?;
     let Ok(Some(Reply::Status(engines))) = ask_root(&run.state, Request::Status) else { return None };
     let is_idle = |part: &Part| match &part.wait {
@@ -83,13 +82,11 @@ fn idle_parts(run: &OwnRun, tally: &mut Tally) -> Option<Vec<Part>> {
         // This includes the wait for an earlier root's lease, which ends by itself.
         Wait::Turn => false,
     };
-    tally.catch_up().ok()?;
-    let may_stop = |id| tally.running_once.iter().all(|(engine, ..)| *engine != id);
     let are_idle = engines.iter().all(|engine| {
         let (is_whole, with_items) =
             (engine.answered && engine.parts.len() < EngineReport::PARTS_MAX, engine.parts_with_items());
         let only_has_items = |part: &Part| part.wait == Wait::Nothing && with_items.contains(&*part.name);
-        is_whole && may_stop(engine.engine) && engine.parts.iter().all(|part| is_idle(part) || only_has_items(part))
+        is_whole && engine.once_commands == 0 && engine.parts.iter().all(|part| is_idle(part) || only_has_items(part))
     });
     are_idle.then(|| engines.into_iter().flat_map(|engine| engine.parts).collect())
 }

@@ -191,6 +191,7 @@ mod tests {
             buffered_bytes: 0,
             spooled_bytes: 0,
             protected_commands: 0,
+            once_commands: 0,
             parts,
         }
     }

@@ -1,8 +1,9 @@
 //! What a run's events add up to.
 
 use offshoot_core::EngineId;
+use offshoot_engine::reporting::Rotation;
 use serde::Deserialize;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Seek, SeekFrom};
 use std::path::PathBuf;
@@ -13,39 +14,11 @@ const NEWS_MAX: usize = 5;
 #[derive(Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 enum Event {
-    EngineStarted {
-        engine: EngineId,
-        subgraph: String,
-        attempt: u32,
-    },
-    EngineLost {
-        engine: EngineId,
-        reason: String,
-    },
-    EngineFinished {
-        engine: EngineId,
-    },
-    CommandStarted {
-        name: String,
-        attempt: u32,
-        engine: EngineId,
-        #[serde(default)]
-        once: bool,
-    },
-    CommandFinished {
-        name: String,
-        attempt: u32,
-        engine: EngineId,
-    },
-    OutputProgress {
-        path: String,
-        bytes: u64,
-    },
-    OutputAcknowledged {
-        path: String,
-        bytes: u64,
-        complete: bool,
-    },
+    EngineStarted { engine: EngineId, subgraph: String, attempt: u32 },
+    EngineLost { engine: EngineId, reason: String },
+    EngineFinished { engine: EngineId },
+    OutputProgress { path: String, bytes: u64 },
+    OutputAcknowledged { path: String, bytes: u64, complete: bool },
 }
 
 #[derive(Default)]
@@ -60,8 +33,6 @@ pub struct Tally {
     pub bytes_read: u64,
     /// The latest subgraph that each live engine took, and which attempt at it that is.
     pub subgraphs: HashMap<EngineId, (String, u32)>,
-    /// The attempts at `once` and `live` commands that have yet to finish.
-    pub running_once: HashSet<(EngineId, String, u32)>,
     pub engines_lost: u64,
     pub unfinished_outputs: BTreeMap<String, Output>,
     pub complete_outputs: u64,
@@ -69,29 +40,28 @@ pub struct Tally {
 }
 
 impl Tally {
-    pub fn of(path: PathBuf) -> Self {
-        Self { path, ..Self::default() }
-    }
-
     /// What is in the file already belongs to an earlier root.
     pub fn from_end_of(path: PathBuf) -> Self {
-        Self { bytes_read: path.metadata().map_or(0, |file| file.len()), path, ..Self::default() }
+        let bytes_read = Rotation::of(&path).start + path.metadata().map_or(0, |file| file.len());
+        Self { bytes_read, path, ..Self::default() }
     }
 
     /// Reads the new events, and gives those that deserve a line of their own.
     pub fn catch_up(&mut self) -> io::Result<Vec<String>> {
-        let (file, mut news) = (File::open(&self.path)?, Vec::new());
-        if file.metadata()?.len() < self.bytes_read {
-            let earlier = File::open(self.path.with_file_name(offshoot_run::folder::EARLIER_EVENTS));
-            news = earlier.and_then(|earlier| self.read_rest(earlier)).unwrap_or_default();
-            self.bytes_read = 0;
+        let rotation = Rotation::of(&self.path);
+        self.bytes_read = self.bytes_read.max(rotation.earlier_start);
+        let mut news = Vec::new();
+        if self.bytes_read < rotation.start {
+            news = self.read_rest(rotation).unwrap_or_default();
+            self.bytes_read = rotation.start;
         }
-        Ok([news, self.read_rest(file)?].concat())
+        Ok([news, self.read_rest(rotation)?].concat())
     }
 
-    fn read_rest(&mut self, file: File) -> io::Result<Vec<String>> {
-        let mut file = BufReader::new(file);
-        file.seek(SeekFrom::Start(self.bytes_read))?;
+    fn read_rest(&mut self, rotation: Rotation) -> io::Result<Vec<String>> {
+        let (path, place) = rotation.locate(&self.path, self.bytes_read).ok_or(io::ErrorKind::NotFound)?;
+        let mut file = BufReader::new(File::open(path)?);
+        file.seek(SeekFrom::Start(place))?;
         let (mut line, mut news) = (Vec::new(), Vec::new());
         while file.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
             self.bytes_read += line.len() as u64;
@@ -113,10 +83,6 @@ impl Tally {
                 let subgraph = self.subgraphs.remove(&engine).map(|(name, _)| format!(" ({name})")).unwrap_or_default();
                 return Some(format!("lost engine {engine}{subgraph}: {reason}"));
             }
-            Event::CommandStarted { name, attempt, engine, once } => {
-                self.running_once.extend(once.then_some((engine, name, attempt)))
-            }
-            Event::CommandFinished { name, attempt, engine } => _ = self.running_once.remove(&(engine, name, attempt)),
             Event::OutputProgress { path, bytes } => {
                 self.unfinished_outputs.entry(path).or_default().received_bytes = bytes;
             }

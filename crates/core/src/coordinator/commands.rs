@@ -11,6 +11,7 @@ pub(super) struct RunningCommand {
     attempt: u32,
     since: Time,
     is_remembered: bool,
+    once: bool,
 }
 
 /// A run that may never end remembers at least so many of its items' commands, and at most twice as many.
@@ -49,14 +50,14 @@ impl Coordinator {
     pub(super) fn on_command_started(&mut self, engine: EngineId, log: &str, begun: Option<Begun>) {
         *self.log_attempt(log) += 1;
         let attempt = *self.log_attempt(log);
-        let Some(Begun { id, origin, once, thawed, name, subject }) = begun else { return };
+        let Some(Begun { id, origin, once, restarts, thawed, name, subject }) = begun else { return };
         self.on_command_finished(engine, id, CommandEnding::Stopped, None, Default::default(), None);
         self.outbox.act(Action::Event(Event::CommandStarted {
             name: name.clone(),
             attempt,
             engine,
             origin: *origin,
-            once,
+            once: once && !restarts,
             thawed,
         }));
         let is_remembered = subject.is_some();
@@ -64,7 +65,11 @@ impl Coordinator {
             let memo = Memo::Started { name: name.clone(), subject };
             self.outbox.act(Action::Remember((engine, id), memo));
         }
-        self.commands.insert((engine, id), RunningCommand { name, attempt, since: self.now, is_remembered });
+        self.commands.insert((engine, id), RunningCommand { name, attempt, since: self.now, is_remembered, once });
+    }
+
+    pub(super) fn once_commands_on(&self, engine: EngineId) -> usize {
+        self.commands.range((engine, 0)..=(engine, u64::MAX)).filter(|(_, command)| command.once).count()
     }
 
     pub(super) fn on_step_started(&mut self, engine: EngineId, id: u64, log: &str) {
@@ -89,7 +94,8 @@ impl Coordinator {
         (exit_code, usage, mut findings): (Option<i64>, Usage, Box<Findings<String>>),
         finished: Option<Box<Finished>>,
     ) {
-        let Some(RunningCommand { name, attempt, since, is_remembered }) = self.commands.remove(&(engine, id)) else {
+        let Some(RunningCommand { name, attempt, since, is_remembered, .. }) = self.commands.remove(&(engine, id))
+        else {
             return;
         };
         if self.departing.contains(engine) {

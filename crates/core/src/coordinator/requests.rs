@@ -69,6 +69,7 @@ impl Coordinator {
                     buffered_bytes: 0,
                     spooled_bytes: 0,
                     protected_commands: self.dormancy.saved_tokens_on(engine),
+                    once_commands: self.once_commands_on(engine),
                     parts,
                 },
             )

@@ -392,12 +392,13 @@ impl Execution {
         (self.nodes[id].worked, self.command(id).working_since) = (Time::ZERO, Some(self.now));
         self.command(id).is_announced = true;
         let subject = self.command(id).memento.as_ref().and_then(|memento| memento.subject.clone());
-        let once = self.nodes[id].step().contents.has(Contents::ONCE) && !self.nodes[id].step().restarts();
+        let once = self.nodes[id].step().contents.has(Contents::ONCE);
         let thawed = self.command(id).thawing.has_thawed();
         let begun = Begun {
             id: self.command(id).id,
             origin: self.origin(id).into(),
             once,
+            restarts: self.nodes[id].step().restarts(),
             thawed,
             name: self.node_name(id),
             subject,

@@ -248,6 +248,9 @@ pub struct EngineReport {
     /// Those that would be frozen if an engine above it were lost, with results that would be kept.
     #[serde(default)]
     pub protected_commands: usize,
+    /// The `once` and `live` commands that are running.
+    #[serde(default)]
+    pub once_commands: usize,
     /// What is unfinished there: the first thousand at most.
     pub parts: Vec<Part>,
 }

@@ -340,7 +340,9 @@ pub(crate) struct Place {
 pub(crate) struct Begun {
     pub id: u64,
     pub origin: Box<crate::Origin>,
+    /// Or `live`.
     pub once: bool,
+    pub restarts: bool,
     pub thawed: bool,
     pub name: String,
     pub subject: Option<crate::Subject>,

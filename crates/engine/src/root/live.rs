@@ -34,10 +34,10 @@ const ENGINES_PER_INCARNATION_MAX: EngineId = 1_000_000_000;
 /// How long a root that is to end waits for a pipe to take its last events.
 const LAST_EVENTS_WAIT: Duration = Duration::from_secs(5);
 
-/// What runs beside the root's core.
 /// Of `--log-limit`, for the events in the state folder of a run that may never end.
 const EVENTS_SHARE: u64 = 16;
 
+/// What runs beside the root's core.
 pub struct Live {
     driver: Driver,
     local: Option<Local>,

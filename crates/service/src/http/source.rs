@@ -2,12 +2,12 @@
 
 use crate::folder::RunFolder;
 use crate::{Error, Result, blocking, reports};
-use offshoot_engine::reporting::{Report, kept_from};
+use offshoot_engine::reporting::{Report, Rotation, kept_from};
 use offshoot_s3::Task;
 use offshoot_storage::series::{Series, SeriesReader};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 pub const CHUNK_BYTES_MAX: usize = 64 << 10;
 
@@ -29,11 +29,12 @@ impl Source {
     pub async fn open(folder: RunFolder, state: String, report: Report, offset: u64) -> Result<Self> {
         let path = folder.file(report);
         let look = move || {
+            let rotation = Rotation::of(&path);
             let start = match counts_dropped_bytes(report) {
-                true => kept_from(&path),
+                true => kept_from(&path).max(rotation.earlier_start),
                 false => offshoot_storage::own_stdout_start(&path).unwrap_or(0),
             };
-            Ok((path.metadata().map_or(0, |file| file.len()), start))
+            Ok((rotation.start + path.metadata().map_or(0, |file| file.len()), start))
         };
         let (length, start) = blocking(look).await?;
         let mut source = Self { folder, state, report, offset, series: None, start, length };
@@ -77,7 +78,11 @@ impl Source {
         } else {
             let (path, offset, is_lines) = (self.folder.file(self.report), self.offset, self.report == Report::Events);
             let (was_there, failed) = (self.length > 0, Error::cannot("read the run's file"));
-            chunk = blocking(move || read_chunk(path, offset, is_lines, was_there).map_err(failed)).await?;
+            let read = move || match is_lines {
+                true => read_events(&path, offset, was_there),
+                false => read_chunk(path, offset, false, was_there),
+            };
+            chunk = blocking(move || read().map_err(failed)).await?;
         }
         self.offset += chunk.len() as u64;
         if !chunk.is_empty() {
@@ -96,6 +101,22 @@ async fn in_store<T: Send + 'static>(work: impl Future<Output = offshoot_s3::Res
     async { Task::spawn(work)?.await }.await.map_err(Error::cannot("read the run's reports"))
 }
 
+fn dropped() -> io::Error {
+    io::Error::other("that part has been dropped")
+}
+
+/// Those in a state folder may be moved aside at any time.
+fn read_events(path: &Path, offset: u64, was_there: bool) -> io::Result<Vec<u8>> {
+    loop {
+        let rotation = Rotation::of(path);
+        let (file, place) = rotation.locate(path, offset).ok_or_else(dropped)?;
+        let chunk = read_chunk(file, place, true, was_there)?;
+        if Rotation::of(path) == rotation {
+            return Ok(chunk);
+        }
+    }
+}
+
 /// With `is_lines` it leaves out an unfinished line, which the next root would remove. A file that `was_there` and has
 /// gone, as by retention, is an error.
 fn read_chunk(path: PathBuf, offset: u64, is_lines: bool, was_there: bool) -> io::Result<Vec<u8>> {
@@ -109,7 +130,7 @@ fn read_chunk(path: PathBuf, offset: u64, is_lines: bool, was_there: bool) -> io
         file.by_ref().take(CHUNK_BYTES_MAX as u64).read_to_end(&mut chunk)?;
     }
     if chunk.contains(&0) && offset < kept_from(&path) {
-        return Err(io::Error::other("that part has been dropped"));
+        return Err(dropped());
     }
     if is_lines && chunk.len() == CHUNK_BYTES_MAX {
         BufReader::new(file).read_until(b'\n', &mut chunk)?;

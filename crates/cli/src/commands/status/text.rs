@@ -88,6 +88,7 @@ mod tests {
             pid: 70 + engine as u32,
             answered: engine != 2,
             protected_commands: 0,
+            once_commands: 0,
             buffered_bytes: 1536,
             spooled_bytes: 0,
             parts: wait.into_iter().map(|wait| Part { name: "a".into(), wait, bytes_in: 0, bytes_out: 0 }).collect(),

@@ -3,7 +3,6 @@
 use super::Line;
 use crate::root::rolling::{Rolling, kept_from};
 use offshoot_core::Outcome;
-use offshoot_run::folder::EARLIER_EVENTS;
 use serde::de::IgnoredAny;
 use std::fs::{File, TryLockError};
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
@@ -21,7 +20,7 @@ pub struct EventFile {
 
 /// How a run that may never end keeps the file small.
 enum Bound {
-    /// People read it with their own tools. It is copied and emptied, since the file itself is the root's lock.
+    /// People read it with their own tools.
     Rotated {
         path: PathBuf,
         bytes_max: u64,
@@ -94,8 +93,7 @@ impl EventFile {
     pub(super) fn write(&mut self, lines: &[u8], are_last: bool) -> io::Result<()> {
         match &mut self.bound {
             Some(Bound::Rotated { path, bytes_max }) if self.file.metadata()?.len() >= *bytes_max / 2 => {
-                std::fs::copy(&path, path.with_file_name(EARLIER_EVENTS))?;
-                File::options().write(true).open(path)?.set_len(0)?;
+                super::rotation::rotate(path)?;
             }
             Some(Bound::Rolling(rolling)) => rolling.note_length(self.file.metadata()?.len())?,
             _ => {}

@@ -3,6 +3,7 @@
 mod file;
 mod line;
 mod progress;
+pub(super) mod rotation;
 
 pub use file::EventFile;
 pub use line::Line;
