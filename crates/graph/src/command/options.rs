@@ -211,6 +211,6 @@ options! {
     DependencyFolders dependency_folders: Globs, keyed: false, not_with(Worker, "has its folder to itself"),
         not_with(Shared, "gives its inputs their times"), not_with(Mounted, "compares its inputs' content"),
         "Like `cache_folders`, for those such as `node_modules` that hold nothing made from its sources. They stay when an input has gone."
-    Restart restart: Flag, keyed: false,
+    Restart restart: Flag, keyed: false, not_with(Once, "may run twice"),
         "`true` has a `live` command [start again](live.md) by itself if it is lost. Its output follows what was saved."
 }

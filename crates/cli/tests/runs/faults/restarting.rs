@@ -66,5 +66,7 @@ fn its_own_failure_ends_the_run_and_resume_starts_it_unasked() {
 
 #[test]
 fn only_a_live_command_may_have_it() {
-    Folder::new().start_body(r#"sh("true", once: true, restart: true)"#, "").exits().assert_says("needs `live: true`");
+    Folder::new().start_body(r#"sh("true", restart: true)"#, "").exits().assert_says("needs `live: true`");
+    let once = r#"sh("true", live: true, once: true, restart: true)"#;
+    Folder::new().start_body(once, "").exits().assert_says("can't have `once`");
 }
