@@ -13,3 +13,6 @@ instalments (`execution/instalments.rs`), and `checks/soak/lost-each.sh` passes.
 
 **Left.** Other runs retire nothing, since their sources can be read again from any point. Old stamps can't be dropped by one engine alone:
 both ends of a connection must give a position the same one.
+
+**Test.** `open_bug_the_index_grows_with_the_items`, in `crates/core/src/checkpoints/leaves.rs`, is expected to panic. It shows the
+index of checkpoints. The other parts have no test.

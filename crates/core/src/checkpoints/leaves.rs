@@ -220,6 +220,16 @@ mod tests {
     use crate::budget::Account;
 
     #[test]
+    #[should_panic = "the index outgrew the limit"]
+    fn open_bug_the_index_grows_with_the_items() {
+        const BYTES_MAX: u64 = 32 << 10;
+        let mut leaves = Leaves::new(Account::default().charge(0), BYTES_MAX, Arc::new(Record::in_memory));
+        (0..20_000).for_each(|item| leaves.change(vec![0, item, 0], |entry| entry.settled = Some(Pos::START)));
+        let index = leaves.leaves.keys().map(|first| size_of_val(&**first) + size_of::<Leaf>());
+        assert!(index.sum::<usize>() as u64 <= BYTES_MAX, "the index outgrew the limit");
+    }
+
+    #[test]
     fn a_few_leaves_in_memory_hold_what_a_plain_map_would() {
         const BYTES_MAX: u64 = 32 << 10;
         let (account, mut random) = (Account::default(), fastrand::Rng::with_seed(1));
