@@ -61,3 +61,6 @@ under 0.5 MB. The soak first compared peaks, which called one sample of 37 MiB, 
 - With its streams trimmed, the ingest's engine still filled its spool, with cached chunks. Those of an endless stream now expire.
 - Moving a `let` sent the `each` before it back to item 0, which retiring turned from waste into a failure. The scope's own reader had
   never sought, and so counted as one that wants everything. `checks/history` found it, and the simulator's random moves hadn't.
+- Two readers took `events.jsonl` to be whole. A run that waited for an approval looked there for running `live` commands, and stopped
+  one whose start had been dropped: the root now counts them. The page of `offshoot view` held an offset into it: `events.jsonl.starts` now
+  says where each of the two files starts.

@@ -7,29 +7,35 @@ use std::time::Duration;
 
 const LIMIT: [&str; 2] = ["--log-limit", "1MiB"];
 
-/// Its long labels make about 2 MB of events. Its root is killed before the last items.
+/// Its long labels make over 2 MB of events. Its root is killed before the last items.
 fn check(service: &Service) {
     let program = r#"treatment main(gate: String) {
-        sh('''seq 300 | tail -c +$((OFFSHOOT_SAVED_STDOUT + 1))''', live: true, restart: true) | lines() | each(n => {
-            let LABEL = sh('''printf "%09000d end\n" $N >&2; while [ $N = 290 -a ! -e "$G" ]; do sleep .05; done''',
+        sh('''seq 40 | tail -c +$((OFFSHOOT_SAVED_STDOUT + 1))''', live: true, restart: true) | lines() | each(n => {
+            let LABEL = exec(["true"])
+            sh('''echo; printf "%060000d end\n" $N >&2; while [ $N = 39 -a ! -e "$G" ]; do sleep .05; done''',
                 env: { N: n, G: gate })
-        })
+        }, width: 1) | stdout()
     }"#;
-    service.write("p.flow", &program.replace("LABEL", &"long".repeat(800)));
+    service.write("p.flow", &program.replace("LABEL", &"long".repeat(8000)));
     let gate = format!("gate={}", service.path("open").display());
     let id = service.command(&["submit", "p.flow", &gate], 0).0.trim().to_owned();
     let report = |name: &str| service.text(&format!("/v1/runs/{id}/{name}"));
     let log = || std::fs::read(service.run_path(&id, "state/commands.log")).unwrap_or_default();
-    eventually("the held item", || String::from_utf8_lossy(&log()).contains("0290 end").then_some(()));
+    eventually("the held item", || String::from_utf8_lossy(&log()).contains("0039 end").then_some(()));
+    eventually("those before it to be saved", || (report("stdout").len() == 38).then_some(()));
+    // A bucket's copies are cut in the background.
+    let has_first =
+        || report("events").contains("[0]") || ["logs", "stderr"].iter().any(|name| report(name).contains("0001 end"));
+    eventually("the first item to be dropped", || (!has_first()).then_some(()));
     service.shell(&format!("kill -KILL {}; touch open", service.root_pid(&id)));
     service.expect(&id, "succeeded");
     for name in ["logs", "stderr"] {
-        assert_contains(report(name), "0300 end");
-        assert!(report(name).contains("0280 end") && !report(name).contains("0001 end"), "{name}");
+        assert_contains(report(name), "0040 end");
+        assert!(report(name).contains("0037 end") && !report(name).contains("0001 end"), "{name}");
     }
     let events = report("events");
     events.lines().for_each(|line| _ = serde_json::from_str::<serde_json::Value>(line).unwrap());
-    assert!(events.contains("[280]") && events.contains("[299]") && !events.contains("[0]"));
+    assert!(events.contains("[36]") && events.contains("[39]") && !events.contains("[0]"));
 }
 
 #[test]
@@ -51,12 +57,14 @@ fn with_noise(program: &str) -> String {
 #[test]
 fn a_run_keeps_its_root_for_a_live_command_whose_start_is_no_longer_in_the_events() {
     let service = Service::new(&LIMIT);
-    let program = r#"treatment main() {
-        let items = range(20) | NOISE | count()
-        approval("go", after: [items]) | bytes() | exec(["cat"], live: true) | stdout()
+    let program = r#"treatment main(gate: String) {
+        let begun = sh('''until [ -e "$G" ]; do sleep .05; done; seq 20''', env: { G: gate })
+        let items = begun | lines() | NOISE | count()
+        let server = approval("go", after: [items]) | bytes() | sh('''touch "$G"; cat''', env: { G: gate }, live: true)
     }"#;
     service.write("p.flow", &with_noise(program));
-    let id = service.command(&["submit", "p.flow"], 0).0.trim().to_owned();
+    let gate = format!("gate={}", service.path("begun").display());
+    let id = service.command(&["submit", "p.flow", &gate], 0).0.trim().to_owned();
     let stderr = || service.text(&format!("/v1/runs/{id}/stderr"));
     eventually("the question", || stderr().contains("--approve").then_some(()));
     // Longer than a run stands still before its root is ended.

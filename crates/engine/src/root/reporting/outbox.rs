@@ -249,12 +249,6 @@ impl Cursor {
         let length = file.metadata()?.len();
         let kept_from = if self.file < length { rolling::kept_from(&report.path(folder)) } else { 0 };
         self.file = self.file.max(kept_from);
-        if self.kept_from < kept_from {
-            let series = Series::at(&report.url(state)).map_err(io::Error::other)?;
-            // What it fails to remove goes the next time.
-            Task::detach(async move { series.keep_last(length.saturating_sub(kept_from)).await });
-            self.kept_from = kept_from;
-        }
         while self.file < length {
             let read = |bytes_max: usize| {
                 let mut bytes =
@@ -278,6 +272,12 @@ impl Cursor {
             if report != Report::Stderr && self.series / summary::STEP_BYTES > steps {
                 summary::extend_in_background(state.into());
             }
+        }
+        if self.kept_from < kept_from {
+            let series = Series::at(&report.url(state)).map_err(io::Error::other)?;
+            // What it fails to remove goes the next time.
+            Task::detach(async move { series.keep_last(length.saturating_sub(kept_from)).await });
+            self.kept_from = kept_from;
         }
         Ok(())
     }
