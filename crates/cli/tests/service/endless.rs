@@ -49,22 +49,26 @@ fn in_a_bucket() {
     with_shared(|shared| check(&shared.replica(&LIMIT)));
 }
 
-/// Each of its items makes 16 KB of events, of which the state folder keeps 64 KiB.
+/// Each of its items makes 16 KB of events, and waits until its start is written. The state folder keeps 64 KiB.
 fn with_noise(program: &str) -> String {
-    program.replace("NOISE", &format!(r#"each(n => {{ let {} = exec(["true"]); n }}, width: 1)"#, "long".repeat(2000)))
+    let noise = r#"each(n => {
+        let LABEL = sh('''until grep -rqsF --include='events.jsonl*' "[$N]" "$D"; do sleep .01; done''', env: { N: n, D: dir })
+        n
+    }, width: 1)"#;
+    program.replace("NOISE", noise).replace("LABEL", &"long".repeat(2000))
 }
 
 #[test]
 fn a_run_keeps_its_root_for_a_live_command_whose_start_is_no_longer_in_the_events() {
     let service = Service::new(&LIMIT);
-    let program = r#"treatment main(gate: String) {
-        let begun = sh('''until [ -e "$G" ]; do sleep .05; done; seq 20''', env: { G: gate })
+    let program = r#"treatment main(dir: String) {
+        let begun = sh('''until [ -e "$D/begun" ]; do sleep .05; done; seq 0 19''', env: { D: dir })
         let items = begun | lines() | NOISE | count()
-        let server = approval("go", after: [items]) | bytes() | sh('''touch "$G"; cat''', env: { G: gate }, live: true)
+        let server = approval("go", after: [items]) | bytes() | sh('''touch "$D/begun"; cat''', env: { D: dir }, live: true)
     }"#;
     service.write("p.flow", &with_noise(program));
-    let gate = format!("gate={}", service.path("begun").display());
-    let id = service.command(&["submit", "p.flow", &gate], 0).0.trim().to_owned();
+    let dir = format!("dir={}", service.path("").display());
+    let id = service.command(&["submit", "p.flow", &dir], 0).0.trim().to_owned();
     let stderr = || service.text(&format!("/v1/runs/{id}/stderr"));
     eventually("the question", || stderr().contains("--approve").then_some(()));
     // Longer than a run stands still before its root is ended.
@@ -79,9 +83,12 @@ fn the_offsets_of_view_stay_right() {
     let mut viewer = Service::stopped();
     viewer.write(
         "p.flow",
-        &with_noise(r#"treatment main() { let n = sh("seq 20", live: true) | lines() | NOISE | count() }"#),
+        &with_noise(
+            r#"treatment main(dir: String) { let n = sh("seq 0 19", live: true) | lines() | NOISE | count() }"#,
+        ),
     );
-    viewer.command(&[&["run", "p.flow", "--state", "state", "--events", "all"], &LIMIT[..]].concat(), 0);
+    let dir = format!("dir={}", viewer.path("").display());
+    viewer.command(&[&["run", "p.flow", &dir, "--state", "state", "--events", "all"], &LIMIT[..]].concat(), 0);
     let (_process, address) = Process::announced(&mut viewer.offshoot(&["view", "state"]));
     let (url, token) = address.split_once("/#token=").unwrap();
     viewer.url = url.into();
