@@ -15,7 +15,8 @@ accepts connections, carries the urgent pipes, and answers asks from that book. 
   later of the two times.
 - An engine is in the book from when it is ordered. Answering any unknown engine would have renewed one that had since been given to
   another parent.
-- The watch for a take-over runs on the same thread, so a root that can't learn that it was replaced grants nothing either.
+- No grant outlasts a lease from when the run was last known to be this root's. Running the watch for a take-over on the same thread
+  [wasn't enough](bugs/replaced-root-renews-leases.md).
 
 Other engines have no such thread. It would cost a process id for each, and one whose core is stuck for a lease should be replaced.
 

@@ -2,6 +2,7 @@
 //!
 //! A child counts a grant from when it sent the ask, and its parent from when it received it, so the child always
 //! stops first. A grant never outlasts the parent's own lease, so a whole subtree stops within one lease.
+//! A root that can be replaced has such a lease too: it counts from when the run was last known to be the root's.
 
 use crate::wire::{Body, Lease};
 use crate::{EngineId, Message, Time};
@@ -50,6 +51,10 @@ struct Book {
     leases: BTreeMap<EngineId, Granted>,
     /// The children, by `heard`. An engine that has yet to greet the root isn't one.
     children: BTreeSet<(Time, EngineId)>,
+    /// See [`Grantor::hold_run_until`].
+    root_expiry: Option<Time>,
+    /// Whether that has moved since the core last looked.
+    is_root_renewed: bool,
 }
 
 impl Book {
@@ -65,6 +70,7 @@ impl Book {
 
     fn answer(&mut self, engine: EngineId, lease: Time, own_expiry: Time) -> Option<Lease> {
         let granted = self.leases.get_mut(&engine).filter(|it| it.is_open)?;
+        let own_expiry = own_expiry.min(self.root_expiry.unwrap_or(Time::MAX));
         let length = lease.min(own_expiry.saturating_sub(granted.heard));
         let (sent, most) = granted.ask.as_mut().filter(|(_, most)| *most < length)?;
         *most = length;
@@ -125,6 +131,10 @@ impl Grants {
         self.book().answer(engine, lease, own_expiry)
     }
 
+    pub(super) fn take_root_renewal(&self) -> bool {
+        std::mem::take(&mut self.book().is_root_renewed)
+    }
+
     pub(super) fn take_progress(&self, engine: EngineId) -> bool {
         self.book().leases.get_mut(&engine).is_some_and(|it| std::mem::take(&mut it.has_worked))
     }
@@ -152,6 +162,14 @@ pub struct Grantor {
 }
 
 impl Grantor {
+    /// No grant will outlast this time, at which another root may start commands. Says whether the core needs a tick, to
+    /// give its children the rest of what they asked for.
+    pub fn hold_run_until(&self, expiry: Time) -> bool {
+        let mut book = self.grants.book();
+        (book.root_expiry, book.is_root_renewed) = (Some(expiry), !book.children.is_empty());
+        book.is_root_renewed
+    }
+
     /// The grant to send back, if the message asks for one and may have it. The core is to get a copy of the ask later.
     pub fn answer(&self, now: Time, from: EngineId, message: &Message) -> Option<Message> {
         let Body::Lease(Lease::Ask { sent, working }) = message.0 else { return None };
@@ -228,6 +246,19 @@ mod tests {
         assert_eq!(answer(&parent, at(8)), Some((at(5), at(3))));
         assert_eq!(answer(&parent, at(8)), None);
         assert_eq!(answer(&parent, at(30)), Some((at(5), LEASE)));
+    }
+
+    #[test]
+    fn a_grant_ends_before_another_root_could_start_commands() {
+        let grantor = Grantor { grants: parent(), lease: LEASE };
+        let ask = Message(Body::Lease(Lease::Ask { sent: at(2), working: false }));
+        grantor.hold_run_until(at(10));
+        let grant = grantor.answer(at(2), CHILD, &ask).unwrap().0;
+        assert!(matches!(grant, Body::Lease(Lease::Grant { length, .. }) if length == at(8)));
+        assert_eq!(answer(&grantor.grants, Time::MAX), None);
+        assert!(grantor.hold_run_until(at(13)) && grantor.grants.take_root_renewal());
+        assert_eq!(answer(&grantor.grants, Time::MAX), Some((at(2), LEASE)));
+        assert!(!is_granted_aside(&grantor.grants, at(13)));
     }
 
     #[test]

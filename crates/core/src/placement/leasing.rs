@@ -16,6 +16,9 @@ impl Placement {
 
     pub fn expire_leases(&mut self) {
         self.end_notice_if_due();
+        if self.grants.take_root_renewal() {
+            self.answer_all();
+        }
         let (now, lease) = (self.now, self.lease_length);
         if now >= self.next_expiry {
             while let Some(engine) = self.grants.take_expired(now, lease) {
@@ -147,8 +150,7 @@ impl Placement {
                 let lease = self.lease.as_mut().filter(|_| counts);
                 if lease.is_some_and(|lease| lease.extend(sent, length)) {
                     self.outbox.act(Action::LeaseUntil(self.own_expiry()));
-                    // Without a second answer, staleness would add up with depth.
-                    self.children.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.answer(id));
+                    self.answer_all();
                 }
             }
             Lease::Dismiss { is_place_wanted } => self.on_dismissed(is_place_wanted),
@@ -162,6 +164,11 @@ impl Placement {
             Lease::OutOfTime => self.on_out_of_time(from.id),
             Lease::ShortOfDisk => self.on_short_of_disk(from.id),
         }
+    }
+
+    /// This engine's own lease has got longer. Without a second answer, staleness would add up with depth.
+    fn answer_all(&mut self) {
+        Vec::from_iter(self.children.keys().copied()).into_iter().for_each(|id| self.answer(id));
     }
 
     fn answer(&mut self, engine: EngineId) {

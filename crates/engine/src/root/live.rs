@@ -204,6 +204,7 @@ impl Live {
         if root.store.can_be_taken_over() {
             leases.runtime.spawn(ownership.clone().keep(
                 runtime.clone(),
+                core.grantor().expect("it is the root"),
                 root.place.to_string_lossy().into(),
                 launch.bulletin,
             ));

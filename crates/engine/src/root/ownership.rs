@@ -1,12 +1,13 @@
 //! Stops a root whose run may be another's by now. Only a run with its state in object storage can be taken over.
 
 use crate::driver::Driver;
-use offshoot_core::{Outcome, Status};
+use offshoot_core::{Grantor, Input, Outcome, Status};
 use offshoot_run::take_overs::Bulletin;
 use offshoot_storage::{Ownership, Store};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
+use tokio::runtime::Handle;
 
 /// How the message of a root that was replaced begins.
 pub const REPLACED: &str = "another root has taken over the run";
@@ -51,13 +52,18 @@ impl Watch {
     }
 
     /// Returns when the core has ended. It makes sure four times in a lease, and the rest of one is for the answer. The
-    /// store is asked only if the `bulletin` doesn't vouch for the run, and on a thread of `blocking`.
+    /// store is asked only if the `bulletin` doesn't vouch for the run, and on a thread of the core's `runtime`.
     ///
-    /// It must run where leases are renewed, so that none is renewed while this is held up.
-    pub async fn keep(self, blocking: tokio::runtime::Handle, state: String, bulletin: Option<PathBuf>) {
+    /// A successor waits for one lease, so no engine is granted more than that from when this was last sure. It must
+    /// therefore never wait for the core.
+    pub async fn keep(self, runtime: Handle, grantor: Grantor, state: String, bulletin: Option<PathBuf>) {
         // Nothing says how long ago this root took the run, so the first answer is the store's.
         let (mut sure_at, mut has_asked, period) = (offshoot_os::now(), false, self.lease / 4);
         loop {
+            if grantor.hold_run_until(sure_at.saturating_add(self.lease)) {
+                let driver = self.driver.clone();
+                runtime.spawn(async move { driver.hand_in([Input::Tick]) });
+            }
             tokio::time::sleep((sure_at + period).saturating_sub(offshoot_os::now())).await;
             if self.driver.has_ended() {
                 return;
@@ -69,7 +75,7 @@ impl Watch {
                 continue;
             }
             let watch = self.clone();
-            if !blocking.spawn_blocking(move || watch.confirm()).await.unwrap_or(false) {
+            if !runtime.spawn_blocking(move || watch.confirm()).await.unwrap_or(false) {
                 return;
             }
             (sure_at, has_asked) = (now, true);

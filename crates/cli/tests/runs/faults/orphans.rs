@@ -5,7 +5,7 @@ use crate::support::namespace::isolated;
 use crate::support::processes::Signal;
 use crate::support::*;
 use std::io::{BufRead, BufReader};
-use std::process::Stdio;
+use std::process::{Child, Stdio};
 
 const LEASE_SECONDS: f64 = 2.0;
 /// For the kernel to schedule the guard on a loaded machine.
@@ -110,16 +110,48 @@ fn the_whole_tree_stops_with_a_dead_or_frozen_root() {
     }
 }
 
+fn start_orchestrator(folder: &Folder, options: &str) -> (Child, String) {
+    let line = format!("orchestrator --backend local --listen 127.0.0.1:0 --scratch scratch --warm 0 {options}");
+    let mut command = folder.command(&crate::places::binary());
+    let mut orchestrator = command.args(line.split_whitespace()).stdout(Stdio::piped()).spawn().unwrap();
+    let url = BufReader::new(orchestrator.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    (orchestrator, url)
+}
+
+/// The delays aim at the worst order: the root looks for a fence, is replaced, and renews the lease just before it looks again.
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn the_engines_of_a_replaced_root_stop_before_its_successor_starts_commands() {
+    crate::seaweed::with_bucket(|| {
+        let (old, new) = (Folder::new(), Folder::of_other_machine());
+        let (mut orchestrator, url) = start_orchestrator(&old, "--delay 1.6..1.6");
+        let script = r#"while :; do echo "$$ $(date +%s.%N)" >> "$TRACE"; sleep 0.1; done"#;
+        let step = format!("sh('''{script}''', env: {{ TRACE: {:?} }}, freeze: false)", old.path("trace"));
+        let text = format!(r#"treatment main() {{ {step} on engine() | write("s3://test/outlived.out") }}"#);
+        let mut first = old.start_in("s3://test/outlived", &text, &format!("--lease 8s --orchestrator {url}"));
+        first.until("the command wrote", |_| old.has("trace") && old.text("trace").contains('\n'));
+        let engine = first.engine_at(1);
+        keep_up_for(0.5);
+        let mut second = new.resume("s3://test/outlived", "--orchestrator local");
+        second.until("the next attempt wrote", |_| handover(&old).1.is_some());
+        first.exits().assert_says("another root has taken over");
+        wait_until("the first engine has ended", || !old.is_alive(engine.pid));
+        orchestrator.kill().and_then(|()| orchestrator.wait()).unwrap();
+        new.signal(second.pid(), Signal::INT);
+        second.exits();
+        let (last_write, next_attempt) = handover(&old);
+        let overlap = last_write - next_attempt.unwrap();
+        assert!(overlap < SLACK_SECONDS, "both attempts ran for {overlap} s");
+    });
+}
+
 #[test]
 fn a_zombie_that_wakes_after_its_parent_died_changes_nothing() {
     let folder = Folder::new();
     let body = r#"{ { {
         sh('''n=$(tally step); yes "$n" | head -c 30000000; hold go''', freeze: false) | write("out")
     } on engine() } on engine() } on engine()"#;
-    let mut orchestrator = folder.command(&crate::places::binary());
-    orchestrator.args("orchestrator --backend local --listen 127.0.0.1:0 --scratch scratch --warm 0".split(' '));
-    let mut orchestrator = orchestrator.stdout(Stdio::piped()).spawn().unwrap();
-    let url = BufReader::new(orchestrator.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let (mut orchestrator, url) = start_orchestrator(&folder, "");
     let mut run = folder.start_body(body, &format!("--orchestrator {url}"));
     run.until("the first attempt gave output", |events| events.received("out") > 0);
     let (parent, zombie) = (run.engine_at(2), run.engine_at(3));

@@ -48,6 +48,7 @@ pub fn printed(body: &str) -> String {
 pub struct Folder {
     directory: TempDir,
     names: Cell<u32>,
+    is_other_machine: bool,
     stories: RefCell<Vec<Story>>,
     /// By state: what the pipe of a root that was killed had got in all, which `resume` may have to be told.
     pub(super) printed_at_crash: RefCell<std::collections::HashMap<String, usize>>,
@@ -58,7 +59,20 @@ impl Folder {
         // The system's temporary folder may be in memory.
         let parent = crate::places::disk().canonicalize().unwrap();
         let directory = tempfile::Builder::new().prefix("a rün ").tempdir_in(parent).unwrap();
-        Self { directory, names: Cell::new(0), stories: RefCell::default(), printed_at_crash: RefCell::default() }
+        Self {
+            directory,
+            names: Cell::new(0),
+            is_other_machine: false,
+            stories: RefCell::default(),
+            printed_at_crash: RefCell::default(),
+        }
+    }
+
+    /// Its roots keep their own copies of a state that is in object storage.
+    pub fn of_other_machine() -> Self {
+        let mut folder = Self::new();
+        folder.is_other_machine = true;
+        folder
     }
 
     pub fn root(&self) -> &Path {
@@ -172,6 +186,7 @@ impl Folder {
         let path = format!("{}:{}:{}", own.display(), scripts.display(), std::env::var("PATH").unwrap());
         command.current_dir(self.root()).env(FOLDER_VARIABLE, self.root()).env("PATH", path);
         command.env_remove("OFFSHOOT_SCRATCH").env("OFFSHOOT_TOKEN", "the-token-of-a-test-orchestrator");
+        command.envs(self.is_other_machine.then(|| (offshoot_storage::LOCAL_STATE_VARIABLE, self.path("copies"))));
         command.stdin(Stdio::null());
         command
     }
