@@ -212,8 +212,9 @@ impl Db for Postgres {
     }
 
     fn ended_runs_with(&self, text: &str, statuses: &[String], condition: &str) -> Option<(String, Value)> {
-        let may_match = "finished_at IS NOT NULL
-            AND as_one_word(run_text(name, id, owner, team, group_name, message)) LIKE '%' || as_one_word(?4) || '%'";
+        // In the collation of the runs' text, `lower` changes only ASCII.
+        let may_match = r#"finished_at IS NOT NULL AND as_one_word(run_text(name, id, owner, team, group_name, message))
+            LIKE '%' || as_one_word(CAST(?4 AS TEXT) COLLATE "C") || '%'"#;
         let (statuses, labels) = (statuses.join(", "), statuses.join(" || block, "));
         // A few matches are found in one pass, and many by blocks. The sums keep the server from reading all runs in order.
         let sql = format!(

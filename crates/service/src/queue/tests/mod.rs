@@ -285,6 +285,10 @@ async fn the_pages_of_any_search_hold_just_the_runs_that_match([database, _]: Bo
     const MESSAGES: [&str; 5] = ["100% of \"it\"", "a_b\\c Étage", "zero\0byte", "x.y", "DISK full"];
     let test = |db: &dyn Db| {
         let (mut random, mut all) = (fastrand::Rng::with_seed(1), Vec::new());
+        // Only the index finds these.
+        for (number, message) in MESSAGES.iter().cycle().take(15).enumerate() {
+            all.insert(0, add_failed(db, &format!("old{number}"), message)?);
+        }
         for id in (0..4 * listing::RUNS_READ_MAX).map(|number| format!("run{number}")) {
             let (row, message) = (add_running(db, "a", &id)?, MESSAGES.get(random.usize(..30)).unwrap_or(&"plain"));
             if let Some(&status) = [Status::Failed, Status::NoEngine, Status::Succeeded].get(random.usize(..4)) {

@@ -19,8 +19,10 @@ pub struct Postgres {
 impl Postgres {
     pub fn new(port: u16) -> Self {
         let server = Self::empty(port);
-        server
-            .run("initdb", &["--auth=trust", "--username=test", "--encoding=UTF8", "--no-locale", "--no-sync", "data"]);
+        server.run(
+            "initdb",
+            &["--auth=trust", "--username=test", "--encoding=UTF8", "--locale=C.UTF-8", "--no-sync", "data"],
+        );
         server.start();
         server
     }
