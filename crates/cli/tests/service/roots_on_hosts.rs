@@ -5,6 +5,7 @@ use crate::support::{Process, Service, assert_contains, eventually};
 use serde_json::json;
 use std::fs;
 use std::path::PathBuf;
+use std::process::Command;
 
 struct Fleet {
     _orchestrator: Process,
@@ -26,8 +27,14 @@ impl Fleet {
     }
 
     fn host(&self, name: &str, options: &[&str]) -> Process {
-        let words = ["host", &self.url, "--name", name, "--scratch", name, "--roots=1", "--engines=1"];
-        Process(self.replica.offshoot(&words).args(options).env("OFFSHOOT_TOKEN", "0123456789abcdef").spawn().unwrap())
+        Process(self.host_command(name, "1").args(options).spawn().unwrap())
+    }
+
+    fn host_command(&self, name: &str, roots: &str) -> Command {
+        let words = ["host", &self.url, "--name", name, "--scratch", name, "--roots", roots, "--engines=1"];
+        let mut command = self.replica.offshoot(&words);
+        command.env("OFFSHOOT_TOKEN", "0123456789abcdef");
+        command
     }
 
     fn submit(&self, name: &str, lease: &str) -> String {
@@ -112,6 +119,33 @@ fn a_root_outlives_its_agent_and_keeps_its_place_and_a_cancel_reaches_the_next()
         replica.expect(&next, "cancelled");
         assert_eq!(replica.read("next.cleaned"), "cancelled\n");
         eventually("the folders to go", || fleet.stays("a").is_empty().then_some(()));
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_host_that_refuses_a_root_does_not_use_up_its_again() {
+    with_shared(|shared| {
+        let fleet = Fleet::start(&shared, &[]);
+        let (replica, host) = (&fleet.replica, fleet.host("a", &[]));
+        let program = r#"treatment main(gate: String) {
+            sh('''echo >> "$G.starts"; test -e "$G.mended" ''', env: { G: gate }, once: true)
+        }"#;
+        let (parameters, options) = (json!({ "gate": replica.path("run") }), json!({ "lease": "100s" }));
+        let files = json!({ "p": program });
+        let id =
+            replica.submit(&json!({ "program": "p", "files": files, "parameters": parameters, "options": options }));
+        replica.expect(&id, "failed");
+        drop(host);
+        replica.write("run.mended", "");
+        let _keyless =
+            Process(fleet.host_command("keyless", "1").env("AWS_SECRET_ACCESS_KEY", "wrong").spawn().unwrap());
+        replica.command(&["submit", "--resume", &id, "--again=sh"], 0);
+        fleet.await_log("\"keyless\" can't start the root");
+        // Places are drawn at random.
+        let _host = Process(fleet.host_command("b", "1000").spawn().unwrap());
+        replica.expect(&id, "succeeded");
+        assert_eq!(replica.starts("run"), 2);
     });
 }
 

@@ -304,6 +304,10 @@ pub fn forget_again(db: &dyn Db, row: &Row) -> Result<Option<Row>> {
     set_in_term(db, row, "again = '[]'", &[])
 }
 
+pub fn restore_again(db: &dyn Db, row: &Row, names: &[String]) -> Result<Option<Row>> {
+    set_in_term(db, row, "again = ?3", values![json!(names).to_string()])
+}
+
 pub fn count_death(db: &dyn Db, row: &Row, ending: Option<f64>) -> Result<Option<Row>> {
     set_in_term(db, row, "deaths = ?3, known_ending = coalesce(?4, known_ending)", values![row.run.deaths + 1, ending])
 }

@@ -352,10 +352,15 @@ impl Supervisor {
             false if self.has_root_elsewhere => StartMode::Resume,
             false => StartMode::CarryOn,
         };
-        self.run_root(mode).await
+        let again = self.row.again.clone();
+        let how = self.run_root(mode).await;
+        if matches!(how, Err(Error::Unavailable(_))) && !again.is_empty() {
+            self.change(move |db, row| rows::restore_again(db, row, &again)).await;
+        }
+        how
     }
 
-    /// Says how it ended.
+    /// Says how it ended. After an error, it was never started.
     async fn run_root(&mut self, mode: StartMode) -> Result<String> {
         let (program, is_ending) = (self.program().await?, matches!(mode, StartMode::WindUp(_)));
         let (queue, submitted_at) = (self.queue.clone(), self.row.run.submitted_at);
@@ -380,7 +385,7 @@ impl Supervisor {
         Ok(self.watch(root, is_ending).await)
     }
 
-    /// The names for `--again` are given only once, whatever fails afterwards.
+    /// The names for `--again` are given to only one root, so they are forgotten before it can start.
     async fn spend_again(&self) {
         if !self.row.again.is_empty() {
             self.change(rows::forget_again).await;
