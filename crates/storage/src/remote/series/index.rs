@@ -53,8 +53,8 @@ impl Piece {
 }
 
 impl SeriesIndex {
-    /// The error is the offset of a gap.
-    fn of(start: u64, mut found: Vec<Piece>, assurance: Assurance) -> std::result::Result<Self, u64> {
+    /// The error is the offset of a gap. One before the `last_start` only ends it, unless nothing comes first.
+    fn of(start: u64, last_start: u64, mut found: Vec<Piece>, assurance: Assurance) -> std::result::Result<Self, u64> {
         let mut index = Self { start, end: start, pieces: VecDeque::new(), replaced: Vec::new(), assurance };
         found.sort_unstable_by_key(|it| (it.start, Reverse((it.is_pack(), it.end, it.level))));
         for piece in found {
@@ -64,6 +64,8 @@ impl SeriesIndex {
             } else if piece.start <= index.end && piece.end > index.end {
                 index.end = piece.end;
                 index.pieces.push_back(piece);
+            } else if index.end < last_start && !index.pieces.is_empty() {
+                break;
             } else {
                 return Err(index.end);
             }
@@ -98,9 +100,8 @@ impl Series {
             }
             after = Some(page.into_iter().map(|(key, _)| key).max().ok_or_else(|| self.lacks(from.unwrap_or(0)))?);
         }
-        let start = from.or(starts.iter().copied().max()).unwrap_or(0);
-        found.retain(|piece| !starts.iter().any(|later| (start + 1..=piece.start).contains(later)));
-        SeriesIndex::of(start, found, assurance).map_err(|gap| self.lacks(gap))
+        let last_start = starts.into_iter().max().unwrap_or(0);
+        SeriesIndex::of(from.unwrap_or(last_start), last_start, found, assurance).map_err(|gap| self.lacks(gap))
     }
 
     pub async fn start_afresh(&self, offset: u64) -> Result<()> {
@@ -130,6 +131,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_reader_behind_a_moved_start_carries_on_or_learns_of_the_gap() {
+        let end = |from, starts: &[u64]| {
+            let found = Vec::from_iter(starts.iter().map(|&start| Piece { start, end: start + 10, level: 1 }));
+            SeriesIndex::of(from, 30, found, Assurance::default()).map(|index| index.end)
+        };
+        assert_eq!([end(25, &[20, 30, 40]), end(5, &[30, 40]), end(5, &[0, 30])], [Ok(50), Err(5), Ok(10)]);
+    }
+
+    #[test]
     fn whatever_rival_packers_remove_the_series_stays_whole_and_shows_no_stray() {
         const STEP: u64 = 1000;
         for seed in 0..200 {
@@ -138,7 +148,7 @@ mod tests {
                 Vec::from_iter((0..30).map(|it| Piece { start: it * STEP, end: (it + 1) * STEP, level: 0 }));
             let mut doomed = Vec::new();
             for _ in 0..40 {
-                let index = SeriesIndex::of(0, stored.clone(), Assurance::default()).unwrap();
+                let index = SeriesIndex::of(0, 0, stored.clone(), Assurance::default()).unwrap();
                 assert!(index.end == 30 * STEP && index.pieces.iter().all(|it| it.end % STEP == 0), "{seed}");
                 doomed.extend(index.replaced);
                 let (first, level) = (random.u64(..30), random.u32(1..3));
