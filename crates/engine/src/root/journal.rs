@@ -181,8 +181,9 @@ mod tests {
             record: "a".into(),
             acks: vec![Ack { state: "not a sink's state".into(), sink: Default::default() }],
         };
-        let orders = vec![wrong, JournalOrder::Append { record: "b".into() }, commit(2, "c")];
-        assert_eq!(answers(&store, orders), [[(1, false), (2, false)]]);
+        let end_of_group = JournalOrder::Conclude { id: 0, succeeded: false };
+        let orders = vec![wrong, end_of_group, JournalOrder::Append { record: "b".into() }, commit(2, "c")];
+        assert_eq!(answers(&store, orders), [vec![(1, false)], vec![], vec![(2, false)]]);
         drop(store);
         assert!(Store::open(state.path(), Arc::new(drop)).unwrap().1.records.is_empty());
     }
