@@ -152,7 +152,7 @@ mod full_disk {
     }
 
     fn fill(data: &Path, spare_bytes: u64) {
-        fs::write(data.join("filler"), vec![1; 64 << 20]).unwrap_err();
+        fs::write(data.join("filler"), vec![1; offshoot_os::disk_bytes(data).unwrap() as usize]).unwrap_err();
         let filler = fs::File::options().write(true).open(data.join("filler")).unwrap();
         filler.set_len(filler.metadata().unwrap().len() - spare_bytes).unwrap();
     }
@@ -226,6 +226,8 @@ mod full_disk {
     #[ignore = "needs root"]
     fn a_run_whose_end_frees_the_room_that_it_lacked_waits_without_its_finally() {
         on_small_disk(|service, data| {
+            // The sort takes 53 MiB. If the machine is slow, its input and output are also worth keeping in case of a loss.
+            service.shell("mount -o remount,size=160m .offshoot/service");
             service.start(&["--resumes", "0"]);
             service.write("a.hold", "");
             let free_bytes = || offshoot_os::free_disk_bytes(data).unwrap();

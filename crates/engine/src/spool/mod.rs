@@ -41,6 +41,8 @@ struct State {
     spares: Vec<Slot>,
     files_made: u64,
     room: Room,
+    /// Whether it has ever crowded its disk. It then keeps no spare files, since others need their room.
+    has_crowded: bool,
 }
 
 /// A file, and how much it holds.
@@ -66,14 +68,18 @@ impl Spool {
     /// Whether the page was saved.
     pub fn write(&self, page: u64, pieces: &[Piece]) -> bool {
         let closed = self.closed.read();
-        if *closed || self.crowds_its_disk() {
+        if *closed {
+            return false;
+        }
+        if self.crowds_its_disk() {
+            self.state.lock().has_crowded = true;
+            self.remove_spares();
             return false;
         }
         let slot = self.take_slot();
         let written = self.write_to(&slot, pieces).or_else(|_| {
             // The spare files may be what fills the disk.
-            let spares = std::mem::take(&mut self.state.lock().spares);
-            spares.iter().for_each(|spare| _ = fs::remove_file(self.path(spare.number)));
+            self.remove_spares();
             offshoot_os::create_private_dir(&self.folder)?;
             self.write_to(&slot, pieces)
         });
@@ -107,7 +113,8 @@ impl Spool {
         state.spares.push(Slot { number, bytes });
         let mut spare_bytes: u64 = state.spares.iter().map(|spare| spare.bytes).sum();
         let mut files = Vec::new();
-        while state.spares.len() > SPARE_FILES_MAX || spare_bytes > SPARE_BYTES_MIN + state.page_bytes * SPARES_A_PAGE {
+        let files_max = if state.has_crowded { 0 } else { SPARE_FILES_MAX };
+        while state.spares.len() > files_max || spare_bytes > SPARE_BYTES_MIN + state.page_bytes * SPARES_A_PAGE {
             let spare = state.spares.pop().expect("there are too many");
             spare_bytes -= spare.bytes;
             files.push(spare.number);
@@ -117,6 +124,11 @@ impl Spool {
 
     pub fn remove(&self, files: Vec<u64>) {
         files.into_iter().for_each(|number| _ = fs::remove_file(self.path(number)));
+    }
+
+    fn remove_spares(&self) {
+        let spares = std::mem::take(&mut self.state.lock().spares);
+        self.remove(spares.iter().map(|spare| spare.number).collect());
     }
 
     /// True once, when a disk that had room runs short. One that was short from the start doesn't count, or engines
@@ -229,6 +241,27 @@ mod tests {
         assert_eq!(read(), None);
         spool.forget(1);
         assert_eq!(Arc::strong_count(&original), 1);
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    #[cfg(target_os = "linux")]
+    fn one_that_has_crowded_its_disk_gives_back_all_that_it_drops() {
+        use std::io::Read;
+        use std::process::{Command, Stdio};
+        let folder = tempfile::tempdir().unwrap();
+        let mut mount = Command::new("unshare");
+        mount.args(["-m", "sh", "-ec", r#"mount -t tmpfs -o size=8m tmpfs "$0"; echo; cat"#]).arg(folder.path());
+        let mut holder = mount.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        holder.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        let disk = PathBuf::from(format!("/proc/{}/root{}", holder.id(), folder.path().display()));
+
+        let (spool, pieces) = (Spool::new(disk.join("spool")), [Piece::Data(vec![1; 200_000].into())]);
+        let saved = Vec::from_iter((0..).take_while(|&page| spool.write(page, &pieces)));
+        assert!(offshoot_os::free_disk_bytes(&disk).unwrap() < 2 << 20);
+        saved.into_iter().for_each(|page| spool.remove(spool.forget(page)));
+        assert_eq!(offshoot_os::free_disk_bytes(&disk).unwrap(), 8 << 20);
+        holder.wait().unwrap();
     }
 
     #[test]
