@@ -218,3 +218,24 @@ fn a_reader_of_events_that_stalls_holds_the_run_back() {
     assert!(String::from_utf8_lossy(&output.stdout).trim().parse::<usize>().unwrap() > 20 * MIB);
     assert_eq!(folder.text("out"), "3000");
 }
+
+#[test]
+fn a_run_that_is_cancelled_while_its_events_are_unread_cleans_up() {
+    let (folder, name) = (Folder::new(), "n".repeat(8000));
+    let each = "each(n => range(1) | count() on pool(size: 1, slots: 8), width: 8)";
+    let body = format!("let {name} = range(3000) | {each}\n{name} | count() | to_string() | bytes() | write(out)");
+    let clean_up = r#"range(2) | each(n => exec(["touch", "{out}.cleaned{n}"]))"#;
+    let main = format!("treatment main(out: String) {{\n{body}\n}}");
+    folder.write("p.flow", format!("{main}\ntreatment finally(out: String) {{ {clean_up} }}"));
+    let script = r#"
+        mkfifo unread; exec 3<> unread
+        "$0" run p.flow out="$PWD/out" --state state --events unread --finally-timeout 100s &
+        until "$0" status state --json 2>&1 | grep '"disk"' > /dev/null; do
+            test $SECONDS -lt 100; sleep .1
+        done
+        "$0" cancel state; wait $! || test $? = 130
+        ls out.cleaned0 out.cleaned1"#;
+    let output =
+        folder.command("bash").args(["-eo", "pipefail", "-c", script]).arg(crate::places::binary()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
