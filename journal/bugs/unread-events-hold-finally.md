@@ -8,3 +8,5 @@ Status: fixed
 - **Fix.** `finally` may start 2,000 commands and hand-offs before it is held. Never holding it would leave memory with no bound.
 - **Test.** `a_run_that_is_cancelled_while_its_events_are_unread_cleans_up`, in
   `crates/cli/tests/runs/contract/events.rs`.
+- **Besides,** the events in the state folder lacked their last 4 MiB, with `run_finished`, since the one thread that writes both
+  files was waiting for the pipe. A root that gives up on the pipe now writes the rest there first.

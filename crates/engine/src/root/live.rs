@@ -340,6 +340,7 @@ impl Live {
         while writers.events.recv_timeout(LAST_EVENTS_WAIT) == Err(mpsc::RecvTimeoutError::Timeout)
             && !Stderr::is_out_of_patience()
         {}
+        root.events.finish_without_stalled();
         if let Some(state) = reports_to.filter(|_| loss.is_none()) {
             _ = reporting::send().and_then(|()| Notice::Ended(outcome.clone()).post(&state, root.store.incarnation()));
         }

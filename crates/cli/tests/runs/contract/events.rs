@@ -234,7 +234,8 @@ fn a_run_that_is_cancelled_while_its_events_are_unread_cleans_up() {
             test $SECONDS -lt 100; sleep .1
         done
         "$0" cancel state; wait $! || test $? = 130
-        ls out.cleaned0 out.cleaned1"#;
+        ls out.cleaned0 out.cleaned1
+        tail -n 1 state/events.jsonl | grep run_finished"#;
     let output =
         folder.command("bash").args(["-eo", "pipefail", "-c", script]).arg(crate::places::binary()).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));

@@ -47,6 +47,8 @@ struct Backlog {
     is_writing: bool,
     /// Whether a flush waits for `lines`.
     is_awaited: bool,
+    /// During a write, the files that have taken it.
+    caught_up: Vec<EventFile>,
     lags: bool,
     /// It hears of changes to that, until the run has ended.
     driver: Option<Driver>,
@@ -113,6 +115,14 @@ impl Events {
         self.wake_writer(backlog);
     }
 
+    /// Gives the last events to the files that wait for one which has stalled.
+    pub(super) fn finish_without_stalled(&self) {
+        let Backlog { caught_up, lines, .. } = &mut *self.0.backlog.lock();
+        if let Err(error) = caught_up.drain(..).try_for_each(|mut file| file.write(lines, true)) {
+            crate::warn(format!("cannot write the run's last events: {error}"));
+        }
+    }
+
     /// Returns once the files have the events so far. They must have a writer.
     pub fn flush(&self) {
         let mut backlog = self.0.backlog.lock();
@@ -149,7 +159,13 @@ impl Events {
                 self.0.bell.notified().await;
                 continue;
             };
-            files.retain_mut(|file| file.write(&lines, closed).map_err(&failed).is_ok());
+            for mut file in files {
+                match file.write(&lines, closed) {
+                    Ok(()) => self.0.backlog.lock().caught_up.push(file),
+                    Err(error) => failed(error),
+                }
+            }
+            files = std::mem::take(&mut self.0.backlog.lock().caught_up);
             self.0.backlog.lock().is_writing = false;
             self.0.written.notify_all();
             super::reporting::note_write();
