@@ -183,6 +183,12 @@ def _once_was_lost(history: History, root: Root) -> bool:
         exposed < fault.until and fault.time < stored and (fault.kind not in ENGINE_LOSSES or _reaches(fault, hosts))
         for fault in history.faults_of(HARMFUL)
     )
+    # A run that fails stops its other commands too.
+    begun = [trace.time for trace in history.traces if (trace.name, trace.what) == (name, "start")]
+    struck |= any(
+        earlier.exit_code == 1 and min(begun, default=exposed) < earlier.ended < min(stored, root.ended)
+        for earlier in history.roots
+    )
     return struck and not was_shown
 
 

@@ -73,7 +73,7 @@ treatment stamped(data: Stream<Byte>) -> Stream<Byte> {
 }
 treatment tried(data: Stream<Byte>) -> Stream<Byte> {
     let files = try { data | gzip(0) | gunzip() | file("a") }
-    files | tar()
+    concat(files | tar(), bytes("{files.ok}"))
 }
 treatment halves(data: Stream<Byte>, depth: Int) -> Stream<Byte> {
     if depth == 0 { data | xor(1) } else { data | halves(depth - 1) | halves(depth - 1) }
