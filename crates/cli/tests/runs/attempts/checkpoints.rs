@@ -110,12 +110,13 @@ fn damage_or_another_secret_means_a_start_from_nothing() {
         let mut run = start(&folder, "s", body, 1);
         run.until_held("never", 1);
         run.crash();
-        let file =
-            saved_files(&folder).into_iter().find(|it| it.ends_with("manifest") == (harm == "manifest")).unwrap();
-        match harm {
-            "key" => folder.write("key", "the second key"),
-            "missing" => std::fs::remove_file(folder.path(&file)).unwrap(),
-            _ => folder.write(&file, xor(folder.read(&file), 1)),
+        // The crash may have left those of a second save, which isn't in use.
+        for file in saved_files(&folder).into_iter().filter(|it| it.ends_with("manifest") == (harm == "manifest")) {
+            match harm {
+                "key" => folder.write("key", "the second key"),
+                "missing" => std::fs::remove_file(folder.path(&file)).unwrap(),
+                _ => folder.write(&file, xor(folder.read(&file), 1)),
+            }
         }
         assert!(folder.resume("s", "").succeeds().stderr.contains("starts without its last one"));
         assert_eq!((folder.text("out"), folder.tally("step")), (PRINTED.into(), 9), "{harm}");

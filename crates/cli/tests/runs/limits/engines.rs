@@ -185,11 +185,12 @@ fn parents_side_by_side_make_room_for_the_first_ones_child() {
 #[test]
 fn a_pause_of_the_root_does_not_count_toward_the_deadline() {
     let folder = Folder::new();
-    let mut run = folder.start_body(r#"exec(["echo", "late"]) on engine() | stdout()"#, "--delay 1 --deadline 3s");
+    let mut run = folder.start_body(r#"sh("hold it; echo late") on engine() | stdout()"#, "--delay 1 --deadline 3s");
     run.until("it asked for an engine", |events| !events.of("engine_requested").is_empty());
     folder.signal(run.pid(), Signal::STOP);
     keep_up_for(4.0);
     folder.signal(run.pid(), Signal::CONT);
+    folder.release("it");
     assert_eq!(run.succeeds().text(), "late\n");
 }
 

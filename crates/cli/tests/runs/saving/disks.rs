@@ -5,8 +5,10 @@ use crate::support::namespace::isolated;
 use crate::support::*;
 
 /// Mounts `disk`, whose new blocks come from `pool`. While that is full, writes fail on their way from the cache.
+/// Without `dioread_lock`, failed writes split extents, whose new block then fails too and makes the disk read-only.
 const THIN_DISK: &str = "mkdir pool disk; mount -t tmpfs -o size=80m tmpfs pool; head -c 64M /dev/zero > pool/image
-    mkfs.ext4 -qF -b 4096 -E nodiscard pool/image; fallocate -l 64M pool/image; mount -o loop,noinit_itable pool/image disk";
+    mkfs.ext4 -qF -b 4096 -E nodiscard pool/image; fallocate -l 64M pool/image
+    mount -o loop,noinit_itable,dioread_lock pool/image disk";
 const FILL_POOL: &str = "sync -f disk; fstrim disk; cat /dev/zero > pool/filler || :";
 /// What is read afterwards comes from the disk.
 const REMOUNT: &str = "until umount disk; do sleep 0.1; done; mount -o loop pool/image disk";
