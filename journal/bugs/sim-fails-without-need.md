@@ -51,3 +51,5 @@ engine that has finished holds 12 bytes that its parent never takes, so it keeps
 of these was built.
 
 **Test.** `open_bug_an_item_that_is_read_again_stops_its_once_command`, in `crates/sim/tests/stories/waste.rs`, is expected to panic.
+
+Seed 92106214 loops with two places for engines, at `c0e01a0e`. It looks like these, and has not been traced.
