@@ -74,3 +74,59 @@ CPU, though `pipe-disk` got faster.
 
 Two guesses found no support. In a profile of `each-pool` on a development build, the functions for provenance, stamps and
 dependencies had about 1% of the samples, without what they allocate. And three runs through `submit` made 91 syncs, against 88.
+
+## Every run of `7a16b697`
+
+Release builds took turns, this one first, with no warm-up, so its first run may have paid for cold memory.
+
+| Row | Figure | `7a16b697` | 0.2.0 | Change |
+|---|---|---:|---:|---:|
+| `job-video` | Seconds | 13.67; 14.01; 13.71 | 14.84; 14.38; 15.72 | **−8%** |
+| `job-build` | Seconds | 11.54; 12.03; 11.48 | 11.44; 11.69; 11.96 | −1% |
+| `job-release` | Seconds | 20.74; 20.73; 20.87 | 20.13; 19.83; 20.22 | **+3%** |
+| `job-assets` | Seconds | 15.65; 15.03; 14.76 | 14.58; 14.90; 15.14 | +1% |
+| `job-logs` | Seconds | 15.38; 15.09; 13.88 | 13.92; 15.09; 14.35 | +5% |
+| `fanout-slow` | Seconds | 11.75; 11.64; 11.56 | 11.85; 11.53; 11.50 | +1% |
+| `objects` | Seconds | 7.17; 6.91; 7.17 | 7.72; 8.02; 8.60 | **−11%** |
+| `tree` | GB/s | 0.72; 1.11; 1.11 | 1.04; 0.95; 1.24 | +7% |
+| `tree` | CPU-s/GB | 21.4; 14.9; 14.5 | 15.6; 15.6; 13.7 | −4% |
+| `relay` | GB/s | 1.08; 1.09; 1.13 | 1.10; 1.08; 1.11 | −1% |
+| `cat` | GB/s through a remote command | 1.16; 1.31; 1.27 | 0.77; 0.78; 0.81 | **+63%** |
+| `records` | Million lines a second | 16.7; 20.5; 19.4 | 20.4; 16.2; 19.2 | +1% |
+| `each-single` | Items a second (target 50,000: met) | 54,171; 57,747; 53,735 | 50,834; 61,924; 64,579 | −13% |
+| `each-pool` | Items a second (target 20,000: met) | 23,588; 23,051; 28,299 | 25,311; 34,449; 30,316 | −22% |
+| `commands-single` | Small commands a second, on one engine | 2,789; 2,548; 2,614 | 1,071; 1,062; 1,051 | **+146%** |
+| `commands-pool` | The same on a pool of 8 | 3,424; 3,519; 3,446 | 3,013; 3,061; 2,887 | **+14%** |
+| `commands-chain` | Dependent commands, ms each | 3.75; 3.70; 3.50 | 4.36; 4.13; 4.22 | **−12%** |
+| `command-text` | Million lines a second | 26.1; 23.3; 23.8 | 26.2; 21.9; 25.8 | −8% |
+| `command-files` | Small files a second, there and back | 13,957; 15,293; 14,446 | 6,383; 7,476; 6,754 | **+114%** |
+| `pipe` | GB/s | 0.46; 0.62; 0.55 | 0.57; 0.52; 0.52 | +6% |
+| `pipe` | CPU-s/GB | 3.91; 3.37; 3.57 | 3.51; 3.37; 3.29 | +6% |
+| `pipe-disk` | GB/s | 0.459; 0.510; 0.446 | 0.451; 0.480; 0.465 | −1% |
+| `pipe-disk` | CPU-s/GB | 3.94; 3.70; 3.98 | 3.57; 3.43; 3.55 | **+11%** |
+| `pipe-lines` | Lines a second | 98,455; 136,351; 109,933 | 125,797; 136,816; 105,920 | −13% |
+| `relay-kill` | Seconds that a death adds (target 0.25: met) | -0.13; 0.05; 0.11 | 0.17; -0.01; -0.06 |  |
+| `kill-second-command` | Seconds with no death, for 4 GB | 4.00; 4.51; 5.86 | 7.89; 6.81; 6.22 | **−34%** |
+| `kill-second-command` | Seconds that a death adds | 6.90; 1.90; 1.48 | 2.02; 2.16; 2.20 | −12% |
+| `kill-second-command` | MB redone | 1,373; 1,386; 1,364 | 1,223; 1,220; 1,212 | **+13%** |
+| `kill-second-command` | Peak MiB | 146; 139; 141 | 135; 127; 132 | **+7%** |
+| `kill-uneven` | Seconds, with two deaths | 4.04; 4.13; 3.98 | 4.15; 4.31; 4.14 | **−3%** |
+| `kill-uneven` | MB redone | 173; 199; 190 | 173; 170; 156 | +12% |
+| `masking` | Million lines a second | 1.30; 1.12; 1.18 | 1.41; 1.45; 1.35 | **−16%** |
+| `masking` | Small input, ms | 37.8; 34.9; 35.3 | 34.7; 30.1; 27.5 | **+17%** |
+| `matrix` | Items a second | 93,573; 92,610; 75,639 | 77,233; 92,221; 86,237 | +7% |
+| `matrix` | Small input, ms | 17.7; 13.5; 13.5 | 11.5; 12.7; 13.3 | **+6%** |
+| `try-input` | Items a second | 13,765; 15,744; 13,943 | 15,378; 17,422; 15,264 | −9% |
+| `try-input` | Small input, ms | 17.5; 16.3; 15.0 | 13.8; 13.3; 13.8 | **+18%** |
+| `file-tree` | Files a second | 12,253; 9,962; 9,843 | 9,024; 8,574; 9,488 | **+10%** |
+| `file-tree` | Small input, ms | 61.9; 57.2; 62.6 | 35.5; 35.2; 36.3 | **+74%** |
+| `builtin-first` | MB/s | 4,514; 6,312; 4,656 | 6,136; 5,490; 5,376 | −15% |
+| `builtin-first` | Small input, ms | 19.8; 20.4; 21.7 | 12.4; 12.4; 14.4 | **+65%** |
+| `builtin-text` | MB/s | 189; 212; 188 | 185; 186; 203 | +2% |
+| `builtin-text` | Small input, ms | 18.8; 19.0; 19.1 | 16.9; 16.5; 15.8 | **+15%** |
+| `builtin-untar` | MB/s | 114.5; 117.7; 111.9 | 70.9; 74.0; 68.9 | **+61%** |
+| `builtin-untar` | Small input, ms | 30.3; 22.1; 23.2 | 19.4; 20.0; 18.4 | **+20%** |
+| `builtin-read-files` | MB/s | 105.9; 102.0; 98.6 | 62.6; 64.0; 66.3 | **+59%** |
+| `builtin-read-files` | Small input, ms | 23.5; 21.7; 20.5 | 18.1; 19.7; 19.6 | **+11%** |
+| `builtin-gzip` | MB/s | 75.6; 81.4; 73.2 | 73.7; 79.4; 80.9 | −5% |
+| `builtin-gzip` | Small input, ms | 15.8; 16.6; 15.5 | 13.4; 16.3; 13.7 | +15% |
