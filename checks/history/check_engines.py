@@ -49,7 +49,10 @@ def orphans_stop(history: History) -> Iterator[str]:
         thawed = max(other.until for other in history.faults)
         for pid in doomed & history.processes.keys():
             dormancy = DORMANCY_SECONDS_MAX * _may_lie_dormant(history, pid, expiry)
-            if history.processes[pid].last_seen > max(expiry, thawed) + EXIT_SLACK_SECONDS + dormancy:
+            process = history.processes[pid]
+            # On a busy machine its id goes to a command or a guard within seconds.
+            is_same = process.engine == pid
+            if is_same and process.last_seen > max(expiry, thawed) + EXIT_SLACK_SECONDS + dormancy:
                 yield f"engine with pid {pid} outlived {fault.kind} {fault.engines}"
 
 
