@@ -111,7 +111,9 @@ fn damage_or_another_secret_means_a_start_from_nothing() {
         run.until_held("never", 1);
         run.crash();
         // The crash may have left those of a second save, which isn't in use.
-        for file in saved_files(&folder).into_iter().filter(|it| it.ends_with("manifest") == (harm == "manifest")) {
+        let is_harmed =
+            |it: &String| it.ends_with("manifest") == (harm == "manifest") && folder.read(it).len() > PRINTED.len();
+        for file in saved_files(&folder).into_iter().filter(is_harmed) {
             match harm {
                 "key" => folder.write("key", "the second key"),
                 "missing" => std::fs::remove_file(folder.path(&file)).unwrap(),
