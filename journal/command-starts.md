@@ -66,3 +66,9 @@ Journal commits were already grouped. What is left is flat: no function has more
 - The root takes 0.20 ms for a command on a pool, where the aim is 0.1. It wakes for three messages from each.
 - `each-pool`, which runs no command, has 0.80 of 0.2.0's rate: 28,152 against 35,325. The root is its limit. What events say
   that a step waits for is about 4% of its samples. The rest wasn't traced to any one change.
+
+## A leak that the threads brought
+
+The guard marked each pipe close-on-exec just after it had received it. That was safe with one thread. With spawners, a command
+born in between kept a sibling's pipes, so that sibling's input never ended. It showed as two tests of the HLS example that hung
+on a busy machine, and didn't in some 80 more runs. The spool and the size of pipes were wrong guesses. Pipes now arrive marked.

@@ -24,3 +24,10 @@ fn a_run_from_before_limits_is_left_to_its_release() {
         assert!(std::fs::read(folder.path().join("journal")).unwrap() == stored);
     }
 }
+
+#[test]
+fn commands_that_start_together_get_none_of_each_others_pipes() {
+    let body = r#"range(1500) | each(n => bytes("x") | exec(["ls", "/proc/self/fd"]), width: 32) | stdout()"#;
+    // The fourth is the folder that it lists.
+    assert!(crate::support::Folder::new().start_body(body, "").succeeds().text() == "0\n1\n2\n3\n".repeat(1500));
+}

@@ -3,7 +3,7 @@
 use super::pipe::PipeEnd;
 use crate::supervise::{MESSAGE_ENDS_MAX, Message, Starting, frame};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::{Errno, FdFlags};
+use rustix::io::Errno;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
 };
@@ -19,6 +19,11 @@ use tokio::process::{Child, Command};
 
 const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(MESSAGE_ENDS_MAX));
 const READ_BYTES: usize = 4096;
+/// Another thread may be starting a command, which must not inherit the pipes that have just come.
+#[cfg(target_os = "linux")]
+const RECEIVING: RecvFlags = RecvFlags::CMSG_CLOEXEC;
+#[cfg(not(target_os = "linux"))]
+const RECEIVING: RecvFlags = RecvFlags::empty();
 
 static STOP_SIGNALS: AtomicU32 = AtomicU32::new(0);
 
@@ -137,7 +142,7 @@ impl EngineLine {
     fn read_some(&mut self) -> io::Result<bool> {
         let (mut bytes, mut space) = ([0; READ_BYTES], [MaybeUninit::uninit(); CONTROL_BYTES]);
         let mut control = RecvAncillaryBuffer::new(&mut space);
-        match rustix::net::recvmsg(&self.socket, &mut [IoSliceMut::new(&mut bytes)], &mut control, RecvFlags::empty()) {
+        match rustix::net::recvmsg(&self.socket, &mut [IoSliceMut::new(&mut bytes)], &mut control, RECEIVING) {
             Ok(received) if received.bytes > 0 => self.inbox.extend(&bytes[..received.bytes]),
             Ok(_) | Err(Errno::CONNRESET) => return Err(ErrorKind::UnexpectedEof.into()),
             Err(Errno::AGAIN) => return Ok(false),
@@ -146,7 +151,8 @@ impl EngineLine {
         for message in control.drain() {
             let RecvAncillaryMessage::ScmRights(descriptors) = message else { continue };
             for descriptor in descriptors {
-                rustix::io::fcntl_setfd(&descriptor, FdFlags::CLOEXEC)?;
+                #[cfg(not(target_os = "linux"))]
+                rustix::io::fcntl_setfd(&descriptor, rustix::io::FdFlags::CLOEXEC)?;
                 self.ends.push_back(PipeEnd(descriptor));
             }
         }
