@@ -25,6 +25,12 @@ class WarmSession(Session):
         self._orchestrator: subprocess.Popen[bytes] | None = None
         self._url = ""
 
+    def kill_everything(self) -> None:
+        super().kill_everything()
+        # It is out of sight before it can be reaped, and until then would seem to need no replacement.
+        if self._orchestrator:
+            self._orchestrator.wait()
+
     def _leftovers(self) -> list[processes.Live]:
         """The orchestrator stays, and so may the engines that took no work."""
         used = {event["pid"] for event in self.history.events("engine_started")}
