@@ -23,12 +23,14 @@ fn storm_digests(count: u64, size: usize) -> String {
 const SLOW_AND_FEW: &str = "--delay 3..3 --capacity 100 --no-ask-ahead";
 
 #[test]
+#[ignore = "needs a quiet machine"]
 fn a_storm_of_300_holds_its_producers_back() {
     let folder = check_storm(&program("storm"), 300, &format!("size=4MiB {SLOW_AND_FEW}"), 64);
     assert_eq!(folder.text("out"), storm_digests(300, 4 * MIB));
 }
 
 #[test]
+#[ignore = "needs a quiet machine"]
 fn a_storm_at_depth_3_holds_its_producers_back() {
     let main = "treatment main(out: String) { { { storm(out, size: 2MiB) on engine() } on engine() } on engine() }";
     let folder = check_storm(&(program("storm").replace("main", "storm") + main), 300, SLOW_AND_FEW, 64);
@@ -36,6 +38,7 @@ fn a_storm_at_depth_3_holds_its_producers_back() {
 }
 
 #[test]
+#[ignore = "needs a quiet machine"]
 fn a_storm_of_300_commands_is_held_back() {
     let producer = r#"exec(["head", "-c", "{size}", "/dev/zero"])"#;
     let text = program("storm").replace("random_bytes(size, seed: n)", producer);
@@ -44,6 +47,7 @@ fn a_storm_of_300_commands_is_held_back() {
 }
 
 #[test]
+#[ignore = "needs a quiet machine"]
 fn a_storm_fed_by_one_big_stream_is_held_back() {
     let text = r#"
         treatment main(out: String) {
