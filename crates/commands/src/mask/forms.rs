@@ -3,6 +3,7 @@
 //! Tools disagree on which characters to escape, so a form is matched a character at a time, each in any spelling.
 
 use super::fragments::{FRAGMENT_BYTES, Fragments};
+use super::openings::Openings;
 use base64::Engine;
 use base64::prelude::{BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD};
 use bytes::Bytes;
@@ -27,6 +28,7 @@ pub struct SecretForms {
     /// For each byte, the forms that can start with it.
     starts: Vec<Vec<usize>>,
     fragments: Fragments,
+    openings: Openings,
 }
 
 #[derive(Default)]
@@ -55,11 +57,18 @@ impl SecretForms {
         }
         let forms: Vec<_> = forms.into_iter().filter(|form| form.text.len() >= PART_BYTES_MIN).collect();
         let mut starts = vec![Vec::new(); if forms.is_empty() { 0 } else { 256 }];
+        let (fragments, mut openings) = (Fragments::new(secrets), Openings::default());
+        fragments.iter().for_each(|fragment| openings.add(fragment[0], Some(fragment[1])));
         for (index, Form { text, .. }) in forms.iter().enumerate() {
             let escapes = b"\\%&+".iter().filter(|_| !text[0].is_ascii_alphanumeric());
-            escapes.chain(&text[..1]).for_each(|&byte| starts[usize::from(byte)].push(index));
+            // Letters and digits have only one spelling.
+            let second = text[..2].iter().all(u8::is_ascii_alphanumeric).then_some(text[1]);
+            for &byte in escapes.chain(&text[..1]) {
+                starts[usize::from(byte)].push(index);
+                openings.add(byte, second);
+            }
         }
-        Self { forms, starts, fragments: Fragments::new(secrets) }
+        Self { forms, starts, fragments, openings }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -68,8 +77,7 @@ impl SecretForms {
 
     /// How many of the first bytes can start no form.
     pub(super) fn plain_length(&self, text: &[u8]) -> usize {
-        let is_plain = |&at: &usize| self.starts[usize::from(text[at])].is_empty() && !self.fragments.fit(&text[at..]);
-        (0..text.len()).take_while(is_plain).count()
+        self.openings.plain_length(text)
     }
 
     pub(super) fn find_at_start(&self, text: &[u8]) -> Found {
@@ -178,4 +186,25 @@ fn in_base64(value: &[u8]) -> impl Iterator<Item = Vec<u8>> {
             later.map(<[u8]>::to_vec).into_iter().chain([letters])
         })
     })
+}
+
+#[test]
+fn nothing_starts_in_text_that_is_passed_over() {
+    const LETTERS: &[u8] = b"ab2\\%&+' \n";
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut text = |length| Vec::from_iter((0..length).map(|_| *random.choice(LETTERS).unwrap()));
+    let mut passed_over = 0;
+    for length in (PART_BYTES_MIN..12).cycle().take(200) {
+        let secret = text(length);
+        let log = [text(300), BASE64_STANDARD_NO_PAD.encode(&secret).into(), secret.clone(), text(3)].concat();
+        let forms = SecretForms::new(&[secret.into()]);
+        for rest in (0..log.len()).map(|at| &log[at..]).filter(|rest| forms.plain_length(rest) > 0) {
+            for start in [rest, &rest[..2]] {
+                let Found { length, is_open, may_be_fragment } = forms.find_at_start(start);
+                assert_eq!((length, is_open, may_be_fragment), (0, false, false), "{start:?}");
+            }
+            passed_over += 1;
+        }
+    }
+    assert!(passed_over > 10_000);
 }

@@ -19,6 +19,10 @@ impl Fragments {
         Self(all)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &[u8; FRAGMENT_BYTES]> {
+        self.0.iter()
+    }
+
     /// Whether `text` starts with one, or is the start of one.
     pub fn fit(&self, text: &[u8]) -> bool {
         let start = &text[..text.len().min(FRAGMENT_BYTES)];

@@ -3,6 +3,7 @@
 mod forms;
 mod fragments;
 mod merged;
+mod openings;
 
 pub use forms::SecretForms;
 pub use merged::MergedMask;
