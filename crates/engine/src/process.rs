@@ -23,6 +23,7 @@ impl Process {
     pub fn start() -> io::Result<Self> {
         offshoot_os::tune_allocator();
         offshoot_os::raise_open_file_limit()?;
+        offshoot_os::reserve_descriptors();
         require_threads()?;
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(RUNTIME_WORKERS).thread_name("runtime").thread_keep_alive(idle_time_max());

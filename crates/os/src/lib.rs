@@ -52,7 +52,7 @@ pub use names::{
     path_bytes, path_from_bytes,
 };
 pub use predecessor::{has_vigil_ended, keep_vigil, lock_after_predecessor, outwait};
-pub use process::{kill_process, raise_open_file_limit, sign, signer, terminate_process};
+pub use process::{kill_process, raise_open_file_limit, reserve_descriptors, sign, signer, terminate_process};
 pub use random::random_id;
 pub use readers::{bits_denied_by_acl, bits_denied_by_acl_text, is_link_loop, mode_without_acl, own_umask, set_umask};
 pub use room::{

@@ -2,6 +2,14 @@
 
 pub use system::*;
 
+/// Makes room for as many descriptors as most engines ever have, in 8 KiB of the kernel's. Call it before any thread starts.
+///
+/// Once there are threads, Linux stops all who open one for about 10 to 30 ms whenever their number first passes 64, 128 and so on.
+pub fn reserve_descriptors() {
+    #[cfg(target_os = "linux")]
+    drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), 1023));
+}
+
 #[cfg(unix)]
 mod system {
     use rustix::process::{FlockType, Pid, Resource, Rlimit, Signal, getrlimit, setrlimit};

@@ -45,6 +45,7 @@ pub fn guard_main() -> ! {
 fn serve() -> io::Result<()> {
     let line = EngineLine::accept()?;
     offshoot_os::raise_open_file_limit()?;
+    offshoot_os::reserve_descriptors();
     let (commands, lease, folder, slots, signals_seen, starts_from, postponed, accounts, limits_due) =
         Default::default();
     let trees = ProcessTrees::new()?;
