@@ -5,13 +5,14 @@
 use crate::confine::parts;
 use crate::{refusal, shown};
 use offshoot_graph::{FileHeader, FileKind, FileTime};
-use offshoot_os::{file_mode, path_from_bytes, set_file_mode, set_modified};
+use offshoot_os::{HAS_MODES, file_mode, path_from_bytes, set_file_mode, set_modified};
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 const OWNER: u32 = 0o700;
 const OWNER_SEARCH: u32 = 0o100;
+const OWNER_LIST: u32 = 0o500;
 
 /// The mode that a folder gets, from the one that it came with, the one that it has, and whether it was there already.
 pub type ModeRule = fn(u32, u32, bool) -> u32;
@@ -75,6 +76,12 @@ impl Folders {
     /// Whether their owner can still look at the last file once its folders have been left.
     pub fn stay_searchable(&self) -> bool {
         self.open.iter().all(|open| open.final_mode & OWNER_SEARCH != 0)
+    }
+
+    /// Those of the last file's folders that their owner can't open once they have been left.
+    pub fn to_be_shut(&self) -> impl Iterator<Item = &Path> {
+        let shut = self.open.iter().skip_while(|open| !HAS_MODES || open.final_mode & OWNER_LIST == OWNER_LIST);
+        shut.map(|open| open.on_disk.as_path())
     }
 
     /// Leaves all but the first `depth` of the open folders.

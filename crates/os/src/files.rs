@@ -118,7 +118,11 @@ mod system {
 
     /// Makes the names in a folder durable. Some network and shared file systems have no such call, and say so.
     pub fn sync_dir(path: &Path) -> io::Result<()> {
-        match File::open(path)?.sync_all() {
+        sync_open_dir(&File::open(path)?)
+    }
+
+    pub fn sync_open_dir(folder: &File) -> io::Result<()> {
+        match folder.sync_all() {
             Err(error) if matches!(error.raw_os_error(), Some(libc::EINVAL | libc::ENOTSUP)) => Ok(()),
             outcome => outcome,
         }
@@ -186,6 +190,10 @@ mod system {
 
     /// NTFS journals names itself.
     pub fn sync_dir(_path: &Path) -> io::Result<()> {
+        Ok(())
+    }
+
+    pub fn sync_open_dir(_folder: &std::fs::File) -> io::Result<()> {
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! Makes many files and folders durable at once.
 
 use crate::error::{Context, Result, found};
-use offshoot_os::{can_sync_disk_of, file_identity, sync_dir, sync_disk_of};
+use offshoot_os::{can_sync_disk_of, file_identity, sync_dir, sync_disk_of, sync_open_dir};
 use offshoot_treatment::Fault;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +25,8 @@ const SHARES_MAX: usize = 8;
 pub struct Syncs {
     files: BTreeSet<PathBuf>,
     folders: BTreeSet<PathBuf>,
+    /// Folders that can't be opened later.
+    held: BTreeMap<PathBuf, File>,
     is_crowded: bool,
     /// A folder on each device that is synced whole.
     disks: BTreeMap<u64, PathBuf>,
@@ -50,9 +52,20 @@ impl Syncs {
     /// The entry for `path` in its folder.
     pub fn name(&mut self, path: &Path) {
         let folder = folder_of(path);
-        if !self.folders.contains(folder) && !self.is_covered(folder) {
+        if !self.folders.contains(folder) && !self.held.contains_key(folder) && !self.is_covered(folder) {
             self.folders.insert(folder.to_owned());
         }
+    }
+
+    /// Opens these folders while that can still be done. Those that were held before have had their last name.
+    pub fn hold_only<'a>(&mut self, folders: impl Iterator<Item = &'a Path>) -> Result<()> {
+        let mut left = std::mem::take(&mut self.held);
+        for folder in folders {
+            let open = left.remove(folder).map_or_else(|| File::open(folder), Ok).cant("sync", folder)?;
+            self.folders.remove(folder);
+            self.held.insert(folder.to_owned(), open);
+        }
+        left.iter().try_for_each(|(path, folder)| sync_open_dir(folder).cant("sync", path))
     }
 
     /// Does work on many files at once, which may ask for syncs.
@@ -97,6 +110,7 @@ impl Syncs {
 
     pub fn run(mut self) -> Result<()> {
         self.fault.take().map_or(Ok(()), Err)?;
+        self.hold_only(std::iter::empty())?;
         let (mut files, mut folders) = (std::mem::take(&mut self.files), std::mem::take(&mut self.folders));
         files.retain(|file| !self.is_covered(folder_of(file)));
         folders.retain(|folder| !self.is_covered(folder));

@@ -317,7 +317,8 @@ impl Layout {
             closed.note(&path, header.mode);
             root.footprint.note_folder(&path, header.mode)?;
         }
-        folders.enter(&completed, |folder| syncs.name(folder)).cant("write", &path)
+        folders.enter(&completed, |folder| syncs.name(folder)).cant("write", &path)?;
+        syncs.hold_only(folders.to_be_shut())
     }
 
     /// Gives records their names in order, unless they have them. Earlier passes had begun to name `reached` files.

@@ -80,3 +80,18 @@ fn a_late_file_gets_into_a_folder_that_the_run_has_made_read_only() {
         assert_eq!(as_a_user(body, &script), "555\nVERSION\na");
     }
 }
+
+#[test]
+#[ignore = "needs root"]
+fn folders_that_their_owner_may_not_read_are_saved() {
+    let body = r#"read("in.tar") | untar() | write_files("out")"#;
+    // With many files, the whole disk is synced.
+    for (mode, files) in [("300", 1), ("0", 1), ("0", 300)] {
+        let script = format!(
+            "mkdir -p $(seq -f a/%g/c {files}) d; for it in a/*/c d; do echo x > $it/x; done
+            tar cf in.tar --mode {mode} a d; offshoot run main.flow; stat -c %a out/a out/d
+            chmod -R u+rwx out; find out -name x | wc -l"
+        );
+        assert_eq!(as_a_user(body, &script), format!("{mode}\n{mode}\n{}", files + 1));
+    }
+}
