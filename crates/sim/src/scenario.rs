@@ -85,8 +85,8 @@ pub enum Plant {
     HiddenDeadline,
     /// Engines are told of a longer lease.
     StretchedLease,
-    /// Every command is lost just before it ends, so the run stays busy for ever.
-    EndlessLosses,
+    /// Every command logs on and on instead of ending, so the run stays busy for ever.
+    EndlessLogs,
     /// Commands that should be frozen are left as they are.
     UnfrozenOrphans,
     /// The journal drops the word that a token is spent.

@@ -298,7 +298,7 @@ fn a_mangled_message_crashes_nothing_and_one_that_is_refused_costs_only_time() {
 
 #[test]
 fn a_run_that_stays_busy_for_ever_is_caught() {
-    assert_caught(Plant::EndlessLosses, &[], Check::Liveness);
+    assert_caught_with(Options::default(), Plant::EndlessLogs, &[], Check::Liveness, "circles");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Connects one attempt at a command to its streams. A command has no checkpoint but its end.
 
 mod basis;
+mod losses;
 mod thawing;
 
 use super::evaluator::Evaluator;
@@ -768,6 +769,8 @@ impl Execution {
                 // `resume` tries that failure again, so no `try` may make a result of it.
                 self.command(id).on_failure = OnFailure::EndRun;
             }
+            // It may have ended well, but the run's end has no result of it to wait for.
+            self.command(id).exit = None;
             return self.fail_command(id, "its input failed", None);
         }
         if self.command(id).on_failure == OnFailure::Catch {
@@ -884,7 +887,7 @@ impl Execution {
                 self.begin_log(id, None);
             }
             CommandEvent::Finished(outcome) => {
-                let outcome = if outcome == CommandOutcome::Killed { self.count_kill(id) } else { outcome };
+                let outcome = self.count_loss(id, outcome);
                 self.commands.remove(command);
                 if matches!(outcome, CommandOutcome::Accepted(_)) || self.command(id).on_failure == OnFailure::Catch {
                     self.explain_reading_on(id);
@@ -909,23 +912,6 @@ impl Execution {
             }
         }
         self.wake(id);
-    }
-
-    /// A command may be killing itself, and would then start again for ever.
-    fn count_kill(&mut self, id: NodeId) -> CommandOutcome {
-        const KILLS_MAX: u8 = 5;
-        self.count_work(id, false);
-        if self.nodes[id].step().restarts() && self.nodes[id].worked >= crate::STEADY_TIME {
-            self.nodes[id].kills = 0;
-        }
-        self.nodes[id].kills = self.nodes[id].kills.saturating_add(1);
-        if self.nodes[id].kills < KILLS_MAX {
-            return CommandOutcome::Lost;
-        }
-        CommandOutcome::Trouble(format!(
-            "SIGKILL has ended it {KILLS_MAX} times, which is never a result. Its machine may be short of memory. If the \
-             command kills itself, as `timeout -s KILL` does, have a shell outlive it: `... || exit $?`"
-        ))
     }
 
     fn have_log_masked(&mut self, id: NodeId) {

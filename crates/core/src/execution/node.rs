@@ -60,8 +60,8 @@ pub(super) struct Node {
     pub is_stored: bool,
     /// How often its command has ended with a status that wasn't accepted.
     pub failures: i64,
-    /// How often that has ended as [`offshoot_graph::CommandOutcome::Killed`].
-    pub kills: u8,
+    /// How often this engine has lost that. A kill counts for more.
+    pub losses: u8,
     /// Once it has finished, what failed in it.
     pub uncaught: Uncaught,
     pub done: bool,
@@ -141,7 +141,7 @@ impl Execution {
             checkpoints,
             dirty: false,
             failures: 0,
-            kills: 0,
+            losses: 0,
             uncaught: Uncaught::default(),
             done: false,
             done_at: self.now,

@@ -15,6 +15,7 @@ use offshoot_graph::{CommandEvent, CommandOutcome, CommandSpec};
 
 impl World<'_> {
     pub(super) fn order_command(&mut self, engine: EngineId, id: u64, order: CommandOrder) -> Checked {
+        let logs_for_ever = self.scenario.plant == Some(Plant::EndlessLogs);
         let Machine { commands, trees, unshared, .. } = self.machine(engine);
         match (order, commands.get_mut(&id)) {
             (CommandOrder::Spawn(spec), None) => self.spawn(engine, id, &spec)?,
@@ -35,6 +36,10 @@ impl World<'_> {
                 if starts || command.go_if_laid_out() {
                     self.start_process(engine, id)?;
                 }
+            }
+            (CommandOrder::LogSaved, None) if logs_for_ever => {
+                let time = self.soon(self.scenario.timing.job);
+                self.report_at(time, engine, id, CommandEvent::Log("more".into()));
             }
             // Its last event is still on the way.
             (_, None) => {}
@@ -212,14 +217,18 @@ impl World<'_> {
         if event == CommandEvent::Finished(CommandOutcome::Accepted(0)) {
             self.note_witness(&command.process.script.name, std::mem::take(&mut command.witness));
         }
-        let is_lost = self.scenario.plant == Some(Plant::EndlessLosses) && matches!(event, CommandEvent::Finished(_));
-        let event = if is_lost { CommandEvent::Finished(CommandOutcome::Lost) } else { event };
+        let goes_on = self.scenario.plant == Some(Plant::EndlessLogs) && matches!(event, CommandEvent::Finished(_));
+        let event = if goes_on { CommandEvent::Log("more".into()) } else { event };
         command.events_at = command.events_at.max(self.soon(self.scenario.timing.job));
+        self.report_at(command.events_at, engine, id, event);
+    }
+
+    fn report_at(&mut self, time: offshoot_core::Time, engine: EngineId, id: u64, event: CommandEvent) {
         let due = match self.machine(engine).runner {
             Some(runner) => Due::Runner(runner, RunnerTask::Event(id, event)),
             None => Due::On(engine, Task::Input(Input::Command { id, event })),
         };
-        self.at(command.events_at, due);
+        self.at(time, due);
     }
 
     /// The guard kills or freezes an engine's commands when its lease runs out, even if the engine is frozen.

@@ -1,7 +1,7 @@
 //! A `live` command with `restart` goes on from exactly what is saved.
 
 use crate::story;
-use offshoot_sim::{Hazard, Options, Tally, simulate};
+use offshoot_sim::{Hazard, Options, Tally, generate::Generated, simulate};
 
 const CHANNEL: &str = r#"
     let camera = exec(["camera", "prelude=400", "differs_from=0", "same_length=1"], live: true, restart: true) on engine()
@@ -84,4 +84,21 @@ fn a_let_that_is_moved_asks_for_no_retired_item() {
         run.finish();
         assert_eq!(run.outcomes().len(), 1);
     });
+}
+
+#[test]
+fn nothing_is_awaited_of_a_live_command_that_had_ended_when_its_input_failed() {
+    let program = r#"treatment main(dir: String, out: String) {
+        exec(["{out}/source", "prelude=9", "differs_from=30", "failures=1", "works_ms=3000"]) | gzip(1) | gunzip()
+            | exec(["{out}/reader", "prelude=5", "head=0", "differs_from=0", "same_length=1"], live: true, restart: true)
+            | append("{out}/feed")
+    }"#;
+    let program = Some(Generated { keep_going: true, ..Generated::written(program) });
+    let (options, mut tally) = (Options { program, hazards: Default::default(), ..Options::default() }, Tally::new());
+    for seed in 0..40 {
+        let verdict = simulate(seed, &options, None);
+        assert_eq!(verdict.failure, None, "seed {seed}");
+        tally.extend(verdict.tally);
+    }
+    assert!(tally.contains_key("ended as Failed"));
 }

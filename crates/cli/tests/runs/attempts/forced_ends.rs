@@ -207,3 +207,17 @@ fn a_scratch_disk_that_has_died_is_blamed() {
 fn shell(folder: &Folder, script: &str) {
     assert!(folder.command("sh").args(["-ec", script]).status().unwrap().success(), "{script}");
 }
+
+#[test]
+fn a_command_that_keeps_killing_itself_or_its_guard_fails_the_run() {
+    for (victim, starts, message) in [("$PPID", 20, "lost it too often"), ("$$", 5, "SIGKILL has ended it")] {
+        let folder = Folder::new();
+        let script = format!("[ $(tally starts) -lt 30 ] || exit 0; kill -9 {victim}; hold never");
+        let body = format!(
+            r#"let it = try {{ sh('''{script}''') }}
+            "{{it.ok}}" | bytes() | stdout()"#
+        );
+        folder.start_body(&body, "--lease 1h").ends("failed").assert_says(message);
+        assert_eq!(folder.tally("starts"), starts);
+    }
+}

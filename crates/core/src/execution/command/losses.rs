@@ -1,0 +1,35 @@
+//! Bounds how often one engine starts a command again that it has lost. The command itself may be the cause.
+
+use crate::execution::{Execution, NodeId};
+use offshoot_graph::CommandOutcome;
+
+/// Far more than pauses of its engine, or its neighbours, are likely to cost a sound command.
+const LOSSES_MAX: u8 = 20;
+/// A SIGKILL that hit this command alone is more evidence against it.
+const LOSSES_A_KILL: u8 = 4;
+
+impl Execution {
+    /// Gives any other outcome back as it is.
+    pub(super) fn count_loss(&mut self, id: NodeId, outcome: CommandOutcome) -> CommandOutcome {
+        let (losses, why) = match outcome {
+            CommandOutcome::Killed => (
+                LOSSES_A_KILL,
+                "SIGKILL has ended it too often, which is never a result. Its machine may be short of memory. If the \
+                 command kills itself, as `timeout -s KILL` does, have a shell outlive it: `... || exit $?`",
+            ),
+            CommandOutcome::Lost if !self.command(id).is_interrupted => (
+                1,
+                "its engine has lost it too often. It, or something else on that machine, may be killing the guard \
+                 that started it, as `kill -9 $PPID` does, or removing the engine's files",
+            ),
+            _ => return outcome,
+        };
+        self.count_work(id, false);
+        let node = &mut self.nodes[id];
+        if node.step().restarts() && node.worked >= crate::STEADY_TIME {
+            node.losses = 0;
+        }
+        node.losses = node.losses.saturating_add(losses);
+        if node.losses < LOSSES_MAX { CommandOutcome::Lost } else { CommandOutcome::Trouble(why.into()) }
+    }
+}
