@@ -10,6 +10,7 @@
 
 mod blob;
 mod checkout;
+mod copies;
 mod entry;
 mod exchange;
 mod following;
@@ -26,6 +27,7 @@ mod store;
 
 pub use blob::Blob;
 pub use checkout::Checkout;
+pub use copies::Copies;
 pub use exchange::{Carrier, Content, Exchange, Origin, Peer, Reply, Request, Snapshot};
 pub use listing::Listing;
 pub use scan::{Body, Found, Scan};

@@ -6,7 +6,7 @@ use crate::store::{NAME_BYTES, RESERVE_BYTES};
 use crate::{Hash, Store, short_hash};
 use std::fs::{self, File};
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 const BLOB_BYTES_MAX: u64 = 4 << 20;
@@ -29,34 +29,40 @@ impl Stash {
     }
 
     fn path(&self, name: &Hash) -> Option<PathBuf> {
-        Some(self.folder.as_ref()?.join(blake3::Hash::from_bytes(*name).to_string()))
-    }
-
-    pub fn has(&self, name: &Hash) -> bool {
-        self.path(name).is_some_and(|path| path.exists())
+        Some(path_in(self.folder.as_ref()?, name))
     }
 
     /// A copy that `check` makes nothing of is removed.
     pub fn get<T>(&self, name: &Hash, check: impl FnOnce(Vec<u8>) -> Option<T>) -> Option<T> {
-        let path = self.path(name)?;
-        let found = Some(path.symlink_metadata().ok()?).filter(|it| it.is_file() && it.len() <= BLOB_BYTES_MAX);
-        let checked = found.and_then(|found| {
-            let file = File::open(&path).ok()?;
-            _ = file.set_modified(SystemTime::now());
-            check(offshoot_os::read_at(&file, 0, found.len() as usize).ok()?)
-        });
-        if checked.is_none() {
-            _ = offshoot_filetree::remove_tree(&path);
-        }
-        checked
+        read_checked(&self.path(name)?, check)
     }
 
     pub fn put(&self, name: &Hash, content: &[u8]) {
-        let has_room = |folder: &PathBuf| offshoot_os::free_disk_bytes(folder).is_ok_and(|it| it > RESERVE_BYTES);
-        if let Some(path) = self.path(name).filter(|_| self.folder.as_ref().is_some_and(has_room)) {
+        if let Some(path) = self.path(name).filter(|_| self.folder.as_deref().is_some_and(has_room)) {
             _ = File::create_new(path).and_then(|mut file| file.write_all(content));
         }
     }
+}
+
+pub fn path_in(folder: &Path, name: &Hash) -> PathBuf {
+    folder.join(blake3::Hash::from_bytes(*name).to_string())
+}
+
+pub fn has_room(folder: &Path) -> bool {
+    offshoot_os::free_disk_bytes(folder).is_ok_and(|it| it > RESERVE_BYTES)
+}
+
+pub fn read_checked<T>(path: &Path, check: impl FnOnce(Vec<u8>) -> Option<T>) -> Option<T> {
+    let found = Some(path.symlink_metadata().ok()?).filter(|it| it.is_file() && it.len() <= BLOB_BYTES_MAX);
+    let checked = found.and_then(|found| {
+        let file = File::open(path).ok()?;
+        _ = file.set_modified(SystemTime::now());
+        check(offshoot_os::read_at(&file, 0, found.len() as usize).ok()?)
+    });
+    if checked.is_none() {
+        _ = offshoot_filetree::remove_tree(path);
+    }
+    checked
 }
 
 impl Drop for Stash {

@@ -22,6 +22,9 @@ const INDEX: &str = "index";
 /// Of a Git repository.
 const MIRROR: &str = "mirror";
 const BLOB: &str = "blob";
+/// The chunks of a cached result. A step has this many at most.
+const RESULT: &str = "result";
+const RESULTS_MAX: usize = 3;
 /// An index or a blob that is being written, or a mirror that is in use.
 const DRAFT: &str = "draft";
 const REMOVED: &str = "removed";
@@ -64,13 +67,16 @@ impl Store {
 
     /// Where a new item goes, if there is room for it.
     fn place(&self, kind: &str, key: u64, bytes: u64) -> Option<PathBuf> {
+        self.place_with_id(kind, key, random_id(), bytes)
+    }
+
+    fn place_with_id(&self, kind: &str, key: u64, id: u64, bytes: u64) -> Option<PathBuf> {
         let folder = self.folder.as_ref().filter(|_| self.bytes_max != Some(0))?;
         if offshoot_os::supervise::create_new_private_dir(folder).is_ok() {
             offshoot_filetree::mark_own(folder).ok()?;
         }
         let held = self.items().iter().fold(bytes, |sum, item| sum.saturating_add(item.bytes));
-        (bytes <= self.limit(held))
-            .then(|| folder.join(format!("{kind}-{:x}-{:x}-{bytes}", self.scoped(key), random_id())))
+        (bytes <= self.limit(held)).then(|| folder.join(format!("{kind}-{:x}-{id:x}-{bytes}", self.scoped(key))))
     }
 
     /// Unless a limit is set, it takes a quarter of the room that there would be without it. So it shrinks as work grows.
@@ -131,6 +137,23 @@ impl Store {
     pub fn keep_mirror(&self, mirror: &Path, key: u64, bytes: u64) {
         touch(mirror);
         self.keep_draft(mirror, MIRROR, key, bytes);
+    }
+
+    /// The folder for one result of a step if there is room for it, and those of its other results.
+    pub(crate) fn results(&self, step: u64, result: u64, bytes: u64) -> (Option<PathBuf>, Vec<PathBuf>) {
+        let own = self.place_with_id(RESULT, step, result, bytes);
+        let mut others = Vec::from_iter(self.find(RESULT, step).filter(|it| Some(it) != own.as_ref()));
+        match &own {
+            Some(own) if own.symlink_metadata().is_ok_and(|it| it.is_dir()) => touch(own),
+            Some(own) => {
+                others.drain(others.len().min(RESULTS_MAX - 1)..).for_each(|oldest| remove(&oldest));
+                _ = fs::remove_file(own);
+                _ = fs::create_dir(own);
+                self.trim();
+            }
+            None => {}
+        }
+        (own, others)
     }
 
     /// It counts as used.

@@ -87,6 +87,15 @@ impl BlobStore {
         }
     }
 
+    /// Of whichever file has the name now. It gives less if that is short.
+    pub fn read_range(&self, name: &str, range: std::ops::Range<u64>) -> io::Result<Bytes> {
+        let source = match self {
+            Self::Folder(folder) => Source::File(File::open(in_folder(folder, name))?),
+            Self::Bucket(prefix) => Source::Object { object: below(prefix, name)?, etag: None },
+        };
+        Opened { source, len: range.end }.read(range.start, range.end - range.start)
+    }
+
     /// A small file.
     pub fn read(&self, name: &str) -> io::Result<Option<Bytes>> {
         self.open(name)?.map(|opened| opened.read(0, opened.len.min(SMALL_BYTES_MAX))).transpose()

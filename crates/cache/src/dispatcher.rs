@@ -118,6 +118,10 @@ impl Dispatcher {
         crate::Folders(self.0.store.clone())
     }
 
+    pub fn chunks(&self) -> crate::Chunks {
+        crate::Chunks::on_root(self.0.store.clone())
+    }
+
     pub fn remember(&self, attempt: AttemptId, memo: Memo) {
         match memo {
             Memo::Started { name, subject } => match subject.cached_on {

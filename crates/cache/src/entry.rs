@@ -1,17 +1,18 @@
 //! One result, as one file: its chunks, then the [`Summary`] that lists their hashes, then that one's hash and offset.
 //!
 //! The summary's hash is keyed with the entry's key. So a chunk is checked before it is used, wherever it comes from: this
-//! file, or the host's store, which keeps those that came from a bucket. A large file's chunks start at fixed offsets in
-//! it, so results that have it in common have the same chunks.
+//! file, or a host's store. A large file's chunks start at fixed offsets in it, so results that have it in common have the
+//! same chunks. The chunks of pieces say where the others go, so the root need read only those.
 
 use crate::blobs::{BlobStore, Opened};
 use crate::catalogue::Label;
+use crate::chunks::{Extent, Source};
 use crate::key::Digest;
 use crate::patience::{Held, Patience};
 use bytes::{Buf, Bytes};
-use offshoot_blobs::Stash;
+use offshoot_blobs::Copies;
 use offshoot_core::Finished;
-use offshoot_graph::{FileHeader, FileTime, Piece, Provenance};
+use offshoot_graph::{CachedChunk, FileHeader, FileTime, Piece, Provenance};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::io::{self, Write};
@@ -22,12 +23,14 @@ const CHUNK_BYTES: usize = 256 << 10;
 const SUMMARY_BYTES_MAX: u64 = 64 << 20;
 const FOOTER_BYTES: u64 = 40;
 /// It comes before the label.
-const FORMAT: &str = "offshoot result 2";
+const FORMAT: &str = "offshoot result 3";
 const LABEL_BYTES_MAX: u64 = 16 << 10;
-/// A smaller result comes in one request anyway.
-const STASHED_BYTES_MIN: u64 = 4 << 20;
-/// A host keeps the chunks of about this many different results of a step.
-const STASHED_RESULTS: u64 = 3;
+/// Less data than this goes among the pieces.
+const CHUNK_BYTES_MIN: usize = 16 << 10;
+/// The root reads a smaller result in one request.
+const REFERRED_BYTES_MIN: u64 = 256 << 10;
+/// The kind of a piece that stands for the next chunk of data.
+const NEXT_CHUNK: u8 = u8::MAX;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Summary {
@@ -43,15 +46,15 @@ struct Summary {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Chunk {
     holds: Holds,
-    hash: Digest,
-    len: u32,
+    extent: Extent,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Holds {
     Label,
-    /// Of the output with this number.
-    Data(u8),
+    Data {
+        checksum: u64,
+    },
     /// Each is an output's number, a piece's kind and its bytes.
     Pieces,
 }
@@ -59,10 +62,31 @@ enum Holds {
 /// A command's outputs. An error may come in place of any piece, or of the end.
 pub struct Outputs {
     pub times: Vec<FileTime>,
-    pub pieces: Box<dyn Iterator<Item = io::Result<(u8, Piece)>> + Send>,
+    pub pieces: Box<dyn Parts>,
     /// These two are as in [`Finished`].
     pub provenance: Provenance,
     pub rests_on: Provenance,
+}
+
+pub enum Part {
+    Read(Piece),
+    /// A chunk of data: its number, and a reference to it if another engine may as well read it.
+    Unread(usize, Option<CachedChunk>),
+}
+
+pub trait Parts: Send {
+    /// With the number of its output.
+    fn next_part(&mut self) -> io::Result<Option<(u8, Part)>>;
+
+    fn read(&mut self, _chunk: usize) -> io::Result<Bytes> {
+        Err(damaged())
+    }
+}
+
+impl<T: Iterator<Item = io::Result<(u8, Piece)>> + Send> Parts for T {
+    fn next_part(&mut self) -> io::Result<Option<(u8, Part)>> {
+        Ok(self.next().transpose()?.map(|(output, piece)| (output, Part::Read(piece))))
+    }
 }
 
 pub fn times_of(piece: &Piece) -> impl Iterator<Item = FileTime> + use<> {
@@ -78,6 +102,10 @@ pub fn label(files: &BlobStore, name: &str) -> io::Result<Option<Label>> {
 
 fn damaged() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "it is damaged")
+}
+
+fn end_of(chunks: &[Chunk]) -> u64 {
+    chunks.last().map_or(0, |last| last.extent.end())
 }
 
 pub struct Writer {
@@ -113,8 +141,7 @@ impl Writer {
             data.extend_from_slice(part);
             content = rest;
             if data.len() == CHUNK_BYTES {
-                let data = std::mem::take(data);
-                self.end_pieces().and_then(|()| self.write(Holds::Data(output), &data))?;
+                self.end_data(output)?;
             }
         }
         Ok(())
@@ -129,7 +156,11 @@ impl Writer {
     fn end_data(&mut self, output: u8) -> io::Result<()> {
         match Piece::Data(std::mem::take(&mut self.data[usize::from(output)]).into()).parts() {
             (_, data) if data.is_empty() => Ok(()),
-            (kind, data) => self.add_piece(output, kind, data),
+            (kind, data) if data.len() < CHUNK_BYTES_MIN => self.add_piece(output, kind, data),
+            (_, data) => {
+                self.write(Holds::Data { checksum: offshoot_core::checksum(data) }, data)?;
+                self.add_piece(output, NEXT_CHUNK, &[])
+            }
         }
     }
 
@@ -140,14 +171,17 @@ impl Writer {
 
     fn write(&mut self, holds: Holds, content: &[u8]) -> io::Result<()> {
         let len = content.len().try_into().map_err(|_| io::ErrorKind::FileTooLarge)?;
-        self.chunks.push(Chunk { holds, hash: blake3::hash(content).into(), len });
+        self.chunks.push(Chunk {
+            holds,
+            extent: Extent { hash: blake3::hash(content).into(), offset: end_of(&self.chunks), len },
+        });
         self.file.write_all(content)
     }
 
     pub fn finish(mut self, key: &Digest, attempt: &Finished, logs: Vec<Bytes>) -> io::Result<NamedTempFile> {
         (0..3).try_for_each(|output| self.end_data(output)).and_then(|()| self.end_pieces())?;
         let Self { mut file, chunks, times, .. } = self;
-        let (offset, times) = (chunks.iter().map(|it| u64::from(it.len)).sum::<u64>(), times.into_iter().collect());
+        let (offset, times) = (end_of(&chunks), times.into_iter().collect());
         let summary = Summary { chunks, times, logs, provenance: attempt.provenance, rests_on: attempt.rests_on };
         let mut end = postcard::to_stdvec(&summary).map_err(io::Error::other)?;
         if end.len() as u64 > SUMMARY_BYTES_MAX {
@@ -159,76 +193,113 @@ impl Writer {
 }
 
 pub struct Reader {
-    source: Held<Opened>,
+    file: Held<Opened>,
+    /// If its chunks are worth referring to.
+    source: Option<Source>,
     block_bytes: u64,
-    stash: Option<Stash>,
+    copies: Copies,
     summary: Summary,
-    /// The number of the next chunk, and its offset.
-    next: (usize, u64),
-    /// What is there.
-    ahead: Bytes,
+    /// Where to look for the next chunk of data, and the next of pieces.
+    next_data: usize,
+    next_pieces: usize,
+    /// What was last read of the file, with its offset.
+    block: (u64, Bytes),
     /// What is left of the last chunk of pieces.
     pieces: Bytes,
 }
 
 impl Reader {
-    pub fn new(source: Opened, key: Digest, patience: &Patience, stash: impl FnOnce() -> Stash) -> io::Result<Self> {
-        let end = source.len.checked_sub(FOOTER_BYTES).ok_or_else(damaged)?;
-        let footer = source.read(end, FOOTER_BYTES)?;
+    /// `has_far_readers` says that other hosts' stores are worth asking, even if it is on a disk.
+    pub fn new(
+        file: Opened,
+        source: Source,
+        has_far_readers: bool,
+        patience: &Patience,
+        host_store: &offshoot_blobs::Store,
+    ) -> io::Result<Self> {
+        let whole = if file.len < REFERRED_BYTES_MIN { file.read(0, file.len)? } else { Bytes::new() };
+        let read = |offset, len| match whole.get(offset as usize..(offset + len) as usize) {
+            Some(part) => Ok(whole.slice_ref(part)),
+            None => file.read(offset, len),
+        };
+        let end = file.len.checked_sub(FOOTER_BYTES).ok_or_else(damaged)?;
+        let footer = read(end, FOOTER_BYTES)?;
         let (hash, start) = footer.split_last_chunk().ok_or_else(damaged)?;
         let len =
             end.checked_sub(u64::from_le_bytes(*start)).filter(|&len| len <= SUMMARY_BYTES_MAX).ok_or_else(damaged)?;
-        let sound = Some(source.read(end - len, len)?).filter(|summary| blake3::keyed_hash(&key, summary) == *hash);
-        let summary = sound.and_then(|summary| postcard::from_bytes(&summary).ok()).ok_or_else(damaged)?;
-        let mut stash = (source.is_remote() && source.len >= STASHED_BYTES_MIN).then(stash);
-        stash.iter_mut().for_each(|stash| stash.bytes_max = STASHED_RESULTS * source.len);
-        let (block_bytes, (next, ahead, pieces)) = (source.block_bytes(), Default::default());
-        Ok(Self { source: patience.hold(source), block_bytes, stash, summary, next, ahead, pieces })
+        let sound = Some(read(end - len, len)?).filter(|summary| blake3::keyed_hash(&source.key, summary) == *hash);
+        Ok(Self {
+            summary: sound.and_then(|summary| postcard::from_bytes(&summary).ok()).ok_or_else(damaged)?,
+            copies: if file.is_remote() { source.copies(host_store) } else { Copies::default() },
+            source: (has_far_readers || file.is_remote() && whole.is_empty()).then_some(source),
+            block_bytes: file.block_bytes(),
+            file: patience.hold(file),
+            next_data: 0,
+            next_pieces: 0,
+            block: (0, whole),
+            pieces: Bytes::new(),
+        })
     }
 
     /// With the log of each step.
     pub fn into_outputs(mut self) -> (Outputs, Vec<Bytes>) {
         let Summary { chunks, times, logs, provenance, rests_on } = std::mem::take(&mut self.summary);
         self.summary.chunks = chunks;
-        let pieces = Box::new(std::iter::from_fn(move || self.next().transpose()));
-        (Outputs { times, pieces, provenance, rests_on }, logs)
+        (Outputs { times, pieces: Box::new(self), provenance, rests_on }, logs)
     }
 
-    /// The next piece, and the number of its output. It holds on to no more memory than its length.
-    fn next(&mut self) -> io::Result<Option<(u8, Piece)>> {
+    fn next_chunk_of_data(&mut self) -> Option<Part> {
+        let mut rest = self.summary.chunks.iter().enumerate().skip(self.next_data);
+        let (number, extent, checksum) = rest.find_map(|(number, chunk)| match chunk.holds {
+            Holds::Data { checksum } => Some((number, chunk.extent, checksum)),
+            Holds::Label | Holds::Pieces => None,
+        })?;
+        self.next_data = number + 1;
+        let refer =
+            |source: &Source| CachedChunk { address: source.address(&extent), len: extent.len.into(), checksum };
+        Some(Part::Unread(number, self.source.as_ref().map(refer)))
+    }
+}
+
+impl Parts for Reader {
+    /// It holds on to no more memory than its length.
+    fn next_part(&mut self) -> io::Result<Option<(u8, Part)>> {
         while self.pieces.is_empty() {
-            let Some(&chunk) = self.summary.chunks.get(self.next.0) else { return Ok(None) };
-            match (chunk.holds, self.read(chunk)?.into()) {
-                (Holds::Label, _) => {}
-                (Holds::Data(output), data) => return Ok(Some((output, Piece::Data(data)))),
-                (Holds::Pieces, pieces) => self.pieces = pieces,
+            let Some(&chunk) = self.summary.chunks.get(self.next_pieces) else { return Ok(None) };
+            if chunk.holds == Holds::Pieces {
+                self.pieces = self.read(self.next_pieces)?;
             }
+            self.next_pieces += 1;
         }
         let ((output, kind, content), rest) = postcard::take_from_bytes(&self.pieces).map_err(|_| damaged())?;
-        let piece = Piece::from_parts(kind, Bytes::copy_from_slice(content)).ok_or_else(damaged)?;
+        let content = Bytes::copy_from_slice(content);
         self.pieces.advance(self.pieces.len() - rest.len());
-        Ok(Some((output, piece)))
+        let part = match kind {
+            NEXT_CHUNK => self.next_chunk_of_data(),
+            _ => Piece::from_parts(kind, content).map(Part::Read),
+        };
+        Ok(Some((output, part.ok_or_else(damaged)?)))
     }
 
-    fn read(&mut self, Chunk { hash, len, .. }: Chunk) -> io::Result<Vec<u8>> {
-        let ((number, offset), stash) = (self.next, self.stash.as_ref());
-        let check = |content: Vec<u8>| (blake3::hash(&content) == hash).then_some(content);
-        self.next = (number + 1, offset + u64::from(len));
-        if self.ahead.is_empty() {
-            if let Some(content) = stash.and_then(|stash| stash.get(&hash, check)) {
-                return Ok(content);
+    /// After pieces it reads no data ahead, since that may not be wanted here.
+    fn read(&mut self, number: usize) -> io::Result<Bytes> {
+        let (Chunk { holds, extent }, (start, block)) = (self.summary.chunks[number], &self.block);
+        if extent.offset < *start || extent.end() > start + block.len() as u64 {
+            if let Some(content) = self.copies.get(&extent.hash) {
+                return Ok(content.into());
             }
-            let mut bytes = u64::from(len);
-            for later in &self.summary.chunks[number + 1..] {
-                if bytes >= self.block_bytes || stash.is_some_and(|stash| stash.has(&later.hash)) {
-                    break;
-                }
-                bytes += u64::from(later.len);
-            }
-            self.ahead = self.source.with(bytes, move |source| source.read(offset, bytes))?;
+            let is_wanted = |later: &&Chunk| {
+                later.extent.offset - extent.offset < self.block_bytes
+                    && (holds != Holds::Pieces || later.holds == holds)
+                    && !self.copies.has(&later.extent.hash)
+            };
+            let last = self.summary.chunks[number + 1..].iter().take_while(is_wanted).last();
+            let bytes = last.map_or(extent, |last| last.extent).end() - extent.offset;
+            self.block = (extent.offset, Bytes::new());
+            self.block.1 = self.file.with(bytes, move |file| file.read(extent.offset, bytes))?;
         }
-        let content = check(self.ahead.split_to(self.ahead.len().min(len as usize)).to_vec()).ok_or_else(damaged)?;
-        stash.inspect(|stash| stash.put(&hash, &content));
+        let content = extent.take_from(self.block.0, &self.block.1).ok_or_else(damaged)?;
+        self.copies.put(&extent.hash, &content);
         Ok(content)
     }
 }
@@ -253,12 +324,19 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         std::fs::write(folder.path().join("entry"), bytes).unwrap();
         let opened = BlobStore::Folder(folder.path().into()).open("entry").unwrap().unwrap();
-        let reader = Reader::new(opened, key, &Patience::default(), || unreachable!("it is on a disk"));
+        let source = Source { key, ..Source::default() };
+        let reader = Reader::new(opened, source, true, &Patience::default(), &Default::default());
         let (Ok(mut reader), mut given) = (reader, Vec::new()) else { return (Vec::new(), false) };
         assert_eq!(reader.summary.logs, ["log"]);
         loop {
-            match reader.next() {
-                Ok(Some(piece)) => given.push(piece),
+            match reader.next_part() {
+                Ok(Some((output, Part::Read(piece)))) => given.push((output, piece)),
+                Ok(Some((output, Part::Unread(chunk, reference)))) => {
+                    let Ok(data) = reader.read(chunk) else { return (given, false) };
+                    let checksum = offshoot_core::checksum(&data);
+                    assert!(reference.is_some_and(|it| (it.len, it.checksum) == (data.len() as u64, checksum)));
+                    given.push((output, Piece::Data(data)));
+                }
                 end => return (given, end.is_ok()),
             }
         }
@@ -269,7 +347,8 @@ mod tests {
         let (whole, other) = (written(&pieces("right")), written(&pieces("wrong")));
         assert_eq!(read(&whole, [1; 32]), (pieces("right"), true));
         assert_eq!(read(&whole, [2; 32]), (vec![], false));
-        for at in 0..whole.len() {
+        let label = postcard::to_extend(&Label::default(), Vec::from(FORMAT)).unwrap();
+        for at in label.len()..whole.len() {
             let mut flipped = whole.clone();
             flipped[at] ^= 1 << (at % 8);
             let spliced = other.iter().take(at).chain(&whole[at..]).copied().collect::<Vec<_>>();

@@ -1,14 +1,14 @@
 //! Looks a command up, and on a hit plays its part.
 
 use crate::dispatcher::{Handler, Stopped};
-use crate::entry::{Outputs, Reader};
+use crate::entry::{Outputs, Part};
 use crate::reuse::Earlier;
 use crate::store::Store;
 use bytes::Bytes;
 use offshoot_core::CommandOrder;
 use offshoot_graph::{
-    CacheRequest, CacheTask, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader, FileNotes, FileTime,
-    Piece, TIME_STEP_NS,
+    CacheRequest, CacheTask, CachedPart, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader,
+    FileNotes, FileTime, Piece, TIME_STEP_NS,
 };
 use std::io;
 use std::time::SystemTime;
@@ -33,7 +33,7 @@ fn look_up(store: &Store, spec: &CommandSpec, request: &CacheRequest, inputs: &[
         if store.spoilt.lock().contains(&name) {
             why.get_or_insert(UNREADABLE.into());
         } else if let Some(opened) = store.blobs()?.open(&name)? {
-            match Reader::new(opened, key.digest(), &store.patience, || store.stash(request)) {
+            match store.read_entry(opened, &key, request) {
                 Ok(reader) => return Ok(Found::Hit { name, result: reader.into_outputs() }),
                 Err(_) => why.get_or_insert(UNREADABLE.into()),
             };
@@ -141,32 +141,49 @@ impl Handler {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as FileTime;
         let origin = FileNotes::origin_of_attempt(offshoot_os::random_id(), self.about.task == CacheTask::Fetch);
         let redating = Redating { times: outputs.times, now, origin };
-        let mut next = outputs.pieces.next().transpose();
+        let mut next = outputs.pieces.next_part();
         while let Ok(Some((number, _))) = next {
             let Some(&output) = OUTPUTS.get(usize::from(number)).filter(|&&it| self.spec.read[it as usize]) else {
                 return Ok(Err(io::ErrorKind::InvalidData.into()));
             };
-            let asked =
-                self.order(|order| matches!(order, CommandOrder::Read { output: asked, .. } if *asked == output))?;
-            let CommandOrder::Read { bytes_max: mut room, .. } = asked else { unreachable!("no other is wanted") };
-            let mut pieces = Vec::new();
-            while let Ok(Some((of, piece))) = &mut next
+            let (mut room, may_refer) = self.request_for(output)?;
+            let mut parts = Vec::new();
+            while let Ok(Some((of, part))) = &mut next
                 && *of == number
                 && room > 0
             {
-                let piece = match piece {
-                    Piece::Data(data) if data.len() > room => Piece::Data(data.split_to(room)),
-                    whole => {
-                        let whole = redating.apply(whole.clone());
-                        next = outputs.pieces.next().transpose();
-                        whole
+                let (part, is_all) = match part {
+                    Part::Unread(_, Some(chunk)) if may_refer => (CachedPart::Chunk(chunk.clone()), true),
+                    Part::Unread(chunk, _) => {
+                        next = outputs.pieces.read(*chunk).map(|data| Some((number, Part::Read(Piece::Data(data)))));
+                        continue;
                     }
+                    Part::Read(Piece::Data(data)) if data.len() > room => {
+                        (CachedPart::Piece(Piece::Data(data.split_to(room))), false)
+                    }
+                    Part::Read(whole) => (CachedPart::Piece(redating.apply(whole.clone())), true),
                 };
-                room = room.saturating_sub(piece.size() + size_of::<Piece>());
-                pieces.push(piece);
+                if is_all {
+                    next = outputs.pieces.next_part();
+                }
+                room = room.saturating_sub(part.size() + size_of::<Piece>());
+                parts.push(part);
             }
-            self.tell(CommandEvent::Output { output, pieces });
+            self.tell(match parts.iter().map(|part| part.piece().cloned()).collect() {
+                Some(pieces) => CommandEvent::Output { output, pieces },
+                None => CommandEvent::CachedOutput { output, parts },
+            });
         }
         Ok(next.map(drop))
+    }
+
+    /// Waits for one. Gives the most that it takes, and whether that may be references.
+    fn request_for(&mut self, wanted: CommandOutput) -> Result<(usize, bool), Stopped> {
+        let terms = |order: &CommandOrder| match *order {
+            CommandOrder::Read { output, bytes_max } if output == wanted => Some((bytes_max, false)),
+            CommandOrder::ReadOrRefer { output, bytes_max } if output == wanted => Some((bytes_max, true)),
+            _ => None,
+        };
+        Ok(terms(&self.order(|order| terms(order).is_some())?).expect("no other is wanted"))
     }
 }

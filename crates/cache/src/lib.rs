@@ -1,4 +1,4 @@
-//! The results of `cache: true` commands, which runs share. Only a run's root uses it.
+//! The results of `cache: true` commands, which runs share. Other engines than the root only read their `chunks`.
 //!
 //! The [`Dispatcher`] takes the core's orders for requests, as the runner does for commands. A request makes a `key`,
 //! and fetches or keeps the `entry` of that name among the `blobs`. With `--reuse` it looks in an earlier run's state
@@ -7,6 +7,7 @@
 
 mod blobs;
 mod catalogue;
+mod chunks;
 mod dispatcher;
 mod entry;
 mod eviction;
@@ -22,6 +23,7 @@ mod threads;
 mod watch;
 
 pub use catalogue::{Catalogue, Entry, Kind, Label};
+pub use chunks::{Chunks, Run};
 pub use dispatcher::{Dispatcher, Hooks, Patron};
 pub use folders::Folders;
 pub use notes::FOLDER as FINISHED_FOLDER;

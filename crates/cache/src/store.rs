@@ -8,8 +8,10 @@
 //! | `folders-2-` and more | What [`crate::folders`] keeps |
 //! | `salt` | The random bytes that keys with secrets, and those of folders, are made with |
 
-use crate::blobs::BlobStore;
+use crate::blobs::{BlobStore, Opened};
 use crate::catalogue::Label;
+use crate::chunks::{COPIED_BYTES_MIN, Source};
+use crate::entry::Reader;
 use crate::key::{Circumstances, Digest, Key};
 use crate::patience::Patience;
 use offshoot_graph::{CacheRequest, CommandSpec, Needs};
@@ -51,7 +53,7 @@ pub struct Settings {
 pub struct Store {
     pub settings: Settings,
     pub locale: Locale,
-    host_store: offshoot_blobs::Store,
+    pub host_store: offshoot_blobs::Store,
     blobs: OnceLock<io::Result<BlobStore>>,
     folder_salt: OnceLock<Digest>,
     pub patience: Patience,
@@ -96,10 +98,12 @@ impl Store {
         Label { team, scope, project, program, step }
     }
 
-    /// What this host has of a step's results.
-    pub fn stash(&self, request: &CacheRequest) -> offshoot_blobs::Stash {
-        let name = self.note_name("results", (&self.settings.program, &request.name));
-        offshoot_blobs::Stash::take(&self.host_store, name.as_bytes())
+    pub fn read_entry(&self, opened: Opened, key: &Key, request: &CacheRequest) -> io::Result<Reader> {
+        let step = blake3::hash(self.note_name("results", (&self.settings.program, &request.name)).as_bytes()).into();
+        let source = Source { key: key.digest(), step, len: opened.len, url: self.blobs()?.url(&key.name()) };
+        // Engines on this machine would only copy what is on its disk already.
+        let has_far_readers = self.settings.fleet.is_some() && source.len >= COPIED_BYTES_MIN;
+        Reader::new(opened, source, has_far_readers, &self.patience, &self.host_store)
     }
 
     /// Those that are read, with the run's own first.

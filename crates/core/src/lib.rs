@@ -32,7 +32,7 @@ mod streams;
 mod validation;
 mod wire;
 
-pub use checkpoints::Digests;
+pub use checkpoints::{Digests, checksum};
 pub use engine::{Engine, Mask, Run, Secrets, Setup};
 pub use io::*;
 pub use offshoot_fleet::EngineId;

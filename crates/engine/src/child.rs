@@ -7,6 +7,7 @@ use crate::network::{Bootstrap, FLUSH_WAIT_MAX};
 use crate::process::Process;
 use crate::tapes::{Mailbox, Tapes};
 use crate::{commands, questions};
+use offshoot_cache::Chunks;
 use offshoot_commands::{FolderLine, Runner};
 use offshoot_core::{Engine, EngineId, Input, Setup};
 use offshoot_folders::Host;
@@ -181,6 +182,9 @@ impl Child<'_> {
             bootstrap.membership.join((&self.runtime, None), driver, engine, self.ticket.listen, Some(root))?;
         let base = bootstrap.slots.as_deref().or(self.ticket.scratch.parent().filter(|above| above.parent().is_some()));
         crate::blobs::connect((&self.runtime, driver, runner), &bootstrap, me, base, store.clone());
+        let (copies, shortcut) =
+            (base.map(crate::blobs::cache_copies).unwrap_or_default(), Shortcut::new(store.clone()));
+        driver.read_hits_with(Chunks::new(copies, move |entry, range| shortcut.read(entry.url.as_ref()?, range)));
         let setup = Setup {
             me,
             pid: std::process::id(),

@@ -60,6 +60,6 @@ pub fn run(runner: &Runner, id: u64, order: CommandOrder) {
         CommandOrder::Stop => runner.stop(id),
         CommandOrder::Tape(_) => unreachable!("a recorder passes none on"),
         // Its cache request has ended.
-        CommandOrder::RestsOn(_) => {}
+        CommandOrder::RestsOn(_) | CommandOrder::ReadOrRefer { .. } => {}
     }
 }

@@ -19,7 +19,7 @@ use offshoot_storage::Store;
 use offshoot_treatment::Fault;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::oneshot;
@@ -28,6 +28,8 @@ use tokio::sync::oneshot;
 const EAGER_WORKERS_MIN: usize = 8;
 /// A sleep doesn't count suspend, but the core's clock does, so it is read at least this often.
 const SLEEP_MAX: Duration = Duration::from_secs(1);
+/// Chunks that wait for the host's store may take one part in this many of the memory.
+const UNKEPT_SHARE: u64 = 16;
 
 /// The core, and what it acts through.
 pub struct Wiring {
@@ -63,6 +65,9 @@ struct Shared {
     store: Arc<Store>,
     askers: crate::questions::Askers,
     blobs: crate::blobs::Desk,
+    cached_chunks: OnceLock<offshoot_cache::Chunks>,
+    /// The bytes of those that wait to be written to the host's store.
+    unkept_bytes: AtomicU64,
     memory_bytes: u64,
 }
 
@@ -88,6 +93,8 @@ impl Driver {
             store,
             askers: Default::default(),
             blobs: Default::default(),
+            cached_chunks: OnceLock::new(),
+            unkept_bytes: AtomicU64::new(0),
             memory_bytes,
         }))
     }
@@ -161,6 +168,11 @@ impl Driver {
         &self.0.blobs
     }
 
+    /// It comes before [`Self::run`].
+    pub fn read_hits_with(&self, chunks: offshoot_cache::Chunks) {
+        _ = self.0.cached_chunks.set(chunks);
+    }
+
     pub fn squeezes(&self) -> MutexGuard<'_, Squeezes> {
         self.0.squeezes.lock()
     }
@@ -227,6 +239,31 @@ impl Driver {
         })
     }
 
+    fn read_cached(&self, run: offshoot_cache::Run<offshoot_core::ChunkId>) -> Task {
+        let driver = self.clone();
+        self.task(move |_| {
+            let inputs = |(chunk, bytes): (_, Option<Bytes>)| {
+                [
+                    Input::Digests(bytes.as_ref().map(Digests::of_data).unwrap_or_default()),
+                    Input::CachedRead(chunk, bytes),
+                ]
+            };
+            Vec::from_iter(driver.0.cached_chunks.wait().read(run).into_iter().flat_map(inputs))
+        })
+    }
+
+    /// The core doesn't wait for this, so what a slow disk is behind with isn't kept.
+    fn keep_cached(&self, address: Bytes, bytes: Bytes) -> Option<Task> {
+        let (driver, len) = (self.clone(), bytes.len() as u64);
+        (self.0.unkept_bytes.load(SeqCst) < self.0.memory_bytes / UNKEPT_SHARE).then(|| {
+            self.0.unkept_bytes.fetch_add(len, SeqCst);
+            Task::last(move || {
+                driver.0.cached_chunks.wait().keep(&address, &bytes);
+                driver.0.unkept_bytes.fetch_sub(len, SeqCst);
+            })
+        })
+    }
+
     /// A task whose worker hands in its result, and goes on with the first task that follows from it.
     fn task<I>(&self, work: impl FnOnce(&Spool) -> I + Send + 'static) -> Task
     where
@@ -289,6 +326,10 @@ impl Driver {
                 let store = self.0.store.clone();
                 tasks.push(self.task(move |_| [Input::UploadsChecked { id, are_there: store.has_uploads(&states) }]));
             }
+            Action::ReadCached(chunks) => {
+                tasks.extend(offshoot_cache::Run::all_of(chunks).into_iter().map(|run| self.read_cached(run)));
+            }
+            Action::KeepCached { address, bytes } => tasks.extend(self.keep_cached(address, bytes)),
             Action::LeaseUntil(time) => {
                 wiring.tapes.iter_mut().for_each(|tapes| tapes.offers_until = time);
                 wiring.runner.extend_lease(time);

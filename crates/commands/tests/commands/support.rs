@@ -125,6 +125,7 @@ impl Bench {
                 | CommandEvent::Used(_)
                 | CommandEvent::Found(_)
                 | CommandEvent::Attached(_)
+                | CommandEvent::CachedOutput { .. }
                 | CommandEvent::Hit { .. } => {}
                 CommandEvent::NextStep(_) => panic!("these commands have one step"),
                 CommandEvent::Fed { input } => feed(input),

@@ -25,6 +25,10 @@ impl Digests {
         digests
     }
 
+    pub fn of_data(data: &Bytes) -> Self {
+        Self(vec![(data.clone(), Span::of(data))])
+    }
+
     /// Carries a checksum on over all of a piece's bytes, and learns the piece on the way.
     pub fn add_to_checksum(&mut self, checksum: u64, piece: &Piece) -> u64 {
         let Some(data) = large(piece) else { return super::position::crc(checksum, piece.parts().1) };

@@ -21,6 +21,7 @@ pub(crate) use frontier::{Floors, Frontier};
 pub(crate) use marks::{Marks, Variation};
 pub(crate) use position::{End, OFFSET_MAX, Pos, Stamp, digest_of};
 pub(crate) use span::Span;
+pub use span::checksum;
 pub(crate) use store::{CheckpointStore, Update};
 pub(crate) use tokens::{Token, Tokens};
 pub(crate) use uncaught::Uncaught;

@@ -32,6 +32,11 @@ fn shift(state: u64, length: u64) -> u64 {
     bits.fold(state, |state, bit| multiply(POWERS[bit as usize], state))
 }
 
+/// For a [`offshoot_graph::CachedChunk`].
+pub fn checksum(bytes: &[u8]) -> u64 {
+    Span::of(bytes).digest
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Span {
     pub length: u64,
@@ -42,6 +47,10 @@ pub(crate) struct Span {
 impl Span {
     pub fn of(bytes: &[u8]) -> Self {
         Self { length: bytes.len() as u64, digest: crc(0, bytes) }
+    }
+
+    pub fn of_cached(chunk: &offshoot_graph::CachedChunk) -> Self {
+        Self { length: chunk.len, digest: chunk.checksum }
     }
 
     pub fn between(from: Pos, to: Pos) -> Self {

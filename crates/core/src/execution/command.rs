@@ -602,7 +602,11 @@ impl Execution {
             let room = if self.command(id).reading[output as usize] { 0 } else { self.streams.room(out) };
             if room > 0 {
                 self.command(id).reading[output as usize] = true;
-                self.order(id, CommandOrder::Read { output, bytes_max: room as usize });
+                let (bytes_max, is_look_up) = (room as usize, self.command(id).cache_task == Some(CacheTask::Fetch));
+                match is_look_up && self.streams.may_hold_cached(out) {
+                    true => self.order(id, CommandOrder::ReadOrRefer { output, bytes_max }),
+                    false => self.order(id, CommandOrder::Read { output, bytes_max }),
+                }
             }
         }
         (0..self.nodes[id].inputs().len()).for_each(|input| self.feed(id, input));
@@ -849,12 +853,7 @@ impl Execution {
                 self.drain(id, input);
             }
             CommandEvent::Output { output, pieces } => {
-                let out = self.nodes[id].outs[output as usize];
-                let emits = matches!(&self.nodes[id].step().node.op, Op::Command(it) if it.has(CommandOption::Emit));
-                if output == CommandOutput::Files && self.streams.head(out).offset == 0 && !emits {
-                    self.report_milestone(id, Milestone::Delivered);
-                }
-                self.command(id).reading[output as usize] = false;
+                let out = self.take_output(id, output);
                 let offset = self.streams.head(out).offset;
                 self.note_output(id, output as usize, offset, &pieces);
                 let out = self.nodes[id].outs[output as usize];
@@ -863,6 +862,11 @@ impl Execution {
                 } else {
                     self.produce_stamped(id, out, pieces);
                 }
+            }
+            CommandEvent::CachedOutput { output, parts } => {
+                let out = self.take_output(id, output);
+                self.produce_stamped(id, out, Vec::new());
+                self.streams.produce_cached(out, parts);
             }
             CommandEvent::Log(text) => {
                 let run = self.command(id);
@@ -912,6 +916,17 @@ impl Execution {
             }
         }
         self.wake(id);
+    }
+
+    /// Notes that a request for output has been answered, and gives its stream.
+    fn take_output(&mut self, id: NodeId, output: CommandOutput) -> StreamId {
+        let out = self.nodes[id].outs[output as usize];
+        let emits = matches!(&self.nodes[id].step().node.op, Op::Command(it) if it.has(CommandOption::Emit));
+        if output == CommandOutput::Files && self.streams.head(out).offset == 0 && !emits {
+            self.report_milestone(id, Milestone::Delivered);
+        }
+        self.command(id).reading[output as usize] = false;
+        out
     }
 
     fn have_log_masked(&mut self, id: NodeId) {

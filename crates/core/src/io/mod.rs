@@ -39,6 +39,9 @@ pub struct Peer {
     pub address: SocketAddr,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct ChunkId(pub(crate) crate::wire::ChunkName);
+
 #[derive(Debug)]
 pub enum Input {
     /// The time that `poll_timeout` gave has come. A spare tick does no harm.
@@ -65,6 +68,8 @@ pub enum Input {
         page: u64,
         pieces: Option<Vec<Piece>>,
     },
+    /// `None` if this engine can't get it from its host's store or the cache.
+    CachedRead(ChunkId, Option<Bytes>),
     UploadsChecked {
         id: u64,
         are_there: bool,
@@ -143,6 +148,13 @@ pub enum Action {
     DropPages {
         pages: Vec<u64>,
     },
+    /// Read the chunks of cache hits that have these addresses. Each is answered by an [`Input::CachedRead`].
+    ReadCached(Vec<(ChunkId, Bytes)>),
+    /// The host's store may keep this one, which has come from another engine.
+    KeepCached {
+        address: Bytes,
+        bytes: Bytes,
+    },
     /// Root only: for the orchestrator.
     Order(Order),
     /// Root only: find what this name stands for. `pinned` is what an earlier root found.
@@ -213,6 +225,11 @@ pub enum CommandOrder {
     /// For a command with `checkpoint`, once its inputs have ended. It doesn't start without.
     Basis(offshoot_graph::Basis),
     Read {
+        output: CommandOutput,
+        bytes_max: usize,
+    },
+    /// The same for a cache request, which may answer with [`CommandEvent::CachedOutput`].
+    ReadOrRefer {
         output: CommandOutput,
         bytes_max: usize,
     },

@@ -89,10 +89,8 @@ impl Streams {
     /// Moves the small files that come next, before `stop`, to the shelf. Gives their parcel, and where it ends.
     pub(super) fn pack(&mut self, id: StreamId, from: Pos, stop: u64) -> Option<(Part, Pos)> {
         let (pieces, end) = self.next_small_files(id, from, stop)?;
-        let (bytes, stream) = (pack_pieces(&pieces), &mut self.streams[id]);
-        let log = *stream.log.get_or_insert_with(|| self.outbox.new_id());
         // No other chunk starts where a header does.
-        let name = ChunkName { engine: self.outbox.me.id, log, offset: from.offset };
+        let (name, bytes, stream) = (self.name_chunk(id, from), pack_pieces(&pieces), &mut self.streams[id]);
         let reference = self.shelf.shelve_parcel(name, Span::between(from, end), &bytes, stream.shared)?;
         stream.buffer.replace(from, end, reference.clone());
         self.note_chunk(id, name);

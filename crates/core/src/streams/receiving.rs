@@ -191,7 +191,7 @@ impl Streams {
     pub fn on_downstream(&mut self, from: Peer, channel: u64, news: Downstream) {
         // Loans must be given back, even those that come too late to be used.
         let loans = if let Downstream::Batch(batch) = &news { &batch.loans[..] } else { &[] };
-        let borrowed: Vec<Reference> = loans.iter().map(|&(_, loan)| self.shelf.borrow(from, loan)).collect();
+        let borrowed: Vec<Reference> = loans.iter().map(|(_, loan)| self.shelf.borrow(from, loan)).collect();
         let Some(&id) = self.channels.get(&channel) else { return };
         match news {
             Downstream::StartAt(pos) => {
@@ -241,7 +241,7 @@ impl Streams {
         let (skipping, mut in_file) = (channel.granted.stopped, channel.in_file);
         let end = batch.end.filter(|_| !skipping).map_or(End::NotYet, |end| end.end);
         let (shape, mut checked) = (&self.streams[id].shape, 0);
-        for &(after, loan) in &batch.loans {
+        for &(after, ref loan) in &batch.loans {
             let before = &batch.pieces[std::mem::replace(&mut checked, after as usize)..after as usize];
             validate_files(shape, &mut in_file, before, End::NotYet)?;
             let (files, data) = ([Piece::FileStart(Bytes::new()), Piece::FileEnd], [Piece::Data(Bytes::new())]);

@@ -5,8 +5,8 @@ use super::shelf::{News, Reference};
 use super::{Event, Reader, ReaderId, StreamId, Streams};
 use crate::checkpoints::{Pos, Span};
 use crate::wire::{Accepts, ChunkName, Note, Portion};
-use crate::{Action, EngineId, Peer};
-use offshoot_graph::Piece;
+use crate::{Action, ChunkId, EngineId, Peer};
+use offshoot_graph::{CachedPart, Piece};
 
 /// A stream is sent as bytes until it has this share of a chunk, so that a small result keeps no engine waiting.
 const INLINE_CHUNK_SHARE: u64 = 16;
@@ -79,11 +79,40 @@ impl Streams {
         waits && !self.spool.is_idle()
     }
 
+    pub(super) fn name_chunk(&mut self, id: StreamId, start: Pos) -> ChunkName {
+        let log = *self.streams[id].log.get_or_insert_with(|| self.outbox.new_id());
+        ChunkName { engine: self.outbox.me.id, log, offset: start.offset }
+    }
+
+    /// Whether a hit may give the stream chunks that stay in the cache until some engine needs their bytes.
+    pub fn may_hold_cached(&self, id: StreamId) -> bool {
+        self.direct && !self.streams[id].is_block() && !self.shelf.is_crowded()
+    }
+
+    pub fn produce_cached(&mut self, id: StreamId, parts: Vec<CachedPart>) {
+        for part in parts {
+            match part {
+                CachedPart::Piece(piece) => self.produce(id, [piece]),
+                CachedPart::Chunk(chunk) => {
+                    let start = self.streams[id].head.bare();
+                    let name = self.name_chunk(id, start);
+                    let reference = self.shelf.shelve_cached(name, chunk, self.streams[id].shared);
+                    let end = reference.span.end_from(start);
+                    self.forward(id, start, [(Part::Far(reference), end)]);
+                }
+            }
+        }
+    }
+
+    pub fn on_cached_read(&mut self, chunk: ChunkId, bytes: Option<bytes::Bytes>) {
+        self.shelf.on_cached_read(chunk, bytes, &mut self.digests);
+        self.follow_shelf();
+        self.serve_shelf();
+    }
+
     /// Moves the bytes of one of a stream's cells to the shelf, and gives the reference that stands for them.
     pub(super) fn shelve(&mut self, id: StreamId, start: Pos, end: Pos, bytes: &bytes::Bytes) -> Reference {
-        let stream = &mut self.streams[id];
-        let log = *stream.log.get_or_insert_with(|| self.outbox.new_id());
-        let name = ChunkName { engine: self.outbox.me.id, log, offset: start.offset };
+        let (name, stream) = (self.name_chunk(id, start), &mut self.streams[id]);
         let reference = self.shelf.shelve(name, Span::between(start, end), bytes, stream.shared);
         stream.buffer.replace(start, end, reference.clone());
         self.note_chunk(id, name);

@@ -20,7 +20,7 @@ pub(crate) struct Portion {
 }
 
 /// Stands in for a piece of data, or for some small files. Whoever receives one has *borrowed* the chunk, and must release it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Loan {
     pub name: ChunkName,
     pub span: Span,
@@ -30,6 +30,8 @@ pub(crate) struct Loan {
     pub holder: Peer,
     /// Whether other engines, or other items, are likely to want it too.
     pub shared: bool,
+    /// Where it is in the cache, if it is part of a hit.
+    pub address: Option<bytes::Bytes>,
 }
 
 impl Loan {

@@ -143,6 +143,7 @@ impl Live {
             scratch: folder.clone(),
         };
         let cache = open_cache(launch.cache, patron, &driver, root);
+        driver.read_hits_with(cache.chunks());
         let images = super::images::ImageFinder::new(runtime, &settings, launch.ignores_images);
         let ownership = Watch::new(root.store(), driver.clone(), settings.lease);
         let setup = Setup {

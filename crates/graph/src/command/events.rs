@@ -15,6 +15,35 @@ pub enum CommandOutput {
 }
 
 #[derive(Clone, Debug, PartialEq)]
+pub enum CachedPart {
+    Piece(Piece),
+    Chunk(CachedChunk),
+}
+
+impl CachedPart {
+    pub fn piece(&self) -> Option<&Piece> {
+        if let Self::Piece(piece) = self { Some(piece) } else { None }
+    }
+
+    pub fn size(&self) -> usize {
+        match self {
+            Self::Piece(piece) => piece.size(),
+            Self::Chunk(chunk) => chunk.len as usize,
+        }
+    }
+}
+
+/// Stands for a piece of data that is in the cache, and hasn't been read.
+#[derive(Clone, Debug, PartialEq)]
+pub struct CachedChunk {
+    /// All that any engine needs to find it and check it. Only the cache reads it.
+    pub address: Bytes,
+    pub len: u64,
+    /// As streams reckon it.
+    pub checksum: u64,
+}
+
+#[derive(Clone, Debug, PartialEq)]
 pub enum CommandEvent {
     /// The files of a `held` command are laid out, and it waits for leave to start.
     Ready,
@@ -26,6 +55,8 @@ pub enum CommandEvent {
     Closed { input: usize },
     /// Answers one request for output. Never empty.
     Output { output: CommandOutput, pieces: Vec<Piece> },
+    /// Takes the place of that for a hit, if the request allows it.
+    CachedOutput { output: CommandOutput, parts: Vec<CachedPart> },
     /// Something that it printed. The next waits until this one is confirmed.
     Log(Bytes),
     /// It takes turns with the log, and is confirmed as that is.

@@ -10,7 +10,7 @@ mod provenance;
 mod steps;
 
 pub use cache_request::{CacheRequest, CacheTask, StepId, platform, waits_for_miss};
-pub use events::{CommandEvent, CommandOutcome, CommandOutput};
+pub use events::{CachedChunk, CachedPart, CommandEvent, CommandOutcome, CommandOutput};
 pub use findings::{AttachedFile, Attachment, FailedTest, Findings, Tests};
 pub use kinds::{Bodies, EmitWhen, OptionKind, Service, ServiceProgram};
 pub use limits::{Lack, Limits, Usage};

@@ -1,5 +1,5 @@
 //! The cache, which outlasts a run, and the root's requests to it. Entries are evicted at random, and in a storm also
-//! while they are read.
+//! while they are read, or after their chunks have been lent. Every third engine can't read those itself.
 
 use super::machine::Task;
 use super::{Checked, Due, World};
@@ -7,10 +7,10 @@ use crate::check::{Check, Failure};
 use crate::oracle::History;
 use crate::script::Script;
 use bytes::Bytes;
-use offshoot_core::{CommandOrder, EngineId, Finished, Input, Memo, Time};
+use offshoot_core::{ChunkId, CommandOrder, EngineId, Finished, Input, Memo, Time};
 use offshoot_graph::{
-    CacheRequest, CacheTask, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec, Piece,
-    Provenance, StreamDigest, Value, item,
+    CacheRequest, CacheTask, CachedChunk, CachedPart, CommandEvent, CommandOption, CommandOutcome, CommandOutput,
+    CommandSpec, Piece, Provenance, StreamDigest, Value, item,
 };
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
@@ -20,6 +20,7 @@ const OUTPUTS: [CommandOutput; 3] = [CommandOutput::Stdout, CommandOutput::Stder
 const EVICTED_PERCENT: u64 = 25;
 /// For each piece.
 const VANISHING_PERCENT: u64 = 3;
+const REFERRED_PERCENT: u64 = 70;
 
 /// A command's name, and the digests of its inputs.
 type Key = (String, Vec<Bytes>);
@@ -47,6 +48,9 @@ impl Cache {
 struct Content {
     runs: u64,
     entries: BTreeMap<Entry, (Finished, Pieces)>,
+    /// The chunks that hits have referred to, by their addresses, until they vanish.
+    chunks: BTreeMap<Bytes, (Key, Bytes)>,
+    addresses: u64,
     /// The attempts at the commands that have had an entry, so that the oracle knows what a hit may be.
     history: History,
     /// What attempts have said of themselves.
@@ -106,6 +110,8 @@ pub struct Handler {
     pieces: Pieces,
     is_hit: bool,
     requests: [Option<usize>; 3],
+    /// Whether each of those may be answered with references.
+    may_refer: [bool; 3],
     events_at: Time,
 }
 
@@ -115,10 +121,22 @@ impl Handler {
         let key = (name, vec![Bytes::new(); spec.inputs().len()]);
         let kept =
             if about.task == CacheTask::Keep { about.outputs.iter().filter(|read| **read).count() + 1 } else { 0 };
-        let (open_inputs, (has_succeeded, pieces, is_hit, requests, events_at)) =
+        let (open_inputs, (has_succeeded, pieces, is_hit, requests, may_refer, events_at)) =
             (key.1.len() + kept, Default::default());
         let is_follower = follows.is_some();
-        Self { about, key, rests_on, is_follower, open_inputs, has_succeeded, pieces, is_hit, requests, events_at }
+        Self {
+            about,
+            key,
+            rests_on,
+            is_follower,
+            open_inputs,
+            has_succeeded,
+            pieces,
+            is_hit,
+            requests,
+            may_refer,
+            events_at,
+        }
     }
 
     fn inputs(&self) -> Vec<String> {
@@ -177,7 +195,10 @@ impl World<'_> {
             }
             CommandOrder::RestsOn(provenance) => handler.rests_on = provenance,
             CommandOrder::EndInput { .. } => handler.open_inputs -= 1,
-            CommandOrder::Read { output, bytes_max } => handler.requests[output as usize] = Some(bytes_max),
+            CommandOrder::Read { output, bytes_max } | CommandOrder::ReadOrRefer { output, bytes_max } => {
+                handler.requests[output as usize] = Some(bytes_max);
+                handler.may_refer[output as usize] = matches!(order, CommandOrder::ReadOrRefer { .. });
+            }
             CommandOrder::Stop => events.push(CommandEvent::Finished(CommandOutcome::Lost)),
             _ => {}
         }
@@ -200,7 +221,7 @@ impl World<'_> {
 
     fn fetch(&mut self, handler: &mut Handler, events: &mut Vec<CommandEvent>) -> Option<CommandOutcome> {
         let cache = self.cache.clone();
-        let entries = &mut cache.0.borrow_mut().entries;
+        let Content { entries, chunks, addresses, .. } = &mut *cache.0.borrow_mut();
         let is_reuse = handler.about.task == CacheTask::Reuse;
         let entry = if is_reuse { Entry::Noted(handler.about.identity) } else { Entry::Cached(handler.key.clone()) };
         if !handler.is_hit {
@@ -226,9 +247,50 @@ impl World<'_> {
                 self.count("cache entries lost while read");
                 return Some(CommandOutcome::Lost);
             }
-            events.push(event);
+            events.push(match event {
+                CommandEvent::Output { output, pieces } if handler.may_refer[output as usize] => {
+                    let refer = |piece| match piece {
+                        Piece::Data(data) if self.dice.percent(REFERRED_PERCENT) => {
+                            *addresses += 1;
+                            let (address, checksum) =
+                                (Bytes::from(addresses.to_string()), offshoot_core::checksum(&data));
+                            chunks.insert(address.clone(), (handler.key.clone(), data.clone()));
+                            CachedPart::Chunk(CachedChunk { address, len: data.len() as u64, checksum })
+                        }
+                        piece => CachedPart::Piece(piece),
+                    };
+                    CommandEvent::CachedOutput { output, parts: pieces.into_iter().map(refer).collect() }
+                }
+                event => event,
+            });
         }
         handler.pieces.is_empty().then_some(CommandOutcome::Accepted(0))
+    }
+
+    pub(super) fn read_cached(&mut self, engine: EngineId, wanted: Vec<(ChunkId, Bytes)>) {
+        let cache = self.cache.clone();
+        let Content { entries, chunks, .. } = &mut *cache.0.borrow_mut();
+        for (chunk, address) in wanted {
+            if !self.weather.is_calm()
+                && self.dice.percent(VANISHING_PERCENT)
+                && let Some((key, _)) = chunks.remove(&address)
+            {
+                entries.remove(&Entry::Cached(key));
+                self.effort.disturbed = true;
+                self.count("cached chunks lost after they were lent");
+            }
+            let found = chunks.get(&address).filter(|_| engine == self.root || !engine.is_multiple_of(3));
+            if found.is_some() && engine != self.root {
+                self.count("cached chunks read away from the root");
+            }
+            let read = Input::CachedRead(chunk, found.map(|(_, bytes)| bytes.clone()));
+            self.later(self.scenario.timing.disk, engine, Task::Input(read));
+        }
+    }
+
+    pub(super) fn check_kept_chunk(&self, address: &Bytes, bytes: &Bytes) -> Checked {
+        let is_right = self.cache.0.borrow().chunks.get(address).is_none_or(|(_, known)| known == bytes);
+        Failure::unless(is_right, Check::Interface, "a chunk is kept under another's address", bytes.len())
     }
 
     pub(super) fn note_witness(&mut self, name: &str, witness: Witness) {

@@ -277,6 +277,8 @@ impl World<'_> {
         match action {
             Action::Send { to, message } => self.send(id, to.id, message),
             Action::Advise(_) => {}
+            Action::ReadCached(chunks) => self.read_cached(id, chunks),
+            Action::KeepCached { address, bytes } => self.check_kept_chunk(&address, &bytes)?,
             Action::CheckUploads { id: check, .. } => {
                 self.later(
                     self.scenario.timing.job,

@@ -1,7 +1,7 @@
 //! A cache that branches, pull requests and projects share, and `offshoot cache`.
 
 use super::cache_folders::{COUNT, build, bytes, change_machine, sources, start};
-use crate::seaweed::{put, with_bucket};
+use crate::seaweed::{keys, put, with_bucket};
 use crate::support::tap::Tap;
 use crate::support::*;
 use serde_json::Value;
@@ -229,6 +229,54 @@ fn a_hit_in_a_bucket_fetches_only_the_chunks_that_the_host_lacks() {
     assert_eq!(["a", "a"].map(hit), [6, 0]);
 }
 
+/// It prints two equal lines: what the cached command made, and what another engine got.
+const BUILD_AND_USE: &str = r#"let build = sh('''tally build >&2; mkdir out; head -c 4M /dev/urandom > out/large
+    for n in $(seq 40); do head -c 50K /dev/urandom > out/$n; echo $n > out/$n.small; done
+    cat out/* | cksum > sum''', keep: ["out", "sum"], cache: true)
+    sh("cat sum; cat out/* | cksum", files: build.files) on engine() | stdout()"#;
+
+fn a_hit_crosses_the_root_only_for_an_engine_that_the_bucket_refuses_and_hosts_keep_it() {
+    for allowed in [usize::MAX, 0] {
+        let folder = Folder::new();
+        let mebibytes = || {
+            let (printed, root, others) = run_tapped(&folder, BUILD_AND_USE, allowed);
+            assert_eq!(printed, format!("{}\n", printed.lines().next().unwrap()).repeat(2));
+            let (carrier, bystander) = if allowed == 0 { (root, others) } else { (others, root) };
+            (carrier / MIB, bystander < MIB / 4)
+        };
+        mebibytes();
+        assert_eq!([mebibytes(), mebibytes()], [(5, true), (0, true)]);
+        let stored = folder.files("near").into_iter().filter(|name| name.starts_with("osb"));
+        stored.for_each(|name| folder.write(&format!("near/{name}"), "wrong"));
+        assert_eq!([mebibytes(), mebibytes()], [(5, true), (0, true)]);
+        assert_eq!(folder.tally("build"), 1);
+    }
+}
+
+fn an_entry_that_is_lost_or_damaged_while_an_engine_reads_it_costs_only_a_rerun() {
+    const BODY: &str = r#"let build = sh("n=$(tally build); yes $n | head -c 60M", cache: true)
+        sh("hold reader >&2; uniq -c", stdin: build.stdout) on engine() | write("out")"#;
+    for is_dropped in [true, false] {
+        let folder = Folder::new();
+        let prefix = format!("lost-{}", blake3::hash(folder.root().as_os_str().as_encoded_bytes()));
+        let cache = format!("--cache s3://test/{prefix}");
+        // With little memory, the reader's engine can't have fetched it all ahead.
+        let flags = format!("{cache} --scratch near --memory 64MiB");
+        folder.start_body(&BODY.replace("hold reader", "true"), &flags).succeeds();
+        let mut run = folder.start_body(BODY, &flags);
+        run.until_held("reader", 1);
+        run.until("a hit", |events| events.of("command_started").len() > 1);
+        if is_dropped {
+            folder.ask(&format!("cache drop --all {cache}"));
+        } else {
+            keys(&prefix).iter().for_each(|key| put(key, b"damaged"));
+        }
+        folder.release("reader");
+        run.succeeds();
+        assert_eq!(folder.text("out").trim(), format!("{} 2", 30 * MIB));
+    }
+}
+
 /// They share a server, which takes longer to start than they do to run.
 #[test]
 #[ignore = "needs `weed`, from SeaweedFS, on PATH"]
@@ -238,5 +286,7 @@ fn only_what_is_needed_moves_to_and_from_a_bucket() {
         put("first", b"write");
         folders_in_a_bucket_cross_the_root_only_for_an_engine_that_it_refuses();
         a_hit_in_a_bucket_fetches_only_the_chunks_that_the_host_lacks();
+        a_hit_crosses_the_root_only_for_an_engine_that_the_bucket_refuses_and_hosts_keep_it();
+        an_entry_that_is_lost_or_damaged_while_an_engine_reads_it_costs_only_a_rerun();
     });
 }

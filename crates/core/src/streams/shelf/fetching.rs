@@ -29,6 +29,7 @@ pub(super) enum Fetch {
     /// For memory.
     Queued,
     From(EngineId),
+    FromCache,
     /// It waits for its lender to say where the chunk is.
     Lost,
 }
@@ -84,16 +85,20 @@ impl Shelf {
             return entry.bytes.clone();
         }
         entry.wanted.push(stream);
-        match entry.fetch {
-            _ if entry.page.is_some() => self.load_soon(name),
-            Fetch::No | Fetch::Queued => {
-                entry.fetch = Fetch::Queued;
-                self.fetches.urgent.push_back(name);
-            }
-            Fetch::From(_) | Fetch::Lost => {}
+        match entry.page {
+            Some(_) => self.load_soon(name),
+            None => self.fetch_soon(name),
         }
         self.touch(name);
         None
+    }
+
+    pub(super) fn fetch_soon(&mut self, name: ChunkName) {
+        let entry = self.entries.get_mut(&name).expect("the chunk exists");
+        if matches!(entry.fetch, Fetch::No | Fetch::Queued) {
+            entry.fetch = Fetch::Queued;
+            self.fetches.urgent.push_back(name);
+        }
     }
 
     /// A reader will come to the chunk.
@@ -127,7 +132,8 @@ impl Shelf {
     /// The chunk has a new holder, or its copy here is gone.
     pub(super) fn fetch_again(&mut self, name: ChunkName) {
         let entry = &self.entries[&name];
-        if !entry.is_here() && (entry.is_asked_for() || !matches!(entry.fetch, Fetch::No | Fetch::Queued)) {
+        let is_wanted = entry.is_asked_for() || !matches!(entry.fetch, Fetch::No | Fetch::Queued);
+        if is_wanted && !entry.is_here() && entry.fetch != Fetch::FromCache {
             self.ask(name, None, false);
         }
     }
@@ -156,10 +162,13 @@ impl Shelf {
         }
     }
 
-    /// Asks `other` for a chunk, or else its holder.
+    /// Asks `other` for a chunk, or else its holder. The cache comes before either.
     pub(super) fn ask(&mut self, name: ChunkName, other: Option<Peer>, may_redirect: bool) {
         self.cancel_fetch(name);
         let entry = self.entries.get_mut(&name).expect("the chunk exists");
+        if entry.may_be_in_cache() {
+            return self.ask_cache(name);
+        }
         let (from, may_redirect) = (other.unwrap_or(entry.holder), may_redirect && entry.shared);
         entry.fetch = Fetch::From(from.id);
         self.fetches.bytes += entry.span.length;
@@ -187,6 +196,7 @@ impl Shelf {
                     self.fetches.suppliers.remove(&engine);
                 }
             }
+            Fetch::FromCache => self.fetches.bytes -= entry.span.length,
             Fetch::Lost => _ = self.fetches.lost.remove(&name),
             Fetch::No | Fetch::Queued => {}
         }
@@ -307,8 +317,7 @@ impl Shelf {
     fn on_chunk(&mut self, name: ChunkName, span: Span, bytes: Bytes) -> Validity {
         let Some(entry) = self.entries.get(&name).filter(|entry| entry.fetch != Fetch::No) else { return Ok(()) };
         require(span == entry.span, "data that doesn't match its digest")?;
-        self.store(name, bytes);
-        self.deliver(name);
+        self.receive(name, bytes);
         Ok(())
     }
 

@@ -13,12 +13,12 @@ const HURRIED_PATIENCE: Time = Time::from_millis(100);
 impl Shelf {
     /// Takes in bytes of this engine's own, unless it has them already.
     pub fn shelve(&mut self, name: ChunkName, span: Span, bytes: &Bytes, shared: bool) -> Reference {
-        self.take_own(Loan { name, span, parcel: None, holder: self.me, shared }, bytes)
+        self.take_own(Loan { name, span, parcel: None, holder: self.me, shared, address: None }, bytes)
     }
 
     /// `None` if it has lent other files under that name. Those in the spool are packed anew for each reader.
     pub fn shelve_parcel(&mut self, name: ChunkName, files: Span, bytes: &Bytes, shared: bool) -> Option<Reference> {
-        let loan = Loan { name, span: Span::of(bytes), parcel: Some(files), holder: self.me, shared };
+        let loan = Loan { name, span: Span::of(bytes), parcel: Some(files), holder: self.me, shared, address: None };
         self.fits(&loan).then(|| self.take_own(loan, bytes))
     }
 
@@ -43,6 +43,7 @@ impl Shelf {
             parcel: entry.parcel,
             holder: entry.holder,
             shared: reference.shared,
+            address: entry.address.clone(),
         }
     }
 
@@ -51,10 +52,10 @@ impl Shelf {
         self.entries.get(&loan.name).is_none_or(|entry| (entry.span, entry.parcel) == (loan.span, loan.parcel))
     }
 
-    pub fn borrow(&mut self, from: Peer, loan: Loan) -> Reference {
+    pub fn borrow(&mut self, from: Peer, loan: &Loan) -> Reference {
         let me = self.me.id;
-        let entry = self.entry(loan);
-        let is_own = entry.holder.id == me && entry.is_here();
+        let entry = self.entry(loan.clone());
+        let is_own = entry.holder.id == me && (entry.is_here() || entry.may_be_in_cache());
         match &mut entry.lender {
             Some(lender) if lender.peer.id == from.id => (lender.loans, lender.taken) = (lender.loans + 1, false),
             // One lender is enough, and a second might be a borrower of ours.
@@ -205,13 +206,13 @@ mod tests {
         let mut shelf = Shelf::new(me, Limits::new(256 << 20, 1 << 30), Time::from_secs(15), Time::ZERO);
         let (name, bytes) = (ChunkName { engine: me.id, log: 1, offset: 0 }, Bytes::from("chunk"));
         let span = Span::of(&bytes);
-        drop(shelf.borrow(first, Loan { name, span, parcel: None, holder: first, shared: true }));
+        drop(shelf.borrow(first, &Loan { name, span, parcel: None, holder: first, shared: true, address: None }));
         shelf.store(name, bytes.clone());
         shelf.review(name);
 
         let own = shelf.shelve(name, span, &bytes, true);
         let loan = shelf.lend(&own, second);
-        let _back = shelf.borrow(second, loan);
+        let _back = shelf.borrow(second, &loan);
         assert!(loan.holder == me && shelf.entries[&name].lender.is_none());
     }
 }

@@ -7,6 +7,7 @@
 //! - A holder sends a shared chunk once. It points each later engine to the one before, so they form a line.
 
 mod borrowers;
+mod cached;
 mod detours;
 mod expiry;
 mod fetching;
@@ -77,6 +78,9 @@ struct Entry {
     parcel: Option<Span>,
     holder: Peer,
     shared: bool,
+    /// As in a [`Loan`], and whether this engine has found nothing there.
+    address: Option<Bytes>,
+    has_missed_cache: bool,
     held: Weak<Token>,
     unread: Weak<Token>,
     lender: Option<Party>,
@@ -151,6 +155,7 @@ pub(super) struct Shelf {
     /// Whether this engine has no more work, and only waits to be rid of its chunks.
     is_closing: bool,
     fetches: Fetches,
+    cache_orders: cached::CacheOrders,
     detours: detours::Detours,
     serving: Serving,
     lines: lines::Lines,
@@ -175,6 +180,7 @@ impl Shelf {
             is_hurried: false,
             is_closing,
             fetches,
+            cache_orders: Default::default(),
             detours: Default::default(),
             serving,
             lines,
@@ -226,7 +232,9 @@ impl Shelf {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.notes.is_empty() || !self.changed.lock().expect("nothing panics under it").is_empty()
+        !self.notes.is_empty()
+            || !self.cache_orders.is_empty()
+            || !self.changed.lock().expect("nothing panics under it").is_empty()
     }
 
     pub fn take_news(&mut self) -> Vec<News> {
@@ -260,6 +268,7 @@ impl Shelf {
             changed.into_iter().for_each(|name| self.review(name));
         }
         self.start_fetches(memory, is_spilling);
+        self.cache_orders.give(outbox);
         self.send_chunks(outbox);
         self.start_loads(outbox);
         for (to, notes) in std::mem::take(&mut self.notes).into_values() {
@@ -301,13 +310,15 @@ impl Shelf {
         self.changed.lock().expect("nothing panics under it").push(name);
     }
 
-    fn entry(&mut self, Loan { name, span, parcel, holder, shared }: Loan) -> &mut Entry {
+    fn entry(&mut self, Loan { name, span, parcel, holder, shared, address }: Loan) -> &mut Entry {
         self.touch(name);
         let entry = self.entries.entry(name).or_insert_with(|| Entry {
             span,
             parcel,
             holder,
             shared,
+            address,
+            has_missed_cache: false,
             held: Weak::new(),
             unread: Weak::new(),
             lender: None,

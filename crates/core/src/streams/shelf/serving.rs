@@ -106,8 +106,11 @@ impl Shelf {
     }
 
     pub(super) fn serve(&mut self, to: Peer, name: ChunkName) {
+        if self.entries.get(&name).is_some_and(|it| it.holder == self.me && it.may_be_in_cache() && !it.is_here()) {
+            self.fetch_soon(name);
+        }
         // It may be on its way here, or be about to be asked for.
-        let is_coming = |fetch| matches!(fetch, Fetch::From(_) | Fetch::Queued);
+        let is_coming = |fetch| matches!(fetch, Fetch::From(_) | Fetch::FromCache | Fetch::Queued);
         let Some(entry) = self.entries.get_mut(&name).filter(|entry| entry.is_here() || is_coming(entry.fetch)) else {
             return self.tell(to, Note::Missing(name));
         };

@@ -76,8 +76,7 @@ impl Shelf {
                 return Ok(());
             }
             entry.askers.clear();
-            self.store(name, whole.into());
-            self.deliver(name);
+            self.receive(name, whole.into());
         }
         Ok(())
     }

@@ -151,7 +151,7 @@ impl Shelf {
     /// A chunk whose bytes are lost is fetched again if it can be, and is void if not.
     fn lose(&mut self, name: ChunkName) {
         self.discard(name);
-        if self.entries[&name].lender.is_none() {
+        if self.entries[&name].lender.is_none() && !self.entries[&name].may_be_in_cache() {
             return self.remove(name);
         }
         self.fetch_again(name);
