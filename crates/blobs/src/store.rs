@@ -1,6 +1,6 @@
 //! The folder in which one user's engines on a host keep idle trees, and roots keep the indexes of their sources.
 //!
-//! Each item is a folder named `KIND-KEY-ID-BYTES`, whose time is that of its last use. There are no locks: an item comes
+//! Each item is a folder named `KIND-KEY-ID-BYTES`, whose time is that of its last use. Nothing rests on a lock: an item comes
 //! and goes by a rename, and whoever has renamed it away has it alone.
 
 use crate::{encode, short_hash};
@@ -9,7 +9,7 @@ use offshoot_os::random_id;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 pub const LIMIT_VARIABLE: &str = "OFFSHOOT_STORE_LIMIT";
 pub const LISTING: &str = "listing";
@@ -21,6 +21,8 @@ const TREE: &str = "tree";
 const INDEX: &str = "index";
 /// Of a Git repository.
 const MIRROR: &str = "mirror";
+/// An empty folder, which the user of a mirror locks.
+const TURN: &str = "turn";
 const BLOB: &str = "blob";
 /// The chunks of a cached result. A step has this many at most.
 const RESULT: &str = "result";
@@ -28,6 +30,7 @@ const RESULTS_MAX: usize = 3;
 /// An index or a blob that is being written, or a mirror that is in use.
 const DRAFT: &str = "draft";
 const REMOVED: &str = "removed";
+const TURN_POLL_PERIOD: Duration = Duration::from_millis(20);
 const UNUSED_AGE_MAX: Duration = Duration::from_hours(7 * 24);
 /// Twice what commands need free for their failures to count.
 pub const RESERVE_BYTES: u64 = 2 << 30;
@@ -125,6 +128,20 @@ impl Store {
 
     pub(crate) fn keep_index(&self, draft: &Path, key: u64, bytes: u64) {
         self.keep_draft(draft, INDEX, key, bytes);
+    }
+
+    /// Waits for whoever has this key's turn to drop it. Gives `None` if that takes too long, or the system has no such locks.
+    pub fn await_turn(&self, key: u64, patience: Duration) -> Option<fs::File> {
+        let (place, began) = (self.place_with_id(TURN, key, 0, 0)?, Instant::now());
+        _ = fs::create_dir(&place);
+        let turn = fs::File::open(place.join(".")).ok()?;
+        while let Err(error) = turn.try_lock() {
+            if !matches!(error, fs::TryLockError::WouldBlock) || began.elapsed() > patience {
+                return None;
+            }
+            std::thread::sleep(TURN_POLL_PERIOD);
+        }
+        Some(turn)
     }
 
     /// The caller has it alone. It is an empty folder if none was kept.

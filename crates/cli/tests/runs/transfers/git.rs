@@ -170,3 +170,41 @@ fn an_argument_that_is_no_repository_may_have_a_query() {
     let run = folder.start(&program, "url=ext::mark link=https://ci.invalid/job?id=1 --no-cache");
     run.ends("failed").assert_says("must be a path");
 }
+
+/// Enough for hosts to keep.
+const ENLARGE: &str = "mkdir many; for n in $(seq 300); do echo $n > many/$n; done; git add many; git commit -qm many";
+
+#[test]
+fn hosts_keep_a_large_commit_and_commands_see_no_difference() {
+    let (folder, flags) = (repositories(), "--scratch scratch --cache cache");
+    let survey =
+        r"stat -c '%i %w' many/1; find . -mindepth 1 -printf '%p %y %m %T@ %l\n' | sort; cat link lib/name many/*";
+    let run = |source: &str| {
+        let body = format!("sh('''{survey}''', files: {source}) on engine() | stdout()");
+        let printed = folder.start_body(&body, flags).succeeds().text().to_owned();
+        printed.split_once('\n').map(|(birth, seen)| (birth.to_owned(), seen.to_owned())).unwrap()
+    };
+    let births = [ENLARGE, "echo 3 > version; git rm -q many/2; git commit -qm third version many"].map(|change| {
+        with_git(&folder.path("app.git"), change);
+        let (birth, seen) = run(r#"read_git("app.git")"#);
+        assert_eq!(seen, run(r#"read_git("app.git") | filter(f => f.path != "")"#).1);
+        birth
+    });
+    assert_eq!(births[0], births[1]);
+}
+
+#[test]
+fn a_new_root_gives_engines_the_same_large_commit() {
+    let folder = repositories();
+    with_git(&folder.path("app.git"), ENLARGE);
+    let body = r#"let source = read_git("app.git", "main")
+        let first = sh("cat version; hold first", files: source) on engine()
+        concat(first.stdout, (sh("cat version", files: source, after: [first]) on engine()).stdout) | write("out")"#;
+    let mut run = folder.start_body(body, "--no-cache");
+    run.until_held("first", 1);
+    let (state, _) = run.crash();
+    with_git(&folder.path("app.git"), "echo 3 > version; git commit -qm third version");
+    folder.release("first");
+    folder.resume(&state, "").succeeds();
+    assert_eq!(folder.text("out"), "2\n2\n");
+}

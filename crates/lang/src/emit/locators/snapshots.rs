@@ -1,4 +1,4 @@
-//! Lets a `read_files` give a snapshot in place of its files, if they are only ever laid out for commands.
+//! Lets a `read_files` or `read_git` give a snapshot in place of its files, if they are only ever laid out for commands.
 
 use super::known_text::KnownTexts;
 use super::wiring::{DISTANCE_MAX, Reader, Step, Wire, Wiring, builtin_name, is_hand_off};
@@ -28,14 +28,15 @@ pub fn allow(wiring: &mut Wiring, texts: &KnownTexts, local: &LocalPaths, entrie
         let is_listed_by_root = Location::is_object(texts.of(step.0, &node.args[0]).folder())
             && !callers(wiring, step.0).any(|caller| is_hand_off(wiring.node(caller)));
         let is_fit = runs_once
-            && (is_listed_by_root || local.is_local(step.0, &node.args[0]))
+            && (builtin_name(node) == "read_git" || is_listed_by_root || local.is_local(step.0, &node.args[0]))
             && trace.is_only_laid_out((step.0, *node.outputs.first()?), true, 0);
         (is_fit && trace.reaches_other_engine).then_some((step, trace.reaches_cached_command))
     };
-    let sources = Vec::from_iter(wiring.calls_of(&["read_files"]).into_iter().filter_map(judge));
+    let sources = Vec::from_iter(wiring.calls_of(&["read_files", "read_git"]).into_iter().filter_map(judge));
     for &(step, is_keyed) in &sources {
         // It follows the arguments of its signature.
-        wiring.node_mut(step).args.insert(4, Expr::Const(Value::List([Value::Bool(is_keyed)].into())));
+        let place = if builtin_name(wiring.node(step)) == "read_git" { 3 } else { 4 };
+        wiring.node_mut(step).args.insert(place, Expr::Const(Value::List([Value::Bool(is_keyed)].into())));
     }
     sources.into_iter().map(|(step, _)| step).collect()
 }

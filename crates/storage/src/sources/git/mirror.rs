@@ -1,6 +1,6 @@
 //! A bare repository with the commits that runs on this machine have read, and their LFS files, but not their history.
 //!
-//! It leaves the host's store while it is used, so it needs no lock.
+//! It leaves the host's store while it is used, so nothing rests on a lock. Runs take turns only to save a fetch.
 
 use super::lfs;
 use super::remote::{Remote, is_commit_id};
@@ -16,6 +16,9 @@ use std::path::{Path, PathBuf};
 
 /// A commit replaces the last whose id starts alike, so that git can drop old ones.
 const REF_DIGITS: usize = 1;
+
+/// Another run may be frozen, or have a slow server.
+const TURN_WAIT_MAX: std::time::Duration = std::time::Duration::from_secs(15);
 
 /// Calls for one repository wait for each other, or all but one would fetch it anew.
 static TURNS: [Mutex<()>; 16] = [const { Mutex::new(()) }; 16];
@@ -47,6 +50,7 @@ pub fn check_out(
 ) -> Result<Commit> {
     let key = key_of(&(&remote.url, commit.len()));
     let _turn = TURNS[key as usize % TURNS.len()].lock();
+    let _turn_on_host = store.await_turn(key, TURN_WAIT_MAX);
     let afresh = || {
         let folder = tempfile::tempdir_in(scratch).cant("make a folder in", scratch)?;
         Mirror { remote, folder: folder.path(), scratch }.check_out(commit, tree)

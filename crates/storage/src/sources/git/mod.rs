@@ -7,14 +7,16 @@ mod mirror;
 mod remote;
 
 use super::READ_BYTES_MAX;
+use super::file::identity_in;
 use super::files::{self, Listing, Match};
+use super::snapshot::{self, Call};
 use crate::encoding::key_of;
 use crate::error::{Context, Result, fail};
 use crate::root::Root;
 use crate::store::Store;
 use bytes::Bytes;
-use offshoot_filetree::{Body, Glob, TreeReader};
-use offshoot_graph::{FileForm, FileKind, FileTime};
+use offshoot_filetree::{Body, Entry, Glob, TreeReader};
+use offshoot_graph::{FileForm, FileKind, FileTime, Value};
 use offshoot_treatment::{Fault, Memory, Start, Treatment};
 use remote::{Login, Remote};
 use std::fs::File;
@@ -27,20 +29,56 @@ const SUBMODULE_DEPTH_MAX: usize = 16;
 const WORD_DIGITS: usize = 8;
 
 pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
-    let root = store.root().map_err(|_| Fault::OnlyOnRoot)?;
-    let remote = Remote::named(root, &start.args[0].to_text(), Login::of_secret(root, &start.args[2])?)?;
-    let (scratch, revision) = (start.scratch, start.args[1].to_text());
-    let made = offshoot_os::create_private_dir(scratch).and_then(|()| tempfile::tempdir_in(scratch.canonicalize()?));
-    let folder = made.cant("make a folder in", scratch)?;
-    let (commit, tree) = (resolve(root, &remote, revision.trim(), folder.path())?, folder.path().join("tree"));
-    let time = check_out(store, &remote, &commit, (folder.path(), &tree), 0)?;
-    let origin = key_of(&(start.path, &commit));
+    let mut checkout = Checkout::new(store, start.args, start.scratch)?;
+    let call = Call::of_commit(&start);
+    let is_heavy = || {
+        checkout.fill(store)?;
+        let found = Glob::everything().walk(&checkout.tree(), None).with_memory_bytes(0).map_while(Result::ok);
+        Ok(snapshot::is_heavy(found.map(|found| found.metadata.len())))
+    };
+    if let Some(source) = call.start(store, start.state, is_heavy)? {
+        return store.scan_checkout(&call, checkout).map(|()| source);
+    }
     // As for a glob that is `optional`, since a commit may have no files.
-    let args = [start.args[0].clone(), offshoot_graph::Value::List([].into()), offshoot_graph::Value::Bool(true)];
-    files::start(&Start { args: &args, ..start }, |position| {
-        let walk = Glob::everything().walk(&tree, position.after.as_deref());
-        Ok(Checkout { reader: TreeReader::new(walk, FileForm::Separable, origin), time, open: None, folder })
-    })
+    let args = [start.args[0].clone(), Value::List([].into()), Value::Bool(true)];
+    let origin = key_of(&(start.path, &checkout.commit));
+    files::start(&Start { args: &args, ..start }, |position| checkout.list(store, origin, position.after.as_deref()))
+}
+
+/// A folder for the files of one call.
+pub struct Checkout {
+    remote: Remote,
+    commit: String,
+    pub folder: Arc<TempDir>,
+    /// The commit's, once they are there.
+    time: Option<FileTime>,
+}
+
+impl Checkout {
+    pub fn new(store: &Store, args: &[Value], scratch: &Path) -> Result<Self> {
+        let root = store.root().map_err(|_| Fault::OnlyOnRoot)?;
+        let remote = Remote::named(root, &args[0].to_text(), Login::of_secret(root, &args[2])?)?;
+        let made =
+            offshoot_os::create_private_dir(scratch).and_then(|()| tempfile::tempdir_in(scratch.canonicalize()?));
+        let folder = made.cant("make a folder in", scratch)?;
+        let commit = resolve(root, &remote, args[1].to_text().trim(), folder.path())?;
+        Ok(Self { remote, commit, folder: folder.into(), time: None })
+    }
+
+    pub fn tree(&self) -> PathBuf {
+        self.folder.path().join("tree")
+    }
+
+    fn fill(&mut self, store: &Store) -> Result<FileTime> {
+        let fill = || check_out(store, &self.remote, &self.commit, (self.folder.path(), &self.tree()), 0);
+        let time = self.time.map_or_else(fill, Ok)?;
+        Ok(*self.time.insert(time))
+    }
+
+    pub fn list(mut self, store: &Store, origin: u64, after: Option<&[u8]>) -> Result<Files> {
+        let (time, walk) = (self.fill(store)?, Glob::everything().walk(&self.tree(), after));
+        Ok(Files { reader: TreeReader::new(walk, FileForm::Separable, origin), time, open: None, folder: self.folder })
+    }
 }
 
 /// Every call and every root of a run gets the commit that the first found.
@@ -80,21 +118,19 @@ fn check_out(
     Ok(found.time)
 }
 
-struct Checkout {
+pub struct Files {
     reader: TreeReader,
     time: FileTime,
     open: Option<(File, PathBuf, u64)>,
-    folder: TempDir,
+    folder: Arc<TempDir>,
 }
 
-impl Listing for Checkout {
-    fn next(&mut self) -> Result<Option<Match>> {
-        let Some(entry) = self.reader.next().transpose().cant("read", self.folder.path())? else { return Ok(None) };
-        let (mut header, mut len) = (entry.header, 0);
-        if let Body::OnDisk(path, metadata) = entry.body {
-            len = metadata.len();
-            self.open = Some((File::open(&path).cant("read", &path)?, path, len));
-        }
+impl Files {
+    /// With the length of its body.
+    fn next_entry(&mut self) -> Result<Option<(Entry, u64)>> {
+        let Some(mut entry) = self.reader.next().transpose().cant("read", self.folder.path())? else { return Ok(None) };
+        let len = if let Body::OnDisk(_, metadata) = &entry.body { metadata.len() } else { 0 };
+        let header = &mut entry.header;
         // Nothing may depend on this machine's umask, disk or clock.
         if header.kind != FileKind::Symlink {
             header.mode = if header.mode & 0o100 == 0 { 0o644 } else { 0o755 };
@@ -103,6 +139,26 @@ impl Listing for Checkout {
         header.layout.folder_modes.fill(Some(0o755));
         header.notes.folder_times.fill(Some(self.time));
         (header.notes.time, header.notes.body_bytes) = (Some(self.time), Some(len));
+        Ok(Some((entry, len)))
+    }
+
+    /// For a snapshot.
+    pub fn unopened(mut self, root: &Root) -> impl Iterator<Item = Result<offshoot_blobs::Found>> {
+        std::iter::from_fn(move || self.next_entry().transpose()).map(move |found| {
+            let (Entry { header, body }, _) = found?;
+            let Body::OnDisk(path, metadata) = body else { return Ok(offshoot_blobs::Found { header, body: None }) };
+            let (file, version) = (offshoot_os::file_identity(&metadata), identity_in(root, &path, &metadata));
+            Ok(offshoot_blobs::Found { header, body: Some(offshoot_blobs::Body::File(file, version)) })
+        })
+    }
+}
+
+impl Listing for Files {
+    fn next(&mut self) -> Result<Option<Match>> {
+        let Some((Entry { header, body }, len)) = self.next_entry()? else { return Ok(None) };
+        if let Body::OnDisk(path, _) = body {
+            self.open = Some((File::open(&path).cant("read", &path)?, path, len));
+        }
         Ok(Some(Match { header, identity: len, len }))
     }
 
