@@ -176,6 +176,7 @@ impl Command {
             | CommandOrder::RestsOn(_)
             | CommandOrder::Unshare
             | CommandOrder::Tape(_)
+            | CommandOrder::ReadOrRefer { .. }
             | CommandOrder::StopWorkers => false,
         }
     }
