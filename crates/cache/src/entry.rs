@@ -266,8 +266,10 @@ impl Parts for Reader {
     fn next_part(&mut self) -> io::Result<Option<(u8, Part)>> {
         while self.pieces.is_empty() {
             let Some(&chunk) = self.summary.chunks.get(self.next_pieces) else { return Ok(None) };
-            if chunk.holds == Holds::Pieces {
-                self.pieces = self.read(self.next_pieces)?;
+            match chunk.holds {
+                Holds::Label => _ = self.read(self.next_pieces)?,
+                Holds::Pieces => self.pieces = self.read(self.next_pieces)?,
+                Holds::Data { .. } => {}
             }
             self.next_pieces += 1;
         }
@@ -281,7 +283,7 @@ impl Parts for Reader {
         Ok(Some((output, part.ok_or_else(damaged)?)))
     }
 
-    /// After pieces it reads no data ahead, since that may not be wanted here.
+    /// It reads data ahead only after data, since that may not be wanted here.
     fn read(&mut self, number: usize) -> io::Result<Bytes> {
         let (Chunk { holds, extent }, (start, block)) = (self.summary.chunks[number], &self.block);
         if extent.offset < *start || extent.end() > start + block.len() as u64 {
@@ -290,7 +292,7 @@ impl Parts for Reader {
             }
             let is_wanted = |later: &&Chunk| {
                 later.extent.offset - extent.offset < self.block_bytes
-                    && (holds != Holds::Pieces || later.holds == holds)
+                    && (matches!(holds, Holds::Data { .. }) || later.holds == Holds::Pieces)
                     && !self.copies.has(&later.extent.hash)
             };
             let last = self.summary.chunks[number + 1..].iter().take_while(is_wanted).last();
@@ -347,8 +349,7 @@ mod tests {
         let (whole, other) = (written(&pieces("right")), written(&pieces("wrong")));
         assert_eq!(read(&whole, [1; 32]), (pieces("right"), true));
         assert_eq!(read(&whole, [2; 32]), (vec![], false));
-        let label = postcard::to_extend(&Label::default(), Vec::from(FORMAT)).unwrap();
-        for at in label.len()..whole.len() {
+        for at in 0..whole.len() {
             let mut flipped = whole.clone();
             flipped[at] ^= 1 << (at % 8);
             let spliced = other.iter().take(at).chain(&whole[at..]).copied().collect::<Vec<_>>();

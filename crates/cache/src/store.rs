@@ -218,6 +218,9 @@ impl Store {
     }
 
     pub fn trim_at_last(self: &Arc<Self>) -> io::Result<()> {
+        if self.added_bytes.load(Ordering::Relaxed) == 0 && !self.trimming.is_locked() {
+            return self.patience.check();
+        }
         self.briefly(0, |this| {
             let _only = this.trimming.lock();
             this.trim()

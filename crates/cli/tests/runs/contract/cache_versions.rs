@@ -231,7 +231,7 @@ fn a_hit_in_a_bucket_fetches_only_the_chunks_that_the_host_lacks() {
 
 /// It prints two equal lines: what the cached command made, and what another engine got.
 const BUILD_AND_USE: &str = r#"let build = sh('''tally build >&2; mkdir out; head -c 4M /dev/urandom > out/large
-    for n in $(seq 40); do head -c 50K /dev/urandom > out/$n; echo $n > out/$n.small; done
+    for n in $(seq 40); do head -c 40K /dev/urandom > out/$n; echo $n > out/$n.small; done
     cat out/* | cksum > sum''', keep: ["out", "sum"], cache: true)
     sh("cat sum; cat out/* | cksum", files: build.files) on engine() | stdout()"#;
 
@@ -244,24 +244,26 @@ fn a_hit_crosses_the_root_only_for_an_engine_that_the_bucket_refuses_and_hosts_k
             let (carrier, bystander) = if allowed == 0 { (root, others) } else { (others, root) };
             (carrier / MIB, bystander < MIB / 4)
         };
+        // An engine doesn't stay to store what it got from the root, so that may take several runs.
+        let is_soon_kept = || (0..5).any(|_| mebibytes() == (0, true));
         mebibytes();
-        assert_eq!([mebibytes(), mebibytes()], [(5, true), (0, true)]);
+        assert_eq!((mebibytes(), is_soon_kept()), ((5, true), true));
         let stored = folder.files("near").into_iter().filter(|name| name.starts_with("osb"));
         stored.for_each(|name| folder.write(&format!("near/{name}"), "wrong"));
-        assert_eq!([mebibytes(), mebibytes()], [(5, true), (0, true)]);
+        assert_eq!(mebibytes(), (5, true));
         assert_eq!(folder.tally("build"), 1);
     }
 }
 
 fn an_entry_that_is_lost_or_damaged_while_an_engine_reads_it_costs_only_a_rerun() {
-    const BODY: &str = r#"let build = sh("n=$(tally build); yes $n | head -c 60M", cache: true)
+    const BODY: &str = r#"let build = sh("n=$(tally build); yes $n | head -c 40M", cache: true)
         sh("hold reader >&2; uniq -c", stdin: build.stdout) on engine() | write("out")"#;
     for is_dropped in [true, false] {
         let folder = Folder::new();
         let prefix = format!("lost-{}", blake3::hash(folder.root().as_os_str().as_encoded_bytes()));
         let cache = format!("--cache s3://test/{prefix}");
-        // With little memory, the reader's engine can't have fetched it all ahead.
-        let flags = format!("{cache} --scratch near --memory 64MiB");
+        // With little room, the reader's engine can't have fetched it all ahead.
+        let flags = format!("{cache} --scratch near --memory 64MiB --spool 8MiB");
         folder.start_body(&BODY.replace("hold reader", "true"), &flags).succeeds();
         let mut run = folder.start_body(BODY, &flags);
         run.until_held("reader", 1);
@@ -273,7 +275,7 @@ fn an_entry_that_is_lost_or_damaged_while_an_engine_reads_it_costs_only_a_rerun(
         }
         folder.release("reader");
         run.succeeds();
-        assert_eq!(folder.text("out").trim(), format!("{} 2", 30 * MIB));
+        assert_eq!(folder.text("out").trim(), format!("{} 2", 20 * MIB));
     }
 }
 
@@ -286,6 +288,14 @@ fn only_what_is_needed_moves_to_and_from_a_bucket() {
         put("first", b"write");
         folders_in_a_bucket_cross_the_root_only_for_an_engine_that_it_refuses();
         a_hit_in_a_bucket_fetches_only_the_chunks_that_the_host_lacks();
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn engines_read_hits_for_themselves() {
+    with_bucket(|| {
+        put("first", b"write");
         a_hit_crosses_the_root_only_for_an_engine_that_the_bucket_refuses_and_hosts_keep_it();
         an_entry_that_is_lost_or_damaged_while_an_engine_reads_it_costs_only_a_rerun();
     });

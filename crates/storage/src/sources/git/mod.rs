@@ -33,7 +33,7 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let call = Call::of_commit(&start);
     let is_heavy = || {
         checkout.fill(store)?;
-        let found = Glob::everything().walk(&checkout.tree(), None).with_memory_bytes(0).map_while(Result::ok);
+        let found = Glob::everything().walk(checkout.tree(), None).with_memory_bytes(0).map_while(Result::ok);
         Ok(snapshot::is_heavy(found.map(|found| found.metadata.len())))
     };
     if let Some(source) = call.start(store, start.state, is_heavy)? {
@@ -76,7 +76,7 @@ impl Checkout {
     }
 
     pub fn list(mut self, store: &Store, origin: u64, after: Option<&[u8]>) -> Result<Files> {
-        let (time, walk) = (self.fill(store)?, Glob::everything().walk(&self.tree(), after));
+        let (time, walk) = (self.fill(store)?, Glob::everything().walk(self.tree(), after));
         Ok(Files { reader: TreeReader::new(walk, FileForm::Separable, origin), time, open: None, folder: self.folder })
     }
 }
