@@ -256,8 +256,8 @@ fn a_hit_crosses_the_root_only_for_an_engine_that_the_bucket_refuses_and_hosts_k
 }
 
 fn an_entry_that_is_lost_or_damaged_while_an_engine_reads_it_costs_only_a_rerun() {
-    const BODY: &str = r#"let build = sh("n=$(tally build); yes $n | head -c 40M", cache: true)
-        sh("hold reader >&2; uniq -c", stdin: build.stdout) on engine() | write("out")"#;
+    const BODY: &str = r#"let build = sh('''n=$(tally build); seq ${n}0000000 ${n}2999999''', cache: true)
+        sh("hold reader >&2; uniq -c -w1", stdin: build.stdout) on engine() | write("out")"#;
     for is_dropped in [true, false] {
         let folder = Folder::new();
         let prefix = format!("lost-{}", blake3::hash(folder.root().as_os_str().as_encoded_bytes()));
@@ -275,7 +275,7 @@ fn an_entry_that_is_lost_or_damaged_while_an_engine_reads_it_costs_only_a_rerun(
         }
         folder.release("reader");
         run.succeeds();
-        assert_eq!(folder.text("out").trim(), format!("{} 2", 20 * MIB));
+        assert_eq!(folder.text("out").trim(), "3000000 20000000");
     }
 }
 
@@ -288,6 +288,7 @@ fn only_what_is_needed_moves_to_and_from_a_bucket() {
         put("first", b"write");
         folders_in_a_bucket_cross_the_root_only_for_an_engine_that_it_refuses();
         a_hit_in_a_bucket_fetches_only_the_chunks_that_the_host_lacks();
+        an_entry_that_is_lost_or_damaged_while_an_engine_reads_it_costs_only_a_rerun();
     });
 }
 
@@ -297,6 +298,5 @@ fn engines_read_hits_for_themselves() {
     with_bucket(|| {
         put("first", b"write");
         a_hit_crosses_the_root_only_for_an_engine_that_the_bucket_refuses_and_hosts_keep_it();
-        an_entry_that_is_lost_or_damaged_while_an_engine_reads_it_costs_only_a_rerun();
     });
 }
