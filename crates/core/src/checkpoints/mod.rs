@@ -140,6 +140,8 @@ pub(crate) const STATE_BYTES_MAX: usize = 65 << 10;
 /// The newest checkpoints are all kept: at the default spacing they cover more than what is ever in flight.
 const DENSE_CHECKPOINTS: usize = 32;
 const CHECKPOINTS_MAX: usize = 80;
+/// Thinning reads the whole list, which is too dear to do for each item of an `each`.
+const THINNED_AT_ONCE: usize = 6;
 /// An engine with more steps than this keeps fewer checkpoints of each.
 pub(crate) const CROWD_STEPS: usize = 256;
 const CROWD_CHECKPOINTS_MAX: usize = 8;
@@ -154,7 +156,7 @@ pub(crate) fn push(checkpoints: &mut Vec<Arc<Checkpoint>>, checkpoint: Arc<Check
         // The step goes back there if the item that it is in is lost, and what came before may be acknowledged.
         let item_start = checkpoints.iter().rfind(|it| it.aligned && !it.done).map(|it| it.progress());
         let may_go = |checkpoint: &Checkpoint| Some(checkpoint.progress()) != item_start;
-        remove_least_missed(checkpoints, checkpoints.len() - DENSE_CHECKPOINTS, may_go);
+        remove_least_missed(checkpoints, checkpoints.len() - DENSE_CHECKPOINTS, THINNED_AT_ONCE, may_go);
     }
 }
 
@@ -163,26 +165,34 @@ pub(crate) fn push(checkpoints: &mut Vec<Arc<Checkpoint>>, checkpoint: Arc<Check
 pub(crate) fn thin_in_a_crowd(checkpoints: &mut Vec<Arc<Checkpoint>>, steps: usize) {
     while steps > CROWD_STEPS
         && checkpoints.len() > CROWD_CHECKPOINTS_MAX
-        && remove_least_missed(checkpoints, checkpoints.len() - 1, |checkpoint| !checkpoint.aligned)
+        && remove_least_missed(checkpoints, checkpoints.len() - 1, 1, |checkpoint| !checkpoint.aligned)
     {}
 }
 
-/// Removes one of the `oldest` checkpoints that `may_go`, if there is any, so that gaps grow with the distance from the
-/// newest.
+/// Removes `count` of the `oldest` checkpoints that `may_go`, so that gaps grow with the distance from the newest. Says
+/// whether there were so many.
 fn remove_least_missed(
     checkpoints: &mut Vec<Arc<Checkpoint>>,
     oldest: usize,
+    count: usize,
     may_go: impl Fn(&Checkpoint) -> bool,
 ) -> bool {
     // A last checkpoint has no distance from the others.
     let newest =
         checkpoints.iter().rfind(|checkpoint| !checkpoint.done).map_or(0, |checkpoint| checkpoint.progress()) as f64;
-    let places: Vec<f64> =
-        checkpoints[..=oldest].iter().map(|checkpoint| (checkpoint.progress() as f64).min(newest)).collect();
-    let loss =
-        |at: usize| (places[at + 1] - at.checked_sub(1).map_or(0.0, |before| places[before])) / (newest - places[at]);
-    let losses = (0..oldest).filter(|&at| may_go(&checkpoints[at])).map(|at| (loss(at), at));
-    losses.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, at)| checkpoints.remove(at)).is_some()
+    let place = |it: &Arc<Checkpoint>| ((it.progress() as f64).min(newest), may_go(it));
+    let mut places = Vec::from_iter(checkpoints[..=oldest].iter().map(place));
+    (0..count).all(|_| {
+        let (mut before, mut least) = (0.0, None::<(f64, usize)>);
+        for (at, pair) in places.windows(2).enumerate() {
+            let ((place, may_go), (after, _)) = (pair[0], pair[1]);
+            let loss = (after - std::mem::replace(&mut before, place)) / (newest - place);
+            if may_go && least.is_none_or(|(least, _)| loss.total_cmp(&least).is_lt()) {
+                least = Some((loss, at));
+            }
+        }
+        least.map(|(_, at)| (places.remove(at), checkpoints.remove(at))).is_some()
+    })
 }
 
 /// Puts a checkpoint in its place in a list.
@@ -215,7 +225,7 @@ mod tests {
         let mut checkpoints = Vec::new();
         for offset in 1..=1000 {
             push(&mut checkpoints, at(offset, offset <= 7));
-            assert_eq!(checkpoints.len(), CHECKPOINTS_MAX.min(offset as usize));
+            assert!(CHECKPOINTS_MAX.min(offset as usize) - checkpoints.len() < THINNED_AT_ONCE);
         }
         assert!(checkpoints.iter().any(|it| it.outs[0].offset == 7));
     }
