@@ -34,6 +34,9 @@ pub(crate) trait Facts {
     /// Whether this is a place in the settled part of a connection.
     fn is_settled_to(&self, wire: WireId, pos: Pos) -> bool;
 
+    /// No place beyond this rank is.
+    fn settled_rank(&self, wire: WireId) -> u64;
+
     /// Whether all that a reader had taken at this checkpoint is known to be settled data.
     fn has_read_settled(&self, reader: Terminal, checkpoint: &Checkpoint) -> bool;
 
@@ -97,12 +100,27 @@ impl<'a, F: Facts> Search<'a, F> {
         while !std::mem::replace(&mut is_consistent, true) {
             for connection in &self.group.connections {
                 while let Some(end) = self.too_far(connection) {
-                    let at = self.member(end.step);
-                    self.lists[at] = usable(&self.lists[at][..self.lists[at].len() - 1], self.purpose);
+                    let (at, rank_max) = (self.member(end.step), self.rank_max(connection, end));
+                    let earlier = &self.lists[at][..self.lists[at].len() - 1];
+                    let last = earlier.iter().rposition(|it| position(Some(it), end).rank() <= rank_max);
+                    self.lists[at] = usable(&earlier[..last.map_or(0, |last| last + 1)], self.purpose);
                     is_consistent = false;
                 }
             }
         }
+    }
+
+    /// An end that steps back would still be too far anywhere beyond this rank, so it needn't stop there.
+    fn rank_max(&self, connection: &Connection, end: Terminal) -> u64 {
+        let (rank, is_commit) = (|end| self.position(end).rank(), self.purpose == Use::Commit);
+        let readers = connection.readers.iter().copied().filter(|reader| !self.facts.is_spare(reader.step));
+        let others = match connection.producer {
+            None => is_commit.then_some(0),
+            Some(producer) if !end.output => Some(rank(producer)),
+            Some(_) if connection.leaves && is_commit => Some(0),
+            Some(_) => readers.map(rank).min(),
+        };
+        others.unwrap_or(u64::MAX).max(self.facts.settled_rank(connection.wire))
     }
 
     pub fn choice(&self) -> Choice {

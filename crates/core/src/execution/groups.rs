@@ -94,6 +94,10 @@ impl Facts for Running<'_> {
         self.0.streams.is_settled_to(self.0.frames[self.1].streams[wire as usize], pos)
     }
 
+    fn settled_rank(&self, wire: WireId) -> u64 {
+        self.0.streams.settled_rank(self.0.frames[self.1].streams[wire as usize])
+    }
+
     fn has_read_settled(&self, reader: Terminal, checkpoint: &Checkpoint) -> bool {
         let node = self.0.node_at(self.1, reader.step).expect("it has a checkpoint");
         self.0.has_read_settled(node, reader.port as usize, checkpoint)
