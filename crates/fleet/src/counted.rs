@@ -2,15 +2,15 @@
 //! A release build counts nothing.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
-use std::ops::{Deref, DerefMut};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::{Deref, DerefMut, RangeBounds};
 
 thread_local! {
-    static LOOKS: [Cell<u64>; 2] = const { [Cell::new(0), Cell::new(0)] };
+    static LOOKS: [Cell<u64>; 3] = const { [const { Cell::new(0) }; 3] };
 }
 
 /// How many elements of [`Counted`] collections this thread has looked up or passed over, on each meter.
-pub fn looks() -> [u64; 2] {
+pub fn looks() -> [u64; 3] {
     LOOKS.with(|meters| meters.each_ref().map(Cell::get))
 }
 
@@ -22,6 +22,7 @@ fn count(meter: usize, looks: usize) {
 }
 
 /// Readers are looked at far more often than all else, and would hide a scan there. So they have `METER` 1.
+/// Frames and items have 2.
 #[derive(Clone, Debug, Default)]
 pub struct Counted<C, const METER: usize = 0>(pub C);
 
@@ -38,6 +39,16 @@ impl<C, const METER: usize> DerefMut for Counted<C, METER> {
     fn deref_mut(&mut self) -> &mut C {
         count(METER, 1);
         &mut self.0
+    }
+}
+
+impl<T, const METER: usize> Counted<VecDeque<T>, METER> {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &T> + Clone {
+        self.range(..)
+    }
+
+    pub fn range(&self, range: impl RangeBounds<usize>) -> impl DoubleEndedIterator<Item = &T> + Clone {
+        self.0.range(range).inspect(|_| count(METER, 1))
     }
 }
 

@@ -25,8 +25,10 @@ use crate::plan::{Contents, PlanId};
 use crate::streams::{ReaderId, StreamId};
 use crate::{Outcome, Status};
 use bytes::Bytes;
+use offshoot_fleet::Counted;
 use offshoot_graph::{Failure, Provenance, Value};
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 /// Faults seldom cause this many in a row. An item that can't finish in the spool's quota would go on for ever.
 const REREADS_MAX: u32 = 20;
@@ -38,9 +40,9 @@ pub(crate) struct Each {
     /// The number of the first item that isn't joined.
     head: u64,
     /// Those from the head on, unless they are linked.
-    items: VecDeque<Item>,
+    items: Counted<VecDeque<Item>, 2>,
     /// The items just before the head.
-    lingering: VecDeque<lingering::Joined>,
+    lingering: Counted<VecDeque<lingering::Joined>, 2>,
     /// The items before this one are known to be acknowledged.
     acknowledged: u64,
     /// If its outputs have ended, how long it waits for those.
@@ -106,6 +108,16 @@ impl Each {
             Some(links) => links.open.get(&number).map(|open| &open.item),
             None => self.items.get(number.checked_sub(self.head)? as usize),
         }
+    }
+
+    /// Those that it holds, joined or not, from the last that begins before this rank of their stream.
+    fn items_from(&self, rank: u64) -> impl Iterator<Item = &Item> + Clone {
+        let is_before = |item: &Item| item.start.rank() < rank;
+        let (joined, others) = match self.items.partition_point(is_before) {
+            0 => (self.lingering.partition_point(|joined| is_before(&joined.item)).saturating_sub(1), 0),
+            before => (self.lingering.len(), before - 1),
+        };
+        self.lingering.range(joined..).map(|joined| &joined.item).chain(self.items.range(others..))
     }
 
     /// Whether a joined item met a failure. Checkpoints don't record that, so there are none from then on.
@@ -181,8 +193,8 @@ impl Execution {
             width,
             args,
             head,
-            items: VecDeque::new(),
-            lingering: VecDeque::new(),
+            items: Counted::default(),
+            lingering: Counted::default(),
             acknowledged: 0,
             ended_until: None,
             running: 0,
@@ -218,7 +230,7 @@ impl Execution {
         self.lingering_eaches.remove(&id);
         each.links.into_iter().for_each(|links| self.drop_links(id, *links));
         // The last first, or a queued item would get the turn of the one before it.
-        let items = each.lingering.into_iter().map(|joined| joined.item).chain(each.items);
+        let items = each.lingering.0.into_iter().map(|joined| joined.item).chain(each.items.0);
         items.rev().for_each(|item| self.drop_item(id, item));
         each.keepers.into_iter().for_each(|keeper| self.remove_reader(keeper));
         self.end_freeze(id);
@@ -353,16 +365,17 @@ impl Execution {
         }
     }
 
-    /// Passes on to the items that more of what they rest on is settled.
-    pub(super) fn follow_settled_items(&mut self, id: NodeId) {
+    /// Passes on that more of what they rest on is settled, to the items that touch these ranks of their stream.
+    pub(super) fn follow_settled_items(&mut self, id: NodeId, ranks: RangeInclusive<u64>) {
         if self.is_linked(id) {
             return self.follow_settled_links(id);
         }
         self.checkpoint_each(id);
         let read = self.streams.pos(self.items_reader(id));
         let each = self.each(id);
-        let items = each.lingering.iter().map(|joined| &joined.item).chain(&each.items);
+        let items = each.items_from(*ranks.start());
         let ends = items.clone().skip(1).map(|item| item.start).chain([read]);
+        let items = items.take_while(|item| item.start.rank() <= *ranks.end());
         let items: Vec<_> = items.zip(ends).map(|(item, end)| (item.frame, item.body, end)).collect();
         for (frame, body, end) in items {
             if let Some(body) = body.filter(|_| self.streams.is_settled_at(self.items_reader(id), end)) {

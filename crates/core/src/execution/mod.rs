@@ -72,6 +72,7 @@ use agenda::Agenda;
 use flush::Flush;
 use frame::{Frame, Parent};
 use node::{Node, State};
+use offshoot_fleet::Counted;
 use offshoot_graph::Value;
 use offshoot_treatment::Registry;
 use slotmap::{SecondaryMap, SlotMap};
@@ -138,7 +139,7 @@ pub(crate) struct Execution {
     agenda: Agenda,
 
     plans: Plans,
-    frames: SlotMap<FrameId, Frame>,
+    frames: Counted<SlotMap<FrameId, Frame>, 2>,
     nodes: SlotMap<NodeId, Node>,
     budget: Budget,
     waiters: memory::Waiters,
@@ -217,7 +218,7 @@ impl Execution {
             events: VecDeque::new(),
             agenda: Agenda::default(),
             plans,
-            frames: SlotMap::default(),
+            frames: Counted::default(),
             nodes: SlotMap::default(),
             waiters: memory::Waiters::default(),
             values: values::Values::new(budget.held.clone()),

@@ -138,7 +138,7 @@ impl Execution {
                 }
                 match (event, self.consumers.get(reader)) {
                     (Readable(_), Some(&Consumer::Node(node))) => self.wake(node),
-                    (Checked(_), Some(&Consumer::Node(node))) => self.follow_settled(node),
+                    (Checked(_), Some(&Consumer::Node(node))) => self.follow_settled_reader(node, reader, 0),
                     (RolledBack(_), Some(&Consumer::Node(node))) if self.streams.rollback(reader).is_some() => {
                         self.set_done(node, self.nodes[node].frozen);
                         self.wake(node);
@@ -147,7 +147,7 @@ impl Execution {
                     _ => {}
                 }
             }
-            Settled(stream)
+            Settled(stream, _)
             | Writable(stream)
             | Missing(stream, _)
             | SourceNeeded(stream)
@@ -169,7 +169,7 @@ impl Execution {
                 Producer::Item(node, number) => self.reread_item(node, number),
                 Producer::Port(..) => unreachable!("a port is inbound"),
             },
-            Settled(stream) => self.on_settled(stream),
+            Settled(stream, from) => self.on_settled(stream, from),
             SourceNeeded(stream) => self.revive_source(stream),
             Diverged(stream) => {
                 let message = "it is meant to be repeatable, but gave different data when it ran again";

@@ -5,7 +5,7 @@ use super::scope::Site;
 use super::{Consumer, Execution, FrameId, NodeId, Parent, State};
 use crate::checkpoints::{Checkpoint, End, Pos};
 use crate::plan::{Contents, Duty, reads};
-use crate::streams::StreamId;
+use crate::streams::{ReaderId, StreamId};
 use crate::wire::{Premises, ToDelegate};
 use offshoot_graph::Op;
 
@@ -85,14 +85,34 @@ impl Execution {
         is_own && !matches!(node.state, State::Waiting) && self.streams.is_settled_at(reader, pos)
     }
 
-    /// More of a stream is settled.
-    pub(super) fn on_settled(&mut self, stream: StreamId) {
+    /// More of a stream is settled than the part up to the rank `from`.
+    pub(super) fn on_settled(&mut self, stream: StreamId, from: u64) {
         for reader in self.streams.readers_of(stream) {
             if let Some(&Consumer::Node(node)) = self.consumers.get(reader)
                 && !self.stir_link(node, reader)
             {
-                self.follow_settled(node);
+                self.follow_settled_reader(node, reader, from);
             }
+        }
+    }
+
+    /// The same for one reader. An `each` may hold thousands of items, so it tells only those that rest on the news.
+    pub(super) fn follow_settled_reader(&mut self, id: NodeId, reader: ReaderId, from: u64) {
+        let node = &self.nodes[id];
+        if !matches!(node.state, State::Each(_)) {
+            return self.follow_settled(id);
+        }
+        // Once all of an input is settled, no item is doomed by it any longer.
+        let is_whole = self.streams.is_wholly_settled(self.streams.stream_of(reader));
+        if !node.readers.contains(&reader) {
+            // It reads what an item gives.
+            self.note_aligned(id);
+            self.checkpoint_each(id);
+        } else if reader == self.items_reader(id) && from > 0 && !is_whole {
+            self.note_aligned(id);
+            self.follow_settled_items(id, from..=self.streams.settled_rank(self.streams.stream_of(reader)));
+        } else {
+            self.follow_settled(id);
         }
     }
 
@@ -110,7 +130,7 @@ impl Execution {
         }
         match &self.nodes[id].state {
             State::Waiting if self.nodes[id].step().duty == Duty::Gate => self.wake(id),
-            State::Each(_) => self.follow_settled_items(id),
+            State::Each(_) => self.follow_settled_items(id, 0..=u64::MAX),
             State::Scope(scope) => match (scope.site, scope.hand_off) {
                 (Site::Here(frame), _) if self.frames[frame].plan.rests_on_premises() => self.follow_premises(frame),
                 (Site::Away, Some(hand_off)) if self.plans[&scope.body].rests_on_premises() => {

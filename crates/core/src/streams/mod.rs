@@ -66,7 +66,7 @@ pub(crate) enum Event {
     /// The reader's position has been found in a stream that has settled data.
     Checked(ReaderId),
     /// More of the stream is settled.
-    Settled(StreamId),
+    Settled(StreamId, u64),
     /// The producer may have more room, or fewer readers.
     Writable(StreamId),
     /// The reader's step must go back, as far as [`Streams::rollback`] says.

@@ -65,8 +65,8 @@ impl Streams {
         let stream = &mut self.streams[id];
         let rank = if stream.presumed { 0 } else { rank.min(stream.head.rank()) };
         if rank > stream.settled_rank() {
+            self.events.push_back(Event::Settled(id, stream.settled));
             (stream.settled, stream.ever_settled) = (rank, stream.ever_settled.max(rank / 2));
-            self.events.push_back(Event::Settled(id));
             self.touch(id);
         }
     }
@@ -75,7 +75,7 @@ impl Streams {
     pub fn fix(&mut self, id: StreamId, end: Pos) {
         let stream = &mut self.streams[id];
         (stream.fixed, stream.worked_since) = (Some(end), None);
-        self.events.push_back(Event::Settled(id));
+        self.events.push_back(Event::Settled(id, 0));
         self.touch(id);
     }
 

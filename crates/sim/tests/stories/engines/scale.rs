@@ -1,5 +1,5 @@
 //! The work for each engine, item and loss doesn't grow with the run. Work is counted: messages, and looks at the
-//! collections that hold engines, hand-offs and readers.
+//! collections that hold engines, hand-offs, readers, frames and items.
 
 use crate::story;
 use offshoot_core::{Event, Limits};
@@ -21,22 +21,23 @@ type Lap<'a> = &'a dyn Fn(&Scene<'_>, &'static str);
 
 fn assert_even(program: impl Fn(usize) -> String, script: impl Fn(&mut Scene<'_>, usize, Lap<'_>)) {
     let [small, large] = [SMALL, LARGE].map(|engines| {
-        let laps = RefCell::new(vec![("", [looks()[0], looks()[1], 0])]);
+        let work = |messages| [looks()[0], looks()[1], looks()[2], messages];
+        let laps = RefCell::new(vec![("", work(0))]);
         story(&program(engines)).with(|it| it.settings.limits = Limits::new(1 << 30, 1 << 30)).tell_once(|run| {
             let lap =
-                |run: &Scene<'_>, phase| laps.borrow_mut().push((phase, [looks()[0], looks()[1], run.messages()]));
+                |run: &Scene<'_>, phase| laps.borrow_mut().push((phase, work(run.messages())));
             script(run, engines, &lap);
             run.finish();
             lap(run, "ending");
         });
-        let each = |pair: &[(_, [u64; 3])]| {
-            (pair[1].0, [0, 1, 2].map(|at| (pair[1].1[at] - pair[0].1[at]) as f64 / engines as f64))
+        let each = |pair: &[(_, [u64; 4])]| {
+            (pair[1].0, [0, 1, 2, 3].map(|at| (pair[1].1[at] - pair[0].1[at]) as f64 / engines as f64))
         };
         Vec::from_iter(laps.into_inner().windows(2).map(each))
     });
-    println!("looks, looks at readers and messages for each engine:\n{small:.1?}\n{large:.1?}");
+    println!("looks, looks at readers, looks at frames and items, and messages for each engine:\n{small:.1?}\n{large:.1?}");
     for ((phase, small), (_, large)) in small.into_iter().zip(large) {
-        assert!((0..3).all(|at| large[at] <= small[at] * GROWTH_MAX), "{phase} grows");
+        assert!((0..4).all(|at| large[at] <= small[at] * GROWTH_MAX), "{phase} grows");
     }
 }
 
@@ -123,6 +124,18 @@ fn readers_that_wait_for_a_busy_root() {
         run.wait_ms(500);
         lap(run, "catching up");
     });
+}
+
+/// Each takes long enough for its output to be settled, while its `each` holds many others.
+#[test]
+fn commands_that_are_settled_one_by_one() {
+    let program = |n: usize| {
+        format!(
+            r#"range({}) | each(n => exec(["work{{n}}", "prelude=10", "differs_from=0", "works_ms={{1000 + n * 37 % 3000}}"]) on pool(size: {n}), width: {n}) | exec(["pack"]) | write("data")"#,
+            n * 2
+        )
+    };
+    assert_even(program, |_, _, _| {});
 }
 
 #[test]
