@@ -66,8 +66,7 @@ pub const INSIDE: Entry = Entry {
 pub const ITEM: Entry = Entry {
     signature: "_item(files: Stream<File>) -> Stream<File>",
     doc: "Notes in each file the item of `each` that it is a step of.",
-    // Only these are told their path.
-    cost: Cost::Blocking,
+    cost: Cost::Light,
     fails: Fails::Never,
     takes: Takes::Declared,
     reads: Reads::Nothing,

@@ -118,8 +118,8 @@ impl Execution {
             plan: node.plan.clone(),
             step: node.index,
             name: if known { self.node_name(id) } else { node.step().node.label.clone() },
-            // An archive is known by the place of its `untar`.
-            path: if known || matches!(&node.step().node.op, Op::Builtin { name, .. } if name == "untar") {
+            // An archive is known by the place of its `untar`, and an item by that of its `_item`.
+            path: if known || name == "untar" || name == Hidden::Item.name() {
                 checkpoints::without_keys(&self.node_path(id))
             } else {
                 Vec::new()
