@@ -81,15 +81,15 @@ impl Execution {
         self.drop_lingering(id, LINGERING_MAX);
         let State::Each(each) = &self.nodes[id].state else { unreachable!("it is a running each") };
         let items = || each.lingering.iter().map(|joined| &joined.item);
-        let is_at_risk = match each.links {
+        let is_at_risk = || match each.links {
             // Linked items keep their results whatever has been read.
             Some(_) => self.nodes[id].outs.iter().any(|&out| self.streams.is_at_risk(out)),
             None => items().any(|item| self.is_item_at_risk(item)),
         };
+        // It is asked as each item is settled, and the latest ones are the likeliest to be left.
         let linked = || each.links.iter().flat_map(|links| links.frames());
-        let is_being_settled =
-            || items().filter_map(|item| item.frame).chain(linked()).any(|it| self.is_being_settled(it));
-        let has_cause = is_at_risk || (is_being_settled() && self.is_outlasted(id));
+        let frames = || items().filter_map(|item| item.frame).chain(linked()).rev();
+        let has_cause = (frames().any(|it| self.is_being_settled(it)) && self.is_outlasted(id)) || is_at_risk();
         if !has_cause || read != End::Full || each.stopping {
             return false;
         }

@@ -91,7 +91,7 @@ impl Link {
 }
 
 impl Links {
-    pub fn frames(&self) -> impl Iterator<Item = FrameId> {
+    pub fn frames(&self) -> impl DoubleEndedIterator<Item = FrameId> {
         self.open.values().filter_map(|open| open.item.frame)
     }
 

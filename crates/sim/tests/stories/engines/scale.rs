@@ -24,8 +24,7 @@ fn assert_even(program: impl Fn(usize) -> String, script: impl Fn(&mut Scene<'_>
         let work = |messages| [looks()[0], looks()[1], looks()[2], messages];
         let laps = RefCell::new(vec![("", work(0))]);
         story(&program(engines)).with(|it| it.settings.limits = Limits::new(1 << 30, 1 << 30)).tell_once(|run| {
-            let lap =
-                |run: &Scene<'_>, phase| laps.borrow_mut().push((phase, work(run.messages())));
+            let lap = |run: &Scene<'_>, phase| laps.borrow_mut().push((phase, work(run.messages())));
             script(run, engines, &lap);
             run.finish();
             lap(run, "ending");
@@ -35,7 +34,9 @@ fn assert_even(program: impl Fn(usize) -> String, script: impl Fn(&mut Scene<'_>
         };
         Vec::from_iter(laps.into_inner().windows(2).map(each))
     });
-    println!("looks, looks at readers, looks at frames and items, and messages for each engine:\n{small:.1?}\n{large:.1?}");
+    println!(
+        "looks, looks at readers, looks at frames and items, and messages for each engine:\n{small:.1?}\n{large:.1?}"
+    );
     for ((phase, small), (_, large)) in small.into_iter().zip(large) {
         assert!((0..4).all(|at| large[at] <= small[at] * GROWTH_MAX), "{phase} grows");
     }
@@ -133,6 +134,17 @@ fn commands_that_are_settled_one_by_one() {
         format!(
             r#"range({}) | each(n => exec(["work{{n}}", "prelude=10", "differs_from=0", "works_ms={{1000 + n * 37 % 3000}}"]) on pool(size: {n}), width: {n}) | exec(["pack"]) | write("data")"#,
             n * 2
+        )
+    };
+    assert_even(program, |_, _, _| {});
+}
+
+#[test]
+fn commands_that_wait_for_one_another() {
+    let program = |n: usize| {
+        format!(
+            r#"range({}) | each(n => exec(["work{{n}}", "prelude=10", "differs_from=0", "works_ms={{1000 + n * 37 % 3000}}"]) on pool(size: {n}), label: n => "{{n}}", after: n => if n < {n} {{ [] }} else {{ ["{{n - {n}}}"] }}, width: {n}) | write("data")"#,
+            n * 3
         )
     };
     assert_even(program, |_, _, _| {});
