@@ -179,6 +179,9 @@ impl CheckpointStore {
 
     /// The updates that would give an empty store everything under `prefix`.
     pub fn export(&self, prefix: &[u64], mut take: impl FnMut(Update)) {
+        if !self.has_any_under(prefix) {
+            return;
+        }
         self.entries.borrow_mut().visit(under(prefix), |path, entry| {
             entry.updates(path).for_each(&mut take);
             ControlFlow::Continue(())

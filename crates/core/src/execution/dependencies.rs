@@ -1,7 +1,7 @@
 //! Which other steps a command or a hand-off waits for, as events tell it. Built-ins in between are looked through.
 
 use super::{Execution, NodeId, Parent, Producer};
-use crate::plan::Contents;
+use crate::plan::{Contents, Step, bodies};
 use crate::streams::ReaderId;
 use crate::{Awaited, Dependency, Origin};
 use offshoot_graph::{Op, OptionKind};
@@ -16,6 +16,10 @@ struct Search {
     to_visit: Vec<(ReaderId, Awaited)>,
 }
 
+fn has_events(step: &Step) -> bool {
+    step.contents.has(Contents::COMMAND) || step.contents.has(Contents::HAND_OFF)
+}
+
 impl Execution {
     pub(super) fn origin(&self, id: NodeId) -> Origin {
         let node = &self.nodes[id];
@@ -27,8 +31,12 @@ impl Execution {
         Origin { items: self.item_numbers(id), waits_for: self.dependencies_with(id, inputs.collect()) }
     }
 
-    /// What a hand-off waited for before it began, and then what each of its inputs comes from.
+    /// What a hand-off waited for before it began, and then what each of its inputs comes from. Only the commands and
+    /// hand-offs in it have events that tell of that.
     pub(super) fn dependencies_to_send(&self, id: NodeId) -> Vec<Option<Vec<Dependency>>> {
+        if !bodies(&self.nodes[id].step().node.op).any(|body| self.plans[&body].steps.iter().any(has_events)) {
+            return Vec::new();
+        }
         let of_input =
             |&reader| self.search_upstream(Search { to_visit: vec![(reader, Awaited::Stream)], ..Search::default() });
         [self.dependencies_with(id, Vec::new())]
@@ -76,7 +84,7 @@ impl Execution {
             match self.producers[stream] {
                 Producer::Node(id) => {
                     let node = self.nodes.get(id)?;
-                    if node.step().contents.has(Contents::COMMAND) || node.step().contents.has(Contents::HAND_OFF) {
+                    if has_events(node.step()) {
                         found.insert(self.dependency(id, what));
                     } else {
                         let blocks = node.step().node.blocks.len();

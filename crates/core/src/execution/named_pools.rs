@@ -144,7 +144,8 @@ impl Execution {
 
     /// The stream may have begun or ended, or be made again.
     pub(super) fn follow_pooled_input(&mut self, stream: StreamId) {
-        for hand_off in Vec::from_iter(self.pooled_readers.get(&stream).into_iter().flatten().copied()) {
+        let Some(readers) = self.pooled_readers.get(&stream) else { return };
+        for hand_off in Vec::from_iter(readers.iter().copied()) {
             self.placement.set_supply(hand_off, self.supply_of(self.hand_offs[hand_off]));
         }
     }

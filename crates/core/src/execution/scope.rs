@@ -41,6 +41,11 @@ impl Scope {
     }
 }
 
+/// An option of a pool that is left out is an empty list.
+fn is_given(option: &Expr) -> bool {
+    !matches!(option, Expr::List(given) if given.is_empty())
+}
+
 impl Execution {
     pub(super) fn scope(&mut self, id: NodeId) -> &mut Scope {
         let State::Scope(scope) = &mut self.nodes[id].state else { unreachable!("it is a running scope") };
@@ -96,7 +101,7 @@ impl Execution {
             _ if self.single => None,
             Op::Scope { place: Place::Engine(needs), .. } => Some(Home::Engine(values.needs(needs)?)),
             Op::Scope { place: Place::Pool { needs, size, slots, shrinking, .. }, .. } => {
-                values.all(&shrinking[..])?;
+                shrinking.iter().filter(|expr| is_given(expr)).try_for_each(|expr| values.one(expr).map(drop))?;
                 let (size, slots) = (values.at_least(1, "size", size)?, values.at_least(1, "slots", slots)?);
                 Some(Home::Pool(self.pool_for(id, values.needs(needs)?, size as usize, slots as usize)))
             }
@@ -112,10 +117,8 @@ impl Execution {
         let Op::Scope { place: Place::Pool { shrinking, .. }, .. } = &self.nodes[id].step().node.op else {
             return (None, None, has_workers);
         };
-        let given = |expr: &Expr| match expr {
-            Expr::List(given) if given.is_empty() => None,
-            _ => self.evaluator(id).one(expr).expect("it was evaluated before").as_slice().first().cloned(),
-        };
+        let value = |expr| self.evaluator(id).one(expr).expect("it was evaluated before");
+        let given = |expr| is_given(expr).then(|| value(expr))?.as_slice().first().cloned();
         let [min, idle] = shrinking.each_ref().map(given);
         (min.map(|min| min.as_int().max(0) as usize), idle.map(|idle| idle.as_duration()), has_workers)
     }

@@ -265,7 +265,8 @@ impl Placement {
         self.watch(id);
         let (engine, subgraph) =
             (self.delegate_of(id).expect("it is placed"), self.hand_offs[id].subgraph.name.clone());
-        let Subgraph { items, path, .. } = self.hand_offs[self.oldest_on(engine).unwrap_or(id)].subgraph.clone();
+        let oldest = &self.hand_offs[self.oldest_on(engine).unwrap_or(id)].subgraph;
+        let (items, path) = (oldest.items.clone(), oldest.path.clone());
         let (losses, is_duplicate) = (self.hand_offs[id].losses, self.hand_offs[id].understudy.is_some());
         let origin = Box::new(Origin::clone(&self.hand_offs[id].subgraph.origin));
         self.outbox.tell_root(ToRoot::Started { engine, subgraph, origin, losses, is_duplicate, items, path });
