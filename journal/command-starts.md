@@ -65,7 +65,7 @@ Journal commits were already grouped. What is left is flat: no function has more
 
 - The root takes 0.20 ms for a command on a pool, where the aim is 0.1. It wakes for three messages from each.
 - `each-pool`, which runs no command, has 0.80 of 0.2.0's rate: 28,152 against 35,325. The root is its limit. What events say
-  that a step waits for is about 4% of its samples. The rest wasn't traced to any one change.
+  that a step waits for is about 4% of its samples. The rest was [traced later](root-cpu.md).
 
 ## A leak that the threads brought
 

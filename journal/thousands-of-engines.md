@@ -92,6 +92,6 @@ things to try, with fixed places in a long line.
 
 For items of a `worker` pool, the root took about 0.11 ms each with 8 engines and 0.33 ms with 512, in 2 s of profile each on a busy machine.
 Whole runs, with their starts, gave 0.22 and 0.65 ms, against 0.12 and 1.17 for 0.2.0. No function of `placement` is among the costliest
-any more. `follow_settled` and the collecting of lists are, and the simulator doesn't count looks at an `each`'s running items.
+any more. `follow_settled` and the collecting of lists were, [until later](root-cpu.md).
 
 Nothing was found to grow with bytes: the root's heap peaked at 12.0 MB for 3 GB and 12.5 MB for 15 GB, under `--memory 64MiB`.
