@@ -18,6 +18,14 @@ macro_rules! hidden {
                     $(Self::$variant => $name,)+
                 }
             }
+
+            /// It is asked a dozen times for each item of an `each`.
+            pub fn named(name: &str) -> Option<Self> {
+                match name {
+                    $($name => Some(Self::$variant),)+
+                    _ => None,
+                }
+            }
         }
     };
 }
@@ -77,10 +85,6 @@ impl Hidden {
             self,
             Self::Evaluate | Self::Starts | Self::MissingRead | Self::MissingReadFiles | Self::MissingSecretUrl
         )
-    }
-
-    pub fn named(name: &str) -> Option<Self> {
-        Self::ALL.iter().copied().find(|hidden| hidden.name() == name)
     }
 
     pub fn of(op: &Op) -> Option<Self> {
