@@ -105,8 +105,10 @@ impl<'a> Inventory<'a> {
         for (caller, graph) in graphs.iter().enumerate() {
             graph.nodes.iter().flat_map(|node| bodies(&node.op)).for_each(|body| callers[body as usize].push(caller));
         }
-        let mut stale: std::collections::BTreeSet<usize> = (0..graphs.len()).collect();
-        while let Some(id) = stale.pop_first() {
+        // A graph that none calls comes last. Otherwise `main` would be gone over once for each of its bodies.
+        let turn = |id: usize| (callers[id].is_empty(), id);
+        let mut stale = std::collections::BTreeSet::from_iter((0..graphs.len()).map(turn));
+        while let Some((_, id)) = stale.pop_first() {
             let ops = graphs[id].nodes.iter().map(|node| inventory.of(&node.op).with(inventory.risks(node), true));
             let contents = ops.fold(Contents::default(), |all, one| all.with(one, true));
             let contents = contents.with(Contents::REREADS, setbacks::rereads_an_input(&graphs[id], &inventory));
@@ -119,7 +121,7 @@ impl<'a> Inventory<'a> {
                 has_changed |= std::mem::replace(known, causes) != *known;
             }
             if has_changed {
-                stale.extend(&callers[id]);
+                stale.extend(callers[id].iter().copied().map(turn));
             }
         }
         inventory
