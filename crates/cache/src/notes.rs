@@ -120,7 +120,7 @@ pub struct Notebook {
     folder: PathBuf,
     incarnation: u64,
     locale: Locale,
-    writer: Option<(mpsc::Sender<Vec<u8>>, JoinHandle<()>)>,
+    writer: Option<Writer>,
     running: HashMap<AttemptId, Attempt>,
     /// For each step of those, the attempt that started last. Word of an earlier one's end may come after that.
     latest: HashMap<StepId, AttemptId>,
@@ -133,6 +133,13 @@ pub struct Notebook {
     finished: HashSet<StepId>,
     /// The step that has each of the earlier run's results.
     owners: HashMap<Provenance, StepId>,
+}
+
+struct Writer {
+    notes: mpsc::Sender<Vec<u8>>,
+    /// Dropping it ends all pauses.
+    open: mpsc::Sender<()>,
+    thread: JoinHandle<()>,
 }
 
 impl Notebook {
@@ -205,17 +212,19 @@ impl Notebook {
     fn note(&mut self, note: &Note) {
         if self.writer.is_none() {
             let (folder, incarnation, (sender, notes)) = (self.folder.clone(), self.incarnation, mpsc::channel());
-            let work = move || _ = write(&folder, incarnation, notes);
-            self.writer = std::thread::Builder::new().spawn(work).ok().map(|thread| (sender, thread));
+            let (open, closing) = mpsc::channel();
+            let work = move || _ = write(&folder, incarnation, notes, closing);
+            self.writer =
+                std::thread::Builder::new().spawn(work).ok().map(|thread| Writer { notes: sender, open, thread });
             self.send(&Note::Locale(self.locale.clone()));
         }
         self.send(note);
     }
 
     fn send(&mut self, note: &Note) {
-        if let (Some((sender, _)), Ok(encoded)) = (&self.writer, postcard::to_stdvec(note)) {
+        if let (Some(writer), Ok(encoded)) = (&self.writer, postcard::to_stdvec(note)) {
             self.bytes += encoded.len();
-            _ = sender.send(encoded);
+            _ = writer.notes.send(encoded);
         }
     }
 
@@ -224,9 +233,8 @@ impl Notebook {
         if self.bytes > 0 {
             self.note(&Note::End);
         }
-        if let Some((sender, thread)) = self.writer.take() {
-            drop(sender);
-            thread.thread().unpark();
+        if let Some(Writer { notes, open, thread }) = self.writer.take() {
+            drop((notes, open));
             _ = thread.join();
         }
         if !keeps {
@@ -238,7 +246,12 @@ impl Notebook {
 /// The pause after a write, in which notes gather without waking the writer.
 const GATHER: std::time::Duration = std::time::Duration::from_millis(20);
 
-fn write(folder: &Path, incarnation: u64, notes: mpsc::Receiver<Vec<u8>>) -> io::Result<()> {
+fn write(
+    folder: &Path,
+    incarnation: u64,
+    notes: mpsc::Receiver<Vec<u8>>,
+    closing: mpsc::Receiver<()>,
+) -> io::Result<()> {
     offshoot_os::create_private_dir(folder)?;
     let mut file = io::BufWriter::new(File::create_new(folder.join(incarnation.to_string()))?);
     for first in &notes {
@@ -246,7 +259,7 @@ fn write(folder: &Path, incarnation: u64, notes: mpsc::Receiver<Vec<u8>>) -> io:
             file.write_all(&[&(note.len() as u32).to_le_bytes()[..], &seal(&note), &note].concat())?;
         }
         file.flush()?;
-        std::thread::park_timeout(GATHER);
+        _ = closing.recv_timeout(GATHER);
     }
     Ok(())
 }
