@@ -60,6 +60,15 @@ pub fn stdout_has_room(patience: Duration) -> io::Result<bool> {
 pub fn write_what_fits(data: &[u8]) -> io::Result<usize> {
     /// What a pipe with room is sure to take whole.
     const PIECE_BYTES: usize = if cfg!(target_os = "macos") { 512 } else { 4096 };
+    // Named pipes and older kernels refuse this, and get it in pieces.
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::io::{ReadWriteFlags, pwritev2};
+        const NO_OFFSET: u64 = u64::MAX;
+        if let Ok(taken) = pwritev2(io::stdout(), &[io::IoSlice::new(data)], NO_OFFSET, ReadWriteFlags::NOWAIT) {
+            return Ok(taken);
+        }
+    }
     #[cfg(unix)]
     let write = |piece| io::Result::Ok(rustix::io::retry_on_intr(|| rustix::io::write(io::stdout(), piece))?);
     #[cfg(windows)]

@@ -19,6 +19,17 @@ fn a_run_that_stops_while_its_pipe_is_full_knows_what_that_took() {
     assert_eq!(shell(&counting(), script), "130");
 }
 
+/// Linux lets it take a part of a block in one call, which a named pipe doesn't.
+#[test]
+fn a_full_pipe_without_a_name_is_counted_exactly_too() {
+    let script = r#"
+        { "$OFFSHOOT" run main.flow --state state & echo $! > pid; wait $! || echo $? > code; touch ended; } | {
+            head -c 100000 > got; until [ -s pid ]; do sleep 0.03; done; kill -TERM $(cat pid)
+            until [ -e ended ]; do sleep 0.03; done; cat >> got; }
+        offshoot resume state | cat >> got; cmp want got; cat code"#;
+    assert_eq!(shell(&counting(), script), "130");
+}
+
 #[test]
 #[ignore = "needs strace"]
 fn resume_asks_for_the_offset_if_the_root_died_in_a_write() {
