@@ -2,6 +2,7 @@
 //! fencing and acknowledged states in [`sink`], and the treatment in [`writer`].
 
 mod append;
+mod blanks;
 mod closed;
 mod file;
 mod layout;
@@ -24,6 +25,7 @@ mod writer;
 use crate::error::Result;
 use crate::root::Root;
 use crate::syncs::Syncs;
+pub use blanks::BlanksTurn;
 pub use closed::ClosedFolders;
 use offshoot_graph::Piece;
 pub use own_stdout::{OWN_STDOUT_VARIABLE, first_offset as own_stdout_start, mend_own_stdout, restart_own_stdout};

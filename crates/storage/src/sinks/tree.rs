@@ -1,6 +1,7 @@
 //! `write_files`: stages numbered bodies and a manifest in a hidden folder, and renames each body when it is
 //! acknowledged. The manifest's lock covers the folder.
 
+use super::blanks::Blanks;
 use super::layout::{LastFolder, Layout, body_in, is_staged};
 use super::manifest::{self, Place, Record};
 use super::placing::{LastPlace, has_content};
@@ -29,9 +30,12 @@ const REMEMBERED_BODY_BYTES_MIN: u64 = 1 << 20;
 const REMEMBERED_BODIES_MAX: usize = 64;
 /// Their records are in memory meanwhile.
 const PREPARED_TOGETHER_MAX: usize = 1024;
+/// A tree that has begun this many files without a pause is worth [`Blanks`].
+const BLANKS_AFTER_FILES: u64 = 256;
 
 pub struct Tree {
     layout: Layout,
+    blanks: Option<Blanks>,
     manifest: Staged,
     /// The bodies of the records before this are known to be staged, or are acknowledged.
     verified: Place,
@@ -40,6 +44,7 @@ pub struct Tree {
     bodies: BTreeMap<u64, Staged>,
     /// The file that is being staged, and its final name.
     current: (FileHeader, PathBuf),
+    files_since_pause: u64,
 }
 
 fn place_of(state: &SinkState) -> Place {
@@ -77,6 +82,8 @@ impl Tree {
             is_next_wrong: false,
             bodies: BTreeMap::new(),
             current,
+            files_since_pause: 0,
+            blanks: None,
         })
     }
 
@@ -123,9 +130,13 @@ impl Tree {
         let header = FileHeader::decode(header);
         check_relative(&header.path).map_err(Fault::Failed)?;
         super::rolling::check_is_no_version(&header)?;
+        // Every record takes one, so that none is made after its record has been tidied.
+        let blank = self.take_blank(root, index);
         if is_staged(&header) {
             let body = self.body(index);
-            if !body.create(root) {
+            if let Some(blank) = blank {
+                body.adopt(blank);
+            } else if !body.create(root) {
                 body.open(root, true)?;
                 body.truncate(len)?;
             }
@@ -135,6 +146,14 @@ impl Tree {
         let path = self.layout.place(&header.path);
         self.current = (header, path);
         Ok(())
+    }
+
+    fn take_blank(&mut self, root: &Root, index: u64) -> Option<fs::File> {
+        self.files_since_pause += 1;
+        if self.blanks.is_none() && self.files_since_pause.is_multiple_of(BLANKS_AFTER_FILES) {
+            self.blanks = Blanks::start(root, &self.layout, index);
+        }
+        self.blanks.as_mut()?.take(index)
     }
 
     fn write_body(&mut self, index: u64, body: &mut Prefix, data: &[u8]) -> Result<()> {
@@ -292,6 +311,7 @@ impl Stager for Tree {
     }
 
     fn pause(&mut self) {
+        (self.files_since_pause, self.blanks) = (0, None);
         self.bodies.values_mut().for_each(Staged::close);
         self.manifest.close();
     }

@@ -28,7 +28,11 @@ pub struct Label {
 impl Label {
     /// Returns false if the file system has no labels. [`occupant`] then goes by times instead.
     pub fn attach(self, root: &Root, file: &File) -> bool {
-        offshoot_os::set_label(file, &self.encode(root.run_id)).is_ok()
+        self.attach_for(root.run_id, file)
+    }
+
+    pub fn attach_for(self, run_id: u64, file: &File) -> bool {
+        offshoot_os::set_label(file, &self.encode(run_id)).is_ok()
     }
 
     fn encode(self, run_id: u64) -> Vec<u8> {

@@ -66,3 +66,35 @@ fn a_tree_that_ends_in_the_middle_of_a_file_is_refused() {
     let torn = &file("a", b"half")[..2];
     assert_fails(Engine::create(base.path()).save("write_files", 1, "out", torn), "out of order");
 }
+
+/// Large enough for blanks, with entries that have no body among its files.
+fn large_tree(seed: u64) -> Vec<Vec<Piece>> {
+    let item = |number: u64| match (format!("{number:04}"), number % 7) {
+        (name, 0) => vec![FileHeader::link(name, "0001").to_piece(), Piece::FileEnd],
+        (name, 1) => entry(name.as_bytes(), Folder, 0o750, b""),
+        (name, 2) => entry(name.as_bytes(), File, 0o400, b""),
+        (name, _) => entry(name.as_bytes(), File, 0o755, &random(seed + number, 100)),
+    };
+    (0..1000).map(item).collect()
+}
+
+#[test]
+fn a_large_tree_resumes_over_the_bodies_and_blanks_of_a_lost_root() {
+    let (base, tree) = (tempdir().unwrap(), large_tree(0));
+    let engine = Engine::create(base.path());
+    let mut sink = engine.start("write_files", 1, &["out"], None).unwrap();
+    sink.feed(&tree[..300].concat()).unwrap();
+    engine.commit(&sink.state()).unwrap();
+    sink.feed(&tree[300..400].concat()).unwrap();
+    let saved = sink.state();
+    sink.feed(&large_tree(5000)[400..700].concat()).unwrap();
+    drop((sink, engine));
+    assert!(files_below(base.path()).iter().any(|path| path.ends_with("700")), "no blank was left");
+
+    let (engine, _) = Engine::resume(base.path());
+    let mut sink = engine.start("write_files", 1, &["out"], Some(&saved)).unwrap();
+    sink.feed(&tree[400..].concat()).unwrap();
+    engine.commit(&sink.end().unwrap()).unwrap();
+    let reader = Engine::create_at(&base.path().join("reader"), base.path());
+    assert!(reader.read("read_files", &["out/**"]).unwrap() == joined(tree.concat()));
+}
