@@ -85,6 +85,7 @@ def object_store(trial: Trial, machine: Machine, is_public: bool = False) -> Ite
         stack.callback(server.kill)
         store = Store(machine, f"http://{machine.address}:{port}", server.pid)
         insist(trial, store, "", ["-XPUT"])
-        # It keeps a tiny object with its name, and takes larger ones only some time later.
-        insist(trial, store, "/probe", ["-XPUT", "-d", "x" * 9999])
+        # Version 4.18 takes one object at once, and the next only 15 s after its start.
+        for _ in range(2):
+            insist(trial, store, "/probe", ["-XPUT", "-d", "x" * 9999])
         yield store
