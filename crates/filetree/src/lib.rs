@@ -2,7 +2,6 @@
 //!
 //! Nothing is written through a link. Every error names the path that it is about.
 
-pub mod ahead;
 mod clashes;
 mod confine;
 mod folders;

@@ -1,7 +1,7 @@
 //! Describes the matches of a walk as the files of a stream.
 
 use crate::walk::{Found, Place, mode_of};
-use crate::{Walk, about, ahead, holes};
+use crate::{Walk, about, holes};
 use bytes::Bytes;
 use offshoot_graph::{FileForm, FileHeader, FileKind, FileTime};
 use offshoot_os::{FileIdentity, file_identity, may_have_holes, name_count, path_bytes, path_from_bytes};
@@ -22,8 +22,6 @@ pub struct TreeReader {
     names: Option<FirstNames>,
     /// The walk's folder, if that is about to be removed.
     left: Option<PathBuf>,
-    /// The rest of the walk, once another thread has it.
-    ahead: Option<Box<dyn Iterator<Item = io::Result<Seen>> + Send>>,
 }
 
 /// A match of which only the path is known, and the mode and time of each folder that it is in.
@@ -63,7 +61,7 @@ struct FirstNames {
 impl TreeReader {
     /// `origin` is for [`offshoot_graph::FileNotes::origin`].
     pub fn new(walk: Walk, form: FileForm, origin: u64) -> Self {
-        Self { walk, form, origin, names: None, left: None, ahead: None }
+        Self { walk, form, origin, names: None, left: None }
     }
 
     /// For a walk of a `folder` that won't last. A link that leads into it by an absolute path is given a relative one,
@@ -100,14 +98,6 @@ impl TreeReader {
         let ended = self.walk.ended();
         let mut walk = std::mem::replace(&mut self.walk, ended);
         std::iter::from_fn(move || Sighting::next_in(&mut walk))
-    }
-
-    /// Has another thread walk on and look at the matches, which takes some hundred kilobytes.
-    pub fn look_ahead(&mut self) {
-        if self.ahead.is_none() {
-            let path_bytes = |seen: &io::Result<Seen>| seen.as_ref().map_or(0, |it| it.on_disk.as_os_str().len());
-            self.ahead = Some(ahead::take(self.sightings().map(|sighting| sighting?.look()), path_bytes));
-        }
     }
 
     pub fn describe(&mut self, seen: Seen) -> io::Result<Entry> {
@@ -181,12 +171,8 @@ impl Iterator for TreeReader {
     type Item = io::Result<Entry>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let seen = match &mut self.ahead {
-            Some(ahead) => ahead.next()?,
-            None => Sighting::next_in(&mut self.walk)?.and_then(Sighting::look),
-        };
-        let seen = seen.inspect_err(|_| (self.walk, self.ahead) = (self.walk.ended(), None));
-        Some(seen.and_then(|seen| self.describe(seen)))
+        let seen = Sighting::next_in(&mut self.walk)?.and_then(Sighting::look);
+        Some(seen.inspect_err(|_| self.walk = self.walk.ended()).and_then(|seen| self.describe(seen)))
     }
 }
 

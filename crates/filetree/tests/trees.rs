@@ -326,19 +326,3 @@ fn a_large_folder_gives_the_same_matches_however_it_is_listed() {
     settle(2);
     assert_eq!(matches("f12*"), ["f12", "f12.new"]);
 }
-
-#[test]
-fn looking_ahead_from_any_point_changes_nothing() {
-    let root = tempfile::tempdir().unwrap();
-    let files = (0..900).map(|number| file(&format!("{}/{number:03}", number / 100)));
-    let items = Vec::from_iter(files.chain([hard_link("x", "0/000"), hard_link("y", "8/899"), link("z", "x")]));
-    write(TreeWriter::new(root.path()), &items).unwrap();
-    let expected = Vec::from_iter(read(root.path(), &["**"]).into_iter().map(|(header, _)| header));
-    for point in [0, 1, 150, items.len()] {
-        let mut reader = TreeReader::new(Glob::confined(["**"]).unwrap().walk(root.path(), None), FileForm::Tree, 0);
-        let mut entries = Vec::from_iter(reader.by_ref().take(point));
-        reader.look_ahead();
-        entries.extend(reader);
-        assert!(Vec::from_iter(entries.into_iter().map(|entry| entry.unwrap().header)) == expected, "{point}");
-    }
-}

@@ -17,8 +17,6 @@ use tokio::runtime::Handle;
 const FILE_OVERHEAD_BYTES: usize = 3 * size_of::<Piece>();
 /// Only an engine with memory to spare asks for this much at a time.
 const READ_AHEAD_BYTES_MIN: usize = 512 << 10;
-/// A batch with this many pieces is of a tree that is worth a thread to walk it.
-const LOOK_AHEAD_PIECES_MIN: usize = 256;
 /// A smaller file isn't worth a descriptor in the spool.
 const ORIGINAL_BYTES_MIN: u64 = 4 << 20;
 
@@ -263,9 +261,6 @@ impl Kept {
             }
             pieces.push(Piece::FileEnd);
             self.find_next()?;
-        }
-        if bytes_max >= READ_AHEAD_BYTES_MIN && pieces.len() >= LOOK_AHEAD_PIECES_MIN && self.current.is_some() {
-            self.reader.look_ahead();
         }
         Ok(pieces)
     }
