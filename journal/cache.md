@@ -37,13 +37,7 @@ byte is used, which reads it twice. So each piece first had a frame with its own
 their entry. Now the entry ends with a list of plain hashes, one for each 256 KiB, so a chunk can as well come from the host's store.
 In a bucket, a second hit of 6.9 MB fetches under 1 MiB, and so does the first hit of a result that differs in its last line.
 
-Two further steps were dropped on paper:
-
-- **An object for each chunk** would let entries share content. But it takes a request for each, and eviction would have to read every
-  entry to learn which chunks are free.
-- **A hit that gives locators or a snapshot** would keep its bytes off the root. But those are plain data, and can be committed or
-  settled, while an entry may be evicted at any moment. That is the second option above again. A hit's stream would also differ from
-  its miss's, and with it the key of each cached reader. So hits still pass through the root.
+Hits have since come to [travel by reference](hits-by-reference.md).
 
 ## Measured
 

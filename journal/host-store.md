@@ -94,5 +94,5 @@ through the listing four times.
 
 ## Not built
 
-The cache keeps only [blobs](folder-versions.md) in the store. Nor is a tree lent to an engine with a file system
+A tree isn't lent to an engine with a file system
 of its own, since a rename can't reach that.

@@ -14,7 +14,7 @@ Only the chosen options were built.
   written again, and git finds damage in a blob only at its end, when earlier bytes may have been acknowledged.
 - **Fetches of depth 1.** No history is given, so none is fetched. Servers with only the dumb protocol can't do that.
 - **The mirror is an item of the host's store,** which is taken by a rename. A shared one with a lock would have needed its own limit,
-  scopes and repair under readers. The price is that a run which finds it taken fetches the commit anew.
+  scopes and repair under readers. A run that found it taken fetched the commit anew, so it now waits for a lock that only saves time.
 - **A token goes by a credential helper that reads the environment.** In a URL it would be in messages and process lists. The machine's
   helpers are turned off then, since git would have them store it.
 - **Isolated runs fetch LFS files with the engine's own client.** `git-lfs` follows whatever address a server names. `git` itself is
