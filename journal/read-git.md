@@ -22,3 +22,19 @@ Only the chosen options were built.
 - **A login in any argument is refused, and not only in one that reaches the call.** The step's own refusal came after the record was
   written. Following the text to the call would miss a list of URLs under an `each`.
 - **The mirror stays on the root's machine.** One on each host would need git, the token and a way to the server there.
+  Hosts keep the tree instead, as [a snapshot](host-store.md) of the root's checkout.
+
+## What a later run moves
+
+A repository of 2,000 files and 30 MB, of which 20 change, goes to two shards through a service with roots on two hosts. Counting each
+link's bytes showed three gaps.
+
+| Gap | Before | After |
+|---|---|---|
+| The whole tree was streamed in each run. MB from the root to the workers | 30 | 0.6 |
+| Four runs at once: those that found the mirror taken fetched everything. MB from the server | 93 | FOUR |
+| A root on a host kept its store in `/var/tmp`, and not in the host's `--scratch` | | |
+
+The last came to light because two rigs on one machine kept replacing each other's mirrors, which at first looked like a fault of shallow fetches.
+
+The root still checks the whole commit out and hashes it in each run, and a host's first root of a repository fetches all of that commit.

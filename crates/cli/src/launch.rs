@@ -192,6 +192,7 @@ impl Ready {
                 .filter(|_| briefing.is_some())
                 .map(Into::into),
             bulletin: briefing.as_ref().and_then(|it| it.bulletin.clone()).filter(|_| record.announces_take_overs),
+            host_scratch: briefing.as_ref().and_then(|briefing| briefing.host_scratch.clone()),
             outbox: briefing.as_ref().and_then(|briefing| briefing.outbox.clone()),
             term: briefing.and_then(|briefing| briefing.term),
             scratch: options.local.scratch.as_ref().map(|scratch| scratch.join(record.scratch_name(state))),

@@ -40,6 +40,8 @@ pub struct Briefing {
     pub bulletin: Option<PathBuf>,
     /// If the run may move between replicas, the folders that all of them have.
     pub shared_paths: Option<Vec<PathBuf>>,
+    /// The `--scratch` of the host that the root is on, which has that host's store.
+    pub host_scratch: Option<PathBuf>,
     /// The most that the operator allows, whatever the run's own options say.
     pub memory_max: Option<u64>,
     pub spool_max: Option<u64>,

@@ -84,6 +84,10 @@ fn roots_keep_to_their_own_places_and_a_run_that_needs_the_services_machine_stay
         replica.command(&["submit", "--wait", "p.flow", "--upload=in", "--download=got"], 0);
         assert_eq!(replica.read("got/out"), "QUIET");
         eventually("the folders to go", || fleet.stays("a").is_empty().then_some(()));
+
+        replica.write("kept.flow", r#"treatment main() { sh("mkdir t; echo > t/a", cache_folders: ["t"]) }"#);
+        replica.command(&["submit", "--wait", "kept.flow", "--upload=kept.flow"], 0);
+        assert!(replica.path("a").join(format!("osb1-{}", offshoot_os::own_user())).is_dir(), "its root's store");
     });
 }
 

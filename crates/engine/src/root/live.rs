@@ -90,7 +90,8 @@ impl Live {
         let runner = commands::runner(runtime, events, scratch.commands.as_ref().unwrap_or(&folder), settings.grace)
             .map_err(cannot("find this program's file"))?;
         runner.set_locale(launch.locale.clone());
-        let host_store = crate::blobs::cache_copies(&scratch.slots());
+        let store_base = launch.host_scratch.unwrap_or_else(|| scratch.slots());
+        let host_store = crate::blobs::cache_copies(&store_base);
         let host = offshoot_folders::Host {
             bases: vec![scratch.slots(), folder.clone()],
             store: host_store.clone(),
@@ -119,7 +120,7 @@ impl Live {
             confinement: offshoot_storage::confinement::current().cloned(),
         };
         let names = RunNames { name, id: launch.id.clone() };
-        crate::blobs::connect((runtime, &driver, &runner), &bootstrap, me, Some(&scratch.slots()), root.store());
+        crate::blobs::connect((runtime, &driver, &runner), &bootstrap, me, Some(&store_base), root.store());
         let (client, local) = connect(runtime, &driver, launch.orchestrator, names, &bootstrap, &scratch.folder)
             .map_err(cannot("use the orchestrator"))?;
 

@@ -107,6 +107,8 @@ pub struct Launch {
     pub orchestrator: Orchestrator,
     /// A folder for this run alone, which is removed. By default it is in the state folder.
     pub scratch: Option<PathBuf>,
+    /// Where the machine's store is, if a host has started this root.
+    pub host_scratch: Option<PathBuf>,
     /// A copy of the events, besides the state folder's.
     pub events: Option<EventFile>,
     /// Where what commands print is shown.

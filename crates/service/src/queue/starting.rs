@@ -53,6 +53,7 @@ impl Queue {
             token_file: &self.engines.token_file,
             listen: self.options.root_address(),
             default_cache: self.options.data.join("cache"),
+            host_scratch: None,
             bulletin: self.is_shared().then(|| replicas::bulletin_path(self)),
             shared_paths: &self.options.shared_path,
             may_have_begun: assignment.term.is_none()

@@ -72,6 +72,7 @@ pub struct Site<'a> {
     pub token_file: &'a Path,
     pub listen: IpAddr,
     pub default_cache: PathBuf,
+    pub host_scratch: Option<PathBuf>,
     /// Of the runs under the service's `--state`.
     pub bulletin: Option<PathBuf>,
     pub shared_paths: &'a [PathBuf],
@@ -155,7 +156,7 @@ impl Assignment {
         }
     }
 
-    fn briefing(&self, Site { folder, bulletin, shared_paths, .. }: &Site<'_>) -> Briefing {
+    fn briefing(&self, Site { folder, bulletin, shared_paths, host_scratch, .. }: &Site<'_>) -> Briefing {
         // A state in object storage is named after the run that began it.
         let (prefix, first_id) = self.state.rsplit_once('/').filter(|_| self.term.is_some()).unzip();
         let own_directory = RunFolder::in_service(Path::new(""), first_id.unwrap_or(&self.id)).work();
@@ -167,6 +168,7 @@ impl Assignment {
             has_own_directory: self.submission.as_ref().is_some_and(|submission| submission.directory.is_none()),
             outbox: self.term.is_some().then(|| folder.path.clone()),
             is_in_group: self.is_in_group,
+            host_scratch: host_scratch.clone(),
             bulletin: bulletin.clone().filter(|_| prefix == self.prefix.as_deref()),
             shared_paths: self.was_accepted_as_movable.then(|| shared_paths.to_vec()),
             memory_max: self.memory_max,

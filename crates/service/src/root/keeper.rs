@@ -189,6 +189,7 @@ impl Keeper {
             token_file: &token_file,
             listen,
             default_cache: self.data.join("cache"),
+            host_scratch: self.data.parent().map(Path::to_owned),
             bulletin: Some(bulletin),
             shared_paths: &[],
             may_have_begun: false,
