@@ -48,6 +48,18 @@ streams that built-ins or several steps read are spooled as before, and a slow d
 A death costs no more time. With the second of two commands killed at 30% of 4 GB (`kill-second-command`), it added 1.98 s (2.24) to 6.51
 before, and adds 1.88 (1.90) to 4.38. A producer that has ended by then needs a new engine, which wasn't timed.
 
+That row redoes about 115 MB more than 0.2.0. The figure is the most that any one stream carries again. The streams before the lost command
+now count, and they were ahead of the sink. It doesn't grow with the stream:
+
+| Stream | MB at the sink when it stalled | MB redone beyond that | The same in 0.2.0 |
+|---|---:|---:|---:|
+| 2 GB, three runs on a busy machine | 611 to 638 | 114 to 131 | 0 |
+| 4 GB, four runs | 1,244 to 1,285 | 97 to 116 | 0 |
+
+In those four runs a death added 2.18 s against 0.2.0's 2.24. One added 7.1 s, as one had before, and the guess was a timeout. But its
+sink never waited over 0.19 s, and the others' 0.19 to 0.23. It was the row's first run, which writes its output to memory that nothing has touched.
+That is the likely cause, and wasn't confirmed by letting 0.2.0 go first. 20 GB weren't timed.
+
 ## Scatter, fan-out and shuffle
 
 Only the hashing bears on these. On 10 Gbit/s:
@@ -95,11 +107,37 @@ which may be why the first try gained nothing. With shares of 8, 7,000 calls tak
 70,000 took 42 s against 48, in one run each. Each call still has an `fsync` of its own, and nearly a new thread for it. Starting
 its writeback early showed no gain in a small script, on a busy disk.
 
+### Staging ahead
+
+The thread that stages took 32 µs a file on a busy machine, of which 12 went to creating and labelling it.
+
+| Option | 30,000 files there and back in memory, five runs each | Kept |
+|---|---:|---|
+| None | 1.84 (1.91) | |
+| Another thread makes the next files, empty: `sinks/blanks.rs` | 1.70 (1.77) | Yes |
+| And another walks the command's folder ahead of its reader | 1.70 (1.74) | No. Commit c1ee9593 has it |
+| Other threads write the bodies too | Not built: a saved state would describe bytes that may yet fail to be written | |
+| `tar` | 1.33 (1.41) | |
+
+That is 1.28 of `tar`, for 188 µs of CPU a file against 62. It wasn't timed on a quiet disk. A file takes about 45 system calls. In that profile the
+commit's own thread needed 26 µs for each, of which the rename was 10, and staging without the creation needed 20. The commit can't begin before the
+command's last file is staged, and the target of 0.8 allows 35 µs for everything.
+
+## Printing to a pipe
+
+`pipe-disk` took 11% more CPU than in 0.2.0. To know exactly what a pipe has taken, the root had come to poll and write for every 4 KiB.
+One `pwritev2` with `RWF_NOWAIT` now takes what fits of 64 KiB. Making the pipe non-blocking would change it for other programs too.
+Where that call is refused, the pieces remain. The row gives 0.59 GB/s (0.56) against 0.2.0's 0.48 (0.45), for 3.37 CPU-s/GB against 3.41.
+
 ## Small objects
 
 150 objects took 18 s to write to a store 50 ms away, and the guess was that they went one at a time. The requests' times showed 32 at
 once, after a first part that took 13 s. A new SeaweedFS takes that long over its first object of some size, also from `curl`. Its
 master waits 15 s from its start for volume servers. Once that is over, the 150 objects take 3.2 s.
+
+Version 4.18 takes one object at once, and stalls on the second. Neither `-master.raftHashicorp`, `-filer.saveToFilerLimit` nor growing volumes
+first shortens that. Version 4.09 is ready in 2.6 s, and took the 150 objects in 5.0 s against 18.0 on a busy machine. But 6 of the 127 tests
+that need a store fail on it, among them those of empty folders and of racing roots. So the tests keep 4.18.
 
 There was a real case beside it. A sink waited for the store after each file if less than a chunk of its input was unread, which is
 always so for locators. It now goes on while a later file or item is whole. 150 results of a pool took 9.1 s against 15.5, in one run
@@ -130,3 +168,6 @@ This wasn't changed. 512 MB take 0.82 s (1.27) against Dask's 0.48. The engines 
 against 12.6. The peers make one `GET` and one `PUT` for each object, eight at once. We pass four at once through `cat`, in about 25
 ranges and 6 signed parts each. On a busy machine, SeaweedFS took 0.45 CPU-s to serve 128 MB in ranges and 0.22 whole, and the same for
 parts as for whole puts. Ranges of 4 MiB left 0.38. One long `GET` would suit this store, but not a distant one, where a connection is slow.
+
+In one profile of the engines on a busy machine, the kernel's clearing of new pages was 23% of their 8.1 CPU-s/GB. SHA-256 for the parts'
+signatures was 10%, BLAKE3 8%, and `cat` itself 8%. Without all of those they would still use more than the peers.

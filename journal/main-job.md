@@ -58,6 +58,10 @@ Links faster than 10 Gbit/s weren't measured. If one connection can't reach 1.5 
 | `job-build-fast` | The checkout takes 0.23 s to reach the builder, and the output 0.16 s to reach the shards. The link needs 0.05 s for each |
 | `job-logs-fast` | 0.09 s pass before the first byte, and one worker ends 0.07 s after another |
 | `job-video-fast` | Workers end up to 0.35 s apart |
-| `job-release` | The root's link is full until the last packages have come, and they are passed on and tried only then. Headers are 4.6% |
-| `job-logs` | One worker ended 2.8 s after the others. Another draw of sizes gave 1.09, once, before these changes |
+| `job-release` | The root's link carries the checkout, and then the packages both ways at once, at 12.1 of its 12.5 MB/s. Headers are 4.6% of that. In one timeline on a busy machine, the last maker had the checkout 0.8 s after the first, and the run ended 1.1 s after the last package had come: it had yet to be passed on and tried |
+| `job-logs` | It depends on whether a large log comes late: see below. In a draw that gave 1.12, all four links were full until the last second |
 | `job-assets` | The large asset came last. Another draw gave 1.08, once, before these changes |
+
+The floor of `job-logs` shares the bytes evenly, which a pool that starts items in order can't. In 10,000 simulated draws of its sizes,
+an ideal pool that pays only 4.6% for headers took 1.115 of the floor at the median, and over 1.24 in a tenth of them. Starting the
+largest first gave 1.05. That wasn't built: `each` would have to see all its items before it starts one.

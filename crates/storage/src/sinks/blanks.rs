@@ -1,4 +1,4 @@
-//! Makes the next bodies of a large tree ahead of it, empty and labelled. That is half the work of staging a small file.
+//! Makes the next bodies of a large tree ahead of it, empty and labelled. That is over a third of the work of staging a small file.
 //!
 //! No record leads to a blank, so one that is left over counts for as little as a body whose root died.
 
