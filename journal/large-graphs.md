@@ -39,10 +39,10 @@ A backlog of 16 MiB used to fail the run. Now at 4 MiB the root tells every engi
 
 ## Left
 
-- An item with an output over 4 KiB keeps its streams, about 3 KiB, until it is joined and its followers are done. So about
-  40,000 such results can wait at once in 256 MiB. Stowing them needs the spool and the shelf to track pages with no stream.
+- An item with an output over 4 KiB keeps its streams, 4 to 6 KiB, until it is joined and its followers are done. So about
+  25,000 such results can wait at once in 256 MiB. Stowing them needs the spool and the shelf to track pages with no stream.
 - Once the table has half of its limit, such data is dropped as soon as it has been read. A later loss then runs more again.
   At first it was dropped after a loss too. With 6,000 unsettled results of 30 kB in 64 MiB, each one that was made again
-  took back followers that needed other dropped ones. Now an `each` that has gone back drops only settled data.
-  That run then ended right, though an earlier try had reached 71 MiB, so such items may take more than is counted.
+  took back followers that needed other dropped ones. Now unsettled data is spared
+  [for as long as a recovery lasts](bugs/unsettled-graph-passes-memory.md).
 - `write` in each item takes 1.5 KiB until the `each` ends.

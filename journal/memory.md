@@ -112,8 +112,9 @@ Single runs of the development build, on a heavily loaded 32-core machine. Its c
 A program that is short of memory pays for it: the random programs of `checks/memory` take up to 13 times as long as
 with 2 GiB, where they hold up to 1.3 GiB.
 
-## What still grows
+## Indexes
 
-- The index of small pages that a reader has yet to pass, which can't be dropped.
-- The index of leaves on disk, by one path for each few dozen checkpoints.
-- The paths of `once` commands that have started.
+Three things grew outside the budget: see [indexes-still-grow](bugs/indexes-still-grow.md). The paths of started `once` commands now
+go to disk as checkpoints do. The indexes of leaves and of pages are charged as tables, so they shrink the other limits and at last end
+the run by name. A second level of leaves would lift that end, but it takes millions of saved items to reach it in the least memory.
+[Stamps](bugs/stamps-grow-with-retries.md) still grow, with retries and losses.

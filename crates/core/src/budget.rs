@@ -88,6 +88,10 @@ pub(crate) struct Budget {
     /// What linked items take when they aren't running. Running fewer at once wouldn't free it, so it only scales the
     /// limits of the rest.
     pub tables: Account,
+    /// Those of what is on disk, which count as tables.
+    indexes: Account,
+    /// The spool's part of that.
+    pub page_index: Charge,
     /// Values, and what built-ins can't do without.
     pub held: Account,
     /// What can go to disk when asked.
@@ -101,7 +105,7 @@ pub(crate) struct Budget {
 }
 
 impl Budget {
-    pub fn new(limits: &Limits, checkpoints: Account) -> Self {
+    pub fn new(limits: &Limits, checkpoints: Account, indexes: Account) -> Self {
         let (frames, tables, held, sheddable, working, promised) = Default::default();
         let Limits { resident_bytes, buffer_bytes, work_bytes, held_bytes_max, .. } = *limits;
         Self {
@@ -111,6 +115,8 @@ impl Budget {
             work_bytes,
             held_bytes_max,
             frames,
+            page_index: indexes.charge(0),
+            indexes,
             tables,
             held,
             sheddable,
@@ -134,7 +140,12 @@ impl Budget {
 
     /// All but the streams.
     pub fn used_bytes(&self) -> u64 {
-        self.kept_bytes() + self.checkpoints.bytes() + self.sheddable.bytes() + self.working.bytes()
+        let stored = self.checkpoints.bytes() + self.indexes.bytes();
+        self.kept_bytes() + stored + self.sheddable.bytes() + self.working.bytes()
+    }
+
+    fn table_bytes(&self) -> u64 {
+        self.tables.bytes() + self.indexes.bytes()
     }
 
     /// Each level of first items gets half of what the one around it left, so no `each` can starve one in its head.
@@ -148,7 +159,7 @@ impl Budget {
     }
 
     fn beside_tables(&self, limit: u64) -> u64 {
-        match self.tables.bytes().min(self.held_bytes_max) {
+        match self.table_bytes().min(self.held_bytes_max) {
             0 => limit,
             tables => limit - (u128::from(limit) * u128::from(tables) / u128::from(self.held_bytes_max)) as u64,
         }
@@ -156,7 +167,16 @@ impl Budget {
 
     /// Whether linked items should give up what they keep only in case of a loss.
     pub fn is_short_of_tables(&self) -> bool {
-        self.tables.bytes() > self.work_bytes
+        self.table_bytes() > self.work_bytes
+    }
+
+    /// Whether they should give it up even if that may cost much work.
+    pub fn is_nearly_out_of_tables(&self) -> bool {
+        self.table_bytes() > self.work_bytes + self.held_bytes_max / 8
+    }
+
+    pub fn is_out_of_tables(&self) -> bool {
+        self.table_bytes() > self.held_bytes_max
     }
 
     /// What streams hold beyond their buffer, since a value is never cut, holds later work back too.
@@ -218,7 +238,7 @@ mod tests {
 
     #[test]
     fn whatever_one_rank_takes_leaves_room_for_those_before_it() {
-        let budget = Budget::new(&Limits::new(Limits::MEMORY_MIN, MIB), Account::default());
+        let budget = Budget::new(&Limits::new(Limits::MEMORY_MIN, MIB), Account::default(), Account::default());
         let ranks = (0..8).map(|firsts| Rank::Later { firsts }).chain([Rank::InTheWay, Rank::Oldest]);
         let mut taken = budget.held.charge(0);
         for rank in ranks {

@@ -14,6 +14,21 @@ use std::sync::Arc;
 /// A leaf is cut in two at this share of what may be in memory, and at this size.
 const LEAVES_IN_MEMORY_MIN: u64 = 16;
 const LEAF_BYTES_MAX: u64 = 256 << 10;
+/// What a leaf on disk still takes: its place in the map, its first path, and its file's name.
+const INDEX_BYTES_A_LEAF: u64 = 448;
+
+/// What is kept for a path.
+pub(super) trait Stored: Default {
+    fn is_empty(&self) -> bool;
+
+    /// About what it takes in memory, or 0 if it is empty.
+    fn weight(&self, path: &[u64]) -> u64;
+
+    fn journalled(&self, path: &Path) -> impl Iterator<Item = journal::Entry>;
+
+    /// Takes back one of the entries that [`Self::journalled`] gave.
+    fn restore(entries: &mut BTreeMap<Path, Self>, journalled: journal::Entry);
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Entry {
@@ -24,10 +39,6 @@ pub(super) struct Entry {
 }
 
 impl Entry {
-    pub fn is_empty(&self) -> bool {
-        self.checkpoints.is_empty() && self.committed.is_none() && self.settled.is_none() && self.retired_items == 0
-    }
-
     /// The updates that would give an empty store this entry.
     pub fn updates(&self, path: &Path) -> impl Iterator<Item = Update> {
         let listed = (!self.checkpoints.is_empty()).then(|| self.checkpoints.clone());
@@ -40,19 +51,40 @@ impl Entry {
             .chain(self.settled.map(|end| Update::Settled { path: path.clone(), end: Some(end) }))
             .chain(retired.map(|below| Update::RetireItems { each: path.clone(), below }))
     }
+}
 
-    /// 0 if it is empty.
+impl Stored for Entry {
+    fn is_empty(&self) -> bool {
+        self.checkpoints.is_empty() && self.committed.is_none() && self.settled.is_none() && self.retired_items == 0
+    }
+
     fn weight(&self, path: &[u64]) -> u64 {
         const ENTRY_BYTES: u64 = 256;
         let checkpoints = self.checkpoints.iter().chain(&self.committed).map(|checkpoint| checkpoint.weight());
         if self.is_empty() { 0 } else { ENTRY_BYTES + size_of_val(path) as u64 + checkpoints.sum::<u64>() }
     }
+
+    fn journalled(&self, path: &Path) -> impl Iterator<Item = journal::Entry> {
+        self.updates(path).map(journal::Entry::Update)
+    }
+
+    fn restore(entries: &mut BTreeMap<Path, Self>, journalled: journal::Entry) {
+        let journal::Entry::Update(update) = journalled else { unreachable!("a leaf holds what it was given") };
+        let entry = entries.entry(update.path().to_vec()).or_default();
+        match update {
+            Update::Checkpoints { checkpoints, .. } => entry.checkpoints = checkpoints,
+            Update::Committed { checkpoint, .. } => entry.committed = Some(checkpoint),
+            Update::Settled { end, .. } => entry.settled = end,
+            Update::RetireItems { below, .. } => entry.retired_items = below,
+            Update::ForgetItems { .. } => unreachable!("an entry has no such update"),
+        }
+    }
 }
 
 #[derive(Default)]
-struct Leaf {
+struct Leaf<E> {
     /// Empty unless it is in memory.
-    entries: BTreeMap<Path, Entry>,
+    entries: BTreeMap<Path, E>,
     weight: u64,
     /// The same entries, if they haven't changed since it was made.
     record: Option<Record>,
@@ -60,59 +92,51 @@ struct Leaf {
     used_at: Option<u64>,
 }
 
-impl Leaf {
+impl<E: Stored> Leaf<E> {
     fn encode(&self) -> Vec<u8> {
-        journal::encode(self.entries.iter().flat_map(|(path, entry)| entry.updates(path)).map(journal::Entry::Update))
+        journal::encode(self.entries.iter().flat_map(|(path, entry)| entry.journalled(path)))
     }
 
     fn decode(&mut self, record: &[u8]) {
-        for entry in journal::decode(record) {
-            let Ok(journal::Entry::Update(update)) = entry else { unreachable!("a leaf holds what it was given") };
-            let entry = self.entries.entry(update.path().to_vec()).or_default();
-            match update {
-                Update::Checkpoints { checkpoints, .. } => entry.checkpoints = checkpoints,
-                Update::Committed { checkpoint, .. } => entry.committed = Some(checkpoint),
-                Update::Settled { end, .. } => entry.settled = end,
-                Update::RetireItems { below, .. } => entry.retired_items = below,
-                Update::ForgetItems { .. } => unreachable!("an entry has no such update"),
-            }
-        }
+        journal::decode(record).for_each(|entry| E::restore(&mut self.entries, entry.expect("it is as it was made")));
         self.weight = weigh(&self.entries);
     }
 }
 
-fn weigh(entries: &BTreeMap<Path, Entry>) -> u64 {
+fn weigh(entries: &BTreeMap<Path, impl Stored>) -> u64 {
     entries.iter().map(|(path, entry)| entry.weight(path)).sum()
 }
 
-pub(super) struct Leaves {
+pub(super) struct Leaves<E = Entry> {
     /// The first has the empty path.
-    leaves: BTreeMap<Arc<[u64]>, Leaf>,
+    leaves: BTreeMap<Arc<[u64]>, Leaf<E>>,
     /// Those in memory, by when they were last used.
     in_memory: BTreeMap<u64, Arc<[u64]>>,
     uses: u64,
     len: usize,
     charge: Charge,
+    /// For the leaves that aren't in memory.
+    index_charge: Charge,
     bytes_max: u64,
     archive: Archive,
 }
 
-impl Leaves {
-    pub fn new(charge: Charge, bytes_max: u64, archive: Archive) -> Self {
+impl<E: Stored> Leaves<E> {
+    pub fn new(charge: Charge, index_charge: Charge, bytes_max: u64, archive: Archive) -> Self {
         let leaves = BTreeMap::from([(Arc::default(), Leaf::default())]);
-        Self { leaves, in_memory: BTreeMap::new(), uses: 0, len: 0, charge, bytes_max, archive }
+        Self { leaves, in_memory: BTreeMap::new(), uses: 0, len: 0, charge, index_charge, bytes_max, archive }
     }
 
     pub fn len(&self) -> usize {
         self.len
     }
 
-    pub fn get<T>(&mut self, path: &[u64], read: impl FnOnce(&Entry) -> Option<T>) -> Option<T> {
+    pub fn get<T>(&mut self, path: &[u64], read: impl FnOnce(&E) -> Option<T>) -> Option<T> {
         if self.len == 0 { None } else { self.with_leaf(path, |leaf| read(leaf.entries.get(path)?)) }
     }
 
     /// An entry exists for as long as it isn't empty.
-    pub fn change(&mut self, path: Path, change: impl FnOnce(&mut Entry)) {
+    pub fn change(&mut self, path: Path, change: impl FnOnce(&mut E)) {
         self.with_leaf(&path.clone(), |leaf| {
             let mut entry = leaf.entries.remove(&path).unwrap_or_default();
             leaf.weight -= entry.weight(&path);
@@ -125,14 +149,14 @@ impl Leaves {
     }
 
     /// Goes over the entries in order, and says whether `visit` broke off.
-    pub fn visit(&mut self, range: Range<Path>, mut visit: impl FnMut(&Path, &Entry) -> ControlFlow<()>) -> bool {
+    pub fn visit(&mut self, range: Range<Path>, mut visit: impl FnMut(&Path, &E) -> ControlFlow<()>) -> bool {
         self.each_leaf(&range, |leaf| {
             leaf.entries.range(range.clone()).try_for_each(|(path, entry)| visit(path, entry))
         })
     }
 
     /// `prune` may only take from an entry.
-    pub fn prune(&mut self, range: Range<Path>, mut prune: impl FnMut(&Path, &mut Entry)) {
+    pub fn prune(&mut self, range: Range<Path>, mut prune: impl FnMut(&Path, &mut E)) {
         self.each_leaf(&range, |Leaf { entries, weight, record, .. }| {
             let emptied = entries.extract_if(range.clone(), |path, entry| {
                 let before = entry.weight(path);
@@ -149,11 +173,11 @@ impl Leaves {
 
     /// Records that would give an empty store all of it.
     pub fn records(&self) -> impl Iterator<Item = Record> {
-        let record = |leaf: &Leaf| leaf.record.clone().unwrap_or_else(|| Record::in_memory(leaf.encode()));
+        let record = |leaf: &Leaf<E>| leaf.record.clone().unwrap_or_else(|| Record::in_memory(leaf.encode()));
         self.leaves.values().map(record).filter(|record| record.len() > 0)
     }
 
-    fn each_leaf(&mut self, range: &Range<Path>, mut visit: impl FnMut(&mut Leaf) -> ControlFlow<()>) -> bool {
+    fn each_leaf(&mut self, range: &Range<Path>, mut visit: impl FnMut(&mut Leaf<E>) -> ControlFlow<()>) -> bool {
         let mut from = Some(Arc::from(&range.start[..])).filter(|_| self.len > 0);
         while let Some(path) = from.filter(|path: &Arc<[u64]>| path[..] < range.end[..]) {
             let later = (Bound::Excluded(&path[..]), Bound::Unbounded);
@@ -166,7 +190,7 @@ impl Leaves {
     }
 
     /// Brings the leaf of a path into memory for `work`, and then keeps to the limits.
-    fn with_leaf<T>(&mut self, path: &[u64], work: impl FnOnce(&mut Leaf) -> T) -> T {
+    fn with_leaf<T>(&mut self, path: &[u64], work: impl FnOnce(&mut Leaf<E>) -> T) -> T {
         let earlier = (Bound::Unbounded, Bound::Included(path));
         let (first, leaf) = self.leaves.range_mut::<[u64], _>(earlier).next_back().expect("the first leaf stays");
         let (first, others) = (first.clone(), self.charge.bytes() - leaf.weight);
@@ -191,6 +215,9 @@ impl Leaves {
         while self.charge.bytes() > self.bytes_max && self.in_memory.len() > 2 {
             self.put_oldest_away();
         }
+        // In proportion where the limits are tiny.
+        let bytes_a_leaf = INDEX_BYTES_A_LEAF.min(self.bytes_max / 1024);
+        self.index_charge.set((self.leaves.len() - self.in_memory.len()) as u64 * bytes_a_leaf);
         result
     }
 
@@ -220,20 +247,22 @@ mod tests {
     use crate::budget::Account;
 
     #[test]
-    #[should_panic = "the index outgrew the limit"]
-    fn open_bug_the_index_grows_with_the_items() {
-        const BYTES_MAX: u64 = 32 << 10;
-        let mut leaves = Leaves::new(Account::default().charge(0), BYTES_MAX, Arc::new(Record::in_memory));
+    fn the_index_of_leaves_on_disk_is_counted() {
+        let (index, archive) = (Account::default(), Arc::new(Record::in_memory));
+        let mut leaves: Leaves = Leaves::new(Account::default().charge(0), index.charge(0), 512 << 10, archive);
         (0..20_000).for_each(|item| leaves.change(vec![0, item, 0], |entry| entry.settled = Some(Pos::START)));
-        let index = leaves.leaves.keys().map(|first| size_of_val(&**first) + size_of::<Leaf>());
-        assert!(index.sum::<usize>() as u64 <= BYTES_MAX, "the index outgrew the limit");
+        let taken = leaves.leaves.keys().map(|first| size_of_val(&**first) + size_of::<Leaf<Entry>>());
+        assert!(taken.sum::<usize>() as u64 <= index.bytes());
+        leaves.prune(vec![0]..vec![1], |_, entry| entry.settled = None);
+        assert!(index.bytes() <= INDEX_BYTES_A_LEAF);
     }
 
     #[test]
     fn a_few_leaves_in_memory_hold_what_a_plain_map_would() {
         const BYTES_MAX: u64 = 32 << 10;
         let (account, mut random) = (Account::default(), fastrand::Rng::with_seed(1));
-        let mut leaves = Leaves::new(account.charge(0), BYTES_MAX, Arc::new(Record::in_memory));
+        let index = Account::default().charge(0);
+        let mut leaves: Leaves = Leaves::new(account.charge(0), index, BYTES_MAX, Arc::new(Record::in_memory));
         let (mut plain, mut len_max) = (BTreeMap::new(), 0);
         for offset in 0..20_000 {
             let (path, end) = (vec![random.u64(..200), random.u64(..10)], Pos { offset, ..Pos::START });

@@ -3,6 +3,7 @@
 //! A checkpoint states a fact: having read this much of each input, the step had this state and had written this much.
 //! It names the data by digest, so an out-of-date checkpoint can cost time but can't give a wrong answer.
 
+mod claims;
 pub(crate) mod cuts;
 mod digests;
 mod frontier;
@@ -15,6 +16,7 @@ mod tokens;
 mod uncaught;
 mod validation;
 
+pub(crate) use claims::Claims;
 pub use digests::Digests;
 pub(crate) use digests::SPAN_BYTES_MIN;
 pub(crate) use frontier::{Floors, Frontier};

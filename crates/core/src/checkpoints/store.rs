@@ -1,7 +1,7 @@
 //! The checkpoints that an engine keeps for everything at and below it. The root's copy is the run's journal.
 
 use super::leaves::{Entry, Leaves};
-use super::{Checkpoint, Path, Pos};
+use super::{Checkpoint, Claims, Path, Pos};
 use crate::budget::Account;
 use crate::{Archive, Limits, Record};
 use bytes::Bytes;
@@ -45,6 +45,8 @@ pub(crate) struct CheckpointStore {
     /// The last path that was searched from, and the first entry after it. Items that start in order fall in between.
     gap: RefCell<Option<(Path, Option<Path>)>>,
     account: Account,
+    indexes: Account,
+    work_bytes: u64,
     archive: Archive,
 }
 
@@ -58,14 +60,24 @@ fn items_before(each: &[u64], below: u64) -> Range<Path> {
 
 impl CheckpointStore {
     pub fn new(limits: &Limits, archive: Archive) -> Self {
-        let account = Account::default();
-        let entries = Leaves::new(account.charge(0), limits.work_bytes / 4, archive.clone()).into();
-        Self { entries, spared_below: BTreeMap::new(), gap: None.into(), account, archive }
+        let (account, indexes, work_bytes) = (Account::default(), Account::default(), limits.work_bytes);
+        let entries = Leaves::new(account.charge(0), indexes.charge(0), work_bytes / 4, archive.clone()).into();
+        Self { entries, spared_below: BTreeMap::new(), gap: None.into(), account, indexes, work_bytes, archive }
     }
 
     /// What it has in memory.
     pub fn account(&self) -> Account {
         self.account.clone()
+    }
+
+    /// Where the index of what it has on disk is counted.
+    pub fn indexes(&self) -> Account {
+        self.indexes.clone()
+    }
+
+    /// An empty set, which goes to the same archive.
+    pub fn new_claims(&self) -> Claims {
+        Claims(Leaves::new(self.indexes.charge(0), self.indexes.charge(0), self.work_bytes / 32, self.archive()).into())
     }
 
     pub fn archive(&self) -> Archive {

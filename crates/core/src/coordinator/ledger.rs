@@ -75,7 +75,7 @@ impl Coordinator {
                     Entry::Image { name, pinned } => _ = self.images.pinned.insert(name, pinned),
                     Entry::Token(token) => self.dormancy.add(self.now, token, vec![self.outbox.me.id]),
                     Entry::Spent(token) => _ = self.dormancy.remove(token),
-                    Entry::Claim(path) => _ = self.once.started.insert(path),
+                    Entry::Claim(path) => self.once.started_before.insert(path),
                     Entry::Unfinished(path, Some(name)) => _ = self.once.unfinished.insert(path, name),
                     Entry::Unfinished(path, None) => _ = self.once.unfinished.remove(&path),
                 }
@@ -129,8 +129,9 @@ impl Coordinator {
             let head = [Entry::Layout(self.layout()), Entry::Orphans(self.orphans.journalled)].into_iter().chain(names);
             let head = head.chain(self.images.entries());
             let head = head.chain(self.dormancy.tokens().map(Entry::Token));
-            let record = encode(head.chain(self.once.started.iter().cloned().map(Entry::Claim)));
-            let records = [vec![Record::in_memory(record)], execution.checkpoints().records()].concat();
+            let records =
+                [vec![Record::in_memory(encode(head))], self.once.records(), execution.checkpoints().records()]
+                    .concat();
             (self.ledger.compacted_bytes, self.ledger.added_bytes) = (records.iter().map(Record::len).sum(), 0);
             self.outbox.act(Action::Journal(JournalOrder::Compact { records }));
         }

@@ -134,6 +134,7 @@ impl Coordinator {
         if !settings.single && run.ended.is_none() {
             broker.forecast(now, run.forecast);
         }
+        let checkpoints = CheckpointStore::new(&setup.settings.limits, setup.archive.clone());
         let mut coordinator = Self {
             stage: Stage::Main { has_finally: run.program.finally.is_some() },
             deadline: settings.timeout.and_then(|timeout| now.checked_add(timeout)),
@@ -168,13 +169,12 @@ impl Coordinator {
             images: images::Images::default(),
             dormancy: dormancy::Dormancy::default(),
             ledger: Ledger::default(),
-            once: OnceCommands::default(),
+            once: OnceCommands::new(&checkpoints),
             receipts: BTreeMap::new(),
             queries: BTreeMap::new(),
             bytes_redone: 0,
         };
-        let checkpoints =
-            coordinator.replay(run.records, CheckpointStore::new(&setup.settings.limits, setup.archive.clone()))?;
+        let checkpoints = coordinator.replay(run.records, checkpoints)?;
         coordinator.outwait_earlier_root();
         coordinator.inherit_tokens();
         while coordinator.follow_broker() {}

@@ -1,11 +1,11 @@
 //! Lets each `once` command start at most once, and keeps moves from cutting one short.
 
 use super::Coordinator;
-use crate::checkpoints::{Path, Update};
+use crate::checkpoints::{CheckpointStore, Claims, Path, Update};
 use crate::plan::{Contents, PlanId, bodies};
 use crate::wire::FromRoot;
 use crate::wire::journal::{Entry, encode};
-use crate::{EngineId, JournalOrder, Outcome, Peer, Status, TokenId};
+use crate::{EngineId, JournalOrder, Outcome, Peer, Record, Status, TokenId};
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,14 +18,13 @@ struct Freeze {
     held: Vec<(Peer, u64)>,
 }
 
-#[derive(Default)]
 pub(super) struct OnceCommands {
-    /// Every one that has been let start, unless its item is retired.
-    pub started: BTreeSet<Path>,
+    /// Those that earlier incarnations have let start, unless their items are retired.
+    pub started_before: Claims,
     /// The names of those whose outputs were never stored, as far as the journal has them.
     pub unfinished: BTreeMap<Path, String>,
     /// Those that this incarnation has let start.
-    started_here: BTreeSet<Path>,
+    started_here: Claims,
     /// Those of this incarnation whose outputs aren't stored yet, with their engines.
     running: BTreeMap<Path, EngineId>,
     freezes: Vec<Freeze>,
@@ -34,6 +33,17 @@ pub(super) struct OnceCommands {
 }
 
 impl OnceCommands {
+    pub fn new(checkpoints: &CheckpointStore) -> Self {
+        let (started_before, started_here) = (checkpoints.new_claims(), checkpoints.new_claims());
+        let (unfinished, running, freezes, put_off) = Default::default();
+        Self { started_before, unfinished, started_here, running, freezes, put_off }
+    }
+
+    /// The claims of all that have been let start.
+    pub fn records(&self) -> Vec<Record> {
+        [self.started_before.records(), self.started_here.records()].concat()
+    }
+
     /// Those that may have output which isn't stored yet.
     pub fn engines(&self) -> BTreeSet<EngineId> {
         self.running.values().copied().collect()
@@ -42,8 +52,8 @@ impl OnceCommands {
     pub fn forget_retired(&mut self, update: &Update) {
         let Update::RetireItems { each, below } = update else { return };
         let items = [&each[..], &[0]].concat()..[&each[..], &[*below]].concat();
-        self.started.extract_if(items.clone(), |_| true).for_each(drop);
-        self.started_here.extract_if(items, |_| true).for_each(drop);
+        self.started_before.remove(items.clone());
+        self.started_here.remove(items);
     }
 }
 
@@ -77,11 +87,10 @@ impl Coordinator {
             return self.journal_durably(Vec::new(), Vec::new(), from, FromRoot::Claimed { id });
         }
         const CUT_OFF: &str = "has started before, and no success of it was saved";
-        let (once, again) = (&self.once, &self.settings.again);
-        let is_allowed = |name: &str| again.iter().any(|given| is_within(name, given) || is_within(given, name));
+        let (once, is_allowed) = (&self.once, |name: &str| self.is_allowed_again(name));
         let refusal = if once.started_here.contains(&path) {
             Some((name, "had started when it was lost"))
-        } else if once.started.contains(&path) && !is_allowed(name) {
+        } else if once.started_before.contains(&path) && !is_allowed(name) {
             Some((name, CUT_OFF))
         } else if self.settings.is_state_a_copy && !is_allowed(name) {
             Some((name, "may have started unrecorded, since the run's state is a copy or was restored"))
@@ -108,7 +117,6 @@ impl Coordinator {
             let message = format!("this command {why}, and it may run only once. {}", advice(shown, others));
             return self.end_run(Outcome::of(name, Status::Failed, &message));
         }
-        self.once.started.insert(path.clone());
         self.note_running(path.clone(), from.id);
         self.once.unfinished.insert(path.clone(), name.into());
         self.journal_durably(
@@ -117,6 +125,17 @@ impl Coordinator {
             from,
             FromRoot::Claimed { id },
         );
+    }
+
+    fn is_allowed_again(&self, name: &str) -> bool {
+        self.settings.again.iter().any(|given| is_within(name, given) || is_within(given, name))
+    }
+
+    /// The unfinished commands that would fail the run if they had to start again.
+    pub(super) fn irreplaceable_commands(&self) -> impl Iterator<Item = &Path> {
+        let is_refused =
+            |(path, name): &(&Path, &String)| !self.is_allowed_again(name) || self.once.started_here.contains(path);
+        self.once.unfinished.iter().filter(is_refused).map(|(path, _)| path)
     }
 
     fn restarts(&self, path: &Path) -> bool {

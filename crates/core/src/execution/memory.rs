@@ -1,5 +1,6 @@
 //! Has steps ask the budget, keeps those that it refuses waiting, and makes room for them.
 
+use super::node::outcome;
 use super::{Execution, FrameId, NodeId, Parent};
 use crate::Time;
 use crate::budget::Rank;
@@ -61,6 +62,7 @@ pub(super) struct Waiters {
     is_call_overdue: bool,
     /// Whether the run's events come faster than they can be written.
     pub do_events_lag: bool,
+    was_out_of_tables: bool,
 }
 
 impl Waiters {
@@ -114,6 +116,20 @@ impl Execution {
 
     pub fn note_resident(&mut self, bytes: u64) {
         self.budget.note_resident(bytes, self.stream_bytes());
+    }
+
+    /// Indexes grow without asking, so the run ends once they have taken all that there is.
+    pub(super) fn review_tables(&mut self) {
+        self.budget.page_index.set(self.streams.page_index_bytes());
+        let is_out = self.budget.is_out_of_tables();
+        if !std::mem::replace(&mut self.waiters.was_out_of_tables, is_out) && is_out {
+            let message = format!(
+                "an engine's tables of items, checkpoints and spooled data take more than the {} bytes that they may: \
+                 raise --memory",
+                self.limits.held_bytes_max
+            );
+            self.fail(outcome("", Fault::OverLimit(message)));
+        }
     }
 
     /// Whether the streams hold more than they are meant to, as they do with large values.

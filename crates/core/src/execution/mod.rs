@@ -202,7 +202,7 @@ pub(crate) struct Execution {
 impl Execution {
     pub fn new(setup: Setup, root: Peer, plans: Plans, checkpoints: CheckpointStore, now: Time) -> Self {
         let outbox = || Outbox::new(setup.me, root);
-        let budget = Budget::new(&setup.settings.limits, checkpoints.account());
+        let budget = Budget::new(&setup.settings.limits, checkpoints.account(), checkpoints.indexes());
         Self {
             streams: Streams::new(outbox(), &setup.settings, now),
             placement: Placement::new(outbox(), setup.settings.lease, now),

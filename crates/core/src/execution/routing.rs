@@ -94,6 +94,7 @@ impl Execution {
         }
         let (pending, is_mostly_waiting) = (self.placement.pending(), self.placement.is_mostly_waiting());
         self.streams.set_backlog(Backlog { pending, is_mostly_waiting });
+        self.review_tables();
         self.streams.set_buffer_bytes(self.budget.buffer_bytes());
         let produced = self.streams.take_produced_bytes();
         self.agenda.spend(produced);

@@ -316,6 +316,15 @@ impl Buffer {
         }
     }
 
+    /// Frees all spare room, and gives the size of its lists.
+    pub fn compact(&mut self) -> usize {
+        self.cells.shrink_to_fit();
+        self.pages.shrink_to_fit();
+        self.pages.iter_mut().for_each(|page| page.far.shrink_to_fit());
+        let cells = self.cells.len() + self.pages.iter().map(|page| page.far.len()).sum::<usize>();
+        cells * size_of::<Cell>() + self.pages.len() * size_of::<Page>()
+    }
+
     /// Drops what lies after `to`, and adds its pages to `dropped`.
     pub fn truncate(&mut self, to: Pos, dropped: &mut Vec<u64>) {
         self.loose_bytes -= clip(&mut self.cells, to);

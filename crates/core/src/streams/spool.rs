@@ -15,6 +15,7 @@ const BUFFER_BYTES_A_PAGE: u64 = 4 << 10;
 /// Each page's entries take a few hundred bytes, and hundreds of streams can only write small pages. An engine keeps one
 /// such page for this much of its memory.
 const MEMORY_BYTES_A_SMALL_PAGE: u64 = 8 << 10;
+const INDEX_BYTES_A_PAGE: u64 = 384;
 const WRITES_MAX: usize = 4;
 /// After a failed write the quota is what was in use, until it is worth trying for more.
 const FULL_DISK_PATIENCE: Duration = Duration::from_secs(10);
@@ -265,10 +266,17 @@ impl Streams {
         true
     }
 
+    /// What the index takes for the pages beyond those that any engine's memory allows for.
+    pub fn page_index_bytes(&self) -> u64 {
+        let allowed_for = self.limits.resident_bytes / MEMORY_BYTES_A_SMALL_PAGE;
+        (self.spool.pages.len() as u64).saturating_sub(allowed_for) * INDEX_BYTES_A_PAGE
+    }
+
     /// Keeps the index of pages small, at the cost of what is only retained in case an engine is lost.
     fn evict_for_index(&mut self) -> bool {
         let limits = &self.limits;
-        let pages_max = self.spool.bytes / limits.page_bytes + limits.resident_bytes / MEMORY_BYTES_A_SMALL_PAGE;
+        let large_pages = (self.spool.bytes / limits.page_bytes).min(limits.work_bytes / 2 / INDEX_BYTES_A_PAGE);
+        let pages_max = large_pages + limits.resident_bytes / MEMORY_BYTES_A_SMALL_PAGE;
         self.spool.pages.len() as u64 > pages_max
             && self.evict(|stream| stream.deposit == Deposit::None && !stream.buffer.pages.is_empty())
     }

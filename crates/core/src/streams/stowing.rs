@@ -8,6 +8,9 @@ use offshoot_graph::{Piece, Provenance};
 /// Marks are stored without their provenance.
 type Stowed = (Stream, Provenance, Vec<Piece>, Vec<Reader>);
 
+/// What the shelf's maps take for a chunk, beyond what it counts.
+const REFERENCE_BYTES: usize = 512;
+
 impl Streams {
     /// Whether it has only this many readers, and none is being checked.
     pub fn is_at_rest(&self, id: StreamId, readers: usize) -> bool {
@@ -21,6 +24,19 @@ impl Streams {
     /// Whether stowing it would lose none of the data that it holds.
     pub fn fits_in_stowage(&self, id: StreamId) -> bool {
         self.streams[id].buffer.base().is_none() || self.small_data(id).is_some()
+    }
+
+    /// Whether it holds all that has been produced.
+    pub fn is_unbroken(&self, id: StreamId) -> bool {
+        self.streams[id].buffer.is_unbroken(self.streams[id].head.offset)
+    }
+
+    /// Frees the spare room of a stream that may rest for long. Gives what its data takes that streams don't count.
+    pub fn compact(&mut self, id: StreamId) -> u64 {
+        let stream = &mut self.streams[id];
+        stream.barriers.shrink_to_fit();
+        let references = stream.buffer.references_from(0).count();
+        (stream.barriers.len() * size_of::<Pos>() + stream.buffer.compact() + references * REFERENCE_BYTES) as u64
     }
 
     fn small_data(&self, id: StreamId) -> Option<Vec<Piece>> {

@@ -25,3 +25,18 @@ fn open_bug_an_item_whose_file_is_lost_again_and_again_ends_the_run() {
     })
     .weathers(&[], 100);
 }
+
+#[test]
+fn an_index_of_pages_that_fills_the_memory_ends_the_run() {
+    let tight = |program| {
+        story(program).with(|it| {
+            let limits = &mut it.settings.limits;
+            (limits.resident_bytes, limits.work_bytes, limits.held_bytes_max) = (256 << 10, 64 << 10, 128 << 10);
+        })
+    };
+    let retained = r#"exec(["make", "prelude=500000"]) | exec(["copy"]) on engine() | write("out")"#;
+    tight(retained).tell_once(|run| _ = run.await_ending(offshoot_core::Status::Succeeded));
+    let unread = "let made = exec([\"make\", \"prelude=500000\"]).stdout\nconcat(made, made) | write(\"out\")";
+    tight(unread)
+        .tell_once(|run| assert!(run.await_ending(offshoot_core::Status::OverLimit).message.contains("tables")));
+}

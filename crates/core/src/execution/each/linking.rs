@@ -32,8 +32,9 @@ pub(super) struct Links {
     pub open: BTreeMap<u64, Box<Open>>,
     pub watchers: BTreeMap<ReaderId, u64>,
     pub spent: BTreeSet<u64>,
-    /// Whether an item has had to run again.
-    pub has_gone_back: bool,
+    pub spared: BTreeSet<u64>,
+    /// From when an item has to run again until no wanted data is known to be missing: the first whose data may be.
+    pub recovering_from: Option<u64>,
     pub stowage: Stowage,
     pub stowage_charge: Charge,
     /// Items whose watchers have news, or that may have come to rest.
@@ -66,6 +67,8 @@ pub(super) struct Link {
     /// Where it was last stowed, and where its watcher was then.
     pub ticket: Option<Ticket>,
     pub stowed_result: Pos,
+    /// Whether that was without all of its data.
+    pub is_stowed_bare: bool,
     /// Of the items before it, once it is joined.
     pub before: Provenance,
     pub is_done: bool,
@@ -111,7 +114,8 @@ impl Execution {
             open: BTreeMap::new(),
             watchers: BTreeMap::new(),
             spent: BTreeSet::new(),
-            has_gone_back: false,
+            spared: BTreeSet::new(),
+            recovering_from: None,
             stowage: Stowage::new(&self.limits, self.checkpoints.archive()),
             stowage_charge: self.budget.tables.charge(0),
             due: BTreeSet::new(),
@@ -186,6 +190,7 @@ impl Execution {
             kept_for,
             ticket: None,
             stowed_result: Pos::START,
+            is_stowed_bare: false,
             before: Provenance::NONE,
             is_done,
             has_ended,
@@ -340,7 +345,7 @@ impl Execution {
             self.set_item_done(id, number, None);
             self.drop_linked_frame(id, number);
             self.links(id).unstarted += 1;
-            self.links(id).has_gone_back = true;
+            self.links(id).recovering_from = Some(0);
         }
     }
 

@@ -11,6 +11,8 @@ use crate::checkpoints::{Checkpoint, Pos};
 use crate::execution::{Consumer, Execution, NodeId, Producer};
 use crate::streams::ReaderId;
 
+/// What an open item takes with its last checkpoint, its watcher and its keeper.
+const ITEM_BYTES: u64 = 1536;
 /// What an output takes, with its readers.
 const OUTPUT_BYTES: u64 = 1536;
 
@@ -22,7 +24,7 @@ pub(super) struct Open {
     pub keeper: ReaderId,
     /// Of the record that it was opened from.
     digest: Option<u64>,
-    _charge: Charge,
+    charge: Charge,
 }
 
 /// What precedes the outputs in a record: the item's last checkpoint, the barriers and `has_gap` of its joins, and whether
@@ -54,9 +56,9 @@ impl Execution {
     }
 
     fn opened(&self, joins: Vec<Join>, done: Option<Checkpoint>, [watcher, keeper]: [ReaderId; 2]) -> Open {
-        let _charge = self.budget.tables.charge(joins.len() as u64 * OUTPUT_BYTES);
+        let charge = self.budget.tables.charge(ITEM_BYTES + joins.len() as u64 * OUTPUT_BYTES);
         let item = Item { start: Pos::START, frame: None, body: None, parcel: None, joins, done };
-        Open { item, watcher, keeper, digest: None, _charge }
+        Open { item, watcher, keeper, digest: None, charge }
     }
 
     fn open_new_item(&mut self, id: NodeId, number: u64) -> Open {
@@ -98,23 +100,57 @@ impl Execution {
     /// Its link must have heard all that its watcher knows, unless it is still due.
     pub(super) fn stow_if_at_rest(&mut self, id: NodeId, number: u64) {
         self.links(id).spent.remove(&number);
+        self.links(id).spared.remove(&number);
         if !self.is_item_at_rest(id, number) {
             return;
         }
         if self.outputs_of(id, number).iter().all(|&out| self.streams.fits_in_stowage(out)) {
             self.stow_item(id, number);
-        } else if self.is_spent(id, number) {
+            return;
+        }
+        let outputs = self.outputs_of(id, number);
+        let bytes: u64 = outputs.into_iter().map(|out| OUTPUT_BYTES + self.streams.compact(out)).sum();
+        self.open(id, number).charge.set(ITEM_BYTES + bytes);
+        if self.is_spent(id, number) {
             self.links(id).spent.insert(number);
         }
     }
 
+    /// Making unsettled data again takes its followers back, and they need their other results again. If those were
+    /// dropped once more meanwhile, that might never end. So they are *spared* during a recovery, while memory lasts.
     pub(super) fn stow_spent_items(&mut self, id: NodeId) {
-        while self.budget.is_short_of_tables()
-            && let Some(number) = self.links(id).spent.pop_first()
-        {
-            if self.is_item_at_rest(id, number) && self.is_spent(id, number) {
+        while self.budget.is_short_of_tables() {
+            let is_sparing = !self.budget.is_nearly_out_of_tables() && self.is_recovering(id);
+            let links = self.links(id);
+            let spared = if is_sparing { None } else { links.spared.pop_first() };
+            let Some(number) = spared.or_else(|| links.spent.pop_first()) else { return };
+            if !self.is_item_at_rest(id, number) || !self.is_spent(id, number) {
+                continue;
+            }
+            if is_sparing && !self.outputs_of(id, number).iter().all(|&out| self.streams.is_wholly_settled(out)) {
+                self.links(id).spared.insert(number);
+            } else {
                 self.stow_item(id, number);
             }
+        }
+    }
+
+    /// Whether some data that is wanted again has yet to be made again.
+    fn is_recovering(&mut self, id: NodeId) -> bool {
+        let Some(from) = self.links(id).recovering_from else { return false };
+        let count = self.links(id).all.len() as u64;
+        let first = (from..count).find(|&number| self.is_missed(id, number));
+        self.links(id).recovering_from = first;
+        first.is_some()
+    }
+
+    fn is_missed(&mut self, id: NodeId, number: u64) -> bool {
+        let (head, links) = (self.each(id).head, self.links(id));
+        let link = &links.all[number as usize];
+        let is_wanted = link.is_done && (link.kept_for > 0 || number >= head);
+        match links.open.contains_key(&number) {
+            true => is_wanted && !self.outputs_of(id, number).iter().all(|&out| self.streams.is_unbroken(out)),
+            false => is_wanted && link.is_stowed_bare,
         }
     }
 
@@ -129,13 +165,9 @@ impl Execution {
                 .all(|(at, &out)| self.streams.is_at_rest(out, readers(at)))
     }
 
-    /// Making unsettled data again takes its followers back, and they need their other results again. If those were
-    /// dropped once more meanwhile, that might never end.
     fn is_spent(&mut self, id: NodeId, number: u64) -> bool {
         let outputs = self.outputs_of(id, number);
-        number < self.each(id).head
-            && (self.link(id, number).kept_for == 0 || self.streams.fits_in_stowage(outputs[0]))
-            && (!self.links(id).has_gone_back || outputs.iter().all(|&out| self.streams.is_wholly_settled(out)))
+        number < self.each(id).head && (self.link(id, number).kept_for == 0 || self.streams.fits_in_stowage(outputs[0]))
     }
 
     fn stow_item(&mut self, id: NodeId, number: u64) {
@@ -144,9 +176,10 @@ impl Execution {
         let of_joins = Vec::from_iter(open.item.joins.iter().map(|join| (&join.barriers, join.has_gap)));
         let summary = postcard::to_extend(&(&open.item.done, of_joins, was_joined), Vec::with_capacity(1024));
         let record = outputs.iter().fold(summary.expect("it always encodes"), |all, &out| self.streams.stow(out, all));
+        let is_bare = !outputs.iter().all(|&out| self.streams.fits_in_stowage(out) && self.streams.is_unbroken(out));
         let (result, links) = (self.streams.pos(open.watcher), self.links(id));
         let link = &mut links.all[number as usize];
-        link.stowed_result = result;
+        (link.stowed_result, link.is_stowed_bare) = (result, is_bare);
         if open.digest != Some(crc_fast::crc64_nvme(&record)) {
             link.ticket.replace(links.stowage.add(&record)).into_iter().for_each(|old| links.stowage.remove(old));
             links.stowage_charge.set(links.stowage.memory_bytes());

@@ -1,6 +1,7 @@
 #!/bin/bash
-# An `each` with `after` takes the root past `--memory` if it loses engines while thousands of results over 4 KiB are unsettled.
-. "$(dirname "$0")/../lib.sh"
+# An `each` with `after` keeps the root within `--memory` if it loses engines while thousands of results over 4 KiB are unsettled.
+# It takes minutes, and needs $OFFSHOOT.
+. "$(dirname "$0")/../cases/lib.sh"
 cat > p.flow <<'FLOW'
 treatment main() {
     let built = range(8000) | each((n, needed) => {

@@ -1,0 +1,10 @@
+# stamps-grow-with-retries
+
+Status: open
+
+- **Found by:** a model, by reading. It was a part of [indexes-still-grow](indexes-still-grow.md).
+- **How it shows:** Each checkpoint lists the stamps of all its step's earlier output. An item that is lost or retried after it has
+  printed adds one, of 16 bytes. Checkpoints are weighed with them, but the copy that each stream has isn't counted.
+- **Cause:** Both ends of a connection must give a position the same stamp, so one engine alone can't drop old ones.
+- **Tried:** Nothing.
+- **Test:** None.
