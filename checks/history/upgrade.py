@@ -84,7 +84,8 @@ class UpgradeSession(Session):
             text += " s3://" * (IN_BUCKET in traits) + " --reuse" * ("reuses" in plan.workload.traits)
             self._changes = changes.used(release, text)
             is_too_new = any(
-                f"{option}:" in text for option in ("checkpoint", "dependency_folders", "retain", "restart")
+                f"{option}:" in text
+                for option in ("checkpoint", "dependency_folders", "retain", "restart", "item_files")
             )
             if not is_too_new and not (must_resume and self._changes):
                 break

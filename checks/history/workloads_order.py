@@ -93,14 +93,15 @@ def rolling(_: Random) -> Workload:
     return workload
 
 
-def channel(_: Random) -> Workload:
+def channel(random: Random) -> Workload:
     def counted(first: int, last: int) -> bytes:
         return b"".join(b"%d\n" % n for n in range(first, last + 1))
 
     # A lost attempt has its output logged, and the check of the log takes long over many different lines.
     feed = b"".join(b"%01999d\n" % n for n in range(1, 651))
     files = {f"out/segments/{n}.ts": counted(n, 9000) for n in range(16)} | {"out/feed": feed}
-    return with_kit("channel", {"out/feed": "append", "out/segments": "write_files"}, lambda _: Expected(files), 1.4, 3)
+    name = random.choice(["channel", "channel_in_steps"])
+    return with_kit(name, {"out/feed": "append", "out/segments": "write_files"}, lambda _: Expected(files), 1.4, 3)
 
 
 WORKLOADS = {make.__name__: (make, 14.0) for make in (published, stepwise, camera, segments, rolling, channel)}

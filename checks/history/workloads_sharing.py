@@ -32,7 +32,21 @@ def _on_slots(workload: Workload, random: Random) -> Workload:
     return workload
 
 
+def _answered_with_files(random: Random) -> Workload:
+    photos = {name: random.randbytes(random.choice([0, 900, 150_000, 2 * MIB])) for name in items_named(10)}
+
+    def files(stamps: dict[str, str]) -> dict[str, bytes]:
+        made = (b"large\nsmall\n" + emitted(name, stamps[name], 2, 1) + photo for name, photo in photos.items())
+        return {f"out/large/{n}": data for n, data in enumerate(made)}
+
+    workload = holding("answered_with_files", {"out/large": "write_files"}, with_stamps(photos, files), 0.8, 1)
+    workload.inputs = {f"in/{n}": photo for n, photo in enumerate(photos.values())}
+    return _on_slots(workload, random)
+
+
 def answered(random: Random) -> Workload:
+    if random.random() < 0.5:
+        return _answered_with_files(random)
     names = items_named(16)
 
     def files(stamps: dict[str, str]) -> dict[str, bytes]:
