@@ -29,6 +29,7 @@ Only the last was built. The others were dropped on paper.
 3. An orphaned engine freezes the attempts that have tokens, drops its core, and waits as a *dormant runner*.
 4. The next want for that subgraph names the runner. It waits for what is left of the old lease and half a lease more, within half of
    `--deadline`. Then it takes whichever engine comes first. A pool's item waits two leases at most for its runner's slot.
+   A command that may not start again is [awaited for as long as it can lie dormant](bugs/protected-once-not-awaited.md).
 5. The new core spawns the command as `held`, and feeds it from offset 0. The recorder drops what the process has had. Any difference
    kills the attempt as `Lost`.
 6. When the command could start, the root commits its token as spent. That comes before a fresh start too. Only the first to spend it

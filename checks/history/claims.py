@@ -56,6 +56,7 @@ CLAIMS: list[Callable[[History], Iterator[str]]] = [
     check_engines.memory_bounded,
     check_engines.orphans_stop,
     check_dormancy.only_the_latest_thaws,
+    check_dormancy.protected_commands_survive,
     check_engines.redone_through_parent,
     check_losses.no_false_death,
     check_engines.once_runs_once,

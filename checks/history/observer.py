@@ -137,8 +137,11 @@ class Observer:
             self.history.statuses.append(Status(asked, root, answer, visible))
             if answer and not self.history.roots[-1].hung:
                 # The parts are too many to keep. Their sum still tells a stall from a crawl.
-                parts = (part for engine in answer.pop("engines", []) for part in engine["parts"])
-                answer["bytes_out"] = sum(part["bytes_out"] for part in parts)
+                engines = answer.pop("engines", [])
+                answer["bytes_out"] = sum(part["bytes_out"] for engine in engines for part in engine["parts"])
+                for engine in engines:
+                    if engine.get("protected_commands"):
+                        self.history.protected.setdefault(engine["engine"], time.time())
             for output in self.staging_files(answer):
                 self._sample_staging(output, at_rest)
             return answer

@@ -244,6 +244,8 @@ class History:
     leaks: list[str] = field(default_factory=list)
     # When each named command's stamp first showed under a final name.
     shown: dict[str, float] = field(default_factory=dict)
+    # When `status` first said of each engine that it has a protected command.
+    protected: dict[int, float] = field(default_factory=dict)
     # Each output that was seen, with one that should have come before it and wasn't there just after.
     premature: list[tuple[str, str]] = field(default_factory=list)
     repeat: Repeat | None = None

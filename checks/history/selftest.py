@@ -182,6 +182,15 @@ def _lose_once(history: History, time: float) -> None:
     _end(history, 1, status="failed", message="a once command was lost", subgraph=WORK)
 
 
+def _lose_protected(history: History, since: float, last_seen: float) -> None:
+    """Its last sign of work was at 7.8 s, near the end of its lease."""
+    _lose_once(history, 7)
+    history.traits.append("dormant")
+    history.protected[3] = since
+    history.traces.append(Trace(300, 7.8, "deploy", SAVED))
+    history.processes[300] = Process(300, "command", 103, last_seen)
+
+
 def _lose_empty_file(history: History) -> None:
     history.samples[:0] = [_sample(0.2, MASKED, b""), Sample(1, MASKED, -1, 0)]
 
@@ -288,6 +297,8 @@ def _fail_input(history: History, outcome: str) -> None:
 # Histories that come close to breaking a claim, and don't.
 _NEAR_MISSES: list[Edits] = [
     [_wake],
+    [lambda h: _lose_protected(h, 7.5, 8.9)],
+    [lambda h: _lose_protected(h, 6.5, 8)],
     [],
     [_give_back, lambda h: _restart(h, "work[1]")],
     [lambda h: _clean_up(h, "succeeded")],
@@ -354,6 +365,7 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("orphans_stop", [_wake, lambda h: h.traces.append(Trace(COMMAND_PID, 2))]),
     ("only_the_latest_thaws", [_wake, lambda h: _restart(h, "build", 2)]),
     ("only_the_latest_thaws", [_wake, lambda h: h.roots[0].events[-1].update(time=2)]),
+    ("protected_commands_survive", [lambda h: _lose_protected(h, 6.5, 8.9)]),
     ("redone_through_parent", [lambda h: _lose(h, 1, 3)]),
     ("redone_through_parent", [lambda h: h.roots[0].events.pop(2)]),
     ("no_false_death", [lambda h: _strike(h, "reset"), lambda h: _lose(h, 2, 4)]),

@@ -19,7 +19,9 @@ struct Runner {
     /// The last that it has been, and whether it is asked for as another.
     engine: EngineId,
     is_called: bool,
-    /// When that was last seen on the roster.
+    /// Those that it was asked for as, and that were released before they came. It may still come as one.
+    called_off: Vec<EngineId>,
+    /// When it was last seen on the roster.
     seen_at: Time,
     tokens: BTreeMap<u64, Known>,
 }
@@ -44,6 +46,10 @@ impl Dormancy {
         self.woken.contains_key(&engine)
     }
 
+    pub fn was_called_off(&self, engine: EngineId) -> bool {
+        self.runners.values().any(|runner| runner.called_off.contains(&engine))
+    }
+
     fn runner_of(&self, engine: EngineId) -> RunnerId {
         self.woken.get(&engine).copied().unwrap_or(engine)
     }
@@ -57,7 +63,8 @@ impl Dormancy {
     }
 
     fn runner(&mut self, now: Time, id: RunnerId) -> &mut Runner {
-        self.runners.entry(id).or_insert(Runner { engine: id, is_called: false, seen_at: now, tokens: BTreeMap::new() })
+        let (is_called, called_off, tokens) = Default::default();
+        self.runners.entry(id).or_insert(Runner { engine: id, is_called, called_off, seen_at: now, tokens })
     }
 
     pub fn remove(&mut self, token: TokenId) -> Option<Known> {
@@ -218,8 +225,12 @@ impl Coordinator {
             return self.broker.want(self.now, want);
         };
         // It may fall dormant only when its lease ends, but no other attempt could start before that either.
+        let Runner { engine, tokens, .. } = &self.dormancy.runners[&runner];
+        let is_there = |place: Path| tokens.values().any(|(token, _)| token.place == place);
+        // Any other engine could only fail the run.
+        let is_needed = self.irreplaceable_commands().any(|path| is_there(without_keys(path)));
         let patience =
-            self.orphans.time_left(self.dormancy.runners[&runner].engine, self.now) + self.settings.lease / 2;
+            self.orphans.time_left(*engine, self.now) + if is_needed { DORMANCY_MAX } else { self.settings.lease / 2 };
         let engine = self.broker.want_runner(self.now, want, runner, patience);
         self.dormancy.woken.insert(engine, runner);
         self.dormancy.runners.entry(runner).and_modify(|runner| runner.is_called = true);
@@ -229,7 +240,7 @@ impl Coordinator {
     pub(super) fn note_if_woken(&mut self, engine: EngineId) {
         let Some(id) = self.dormancy.woken.get(&engine).copied() else { return };
         let runner = self.dormancy.runner(self.now, id);
-        runner.is_called = false;
+        (runner.is_called, runner.called_off) = (false, Vec::new());
         let before = std::mem::replace(&mut runner.engine, engine);
         self.forget_orphan(before);
     }
@@ -237,7 +248,10 @@ impl Coordinator {
     /// The engine is about to be released. If it still has tokens it was lost or never came, and may be wanted again.
     pub(super) fn spare_if_dormant(&mut self, engine: EngineId) {
         let runner = self.dormancy.woken.remove(&engine).unwrap_or(engine);
-        self.dormancy.runners.entry(runner).and_modify(|runner| runner.is_called &= runner.engine == engine);
+        if let Some(runner) = self.dormancy.runners.get_mut(&runner).filter(|runner| runner.engine != engine) {
+            runner.is_called = false;
+            runner.called_off.push(engine);
+        }
         if self.dormancy.has_tokens(runner) {
             self.order_dormancy(DormancyOrder::Spare { engine });
         }

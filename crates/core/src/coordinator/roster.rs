@@ -9,6 +9,8 @@ use std::collections::BTreeSet;
 
 /// Why an engine is sent away as an orphan although nothing was lost.
 const PARENT_HAS_MOVED: &str = "an engine above it has moved";
+/// A woken runner is sent away as an orphan too, so that it lies dormant again for the next parent.
+const WOKEN_IN_VAIN: &str = "the engine that asked for it no longer wants it";
 
 /// Word of an engine's progress waits for its own beat and then for its parent's, each a quarter of a lease.
 pub(super) fn quiet_time(lease: Time) -> Time {
@@ -108,7 +110,8 @@ impl Coordinator {
             self.brief(peer);
             self.outbox.act(Action::Order(Order::Arrived { engine: peer.id }));
         } else {
-            self.tell(peer, FromRoot::Shutdown { orphaned: None });
+            let orphaned = self.dormancy.was_called_off(peer.id).then(|| WOKEN_IN_VAIN.into());
+            self.tell(peer, FromRoot::Shutdown { orphaned });
             self.direct(Directive::Forget(peer.id));
         }
     }
@@ -403,7 +406,9 @@ impl Coordinator {
     /// Drops what the root runs for one engine, and sends it away. With a reason, it is lost.
     fn dismiss(&mut self, engine: EngineId, lost: Option<String>) {
         self.direct(Directive::DropGuests(engine));
-        self.send_away(engine, lost);
+        let is_unused = self.members.get(&engine).is_some_and(|member| member.parent.is_none());
+        let is_woken_in_vain = is_unused && self.dormancy.has_tokens_on(engine);
+        self.send_away(engine, lost.or_else(|| is_woken_in_vain.then(|| WOKEN_IN_VAIN.into())));
     }
 
     /// Takes an engine off the roster and tells it to stop.

@@ -139,11 +139,13 @@ impl Placement {
     fn could_help(&self, pool: &Pool, id: HandOffId) -> bool {
         let own = &self.hand_offs[id].subgraph;
         let mut present = pool.turn_holders().map(|holder| &self.hand_offs[holder].subgraph);
-        !present.any(|holder| holder.step == own.step && holder.items < own.items)
+        let lacks_runner = self.hand_offs[id].awaited.is_some_and(|runner| !pool.has(runner));
+        !lacks_runner && !present.any(|holder| holder.step == own.step && holder.items < own.items)
     }
 
     fn share_slot(&mut self, id: PoolId, hand_off: HandOffId) {
         let members = self.pools[id].members_for(&self.hand_offs[hand_off].pool_needs);
+        let members = members.filter(|(_, member)| member.suits(&self.hand_offs[hand_off]));
         if let Some((&engine, _)) = members.min_by_key(|(_, member)| member.lanes.len()) {
             let lane = self.outbox.new_id();
             self.enter_lane(id, hand_off, engine, lane);

@@ -8,7 +8,7 @@ use super::members::Member;
 use super::pools::Pool;
 use super::{HandOffId, Home, Placement, PoolId};
 use crate::checkpoints::{Token, without_keys};
-use crate::{EngineId, Time};
+use crate::{DORMANCY_MAX, EngineId, Time};
 use offshoot_fleet::RunnerId;
 
 /// An earlier root's engines take a lease to fall dormant, and another item may have the runner's slot first.
@@ -28,9 +28,12 @@ impl Member {
 }
 
 impl Pool {
-    fn has_or_wants(&self, runner: RunnerId) -> bool {
+    pub(super) fn has(&self, runner: RunnerId) -> bool {
         self.members.values().any(|member| member.woken == Some(runner))
-            || self.wants.iter().any(|request| request.dormant == Some(runner))
+    }
+
+    fn has_or_wants(&self, runner: RunnerId) -> bool {
+        self.has(runner) || self.wants.iter().any(|request| request.dormant == Some(runner))
     }
 }
 
@@ -48,7 +51,9 @@ impl Placement {
         let hand_off = &mut self.hand_offs[id];
         hand_off.awaited = hand_off.subgraph.dormant.filter(|runner| !self.children.contains_key(runner));
         if let (Some(_), Home::Pool(pool)) = (hand_off.awaited, &hand_off.home) {
-            let until = self.now + self.lease_length * PATIENCE_LEASES;
+            // The root ends this wait sooner, with another engine, if the command may start again.
+            let for_once = if hand_off.subgraph.runs_once { DORMANCY_MAX } else { Time::ZERO };
+            let until = self.now + self.lease_length * PATIENCE_LEASES + for_once;
             self.pools[*pool].awaiting.insert(id, Patience { until, has_asked: false });
         }
     }

@@ -328,6 +328,58 @@ fn a_live_command_goes_on_from_what_was_acknowledged() {
 }
 
 #[test]
+fn a_command_that_may_not_start_again_is_awaited_while_its_machine_is_paused() {
+    for (option, place) in
+        ["live", "once"].into_iter().flat_map(|option| ["engine()", "few"].map(|place| (option, place)))
+    {
+        let script = r#"["camera", "prelude=3000", "differs_from=0", "works_ms=40000", "once=1"]"#;
+        let program = format!(
+            r#"
+            let few = pool(size: 2)
+            exec(["other"]) on few
+            exec({script}, {option}: true) on {place} | append("out")
+            "#
+        );
+        story(&program).with_dormancy().tell(|run| {
+            work(run, &["camera"], 10);
+            let host = run.place_of("camera").unwrap();
+            run.freeze(host);
+            run.kill(run.root());
+            run.until(|run| run.root() > host);
+            run.wait_ms(28_000);
+            run.thaw(host);
+            run.finish();
+            assert_no_root_failed(run);
+            assert_eq!((run.starts("camera"), run.count("commands thawed")), (1, 1));
+        });
+    }
+}
+
+#[test]
+fn a_runner_that_is_woken_for_a_parent_that_is_gone_lies_dormant_again() {
+    let program = r#"
+        let parent = {
+            exec(["camera", "prelude=300", "differs_from=0", "works_ms=40000", "once=1"], live: true) on engine()
+        } on engine()
+        parent | append("out")
+        "#;
+    story(program).with_dormancy().tell(|run| {
+        work(run, &["camera"], 10);
+        strike_parent(Hazard::Kill)(run);
+        run.until(|run| run.dormant() == 1);
+        run.until(|run| run.dormant() == 0);
+        let (woken, root) = (run.place_of("camera").unwrap(), run.root());
+        run.hold_messages(woken, root);
+        run.kill(run.hosts("parent")[1]);
+        run.wait_ms(1000);
+        run.release_messages(woken, root);
+        run.finish();
+        assert_no_root_failed(run);
+        assert_eq!((run.starts("camera"), run.count("engines fell dormant")), (1, 2));
+    });
+}
+
+#[test]
 fn a_live_command_keeps_what_it_sent_to_a_root_that_was_gone() {
     let program = r#"
         let filmed = {
