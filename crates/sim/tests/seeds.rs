@@ -44,6 +44,20 @@ fn seeds_that_once_diverged_pass() {
     }
 }
 
+/// With these seeds memory or the spool is short, and later items could have every place when the first gets its sink's result.
+#[test]
+fn later_items_do_not_keep_a_parked_one_from_its_place() {
+    let program = r#"treatment main() {
+range(5) | each(k => exec(["src{k}", "prelude=20", "differs_from=0", "same_length=1", "works_ms={300 + k * 700}"]) on pool(size: 2), width: 2) | chunks(15) | each(f => { let t = try { f.data | exec(["t{f.path}", "prelude=5", "differs_from=0", "failures=1"]) on engine() }
+let size = "{t.ok}" | bytes() | write("o/{f.path}"); exec(["dep{f.path}", "prelude=9", "differs_from=0"], after: [size]).stdout }, width: 4) | write("data")
+}
+"#;
+    let options = Options { program: Some(Generated::written(program)), ..Options::default() };
+    for seed in [71_000_324, 71_000_520, 71_000_657] {
+        assert_eq!(simulate(seed, &options, None).failure, None, "seed {seed}");
+    }
+}
+
 /// Faults fall closer together in a small program, and hit more of it.
 #[test]
 fn they_hold_in_small_programs() {

@@ -399,9 +399,9 @@ impl Execution {
         each.item(number).filter(|_| number >= each.head)?.body
     }
 
-    /// Whether no item before this one is unfinished.
+    /// Whether no item before this one is unfinished, or those that are wait for it.
     pub(super) fn is_first_item(&self, id: NodeId, number: u64) -> bool {
-        matches!(&self.nodes[id].state, State::Each(each) if number <= each.front)
+        matches!(&self.nodes[id].state, State::Each(each) if number <= each.front || each.holds_up_front(number))
     }
 
     pub(super) fn width_of(&self, id: NodeId) -> u64 {

@@ -24,6 +24,17 @@ impl Parking {
     }
 }
 
+impl super::Each {
+    /// Whether the first unfinished item waits for a place, and this is the first that has one. It must then get memory
+    /// as that item would, or neither could go on.
+    pub(super) fn holds_up_front(&self, number: u64) -> bool {
+        let has_place = |it| !self.parking.parked.contains(&it) && self.item(it).is_some_and(|it| it.done.is_none());
+        self.parking.waiting.contains_key(&self.front)
+            && has_place(number)
+            && !(self.front..number).rev().any(has_place)
+    }
+}
+
 /// What a frame's unfinished steps are doing. The greatest of them counts.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Activity {
@@ -103,13 +114,25 @@ impl Execution {
 
     /// Parked items come before new ones, the earliest first.
     pub(super) fn unpark_items(&mut self, id: NodeId) {
-        while !self.each(id).parking.waiting.is_empty()
+        while !self.each(id).parking.parked.is_empty()
             && self.placed_items(id) + self.duplicates_in(id) < self.each(id).width
-            && let Some((number, nodes)) = self.each(id).parking.waiting.pop_first()
+            && let Some(number) = self.next_to_unpark(id)
         {
+            let nodes = self.each(id).parking.waiting.remove(&number).unwrap_or_default();
             self.each(id).parking.remove(number);
             nodes.into_iter().for_each(|node| self.wake(node));
         }
+    }
+
+    /// A settled item's result is about to come. If later items got all the places first, their output could fill the
+    /// spool while it waited for one of them to end.
+    fn next_to_unpark(&mut self, id: NodeId) -> Option<u64> {
+        let first = *self.each(id).parking.parked.first()?;
+        let frame = self.each(id).item(first).and_then(|item| item.frame);
+        if frame.is_some_and(|frame| self.premises(frame).settled) {
+            return Some(first);
+        }
+        self.each(id).parking.waiting.keys().next().copied()
     }
 
     pub(super) fn has_items_to_unpark(&mut self, id: NodeId) -> bool {
