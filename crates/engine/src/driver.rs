@@ -2,7 +2,9 @@
 //!
 //! Whichever thread has an input takes the lock, hands the input in and carries out what follows. Under the lock an
 //! action is only ever queued, so lease traffic never waits for a disk. Jobs and pages go to workers afterwards.
+//! Most inputs for a busy core go through its [`Mailbox`].
 
+use crate::mailbox::Mailbox;
 use crate::resident::Resident;
 use crate::root::Ports;
 use crate::spool::Spool;
@@ -59,6 +61,7 @@ struct Shared {
     grantor: Mutex<Option<Grantor>>,
     has_ended: AtomicBool,
     alarm: Condvar,
+    mailbox: Mutex<Mailbox>,
     workers: Workers,
     spool: Spool,
     squeezes: Mutex<Squeezes>,
@@ -87,6 +90,7 @@ impl Driver {
             grantor: Mutex::default(),
             has_ended: AtomicBool::new(false),
             alarm: Condvar::new(),
+            mailbox: Mutex::default(),
             workers: Workers::new(cores.max(EAGER_WORKERS_MIN)),
             squeezes: Mutex::default(),
             spool: Spool::new(scratch.join("spool")),
@@ -109,8 +113,9 @@ impl Driver {
             resident: Resident::new(self.0.memory_bytes),
         };
         let mut state = self.0.state.get_or_init(|| Mutex::new(state)).lock();
+        let mut is_due = true;
         loop {
-            let tasks = self.advance(&mut state, [Input::Tick]);
+            let tasks = self.advance(&mut state, is_due.then_some(Input::Tick));
             // Fairly, so that a core which always has more to do can't keep other threads' inputs out.
             MutexGuard::unlocked_fair(&mut state, || self.submit(tasks));
             loop {
@@ -118,12 +123,14 @@ impl Driver {
                     let wiring = state.wiring.take().expect("the core ends once");
                     self.0.grantor.lock().take();
                     self.0.has_ended.store(true, SeqCst);
-                    drop(state);
+                    let unread = std::mem::take(&mut *self.0.mailbox.lock());
+                    drop((unread, state));
                     self.0.spool.close();
                     return (ending, wiring);
                 }
                 let (now, due) = (offshoot_os::now(), state.wiring.as_ref().map_or(Time::MAX, Wiring::due));
-                if due <= now {
+                is_due = due <= now;
+                if is_due || !self.0.mailbox.lock().leave_if_empty() {
                     break;
                 }
                 let sleep = (due - now).min(SLEEP_MAX);
@@ -137,6 +144,11 @@ impl Driver {
     pub fn hand_in(&self, inputs: impl IntoIterator<Item = Input>) {
         let tasks = self.advance(&mut self.0.state.wait().lock(), inputs);
         self.submit(tasks);
+    }
+
+    /// Hands in messages of this size in all, or leaves them for a busy core.
+    pub fn post(&self, inputs: Vec<Input>, bytes: usize) {
+        self.submit(self.advance_or_leave(inputs, bytes));
     }
 
     /// The caller has just read any output, and so has it in its cache.
@@ -271,8 +283,8 @@ impl Driver {
     {
         let driver = self.clone();
         Task::new(move || {
-            let inputs = work(&driver.0.spool);
-            let hand_in = || driver.advance(&mut driver.0.state.wait().lock(), inputs);
+            let inputs = Vec::from_iter(work(&driver.0.spool));
+            let hand_in = || driver.advance_or_leave(inputs, 0);
             let mut tasks = driver.0.workers.finishing(hand_in).into_iter();
             let next = tasks.next();
             driver.submit(tasks);
@@ -280,18 +292,37 @@ impl Driver {
         })
     }
 
+    /// `bytes` is what the inputs hold that the core hasn't counted.
+    fn advance_or_leave(&self, inputs: Vec<Input>, bytes: usize) -> Vec<Task> {
+        let mut mailbox = self.0.mailbox.lock();
+        if !mailbox.takes(&inputs, bytes) {
+            drop(mailbox);
+            return self.advance(&mut self.0.state.wait().lock(), inputs);
+        }
+        if mailbox.put(inputs, bytes) {
+            drop(mailbox);
+            // The thread holds this lock from its last look until it sleeps.
+            drop(self.0.state.wait().lock());
+            self.0.alarm.notify_one();
+        }
+        Vec::new()
+    }
+
     /// Gives the tasks that the caller must start once it has unlocked.
     fn advance(&self, state: &mut State, inputs: impl IntoIterator<Item = Input>) -> Vec<Task> {
         let mut tasks = Vec::new();
         let State { wiring: Some(wiring), ending: ending @ None, alarm_at, resident } = state else { return tasks };
         let now = offshoot_os::now();
-        inputs.into_iter().chain(resident.look(now, &wiring.core)).for_each(|input| wiring.core.handle(now, input));
+        // What was left earlier goes first, whichever thread this is.
+        let inputs = self.0.mailbox.lock().take().into_iter().chain(inputs);
+        inputs.chain(resident.look(now, &wiring.core)).for_each(|input| wiring.core.handle(now, input));
         wiring.tapes.iter_mut().for_each(|tapes| tapes.catch_up(now, &wiring.runner));
         while ending.is_none()
             && let Some(action) = wiring.poll_action(now)
         {
             *ending = self.carry_out(wiring, action, &mut tasks);
         }
+        self.0.mailbox.lock().note_work(now, offshoot_os::now());
         if ending.is_some() || wiring.due() < *alarm_at {
             *alarm_at = Time::ZERO;
             self.0.alarm.notify_one();

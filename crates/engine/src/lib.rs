@@ -10,6 +10,7 @@ mod commands;
 mod driver;
 mod folders;
 mod intermittent;
+mod mailbox;
 mod network;
 mod process;
 mod questions;

@@ -16,6 +16,9 @@ use tokio::runtime::Handle;
 /// How long an ending engine waits for its last messages to be taken.
 pub const FLUSH_WAIT_MAX: Duration = Duration::from_secs(1);
 
+/// A larger message is best handled by the thread that has it in its cache.
+const SMALL_BYTES_MAX: usize = 8 << 10;
+
 pub const UNREADABLE: &str = "it sent a message that can't be read";
 /// A message's last byte says who it is for.
 const FOR_CORE: u8 = 0;
@@ -176,6 +179,8 @@ pub fn send_question(network: &Network, to: Peer, message: Vec<u8>) {
 impl Receiver for Driver {
     fn receive(&self, from: offshoot_link::Peer, messages: Vec<Bytes>) {
         let mut inputs = Vec::with_capacity(messages.len());
+        let size = messages.iter().map(Bytes::len).sum();
+        let are_small = messages.iter().all(|message| message.len() <= SMALL_BYTES_MAX);
         for mut bytes in messages {
             let addressee = bytes.last().copied();
             bytes.truncate(bytes.len().saturating_sub(1));
@@ -202,7 +207,7 @@ impl Receiver for Driver {
                 return self.refused(from.id, UNREADABLE.into());
             }
         }
-        self.hand_in(inputs);
+        if are_small { self.post(inputs, size) } else { self.hand_in(inputs) }
     }
 
     fn answer(&self, from: offshoot_link::Peer, message: Bytes) -> Option<Vec<Bytes>> {
