@@ -22,8 +22,7 @@ builds, on a busy machine. Instructions are in thousands for each item, from one
 | `small_commands`, 3,000 | | 820, 647, 400 | 963, 483, 400 |
 | `graph_commands`, 3,000 | | 4,143, 2,567 | 3,013, 2,040 |
 
-The load went from 15 to 180 meanwhile. Only the graph's gain shows above that noise. The aims are for a release build, and weren't
-measured again, but gains of this size can't have met them.
+The load went from 15 to 180 meanwhile. Only the graph's gain shows above that noise.
 
 ## Each change by itself
 
@@ -63,8 +62,60 @@ lost more than the 4% here. About 10 of the 35 are gone now.
   it was probably callgrind's own memory that made the root hold items back. All counts here use that option.
 - `mi_malloc` has a tenth of the samples of `each-pool`, in 0.2.0 too. Keeping the run on four neighbouring cores gained nothing.
 
+## Release builds
+
+Thousands of the root's instructions for each item, before the changes above:
+
+| Row | 0.2.0 | `f0827342` | What was added |
+|---|---|---|---|
+| `each-single` | 129 | 134 | Half is `Hidden::of`, which went over 33 names each time. It is now a `match` |
+| `try-input` | 307 | 320 | The same. The rest is provenance, and bookkeeping of streams |
+| `pipe-lines` | 41 | 43 | The same |
+| `each-pool` | 132 | 137 | What a step waits for, and a pool's indexes |
+| `command-text`, 1,000 lines | 478 | 481 | Nothing |
+
+So 3 to 6% was real, where three timed runs had said 8 to 22%, with ranges that overlapped.
+
+These are µs for each item afterwards, as the median and range of three runs in turn, on 32 idle cores. The builds had no link-time
+optimisation, which costs a chain half as many instructions again.
+
+| Row | 0.2.0 | After | With [one thread](one-thread-for-a-busy-core.md) |
+|---|---|---|---|
+| `each-single` | 22.2 (21.1 to 22.3) | 22.6 (21.8 to 24.3) | 20.0 (19.8 to 20.1) |
+| `each-pool` | 65.3 (62.5 to 73.3) | 52.7 (48.3 to 59.8) | 37.0 (35.0 to 39.4) |
+| `try-input` | 104 (104 to 133) | 102 (102 to 120) | 105 (100 to 111) |
+| `pipe-lines`, with its state in memory | 15.0 (12.7 to 16.6) | 16.9 (14.0 to 17.4) | 17.8 (15.5 to 17.9) |
+| `command-text`, 1,000 lines | 44.1 (41.2 to 53.4) | 47.7 (43.9 to 50.2) | 45.2 (44.3 to 47.8) |
+
+### Why `each-single` is slower than in `e4f34fd`
+
+Beside those runs `e4f34fd` took 16.7 µs, where it had once taken 9. So most of the fall from 111,000 items a second is the machine and
+the build. The rest isn't instructions, but misses in callgrind's model of the caches:
+
+| For each item | `e4f34fd` | `7c2986b` | 0.2.0 | `f0827342` |
+|---|---|---|---|---|
+| Thousands of instructions, 58 of them SHA-256 | 143 | 161 | 129 | 134 |
+| Misses of code in the first cache | 2,416 | | 3,069 | 3,344 |
+| Misses in a second cache of 1 MiB | 152 | | 302 | 364 |
+
+A third of the added misses in the second cache are in copies. `chunks` and the streams' buffers copy a small piece, so that it doesn't keep a
+large one in memory. The others are spread over the state of 256 items.
+
+### The aims
+
+| Aim | Measured | Where it goes |
+|---|---|---|
+| 0.1 ms of the root's CPU for a command on a pool | 0.39, and 0.43 in 0.2.0 | The kernel alone takes 0.13, mostly to send messages and wake threads |
+| 0.3 ms with `after` | 0.75 | The kernel takes 0.25. No function has over 6% of the samples |
+| Dependent commands in half of the best peer's time | 4.4 ms each, and 5.5 in 0.2.0 | `expr` takes 1.3 in a shell's loop, and the root has 1.55 of CPU. The other 1.5 are the engine, its guard and the hops |
+
+At 0.90 of the peer for 3.7 ms, the last aim means 2.1 ms, which leaves 0.8 for all but the command itself.
+
+Planning took a quarter of the root's instructions in a chain of 200, since it went over `main` again for each of its bodies. It now does so once.
+
 ## Left
 
+- In a chain of 800, a quarter of the root's time is the search for a cut. In one of 200, a twentieth is the walk upstream in `leaders_of`.
 - The broker's `victim` and `rivals` scan, but only while places are short, and not for each command. An index by urgency would have to change
   with each item of a pool, and a search that rejects every engine would still go over it. It wasn't built.
 - Each item of a graph is committed by itself, and its `each` wakes 13 times for it.
