@@ -9,6 +9,6 @@ Status: fixed
   the run as the manual says. Only the second sentence was untrue.
 - **Cause.** The command had exited with 0, and waited for the rest of its input. When that failed it kept its exit, so the run's
   end waited for a result that could never come.
-- **Fix.** The failure of its input takes the exit back.
+- **Fix.** The failure of its input takes the exit back. Nor is it awaited if another failure ends the run while it reads on.
 - **Tests.** `nothing_is_awaited_of_a_live_command_that_had_ended_when_its_input_failed`, in `crates/sim/tests/stories/restarting.rs`, and
   `no_output_is_called_lost_if_a_live_command_had_ended_when_its_input_failed`, in `crates/cli/tests/runs/faults/restarting.rs`.

@@ -53,7 +53,9 @@ impl Execution {
             State::Command(_) => {
                 let committed = self.checkpoints.committed(&self.node_path(id)).map_or(0, |it| it.progress());
                 let is_ahead = last.is_some_and(|last| last.progress() > committed);
-                self.carries_last_output(id) || is_ahead || self.is_group_committing(id)
+                // A live one's output is saved as it comes, and the rest of its input has been stopped.
+                let has_given_all = self.is_live(id) && self.is_reading_on(id);
+                self.carries_last_output(id) && !has_given_all || is_ahead || self.is_group_committing(id)
             }
             _ => false,
         }

@@ -75,11 +75,13 @@ fn only_a_live_command_may_have_it() {
 fn no_output_is_called_lost_if_a_live_command_had_ended_when_its_input_failed() {
     let body = r#"sh("echo x; hold source; exit 1") | gzip(1) | gunzip()
         | sh("echo whole", live: true, restart: true) | append("feed")"#;
-    let folder = Folder::new();
-    let mut run = folder.start_body(body, "--keep-going");
-    run.until("the live command had ended", |events| !events.of("command_finished").is_empty());
-    folder.release("source");
-    let message = run.ends("failed").outcome["message"].to_string();
-    assert!(message.contains("its input failed") && !message.contains("couldn't be saved"), "{message}");
-    assert_eq!(folder.text("feed"), "whole\n");
+    for (options, cause) in [("--keep-going", "its input failed"), ("", "status 1")] {
+        let folder = Folder::new();
+        let mut run = folder.start_body(body, options);
+        run.until("the live command had ended", |events| !events.of("command_finished").is_empty());
+        folder.release("source");
+        let message = run.ends("failed").outcome["message"].to_string();
+        assert!(message.contains(cause) && !message.contains("couldn't be saved"), "{message}");
+        assert_eq!(folder.text("feed"), "whole\n");
+    }
 }
