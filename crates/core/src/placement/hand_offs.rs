@@ -7,7 +7,7 @@ use super::understudies::Understudy;
 use super::{Event, HandOffId, Placement, PoolId, Purpose, Remnant};
 use crate::checkpoints::Path;
 use crate::plan::PlanId;
-use crate::wire::{Body, Lease, ToDelegate, ToRoot};
+use crate::wire::{Body, ToDelegate, ToRoot};
 use crate::{EngineId, MoveReason, Origin, Peer, Time};
 use offshoot_fleet::{RunnerId, Want};
 use offshoot_graph::Needs;
@@ -227,8 +227,7 @@ impl Placement {
         let Some(purpose) = self.wants.remove(&want) else {
             return self.outbox.tell_root(ToRoot::Release { engine: engine.id, is_awaited: false });
         };
-        self.add_child(engine, purpose);
-        self.outbox.send(engine, Body::Lease(Lease::Adopt));
+        self.adopt(engine, purpose);
         match purpose {
             Purpose::Pool(pool) => self.join_pool(pool, want, engine.id, is_woken),
             Purpose::HandOff(id) => {

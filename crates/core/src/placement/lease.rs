@@ -13,23 +13,38 @@ use std::sync::{Arc, Mutex, MutexGuard};
 /// The child's end.
 #[derive(Debug)]
 pub(super) struct Held {
+    born: Time,
     expiry: Time,
+    /// Whether a parent has vouched for that. Until then it only says how long the engine waits for one.
+    is_granted: bool,
 }
 
 impl Held {
     pub fn new(now: Time, lease: Time) -> Self {
-        Self { expiry: now + lease }
+        Self { born: now, expiry: now + lease, is_granted: false }
     }
 
     pub fn expiry(&self) -> Time {
         self.expiry
     }
 
-    /// Says whether the lease got longer.
+    /// Until when commands may run.
+    pub fn granted(&self) -> Option<Time> {
+        self.is_granted.then_some(self.expiry)
+    }
+
+    /// Says whether more has been granted than before.
     pub fn extend(&mut self, sent: Time, length: Time) -> bool {
-        let before = self.expiry;
-        self.expiry = before.max(sent + length);
-        self.expiry > before
+        let is_more = self.granted() < Some(sent + length);
+        if is_more {
+            (self.expiry, self.is_granted) = (sent + length, true);
+        }
+        is_more
+    }
+
+    /// An adoption comes before any work, and answers no ask, so its grant counts from the engine's start.
+    pub fn on_adopted(&mut self, length: Time) {
+        self.extend(self.born, length);
     }
 }
 
@@ -68,11 +83,15 @@ impl Book {
         true
     }
 
-    fn answer(&mut self, engine: EngineId, lease: Time, own_expiry: Time) -> Option<Lease> {
-        let granted = self.leases.get_mut(&engine).filter(|it| it.is_open)?;
+    fn grantable(&self, engine: EngineId, lease: Time, own_expiry: Time) -> Option<Time> {
+        let granted = self.leases.get(&engine).filter(|it| it.is_open)?;
         let own_expiry = own_expiry.min(self.root_expiry.unwrap_or(Time::MAX));
-        let length = lease.min(own_expiry.saturating_sub(granted.heard));
-        let (sent, most) = granted.ask.as_mut().filter(|(_, most)| *most < length)?;
+        Some(lease.min(own_expiry.saturating_sub(granted.heard)))
+    }
+
+    fn answer(&mut self, engine: EngineId, lease: Time, own_expiry: Time) -> Option<Lease> {
+        let length = self.grantable(engine, lease, own_expiry)?;
+        let (sent, most) = self.leases.get_mut(&engine)?.ask.as_mut().filter(|(_, most)| *most < length)?;
         *most = length;
         Some(Lease::Grant { sent: *sent, length })
     }
@@ -129,6 +148,11 @@ impl Grants {
     /// The answer to the latest ask, if that is more than the child already has.
     pub(super) fn answer(&self, engine: EngineId, lease: Time, own_expiry: Time) -> Option<Lease> {
         self.book().answer(engine, lease, own_expiry)
+    }
+
+    /// What tells a child that has just been adopted so.
+    pub(super) fn adoption(&self, engine: EngineId, lease: Time, own_expiry: Time) -> Lease {
+        Lease::Adopt { length: self.book().grantable(engine, lease, own_expiry).unwrap_or_default() }
     }
 
     pub(super) fn take_root_renewal(&self) -> bool {
@@ -259,6 +283,26 @@ mod tests {
         assert!(grantor.hold_run_until(at(13)) && grantor.grants.take_root_renewal());
         assert_eq!(answer(&grantor.grants, Time::MAX), Some((at(2), LEASE)));
         assert!(!is_granted_aside(&grantor.grants, at(13)));
+    }
+
+    #[test]
+    fn an_engine_that_starts_late_stops_before_another_root_could_start_commands() {
+        let grantor = Grantor { grants: Grants::default(), lease: LEASE };
+        grantor.hold_run_until(at(10));
+        let mut child = Held::new(at(2), LEASE);
+        assert_eq!(child.granted(), None);
+        grantor.grants.adopt(CHILD, at(3));
+        let Lease::Adopt { length } = grantor.grants.adoption(CHILD, LEASE, Time::MAX) else { panic!("no adoption") };
+        child.on_adopted(length);
+        assert_eq!((child.granted(), child.expiry()), (Some(at(9)), at(9)));
+    }
+
+    #[test]
+    fn an_adoption_takes_nothing_from_an_engine_that_has_waited_long() {
+        let mut child = Held::new(at(0), LEASE);
+        child.extend(at(20), LEASE);
+        child.on_adopted(LEASE);
+        assert_eq!(child.granted(), Some(at(30)));
     }
 
     #[test]

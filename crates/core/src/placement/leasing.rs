@@ -72,7 +72,9 @@ impl Placement {
         if self.leaving && !self.wants.is_empty() {
             self.outbox.tell_root(ToRoot::Leaving);
         }
-        self.outbox.act(Action::LeaseUntil(self.own_expiry()));
+        if let Some(granted) = self.lease.as_ref().and_then(Held::granted) {
+            self.outbox.act(Action::LeaseUntil(granted));
+        }
         self.outbox.send(self.parent, Body::Lease(Lease::Ask { sent: self.now, working: busy }));
         let kin = |id: &EngineId| [self.outbox.root.id, self.parent.id].contains(id) || self.children.contains_key(id);
         let strangers: Vec<EngineId> = self.peers.iter().copied().filter(|id| !kin(id)).collect();
@@ -98,6 +100,11 @@ impl Placement {
             },
         );
         self.note_heard(peer.id);
+    }
+
+    pub(super) fn adopt(&mut self, peer: Peer, purpose: Purpose) {
+        self.add_child(peer, purpose);
+        self.outbox.send(peer, Body::Lease(self.grants.adoption(peer.id, self.lease_length, self.own_expiry())));
     }
 
     pub(super) fn take_child(&mut self, engine: EngineId) -> Option<Child> {
@@ -128,8 +135,9 @@ impl Placement {
 
     pub fn on_lease(&mut self, from: Peer, message: Lease) {
         match message {
-            Lease::Adopt => {
+            Lease::Adopt { length } => {
                 self.parent = from;
+                self.lease.iter_mut().for_each(|lease| lease.on_adopted(length));
                 self.beat(false);
                 if self.leaving {
                     self.leave();

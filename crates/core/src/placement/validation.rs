@@ -49,7 +49,8 @@ impl Placement {
 
     pub fn validate_lease(&self, from: Peer, message: &Lease) -> Validity {
         match message {
-            Lease::Adopt => {
+            Lease::Adopt { length } => {
+                require(*length <= self.lease_length, "a lease that is too long")?;
                 let is_free = self.parent.id == self.outbox.root.id && self.latest_attempts.is_empty();
                 require(is_free && !self.outbox.is_root(), "the adoption of an engine that has a parent")
             }

@@ -434,8 +434,10 @@ impl Premises {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Lease {
-    /// You are my child now.
-    Adopt,
+    /// You are my child now, and may work for `length` from your start.
+    Adopt {
+        length: Time,
+    },
     /// `sent` is on the child's clock. `working` says whether it has made progress since the last.
     Ask {
         sent: Time,
