@@ -1,9 +1,6 @@
 """Checks what is kept from finished work: settled commands, `--reuse` and `cache_folders`."""
 
-import math
-import signal
 from collections.abc import Iterator
-from itertools import pairwise
 
 from check_commands import is_calm, noted
 from check_outputs import first_rewind
@@ -29,12 +26,9 @@ def settled_work_stays_done(history: History) -> Iterator[str]:
 
 
 def unchanged_work_is_reused(history: History) -> Iterator[str]:
-    """Until a root is killed, `--reuse` takes what the earlier run had finished. After a calm run it takes all."""
-    # A killed root may have started any step without a note, so the roots after it take nothing.
-    unsure = (later.started for root, later in pairwise(history.roots) if root.exit_code == -signal.SIGKILL)
-    until = min(unsure, default=math.inf)
+    """`--reuse` takes what the earlier run had finished, whatever is lost. After a calm run it takes everything."""
     for trace in noted(history, "start"):
-        if trace.name in history.rules.reused and trace.time < until:
+        if trace.name in history.rules.reused:
             yield f"{trace.name} ran again, though the reused run had finished it"
     if "reuses" in history.traits and history.repeat and history.repeat.started and is_calm(history):
         yield f"a run that reused this one started {history.repeat.started}"

@@ -269,13 +269,6 @@ def _race(history: History, *starts: float) -> None:
         _note(history, "work[0]", "start", time)
 
 
-def _resume_reusing(history: History, exit_code: int, time: float) -> None:
-    """A reused step starts at 0.2 s, in a run whose first root ends at `time`."""
-    history.rules.reused.append("build")
-    history.roots[0].started = time
-    history.roots.insert(0, Root(99, 0, None, time, exit_code))
-
-
 def _miss_cache(history: History) -> None:
     history.traits.append("cached")
     history.repeat = Repeat(0, ["build"], True)
@@ -458,8 +451,6 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("retries_pause", [lambda h: _retry(h, 0.6, 0.6)]),
     ("settled_work_stays_done", [lambda h: _lose_settled(h, 4)]),
     ("unchanged_work_is_reused", [lambda h: h.rules.reused.append("build")]),
-    ("unchanged_work_is_reused", [lambda h: _resume_reusing(h, 130, 0.1)]),
-    ("unchanged_work_is_reused", [lambda h: _resume_reusing(h, -9, 0.3)]),
     (
         "unchanged_work_is_reused",
         [lambda h: h.traits.append("reuses"), lambda h: setattr(h, "repeat", Repeat(0, ["build"], True))],

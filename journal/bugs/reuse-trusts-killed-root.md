@@ -12,6 +12,6 @@ Status: fixed
 - **Tests.** `a_killed_root_may_not_have_noted_that_a_finished_command_began_again`, in
   `crates/cli/tests/runs/contract/reuse.rs`, and `a_result_stands_only_if_every_root_since_has_left_whole_notes`, in
   `crates/cache/src/notes.rs`.
-- **Cost.** Nothing from before a root's death is reused, and a run with `--reuse` takes no more once it is resumed after one.
+- **Cost.** Nothing from before a root's death is reused by a later run. A run with `--reuse` [goes on taking results](resumed-reuse-takes-nothing.md).
 - **Not covered, and not reproduced.** The second attempt's engine is cut off just as it starts the command, and the run is
   cancelled or fails before a third attempt begins.

@@ -1,6 +1,6 @@
 //! Takes the core's orders for requests, each of which has a thread, and watches the commands whose results are kept.
 
-use crate::notes::Notebook;
+use crate::notes::{Custody, Notebook};
 use crate::patience::ANSWER_WAIT_MAX;
 use crate::reuse::Earlier;
 use crate::store::{Settings, Store};
@@ -22,6 +22,7 @@ pub struct Patron<'a> {
     pub umask: Option<u32>,
     /// It is 1 for the run's first root.
     pub incarnation: u64,
+    pub custody: Custody,
     /// These two are local folders.
     pub state: &'a Path,
     pub scratch: PathBuf,
@@ -74,8 +75,9 @@ impl Dispatcher {
     pub fn new(settings: Settings, patron: Patron<'_>, hooks: Hooks) -> Self {
         let mut locale = Locale::from_iter(patron.locale.into_iter().filter(|(name, _)| is_of_locale(name)));
         locale.extend(patron.umask.map(|umask| (crate::store::UMASK.into(), format!("{umask:o}"))));
+        let reuses = settings.reuses.clone();
         Self(Arc::new(Shared {
-            notebook: Notebook::new(patron.state, patron.incarnation, locale.clone(), settings.reuses.clone()).into(),
+            notebook: Notebook::new(patron.state, patron.incarnation, locale.clone(), reuses, patron.custody).into(),
             store: Arc::new(Store::new(settings, locale, patron.host_store)),
             hooks,
             scratch: patron.scratch,

@@ -87,6 +87,18 @@ impl Handler {
 
     pub(crate) fn reuse(&mut self) -> Result<CommandOutcome, Stopped> {
         let found = self.look_back()?;
+        let saved = {
+            let mut notebook = self.shared.notebook.lock();
+            if found.is_err() {
+                notebook.turn_down(self.about.step);
+            }
+            notebook.sync()
+        };
+        if let Err(error) = saved() {
+            let why = format!("what --reuse takes can't be noted in the run's state: {error}");
+            let is_full = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+            return Ok(if is_full { CommandOutcome::OverLimit(why) } else { CommandOutcome::Trouble(why) });
+        }
         self.conclude(found.unwrap_or_else(|why| Found::Miss(why.into())))
     }
 

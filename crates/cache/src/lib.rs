@@ -26,5 +26,6 @@ pub use catalogue::{Catalogue, Entry, Kind, Label};
 pub use chunks::{Chunks, Run};
 pub use dispatcher::{Dispatcher, Hooks, Patron};
 pub use folders::Folders;
+pub use notes::Custody;
 pub use notes::FOLDER as FINISHED_FOLDER;
 pub use store::Settings;

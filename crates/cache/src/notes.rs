@@ -1,18 +1,19 @@
 //! What a run writes down of the commands that it has finished or taken, for `--reuse`.
 //!
 //! Each root adds a file to the state's `finished-1` folder, named by its incarnation. It is a run of [`Note`]s, each in
-//! postcard after its length in 4 bytes and its seal. Nothing is synced: what is lost or damaged only runs again.
+//! postcard after its length in 4 bytes and its seal. A result that is lost or damaged only runs again.
+//! Only verdicts are synced, before they are given, so that the root after a killed one knows what it may still take.
+
+mod writer;
 
 use offshoot_core::{AttemptId, Finished, Subject};
 use offshoot_graph::{CacheRequest, Provenance, StepId};
 use offshoot_os::Locale;
 use serde::{Deserialize, Serialize};
 use std::collections::{HashMap, HashSet};
-use std::fs::{self, File};
-use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
-use std::thread::JoinHandle;
+use std::{fs, io};
+use writer::Writer;
 
 pub const FOLDER: &str = "finished-1";
 /// A run notes no more results than this, since a later one holds them in memory.
@@ -44,6 +45,26 @@ enum Note {
     Gap,
     /// The root has ended, and has noted all that it heard.
     End,
+    /// The step was given this result of the earlier run. With none, it may start from now on.
+    Verdict(StepId, Option<Provenance>),
+}
+
+impl Note {
+    /// How many of its bytes count towards [`NOTE_BYTES_MAX`]. Verdicts mustn't crowd out the results that they pass on.
+    fn charge(&self, bytes: usize) -> usize {
+        if matches!(self, Self::Verdict(..)) { 0 } else { bytes }
+    }
+}
+
+/// Whether the verdicts of earlier roots are sure to be in the state folder.
+#[derive(Clone, Copy)]
+pub enum Custody {
+    /// Every root has used this very folder.
+    Sole,
+    /// The state is in object storage, so a root that left no file here may have run on another machine.
+    Shared,
+    /// The folder is a copy, which may have been made while a root ran.
+    Copied,
 }
 
 /// What the notes of all of a run's roots come to.
@@ -54,10 +75,14 @@ pub struct Noted {
     /// The last attempt at each step is in one of these two.
     pub finished: HashMap<StepId, (Attempt, Box<Finished>)>,
     pub unfinished: HashMap<StepId, Attempt>,
-    /// The steps that it ran itself.
-    started: HashSet<StepId>,
     /// Whether some attempts are missing from those.
     pub has_gap: bool,
+    /// The steps that it ran itself, or was about to.
+    started: HashSet<StepId>,
+    owners: HashMap<Provenance, StepId>,
+    /// Whether a file that is there may lack some of those.
+    lacks_verdicts: bool,
+    lacks_file: bool,
     bytes: usize,
     starts: usize,
 }
@@ -67,13 +92,18 @@ impl Noted {
     pub fn load(state: &Path, roots: u64) -> Self {
         let mut noted = Self::default();
         for incarnation in 1..=roots {
-            let content = fs::read(state.join(FOLDER).join(incarnation.to_string())).unwrap_or_default();
-            noted.bytes += content.len();
+            let content = fs::read(state.join(FOLDER).join(incarnation.to_string())).unwrap_or_else(|error| {
+                noted.lacks_file = true;
+                noted.lacks_verdicts |= error.kind() != io::ErrorKind::NotFound;
+                Vec::new()
+            });
             let (mut rest, mut is_whole) = (&content[..], false);
-            while let Some(note) = take_note(&mut rest) {
+            while let (before, Some(note)) = (rest.len(), take_note(&mut rest)) {
                 is_whole = matches!(note, Note::End);
+                noted.bytes += note.charge(before - rest.len());
                 noted.add(note);
             }
+            noted.lacks_verdicts |= !rest.is_empty();
             // A root that died, or ran on another machine, may have started any step again.
             if !is_whole {
                 noted.finished.clear();
@@ -97,8 +127,10 @@ impl Noted {
                 self.unfinished.remove(&attempt.step);
                 self.finished.insert(attempt.step, (attempt, finished));
             }
-            Note::Gap => self.has_gap = true,
+            Note::Gap => (self.has_gap, self.lacks_verdicts) = (true, true),
             Note::End => {}
+            Note::Verdict(step, None) => _ = self.started.insert(step),
+            Note::Verdict(step, Some(result)) => _ = self.owners.insert(result, step),
         }
     }
 }
@@ -135,16 +167,14 @@ pub struct Notebook {
     owners: HashMap<Provenance, StepId>,
 }
 
-struct Writer {
-    notes: mpsc::Sender<Vec<u8>>,
-    /// Dropping it ends all pauses.
-    open: mpsc::Sender<()>,
-    thread: JoinHandle<()>,
-}
-
 impl Notebook {
-    pub fn new(state: &Path, incarnation: u64, locale: Locale, reuses: Option<PathBuf>) -> Self {
+    pub fn new(state: &Path, incarnation: u64, locale: Locale, reuses: Option<PathBuf>, custody: Custody) -> Self {
         let noted = Noted::load(state, incarnation.saturating_sub(1));
+        let may_be_elsewhere = match custody {
+            Custody::Sole => false,
+            Custody::Shared => noted.lacks_file,
+            Custody::Copied => noted.has_gap,
+        };
         let mut notebook = Self {
             folder: state.join(FOLDER),
             incarnation,
@@ -154,12 +184,17 @@ impl Notebook {
             latest: HashMap::new(),
             bytes: noted.bytes,
             starts: noted.starts,
-            has_gap: noted.has_gap,
+            has_gap: noted.lacks_verdicts,
             started: noted.started,
-            owners: noted.finished.iter().map(|(&step, (_, finished))| (finished.provenance, step)).collect(),
+            owners: noted.owners,
             finished: noted.finished.into_keys().collect(),
         };
-        reuses.into_iter().for_each(|earlier| notebook.note(&Note::Reuses(earlier)));
+        if let Some(earlier) = reuses {
+            notebook.note(&Note::Reuses(earlier));
+            if may_be_elsewhere {
+                notebook.note_gap();
+            }
+        }
         notebook
     }
 
@@ -171,7 +206,13 @@ impl Notebook {
             self.starts += 1;
             self.started.insert(step);
             self.note(&Note::Started(attempt));
-        } else if !std::mem::replace(&mut self.has_gap, true) {
+        } else {
+            self.note_gap();
+        }
+    }
+
+    fn note_gap(&mut self) {
+        if !std::mem::replace(&mut self.has_gap, true) {
             self.note(&Note::Gap);
         }
     }
@@ -191,12 +232,27 @@ impl Notebook {
         self.has_gap
     }
 
+    /// The step gets no result of the earlier run, now or later, since its command is about to start.
+    pub fn turn_down(&mut self, step: StepId) {
+        if self.started.len() >= STARTS_MAX {
+            self.note_gap();
+        } else if self.started.insert(step) {
+            self.note(&Note::Verdict(step, None));
+        }
+    }
+
+    /// The result waits until all notes so far are on the disk.
+    pub fn sync(&mut self) -> impl FnOnce() -> io::Result<()> + use<> {
+        self.writer().sync()
+    }
+
     /// Gives the request's step a result of the earlier run, unless another has it or this one may have started.
     pub fn take_over(&mut self, about: &CacheRequest, finished: &Finished) -> bool {
         let &CacheRequest { step, identity, awaited, .. } = about;
         let may_have_started = self.has_gap || self.started.contains(&step);
         let stands = !may_have_started && *self.owners.entry(finished.provenance).or_insert(step) == step;
         if stands {
+            self.note(&Note::Verdict(step, Some(finished.provenance)));
             self.note_result(Attempt { name: about.name.clone(), step, identity, awaited }, finished.clone().into());
         }
         stands
@@ -210,22 +266,19 @@ impl Notebook {
     }
 
     fn note(&mut self, note: &Note) {
-        if self.writer.is_none() {
-            let (folder, incarnation, (sender, notes)) = (self.folder.clone(), self.incarnation, mpsc::channel());
-            let (open, closing) = mpsc::channel();
-            let work = move || _ = write(&folder, incarnation, notes, closing);
-            self.writer =
-                std::thread::Builder::new().spawn(work).ok().map(|thread| Writer { notes: sender, open, thread });
-            self.send(&Note::Locale(self.locale.clone()));
+        let encoded = postcard::to_stdvec(note).unwrap_or_default();
+        self.bytes += note.charge(encoded.len());
+        if !encoded.is_empty() {
+            self.writer().append(encoded);
         }
-        self.send(note);
     }
 
-    fn send(&mut self, note: &Note) {
-        if let (Some(writer), Ok(encoded)) = (&self.writer, postcard::to_stdvec(note)) {
-            self.bytes += encoded.len();
-            _ = writer.notes.send(encoded);
+    fn writer(&mut self) -> &Writer {
+        if self.writer.is_none() {
+            self.writer = Some(Writer::start(self.folder.clone(), self.incarnation));
+            self.note(&Note::Locale(self.locale.clone()));
         }
+        self.writer.as_ref().expect("it has been started")
     }
 
     /// Without `keeps`, what all of the run's roots wrote is removed.
@@ -233,35 +286,11 @@ impl Notebook {
         if self.bytes > 0 {
             self.note(&Note::End);
         }
-        if let Some(Writer { notes, open, thread }) = self.writer.take() {
-            drop((notes, open));
-            _ = thread.join();
-        }
+        self.writer.take().into_iter().for_each(Writer::close);
         if !keeps {
             _ = fs::remove_dir_all(&self.folder);
         }
     }
-}
-
-/// The pause after a write, in which notes gather without waking the writer.
-const GATHER: std::time::Duration = std::time::Duration::from_millis(20);
-
-fn write(
-    folder: &Path,
-    incarnation: u64,
-    notes: mpsc::Receiver<Vec<u8>>,
-    closing: mpsc::Receiver<()>,
-) -> io::Result<()> {
-    offshoot_os::create_private_dir(folder)?;
-    let mut file = io::BufWriter::new(File::create_new(folder.join(incarnation.to_string()))?);
-    for first in &notes {
-        for note in [first].into_iter().chain(notes.try_iter()) {
-            file.write_all(&[&(note.len() as u32).to_le_bytes()[..], &seal(&note), &note].concat())?;
-        }
-        file.flush()?;
-        _ = closing.recv_timeout(GATHER);
-    }
-    Ok(())
 }
 
 #[cfg(test)]
@@ -286,7 +315,7 @@ mod tests {
     }
 
     fn as_root(state: &Path, incarnation: u64, work: impl FnOnce(&mut Notebook)) {
-        let mut notebook = Notebook::new(state, incarnation, Locale::new(), None);
+        let mut notebook = Notebook::new(state, incarnation, Locale::new(), None, Custody::Sole);
         work(&mut notebook);
         notebook.close(true);
     }
@@ -327,5 +356,54 @@ mod tests {
             assert_eq!(verdicts(notebook), [false, false, true]);
         });
         as_root(state.path(), 2, |notebook| assert_eq!(verdicts(notebook), [false, false, true]));
+    }
+
+    /// Leaves the notes as they were when the last verdict was given.
+    fn as_killed_root(state: &Path, incarnation: u64, custody: Custody, work: impl FnOnce(&mut Notebook)) {
+        let mut notebook = Notebook::new(state, incarnation, Locale::new(), Some("earlier".into()), custody);
+        work(&mut notebook);
+        notebook.sync()().unwrap();
+    }
+
+    fn state_of_killed_root() -> tempfile::TempDir {
+        let state = tempfile::tempdir().unwrap();
+        as_killed_root(state.path(), 1, Custody::Sole, |notebook| {
+            assert!(takes(notebook, 1, 1));
+            notebook.turn_down([3; 16]);
+        });
+        state
+    }
+
+    #[test]
+    fn the_verdicts_of_a_killed_root_bind_the_next_which_takes_the_rest() {
+        for (custody, incarnation) in [(Custody::Shared, 2), (Custody::Sole, 3)] {
+            as_killed_root(state_of_killed_root().path(), incarnation, custody, |notebook| {
+                let verdicts = [(2, 1), (3, 2), (1, 1), (4, 4)].map(|(step, it)| takes(notebook, step, it));
+                assert_eq!(verdicts, [false, false, true, true]);
+            });
+        }
+    }
+
+    #[test]
+    fn nothing_is_ever_taken_once_a_verdict_may_be_missing() {
+        let takes_nothing = |notebook: &mut Notebook| assert!(!takes(notebook, 4, 4));
+        for (custody, incarnation) in [(Custody::Copied, 2), (Custody::Shared, 3)] {
+            let state = state_of_killed_root();
+            as_killed_root(state.path(), incarnation, custody, takes_nothing);
+            as_killed_root(state.path(), incarnation + 1, Custody::Sole, takes_nothing);
+        }
+        let state = state_of_killed_root();
+        let path = state.path().join(FOLDER).join("1");
+        let mut notes = fs::read(&path).unwrap();
+        *notes.last_mut().unwrap() ^= 1;
+        fs::write(&path, notes).unwrap();
+        as_killed_root(state.path(), 2, Custody::Sole, takes_nothing);
+    }
+
+    #[test]
+    fn a_verdict_that_cannot_be_saved_is_an_error() {
+        let state = tempfile::tempdir().unwrap();
+        fs::write(state.path().join(FOLDER), "").unwrap();
+        as_root(state.path(), 1, |notebook| (0..2).for_each(|_| assert!(notebook.sync()().is_err())));
     }
 }

@@ -90,7 +90,7 @@ impl Earlier {
                 match self.outputs_of(finished) {
                     Some(outputs) if notebook.lock().take_over(about, finished) => return Ok(outputs),
                     Some(_) if notebook.lock().has_gap() => {
-                        why = "this run may have started it already: a root was killed, or too many starts were noted"
+                        why = "this run may have started it already: not all of its notes are here, or it has too many"
                     }
                     Some(_) => {}
                     None => why = "the earlier run didn't keep all of its output",

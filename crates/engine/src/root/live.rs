@@ -13,7 +13,7 @@ use crate::commands;
 use crate::driver::{Driver, Ending, Wiring};
 use crate::intermittent::{self, Sender};
 use crate::network::{Bootstrap, FLUSH_WAIT_MAX, Membership};
-use offshoot_cache::{Dispatcher, Hooks, Patron};
+use offshoot_cache::{Custody, Dispatcher, Hooks, Patron};
 use offshoot_core::{Engine, EngineId, Input, JournalOrder, Outcome, Run, Setup, Status};
 use offshoot_graph::{CommandOption, Op, Program};
 use offshoot_link::RunKeys;
@@ -79,6 +79,7 @@ impl Live {
         root.store.set_spool_quota(settings.limits.spool_bytes);
         if has_command_with(&program, &[CommandOption::Once, CommandOption::Live])
             || offshoot_storage::PipeReader::of(&program, None).exists
+            || launch.cache.reuses.is_some()
         {
             let is_a_copy = offshoot_s3::limits::within(settings.timeout, || root.store.is_a_copy());
             settings.is_state_a_copy = is_a_copy.map_err(|fault| Outcome::from(fault).message)?;
@@ -135,7 +136,13 @@ impl Live {
         past.iter().for_each(|past| forecast.recall(past.load()));
         let secrets = Vec::from_iter(launch.secrets.values().cloned());
         let (state, incarnation) = (&root.state, incarnation.into());
+        let custody = match root.store.can_be_taken_over() {
+            _ if settings.is_state_a_copy => Custody::Copied,
+            true => Custody::Shared,
+            false => Custody::Sole,
+        };
         let patron = Patron {
+            custody,
             host_store,
             locale: launch.locale,
             umask: launch.umask,

@@ -359,3 +359,21 @@ fn a_killed_root_may_not_have_noted_that_a_finished_command_began_again() {
     folder.start_body(body, &format!("--reuse {state}")).succeeds();
     assert_eq!(folder.text("app"), "whole\n");
 }
+
+#[test]
+fn a_run_goes_on_reusing_after_its_own_root_was_killed() {
+    let body = r#"read_files("in/*") | each(file => {
+        exec(["sh", file.path], files: file)
+    }, width: 1) | write("out")"#;
+    let folder = Folder::new();
+    ["a", "b", "c"].iter().for_each(|name| folder.write(&format!("in/{name}"), format!("tally {name}")));
+    let first = folder.start_body(body, "").succeeds();
+    folder.write("in/b", "tally b >&2; hold changed; echo new");
+    let mut second = folder.start_body(body, &format!("--reuse {}", first.state));
+    let state = second.state.clone();
+    second.until_held("changed", 1);
+    second.crash();
+    folder.release("changed");
+    folder.resume(&state, "").succeeds();
+    assert_eq!((["a", "b", "c"].map(|name| folder.tally(name)), folder.text("out")), ([1, 3, 1], "1\nnew\n1\n".into()));
+}
