@@ -87,4 +87,6 @@ pub(crate) enum Note {
     Missing(ChunkName),
     /// What you have asked me for is on its way to me.
     Coming,
+    /// From a holder: so many fetch from me that you should be slow to turn to anyone else.
+    LongLine,
 }

@@ -21,6 +21,8 @@ const LOST_INTERVAL: Time = Time::from_secs(1);
 /// An engine that was only slow still sends what it was asked for, so asking others too adds to an overload. Each doubt
 /// therefore doubles these times, so often at most, until there has been none for a while.
 const DOUBLINGS_MAX: u32 = 6;
+/// An engine in a long line starts with this many. Thousands that each had one doubt would swamp the holder.
+const LONG_LINE_DOUBLINGS: u32 = 3;
 const DOUBT_MEMORY: Time = Time::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +64,8 @@ pub(super) struct Fetches {
     /// How often its patience has doubled, and until when that holds.
     doublings: u32,
     doubled_until: Time,
+    /// Whether any holder has ever said so.
+    pub is_in_long_line: bool,
     review_at: Option<Time>,
     /// Whether the spool has room for chunks that no reader waits for.
     pub has_room: bool,
@@ -251,6 +255,7 @@ impl Shelf {
         }
         self.fetches.shunned.retain(|_, until| now < *until);
         let doublings = if now < self.fetches.doubled_until { self.fetches.doublings } else { 0 };
+        let doublings = doublings.max(if self.fetches.is_in_long_line { LONG_LINE_DOUBLINGS } else { 0 });
         let factor = 1 << doublings;
         // A holder that is silent may have left. Word of that can overtake the loan, and is then lost.
         let (mut late, mut doubtful) = (Vec::new(), Vec::from_iter(self.fetches.lost.iter().copied()));

@@ -3,24 +3,26 @@
 //! An engine follows whichever asked just before it, and then stays behind that one: a line that changed with each
 //! chunk would open a connection between every two engines. If the one in front is slow to ask, it is overtaken.
 //!
-//! A chunk would take many seconds to pass thousands of engines. So a line is cut into *sections*, and the first of each
-//! fetches from the first of the section before.
+//! A chunk would take many seconds to pass thousands of engines, and each that took a place would displace another. So a
+//! *long* line branches: an engine may have two followers, and one that needs a place takes a vacant one near the holder.
 
 use super::Shelf;
 use crate::wire::{ChunkName, Note};
 use crate::{EngineId, Peer, Time};
 use offshoot_fleet::Counted;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// An engine asks well before it needs a chunk, so waiting this long for the one in front costs it nothing.
 const OVERTAKING_PATIENCE: Time = Time::from_millis(300);
 
-/// The first of a section sends each chunk twice, so a line of up to this many is left whole.
-const SECTION_LENGTH: u32 = 128;
-/// In a longer line, each engine that takes a place displaces another, until all are connected to all. So one keeps its
-/// supplier for this long, and twice as long after each change.
-const LOYALTY: Time = Time::from_secs(8);
-const LOYALTY_MAX: Time = Time::from_secs(120);
+/// In a long line, engines may be slow only because so many share a machine. A new connection would add to that.
+const LONG_OVERTAKING_PATIENCE: Time = Time::from_secs(2);
+
+/// An engine with two followers sends each chunk twice, so a line of up to this many doesn't branch.
+const SHORT_LENGTH_MAX: usize = 128;
+const FOLLOWERS_MAX: usize = 2;
+/// A search for a vacancy looks at those who have reached this many offsets. Any further on may have dropped the chunk.
+const OFFSETS_SEARCHED: usize = 8;
 
 type Log = (EngineId, u64);
 
@@ -28,12 +30,10 @@ type Log = (EngineId, u64);
 struct Member {
     peer: Peer,
     follows: Option<Peer>,
-    /// The one whose `follows` it is.
-    follower: Option<EngineId>,
-    /// The first of its section, and how far behind that it was when it last asked.
-    section: (Peer, u32),
-    /// Whom it was last pointed to, since when, and for how long it gets no other.
-    supplier: Option<(Peer, Time, Time)>,
+    /// Those whose `follows` it is.
+    followers: Vec<EngineId>,
+    /// How many were between it and the holder when it was last answered.
+    depth: u32,
     /// It has been told where to get the chunks that it asked for before this offset.
     reached: u64,
     /// What it has asked for and the one in front hasn't, and since when it has waited.
@@ -41,14 +41,44 @@ struct Member {
     waits_since: Time,
 }
 
-type Line = Counted<BTreeMap<EngineId, Member>>;
+#[derive(Debug, Default)]
+struct Line {
+    members: Counted<BTreeMap<EngineId, Member>>,
+    /// Those with room for a follower, by `reached` and `depth`.
+    vacancies: BTreeSet<(u64, u32, EngineId)>,
+    /// It stays so until it is empty.
+    is_long: bool,
+}
 
-/// Puts a member behind another, in the place of any that was there, or behind none.
-fn place(line: &mut Line, engine: EngineId, front: Option<Peer>) {
-    let before = std::mem::replace(&mut line.get_mut(&engine).expect("it is a member").follows, front);
-    before.and_then(|it| line.get_mut(&it.id)).into_iter().for_each(|it| it.follower = None);
-    let displaced = front.and_then(|it| line.get_mut(&it.id)?.follower.replace(engine));
-    displaced.and_then(|it| line.get_mut(&it)).into_iter().for_each(|it| it.follows = None);
+impl Line {
+    fn edit(&mut self, engine: EngineId, change: impl FnOnce(&mut Member)) {
+        let member = self.members.get_mut(&engine).expect("it is a member");
+        self.vacancies.remove(&(member.reached, member.depth, engine));
+        change(member);
+        if member.followers.len() < FOLLOWERS_MAX {
+            self.vacancies.insert((member.reached, member.depth, engine));
+        }
+    }
+
+    /// Puts a member behind another, or behind none. In a short line it displaces any that was there.
+    fn place(&mut self, engine: EngineId, front: Option<Peer>) {
+        if let Some(before) = self.members[&engine].follows {
+            self.edit(before.id, |it| it.followers.retain(|&follower| follower != engine));
+        }
+        if let Some(front) = front {
+            if let Some(&displaced) = self.members[&front.id].followers.first().filter(|_| !self.is_long) {
+                self.place(displaced, None);
+            }
+            self.edit(front.id, |it| it.followers.push(engine));
+        }
+        self.edit(engine, |it| it.follows = front);
+    }
+
+    fn vacancy(&self, engine: EngineId, offset: u64) -> Option<Peer> {
+        let beyond = |offset: u64| self.vacancies.range((offset + 1, 0, 0)..).find(|(.., other)| *other != engine);
+        let nearest = std::iter::successors(beyond(offset), |(reached, ..)| beyond(*reached)).take(OFFSETS_SEARCHED);
+        nearest.min_by_key(|(_, depth, _)| depth).map(|(.., other)| self.members[other].peer)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -76,67 +106,62 @@ impl Shelf {
         let fresh = || Member {
             peer,
             follows: None,
-            follower: None,
-            supplier: None,
-            section: (peer, 0),
+            followers: Vec::new(),
+            depth: 0,
             reached: 0,
             early: VecDeque::new(),
             waits_since: self.now,
         };
-        let member = self.lines.lines.entry(log).or_default().entry(peer.id).or_insert_with(fresh);
+        let line = self.lines.lines.entry(log).or_default();
+        let is_new = !line.members.contains_key(&peer.id);
+        let member = line.members.entry(peer.id).or_insert_with(fresh);
         if member.early.is_empty() {
             member.waits_since = self.now;
         }
         member.early.push_back(name);
+        if line.members.len() > SHORT_LENGTH_MAX && !std::mem::replace(&mut line.is_long, true) {
+            let all = Vec::from_iter(line.members.values().map(|member| member.peer));
+            all.into_iter().for_each(|member| self.tell(member, Note::LongLine));
+        } else if line.is_long && is_new {
+            self.tell(peer, Note::LongLine);
+        }
         self.advance_line(log, peer.id);
     }
 
     /// Answers what can be answered, from this member to the end of its line.
     fn advance_line(&mut self, log: Log, engine: EngineId) {
-        let mut next = Some(engine);
-        while let Some(engine) = next {
+        let mut next = VecDeque::from([engine]);
+        while let Some(engine) = next.pop_front() {
             let mut has_moved = false;
             while self.answer_next(log, engine) {
                 has_moved = true;
             }
-            next = self.lines.lines[&log][&engine].follower.filter(|_| has_moved);
+            next.extend(self.lines.lines[&log].members[&engine].followers.iter().filter(|_| has_moved));
         }
     }
 
     fn answer_next(&mut self, log: Log, engine: EngineId) -> bool {
         let line = self.lines.lines.get_mut(&log).expect("the line exists");
-        let Member { peer, follows, .. } = line[&engine];
-        let Some(&name) = line[&engine].early.front() else { return false };
-        if follows.is_some_and(|front| line[&front.id].reached <= name.offset) {
+        let Member { peer, follows, .. } = line.members[&engine];
+        let Some(&name) = line.members[&engine].early.front() else { return false };
+        if follows.is_some_and(|front| line.members[&front.id].reached <= name.offset) {
             self.lines.review_at.get_or_insert(self.now + OVERTAKING_PATIENCE);
             return false;
         }
-        let is_long = line.len() > SECTION_LENGTH as usize;
-        let before = line[&engine].supplier.filter(|(it, ..)| is_long && line.contains_key(&it.id));
-        let kept = before.map(|(it, ..)| it).filter(|it| line[&it.id].reached > name.offset);
-        let is_loyal = before.is_some_and(|(_, since, length)| self.now < since + length);
-        let entry = self.entries.get_mut(&name).filter(|_| follows.is_some() || !is_loyal);
-        let last = entry.and_then(|entry| entry.last_asker.replace(peer));
-        let front = follows.or(last.filter(|last| last.id != engine && line.contains_key(&last.id)));
+        let last = self.entries.get_mut(&name).and_then(|entry| entry.last_asker.replace(peer));
+        let front = follows.or_else(|| match last? {
+            _ if line.is_long => line.vacancy(engine, name.offset),
+            last => (last.id != engine && line.members.contains_key(&last.id)).then_some(last),
+        });
         if follows != front {
-            place(line, engine, front);
+            line.place(engine, front);
         }
-        let (section, supplier) = match front.map(|front| line[&front.id].section) {
-            None => ((peer, 0), None),
-            Some((first, behind)) if behind + 1 < SECTION_LENGTH => ((first, behind + 1), front),
-            Some((first, _)) => {
-                ((peer, 0), Some(first).filter(|it| it.id != engine && line.contains_key(&it.id)).or(front))
-            }
-        };
-        let member = line.get_mut(&engine).expect("it is a member");
-        member.section = section;
-        let supplier = if is_loyal { kept } else { supplier };
-        if let Some(new) = supplier.filter(|&new| member.supplier.is_none_or(|(old, ..)| old != new)) {
-            member.supplier = Some((new, self.now, before.map_or(LOYALTY, |(.., length)| LOYALTY_MAX.min(length * 2))));
-        }
-        member.early.pop_front();
-        (member.reached, member.waits_since) = (member.reached.max(name.offset + 1), self.now);
-        match supplier {
+        let depth = front.map_or(0, |front| line.members[&front.id].depth.saturating_add(1));
+        line.edit(engine, |member| {
+            member.early.pop_front();
+            (member.reached, member.depth, member.waits_since) = (member.reached.max(name.offset + 1), depth, self.now);
+        });
+        match front {
             Some(to) => self.tell(peer, Note::Redirect { name, to }),
             None => self.serve(peer, name),
         }
@@ -147,32 +172,38 @@ impl Shelf {
         if self.lines.review_at.take_if(|due| *due <= self.now).is_none() {
             return;
         }
-        let members = self.lines.lines.iter().flat_map(|(&log, line)| line.values().map(move |member| (log, member)));
+        let members =
+            self.lines.lines.iter().flat_map(|(&log, line)| line.members.values().map(move |member| (log, member)));
         let waiting: Vec<_> =
             members.filter(|(_, it)| !it.early.is_empty()).map(|(log, it)| (log, it.peer.id)).collect();
         for (log, engine) in waiting {
             let line = self.lines.lines.get_mut(&log).expect("the line exists");
             // Those that only wait because the one in front does will move with it.
-            let is_first = line[&engine].follows.is_some_and(|front| line[&front.id].early.is_empty());
-            let patience = OVERTAKING_PATIENCE * if is_first { 1 } else { 4 };
-            if self.now >= line[&engine].waits_since + patience {
-                place(line, engine, None);
+            let member = &line.members[&engine];
+            let is_first = member.follows.is_some_and(|front| line.members[&front.id].early.is_empty());
+            let patience = if line.is_long { LONG_OVERTAKING_PATIENCE } else { OVERTAKING_PATIENCE };
+            if self.now >= member.waits_since + patience * if is_first { 1 } else { 4 } {
+                line.place(engine, None);
             }
             self.advance_line(log, engine);
         }
     }
 
-    /// Whoever followed the engine now follows the one that it did.
+    /// The first that followed the engine takes its place.
     pub(super) fn leave_lines(&mut self, engine: EngineId) {
         for log in self.lines.lines.keys().copied().collect::<Vec<_>>() {
             let line = self.lines.lines.get_mut(&log).expect("the line exists");
-            let Some(&Member { follows: front, follower, .. }) = line.get(&engine) else { continue };
-            place(line, engine, None);
-            line.remove(&engine);
-            if let Some(follower) = follower {
-                place(line, follower, front.filter(|front| front.id != follower));
-                self.advance_line(log, follower);
-            }
+            let Some(member) = line.members.get(&engine) else { continue };
+            let (mut front, followers) = (member.follows, member.followers.clone());
+            line.place(engine, None);
+            followers.iter().for_each(|&follower| line.place(follower, front.take_if(|it| it.id != follower)));
+            let member = line.members.remove(&engine).expect("it is a member");
+            line.vacancies.remove(&(member.reached, member.depth, engine));
+            line.is_long &= !line.members.is_empty();
+            followers.into_iter().for_each(|follower| self.advance_line(log, follower));
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

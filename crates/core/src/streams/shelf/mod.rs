@@ -291,6 +291,7 @@ impl Shelf {
             Note::Detour { name, to } => self.on_detour(from, name, to),
             Note::Missing(name) => self.on_missing(from, name),
             Note::Coming => self.hear_from(from.id),
+            Note::LongLine => self.fetches.is_in_long_line = true,
         }
     }
 

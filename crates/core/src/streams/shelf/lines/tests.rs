@@ -1,0 +1,60 @@
+use super::*;
+use crate::Limits;
+use crate::checkpoints::Span;
+use bytes::Bytes;
+
+const READERS: u64 = 1000;
+const CHUNKS: u64 = 12;
+const STEP: Time = Time::from_millis(10);
+/// Readers ask for a chunk at any time within this many steps, as they do on a starved machine.
+const STEPS_A_CHUNK: u64 = 151;
+
+fn peer(id: EngineId) -> Peer {
+    Peer { id, address: ([127, 0, 0, 1], 1).into() }
+}
+
+/// For each chunk, whom each reader was pointed to. Those that `leave` do so half way.
+fn suppliers(leave: impl Fn(EngineId) -> bool) -> Vec<BTreeMap<EngineId, Option<EngineId>>> {
+    let mut shelf = Shelf::new(peer(0), Limits::new(256 << 20, 1 << 30), Time::from_secs(15), Time::ZERO);
+    let (bytes, mut readers) = (Bytes::from("chunk"), Vec::from_iter(1..=READERS));
+    Vec::from_iter((0..CHUNKS).map(|offset| {
+        if offset == CHUNKS / 2 {
+            readers.extract_if(.., |reader| leave(*reader)).for_each(|reader| shelf.on_gone(reader));
+        }
+        let name = ChunkName { engine: 0, log: 1, offset };
+        let _held = shelf.shelve(name, Span::of(&bytes), &bytes, true);
+        for step in 0..STEPS_A_CHUNK {
+            shelf.set_time(shelf.now + STEP);
+            let due = readers.iter().filter(|&reader| reader * (offset * 37 + 1) % STEPS_A_CHUNK == step);
+            due.for_each(|&reader| shelf.on_fetch(peer(reader), name, true));
+            shelf.tick();
+        }
+        let notes = std::mem::take(&mut shelf.notes);
+        let supplier = |note: &Note| if let Note::Redirect { to, .. } = note { Some(to.id) } else { None };
+        readers.iter().map(|id| (*id, notes.get(id).and_then(|(_, notes)| notes.iter().find_map(supplier)))).collect()
+    }))
+}
+
+fn assert_is_a_shallow_tree(chunk: &BTreeMap<EngineId, Option<EngineId>>) {
+    assert!(chunk.values().filter(|supplier| supplier.is_none()).count() <= 10);
+    for &reader in chunk.keys() {
+        assert!(std::iter::successors(Some(reader), |it| chunk[it]).nth(SHORT_LENGTH_MAX + 16).is_none());
+        assert!(chunk.values().filter(|&&supplier| supplier == Some(reader)).count() <= FOLLOWERS_MAX);
+    }
+}
+
+#[test]
+fn uneven_readers_in_a_long_line_keep_their_suppliers() {
+    let chunks = suppliers(|_| false);
+    assert_is_a_shallow_tree(&chunks[0]);
+    assert!(chunks.iter().all(|chunk| *chunk == chunks[0]));
+}
+
+#[test]
+fn only_the_followers_of_those_that_leave_a_long_line_move() {
+    let leaves = |reader| reader % 10 == 3;
+    let chunks = suppliers(leaves);
+    let (first, last) = (&chunks[0], chunks.last().unwrap());
+    assert_is_a_shallow_tree(last);
+    assert!(last.iter().all(|(reader, supplier)| first[reader] == *supplier || first[reader].is_none_or(leaves)));
+}
