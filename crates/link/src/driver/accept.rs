@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
@@ -67,6 +68,10 @@ async fn accept_patiently(hub: &Hub, listener: &TcpListener) -> TcpStream {
 
 /// Takes the accepting side of the handshake and the greetings.
 pub(super) async fn welcome(hub: Arc<Hub>, stream: TcpStream, relayed: bool) -> io::Result<()> {
+    // An engine that is behind would otherwise spend its time on handshakes with callers that have given up.
+    if stream.ready(Interest::READABLE).await?.is_read_closed() {
+        return Ok(());
+    }
     let mut secured = hub.tls.accept(stream).await?;
     let Greeting { from, to, purpose } = match greeting::receive(&mut secured, &hub.options.version).await? {
         Heard::Greeting(greeting) => greeting,

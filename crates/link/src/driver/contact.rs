@@ -33,6 +33,8 @@ pub struct State {
     pub session: Session,
     /// For each pipe, the best new connection that its task has yet to look at.
     pub(super) offered: [Option<Box<(Terms, Connection)>>; PIPES_MAX],
+    /// For each pipe, whether an attempt goes on that was counted as failed.
+    pub(super) has_late_dial: [bool; PIPES_MAX],
     pub(super) refusal_reported: bool,
     /// When a connection was last begun or ended.
     pub(super) active_at: Instant,
@@ -48,6 +50,7 @@ impl Contact {
             process: None,
             session,
             offered: Default::default(),
+            has_late_dial: Default::default(),
             refusal_reported: false,
             active_at: Instant::now(),
             lingering: false,

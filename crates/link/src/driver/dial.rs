@@ -20,6 +20,8 @@ use crate::wire::handshake::Secured;
 const DIRECT_CONNECT_TIME_MAX: Duration = Duration::from_millis(1200);
 /// A relay's queue is never so long that it takes this many turns.
 const QUEUED_SILENCES_MAX: u32 = 16;
+/// How long an attempt may go on after its patience.
+const LATE_SILENCES_MAX: u32 = 4;
 
 pub enum Failure {
     /// Nobody, or somebody else, is at the address.
@@ -89,10 +91,33 @@ async fn connect_from_here(task: &PipeTask, patience: Duration, must_relay: bool
     let mut direct = Err(Failure::Other);
     if peer.listens() && !(must_relay && relay.is_some()) {
         let connect_time = if relay.is_some() { DIRECT_CONNECT_TIME_MAX } else { patience };
-        direct = within(patience, connect_directly(task, peer, connect_time)).await;
+        direct = connect_or_linger(task, peer, connect_time, patience).await;
     }
     let (Some(relay), Err(Failure::Absent | Failure::Other)) = (relay, &direct) else { return direct };
     connect_through(task, relay, patience).await.or(direct)
+}
+
+/// An attempt that runs out of patience goes on beside later ones, unless an older one still does. Behind a long queue, or
+/// with a busy peer, each of them would take as long, and none would ever finish.
+async fn connect_or_linger(
+    task: &PipeTask,
+    peer: Peer,
+    connect_time: Duration,
+    patience: Duration,
+) -> Result<(), Failure> {
+    let own = task.clone();
+    let mut attempt = Box::pin(async move { connect_directly(&own, peer, connect_time).await });
+    if let Ok(outcome) = timeout(patience, &mut attempt).await {
+        return outcome;
+    }
+    if !std::mem::replace(&mut task.contact.lock().has_late_dial[task.pipe], true) {
+        let own = task.clone();
+        task.hub.spawn(async move {
+            let _ = timeout(own.hub.options.silence * LATE_SILENCES_MAX, attempt).await;
+            own.contact.lock().has_late_dial[own.pipe] = false;
+        });
+    }
+    Err(Failure::Other)
 }
 
 async fn connect_through(task: &PipeTask, relay: Peer, patience: Duration) -> Result<(), Failure> {

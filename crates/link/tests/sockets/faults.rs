@@ -64,3 +64,12 @@ async fn a_slow_link_is_not_taken_for_a_dead_one() {
     a.network.flush(PATIENCE).await;
     assert_eq!((b.log().messages.len(), proxy.connections()), (1, 1));
 }
+
+#[tokio::test]
+async fn a_handshake_may_take_longer_than_a_dial_is_waited_for() {
+    let silence = Duration::from_millis(500);
+    let [a, b] = Engine::pair(Options { silence, ..Options::default() });
+    let proxy = Proxy::start(b.peer, move |_| Some(Harm::Delay(silence))).await;
+    a.say(proxy.peer, "at last");
+    b.hears(&["at last"]).await;
+}
