@@ -47,16 +47,28 @@ pub fn leave_bbr(stream: &TcpStream) {
     let _ = stream;
 }
 
-/// What the kernel knows of a connection's path. Busy processors don't show in it.
-#[derive(Clone, Copy)]
+/// What the kernel knows of a connection's path. A busy receiver shows in it only by acknowledging some 40 ms late.
+#[derive(Clone, Copy, Default)]
 pub struct PathReport {
     /// In all.
     pub resent_bytes: u64,
+    /// The same in packets, and how many of those the other machine already had. Both wrap round.
+    pub resent_packets: u32,
+    pub needless_packets: u32,
     /// Smoothed.
     pub round_trip: Duration,
     pub least_round_trip: Duration,
     /// Whether the other machine has confirmed every packet.
     pub is_confirmed: bool,
+}
+
+impl PathReport {
+    /// What has been resent since then, less the share that had only been acknowledged late.
+    pub fn lost_bytes_since(&self, before: &Self) -> u64 {
+        let resent = u64::from(self.resent_packets.wrapping_sub(before.resent_packets));
+        let lost = resent.saturating_sub(self.needless_packets.wrapping_sub(before.needless_packets).into());
+        self.resent_bytes.saturating_sub(before.resent_bytes) / resent.max(1) * lost
+    }
 }
 
 /// `None` where the system doesn't say.
@@ -73,6 +85,8 @@ pub fn path_report(stream: &TcpStream) -> Option<PathReport> {
     let [round_trip, least_round_trip] = [info.tcpi_rtt, info.tcpi_min_rtt].map(|it| Duration::from_micros(it.into()));
     (status == 0).then_some(PathReport {
         resent_bytes: info.tcpi_bytes_retrans,
+        resent_packets: info.tcpi_total_retrans,
+        needless_packets: info.tcpi_dsack_dups,
         round_trip,
         least_round_trip,
         is_confirmed: info.tcpi_unacked == 0,

@@ -43,15 +43,15 @@ pub struct Connection<Stream = TcpStream> {
     decoder: Decoder,
     unfinished_record: Vec<u8>,
     unwritten: Bytes,
-    /// The kernel's count, when it was last asked.
-    resent_bytes: u64,
+    /// What the kernel last said.
+    path: PathReport,
 }
 
 impl<Stream> Connection<Stream> {
     /// For moving between runtimes.
     pub fn map_stream<New>(self, map: impl FnOnce(Stream) -> io::Result<New>) -> io::Result<Connection<New>> {
-        let Connection { stream, sealer, opener, decoder, unfinished_record, unwritten, resent_bytes } = self;
-        Ok(Connection { stream: map(stream)?, sealer, opener, decoder, unfinished_record, unwritten, resent_bytes })
+        let Connection { stream, sealer, opener, decoder, unfinished_record, unwritten, path } = self;
+        Ok(Connection { stream: map(stream)?, sealer, opener, decoder, unfinished_record, unwritten, path })
     }
 }
 
@@ -65,7 +65,7 @@ impl Connection {
             decoder,
             unfinished_record: Vec::new(),
             unwritten: Bytes::new(),
-            resent_bytes: 0,
+            path: PathReport::default(),
         }
     }
 
@@ -97,9 +97,8 @@ impl Connection {
 
     /// What TCP has met since the last call, if the system says.
     pub fn take_path(&mut self) -> Option<Path> {
-        let PathReport { resent_bytes, round_trip, .. } = offshoot_os::path_report(&self.stream)?;
-        let before = std::mem::replace(&mut self.resent_bytes, resent_bytes);
-        Some(Path { resent_bytes: resent_bytes.saturating_sub(before) as usize, round_trip })
+        let before = std::mem::replace(&mut self.path, offshoot_os::path_report(&self.stream)?);
+        Some(Path { resent_bytes: self.path.lost_bytes_since(&before) as usize, round_trip: self.path.round_trip })
     }
 
     pub fn is_inside_frame(&self) -> bool {

@@ -34,8 +34,9 @@ const WIDE_WINDOW_BYTES: usize = 512 << 10;
 /// On a clear path, a late answer means that an engine is short of processor time. Sending less seldom mends that, so
 /// the window may then still grow to this.
 const BUSY_WINDOW_BYTES: usize = 2 << 20;
-/// A path is clear while it loses nothing, and its own delay is under this share of what makes an answer late.
-const CLEAR_DELAY_DIVISOR: u32 = 8;
+/// A path is clear while it loses nothing, and its own delay is under this share of what makes an answer late. That
+/// allows for the 40 ms for which a kernel holds back its acknowledgement of data that nobody has read.
+const CLEAR_DELAY_DIVISOR: u32 = 3;
 /// An idle sender keeps its window this long, however short the lease. One lost packet may hold up every hop of a chain
 /// for a second, and if they then start small, each waits for the one before it.
 const IDLE_KEPT_MIN: Duration = Duration::from_millis(2500);
@@ -47,7 +48,7 @@ const FAR: Duration = Duration::from_millis(10);
 /// What the kernel says of a bulk connection.
 #[derive(Clone, Copy)]
 pub struct Path {
-    /// Since it was last asked.
+    /// Since it was last asked, and only those that had been lost.
     pub resent_bytes: usize,
     pub round_trip: Duration,
 }
@@ -232,7 +233,7 @@ mod tests {
             }
             bytes
         };
-        assert!(after_late_answers(0, 1) >= BUSY_WINDOW_BYTES / 2);
+        assert!(after_late_answers(0, 1).min(after_late_answers(0, 44)) >= BUSY_WINDOW_BYTES / 2);
         assert_eq!([after_late_answers(0, 500), after_late_answers(2000, 1)], [SLICE_BYTES; 2]);
     }
 
