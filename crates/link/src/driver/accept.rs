@@ -68,6 +68,11 @@ async fn accept_patiently(hub: &Hub, listener: &TcpListener) -> TcpStream {
 
 /// Takes the accepting side of the handshake and the greetings.
 pub(super) async fn welcome(hub: Arc<Hub>, stream: TcpStream, relayed: bool) -> io::Result<()> {
+    stream.readable().await?;
+    // Handshakes begin one at a time, each after a look at the other sockets. So no lease waits for a hundred of them.
+    let turn = hub.handshake_turn.lock().await;
+    tokio::task::yield_now().await;
+    drop(turn);
     // An engine that is behind would otherwise spend its time on handshakes with callers that have given up.
     if stream.ready(Interest::READABLE).await?.is_read_closed() {
         return Ok(());
