@@ -5,7 +5,7 @@
 //! minimum, which is never refused, so that one connection can't starve another.
 
 use super::{Check, Mode, Reader, StreamId, Streams};
-use crate::Time;
+use crate::{Limits, Time};
 
 /// Enough to keep the threads on both sides of a hop busy, unless its round trip is long.
 const FIRST_WINDOW_CHUNKS: u64 = 8;
@@ -15,6 +15,8 @@ const LINK_BYTES_A_SECOND_MAX: f64 = 4e9;
 /// Hand-offs that wait for an engine count as flowing, or the first to start would take windows that can't be taken
 /// back. Many more than this must be waiting for capacity, and won't start together.
 const PENDING_SHARES_MAX: u64 = 512;
+/// However small the shares, this engine's producers divide one of these parts of the free buffer for their chunks.
+const CHUNKS_BUFFER_PARTS: u64 = 32;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Usage {
@@ -26,6 +28,8 @@ pub(super) struct Usage {
     pub unread: u64,
     /// Streams that take a share.
     flowing: u64,
+    /// Those of them that are produced here.
+    producing: u64,
 }
 
 impl Usage {
@@ -34,6 +38,7 @@ impl Usage {
         self.paged = self.paged - old.paged + new.paged;
         self.unread = self.unread - old.unread + new.unread;
         self.flowing = self.flowing - old.flowing + new.flowing;
+        self.producing = self.producing - old.producing + new.producing;
     }
 }
 
@@ -54,7 +59,9 @@ impl Streams {
         let unread = self.lag(id);
         // What is on its way to another engine is in memory, even if the stream has ended and its pages are on disk.
         let flowing = u64::from((started && !stream.head.ended()) || (unread > 0 && serving()));
-        let usage = Usage { memory: stream.buffer.memory(), paged: stream.buffer.paged_bytes, unread, flowing };
+        let producing = if stream.inbound.is_none() { flowing } else { 0 };
+        let usage =
+            Usage { memory: stream.buffer.memory(), paged: stream.buffer.paged_bytes, unread, flowing, producing };
         self.usage.replace(std::mem::replace(&mut self.streams[id].usage, usage), usage);
         self.account_shelf();
     }
@@ -132,6 +139,15 @@ impl Streams {
         (window / 2).max(limits.window_bytes_min).min(limits.chunk_bytes_max)
     }
 
+    /// A chunk costs several messages for each engine that reads it. So many readers, which make every share small, must not
+    /// also have their few inputs cut fine.
+    fn chunk_to_produce(&self, id: StreamId) -> u64 {
+        let Limits { buffer_bytes, chunk_bytes_max, .. } = self.limits;
+        let spare = buffer_bytes.saturating_sub(self.usage.memory) / CHUNKS_BUFFER_PARTS;
+        let least = self.streams[id].usage.producing * spare / self.usage.producing.max(1);
+        self.chunk(self.shared_window(id)).max(least.min(chunk_bytes_max))
+    }
+
     /// How much the stream's producer should emit now. If that is 0, it is woken when there is room.
     pub fn room(&mut self, id: StreamId) -> u64 {
         if self.streams[id].is_block() {
@@ -143,10 +159,10 @@ impl Streams {
         }
         let window = self.window(id);
         if self.lag(id) < window {
-            return self.chunk(window);
+            return if window < self.shared_window(id) { self.chunk(window) } else { self.chunk_to_produce(id) };
         }
         self.note_blocked(id);
-        if self.may_run_ahead(id) { self.chunk(self.shared_window(id)) } else { 0 }
+        if self.may_run_ahead(id) { self.chunk_to_produce(id) } else { 0 }
     }
 
     /// For an inbound stream: the offset up to which it can take data, and its window.

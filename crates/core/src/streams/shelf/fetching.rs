@@ -72,6 +72,15 @@ pub(super) struct Fetches {
 }
 
 impl Fetches {
+    /// How many times as long every wait is, at least. Hundreds of engines could fill a machine by waking to wait on.
+    pub fn slowness(&self) -> u32 {
+        if self.is_in_long_line { 1 << LONG_LINE_DOUBLINGS } else { 1 }
+    }
+
+    fn review_soon(&mut self, now: Time) {
+        self.review_at = self.review_at.or(Some(now + REVIEW_INTERVAL * self.slowness()));
+    }
+
     pub fn poll_timeout(&self) -> Option<Time> {
         self.review_at
     }
@@ -162,7 +171,7 @@ impl Shelf {
             }
         }
         if !self.fetches.recalled.is_empty() {
-            self.fetches.review_at.get_or_insert(self.now + REVIEW_INTERVAL);
+            self.fetches.review_soon(self.now);
         }
     }
 
@@ -183,7 +192,7 @@ impl Shelf {
         let supplier = self.fetches.suppliers.entry(from.id).or_insert_with(fresh);
         supplier.asked.insert(name);
         supplier.bytes += entry.span.length;
-        self.fetches.review_at.get_or_insert(self.now + REVIEW_INTERVAL);
+        self.fetches.review_soon(self.now);
         self.tell(from, Note::Fetch { name, may_redirect });
     }
 
@@ -238,7 +247,7 @@ impl Shelf {
         entry.fetch = Fetch::Lost;
         entry.lender.into_iter().for_each(|lender| self.tell(lender.peer, Note::Lost(name)));
         self.fetches.lost.insert(name);
-        self.fetches.review_at.get_or_insert(self.now + REVIEW_INTERVAL);
+        self.fetches.review_soon(self.now);
     }
 
     pub(super) fn stop_fetching_from(&mut self, engine: EngineId) {
@@ -255,7 +264,7 @@ impl Shelf {
         }
         self.fetches.shunned.retain(|_, until| now < *until);
         let doublings = if now < self.fetches.doubled_until { self.fetches.doublings } else { 0 };
-        let doublings = doublings.max(if self.fetches.is_in_long_line { LONG_LINE_DOUBLINGS } else { 0 });
+        let doublings = doublings.max(self.fetches.slowness().ilog2());
         let factor = 1 << doublings;
         // A holder that is silent may have left. Word of that can overtake the loan, and is then lost.
         let (mut late, mut doubtful) = (Vec::new(), Vec::from_iter(self.fetches.lost.iter().copied()));
@@ -292,7 +301,7 @@ impl Shelf {
             }
         }
         if !self.fetches.suppliers.is_empty() || !self.fetches.lost.is_empty() {
-            self.fetches.review_at = Some(now + REVIEW_INTERVAL);
+            self.fetches.review_at = Some(now + REVIEW_INTERVAL * self.fetches.slowness());
         }
     }
 

@@ -115,7 +115,9 @@ impl Shelf {
             return self.tell(to, Note::Missing(name));
         };
         self.serving.waiting.insert(to.id, to);
-        self.serving.reassure_at.get_or_insert(self.now + REASSURANCE_INTERVAL);
+        let slowness = if name.engine == self.me.id { 1 } else { self.fetches.slowness() };
+        let due = self.now + REASSURANCE_INTERVAL * slowness;
+        self.serving.reassure_at.get_or_insert(due);
         if entry.is_here() {
             self.queue_chunk(to, name)
         } else {
@@ -153,7 +155,10 @@ impl Shelf {
         let askers: BTreeSet<Peer> = self.entries.values().flat_map(|entry| entry.askers.iter().copied()).collect();
         self.serving.waiting.retain(|_, peer| askers.contains(peer) || self.serving.customers.contains_key(&peer.id));
         self.serving.waiting.clone().into_values().for_each(|peer| self.tell(peer, Note::Coming));
-        let interval = REASSURANCE_INTERVAL.max(REASSURANCE_AN_ENGINE * self.serving.waiting.len() as u32);
+        // Those who want its own chunks may be in no long line.
+        let has_own = |it: &Customer| it.queue.front().is_some_and(|next| next.name.engine == self.me.id);
+        let slowness = if self.serving.customers.values().any(has_own) { 1 } else { self.fetches.slowness() };
+        let interval = (REASSURANCE_INTERVAL * slowness).max(REASSURANCE_AN_ENGINE * self.serving.waiting.len() as u32);
         self.serving.reassure_at = (!self.serving.waiting.is_empty()).then_some(self.now + interval);
     }
 

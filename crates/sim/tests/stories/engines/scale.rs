@@ -20,10 +20,22 @@ const INPUT: &str = r#"let input = concat(random_bytes(100000), exec(["gate"]))"
 type Lap<'a> = &'a dyn Fn(&Scene<'_>, &'static str);
 
 fn assert_even(program: impl Fn(usize) -> String, script: impl Fn(&mut Scene<'_>, usize, Lap<'_>)) {
+    assert_even_with_longer_lease(1, program, script);
+}
+
+fn assert_even_with_longer_lease(
+    times: u32,
+    program: impl Fn(usize) -> String,
+    script: impl Fn(&mut Scene<'_>, usize, Lap<'_>),
+) {
     let [small, large] = [SMALL, LARGE].map(|engines| {
         let work = |messages| [looks()[0], looks()[1], looks()[2], messages];
         let laps = RefCell::new(vec![("", work(0))]);
-        story(&program(engines)).with(|it| it.settings.limits = Limits::new(1 << 30, 1 << 30)).tell_once(|run| {
+        let story = story(&program(engines)).with(move |it| {
+            it.settings.limits = Limits::new(1 << 30, 1 << 30);
+            it.settings.lease *= times;
+        });
+        story.tell_once(|run| {
             let lap = |run: &Scene<'_>, phase| laps.borrow_mut().push((phase, work(run.messages())));
             script(run, engines, &lap);
             run.finish();
@@ -103,16 +115,35 @@ fn a_pool_that_shares_an_input() {
     assert_even(program, lose_a_tenth);
 }
 
+#[test]
+fn an_input_is_not_cut_finer_for_having_more_readers() {
+    let [few, many] = [10, 300].map(|n| {
+        let program = format!(
+            r#"{LEAF} --- let input = random_bytes(3000000)
+        range({n}) | each(n => leaf(n, input) on engine(), width: {n}) | write("data")"#
+        );
+        let messages = std::cell::Cell::new(0);
+        story(&program).with(|it| it.settings.limits = Limits::new(256 << 20, 1 << 30)).tell_once(|run| {
+            run.finish();
+            messages.set(run.messages());
+        });
+        messages.get() as f64 / f64::from(n)
+    });
+    assert!(many <= few * GROWTH_MAX, "{few} messages for each engine became {many}");
+}
+
 /// They all doubt the holder, and some leave their line for it.
 #[test]
 fn readers_that_wait_for_a_busy_root() {
+    /// Readers in a long line wait this many times as long as others before they do.
+    const SLOWNESS: u32 = 8;
     let program = |n| {
         format!(
             r#"{LEAF} --- let input = concat(exec(["gate"]), random_bytes(100000))
         range({n}) | each(n => leaf(n, input) on engine(), width: {n}) | write("data")"#
         )
     };
-    assert_even(program, |run, _, lap| {
+    assert_even_with_longer_lease(SLOWNESS, program, |run, _, lap| {
         run.keep_running("gate");
         run.wait_ms(5000);
         lap(run, "starting");
@@ -120,9 +151,9 @@ fn readers_that_wait_for_a_busy_root() {
         run.until(|run| run.sent_bytes(run.root()) > 50_000);
         run.engines().into_iter().step_by(2).for_each(|engine| run.freeze(engine));
         run.occupy_root();
-        run.wait_ms(2500);
+        run.wait_ms(2500 * u64::from(SLOWNESS));
         run.thaw(run.root());
-        run.wait_ms(500);
+        run.wait_ms(500 * u64::from(SLOWNESS));
         lap(run, "catching up");
     });
 }
