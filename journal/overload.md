@@ -79,6 +79,25 @@ runs each, the median was 18.8 s against 20.4, and the longest pause 9.0 s again
 
 The long pauses came from [forgetting the window too soon](bugs/stalls-under-loss.md) with a short lease.
 
+## Handshakes
+
+The test with 48 engines behind one long queue twice lost a lease on a very busy machine. On one core beside spinners it loses dozens.
+A dial had a quarter of a lease, 1.25 s, for three round trips, and the queue alone held up to 0.9 s. It was then cut off and made again.
+A starved root thus did handshakes for callers that had left: 263 connections brought two engines up in 36 s. Asks waited behind those.
+
+- A dial that runs out of patience goes on for another lease, beside its successors. Just waiting longer would leave no time to replace
+  one that a fault had silenced.
+- No handshake is begun with a caller that has closed.
+- Handshakes begin one at a time, with a look at the other sockets between them.
+
+| Beside, on a machine at a load of over 100 | Before | After |
+|---|---|---|
+| 4 spinners on two cores | None lost, 59 s | None lost, 46 s |
+| 3 spinners on one core | 23 lost, 60 s, 1,042 connections | None lost, 42 s, 356 connections |
+| 6 spinners on one core | 43 lost by 68 s, with a third sent | 12 lost by 64 s, with all sent |
+
+One run each. In the last row the root gets 2% of a core, and the lease is 5 s. The first two changes alone were no help there: 70 were lost.
+
 ## What is left
 
 - Under steady loss, a chain of hops pauses for up to two seconds.

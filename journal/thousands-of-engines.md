@@ -68,7 +68,7 @@ machine be a tenth.
 machine. Starts stalled after 12 s, at 4,700 and at 3,200, and in the first the engines began to go at 48 s. Three changes together cured it:
 
 - A chunk takes milliseconds for each hop, so the end of a line of thousands waits beyond the 8 s after which a reader turns to the holder.
-  That fits when the stall began, but wasn't traced. Lines now have sections of 128.
+  That fits when the stall began, but wasn't traced. Lines got sections of 128, and [now branch](#what-starved-the-hosts).
 - Each reader that waited asked the root about each chunk every second. The root looked at every borrower for a detour, and at every customer
   for what to send next: 42% of its time. Both are bounded now.
 - The core then answered late, so every engine dialled again every 2.5 s, and handshakes filled the lease thread. A connection whose bytes
@@ -76,7 +76,7 @@ machine. Starts stalled after 12 s, at 4,700 and at 3,200, and in the first the 
 
 ### A larger input
 
-With 8 MB in place of 1 MiB, the hosts are the limit, and [this is open](bugs/wide-input-starves-hosts.md). One run each, all stopped by hand:
+With 8 MB in place of 1 MiB, [the hosts starved](bugs/wide-input-starves-hosts.md). One run each, all stopped by hand:
 
 | Build | Result |
 |---|---|
@@ -85,8 +85,35 @@ With 8 MB in place of 1 MiB, the hosts are the limit, and [this is open](bugs/wi
 | Debug, and a reader in a long line keeps its supplier | All up in 37 s, with 8,000 to 13,000 connections on a host, but 1,421 lost by 112 s |
 | The same, optimised | 75 lost by 96 s, and 311 soon after |
 
-Connections between engines that no longer exchange anything stay open, and a fetch that is passed over isn't cancelled. Those are the next
-things to try, with fixed places in a long line.
+### What starved the hosts
+
+It shows on one machine too: 500 engines in five network namespaces, pinned to four cores. Engines that share an address skip the throttle
+and the slices, so the namespaces matter. Four things each turned a lack of CPU into more work:
+
+- **Readers changed suppliers.** A handshake that took a second counted as silence, and a chain of 128 took longer than a reader waits.
+  A line of over 128 is now a tree with two followers each. A reader keeps its place unless it has waited 2 s, displaces nobody, and is
+  eight times as patient. The first of a section already sent each chunk twice, so the slowest link carries no more than before.
+- **The throttle took a busy receiver for a full link.** Its kernel acknowledges unread data up to 40 ms late, and TCP resends the tail
+  meanwhile. `ss` showed every resend reported back as a duplicate. Those no longer count as loss, and a clear path may take 50 ms.
+- **Readers made their input's chunks small.** Hand-offs that wait for an engine take shares of the buffer, so with 500 the rule gives
+  chunks of 50 KB. Each costs every reader some eight messages. An engine's producers now divide a 32nd of its free buffer for them.
+- **Waiting was dear.** A reader looked at its fetches four times a second and reassured its followers three times. A host of 100
+  engines sent 4,500 packets a second while it moved 3 MB. In a long line both are eight times rarer.
+
+Debug builds, one run each, with each change added to the last. Other work kept the machine at a load of over 100, so the share of
+the cores differs, and the rows don't give each change's own gain. A host has about 690 MB to receive.
+
+| Build | Cores that the run got | Result |
+|---|---:|---|
+| Before | 1.6 | 23 lost by 60 s. A host had 162 MB and up to 1,726 connections. The root had sent 164 MB. |
+| Before | 2.3 | 13 lost by 36 s, and 54 MB |
+| The tree, and [slow handshakes](overload.md#handshakes) | 2.8 | None lost by 32 s, 106 MB, 657 connections |
+| The throttle | 3.0 | None lost by 49 s, 429 MB |
+| Larger chunks | 1.5 and 1.8 | 60 lost by 59 s, and 37 by 48 s |
+| Rarer waking | 2.3 | Right in 54 s, none lost, 626 connections. The root sent 44 MB. |
+
+The question left for separate machines: do 5,000 engines on ten hosts of 4 cores now read 8 MB with none lost? One machine lacks the
+process ids.
 
 ## What still grows
 
@@ -95,3 +122,14 @@ Whole runs, with their starts, gave 0.22 and 0.65 ms, against 0.12 and 1.17 for 
 any more. `follow_settled` and the collecting of lists were, [until later](root-cpu.md).
 
 Nothing was found to grow with bytes: the root's heap peaked at 12.0 MB for 3 GB and 12.5 MB for 15 GB, under `--memory 64MiB`.
+
+## Storms on a busy machine
+
+Two storm tests passed their 120 s at a load of 176. It isn't a regression of that size: side by side on four cores each, release builds
+took 25.3 s for 0.2.0 and 28.4 s now (under a profiler for 4 s), with 11.1 and 12.9 s of the root's CPU. The debug build takes 42 s, and
+its root 24 s.
+
+The root is the limit. Under `--memory 64MiB` each of 300 streams has a window of 13 KB, so 1.2 GB goes in pieces of 7 KB, each a job on
+another thread. 30% of its samples are in switching and waking threads, and no other function has 2%. It serves 100 engines evenly, so
+they all finish within two seconds of each other, and there is no output before. A root with a sixth of a core would show nothing for
+over a minute. That run itself wasn't repeated.
