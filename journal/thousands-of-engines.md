@@ -113,7 +113,8 @@ the cores differs, and the rows don't give each change's own gain. A host has ab
 | Rarer waking | 2.3 | Right in 54 s, none lost, 626 connections. The root sent 44 MB. |
 
 The question left for separate machines: do 5,000 engines on ten hosts of 4 cores now read 8 MB with none lost? One machine lacks the
-process ids.
+process ids. They did, in one run of a debug build: all up in 43 s, all data delivered by 48 s, none lost, and every digest right.
+The host that was watched had no idle time for 30 s, and up to 3,415 connections. The root peaked at 159 MiB.
 
 ## What still grows
 
