@@ -23,6 +23,8 @@ const SHORT_LENGTH_MAX: usize = 128;
 const FOLLOWERS_MAX: usize = 2;
 /// A search for a vacancy looks at those who have reached this many offsets. Any further on may have dropped the chunk.
 const OFFSETS_SEARCHED: usize = 8;
+/// Lines whose chunks are gone are dropped each time that the lines have grown by this share.
+const SWEEP_PARTS: usize = 32;
 
 type Log = (EngineId, u64);
 
@@ -43,7 +45,8 @@ struct Member {
 
 #[derive(Debug, Default)]
 struct Line {
-    members: Counted<BTreeMap<EngineId, Member>>,
+    /// Most lines have one, and a map makes room for eleven.
+    members: Counted<BTreeMap<EngineId, Box<Member>>>,
     /// Those with room for a follower, by `reached` and `depth`.
     vacancies: BTreeSet<(u64, u32, EngineId)>,
     /// It stays so until it is empty.
@@ -84,6 +87,7 @@ impl Line {
 #[derive(Debug, Default)]
 pub(super) struct Lines {
     lines: BTreeMap<Log, Line>,
+    sweep_at_count: usize,
     review_at: Option<Time>,
 }
 
@@ -97,11 +101,12 @@ impl Shelf {
     pub(super) fn join_line(&mut self, peer: Peer, name: ChunkName) {
         let log = (name.engine, name.log);
         self.entries.get_mut(&name).expect("the chunk exists").shared = true;
-        if !self.lines.lines.contains_key(&log) {
+        if !self.lines.lines.contains_key(&log) && self.lines.lines.len() >= self.lines.sweep_at_count {
             let first = |(engine, log): Log| ChunkName { engine, log, offset: 0 };
             let is_kept =
                 |log| self.entries.range(first(log)..).next().is_some_and(|(it, _)| (it.engine, it.log) == log);
             self.lines.lines.retain(|&log, _| is_kept(log));
+            self.lines.sweep_at_count = self.lines.lines.len() + self.lines.lines.len() / SWEEP_PARTS;
         }
         let fresh = || Member {
             peer,
@@ -114,7 +119,7 @@ impl Shelf {
         };
         let line = self.lines.lines.entry(log).or_default();
         let is_new = !line.members.contains_key(&peer.id);
-        let member = line.members.entry(peer.id).or_insert_with(fresh);
+        let member = line.members.entry(peer.id).or_insert_with(|| fresh().into());
         if member.early.is_empty() {
             member.waits_since = self.now;
         }
@@ -142,7 +147,7 @@ impl Shelf {
 
     fn answer_next(&mut self, log: Log, engine: EngineId) -> bool {
         let line = self.lines.lines.get_mut(&log).expect("the line exists");
-        let Member { peer, follows, .. } = line.members[&engine];
+        let Member { peer, follows, .. } = *line.members[&engine];
         let Some(&name) = line.members[&engine].early.front() else { return false };
         if follows.is_some_and(|front| line.members[&front.id].reached <= name.offset) {
             self.lines.review_at.get_or_insert(self.now + OVERTAKING_PATIENCE);
