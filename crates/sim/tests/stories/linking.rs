@@ -69,16 +69,17 @@ fn nothing_is_kept_of_an_inner_each_that_has_ended() {
 #[test]
 fn unsettled_results_are_let_go_again_after_a_loss() {
     story(
-        r#"range(300) | each((n, earlier) => exec(["build-{n}", "prelude=60", "differs_from=0"], keep: ["kept*"]).files
+        r#"range(300) | each((n, earlier) => exec(["build-{n}", "prelude=60", "differs_from=0"], files: earlier, keep: ["kept*"]).files
                 on pool(size: 1) | under("{n}"),
-            label: n => "{n}", after: n => if n == 0 { [] } else { ["{n - 1}"] }, width: 3)
-            | each(file => file.data) | sha256() | bytes() | write("data")"#,
+            label: n => "{n}", after: n => if n < 2 { [] } else { ["1"] }, width: 3)
+            | map(file => file.path) | unlines() | write("data")"#,
     )
     .with(|it| (it.settings.limits.work_bytes, it.settings.limits.held_bytes_max) = (256 << 10, 512 << 10))
     .tell_once(|run| {
         run.until(|run| run.successes("build-3") == 1);
         run.engines().into_iter().for_each(|engine| run.kill(engine));
         run.finish();
+        assert!(run.starts("build-1") > 1, "its result was only on the engine that was lost");
         assert!(run.outcomes().iter().all(|outcome| outcome.status == offshoot_core::Status::Succeeded));
     });
 }
