@@ -68,8 +68,11 @@ async fn a_slow_link_is_not_taken_for_a_dead_one() {
 #[tokio::test]
 async fn a_handshake_may_take_longer_than_a_dial_is_waited_for() {
     let silence = Duration::from_millis(500);
-    let [a, b] = Engine::pair(Options { silence, ..Options::default() });
-    let proxy = Proxy::start(b.peer, move |_| Some(Harm::Delay(silence))).await;
+    let (keys, options) = (RunKeys::generate(), Options { silence, ..Options::default() });
+    // It doesn't listen, or the other would dial it past the proxy.
+    let a = Engine::start(&keys, 1, Options { listen: None, ..options.clone() });
+    let b = Engine::start(&keys, 2, options);
+    let proxy = Proxy::start(b.peer, move |_| Some(Harm::Delay(silence * 11 / 10))).await;
     a.say(proxy.peer, "at last");
     b.hears(&["at last"]).await;
 }
