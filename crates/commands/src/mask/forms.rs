@@ -57,7 +57,7 @@ impl SecretForms {
         }
         let forms: Vec<_> = forms.into_iter().filter(|form| form.text.len() >= PART_BYTES_MIN).collect();
         let mut starts = vec![Vec::new(); if forms.is_empty() { 0 } else { 256 }];
-        let (fragments, mut openings) = (Fragments::new(secrets), Openings::default());
+        let (fragments, mut openings) = (Fragments::new(secrets), Openings::NONE);
         fragments.iter().for_each(|fragment| openings.add(fragment[0], Some(fragment[1])));
         for (index, Form { text, .. }) in forms.iter().enumerate() {
             let escapes = b"\\%&+".iter().filter(|_| !text[0].is_ascii_alphanumeric());
