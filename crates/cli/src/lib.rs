@@ -44,9 +44,9 @@ Exit codes: 0 succeeded, 1 failed, 2 invalid, 3 no_engine, 4 diverged, 5 over_li
 /// Runs a dataflow program on a tree of engines that come and go
 #[derive(Parser)]
 #[command(name = "offshoot", version, after_help = EXAMPLES, args_override_self = true)]
-struct Cli {
+struct Cli<C: clap::Subcommand = commands::Command> {
     #[command(subcommand)]
-    command: commands::Command,
+    command: C,
 }
 
 /// The treatments that this binary knows.
@@ -102,6 +102,7 @@ fn parse_command() -> std::result::Result<commands::Command, clap::Error> {
         [role] if role == "guard" => Ok(commands::Command::Guard),
         [role] if role == "container" => offshoot_commands::keeper_main(),
         [role] if role == "script" => offshoot_commands::script_main(),
+        [name, ..] if name == "run" => Cli::<commands::OnlyRun>::try_parse().map(|cli| cli.command.into()),
         _ => Cli::try_parse().map(|cli| cli.command),
     }
 }

@@ -56,6 +56,18 @@ pub enum Command {
     Guard,
 }
 
+/// Building the other commands' parsers would take 4% of a small run.
+#[derive(clap::Subcommand)]
+pub enum OnlyRun {
+    Run(run::Args),
+}
+
+impl From<OnlyRun> for Command {
+    fn from(OnlyRun::Run(args): OnlyRun) -> Self {
+        Self::Run(args)
+    }
+}
+
 impl Command {
     pub fn run(self, treatments: Treatments<'_>) -> Result {
         match self {

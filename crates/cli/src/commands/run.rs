@@ -94,7 +94,8 @@ fn start(prepared: Prepared, state: &Path, is_temporary: bool, treatments: Treat
         )));
     }
     let new_folders = state.ancestors().take_while(|folder| !folder.exists()).count();
-    let mut root = Root::create(state, &prepared.record, prepared.term()).map_err(Error::invalid)?;
+    let mut root =
+        Root::create(state, &prepared.record, prepared.term(), prepared.options.timeout).map_err(Error::invalid)?;
     let own_directory = prepared.briefing.as_ref().and_then(|briefing| briefing.own_directory.as_ref());
     if own_directory.is_some_and(|(_, here)| *here == prepared.record.working_directory) {
         let noted = root.store().note_uploaded_base();

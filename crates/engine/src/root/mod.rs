@@ -257,8 +257,12 @@ impl Successor {
 
 impl Root {
     /// Starts the record of a new run.
-    pub fn create(state: &Path, record: &Record, term: Option<&Term>) -> Result<Self, String> {
-        let timeout = record.options.parse().ok().and_then(|options| options.timeout);
+    pub fn create(
+        state: &Path,
+        record: &Record,
+        term: Option<&Term>,
+        timeout: Option<Duration>,
+    ) -> Result<Self, String> {
         let ((process, reception), events) = (start_process(timeout)?, Events::default());
         let (encoded, base) = (record.encode().map_err(|error| error.to_string())?, &record.working_directory);
         // The run's own clock hasn't started, so a silent store could hold it past its timeout.
