@@ -166,6 +166,7 @@ def idle(trial: Trial) -> Samples:
         pids = [engine["pid"] for engine in run.engines()]
         figures: Samples = {
             "engine's MiB": [run.memory.peak_mib(pid) for pid in pids],
+            "engine's own MiB": [processes.status(pid, "RssAnon") / 1024 for pid in pids],
             "engine's threads": [processes.status(pid, "Threads") for pid in pids],
             "root's MiB": run.memory.peak_mib(run.pid),
             "root's threads": processes.status(run.pid, "Threads"),
@@ -204,7 +205,8 @@ ROWS = [
     Row("long-stream", "2 GB and then 200 GB through two engines, with no disk", long_stream,
         [Figure("peak MiB at 2 GB"), limit("peak MiB at 200 GB", 256), Figure("200 GB ÷ 2 GB", target=1.1)]),
     Row("idle", "Four engines that wait for input", idle,
-        [limit("engine's MiB", 10), Figure("engine's threads"), Figure("root's MiB"), Figure("root's threads")]),
+        [limit("engine's MiB", 10), Figure("engine's own MiB"), Figure("engine's threads"),
+         Figure("root's MiB"), Figure("root's threads")]),
     Row("tree-levels", "tree.flow, 20 GB: every engine's peak", tree_levels,
         [Figure("s"), Figure("distinct engines", more_is_better=True),
          *(limit(f"peak MiB at depth {depth}", 256) for depth in range(5))]),
