@@ -72,3 +72,24 @@ Journal commits were already grouped. What is left is flat: no function has more
 The guard marked each pipe close-on-exec just after it had received it. That was safe with one thread. With spawners, a command
 born in between kept a sibling's pipes, so that sibling's input never ended. It showed as two tests of the HLS example that hung
 on a busy machine, and didn't in some 80 more runs. The spool and the size of pipes were wrong guesses. Pipes now arrive marked.
+
+## Where a slot's time goes
+
+Commit 485f94c8 ran 3,000 of `echo N` on 32 idle cores, with the scratch folder on a disk. The parts are means from the scheduler's tracepoints in one more run.
+
+| | Three runs, ms | Fork to exec, ms | Exec to exit | Until the slot's next fork |
+|---|---|---|---|---|
+| Eight `xargs` | 545, 518, 524 | 0.16 | 1.00 | 0.35 |
+| One engine's 8 slots | 978, 979, 1025 | 0.32 | 1.12 | 1.19 |
+| A pool of 8 | 845, 852, 861 | 0.33 | 1.06 | 0.94 |
+
+So 8 slots take 1.87 times as long. For 1.3, the last column would have to be 0.5 ms. It is work that all slots share, since 16 slots are only 5% faster
+(912, 974, 934). For each command, the engine's two threads take 0.50 CPU-ms, the guard's main thread 0.20, and the root of the pool 0.36. The engine's profile
+is flat: outside the core, the largest part is passing folders on, with 7%.
+
+| Tried on the 8 slots, and dropped | ms |
+|---|---|
+| Work on folders stays on the runtime's threads | 1004, 1033, 996 |
+| Four runtime threads | 1042, 1061, 1025 |
+| A process group in place of a session | 987, 971, 1006 |
+| All three | 998, 976, 1015 |

@@ -29,3 +29,17 @@ It cost 1,170 lines, a tracer and a linker script for one target, and had to be 
 What it saved was about 3 MiB of code pages, which all engines on a machine share and which the kernel has cached
 anyway. Without it, and with 16 codegen units, an idle engine had 11.1 MiB resident against the release's 8.8, of which
 1.1 and 0.9 were its own. The last commit that has it is `e4f34fd`, in `crates/cli/layout`.
+
+## Since 0.2.0
+
+The binary has grown from 45 to 60 MB, and nearly all of what engines gained is its pages. These are MiB, with four idle engines, once each.
+
+| | Peak | Its own | Pages of files | With those divided among their users |
+|---|---|---|---|---|
+| An engine of 0.2.0 | 13.3 | 1.4 | 11.9 | 3.8 |
+| An engine of 485f94c8 | 16.2 | 1.6 | 14.6 | 4.6 |
+| ... with its code mapped in pieces of 8 KiB from the start | 8.8 | 1.5 | 7.2 | 2.7 |
+| The root of 0.2.0 | 23.5 | 2.2 | 21.4 | 13.4 |
+| The root of 485f94c8 | 29.1 | 2.5 | 26.6 | 17.0 |
+
+The pieces meet the target, but a small run with one command then takes 110 ms in place of 37. So they stay for engines that are near their limit.

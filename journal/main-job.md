@@ -54,7 +54,7 @@ Links faster than 10 Gbit/s weren't measured. If one connection can't reach 1.5 
 | Chain, 1.31 s against 1.90 | Each end of a pipe costs its thread 1 CPU-s/GB, which is slower than the link. The kernel's copies and its accounting of pages lead the profile |
 | Scatter, 1.20 s against 1.25 | The producer's one pipe runs for 1.0 s |
 | A stream's CPU, 1.48 times bare TLS | BLAKE3 and the CRC are a quarter of it |
-| `job-assets-fast` | Items start at under 200 a second, so the last begins after the floor has passed. The sink ends 0.05 to 0.1 s after the last command |
+| `job-assets-fast` | [The large asset](fresh-engines.md) waits for those before it, and then takes 1.21 times the floor by itself |
 | `job-build-fast` | The checkout takes 0.23 s to reach the builder, and the output 0.16 s to reach the shards. The link needs 0.05 s for each |
 | `job-logs-fast` | 0.09 s pass before the first byte, and one worker ends 0.07 s after another |
 | `job-video-fast` | Workers end up to 0.35 s apart |
