@@ -58,7 +58,17 @@ These are medians of three pairs, with `--jobs 4`, from a debug build on a machi
 | `release` | 41.8 s | 17.8 s | 16.4 s | 1.07, 1.08 | Met |
 | `dev` | 25.7 s | 2.46 s | 1.90 s | 1.26, 1.60 | Missed |
 
-The whole run adds about 0.6 s to a `dev` build, where the target allows 0.2 s. How that divides between the start, the restoring and the save wasn't measured.
+With a release build on 32 idle cores and `--jobs 8`, the kept checkout's `dev` build takes 0.91 s, so the target allows 0.09 s. These are
+medians of five runs in turn. The second row is an earlier commit, with only that number changed.
+
+| Threads for blobs | Before cargo | Cargo | Saving | The run's end | Ratio, and its range |
+|---|---:|---:|---:|---:|---|
+| 4 (kept) | 0.24 s | 0.95 s | 0.09 s | 0.04 s | 1.43, 1.25 to 1.48 |
+| 16 | 0.19 s | 0.91 s | 0.08 s | 0.04 s | 1.36, 1.17 to 1.39 |
+
+Before cargo, the run starts an engine and puts back the files that the other branch replaced, which a kept checkout doesn't do. Saving
+hashes what changed among 400 MB, and sends 10 to 26 MB. That and the end alone are over the allowance. More threads would take memory
+on the root too, for each engine, and still miss.
 
 With 40,000 files of 2 kB, of which one changes, a save sends 0.5 MB, against 2.4 to 3.3 MB with 0.2.0. Each run takes about 0.9 s of processor time with either.
 

@@ -61,4 +61,7 @@ read-ahead only moves more bytes. Each setting was run once, and the signed URL 
 | 4N up to 4 MiB, or N/7 | 256 KiB, 1 MiB | 5.3, 5.2 | 1.22, 1.19 |
 | A signed URL | | 4.9, 5.1, 4.8 | 1.13 to 1.17 |
 
+Seven runs of each in turn then showed no difference beyond the noise. `mounted` took a median of 5.23 s (5.13 to 6.31), and the signed URL
+5.31 s (5.09 to 5.97). Their first chunks came at 1.23 and 1.20 s.
+
 The first version read the list of stubs from inside the namespace. A container has no path to it, so every image fetched whole.

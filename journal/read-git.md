@@ -32,9 +32,10 @@ link's bytes showed three gaps.
 | Gap | Before | After |
 |---|---|---|
 | The whole tree was streamed in each run. MB from the root to the workers | 30 | 0.6 |
-| Four runs at once: those that found the mirror taken fetched everything. MB from the server | 93 | FOUR |
+| Four runs at once: those that found the mirror taken fetched everything. MB from the server | 93, with the next gap too | 0.6 |
 | A root on a host kept its store in `/var/tmp`, and not in the host's `--scratch` | | |
 
-The last came to light because two rigs on one machine kept replacing each other's mirrors, which at first looked like a fault of shallow fetches.
+The last came to light because two rigs on one machine shared that folder, and later runs fetched everything at random. That at first looked
+like a fault of shallow fetches.
 
 The root still checks the whole commit out and hashes it in each run, and a host's first root of a repository fetches all of that commit.
