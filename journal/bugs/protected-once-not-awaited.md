@@ -11,7 +11,8 @@ Status: fixed
   2. A runner that was woken for a parent that had died meanwhile was told to shut down, and killed its commands.
 - **Fix:** A runner with a command that may not start again is awaited for as long as it can lie dormant. That alone left 3 of 90. One
   that is woken in vain is sent away as an orphan, and lies dormant again.
-- **Cost:** If its machine has vanished without a word, the run fails up to two minutes later than it did.
+- **Cost:** If its machine has vanished without a word, the run fails up to two minutes later than it did. At first that also
+  followed a power loss, since an orchestrator that had just started never looked again at a call for a runner that it didn't know.
 - **Still allowed:** A freeze that isn't sure by the lease's end, a place that another subgraph needs, and a second fault between a
   thaw and the next token.
 - **Tests:** `a_command_that_may_not_start_again_is_awaited_while_its_machine_is_paused`,

@@ -12,6 +12,9 @@ use offshoot_graph::Needs;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+/// How often a call for a runner that is unknown, but may yet report, is looked at again.
+const UNKNOWN_RUNNER_PERIOD: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(super) struct Dormancy {
     /// By the engines that they last were.
@@ -20,7 +23,7 @@ pub(super) struct Dormancy {
     pub calls: BTreeMap<Key, RunnerId>,
     /// The engines that are to be ended if they fall dormant.
     unwanted: BTreeSet<Key>,
-    /// No runner is overdue before this.
+    /// No runner is overdue before this, and no call is due another look.
     pub review_at: Option<Duration>,
 }
 
@@ -100,6 +103,8 @@ impl<B: Backend> Scheduler<B> {
         self.dormancy.calls.insert(call, runner);
         if let Some(key) = found.filter(|key| self.dormancy.runners.get(key).is_some_and(|it| it.has_reported)) {
             self.answer_call(call, key);
+        } else if found.is_none() {
+            self.dormancy.review_at = self.dormancy.review_at.into_iter().chain([now + UNKNOWN_RUNNER_PERIOD]).min();
         }
     }
 
@@ -167,6 +172,11 @@ impl<B: Backend> Scheduler<B> {
             let overdue = self.dormancy.runners.iter().filter(|(_, runner)| runner.until <= now);
             Vec::from_iter(overdue.map(|it| *it.0)).into_iter().for_each(|key| self.release(key, true));
             self.dormancy.review_at = self.dormancy.runners.values().map(|runner| runner.until).min();
+            for (call, runner) in self.dormancy.calls.clone() {
+                if self.find_runner(call.session, runner).is_none() {
+                    self.wake(now, call, runner);
+                }
+            }
         }
     }
 

@@ -119,6 +119,19 @@ fn it_gives_way_to_a_request_that_something_waits_for_unless_it_is_being_woken()
 }
 
 #[test]
+fn a_call_for_one_that_has_not_come_back_after_a_restart_is_refused() {
+    let mut rig = Rig::empty();
+    rig.scheduler.gathering_time = Duration::from_secs(3);
+    rig.connect(2, "run");
+    assert!(rig.ask(2, Request::Wake { engine: 7, runner: FIRST.engine }).is_empty());
+    while rig.now < rig.scheduler.gathering_time {
+        assert!(rig.scheduler.poll().is_none());
+        rig.wait(rig.scheduler.poll_timeout().expect("it will look again") - rig.now);
+    }
+    assert!(matches!(rig.scheduler.poll(), Some((Session(2), Reply::Refused { engine: 7, .. }))));
+}
+
+#[test]
 fn one_that_nobody_wakes_is_ended() {
     let mut rig = Rig::new();
     rig.ask(1, Request::Spare { engine: FIRST.engine });
