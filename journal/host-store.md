@@ -89,8 +89,22 @@ These came after the changes above, with release builds on 32 cores.
 | A first run: `python3 bench job-release`, over its floor | 1.17, 1.19 and 1.22, each beside another benchmark. 0.2.0, alone: 1.14, 1.19 and 1.15 | 5% dearer: met, at 3.5% |
 | 500,000 files and 20 GB, of which 1% changes, to a local engine: the first command of three later runs | 4.9, 4.9 and 4.6 s. The first run's took 33 s | 3 s: missed |
 
-In a debug build's profile of that tree, the busiest thread was the one that keeps the journal's lists. After the scan, the engine still goes
-through the listing four times.
+### Where that time goes
+
+These had 500,000 files of 100 bytes, of which 5,000 were replaced by 40 kB before each run. They are medians of four later runs in turn.
+
+| | The scan ends | The first command starts |
+|---|---|---|
+| `readdir` and `statx` alone, on 1, 8 and 32 threads | 1.42, 0.18 and 0.08 s | |
+| As it is | 3.15 s | 3.85 s (3.74 to 4.11) |
+| Each match's hashes on four threads, eight that `stat`, and pages decoded ahead of a tree's move (1a38467d, reverted) | 3.39 s | 4.09 s (3.97 to 4.53) |
+
+So the disk's calls aren't the limit, and the engine adds only 0.7 s. On a busy machine, a profile gave 2.9 s of processor time to the one thread
+that keeps the journal's lists, by which a changed source is noticed: 0.8 s in copies, 0.7 in hashes and 0.6 in tables. The walk's four threads
+had 4.7 s together, and the pages 1.4.
+
+The guess was that taking the hashes off that thread would halve the scan. It was slower in each pair. Its stage's time rose to 3.4 s, of which
+1.4 s went to switching threads and allocating. A record for each page in place of each file would remove most of that stage, and wasn't tried.
 
 ## Not built
 

@@ -91,16 +91,17 @@ impl Claims {
     }
 
     pub fn read(&mut self, path: &Path) -> Result<()> {
-        self.check_unwritten(path, key(path))?;
+        self.check_unwritten(path)?;
         self.owners.insert(key(path), READ);
         Ok(())
     }
 
-    pub fn check_unwritten(&mut self, path: &Path, key: u64) -> Result<()> {
+    pub fn check_unwritten(&mut self, path: &Path) -> Result<()> {
         if self.stdout_file.as_deref() == Some(path) {
             self.is_stdout_file_read = true;
             self.check_printed_is_unread()?;
         }
+        let key = key(path);
         let is_owned = !matches!(self.owners.get(key)?, None | Some(READ));
         if !is_owned && !self.contests.contains_key(&key) {
             return Ok(());
@@ -259,6 +260,6 @@ impl Claims {
     }
 }
 
-pub fn key(path: &Path) -> u64 {
+fn key(path: &Path) -> u64 {
     key_of(&path_bytes(path))
 }

@@ -41,9 +41,9 @@ impl Tree {
         if !from.symlink_metadata()?.is_dir() {
             return Err(io::ErrorKind::NotADirectory.into());
         }
-        let read_page = |page| self.listing.page(page).and_then(|page| self.stamps.of(&page).map(|it| (page, it)));
         let judge_page = |page| {
-            let (page, mut stamps) = read_page(page)?;
+            let page = self.listing.page(page)?;
+            let mut stamps = self.stamps.of(&page)?;
             for (entry, stamp) in page.entries.iter().zip(&mut stamps) {
                 if !entry.is_more() {
                     *stamp = judge(entry, *stamp, &entry.place_in(from), doubt);
@@ -59,12 +59,13 @@ impl Tree {
             judge_page,
             |(page, stamps)| self.stamps.write(page.first, &stamps),
         )?;
-        parallel::in_order(parallel::cores(), self.pages(), read_page, |(page, before)| {
-            let mut stamps = before.clone();
+        self.pages().try_for_each(|page| {
+            let page = self.listing.page(page?)?;
+            let mut stamps = self.stamps.of(&page)?;
             for (entry, stamp) in page.entries.iter().zip(&mut stamps).filter(|(entry, _)| !entry.is_more()) {
                 *stamp = salvage.take(entry, *stamp).map_err(entry.blame())?;
             }
-            if stamps == before { Ok(()) } else { self.stamps.write(page.first, &stamps) }
+            self.stamps.write(page.first, &stamps)
         })
     }
 }

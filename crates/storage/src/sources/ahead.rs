@@ -9,17 +9,25 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 const MATCH_BYTES: usize = 256;
 const BATCH_BYTES: usize = 24 << 10;
 const BATCHES_AHEAD: usize = 8;
+const LOOKERS_MAX: usize = 4;
 
-/// What `reader` gives, in batches. Several threads look at the files.
-pub fn read(mut reader: TreeReader, threads: usize) -> io::Result<impl Iterator<Item = Vec<io::Result<Entry>>>> {
+/// What `reader` gives. Several threads look at the files.
+pub fn read(mut reader: TreeReader) -> io::Result<impl Iterator<Item = io::Result<Entry>>> {
     from_thread("walk", move |sender| {
         let sightings = batches(reader.sightings(), |it| it.as_ref().map_or(0, Sighting::path_bytes));
         let look = |batch: Vec<io::Result<Sighting>>| Ok(Vec::from_iter(batch.into_iter().map(|it| it?.look())));
-        let describe = |batch: Vec<io::Result<Seen>>| {
-            sender.send(Some(batch.into_iter().map(|seen| reader.describe(seen?)).collect()))
-        };
-        _ = parallel::in_order(threads, sightings.map(Ok), look, describe);
+        let describe =
+            |batch: Vec<io::Result<Seen>>| sender.send(batch.into_iter().map(|seen| reader.describe(seen?)).collect());
+        _ = parallel::in_order(parallel::cores().min(LOOKERS_MAX), sightings.map(Ok), look, describe);
     })
+}
+
+/// The same items, which another thread makes.
+pub fn take<T: Send + 'static>(
+    items: impl Iterator<Item = T> + Send + 'static,
+    path_bytes: fn(&T) -> usize,
+) -> io::Result<impl Iterator<Item = T>> {
+    from_thread("list", move |sender| _ = batches(items, path_bytes).try_for_each(|batch| sender.send(batch)))
 }
 
 fn batches<T>(mut items: impl Iterator<Item = T>, path_bytes: fn(&T) -> usize) -> impl Iterator<Item = Vec<T>> {
@@ -35,15 +43,16 @@ fn batches<T>(mut items: impl Iterator<Item = T>, path_bytes: fn(&T) -> usize) -
     })
 }
 
-pub fn from_thread<T: Send + 'static>(
-    name: &'static str,
-    work: impl FnOnce(&SyncSender<Option<T>>) + Send + 'static,
+fn from_thread<T: Send + 'static>(
+    name: &str,
+    work: impl FnOnce(&SyncSender<Vec<T>>) + Send + 'static,
 ) -> io::Result<impl Iterator<Item = T>> {
     let (sender, batches) = sync_channel(BATCHES_AHEAD);
-    // The end is sent too, so that a panic can't pass for one.
+    // An empty batch is the end, so that a panic can't pass for one.
     std::thread::Builder::new().name(name.into()).spawn(move || {
         work(&sender);
-        _ = sender.send(None);
+        sender.send(Vec::new())
     })?;
-    Ok(std::iter::from_fn(move || batches.recv().expect("the thread says when it ends")).fuse())
+    let batches = std::iter::repeat_with(move || batches.recv().expect("the thread says when it ends"));
+    Ok(batches.take_while(|batch| !batch.is_empty()).flatten())
 }

@@ -42,7 +42,7 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let (identity, offset) =
         decode_state(start.state)?.unwrap_or((identity_in(root, &path, &metadata), super::first_offset(start.args)));
     let file = OpenFile::open(root, &given, identity)?;
-    root.identities.lock().check_version(&path, crate::claims::key(&path), identity as u32)?;
+    root.identities.lock().check_version(&path, identity as u32)?;
     let key = key_of(&path_bytes(&given));
     if !root.identities.lock().is_known(key)? {
         // As it was given too, in case a link is turned to another file.

@@ -55,8 +55,9 @@ impl Identities {
         Ok(self.matches.get(glob.wrapping_add(index))?.map(|identity| identity as u32))
     }
 
-    /// Fails if the run has read another version of the file at this canonical path, which has this key.
-    pub fn check_version(&mut self, path: &Path, key: u64, version: u32) -> Result<()> {
+    /// Fails if the run has read another version of the file at this canonical path.
+    pub fn check_version(&mut self, path: &Path, version: u32) -> Result<()> {
+        let key = key_of(&path_bytes(path));
         if self.versions.get(key)?.is_some_and(|known| known != u64::from(version)) {
             return changed(path.display());
         }

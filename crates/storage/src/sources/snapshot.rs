@@ -29,8 +29,6 @@ const WEIGHT_MIN: u64 = 1 << 20;
 const NAME_WEIGHT: u64 = 4096;
 /// So many files are enough, whatever their sizes.
 pub const NAMES_MIN: usize = (WEIGHT_MIN / NAME_WEIGHT) as usize;
-/// For each thread that looks at files.
-const THREAD_BYTES: usize = 2 << 20;
 const STEP_TIME_MAX: Duration = Duration::from_millis(100);
 
 /// The order of its fields is part of the journal's format.
@@ -155,10 +153,7 @@ impl Call {
             order_bytes_max: (self.is_keyed() == Some(true)).then_some(self.value_bytes_max),
         };
         let sealed = match matches {
-            Matches::Local(files) => {
-                let threads = (self.value_bytes_max / THREAD_BYTES).clamp(1, offshoot_blobs::parallel::cores());
-                scan.run(files.unopened(threads).map_err(unlisted)?)
-            }
+            Matches::Local(files) => scan.run(files.unopened().map_err(unlisted)?),
             Matches::Remote(objects) => scan.run(objects.unread(root.run_id)),
             Matches::Commit(checkout) => scan.run(checkout.list(store, self.id(), None)?.unopened(root)),
         };

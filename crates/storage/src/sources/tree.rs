@@ -6,7 +6,7 @@ use super::files::{self, Listing, Match};
 use super::identities::{Matches, changed, listing_changed};
 use super::missing::is_absent;
 use super::pattern::{Pattern, is_optional};
-use crate::claims::{self, Globs};
+use crate::claims::{Claims, Globs};
 use crate::encoding::key_of;
 use crate::error::{Context, Result};
 use crate::footprint::{self, Paths};
@@ -16,10 +16,9 @@ use crate::root::Root;
 use crate::store::Store;
 use crate::syncs::folder_of;
 use bytes::Bytes;
-use offshoot_blobs::{Found, parallel};
 use offshoot_filetree::{self as filetree, Glob, TreeReader, Walk};
 use offshoot_graph::file::digested_part;
-use offshoot_graph::{FileForm, FileHeader, FileKind, FileLayout, Value};
+use offshoot_graph::{FileForm, FileKind, FileLayout, Value};
 use offshoot_os::{file_identity, path_bytes, path_from_bytes};
 use offshoot_treatment::{Memory, Start, Treatment};
 use serde::{Deserialize, Serialize};
@@ -247,41 +246,6 @@ enum Body {
     Held(Bytes),
 }
 
-/// What the run's lists hold of a match. Any thread may work it out.
-struct Hashes {
-    content: Option<Content>,
-    identity: u64,
-    listed: u32,
-}
-
-/// The file that has a match's body.
-struct Content {
-    path: PathBuf,
-    /// Of that path.
-    key: u64,
-    version: u64,
-}
-
-impl Hashes {
-    fn of(root: &Root, filetree::Entry { header, body }: filetree::Entry) -> (FileHeader, Self) {
-        let content = match body {
-            filetree::Body::Empty => None,
-            filetree::Body::OnDisk(path, metadata) => {
-                Some(Content { key: claims::key(&path), version: identity_in(root, &path, &metadata), path })
-            }
-        };
-        let version = content.as_ref().map_or_else(|| key_of(&(&Bytes::new(), header.mode)), |it| it.version);
-        let identity = key_of(&(version, digested_part(header.to_piece().parts().1)));
-        let listed = listed_hash(Some((&header.path, identity)));
-        (header, Self { content, identity, listed })
-    }
-}
-
-/// Of a match's path and identity. `None` is the end.
-fn listed_hash(file: Option<(&Bytes, u64)>) -> u32 {
-    key_of(&file) as u32
-}
-
 impl LocalListing {
     /// Gives its length.
     fn hold(&mut self, body: Bytes) -> u64 {
@@ -303,74 +267,79 @@ impl LocalListing {
         note_link(self.store.root()?, link, &fs::canonicalize(link).cant("read", link)?)
     }
 
-    fn claim(&mut self, header: &FileHeader, hashes: &Hashes) -> Result<()> {
+    /// Claims a match, and gives the version of its content if it has any.
+    fn claim(&mut self, filetree::Entry { header, body }: &filetree::Entry) -> Result<Option<u64>> {
         self.note_way_to(&header.path)?;
         let root = self.store.root()?;
         if header.kind == FileKind::Folder {
             root.identities.lock().first_seen(&root.journal, empty_key(self.glob_key, &header.path), 0)?;
         }
-        let Some(Content { path, key, version }) = &hashes.content else { return Ok(()) };
+        let filetree::Body::OnDisk(path, metadata) = body else { return Ok(None) };
         // The glob's own claim doesn't reach where a link leads.
-        match header.kind {
-            FileKind::Symlink => root.claims.lock().read(path)?,
-            _ => root.claims.lock().check_unwritten(path, *key)?,
+        let claim = if header.kind == FileKind::Symlink { Claims::read } else { Claims::check_unwritten };
+        claim(&mut root.claims.lock(), path)?;
+        let version = identity_in(root, path, metadata);
+        root.identities.lock().check_version(path, version as u32)?;
+        Ok(Some(version))
+    }
+
+    fn accept(&mut self, found: Option<io::Result<filetree::Entry>>) -> Result<Option<filetree::Entry>> {
+        let found = found.transpose().cant("read", self.name.as_ref())?;
+        if found.is_none() {
+            self.note_listed(None)?;
         }
-        root.identities.lock().check_version(path, *key, *version as u32)
+        Ok(found)
     }
 
-    fn note(&mut self, header: &FileHeader, hashes: &Hashes) -> Result<()> {
-        if let Some(Content { path, version, .. }) = &hashes.content {
-            self.opened.push(path, Some(*version as u32));
+    /// Gives the match's identity.
+    fn note(&mut self, filetree::Entry { header, body }: &filetree::Entry, version: Option<u64>) -> Result<u64> {
+        if let filetree::Body::OnDisk(path, _) = body {
+            self.opened.push(path, version.map(|version| version as u32));
         }
-        self.note_listed(Some(&header.path), hashes.listed)
+        let content = version.unwrap_or_else(|| key_of(&(&Bytes::new(), header.mode)));
+        let identity = key_of(&(content, digested_part(header.to_piece().parts().1)));
+        self.note_listed(Some((&header.path, identity))).map(|()| identity)
     }
 
-    fn note_end(&mut self) -> Result<()> {
-        self.note_listed(None, listed_hash(None))
-    }
-
-    fn note_listed(&mut self, path: Option<&Bytes>, hash: u32) -> Result<()> {
-        let index = self.first + self.unrecorded.len() as u64;
+    /// `None` is the end.
+    fn note_listed(&mut self, file: Option<(&Bytes, u64)>) -> Result<()> {
+        let (hash, index) = (key_of(&file) as u32, self.first + self.unrecorded.len() as u64);
         if self.store.root()?.identities.lock().listed(self.key, index)?.is_some_and(|known| known != hash) {
-            return listing_changed(&self.name, path.map(|path| &path[..]));
+            return listing_changed(&self.name, file.map(|(path, _)| &path[..]));
         }
         self.unrecorded.push(hash);
-        self.matches.push(path);
+        self.matches.push(file.map(|(path, _)| path));
         Ok(())
     }
 
     /// For a snapshot, which reads few of the files.
-    pub fn unopened(mut self, threads: usize) -> io::Result<impl Iterator<Item = Result<Found>>> {
-        let batches = self.reader.take().map(|reader| ahead::read(reader, threads)).transpose()?.into_iter().flatten();
-        let (store, name) = (self.store.clone(), self.name.clone());
-        let hash = move |found: io::Result<filetree::Entry>| {
-            let entry = found.cant("read", name.as_ref())?;
-            let file = if let filetree::Body::OnDisk(_, file) = &entry.body { Some(file_identity(file)) } else { None };
-            let (header, hashes) = Hashes::of(store.root()?, entry);
-            let body = file.zip(hashes.content.as_ref()).map(|(file, it)| offshoot_blobs::Body::File(file, it.version));
-            Ok((Found { header, body }, hashes))
-        };
-        let noted = ahead::from_thread("list", move |sender| {
-            let note = |(found, hashes): (Vec<Found>, Vec<Hashes>)| {
-                for (Found { header, .. }, hashes) in found.iter().zip(&hashes) {
-                    self.claim(header, hashes).and_then(|()| self.note(header, hashes))?;
-                }
-                if self.unrecorded.len() >= UNRECORDED_MAX {
-                    self.record()?;
-                }
-                sender.send(Some((found, None))).or_else(|_| crate::error::fail("its scan has ended"))
-            };
-            let hash_all = |batch: Vec<_>| batch.into_iter().map(&hash).collect();
-            let noted = parallel::in_order(threads.div_ceil(2), batches.map(Ok), hash_all, note);
-            let fault = noted.and_then(|()| self.note_end()).and_then(|()| self.record()).err();
-            _ = sender.send(Some((Vec::new(), fault)));
-        })?;
-        Ok(noted.flat_map(|(found, fault)| found.into_iter().map(Ok).chain(fault.map(Err))))
+    pub fn unopened(mut self) -> io::Result<impl Iterator<Item = Result<offshoot_blobs::Found>>> {
+        let mut matches = self.reader.take().map(ahead::read).transpose()?.into_iter().flatten();
+        // After an error, the walk's end must not be noted as the listing's.
+        let mut goes_on = true;
+        let taken = std::iter::from_fn(move || {
+            let found = goes_on.then(|| self.take_unopened(matches.next()))?;
+            goes_on = matches!(found, Ok(Some(_)));
+            found.transpose()
+        });
+        ahead::take(taken, |found| found.as_ref().map_or(0, |it| it.header.path.len()))
+    }
+
+    fn take_unopened(&mut self, found: Option<io::Result<filetree::Entry>>) -> Result<Option<offshoot_blobs::Found>> {
+        let Some(entry) = self.accept(found)? else { return self.record().map(|()| None) };
+        let version = self.claim(&entry)?;
+        self.note(&entry, version)?;
+        if self.unrecorded.len() >= UNRECORDED_MAX {
+            self.record()?;
+        }
+        let file = if let filetree::Body::OnDisk(_, file) = &entry.body { Some(file_identity(file)) } else { None };
+        let body = file.zip(version).map(|(file, version)| offshoot_blobs::Body::File(file, version));
+        Ok(Some(offshoot_blobs::Found { header: entry.header, body }))
     }
 
     /// Gives the length of its body.
-    fn open(&mut self, header: &FileHeader, hashes: &Hashes) -> Result<u64> {
-        let Some(Content { ref path, version: identity, .. }) = hashes.content else {
+    fn open(&mut self, filetree::Entry { header, body }: &filetree::Entry, version: Option<u64>) -> Result<u64> {
+        let (filetree::Body::OnDisk(path, _), Some(identity)) = (body, version) else {
             return Ok(self.hold(Bytes::new()));
         };
         let file = OpenFile::open(self.store.root()?, path, identity)?;
@@ -386,13 +355,11 @@ impl LocalListing {
 
 impl Listing for LocalListing {
     fn next(&mut self) -> Result<Option<Match>> {
-        let found = self.reader.as_mut().and_then(Iterator::next).transpose().cant("read", self.name.as_ref())?;
-        let Some(entry) = found else { return self.note_end().map(|()| None) };
-        let (header, hashes) = Hashes::of(self.store.root()?, entry);
-        self.claim(&header, &hashes)?;
-        let len = self.open(&header, &hashes)?;
-        self.note(&header, &hashes)?;
-        Ok(Some(Match { identity: hashes.identity, len, header }))
+        let found = self.reader.as_mut().and_then(Iterator::next);
+        let Some(entry) = self.accept(found)? else { return Ok(None) };
+        let version = self.claim(&entry)?;
+        let len = self.open(&entry, version)?;
+        Ok(Some(Match { identity: self.note(&entry, version)?, len, header: entry.header }))
     }
 
     fn read(&mut self, offset: u64, room: usize) -> Result<Bytes> {
