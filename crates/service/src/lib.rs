@@ -24,6 +24,7 @@ mod packed_outputs;
 mod queue;
 mod reports;
 mod reuse;
+mod room;
 mod root;
 mod runs;
 mod splitting;

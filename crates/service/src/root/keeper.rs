@@ -7,6 +7,7 @@ use super::lookouts::Lookouts;
 use super::{Root, Site, StartMode, Traces, remains};
 use crate::folder::RunFolder;
 use crate::queue::{Uploads, persist};
+use crate::room::Room;
 use crate::{Error, Result, blocking, random_hex, reports, reuse};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -33,6 +34,7 @@ const REMAINS: &str = "ended";
 struct Keeper {
     options: HostOptions,
     data: PathBuf,
+    room: Room,
     _lock: File,
     executable: PathBuf,
     starts: Semaphore,
@@ -64,6 +66,7 @@ pub fn root_keeper(options: &HostOptions) -> Result<Option<Arc<dyn RootKeeper>>>
     let (executable, starts) = (crate::start::executable()?, Semaphore::new(STARTS_AT_ONCE_MAX));
     Ok(Some(Arc::new(Keeper {
         options: options.clone(),
+        room: Room::new(&data),
         data,
         _lock,
         executable,
@@ -132,6 +135,9 @@ impl Keeper {
             .ok_or_else(|| Error::Invalid("a host can't run a root whose state isn't in a bucket".into()))?;
         let is_ending = matches!(assignment.mode, StartMode::WindUp(_));
         let watch = self.lookouts.join(&prefix, &self.data).await?;
+        if self.room.is_full().await {
+            return Err(Error::Unavailable("its disk is full".into()));
+        }
         let stay = Stay {
             path,
             id: assignment.id.clone(),
@@ -165,9 +171,6 @@ impl Keeper {
                 confinement.exposed = exposed;
             }
             _ => return Err(refuse("it and the service differ in --isolate")),
-        }
-        if offshoot_os::lacks_room(&self.data) {
-            return Err(refuse("its disk is full"));
         }
         let program = match &*job.release {
             VERSION => offshoot_os::follow_program(&self.executable),

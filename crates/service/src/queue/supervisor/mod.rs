@@ -290,8 +290,9 @@ impl Supervisor {
             (Some(ending), _) => ending.cause,
             (None, Err(Error::FullDisk(_))) => Some(Cause::FullDisk),
             (None, Err(Error::Unavailable(_))) => Some(Cause::Outage),
+            (None, Ok(how)) if how == WAS_SILENT => self.queue.room.is_full().await.then_some(Cause::FullDisk),
             // A root can't save that the disk is full for as long as it is.
-            (None, _) => self.queue.room.is_full().await.then_some(Cause::FullDisk),
+            (None, _) => self.queue.room.is_full_now().await.then_some(Cause::FullDisk),
         };
         // Another host may have room.
         let is_hosts_fault = cause == Some(Cause::FullDisk) && self.traces_on_host.is_some();

@@ -1,4 +1,4 @@
-//! Whether the service's disk can take a run. While it can't, runs wait instead of failing.
+//! Whether a service's or host's disk can take a run. While it can't, runs wait instead of failing.
 
 use crate::blocking;
 use std::path::{Path, PathBuf};
@@ -7,29 +7,60 @@ use tokio::sync::Mutex;
 
 /// More than comes and goes by itself.
 const GAIN_BYTES_MIN: u64 = 4 << 20;
+/// Far more than a probe takes.
+const PLENTY_BYTES: u64 = 64 << 20;
+const PLENTY_INODES: u64 = 4096;
 const LOOK_PERIOD: Duration = Duration::from_secs(1);
 
+#[derive(Debug)]
 pub struct Room {
     data: PathBuf,
-    /// As it was at the last look. Held during one.
-    is_full: Mutex<bool>,
+    /// Held during the next.
+    last_probe: Mutex<Option<Probe>>,
+}
+
+/// Only writing shows a quota. But that takes as long as several starts, so runs share a probe.
+#[derive(Clone, Copy, Debug)]
+struct Probe {
+    began: Instant,
+    is_full: bool,
 }
 
 impl Room {
     pub fn new(data: &Path) -> Self {
-        Self { data: data.into(), is_full: Mutex::new(false) }
+        Self { data: data.into(), last_probe: Mutex::default() }
     }
 
+    /// It may miss a quota that was reached a moment ago.
     pub async fn is_full(&self) -> bool {
-        let (mut is_full, data) = (self.is_full.lock().await, self.data.clone());
-        let lacks_room = blocking(move || Ok(offshoot_os::lacks_room(&data))).await.unwrap_or(false);
-        let was_full = std::mem::replace(&mut *is_full, lacks_room);
-        match (was_full, *is_full) {
+        let probe = *self.last_probe.lock().await;
+        let had_room = probe.is_some_and(|probe| !probe.is_full && probe.began.elapsed() < LOOK_PERIOD);
+        !(had_room && self.has_plenty().await) && self.is_full_now().await
+    }
+
+    pub async fn is_full_now(&self) -> bool {
+        let (asked, mut last_probe) = (Instant::now(), self.last_probe.lock().await);
+        if let Some(probe) = last_probe.filter(|probe| probe.began > asked) {
+            return probe.is_full;
+        }
+        let (began, data) = (Instant::now(), self.data.clone());
+        let is_full = blocking(move || Ok(offshoot_os::lacks_room(&data))).await.unwrap_or(false);
+        let was_full = last_probe.replace(Probe { began, is_full }).is_some_and(|probe| probe.is_full);
+        match (was_full, is_full) {
             (false, true) => log!("the data folder's disk is full, so runs wait until it has room"),
             (true, false) => log!("the data folder's disk has room again"),
             _ => {}
         }
-        *is_full
+        is_full
+    }
+
+    async fn has_plenty(&self) -> bool {
+        let data = self.data.clone();
+        let look = move || {
+            Ok(offshoot_os::free_disk_bytes(&data).is_ok_and(|free| free >= PLENTY_BYTES)
+                && offshoot_os::inodes(&data).is_none_or(|inodes| inodes.free >= PLENTY_INODES))
+        };
+        blocking(look).await.unwrap_or(false)
     }
 
     pub async fn wait(&self) {
