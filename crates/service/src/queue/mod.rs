@@ -8,6 +8,7 @@ mod groups;
 mod key_notes;
 mod listing;
 mod local_paths;
+mod lookups;
 mod moving;
 mod new_ids;
 mod opening;
@@ -78,6 +79,7 @@ pub struct Queue {
     pub uploads: Uploads,
     webhook: Option<Webhook>,
     database: Database,
+    lookups: lookups::Lookups,
     /// This start's name in the database. It is empty if there are no replicas, so that the next start has its claims.
     replica: String,
     keys: Arc<Keys>,
@@ -125,6 +127,7 @@ impl Queue {
         let queue = Arc::new(Self {
             metrics: Metrics::new(),
             database,
+            lookups: Default::default(),
             changes,
             replica: if options.database.is_some() { home.clone() + &random_hex(ID_BYTES)? } else { String::new() },
             keys,
@@ -453,8 +456,7 @@ impl Queue {
     }
 
     async fn row(&self, id: &str) -> Result<Row> {
-        let id = id.to_owned();
-        Ok(self.located(self.database.read(move |db| rows::get(db, &id)).await?))
+        Ok(self.located(self.lookups.row(&self.database, id).await?))
     }
 
     /// Whether a run that has never been started, as far as its row knows, may yet have a state in object storage.

@@ -154,8 +154,11 @@ async fn keep_reviewing_claims(queue: Arc<Queue>) {
         let replica = queue.replica.clone();
         // A supervisor that ends during the query has dealt with the row that it gives.
         let supervised = HashSet::<String>::from_iter(queue.supervisors.lock().keys().cloned());
-        let claims = queue.database.read(move |db| rows::in_care_of(db, &replica)).await.unwrap_or_default();
-        for row in claims.into_iter().filter(|row| !supervised.contains(&row.run.id)) {
+        let unsupervised = move |db: &dyn Db| {
+            let ids = rows::ids_in_care_of(db, &replica)?.into_iter().filter(|id| !supervised.contains(id));
+            ids.filter_map(|id| rows::if_in_care_of(db, &replica, &id).transpose()).collect::<Result<Vec<_>>>()
+        };
+        for row in queue.database.read(unsupervised).await.unwrap_or_default() {
             supervisor::start(&queue, row, None);
         }
     }

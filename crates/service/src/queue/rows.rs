@@ -16,9 +16,10 @@ use offshoot_graph::{Location, Release};
 use offshoot_orchestrator::protocol::VERSION;
 use offshoot_run::term::Term;
 use serde_json::{Value, json};
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 const TERM_BYTES: usize = 8;
+pub const IDS_AT_ONCE_MAX: usize = 64;
 
 #[derive(Clone, Debug)]
 pub struct Row {
@@ -161,6 +162,18 @@ pub fn get(db: &dyn Db, id: &str) -> Result<Row> {
     one(db, "SELECT * FROM runs WHERE id = ?1", values![id])
 }
 
+/// As [`get`], in one query.
+pub fn get_each(db: &dyn Db, ids: &[&str]) -> Vec<Result<Row>> {
+    // Each length is a statement that stays prepared.
+    let values = Vec::from_iter(ids.iter().cycle().take(ids.len().next_power_of_two()).map(|id| json!(id)));
+    let marks = Vec::from_iter((1..=values.len()).map(|number| format!("?{number}"))).join(", ");
+    let records = db.query(&format!("SELECT * FROM runs WHERE id IN ({marks})"), &values);
+    let named = |record: Record| Ok((record.get("id")?, read(&record)));
+    let found: Result<HashMap<String, _>> = records.and_then(|records| records.into_iter().map(named).collect());
+    let row = |id: &&str| found.as_ref().map_err(Error::clone)?.get(*id).cloned().ok_or(Error::NotFound)?;
+    ids.iter().map(row).collect()
+}
+
 /// Without its secrets.
 pub fn submission(db: &dyn Db, id: &str) -> Result<Option<Submission>> {
     let json = db.column::<String>("SELECT json FROM submissions WHERE id = ?1", values![id])?.pop();
@@ -170,6 +183,13 @@ pub fn submission(db: &dyn Db, id: &str) -> Result<Option<Submission>> {
 /// Encrypted. A run that has succeeded has none.
 pub fn secrets(db: &dyn Db, id: &str) -> Result<String> {
     Ok(db.column("SELECT secrets FROM belongings WHERE id = ?1", values![id])?.pop().unwrap_or_default())
+}
+
+/// Both of those, in one query.
+pub fn submission_and_secrets(db: &dyn Db, id: &str) -> Result<(Option<Submission>, String)> {
+    let sql = "SELECT (SELECT json FROM submissions WHERE id = ?1), (SELECT secrets FROM belongings WHERE id = ?1)";
+    let (json, secrets): (Option<String>, Option<String>) = db.tuples(sql, values![id])?.remove(0);
+    Ok((json.as_deref().map(from_json).transpose()?, secrets.unwrap_or_default()))
 }
 
 /// Says whether there were secrets among them.
@@ -189,6 +209,16 @@ pub fn used_parts(db: &dyn Db) -> Result<HashSet<String>> {
 
 pub fn in_care_of(db: &dyn Db, replica: &str) -> Result<Vec<Row>> {
     all(db, "SELECT * FROM runs WHERE status = 'running' AND replica = ?1 ORDER BY number", values![replica])
+}
+
+pub fn ids_in_care_of(db: &dyn Db, replica: &str) -> Result<Vec<String>> {
+    db.column("SELECT id FROM runs WHERE status = 'running' AND replica = ?1", values![replica])
+}
+
+pub fn if_in_care_of(db: &dyn Db, replica: &str, id: &str) -> Result<Option<Row>> {
+    Ok(all(db, "SELECT * FROM runs WHERE id = ?2 AND replica = ?1", values![replica, id])?
+        .pop()
+        .filter(|row| row.run.status == RunStatus::Running))
 }
 
 pub fn count(db: &dyn Db, status: RunStatus) -> Result<u32> {
@@ -227,14 +257,13 @@ pub fn insert(db: &dyn Db, new: NewRun, queued_max: u32) -> Result<(Row, bool)> 
     }
     let sql =
         "INSERT INTO runs (id, idempotency_key, digest, name, state_url, submitted_at, queued_at, owner, team, edition,
-        priority, group_name) VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6, ?7, ?8, ?9, ?10, ?11) RETURNING *";
-    let key = key.map(|Key(key)| key);
+        priority, group_name, release) VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6, ?7, ?8, ?9, ?10, ?11, ?12) RETURNING *";
+    let (key, now, edition) = (key.map(|Key(key)| key), db.now()?, Release::CURRENT);
     let row = one(
         db,
         sql,
-        values![id, key, digest, name, state_url, db.now()?, owner.name, owner.team, Release::CURRENT, priority, group],
+        values![id, key, digest, name, state_url, now, owner.name, owner.team, edition, priority, group, VERSION],
     )?;
-    let row = one(db, "UPDATE runs SET release = ?2 WHERE number = ?1 RETURNING *", values![row.number, VERSION])?;
     if !secrets.is_empty() || !parts.is_empty() {
         db.execute("INSERT INTO belongings VALUES (?1, ?2, ?3)", values![id, secrets, json!(parts).to_string()])?;
     }

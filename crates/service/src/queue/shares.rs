@@ -5,13 +5,13 @@ use super::groups::IS_FIRST;
 use super::rows::{self, Row};
 use crate::model::RunStatus;
 use crate::{Error, Result};
+use std::collections::HashMap;
 
 /// A team with runs that wait.
 struct Team {
     name: String,
     waiting: u32,
     oldest: i64,
-    running: u32,
     last_started_at: f64,
 }
 
@@ -19,14 +19,19 @@ struct Team {
 fn waiting_teams(db: &dyn Db, replica: Option<&str>) -> Result<Vec<Team>> {
     let sql = format!(
         "SELECT team, count(*), min(number),
-            (SELECT count(*) FROM runs WHERE status = 'running' AND team = candidate.team),
             (SELECT coalesce(max(started_at), 0.0) FROM runs WHERE team = candidate.team)
         FROM runs AS candidate WHERE status = 'queued' AND instr(coalesce(?1, home), home) = 1
             AND (?1 IS NULL OR {IS_FIRST}) GROUP BY team"
     );
-    let read =
-        |(name, waiting, oldest, running, last_started_at)| Team { name, waiting, oldest, running, last_started_at };
+    let read = |(name, waiting, oldest, last_started_at)| Team { name, waiting, oldest, last_started_at };
     Ok(db.tuples(&sql, values![replica])?.into_iter().map(read).collect())
+}
+
+/// It takes a pass over all running runs, so it is empty unless some run waits.
+fn running_by_team(db: &dyn Db) -> Result<HashMap<String, u32>> {
+    let sql = "SELECT team, count(*) FROM runs
+        WHERE status = 'running' AND (SELECT min(team) FROM runs WHERE status = 'queued') IS NOT NULL GROUP BY team";
+    Ok(db.tuples(sql, &[])?.into_iter().collect())
 }
 
 /// A full queue still takes runs from a team that has less than an equal share of it.
@@ -46,14 +51,16 @@ pub fn check_room(db: &dyn Db, team: &str, queued_max: u32) -> Result {
 
 /// Gives each free place to the team that has fewest, or else to the one that has gone longest without a new one.
 pub fn claim(db: &dyn Db, replica: &str, running_max: u32, limit_of: impl Fn(&str) -> u32) -> Result<Vec<Row>> {
-    let free = running_max.saturating_sub(rows::count(db, RunStatus::Running)?) as usize;
-    let (mut teams, mut claimed) = (if free > 0 { waiting_teams(db, Some(replica))? } else { Vec::new() }, Vec::new());
+    let (running, mut claimed) = (running_by_team(db)?, Vec::new());
+    let free = running_max.saturating_sub(running.values().sum()) as usize;
+    let teams = if free > 0 { waiting_teams(db, Some(replica))? } else { Vec::new() };
+    let mut teams = Vec::from_iter(teams.into_iter().map(|it| (running.get(&it.name).copied().unwrap_or(0), it)));
     while claimed.len() < free {
-        teams.retain(|team| team.waiting > 0 && team.running < limit_of(&team.name));
-        let rank = |team: &&mut Team| (team.running, (team.last_started_at * 1e6) as i64, team.oldest);
-        let Some(team) = teams.iter_mut().min_by_key(rank) else { break };
+        teams.retain(|(running, team)| team.waiting > 0 && *running < limit_of(&team.name));
+        let rank = |(running, team): &&mut (u32, Team)| (*running, (team.last_started_at * 1e6) as i64, team.oldest);
+        let Some((running, team)) = teams.iter_mut().min_by_key(rank) else { break };
         let row = rows::claim(db, replica, &team.name)?;
-        (team.waiting, team.running) = (team.waiting - 1, team.running + 1);
+        (team.waiting, *running) = (team.waiting - 1, *running + 1);
         team.last_started_at = row.run.started_at.unwrap_or_default();
         claimed.push(row);
     }

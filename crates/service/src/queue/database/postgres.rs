@@ -4,10 +4,10 @@ use super::{Address, Db, Record, Session};
 use crate::{Error, Result};
 use bytes::BytesMut;
 use serde_json::Value;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
@@ -24,6 +24,8 @@ const BEGIN: &str = "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT pg_advisory_xa
 /// server wouldn't wait for is no commit.
 const SESSION: &str = "SET search_path = offshoot; SET idle_in_transaction_session_timeout = '3s'; SET jit = off;
     SELECT set_config('synchronous_commit', 'on', FALSE) WHERE current_setting('synchronous_commit') = 'off'";
+/// An id from a request may be anything. One of letters and digits, up to this length, is safe in a script.
+const PLAIN_ID_BYTES_MAX: usize = 64;
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
 /// A search can fetch this many runs in a few milliseconds.
 const FEW_MATCHES_MAX: u32 = if cfg!(test) { 5 } else { 500 };
@@ -66,11 +68,15 @@ pub struct Postgres {
     runtime: Handle,
     /// Or why there is none.
     link: RefCell<Result<Link>>,
+    /// The server's time once this transaction had the lock, and when that was heard.
+    began: Cell<Option<(f64, Instant)>>,
 }
 
 struct Link {
     client: Client,
     statements: HashMap<String, Statement>,
+    /// A script that goes ahead of the next statement. Each round trip of a writer holds up all others.
+    deferred: String,
     driver: AbortHandle,
 }
 
@@ -83,7 +89,8 @@ impl Drop for Link {
 impl Postgres {
     /// Call it within the runtime. It connects at its first use.
     pub fn new(address: Address, purpose: Purpose) -> Self {
-        Self { address, purpose, runtime: Handle::current(), link: Err(unavailable("it isn't connected")).into() }
+        let link = Err(unavailable("it isn't connected")).into();
+        Self { address, purpose, runtime: Handle::current(), link, began: Cell::default() }
     }
 
     fn connect(&mut self) -> Result {
@@ -127,7 +134,7 @@ impl Postgres {
                 }
             }
         });
-        Link { client, statements: HashMap::new(), driver: driver.abort_handle() }
+        Link { client, statements: HashMap::new(), deferred: String::new(), driver: driver.abort_handle() }
     }
 
     fn migrate(&self) -> Result {
@@ -165,12 +172,19 @@ impl Postgres {
 
     /// A failure ends the connection, so that nothing is taken for committed in a transaction that has failed.
     fn script(&self, sql: &str) -> Result {
-        let done = self.call(async |link| link.client.batch_execute(sql).await);
+        let done = self.call(async |link| link.client.batch_execute(&(std::mem::take(&mut link.deferred) + sql)).await);
         done.inspect_err(|error| *self.link.borrow_mut() = Err(error.clone()))
     }
 
     fn script_if_writing(&self, sql: &str) -> Result {
         if matches!(self.purpose, Purpose::Writes) { self.script(sql) } else { Ok(()) }
+    }
+
+    fn defer_if_writing(&self, sql: &str) -> Result {
+        if matches!(self.purpose, Purpose::Writes) {
+            self.link.borrow_mut().as_mut().map_err(|error| error.clone())?.deferred.extend([sql, "; "]);
+        }
+        Ok(())
     }
 
     fn call<T>(&self, call: impl AsyncFnOnce(&mut Link) -> Result<T, tokio_postgres::Error>) -> Result<T> {
@@ -195,19 +209,25 @@ impl Postgres {
 
 impl Db for Postgres {
     fn query(&self, sql: &str, values: &[Value]) -> Result<Vec<Record>> {
-        self.call(async |Link { client, statements, .. }| {
-            if !statements.contains_key(sql) {
-                statements.insert(sql.into(), client.prepare(&sql.replace('?', "$")).await?);
-            }
-            let (statement, values) = (&statements[sql], Vec::from_iter(values.iter().map(Bound)));
-            let columns = Arc::<[String]>::from_iter(statement.columns().iter().map(|column| column.name().into()));
-            let rows = client.query(statement, &Vec::from_iter(values.iter().map(|value| value as _))).await?;
-            let values = |row: &Row| (0..row.len()).map(|index| read(row, index)).collect::<Result<_, _>>();
-            rows.iter().map(|row| Ok(Record { columns: columns.clone(), values: values(row)? })).collect()
-        })
+        let mut is_out_of_step = false;
+        let answer = self.call(async |Link { client, statements, deferred, .. }| {
+            let script = std::mem::take(deferred);
+            let ahead = async { if script.is_empty() { Ok(()) } else { client.batch_execute(&script).await } };
+            // Requests are sent in the order in which they are first polled.
+            let (ahead, answer) = tokio::join!(biased; ahead, query(client, statements, sql, values));
+            is_out_of_step = ahead.is_err();
+            ahead.and(answer)
+        });
+        if let (Err(error), true) = (&answer, is_out_of_step) {
+            *self.link.borrow_mut() = Err(error.clone());
+        }
+        answer
     }
 
     fn now(&self) -> Result<f64> {
+        if let Some((time, heard)) = self.began.get() {
+            return Ok(((time + heard.elapsed().as_secs_f64()) * 1e6).round() / 1e6);
+        }
         Ok((self as &dyn Db).column("SELECT date_part('epoch', clock_timestamp())", &[])?[0])
     }
 
@@ -234,6 +254,10 @@ impl Db for Postgres {
     }
 
     fn announce(&self, id: &str) -> Result {
+        let is_plain = id.len() <= PLAIN_ID_BYTES_MAX && id.bytes().all(|byte| byte.is_ascii_alphanumeric());
+        if is_plain && matches!(self.purpose, Purpose::Writes) {
+            return self.defer_if_writing(&format!("NOTIFY offshoot, '{id}'"));
+        }
         self.query("SELECT TRUE FROM pg_notify('offshoot', ?1)", &[id.into()]).map(drop)
     }
 }
@@ -243,20 +267,46 @@ impl Session for Postgres {
         if !self.link.get_mut().as_ref().is_ok_and(|link| !link.client.is_closed()) {
             self.connect()?;
         }
-        self.script_if_writing(BEGIN)
+        if matches!(self.purpose, Purpose::Writes) {
+            self.began.set(None);
+            self.defer_if_writing(BEGIN)?;
+            let time = self.now().inspect_err(|error| self.link = Err(error.clone()).into())?;
+            self.began.set(Some((time, Instant::now())));
+        }
+        Ok(())
     }
 
     fn begin_job(&self) -> Result {
-        self.script_if_writing("SAVEPOINT job")
+        self.defer_if_writing("SAVEPOINT job")
     }
 
     fn end_job(&self, keeps: bool) -> Result {
-        self.script_if_writing(if keeps { "RELEASE job" } else { "ROLLBACK TO job; RELEASE job" })
+        if keeps {
+            self.defer_if_writing("RELEASE job")
+        } else {
+            self.script_if_writing("ROLLBACK TO job; RELEASE job")
+        }
     }
 
     fn commit(&mut self) -> Result {
         self.script_if_writing("COMMIT")
     }
+}
+
+async fn query(
+    client: &Client,
+    statements: &mut HashMap<String, Statement>,
+    sql: &str,
+    values: &[Value],
+) -> Result<Vec<Record>, tokio_postgres::Error> {
+    if !statements.contains_key(sql) {
+        statements.insert(sql.into(), client.prepare(&sql.replace('?', "$")).await?);
+    }
+    let (statement, values) = (&statements[sql], Vec::from_iter(values.iter().map(Bound)));
+    let columns = Arc::<[String]>::from_iter(statement.columns().iter().map(|column| column.name().into()));
+    let rows = client.query(statement, &Vec::from_iter(values.iter().map(|value| value as _))).await?;
+    let values = |row: &Row| (0..row.len()).map(|index| read(row, index)).collect::<Result<_, _>>();
+    rows.iter().map(|row| Ok(Record { columns: columns.clone(), values: values(row)? })).collect()
 }
 
 pub fn cause(error: &tokio_postgres::Error) -> String {

@@ -396,7 +396,7 @@ impl Supervisor {
     async fn assignment(&self, mode: StartMode) -> Result<Assignment> {
         let read = || {
             let id = self.row.run.id.clone();
-            self.queue.database.read(move |db| Ok((rows::submission(db, &id)?, rows::secrets(db, &id)?)))
+            self.queue.database.read(move |db| rows::submission_and_secrets(db, &id))
         };
         let (submission, secrets) = persist(read).await;
         let secrets = self.queue.keys.decrypt_secrets(&self.row.run.id, &secrets)?;

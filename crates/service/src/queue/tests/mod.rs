@@ -48,6 +48,7 @@ macro_rules! on_both {
 
 on_both!(
     a_failed_job_undoes_only_itself,
+    each_of_many_lookups_gets_its_own_row_as_it_is_now,
     a_key_makes_one_run_however_many_ask_at_once,
     no_run_is_claimed_twice_and_no_limit_is_passed,
     a_term_that_has_ended_changes_nothing,
@@ -113,6 +114,42 @@ async fn a_failed_job_undoes_only_itself([database, _]: Both<'_>) -> Result {
     assert_eq!(kept.len(), 30);
     assert!(kept.iter().all(|row| row.run.id.parse::<u32>().unwrap() % 3 == 0));
     Ok(())
+}
+
+async fn each_of_many_lookups_gets_its_own_row_as_it_is_now([database, other]: Both<'_>) -> Result {
+    let lookups = super::lookups::Lookups::default();
+    let look = async |number: u32| {
+        let id = (number % 90).to_string();
+        let expected = (number % 3 > 0).then_some(id.clone());
+        match lookups.row(database, &id).await {
+            Err(Error::NotFound) => assert_eq!(expected, None),
+            row => assert_eq!(expected, Some(row.unwrap().run.id)),
+        }
+    };
+    assert!(matches!(lookups.row(database, "1").await, Err(Error::NotFound)));
+    other.write(|db| (0..90).filter(|it| it % 3 > 0).try_for_each(|it: u32| add(db, &it.to_string()))).await?;
+    join_all((0..300).map(look)).await;
+    Ok(())
+}
+
+#[cfg(unix)]
+#[tokio::test]
+#[ignore = "needs PostgreSQL's `initdb` and `pg_ctl` on PATH"]
+async fn any_id_is_announced_unless_its_job_fails() {
+    let server = postgres::Postgres::new(ports::reserve());
+    let (sender, mut heard) = tokio::sync::mpsc::unbounded_channel();
+    let hear = move |news: super::database::News<'_>| {
+        if let super::database::News::Changed(id) = news {
+            _ = sender.send(id.to_owned());
+        }
+    };
+    let database = Database::postgres(super::Address::parse(&server.url()).unwrap(), hear).await.unwrap();
+    database.heartbeat(|_| Ok(())).await.unwrap();
+    let jobs = [("a1", "SELECT TRUE"), ("b2", "NONSENSE"), ("it's \\", "SELECT TRUE"), ("c3", "SELECT TRUE")];
+    join_all(jobs.map(|(id, sql)| database.write(move |db| db.announce(id).and_then(|()| db.execute(sql, &[]))))).await;
+    for id in ["a1", "it's \\", "c3"] {
+        assert_eq!(heard.recv().await.unwrap(), id);
+    }
 }
 
 async fn a_key_makes_one_run_however_many_ask_at_once(both: Both<'_>) -> Result {
