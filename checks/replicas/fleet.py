@@ -19,7 +19,7 @@ from record import Ending
 from relay import LOOPBACK, Relay
 
 TOKEN = "0123456789abcdef0123"
-_DATABASE_PORT = 5432
+DATABASE_PORT = 5432
 STORE_PORT = 8333
 _ORCHESTRATOR_PORT = 7400
 _NOBODY = 65534
@@ -140,6 +140,9 @@ class Fleet:
     def store_port_for(self, link: Relay) -> int:
         return link.port
 
+    def database_port_for(self, link: Relay) -> int:
+        return link.port
+
     def host_for(self, replica: Machine) -> Machine:
         return self.hosts[self.replicas.index(replica) % len(self.hosts)]
 
@@ -183,7 +186,7 @@ class Fleet:
         server = f"""chown -R {_NOBODY} .; rm -f postmaster.pid
             [ -e PG_VERSION ] || {_AS_NOBODY} initdb -A trust -U test -E UTF8 --no-locale --no-sync .
             {_AS_NOBODY} postgres -F -D . -h {LOOPBACK} -k ''"""
-        self.database = Machine(self.folder / "database", _DATABASE_PORT, server)
+        self.database = Machine(self.folder / "database", DATABASE_PORT, server)
         self.database.boot()
         eventually(lambda: self.sql("SELECT"))
 
@@ -228,9 +231,10 @@ class Fleet:
         return machine
 
     def _start_replica(self, number: int, options: str) -> Machine:
-        database, port = Relay(lambda: _DATABASE_PORT), 7410 + number
+        database, port = Relay(lambda: DATABASE_PORT), 7410 + number
         words = f"""serve --data data --listen {LOOPBACK}:{port} --state s3://test/runs \
-            --database postgres://test@{LOOPBACK}:{database.port}/postgres {options} {self._releases} --resumes 100"""
+            --database postgres://test@{LOOPBACK}:{self.database_port_for(database)}/postgres \
+            {options} {self._releases} --resumes 100"""
         # Two have their data at the same path, and one doesn't.
         replica = self.start_offshoot(f"replica{number}", port, words, f"/run/disk{number % 2}")
         replica.links["database"] = database

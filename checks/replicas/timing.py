@@ -2,22 +2,26 @@
 
 import argparse
 import contextlib
+import functools
 import json
+import os
 import signal
 import subprocess
 import sys
 import tempfile
 import time
+import urllib.parse
 import urllib.request
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from fleet import STORE_PORT, TOKEN, Fleet, Machine, eventually
+from fleet import DATABASE_PORT, STORE_PORT, TOKEN, Fleet, Machine, eventually
 
 Figures = dict[str, object]
 _DISTANT_PORT = 8300
+_DISTANT_DATABASE_PORT = 8301
 _QUICK = 'treatment main(n: Int) { exec(["date", "+{n} %s.%N"]) on engine() | stdout() }'
 _WAITING = _QUICK.replace("engine()", 'engine(tags: ["scarce"])')
 _WORKING = """treatment main(n: Int, gate: String) {
@@ -38,9 +42,25 @@ class DistantFleet(Fleet):
     orchestrator_options = "--autoscaled --capacity 100000"
     host_options = "--engines 5000"
     roots_per_host = 10_000
+    database_port = DATABASE_PORT
 
     def store_port_for(self, _: object) -> int:
         return _DISTANT_PORT
+
+    def database_port_for(self, _: object) -> int:
+        """A relay in this process would have each query wait for the interpreter's lock."""
+        return self.database_port
+
+    def root_folders(self, machine: Machine, run_id: str) -> list[Path]:
+        if machine not in self.hosts:
+            return super().root_folders(machine, run_id)
+        stays = f"{machine.disk}/scratch/roots/runs"
+        with contextlib.suppress(OSError):
+            for name in os.listdir(stays):
+                with contextlib.suppress(OSError, IndexError):
+                    if _run_in(stays, name) == run_id:
+                        return [Path(stays, name, "runs", run_id)]
+        return []
 
     def call(self, replica: Machine, path: str, body: object = None) -> bytes:
         headers = {"Authorization": f"Bearer {TOKEN}", "Content-Type": "application/json"}
@@ -94,7 +114,7 @@ class DistantFleet(Fleet):
         time.sleep(max(0, began + 7 - time.time()))
         before = self.store_cpu_seconds()
         time.sleep(2)
-        waits = _spread(_pool.map(lambda run: self.await_event(run, "", heirs) - began, runs))
+        waits = self.new_roots(runs, heirs, began)
         return {"new_root_s": waits, "store_cpu_s": round(self.store_cpu_seconds() - before)}
 
     def store_cpu_seconds(self) -> float:
@@ -102,7 +122,34 @@ class DistantFleet(Fleet):
 
     def requests(self) -> int:
         time.sleep(0.3)
-        return sum(int(path.read_text()) for path in self.folder.glob("*.count"))
+        return sum(path.read_text().count("\n") for path in self.folder.glob("*.requests"))
+
+    def show_timeline(self, run: str, since: float, seconds: float) -> None:
+        """Prints a run's requests and events to stderr, with the milliseconds at which each began and ended."""
+        time.sleep(0.3)
+        lines = (line for path in self.folder.glob("*.requests") for line in path.read_text().splitlines())
+        requests = (urllib.parse.unquote(line).split(" ", 2) for line in lines if run in line)
+        steps = [(float(sent), float(answered), what.replace(run, "ID")) for sent, answered, what in requests]
+        row = json.loads(self.call(self.replicas[-1], f"/{run}"))
+        steps += [(row[name], row[name], name) for name in ("submitted_at", "started_at")]
+        for folder in (it for machine in self.replicas + self.hosts for it in self.root_folders(machine, run)):
+            events = map(json.loads, (folder / "events.jsonl").read_text().splitlines())
+            steps += [(event["time"], event["time"], event["event"]) for event in events]
+            steps += [(it.stat().st_mtime, it.stat().st_mtime, "spawned") for it in folder.glob("*.pid")]
+        for began, ended, what in sorted(steps):
+            if since <= began <= since + seconds:
+                print(f"{(began - since) * 1000:6.0f} {(ended - since) * 1000:6.0f} {what}", file=sys.stderr)
+
+    def new_roots(self, runs: list[str], machines: list[Machine], since: float) -> list[float]:
+        waits = list(_pool.map(lambda run: self.await_event(run, "", machines) - since, runs))
+        wait, run = max(zip(waits, runs, strict=True))
+        self.show_timeline(run, since, wait)
+        return _spread(waits)
+
+
+@functools.cache
+def _run_in(stays: str, name: str) -> str:
+    return list(Path(stays, name, "runs").iterdir()).pop().name
 
 
 def _spread(seconds: Iterable[float]) -> list[float]:
@@ -153,7 +200,7 @@ def lose_host(fleet: DistantFleet, count: int) -> Figures:
     began = time.time()
     lost.signal(signal.SIGSTOP)
     time.sleep(12)
-    waits = _spread(_pool.map(lambda run: fleet.await_event(run, "", [heir]) - began, runs))
+    waits = fleet.new_roots(runs, [heir], began)
     fleet.end_scarcity()
     fleet.results(runs, deaths=1)
     return {"new_root_s": waits}
@@ -222,10 +269,18 @@ def start(fleet: DistantFleet, count: int) -> Figures:
     time.sleep(2)
     figures["store_cpu_s"] = round(fleet.store_cpu_seconds() - store_before)
     figures["requests_per_run"] = round((fleet.requests() - before) / len(runs))
-    waits = (printed - began - number / 50 for number, printed in enumerate(fleet.results(runs)))
+    waits = [printed - began - number / 50 for number, printed in enumerate(fleet.results(runs))]
+    typical = waits.index(sorted(waits)[len(waits) // 2])
+    fleet.show_timeline(runs[typical], began + typical / 50, waits[typical])
     figures["first_command_s"] = _spread(waits)
     asked = (fleet.await_event(run, "engine_requested", fleet.replicas) for run in runs)
     return figures | {"engine_requested_s": _spread(time - began - number / 50 for number, time in enumerate(asked))}
+
+
+def _delay(port: int, server_port: int, seconds: float, folder: Path) -> None:
+    """It ends with checks/isolate, as the fleet does."""
+    words = [sys.executable, Path(__file__).with_name("distance.py"), port, server_port, seconds, folder]
+    subprocess.Popen(list(map(str, words)), stderr=subprocess.DEVNULL)
 
 
 def main() -> None:
@@ -235,26 +290,26 @@ def main() -> None:
     parser.add_argument("binary", type=lambda text: Path(text).resolve())
     parser.add_argument("case", choices=cases)
     parser.add_argument("count", type=int, help="of runs, of the writer's objects or of the busy run's commands")
+    parser.add_argument("--database-ms", type=float, help="put the database this far away")
     options = parser.parse_args()
     folder = Path(tempfile.mkdtemp(prefix="timing-"))
-    distance = [Path(__file__).with_name("distance.py"), _DISTANT_PORT, STORE_PORT, 0.025, folder]
-    with subprocess.Popen([sys.executable, *map(str, distance)], stderr=subprocess.DEVNULL) as relay:
-        try:
-            fleet = DistantFleet(
-                options.binary,
-                folder,
-                100_000,
-                has_orchestrator=True,
-                keeps_releases=False,
-                has_hosted_roots=options.case == "lose-host",
-            )
-            # A fresh store is slow at first.
-            fleet.results(fleet.open_runs(30, fleet.replicas, _QUICK, "engine_requested"))
-            # A replica that has just freed a place may claim a run that another has accepted.
-            time.sleep(2)
-            print(options.case, options.count, json.dumps(cases[options.case](fleet, options.count)), flush=True)
-        finally:
-            relay.kill()
+    _delay(_DISTANT_PORT, STORE_PORT, 0.025, folder)
+    if options.database_ms:
+        DistantFleet.database_port = _DISTANT_DATABASE_PORT
+        _delay(_DISTANT_DATABASE_PORT, DATABASE_PORT, options.database_ms / 1000, folder)
+    fleet = DistantFleet(
+        options.binary,
+        folder,
+        100_000,
+        has_orchestrator=True,
+        keeps_releases=False,
+        has_hosted_roots=options.case == "lose-host",
+    )
+    # A fresh store is slow at first.
+    fleet.results(fleet.open_runs(30, fleet.replicas, _QUICK, "engine_requested"))
+    # A replica that has just freed a place may claim a run that another has accepted.
+    time.sleep(2)
+    print(options.case, options.count, json.dumps(cases[options.case](fleet, options.count)), flush=True)
     subprocess.run(["rm", "-rf", folder], stderr=subprocess.DEVNULL)
 
 

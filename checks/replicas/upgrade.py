@@ -43,8 +43,8 @@ class Upgrade:
 
     def a_run_finishes_on_its_release(self) -> Iterator[str]:
         """Even with a new root."""
-        for replica in self._fleet.replicas:
-            replica.signal(signal.SIGKILL, b"run", b"resume")
+        for machine in self._fleet.replicas + self._fleet.hosts:
+            machine.signal(signal.SIGKILL, b"run", b"resume")
         for gate, _, _ in self._runs:
             gate.touch()
         for gate, binary, waiting in self._runs:
