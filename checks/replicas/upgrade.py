@@ -43,7 +43,10 @@ class Upgrade:
 
     def a_run_finishes_on_its_release(self) -> Iterator[str]:
         """Even with a new root."""
-        for machine in self._fleet.replicas + self._fleet.hosts:
+        machines = self._fleet.hosts if self._fleet.has_hosted_roots else self._fleet.replicas
+        if not any(pid for machine in machines for pid in machine.processes(b"run", b"resume")):
+            yield f"no root is on {[machine.name for machine in machines]}"
+        for machine in machines:
             machine.signal(signal.SIGKILL, b"run", b"resume")
         for gate, _, _ in self._runs:
             gate.touch()

@@ -90,8 +90,10 @@ pub struct Queue {
     executable: PathBuf,
     /// Raised when a run may have joined the queue or left a place.
     dispatch: Notify,
-    /// A cancel may have put a run in this replica's care, although the database's answer was lost.
+    /// A submission or a cancel may have put a run in this replica's care, although the database's answer was lost.
     has_unanswered_claims: AtomicBool,
+    /// Runs were queued at the last look.
+    has_backlog: AtomicBool,
     starts: Semaphore,
     new_ids: new_ids::NewIds,
     /// In Unix seconds. A row from before then may be from a backup, and not know that its run has begun.
@@ -113,6 +115,11 @@ impl Request {
             Self::TakeOver(TakeOver { state }) => blake3::hash(state.as_bytes()).to_string(),
         }
     }
+}
+
+struct Affected {
+    cancelled: Vec<(Row, Cancel)>,
+    claimed: Vec<Row>,
 }
 
 impl Queue {
@@ -141,6 +148,7 @@ impl Queue {
             executable,
             dispatch: Notify::new(),
             has_unanswered_claims: AtomicBool::new(false),
+            has_backlog: AtomicBool::new(false),
             starts: Semaphore::new(STARTS_AT_ONCE_MAX),
             new_ids: Default::default(),
             opened_at: now(),
@@ -181,7 +189,12 @@ impl Queue {
                 self.find_unanswered_claims().await;
             }
             self.room.wait().await;
-            self.note_waits(&self.claim(|db, queue| queue.claim_or_ask_for_help(db)).await);
+            // Unlike a claim, a look holds up no other replica.
+            let has_backlog = self.database.read(|db| rows::is_any_queued_before(db, f64::MAX)).await.unwrap_or(true);
+            self.has_backlog.store(has_backlog, Ordering::Relaxed);
+            if has_backlog {
+                self.note_waits(&self.claim(|db, queue| queue.claim_or_ask_for_help(db)).await);
+            }
             while timeout(DISPATCH_PERIOD, self.dispatch.notified()).await.is_err() && !self.has_unclaimed_place().await
             {
             }
@@ -270,15 +283,21 @@ impl Queue {
         drop(request);
         // The store knows whether a run with its state there has begun.
         let seal = (has_effects && new.state_url.is_none()).then(|| seal::path(&self.options.data, &id));
+        // A run that can start at once then takes the replicas' common lock only once.
+        let may_start = self.is_shared() && !self.has_backlog.load(Ordering::Relaxed) && !self.room.is_full().await;
+        let claimer = may_start.then(|| self.clone());
         let insert = move |db: &dyn Db, _: &str| {
             let (row, is_new) = rows::insert(db, new, queued_max)?;
             if let Some(seal) = seal.filter(|_| is_new) {
                 seal::make(&seal).map_err(Error::cannot_write("seal the run"))?;
             }
             let cancelled = replica.filter(|_| is_new).map(|replica| groups::cancel_older(db, &replica, &row));
-            Ok(((row, is_new), cancelled.transpose()?.unwrap_or_default()))
+            let cancelled = cancelled.transpose()?.unwrap_or_default();
+            let claimed = claimer.map(|queue| queue.claim_or_ask_for_help(db)).transpose()?.unwrap_or_default();
+            claimed.iter().try_for_each(|row| db.announce(&row.run.id))?;
+            Ok(((row, is_new), Affected { cancelled, claimed }))
         };
-        let (row, is_new) = self.change_and_cancel(&id, insert).await?;
+        let (row, is_new) = self.change_and_follow_up(&id, insert).await?;
         self.metrics.accepted.inc_by(is_new.into());
         Ok((self.located(row).run, is_new))
     }
@@ -327,9 +346,9 @@ impl Queue {
             if cancel == Cancel::Ended {
                 queue.note_ending(db, &row)?;
             }
-            Ok((row.clone(), vec![(row, cancel)]))
+            Ok((row.clone(), Affected { cancelled: vec![(row, cancel)], claimed: Vec::new() }))
         };
-        let row = self.change_and_cancel(id, cancel).await?;
+        let row = self.change_and_follow_up(id, cancel).await?;
         let is_cancelled = row.run.cancelling || row.run.status == RunStatus::Ended(Status::Cancelled);
         if row.run.message.as_deref() == Some(TAKEN_OVER) || is_cancelled && has_left(&row).await {
             return Err(Error::Conflict(TAKEN_OVER.into()));
@@ -488,11 +507,11 @@ impl Queue {
         task.await.map_err(Error::cannot("change the run"))?
     }
 
-    /// The same for a job that also gives the runs that it has cancelled, which are then seen to.
-    async fn change_and_cancel<T: Send + 'static>(
+    /// The same for a job that also gives the runs that it has cancelled or claimed, which are then seen to.
+    async fn change_and_follow_up<T: Send + 'static>(
         self: &Arc<Self>,
         id: &str,
-        job: impl FnOnce(&dyn Db, &str) -> Result<(T, Vec<(Row, Cancel)>)> + Send + 'static,
+        job: impl FnOnce(&dyn Db, &str) -> Result<(T, Affected)> + Send + 'static,
     ) -> Result<T> {
         let (queue, id) = (self.clone(), id.to_owned());
         let task = tokio::spawn(async move {
@@ -501,7 +520,9 @@ impl Queue {
                 queue.has_unanswered_claims.store(true, Ordering::Relaxed);
                 queue.dispatch.notify_one();
             }
-            let (value, cancelled) = changed?;
+            let (value, Affected { cancelled, claimed }) = changed?;
+            queue.note_waits(&claimed);
+            claimed.into_iter().for_each(|row| supervisor::start(&queue, row, None));
             for (row, cancel) in cancelled {
                 match cancel {
                     Cancel::Ended => queue.after_ending(Status::Cancelled),
