@@ -12,6 +12,7 @@ import tempfile
 import time
 import urllib.parse
 import urllib.request
+from collections import Counter
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -112,13 +113,21 @@ class DistantFleet(Fleet):
         began = time.time()
         lost.signal(signal.SIGSTOP) if is_silent else lost.kill()
         time.sleep(max(0, began + 7 - time.time()))
-        before = self.store_cpu_seconds()
+        before = self.cpu_seconds()
         time.sleep(2)
         waits = self.new_roots(runs, heirs, began)
-        return {"new_root_s": waits, "store_cpu_s": round(self.store_cpu_seconds() - before)}
+        return {"new_root_s": waits, "cpu_s": self.cpu_seconds() - before}
 
-    def store_cpu_seconds(self) -> float:
-        return _ticks(Path(f"/proc/{pid}") for pid in self.store.processes(b"server")) / 100
+    def cpu_seconds(self) -> Counter[str]:
+        """By kind of process. Those that have ended count only in `all`."""
+        user, nice, system, _, _, interrupts, deferred = map(int, Path("/proc/stat").read_text().split()[1:8])
+        ticks = Counter(all=user + nice + system + interrupts + deferred)
+        for process in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError, ValueError):
+                program, verb, *_ = (process / "cmdline").read_text().split("\0")
+                kind = verb if verb.isalpha() else (process / "comm").read_text().strip()
+                ticks["store" if program == "weed" else kind] += _ticks([process])
+        return Counter({kind: count // 100 for kind, count in ticks.items()})
 
     def requests(self) -> int:
         time.sleep(0.3)
@@ -258,20 +267,20 @@ def start(fleet: DistantFleet, count: int) -> Figures:
     """50 runs a second, while `count` others wait for engines."""
     fleet.open_runs(count, fleet.replicas, _WAITING, "engine_requested")
     time.sleep(12)
-    figures, before, began = _idle_costs(fleet), fleet.requests(), time.time()
+    figures, before, cpu_before, began = _idle_costs(fleet), fleet.requests(), fleet.cpu_seconds(), time.time()
 
     def submit(number: int) -> str:
         time.sleep(max(0, began + number / 50 - time.time()))
         return fleet.submit(fleet.replicas[number % 3], _QUICK, n=number)
 
-    store_before = fleet.store_cpu_seconds()
     runs = list(_pool.map(submit, range(750)))
     time.sleep(2)
-    figures["store_cpu_s"] = round(fleet.store_cpu_seconds() - store_before)
+    figures["cpu_s"] = fleet.cpu_seconds() - cpu_before
     figures["requests_per_run"] = round((fleet.requests() - before) / len(runs))
     waits = [printed - began - number / 50 for number, printed in enumerate(fleet.results(runs))]
-    typical = waits.index(sorted(waits)[len(waits) // 2])
-    fleet.show_timeline(runs[typical], began + typical / 50, waits[typical])
+    for share in (0.5, 0.99):
+        number = waits.index(sorted(waits)[int(share * len(waits))])
+        fleet.show_timeline(runs[number], began + number / 50, waits[number])
     figures["first_command_s"] = _spread(waits)
     asked = (fleet.await_event(run, "engine_requested", fleet.replicas) for run in runs)
     return figures | {"engine_requested_s": _spread(time - began - number / 50 for number, time in enumerate(asked))}
