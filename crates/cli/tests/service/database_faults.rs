@@ -3,7 +3,7 @@
 use crate::object_storage::seaweed::ports;
 use crate::relay::{mentions, relay};
 use crate::replicas::postgres::Postgres;
-use crate::replicas::{begin, expect_success, submission, with_shared};
+use crate::replicas::{Shared, begin, expect_success, submission, with_shared};
 use crate::shared_state::lose;
 use crate::support::{Service, answer, assert_contains, eventually};
 use reqwest::Method;
@@ -49,19 +49,42 @@ fn an_outage_that_ends_in_a_fail_over_stops_no_root_and_loses_no_run() {
 #[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
 fn a_claim_whose_answer_is_lost_after_its_commit_is_still_run() {
     with_shared(|mut shared| {
-        let step = Arc::new(AtomicU32::new(0));
-        let seen = step.clone();
-        let way = relay(&format!("127.0.0.1:{}", shared.database.port), move |is_request, piece| {
-            let advances = |from, word| {
-                !is_request && mentions(piece, word) && seen.compare_exchange(from, from + 1, SeqCst, SeqCst).is_ok()
-            };
-            advances(0, "running") || !advances(1, "COMMIT")
-        });
-        shared.url = format!("{}/postgres", way.replace("http://", "postgres://test@"));
+        let front = shared.replica(&["--concurrency=0"]);
+        let step = lose_answer_to_claim(&mut shared);
         let replica = shared.replica(&[]);
-        expect_success(&replica, &begin(&replica, "a", true), (&replica, "a"), 1);
+        expect_success(&replica, &begin(&front, "a", true), (&front, "a"), 1);
         assert_eq!(step.load(SeqCst), 2);
     });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_run_that_was_accepted_and_claimed_without_an_answer_is_run_once() {
+    with_shared(|mut shared| {
+        let step = lose_answer_to_claim(&mut shared);
+        let replica = shared.replica(&[]);
+        let keyed = submission(&replica, "a", true);
+        let run: serde_json::Value = eventually("an answer", || {
+            let request = replica.request(Method::POST, "/v1/runs").header("idempotency-key", "k").json(&keyed);
+            request.send().ok()?.error_for_status().ok()?.json().ok()
+        });
+        expect_success(&replica, run["id"].as_str().unwrap(), (&replica, "a"), 1);
+        assert_eq!(step.load(SeqCst), 2);
+    });
+}
+
+/// For later replicas. The count reaches 2 once that has happened.
+fn lose_answer_to_claim(shared: &mut Shared) -> Arc<AtomicU32> {
+    let step = Arc::new(AtomicU32::new(0));
+    let seen = step.clone();
+    let way = relay(&format!("127.0.0.1:{}", shared.database.port), move |is_request, piece| {
+        let advances = |from, word| {
+            !is_request && mentions(piece, word) && seen.compare_exchange(from, from + 1, SeqCst, SeqCst).is_ok()
+        };
+        advances(0, "running") || !advances(1, "COMMIT")
+    });
+    shared.url = format!("{}/postgres", way.replace("http://", "postgres://test@"));
+    step
 }
 
 #[test]
