@@ -131,7 +131,7 @@ impl RootClient {
                 reader.welcome().await.map(|_| (reader, writer))?
             }
         };
-        let invitation = Invitation::open(self.address).await?;
+        let invitation = Invitation::open(self.address)?;
         writer.send(&[RootRequest { version: version.into(), is_isolated, ticket: invitation.ticket.clone() }]).await?;
         let reply = reader.receive().await?;
         *connection = Some((reader, writer));

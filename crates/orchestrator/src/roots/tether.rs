@@ -7,8 +7,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+const BACKLOG: u32 = 128;
 const CALLERS_MAX: usize = 16;
 const SECRET_LINE_BYTES_MAX: u64 = 256;
 /// More than any submission takes.
@@ -27,8 +28,11 @@ pub(super) struct Invitation {
 }
 
 impl Invitation {
-    pub async fn open(address: IpAddr) -> io::Result<Self> {
-        let listener = TcpListener::bind((address, 0)).await?;
+    pub fn open(address: IpAddr) -> io::Result<Self> {
+        // `TcpListener::bind` would allow the address's reuse, and Linux then takes milliseconds to find a port among thousands.
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.bind((address, 0).into())?;
+        let listener = socket.listen(BACKLOG)?;
         Ok(Self { ticket: RootTicket { address: listener.local_addr()?, secret: random_secret()? }, listener })
     }
 

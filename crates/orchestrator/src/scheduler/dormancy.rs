@@ -23,6 +23,8 @@ pub(super) struct Dormancy {
     pub calls: BTreeMap<Key, RunnerId>,
     /// The engines that are to be ended if they fall dormant.
     unwanted: BTreeSet<Key>,
+    /// The id of each run that has one, with each of its roots.
+    roots: BTreeMap<String, BTreeSet<Session>>,
     /// No runner is overdue before this, and no call is due another look.
     pub review_at: Option<Duration>,
 }
@@ -41,7 +43,20 @@ impl<B: Backend> Scheduler<B> {
         let Some(run) = self.runs.get_mut(&session) else { return };
         // A root can't use the runners of another release.
         let version = if id.is_empty() { "" } else { run.other_version.as_deref().unwrap_or(crate::protocol::VERSION) };
-        (run.id, run.reached_at) = (id + version, reached_at);
+        let id = id + version;
+        run.reached_at = reached_at;
+        self.set_run_id(session, id);
+    }
+
+    pub(super) fn set_run_id(&mut self, session: Session, id: String) {
+        let (Some(run), roots) = (self.runs.get_mut(&session), &mut self.dormancy.roots) else { return };
+        if roots.get_mut(&run.id).is_some_and(|sessions| sessions.remove(&session) && sessions.is_empty()) {
+            roots.remove(&run.id);
+        }
+        if !id.is_empty() {
+            roots.entry(id.clone()).or_default().insert(session);
+        }
+        run.id = id;
     }
 
     pub(super) fn badge(&self, session: Session, runner: RunnerId, machine: Key) -> Option<Badge> {
@@ -59,7 +74,7 @@ impl<B: Backend> Scheduler<B> {
             return false;
         }
         let was_known = engine.runner.replace(sleeper.runner).is_some();
-        self.runs.entry(key.session).and_modify(|run| run.id = sleeper.run);
+        self.set_run_id(key.session, sleeper.run);
         if was_known && last != key.engine && !self.dormancy.runners.contains_key(&key) {
             // Its posting went to a connection that was dead.
             self.post(key, sleeper.runner, sleeper.machine);
@@ -217,7 +232,9 @@ impl<B: Backend> Scheduler<B> {
 
     /// The sessions of the same run, with this one.
     fn roots_of(&self, session: Session) -> impl Iterator<Item = (Session, &Run)> {
-        self.runs.iter().filter(move |(other, _)| self.are_one_run(session, **other)).map(|(&it, run)| (it, run))
+        let all = self.runs.get(&session).and_then(|run| self.dormancy.roots.get(&run.id));
+        let sessions = all.into_iter().flatten().copied().chain(all.is_none().then_some(session));
+        sessions.filter_map(|session| Some((session, self.runs.get(&session)?)))
     }
 
     fn are_one_run(&self, one: Session, other: Session) -> bool {

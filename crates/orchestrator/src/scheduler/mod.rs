@@ -66,6 +66,8 @@ pub struct Scheduler<B> {
     rng: fastrand::Rng,
     limits: Limits,
     runs: BTreeMap<Session, Run>,
+    /// The runs whose priority isn't 0.
+    prioritized: BTreeSet<Session>,
     teams: BTreeMap<TeamName, Team>,
     grants: u64,
     /// A request for which a stuck run has had to give up work. While it waits, essential requests go by age alone, or
@@ -108,6 +110,7 @@ impl<B: Backend> Scheduler<B> {
             rng: options.seed.map_or_else(fastrand::Rng::new, fastrand::Rng::with_seed),
             limits: Limits::new(options),
             runs: BTreeMap::new(),
+            prioritized: BTreeSet::new(),
             teams: BTreeMap::new(),
             grants: 0,
             owed: None,
@@ -598,6 +601,8 @@ impl<B: Backend> Scheduler<B> {
     fn forget_if_closed(&mut self, session: Session) {
         if let Some(run) = self.runs.get(&session).filter(|run| run.closed && run.engines.is_empty()) {
             self.absent.remove(&(run.absent_since.unwrap_or_default(), session));
+            self.set_run_id(session, String::new());
+            self.prioritized.remove(&session);
             self.runs.remove(&session);
             self.reply(session, Reply::Closed);
         }

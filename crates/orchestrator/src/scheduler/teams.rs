@@ -57,6 +57,10 @@ impl<B: Backend> Scheduler<B> {
     pub fn set_run_priority(&mut self, session: Session, priority: i32) {
         self.edit(session, |run| run.priority = priority);
         let Some(Run { team, .. }) = self.runs.get(&session) else { return };
+        _ = if priority == 0 { self.prioritized.remove(&session) } else { self.prioritized.insert(session) };
+        if !self.prioritized.iter().any(|other| self.runs[other].team == *team) {
+            return;
+        }
         let members = || self.runs.iter().filter(|(_, run)| run.team == *team);
         if members().all(|(_, run)| run.priority == priority) {
             return;
