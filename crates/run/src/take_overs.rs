@@ -6,7 +6,7 @@
 
 use offshoot_s3::{Result, notes};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{LazyLock, Mutex};
 use std::time::Duration;
@@ -39,8 +39,8 @@ fn folder(prefix: &str) -> String {
 pub struct Bulletin {
     /// When the listing was asked for, by [`offshoot_os::now`].
     time: Duration,
-    /// Each as `RUN.AUTHOR`.
-    runs: BTreeSet<String>,
+    /// Each as `/RUN.AUTHOR`. Thousands of roots read thousands of these, and one text is parsed far faster than a list.
+    runs: String,
 }
 
 impl Bulletin {
@@ -55,8 +55,8 @@ impl Bulletin {
 
     /// No other root had been at work on the run by `sure_at`. Gives a later time of which that is true.
     pub fn vouches(&self, state: &str, sure_at: Duration, now: Duration) -> Option<Duration> {
-        let run = format!("{}.", state.rsplit('/').next()?);
-        let is_named = self.runs.range(run.clone()..).map_while(|it| it.strip_prefix(&run)).any(|it| it != *AUTHOR);
+        let run = format!("/{}.", state.rsplit('/').next()?);
+        let is_named = self.runs.split(&run).skip(1).any(|rest| rest.split('/').next() != Some(&**AUTHOR));
         (!is_named && sure_at < self.time && self.time <= now && now < sure_at + GAP_MAX).then_some(self.time)
     }
 }
@@ -73,7 +73,7 @@ impl Lookout {
     pub fn look(&mut self, prefix: &str) -> Result<Bulletin> {
         let (time, folder) = (offshoot_os::now(), folder(prefix));
         let (names, now) = (notes::list(&folder)?, offshoot_os::now());
-        let runs = names.iter().filter_map(|name| Some(name.rsplit_once('-')?.0.to_owned())).collect();
+        let runs = names.iter().filter_map(|name| Some(["/", name.rsplit_once('-')?.0])).flatten().collect();
         self.seen = names.into_iter().map(|name| (name.clone(), *self.seen.get(&name).unwrap_or(&now))).collect();
         let folder = offshoot_s3::Object::parse(folder)?;
         let old = self.seen.extract_if(.., |_, seen| *seen + NOTE_LIFE < now);
@@ -91,7 +91,7 @@ mod tests {
     fn a_bulletin_vouches_only_for_a_root_that_can_have_missed_no_note() {
         let bulletin = Bulletin {
             time: Duration::from_secs(100),
-            runs: ["taken.1".into(), format!("taken.{}", *AUTHOR), format!("other.{}", *AUTHOR)].into(),
+            runs: format!("/another.1/other.{0}/taken.{0}/taken.1", *AUTHOR),
         };
         let vouches = |run, sure_at, now| {
             bulletin.vouches(&format!("s3://b/{run}"), Duration::from_secs(sure_at), Duration::from_secs(now))

@@ -4,7 +4,7 @@
 
 use super::hosted::{Job, News, Order, PING_PERIOD};
 use super::lookouts::Lookouts;
-use super::{Root, Site, StartMode, Traces, remains};
+use super::{Resumption, Root, Site, StartMode, Traces, remains};
 use crate::folder::RunFolder;
 use crate::queue::{Uploads, persist};
 use crate::room::Room;
@@ -146,11 +146,13 @@ impl Keeper {
             keep_for: job.keep_for,
             is_first: matches!(assignment.mode, StartMode::Begin),
         };
+        let resumption = Resumption::await_turn(&assignment.mode).await;
         let started = {
             let (keeper, stay, bulletin) = (self.clone(), stay.clone(), watch.bulletin.clone());
             let _permit = self.starts.acquire().await;
             blocking(move || keeper.start(job, &stay, listen, bulletin)).await
         };
+        resumption.into_iter().for_each(|it| it.end_once_begun(stay.folder()));
         let wait = async {
             let (mut root, folder) = (started?, stay.folder());
             Ok(tokio::select! {

@@ -5,9 +5,11 @@ pub mod hosted;
 mod keeper;
 mod lookouts;
 mod remains;
+mod resumptions;
 
 pub use assignment::{Assignment, Site, StartMode};
 pub use keeper::root_keeper;
+pub use resumptions::Resumption;
 
 use crate::folder::RunFolder;
 use crate::{Error, Result, blocking};

@@ -11,7 +11,7 @@ use super::{Queue, RETRY_PAUSE, compile, has_left, persist, waiting};
 use crate::changes::Listener;
 use crate::folder::RunFolder;
 use crate::model::RunStatus;
-use crate::root::{Assignment, Root, StartMode, Traces};
+use crate::root::{Assignment, Resumption, Root, StartMode, Traces};
 use crate::{Error, Result, blocking};
 use inheritance::in_store;
 use offshoot_core::{Outcome, Status};
@@ -365,6 +365,7 @@ impl Supervisor {
     async fn run_root(&mut self, mode: StartMode) -> Result<String> {
         let (program, is_ending) = (self.program().await?, matches!(mode, StartMode::WindUp(_)));
         let (queue, submitted_at) = (self.queue.clone(), self.row.run.submitted_at);
+        let resumption = if queue.engines.roots.is_none() { Resumption::await_turn(&mode).await } else { None };
         let permit = queue.starts.acquire().await;
         let mut assignment = self.assignment(mode).await?;
         if let Some(client) = &queue.engines.roots {
@@ -381,6 +382,7 @@ impl Supervisor {
         let starter = queue.clone();
         let root = blocking(move || starter.start_root(&assignment, submitted_at, &program)).await?;
         drop(permit);
+        resumption.into_iter().for_each(|it| it.end_once_begun(self.folder.clone()));
         // The run's folder exists now, for those who follow its files.
         queue.changes.raise(&self.row.run.id);
         Ok(self.watch(root, is_ending).await)

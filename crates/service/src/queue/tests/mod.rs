@@ -120,7 +120,7 @@ async fn each_of_many_lookups_gets_its_own_row_as_it_is_now([database, other]: B
     let lookups = super::lookups::Lookups::default();
     let look = async |number: u32| {
         let id = (number % 90).to_string();
-        let expected = (number % 3 > 0).then_some(id.clone());
+        let expected = (!number.is_multiple_of(3)).then_some(id.clone());
         match lookups.row(database, &id).await {
             Err(Error::NotFound) => assert_eq!(expected, None),
             row => assert_eq!(expected, Some(row.unwrap().run.id)),
