@@ -59,3 +59,5 @@ Both targets are still missed. All but 45 ms of a start pass before the root ask
 runs, for a reason that hasn't been found. The take-overs gained nothing. The store took 88 s of processor time for them, and not the
 300 s that were guessed above. No more than 18 cores were busy, so something else takes turns. That machine also waited for its host's
 processors, for 83 s in all.
+
+[Ten thousand roots](ten-thousand-roots.md) has what was found later.

@@ -29,3 +29,6 @@ root whose reply had a new variant would have passed for silent, and been replac
 and three replicas under eight clients. None of 52 runs failed but by its own exit code. Six that spanned the upgrade kept 0.3.0 on
 their roots and engines, though their roots were killed afterwards. The later build has the same wire and messages but for its
 version, so a real release must still be tried against the one before.
+
+With `--roots-on-hosts` it passed at the first try, with 63 runs and no broken promise. The check first had to learn to kill the
+roots on hosts, and not only those on replicas.
