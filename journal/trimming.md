@@ -49,6 +49,7 @@ MiB in the second and the last third of the run.
 
 | Run | Root | Ingest's engine | Saved data | Journal | Events | Log |
 |---|---|---|---|---|---|---|
+| A million segments, with 26 engines and 4 roots killed: a release build, 57 minutes | 16.8, 17.5 | 5.2, 5.2 | 16.4, 16.3 | 1.1, 1.2 | 0.2, 0.2 | 3.0, 3.0 |
 | 600,000 segments, 19 engines killed, before chunks expired | 14.7, 14.8 | 9.7, 9.4 | 16.2, 16.2 | 1.1, 1.2 | 0.2, 0.2 | 3.0, 3.0 |
 | 150,000, with 8 engines and 4 roots killed | 13.9, 14.1 | 5.7, 5.7 | 16.3, 16.5 | 1.1, 1.1 | 0.2, 0.2 | 3.0, 3.0 |
 | 60,000 whose outputs are stored, 8 engines killed | 16.5, 16.8 | 4.9, 5.7 | 20.5, 21.4 | 1.5, 1.6 | 0.2, 0.2 | 2.9, 3.2 |
