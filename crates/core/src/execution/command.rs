@@ -67,6 +67,7 @@ enum Exit {
 
 pub(crate) struct CommandRun {
     id: u64,
+    created_at: Time,
     pub(super) stamp: Stamp,
     /// A cache request has none unless it hits.
     pub(super) provenance: Provenance,
@@ -222,6 +223,7 @@ impl Execution {
             basis: None,
             thawing,
             id: number,
+            created_at: self.now,
             stamp: self.new_stamp(id),
             provenance: if spec.cache_request.is_some() { Provenance::NONE } else { self.new_provenance(id, number) },
             feeds: vec![Feed::Ready; self.nodes[id].inputs().len()],

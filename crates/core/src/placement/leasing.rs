@@ -45,6 +45,17 @@ impl Placement {
         self.now >= self.next_beat
     }
 
+    pub(super) fn note_lapse(&mut self) {
+        if self.is_beat_due() && self.now + self.beat_interval() >= self.next_beat + self.lease_length {
+            self.lapsed_at = Some(self.now);
+        }
+    }
+
+    /// Whether this engine has stood still for so long that its guard has stopped its commands. Only a root outlives that.
+    pub fn has_lapsed_since(&self, time: Time) -> bool {
+        self.lapsed_at >= Some(time)
+    }
+
     /// `busy` says whether this engine has itself made progress since the last beat.
     pub fn beat(&mut self, busy: bool) {
         self.next_beat = self.now + self.beat_interval();

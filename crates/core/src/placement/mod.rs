@@ -125,6 +125,8 @@ pub(crate) struct Placement {
     lease: Option<Held>,
     /// When to ask for the lease again, and do the other chores of that rhythm.
     next_beat: Time,
+    /// When it last found that its latest beat was a whole lease ago.
+    lapsed_at: Option<Time>,
     /// Until when the root's last word that capacity is short holds. It says so again with each beat.
     places_wanted_until: Time,
     children: Counted<BTreeMap<EngineId, Child>>,
@@ -165,6 +167,7 @@ impl Placement {
             outbox,
             events: VecDeque::new(),
             next_beat: now,
+            lapsed_at: None,
             places_wanted_until: now,
             children: Counted::default(),
             grants: Grants::default(),
@@ -190,6 +193,7 @@ impl Placement {
 
     pub fn set_time(&mut self, now: Time) {
         self.now = now;
+        self.note_lapse();
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {

@@ -221,3 +221,25 @@ fn a_command_that_keeps_killing_itself_or_its_guard_fails_the_run() {
         assert_eq!(folder.tally("starts"), starts);
     }
 }
+
+/// Its four kills leave it four losses, which saves many pauses.
+#[test]
+fn pauses_of_the_root_never_use_up_the_losses_of_its_command() {
+    let body = r#"sh('''
+        [ $(tally starts) -gt 4 ] || kill -9 $$
+        echo $$ >> "$LC_TEST_FOLDER/pids"; hold work; echo whole
+    ''') | write("out")"#;
+    let folder = Folder::new();
+    folder.write("pids", "");
+    let running = || folder.text("pids").lines().flat_map(str::parse).find(|&pid| folder.is_alive(pid));
+    let mut run = folder.start_body(body, "--lease 2s");
+    for _ in 0..4 {
+        let command = run.wait_for("the command ran", |_| running());
+        folder.signal(run.pid(), Signal::STOP);
+        wait_until("its guard had killed it", || !folder.is_alive(command));
+        folder.signal(run.pid(), Signal::CONT);
+    }
+    folder.release("work");
+    run.succeeds();
+    assert_eq!(folder.text("out"), "whole\n");
+}

@@ -1,9 +1,10 @@
 //! Bounds how often one engine starts a command again that it has lost. The command itself may be the cause.
 
+use super::CommandRun;
 use crate::execution::{Execution, NodeId};
 use offshoot_graph::CommandOutcome;
 
-/// Far more than pauses of its engine, or its neighbours, are likely to cost a sound command.
+/// Far more than its neighbours are likely to cost a sound command.
 const LOSSES_MAX: u8 = 20;
 /// A SIGKILL that hit this command alone is more evidence against it.
 const LOSSES_A_KILL: u8 = 4;
@@ -11,13 +12,14 @@ const LOSSES_A_KILL: u8 = 4;
 impl Execution {
     /// Gives any other outcome back as it is.
     pub(super) fn count_loss(&mut self, id: NodeId, outcome: CommandOutcome) -> CommandOutcome {
+        let &mut CommandRun { created_at, is_interrupted, .. } = self.command(id);
         let (losses, why) = match outcome {
             CommandOutcome::Killed => (
                 LOSSES_A_KILL,
                 "SIGKILL has ended it too often, which is never a result. Its machine may be short of memory. If the \
                  command kills itself, as `timeout -s KILL` does, have a shell outlive it: `... || exit $?`",
             ),
-            CommandOutcome::Lost if !self.command(id).is_interrupted => (
+            CommandOutcome::Lost if !is_interrupted && !self.placement.has_lapsed_since(created_at) => (
                 1,
                 "its engine has lost it too often. It, or something else on that machine, may be killing the guard \
                  that started it, as `kill -9 $PPID` does, or removing the engine's files",
