@@ -9,16 +9,30 @@ const CHAIN_LENGTH_MAX: u32 = 64;
 
 impl Execution {
     pub(super) fn review_stalls(&mut self) {
+        let mut abandoned = Vec::new();
         for stream in self.streams.take_stalled() {
-            let diagnose = |slow| Diagnosis { stuck: self.is_stuck(slow, 0), starving: self.starves_another(stream) };
-            let diagnosis = self.streams.slow_reader(stream).map(diagnose).unwrap_or_default();
+            let slow = self.streams.slow_reader(stream);
+            let diagnosis = slow.map(|slow| self.diagnose(stream, slow)).unwrap_or_default();
             let diagnosis =
                 self.review_withheld(stream).map_or(diagnosis, |starving| Diagnosis { stuck: false, starving });
             if diagnosis.stuck && self.streams.is_download(stream) && self.is_heard_out_by_try(stream) {
                 self.streams.excuse(stream);
             }
             self.streams.review_stall(stream, diagnosis);
+            abandoned.extend(slow.filter(|&slow| self.streams.is_abandoned(slow)));
         }
+        for reader in abandoned {
+            if self.consumers.contains_key(reader) {
+                self.give_way_to_parked_item(reader);
+            }
+        }
+    }
+
+    fn diagnose(&self, stream: StreamId, slow: ReaderId) -> Diagnosis {
+        if self.item_holding_up(slow).is_some() {
+            return Diagnosis { stuck: true, starving: true };
+        }
+        Diagnosis { stuck: self.is_stuck(slow, 0), starving: self.starves_another(stream) }
     }
 
     /// Whether a `try` waits for the end of the stream, or for the failures of the step that makes it.

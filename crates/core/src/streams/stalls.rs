@@ -151,6 +151,11 @@ impl Streams {
         self.hindmost(id).filter(|_| self.lag(id) >= self.window(id)).map(|(reader, _)| reader)
     }
 
+    /// Whether the spool was too full to go on keeping data for the reader.
+    pub fn is_abandoned(&self, id: ReaderId) -> bool {
+        self.readers[id].abandoned
+    }
+
     /// For a sender, whether its consumer is absent or waits for some other input.
     pub fn is_consumer_stuck(&self, id: ReaderId) -> Option<bool> {
         let sender = self.readers[id].sender.as_ref()?;

@@ -1,7 +1,7 @@
 //! Runs with very little memory or spool.
 
 use crate::story;
-use offshoot_core::Limits;
+use offshoot_core::{Limits, Status};
 use offshoot_sim::{Hazard, Story};
 use std::cell::Cell;
 use std::time::Duration;
@@ -150,4 +150,37 @@ fn no_engine_starts_items_while_events_lag() {
                 assert_eq!((starts(run), run.engines_lost()), (40, 0));
             });
     }
+}
+
+/// The first item is parked until `source` ends. By then the others have every place, and `bytes` each to give.
+fn parked_behind_later_items(bytes: u64, place: &str) -> Story {
+    story(&format!(
+        r#"
+        exec(["source", "prelude=3", "differs_from=0", "same_length=1", "works_ms=3000"]) | chunks(1) | enumerate() | each(it => {{
+            let size = "{{it.index}}" | bytes() | write("o{{it.index}}")
+            let length = if it.index == 0 {{ 0 }} else {{ {bytes} }}
+            let large = exec(["large{{it.index}}", "prelude={{length}}", "differs_from=0"]).stdout {place}
+            concat(large, exec(["last{{it.index}}"], after: [size]).stdout)
+        }}, width: 2) | write("data")
+        "#
+    ))
+    .with(|it| (it.settings.limits.buffer_bytes, it.weather.spool_bytes) = (400, Some(2400)))
+}
+
+#[test]
+fn items_that_outgrow_the_spool_give_way_to_a_parked_one() {
+    for place in ["", "on engine()", "on pool(size: 1)"] {
+        parked_behind_later_items(7000, place).tell(|scene| {
+            scene.await_ending(Status::Succeeded);
+            assert_eq!(["source", "large0", "large1"].map(|name| scene.starts(name)), [1, 1, 2], "{place}");
+        });
+    }
+}
+
+#[test]
+fn an_item_that_holds_up_a_parked_one_gets_the_whole_spool() {
+    parked_behind_later_items(1000, "").tell(|scene| {
+        scene.await_ending(Status::Succeeded);
+        assert_eq!(scene.most_starts(), 1);
+    });
 }

@@ -94,3 +94,19 @@ fn an_engine_that_runs_short_of_disk_moves_its_work_once() {
         });
     }
 }
+
+/// The first item has freed its place once the others have both started, and can't want it back until `source` ends.
+#[test]
+fn items_that_outgrow_the_spool_give_way_to_a_parked_one() {
+    let folder = Folder::new();
+    let body = r#"sh('''seq 0 2; hold source''') | lines() | each(n => {
+        let size = n | bytes() | write("o{n}")
+        let large = sh("[ $N != 2 ] || hold last; head -c $((N * 50000000)) /dev/zero", env: { N: n })
+        concat(large.stdout, exec(["echo"], after: [size]).stdout)
+    }, width: 2) | exec(["wc", "-c"]) | stdout()"#;
+    let mut run = folder.start_body(body, "--memory 64MiB --spool 16MiB");
+    run.until_held("last", 1);
+    folder.release("last");
+    folder.release("source");
+    assert_eq!(run.succeeds().text().trim(), "150000003");
+}

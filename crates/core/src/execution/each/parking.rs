@@ -1,11 +1,14 @@
 //! An item that waits only for its sink's result gives up its place. That result may wait for the end of the command that
 //! makes the items, so otherwise the `each` would stop after `width` of them.
 //!
-//! Such an item is *parked*. It needs a place again before it starts a command or a hand-off.
+//! Such an item is *parked*. It needs a place again before it starts a command or a hand-off. Later
+//! items may have every place by then, and their output can't be joined before its own. So the first of them gets the
+//! whole spool, and gives way if that is not enough.
 
 use crate::execution::scope::Site;
-use crate::execution::{Execution, FrameId, NodeId, Parent, State};
-use crate::plan::Duty;
+use crate::execution::{Execution, FrameId, NodeId, Parent, Producer, State};
+use crate::plan::{Contents, Duty};
+use crate::streams::ReaderId;
 use offshoot_graph::{Op, Place};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -133,6 +136,27 @@ impl Execution {
             return Some(first);
         }
         self.each(id).parking.waiting.keys().next().copied()
+    }
+
+    /// The `each` and the item whose output this reader is to join, if it can't begin until that item frees its place.
+    pub(in crate::execution) fn item_holding_up(&self, reader: ReaderId) -> Option<(NodeId, u64)> {
+        let Producer::Node(producer) = self.producers[self.streams.stream_of(reader)] else { return None };
+        self.items_around(producer).into_iter().find_map(|(id, number, _)| {
+            let State::Each(each) = &self.nodes[id].state else { return None };
+            let is_join = each.item(number)?.joins.iter().any(|join| join.reader == reader);
+            // A slow reader has yet to take what earlier items have in the spool.
+            (is_join && each.holds_up_front(number) && !self.is_held_back(id)).then_some((id, number))
+        })
+    }
+
+    /// The spool can't keep an item's output for this reader, so the items start again from that one, behind the one
+    /// that it holds up. A `once` command can't, so its output overflows like any other stream.
+    pub(in crate::execution) fn give_way_to_parked_item(&mut self, reader: ReaderId) {
+        if let Some((id, number)) = self.item_holding_up(reader)
+            && !self.nodes[id].step().contents.has(Contents::ONCE)
+        {
+            self.redo_items(id, number);
+        }
     }
 
     pub(super) fn has_items_to_unpark(&mut self, id: NodeId) -> bool {

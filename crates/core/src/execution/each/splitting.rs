@@ -64,7 +64,7 @@ impl Execution {
     }
 
     /// Whether a reader downstream is what keeps items from being joined. One that has yet to start may prove fast.
-    fn is_held_back(&self, id: NodeId) -> bool {
+    pub(super) fn is_held_back(&self, id: NodeId) -> bool {
         self.nodes[id].outs.iter().any(|&out| self.streams.held_by(out).is_some() && !self.streams.has_unsought(out))
     }
 
