@@ -17,5 +17,9 @@ start, and like any other never outlasts the parent's own lease.
 **Rejected.** Having the successor wait two leases would slow every take-over. Holding commands until an ask is answered would add a
 message to the path of every engine's first command.
 
-**Test.** `an_engine_that_starts_late_stops_before_another_root_could_start_commands`, in `crates/core/src/placement/lease.rs`. The case on real
-processes needs an engine to start within a quarter of a lease, which a busy machine can't promise, so it isn't kept.
+**Tests.** `an_engine_that_starts_late_stops_before_another_root_could_start_commands`, in `crates/core/src/placement/lease.rs`, and
+`an_engine_that_starts_after_its_root_was_replaced_stops_before_the_next_attempt`, in `crates/cli/tests/runs/faults/orphans.rs`. The second
+needs an engine to start within a quarter of a lease. On a machine too busy for that, it passes without showing anything.
+
+**Cost.** None that stood out from the noise. Six runs of 96 engines, four deep on one shared core, lost 879 engines before and 875 after
+with a lease of 300 ms. With 1 s they lost 85 (0 to 34 a run) and 121 (2 to 32). All succeeded.

@@ -2,7 +2,7 @@
 
 use crate::support::data::numbered_lines;
 use crate::support::namespace::isolated;
-use crate::support::processes::Signal;
+use crate::support::processes::{Signal, children};
 use crate::support::*;
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Stdio};
@@ -118,6 +118,12 @@ fn start_orchestrator(folder: &Folder, options: &str) -> (Child, String) {
     (orchestrator, url)
 }
 
+fn endless_tracer(folder: &Folder, out: &str) -> String {
+    let script = r#"while :; do echo "$$ $(date +%s.%N)" >> "$TRACE"; sleep 0.1; done"#;
+    let step = format!("sh('''{script}''', env: {{ TRACE: {:?} }}, freeze: false)", folder.path("trace"));
+    format!("treatment main() {{ {step} on engine() | write({out:?}) }}")
+}
+
 /// The delays aim at the worst order: the root looks for a fence, is replaced, and renews the lease just before it looks again.
 #[test]
 #[ignore = "needs `weed`, from SeaweedFS, on PATH"]
@@ -125,9 +131,7 @@ fn the_engines_of_a_replaced_root_stop_before_its_successor_starts_commands() {
     crate::seaweed::with_bucket(|| {
         let (old, new) = (Folder::new(), Folder::of_other_machine());
         let (mut orchestrator, url) = start_orchestrator(&old, "--delay 1.6..1.6");
-        let script = r#"while :; do echo "$$ $(date +%s.%N)" >> "$TRACE"; sleep 0.1; done"#;
-        let step = format!("sh('''{script}''', env: {{ TRACE: {:?} }}, freeze: false)", old.path("trace"));
-        let text = format!(r#"treatment main() {{ {step} on engine() | write("s3://test/outlived.out") }}"#);
+        let text = endless_tracer(&old, "s3://test/outlived.out");
         let mut first = old.start_in("s3://test/outlived", &text, &format!("--lease 8s --orchestrator {url}"));
         first.until("the command wrote", |_| old.has("trace") && old.text("trace").contains('\n'));
         let engine = first.engine_at(1);
@@ -141,6 +145,31 @@ fn the_engines_of_a_replaced_root_stop_before_its_successor_starts_commands() {
         second.exits();
         let (last_write, next_attempt) = handover(&old);
         let overlap = last_write - next_attempt.unwrap();
+        assert!(overlap < SLACK_SECONDS, "both attempts ran for {overlap} s");
+    });
+}
+
+/// The delay aims at the time before the root next looks for a fence. If it misses that, the engine runs nothing.
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn an_engine_that_starts_after_its_root_was_replaced_stops_before_the_next_attempt() {
+    crate::seaweed::with_bucket(|| {
+        let (old, new) = (Folder::new(), Folder::of_other_machine());
+        let (mut orchestrator, url) = start_orchestrator(&old, "--delay 2.2..2.2");
+        old.write("trace", "");
+        let text = endless_tracer(&old, "s3://test/late.out");
+        let mut first = old.start_in("s3://test/late", &text, &format!("--lease 12s --orchestrator {url}"));
+        first.until("it asked for an engine", |events| !events.of("engine_requested").is_empty());
+        let mut second = new.resume("s3://test/late", "--orchestrator local");
+        second.until("its attempt started", |events| !events.of("command_started").is_empty());
+        second.until("an attempt wrote", |_| old.text("trace").lines().count() > 1);
+        first.exits();
+        wait_until("the first engine has ended", || children(orchestrator.id()).is_empty());
+        orchestrator.kill().and_then(|()| orchestrator.wait()).unwrap();
+        new.signal(second.pid(), Signal::INT);
+        second.exits();
+        let (last_write, next_attempt) = handover(&old);
+        let overlap = next_attempt.map_or(0.0, |next_attempt| last_write - next_attempt);
         assert!(overlap < SLACK_SECONDS, "both attempts ran for {overlap} s");
     });
 }
