@@ -312,9 +312,10 @@ impl Driver {
     fn advance(&self, state: &mut State, inputs: impl IntoIterator<Item = Input>) -> Vec<Task> {
         let mut tasks = Vec::new();
         let State { wiring: Some(wiring), ending: ending @ None, alarm_at, resident } = state else { return tasks };
-        let now = offshoot_os::now();
         // What was left earlier goes first, whichever thread this is.
         let inputs = self.0.mailbox.lock().take().into_iter().chain(inputs);
+        // No input may be newer than this time, or a lease would end here before it does for its holder.
+        let now = offshoot_os::now();
         inputs.chain(resident.look(now, &wiring.core)).for_each(|input| wiring.core.handle(now, input));
         wiring.tapes.iter_mut().for_each(|tapes| tapes.catch_up(now, &wiring.runner));
         while ending.is_none()

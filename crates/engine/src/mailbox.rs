@@ -1,7 +1,8 @@
 //! Inputs that wait for the thread that keeps the core's time.
 //!
 //! A core that runs on whichever thread has an input must fetch its state from another processor's cache each time.
-//! So while it is busy, small messages and the results of jobs are left here for one thread. See `journal/root-cpu.md`.
+//! So while it is busy, small messages and the results of jobs are left here for one thread.
+//! See `journal/one-thread-for-a-busy-core.md`.
 
 use offshoot_core::{Input, Time};
 use std::time::Duration;

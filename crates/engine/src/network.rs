@@ -179,14 +179,15 @@ pub fn send_question(network: &Network, to: Peer, message: Vec<u8>) {
 impl Receiver for Driver {
     fn receive(&self, from: offshoot_link::Peer, messages: Vec<Bytes>) {
         let mut inputs = Vec::with_capacity(messages.len());
-        let size = messages.iter().map(Bytes::len).sum();
-        let are_small = messages.iter().all(|message| message.len() <= SMALL_BYTES_MAX);
+        let (mut size, mut largest) = (0, 0);
         for mut bytes in messages {
             let addressee = bytes.last().copied();
             bytes.truncate(bytes.len().saturating_sub(1));
             let taken = match addressee {
                 Some(FOR_CORE | FOR_CORE_COMPRESSED) => {
                     let plain = if addressee == Some(FOR_CORE) { Some(bytes) } else { squeeze::expand(&bytes) };
+                    let len = plain.as_ref().map_or(0, Bytes::len);
+                    (size, largest) = (size + len, largest.max(len));
                     plain.and_then(Message::decode).map(|message| {
                         inputs.extend(Some(message.digests()).filter(|it| !it.is_empty()).map(Input::Digests));
                         inputs.push(Input::Message { from: core_peer(from), message });
@@ -207,7 +208,7 @@ impl Receiver for Driver {
                 return self.refused(from.id, UNREADABLE.into());
             }
         }
-        if are_small { self.post(inputs, size) } else { self.hand_in(inputs) }
+        if largest <= SMALL_BYTES_MAX { self.post(inputs, size) } else { self.hand_in(inputs) }
     }
 
     fn answer(&self, from: offshoot_link::Peer, message: Bytes) -> Option<Vec<Bytes>> {
