@@ -23,3 +23,17 @@ quarter, the root's CPU time for a command of `commands-pool` rose from 387 to 5
 
 One runtime thread also saved 7% of the root's CPU time in `commands-pool`. It wasn't kept, since that thread would have to
 encrypt for thousands of engines.
+
+## A worker that finds the core free keeps it
+
+Leaving every result made each job of a chain wake two threads. That showed when `a_million_tiny_files_pass_through` ran out of time
+with the mailbox forced open. These are that program's ranges with 100,000 files, in debug builds, on 32 cores at a load of 150 to 200.
+
+| A job's result is left | Runs | CPU seconds | Thousands of context switches |
+|---|---|---|---|
+| Never, nor any message | 7 | 5.0 to 6.4 | 15 to 31 |
+| Whenever the core is busy | 7 | 7.0 to 10.2 | 83 to 128 |
+| Unless the core is free and its thread sleeps | 3 | 7.9 to 8.4 | 52 to 70 |
+| **Unless the core is free** | 2 | 4.8 to 6.7 | 23 to 29 |
+
+The last was kept. The first table was measured before this change.

@@ -284,12 +284,20 @@ impl Driver {
         let driver = self.clone();
         Task::new(move || {
             let inputs = Vec::from_iter(work(&driver.0.spool));
-            let hand_in = || driver.advance_or_leave(inputs, 0);
+            let hand_in = || driver.advance_after_job(inputs);
             let mut tasks = driver.0.workers.finishing(hand_in).into_iter();
             let next = tasks.next();
             driver.submit(tasks);
             next
         })
+    }
+
+    /// A worker that finds the core free keeps it. Otherwise each job of a chain would wake two threads.
+    fn advance_after_job(&self, inputs: Vec<Input>) -> Vec<Task> {
+        if let Some(mut state) = self.0.state.wait().try_lock() {
+            return self.advance(&mut state, inputs);
+        }
+        self.advance_or_leave(inputs, 0)
     }
 
     /// `bytes` is what the inputs hold that the core hasn't counted.
