@@ -16,7 +16,7 @@ import sys
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 NEAR, FAR = "192.0.2.1", "192.0.2.2"
 ONE_WAY_SECONDS = 0.02
@@ -71,7 +71,9 @@ def carry(source: int, target: int, seconds: float = ONE_WAY_SECONDS) -> None:
             due, packet = travelling.get()
             if (early := due - time.monotonic()) > 0:
                 time.sleep(early)
-            os.write(target, packet)
+            # A device that is not up yet refuses the packet, which is then lost as on a real cable.
+            with suppress(OSError):
+                os.write(target, packet)
 
     for work in take, give:
         threading.Thread(target=work, daemon=True).start()
