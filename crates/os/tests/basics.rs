@@ -58,3 +58,21 @@ async fn a_port_can_be_taken_again_at_once_but_never_shared() {
     drop((first.accept().await.unwrap(), first));
     listen(address).unwrap();
 }
+
+#[test]
+fn resends_that_the_other_machine_already_had_are_not_losses() {
+    // The counts of packets wrap round.
+    for first in [0, 70, u32::MAX - 2] {
+        let after = |resent: u32, needless: u32| PathReport {
+            resent_bytes: (u64::from(first) + u64::from(resent)) * 1400,
+            resent_packets: first.wrapping_add(resent),
+            needless_packets: first.wrapping_add(needless),
+            ..PathReport::default()
+        };
+        // Word of a duplicate may come after the look that counted its resend.
+        for (resent, needless, lost) in [(0, 0, 0), (10, 0, 10), (10, 4, 6), (10, 10, 0), (0, 3, 0), (1, 3, 0)] {
+            assert_eq!(after(resent, needless).lost_bytes_since(&after(0, 0)), lost * 1400, "{resent} {needless}");
+        }
+        assert_eq!(after(15, 10).lost_bytes_since(&after(10, 10)), 5 * 1400, "old duplicates hide no new loss");
+    }
+}
