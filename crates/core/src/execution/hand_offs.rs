@@ -83,6 +83,7 @@ impl Execution {
                 self.instalments.forget(engine);
                 self.streams.on_gone(engine);
             }
+            Event::Silent(engine) => self.streams.on_silent(engine),
             Event::Dismissed { is_place_wanted } => self.streams.close(is_place_wanted),
             Event::Recalled => self.streams.recall(),
             Event::RemnantGone => {

@@ -70,6 +70,8 @@ pub(crate) enum Event {
     PoolDue(PoolId),
     /// A child has been let go, with whatever it held.
     Gone(EngineId),
+    /// A child is late in renewing its lease.
+    Silent(EngineId),
     /// This engine will be given no more work.
     Dismissed {
         is_place_wanted: bool,

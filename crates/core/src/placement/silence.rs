@@ -1,6 +1,6 @@
 //! Prepares for the loss of a child while its lease runs out. If it is heard again, all of that is undone.
 
-use super::{Placement, Purpose};
+use super::{Event, Placement, Purpose};
 use crate::wire::ToRoot;
 use crate::{EngineId, Time};
 
@@ -51,6 +51,7 @@ impl Placement {
             silent.extend((!std::mem::replace(&mut child.is_silent, true)).then_some(engine));
         }
         silent.iter().for_each(|&engine| self.outbox.tell_root(ToRoot::Silence { engine, is_silent: true }));
+        self.events.extend(silent.iter().copied().map(Event::Silent));
         silent.into_iter().for_each(|engine| self.cover_if_silent(engine));
     }
 

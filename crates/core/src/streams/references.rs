@@ -174,6 +174,10 @@ impl Streams {
         self.follow_shelf();
     }
 
+    pub fn on_silent(&mut self, engine: EngineId) {
+        self.shelf.on_silent(engine);
+    }
+
     pub fn on_notes(&mut self, from: Peer, notes: Vec<Note>) {
         notes.into_iter().for_each(|note| self.shelf.on_note(from, note));
         self.follow_shelf();

@@ -89,4 +89,10 @@ pub(crate) enum Note {
     Coming,
     /// From a holder: so many fetch from me that you should be slow to turn to anyone else.
     LongLine,
+    /// To a lender: I am in this holder's long line, so tell it if I am silent.
+    InLineOf(Peer),
+    /// To the holder of a long line: this engine is late in renewing its lease.
+    Silent(EngineId),
+    /// From the holder of a long line: this engine is silent, or has withdrawn and may exit before your ask reaches it.
+    Suspect(EngineId),
 }

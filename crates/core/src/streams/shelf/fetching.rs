@@ -42,6 +42,8 @@ struct Supplier {
     asked: BTreeSet<ChunkName>,
     heard_at: Time,
     served_at: Time,
+    /// It is suspect, and is passed over then unless it shows that it knows of the asks.
+    answer_due: Option<Time>,
     bytes: u64,
 }
 
@@ -57,7 +59,7 @@ pub(super) struct Fetches {
     suppliers: BTreeMap<EngineId, Supplier>,
     /// Engines that were passed over, and until when.
     shunned: BTreeMap<EngineId, Time>,
-    /// The holders that may point others to this engine.
+    /// The holders that may point others to this engine, and the lenders that know of those.
     referrers: BTreeSet<Peer>,
     lost: BTreeSet<ChunkName>,
     lost_at: Time,
@@ -66,6 +68,8 @@ pub(super) struct Fetches {
     doubled_until: Time,
     /// Whether any holder has ever said so.
     pub is_in_long_line: bool,
+    /// The holders that a lender will tell if this engine is lost.
+    reported: BTreeSet<EngineId>,
     review_at: Option<Time>,
     /// Whether the spool has room for chunks that no reader waits for.
     pub has_room: bool,
@@ -188,7 +192,8 @@ impl Shelf {
         if entry.shared {
             self.fetches.referrers.insert(entry.holder);
         }
-        let fresh = || Supplier { asked: BTreeSet::new(), heard_at: self.now, served_at: self.now, bytes: 0 };
+        let fresh =
+            || Supplier { asked: BTreeSet::new(), heard_at: self.now, served_at: self.now, answer_due: None, bytes: 0 };
         let supplier = self.fetches.suppliers.entry(from.id).or_insert_with(fresh);
         supplier.asked.insert(name);
         supplier.bytes += entry.span.length;
@@ -220,11 +225,38 @@ impl Shelf {
     }
 
     pub(super) fn hear_from(&mut self, engine: EngineId) {
-        self.fetches.suppliers.get_mut(&engine).into_iter().for_each(|supplier| supplier.heard_at = self.now);
+        if let Some(supplier) = self.fetches.suppliers.get_mut(&engine) {
+            (supplier.heard_at, supplier.answer_due) = (self.now, None);
+        }
+    }
+
+    pub(super) fn on_suspect(&mut self, engine: EngineId) {
+        if let Some(supplier) = self.fetches.suppliers.get_mut(&engine) {
+            supplier.answer_due = Some(self.now + SILENCE_MAX);
+            self.fetches.review_at = self.fetches.review_at.into_iter().chain(supplier.answer_due).min();
+        }
+    }
+
+    pub(super) fn on_long_line(&mut self, holder: Peer) {
+        self.fetches.is_in_long_line = true;
+        if let Some((&name, _)) = self.entries.iter().find(|(_, it)| it.holder == holder && it.lender.is_some()) {
+            self.report_long_line(holder, name);
+        }
+    }
+
+    fn report_long_line(&mut self, holder: Peer, name: ChunkName) {
+        if let Some(lender) = self.entries[&name].lender.filter(|it| it.peer.id != holder.id)
+            && self.fetches.is_in_long_line
+            && self.fetches.reported.insert(holder.id)
+        {
+            self.fetches.referrers.insert(lender.peer);
+            self.tell(lender.peer, Note::InLineOf(holder));
+        }
     }
 
     pub(super) fn on_redirect(&mut self, from: Peer, name: ChunkName, to: Peer) {
         if self.is_asked(from.id, name) {
+            self.report_long_line(from, name);
             let is_shunned = self.fetches.shunned.get(&to.id).is_some_and(|&until| self.now < until);
             self.ask(name, Some(to).filter(|_| !is_shunned && to.id != self.me.id), false);
         }
@@ -269,7 +301,8 @@ impl Shelf {
         // A holder that is silent may have left. Word of that can overtake the loan, and is then lost.
         let (mut late, mut doubtful) = (Vec::new(), Vec::from_iter(self.fetches.lost.iter().copied()));
         for (&engine, supplier) in &self.fetches.suppliers {
-            if now >= (supplier.heard_at + SILENCE_MAX * factor).min(supplier.served_at + COMING_MAX * factor) {
+            let due = (supplier.heard_at + SILENCE_MAX * factor).min(supplier.served_at + COMING_MAX * factor);
+            if now >= supplier.answer_due.unwrap_or(due) {
                 for &name in &supplier.asked {
                     if self.entries[&name].holder.id == engine {
                         doubtful.push(name)
@@ -301,7 +334,8 @@ impl Shelf {
             }
         }
         if !self.fetches.suppliers.is_empty() || !self.fetches.lost.is_empty() {
-            self.fetches.review_at = Some(now + REVIEW_INTERVAL * self.fetches.slowness());
+            let answers = self.fetches.suppliers.values().filter_map(|it| it.answer_due).filter(|&due| due > now);
+            self.fetches.review_at = answers.chain([now + REVIEW_INTERVAL * self.fetches.slowness()]).min();
         }
     }
 
@@ -319,7 +353,7 @@ impl Shelf {
         require(portions.len() == pieces.len(), "chunks without their data")?;
         self.tell(from, Note::Received(pieces.iter().map(|piece| piece.size() as u64).sum()));
         if let Some(supplier) = self.fetches.suppliers.get_mut(&from.id) {
-            (supplier.heard_at, supplier.served_at) = (self.now, self.now);
+            (supplier.heard_at, supplier.served_at, supplier.answer_due) = (self.now, self.now, None);
         }
         portions.into_iter().zip(pieces).try_for_each(|(Portion { name, slice }, piece)| match (piece, slice) {
             (Piece::Data(bytes), None) => self.on_chunk(name, digests.span_of(&bytes), bytes),

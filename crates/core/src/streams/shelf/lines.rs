@@ -21,6 +21,7 @@ const LONG_OVERTAKING_PATIENCE: Time = Time::from_secs(2);
 /// An engine with two followers sends each chunk twice, so a line of up to this many doesn't branch.
 const SHORT_LENGTH_MAX: usize = 128;
 const FOLLOWERS_MAX: usize = 2;
+const FOLLOWERS_REMEMBERED: usize = 16;
 /// A search for a vacancy looks at those who have reached this many offsets. Any further on may have dropped the chunk.
 const OFFSETS_SEARCHED: usize = 8;
 /// Lines whose chunks are gone are dropped each time that the lines have grown by this share.
@@ -34,6 +35,8 @@ struct Member {
     follows: Option<Peer>,
     /// Those whose `follows` it is.
     followers: Vec<EngineId>,
+    /// The latest that have overtaken it, and may still wait for what they had asked it for.
+    past_followers: VecDeque<EngineId>,
     /// How many were between it and the holder when it was last answered.
     depth: u32,
     /// It has been told where to get the chunks that it asked for before this offset.
@@ -66,7 +69,11 @@ impl Line {
     /// Puts a member behind another, or behind none. In a short line it displaces any that was there.
     fn place(&mut self, engine: EngineId, front: Option<Peer>) {
         if let Some(before) = self.members[&engine].follows {
-            self.edit(before.id, |it| it.followers.retain(|&follower| follower != engine));
+            self.edit(before.id, |it| {
+                it.followers.retain(|&follower| follower != engine);
+                it.past_followers.truncate(FOLLOWERS_REMEMBERED - 1);
+                it.past_followers.push_front(engine);
+            });
         }
         if let Some(front) = front {
             if let Some(&displaced) = self.members[&front.id].followers.first().filter(|_| !self.is_long) {
@@ -87,11 +94,22 @@ impl Line {
 #[derive(Debug, Default)]
 pub(super) struct Lines {
     lines: BTreeMap<Log, Line>,
+    /// Borrowers that are in other holders' long lines. Only an engine's parent knows that it is silent.
+    elsewhere: BTreeMap<Peer, BTreeSet<EngineId>>,
     sweep_at_count: usize,
     review_at: Option<Time>,
 }
 
 impl Lines {
+    pub fn note_member_elsewhere(&mut self, engine: EngineId, holder: Peer) {
+        self.elsewhere.entry(holder).or_default().insert(engine);
+    }
+
+    fn forget_member_elsewhere(&mut self, engine: EngineId) {
+        self.elsewhere.values_mut().for_each(|members| _ = members.remove(&engine));
+        self.elsewhere.retain(|_, members| !members.is_empty());
+    }
+
     pub fn poll_timeout(&self) -> Option<Time> {
         self.review_at
     }
@@ -112,6 +130,7 @@ impl Shelf {
             peer,
             follows: None,
             followers: Vec::new(),
+            past_followers: VecDeque::new(),
             depth: 0,
             reached: 0,
             early: VecDeque::new(),
@@ -194,19 +213,62 @@ impl Shelf {
         }
     }
 
-    /// The first that followed the engine takes its place.
-    pub(super) fn leave_lines(&mut self, engine: EngineId) {
-        for log in self.lines.lines.keys().copied().collect::<Vec<_>>() {
-            let line = self.lines.lines.get_mut(&log).expect("the line exists");
+    pub(super) fn on_withdrawn(&mut self, engine: EngineId) {
+        self.warn_followers(engine);
+        self.leave_lines(engine);
+    }
+
+    pub(super) fn drop_from_lines(&mut self, gone: EngineId) {
+        self.lines.elsewhere.retain(|holder, _| holder.id != gone);
+        self.leave_lines(gone);
+    }
+
+    /// Those in a long line are too patient to find out for themselves.
+    fn warn_followers(&mut self, engine: EngineId) {
+        let mut followers = BTreeSet::new();
+        for line in self.lines.lines.values().filter(|line| line.is_long) {
             let Some(member) = line.members.get(&engine) else { continue };
-            let (mut front, followers) = (member.follows, member.followers.clone());
-            line.place(engine, None);
-            followers.iter().for_each(|&follower| line.place(follower, front.take_if(|it| it.id != follower)));
-            let member = line.members.remove(&engine).expect("it is a member");
-            line.vacancies.remove(&(member.reached, member.depth, engine));
-            line.is_long &= !line.members.is_empty();
-            followers.into_iter().for_each(|follower| self.advance_line(log, follower));
+            let all = member.followers.iter().chain(&member.past_followers);
+            followers.extend(all.filter_map(|it| Some(line.members.get(it)?.peer)));
         }
+        followers.into_iter().for_each(|follower| self.tell(follower, Note::Suspect(engine)));
+    }
+
+    /// A child of this engine is late in renewing its lease.
+    pub fn on_silent(&mut self, engine: EngineId) {
+        let holders = self.lines.elsewhere.iter().filter(|(_, it)| it.contains(&engine)).map(|(&holder, _)| holder);
+        Vec::from_iter(holders).into_iter().for_each(|holder| self.tell(holder, Note::Silent(engine)));
+        self.bypass(engine);
+    }
+
+    /// Takes a silent engine out of long lines. If it wakes, it asks here for what it was waiting for, and joins anew.
+    pub(super) fn bypass(&mut self, engine: EngineId) {
+        self.warn_followers(engine);
+        let long = self.lines.lines.iter_mut().filter(|(_, line)| line.is_long);
+        let places = long.filter_map(|(&log, line)| Some((log, line.members.get_mut(&engine)?)));
+        for (log, peer, early) in Vec::from_iter(places.map(|(log, it)| (log, it.peer, std::mem::take(&mut it.early))))
+        {
+            early.into_iter().for_each(|name| self.tell(peer, Note::Redirect { name, to: self.me }));
+            self.leave_line(log, engine);
+        }
+    }
+
+    fn leave_lines(&mut self, engine: EngineId) {
+        self.lines.forget_member_elsewhere(engine);
+        Vec::from_iter(self.lines.lines.keys().copied()).into_iter().for_each(|log| self.leave_line(log, engine));
+    }
+
+    /// The first that followed the engine takes its place.
+    fn leave_line(&mut self, log: Log, engine: EngineId) {
+        let line = self.lines.lines.get_mut(&log).expect("the line exists");
+        let Some(member) = line.members.get(&engine) else { return };
+        let (mut front, followers) = (member.follows, member.followers.clone());
+        line.place(engine, None);
+        followers.iter().for_each(|&follower| line.place(follower, front.take_if(|it| it.id != follower)));
+        let member = line.members.remove(&engine).expect("it is a member");
+        line.vacancies.remove(&(member.reached, member.depth, engine));
+        line.is_long &= !line.members.is_empty();
+        followers.into_iter().for_each(|follower| self.advance_line(log, follower));
     }
 }
 

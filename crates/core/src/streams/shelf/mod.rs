@@ -286,12 +286,15 @@ impl Shelf {
             Note::Recall { insists } => self.on_recall(from, insists),
             Note::Fetch { name, may_redirect } => self.on_fetch(from, name, may_redirect),
             Note::Received(bytes) => self.on_received(from, bytes),
-            Note::Withdrawn => self.leave_lines(from.id),
+            Note::Withdrawn => self.on_withdrawn(from.id),
             Note::Redirect { name, to } => self.on_redirect(from, name, to),
             Note::Detour { name, to } => self.on_detour(from, name, to),
             Note::Missing(name) => self.on_missing(from, name),
             Note::Coming => self.hear_from(from.id),
-            Note::LongLine => self.fetches.is_in_long_line = true,
+            Note::LongLine => self.on_long_line(from),
+            Note::InLineOf(holder) => self.lines.note_member_elsewhere(from.id, holder),
+            Note::Silent(engine) => self.bypass(engine),
+            Note::Suspect(engine) => self.on_suspect(engine),
         }
     }
 

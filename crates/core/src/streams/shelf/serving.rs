@@ -253,7 +253,7 @@ impl Shelf {
     }
 
     pub(super) fn stop_serving(&mut self, engine: EngineId) {
-        self.leave_lines(engine);
+        self.drop_from_lines(engine);
         self.serving.waiting.remove(&engine);
         for (&name, entry) in self.entries.iter_mut().filter(|(_, entry)| !entry.askers.is_empty()) {
             entry.askers.retain(|asker| asker.id != engine);

@@ -2,7 +2,7 @@
 //! collections that hold engines, hand-offs, readers, frames and items.
 
 use crate::story;
-use offshoot_core::{Event, Limits};
+use offshoot_core::{EngineId, Event, Limits};
 use offshoot_fleet::looks;
 use offshoot_sim::{Hazard, Scene};
 use std::cell::RefCell;
@@ -20,11 +20,12 @@ const INPUT: &str = r#"let input = concat(random_bytes(100000), exec(["gate"]))"
 type Lap<'a> = &'a dyn Fn(&Scene<'_>, &'static str);
 
 fn assert_even(program: impl Fn(usize) -> String, script: impl Fn(&mut Scene<'_>, usize, Lap<'_>)) {
-    assert_even_with_longer_lease(1, program, script);
+    assert_growth(GROWTH_MAX, 1, program, script);
 }
 
-fn assert_even_with_longer_lease(
-    times: u32,
+fn assert_growth(
+    growth_max: f64,
+    leases: u32,
     program: impl Fn(usize) -> String,
     script: impl Fn(&mut Scene<'_>, usize, Lap<'_>),
 ) {
@@ -33,7 +34,7 @@ fn assert_even_with_longer_lease(
         let laps = RefCell::new(vec![("", work(0))]);
         let story = story(&program(engines)).with(move |it| {
             it.settings.limits = Limits::new(1 << 30, 1 << 30);
-            it.settings.lease *= times;
+            it.settings.lease *= leases;
         });
         story.tell_once(|run| {
             let lap = |run: &Scene<'_>, phase| laps.borrow_mut().push((phase, work(run.messages())));
@@ -50,7 +51,7 @@ fn assert_even_with_longer_lease(
         "looks, looks at readers, looks at frames and items, and messages for each engine:\n{small:.1?}\n{large:.1?}"
     );
     for ((phase, small), (_, large)) in small.into_iter().zip(large) {
-        assert!((0..4).all(|at| large[at] <= small[at] * GROWTH_MAX), "{phase} grows");
+        assert!((0..4).all(|at| large[at] <= small[at] * growth_max), "{phase} grows");
     }
 }
 
@@ -132,30 +133,78 @@ fn an_input_is_not_cut_finer_for_having_more_readers() {
     assert!(many <= few * GROWTH_MAX, "{few} messages for each engine became {many}");
 }
 
-/// They all doubt the holder, and some leave their line for it.
+fn gated_readers(n: usize) -> String {
+    format!(
+        r#"{LEAF} --- let input = concat(exec(["gate"]), random_bytes(100000))
+        range({n}) | each(n => leaf(n, input) on engine(), width: {n}) | write("data")"#
+    )
+}
+
+fn freeze_half_and_occupy_root(run: &mut Scene<'_>, lap: Lap<'_>, milliseconds: u64) {
+    run.keep_running("gate");
+    run.wait_ms(5000);
+    lap(run, "starting");
+    run.let_exit("gate");
+    run.until(|run| run.sent_bytes(run.root()) > 50_000);
+    run.engines().into_iter().step_by(2).for_each(|engine| run.freeze(engine));
+    run.occupy_root();
+    run.wait_ms(milliseconds);
+    run.thaw(run.root());
+}
+
+/// More of the larger run's readers are near the holder, and finish early. So no moment cuts both runs at the same
+/// progress, and the rest of the story is one phase, with half the usual room to grow.
 #[test]
 fn readers_that_wait_for_a_busy_root() {
-    /// Readers in a long line wait this many times as long as others before they do.
-    const SLOWNESS: u32 = 8;
-    let program = |n| {
-        format!(
-            r#"{LEAF} --- let input = concat(exec(["gate"]), random_bytes(100000))
-        range({n}) | each(n => leaf(n, input) on engine(), width: {n}) | write("data")"#
-        )
-    };
-    assert_even_with_longer_lease(SLOWNESS, program, |run, _, lap| {
-        run.keep_running("gate");
-        run.wait_ms(5000);
-        lap(run, "starting");
-        run.let_exit("gate");
-        run.until(|run| run.sent_bytes(run.root()) > 50_000);
-        run.engines().into_iter().step_by(2).for_each(|engine| run.freeze(engine));
-        run.occupy_root();
-        run.wait_ms(2500 * u64::from(SLOWNESS));
-        run.thaw(run.root());
-        run.wait_ms(500 * u64::from(SLOWNESS));
-        lap(run, "catching up");
+    assert_growth(1.25, 1, gated_readers, |run, _, lap| {
+        freeze_half_and_occupy_root(run, lap, 2500);
+        run.wait_ms(500);
     });
+}
+
+/// They all doubt the holder, and some leave their line for it. In a long line that takes 8 s.
+#[test]
+fn readers_that_doubt_a_busy_root() {
+    assert_growth(GROWTH_MAX, 8, gated_readers, |run, _, lap| {
+        freeze_half_and_occupy_root(run, lap, 20_000);
+        run.wait_ms(500);
+        lap(run, "catching up");
+        run.wait_ms(3500);
+    });
+}
+
+#[test]
+fn readers_in_a_long_line_soon_go_round_dead_suppliers() {
+    assert_long_line_ends_within_ms(3000, |run, leaf| run.kill(leaf));
+}
+
+#[test]
+fn readers_in_a_long_line_soon_go_round_frozen_suppliers() {
+    assert_long_line_ends_within_ms(7000, |run, leaf| run.freeze(leaf));
+}
+
+/// A tenth of the readers are harmed. Left to themselves, the others would wait 8 s for them.
+fn assert_long_line_ends_within_ms(milliseconds: u64, harm: fn(&mut Scene<'_>, EngineId)) {
+    for place in ["", "on engine()"] {
+        let program = format!(
+            r#"{LEAF}
+        treatment source() -> Stream<Byte> {{ concat(exec(["gate"]), random_bytes(100000)) }}
+        --- let input = source() {place}
+        range({SMALL}) | each(n => leaf(n, input) on engine(), width: {SMALL}) | write("data")"#
+        );
+        story(&program).with(|it| it.settings.limits = Limits::new(1 << 30, 1 << 30)).tell_once(|run| {
+            run.keep_running("gate");
+            run.wait_ms(5000);
+            let holder = run.place_of("gate").unwrap();
+            let leaves = Vec::from_iter(run.engines().into_iter().filter(|&engine| engine != holder));
+            run.let_exit("gate");
+            run.until(|run| leaves.iter().filter(|&&leaf| run.sent_bytes(leaf) > 2000).count() >= 10);
+            let alive = run.engines();
+            leaves.iter().step_by(10).filter(|leaf| alive.contains(leaf)).for_each(|&leaf| harm(run, leaf));
+            run.wait_ms(milliseconds);
+            assert_eq!(run.outcomes().len(), 1, "{place}");
+        });
+    }
 }
 
 /// Each takes long enough for its output to be settled, while its `each` holds many others.
