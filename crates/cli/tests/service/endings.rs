@@ -169,7 +169,7 @@ fn a_root_that_dies_as_it_winds_a_run_up_is_replaced() {
     service.write("a.hold", "");
     let id = service.command(&["submit", "p.flow", &service.gate("a"), "--lease=2s"], 0).0.trim().to_owned();
     service.await_starts("a", 1);
-    service.shell(&format!("kill -STOP {}", service.root_pid(&id)));
+    service.freeze(service.root_pid(&id));
     service.order(&id, "cancel", 200);
     for starts in [2, 3] {
         offshoot_os::kill_process(service.root_pid(&id)).unwrap();

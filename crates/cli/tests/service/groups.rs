@@ -59,7 +59,7 @@ fn a_run_starts_only_once_the_commands_of_those_that_it_supersedes_are_gone() {
 
     // This root dies with the cancel unheard, and leaves its engine at work.
     service.await_starts("c", 1);
-    service.shell(&format!("kill -STOP {}", service.root_pid(&c)));
+    service.freeze(service.root_pid(&c));
     let d = deploy(&service, &service, "d", &["--group=main", "--supersede"]);
     service.shell(&format!("kill -KILL {}", service.root_pid(&c)));
     service.expect(&d, "succeeded");

@@ -126,9 +126,14 @@ fn a_run_that_ends_or_is_cancelled_as_its_replica_goes_is_not_run_again() {
     with_shared(|shared| {
         let mut first = shared.replica(&[]);
         let [early, late, cancelled] = ["early", "late", "cancelled"].map(|name| begin(&first, name, false));
-        first.shell(&format!("kill -STOP {}", first.root_pid(&cancelled)));
+        let root = first.root_pid(&cancelled);
+        first.freeze(root);
         first.order(&cancelled, "cancel", 200);
-        lose(&mut first, &cancelled);
+        // The root goes first, since the system wakes a stopped process group whose parent dies. It would hear the cancel.
+        first.freeze(first.process.as_ref().unwrap().0.id());
+        offshoot_os::kill_process(root).unwrap();
+        first.kill();
+        first.await_root_end(&cancelled);
         let end = |name: &str, id| {
             first.write(&format!("{name}.fail"), "");
             first.release(name);

@@ -247,6 +247,16 @@ impl Service {
         eventually("the root's id", || fs::read_to_string(self.run_path(id, "root.pid")).ok()?.parse().ok())
     }
 
+    /// Until one of a process's threads has had its turn to see the signal, the others go on.
+    pub fn freeze(&self, pid: u32) {
+        self.shell(&format!("kill -STOP {pid}"));
+        let is_awake = |thread: fs::DirEntry| {
+            fs::read_to_string(thread.path().join("status")).is_ok_and(|status| !status.contains("State:\tT"))
+        };
+        let threads = || fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+        eventually("the process to stand still", || (!threads().any(is_awake)).then_some(()));
+    }
+
     pub fn await_root_end(&self, id: &str) {
         eventually("the root to end", || File::open(self.run_path(id, "root.lock")).unwrap().try_lock().ok());
     }
