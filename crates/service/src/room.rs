@@ -93,3 +93,37 @@ impl Room {
         blocking(move || Ok(offshoot_os::free_disk_bytes(&data).ok())).await.ok().flatten().unwrap_or(0)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a question makes a probe of its own. The disk has room.
+    async fn probes_again(earlier: Probe, ask: impl AsyncFnOnce(&Room) -> bool) -> bool {
+        let data = tempfile::tempdir().unwrap();
+        let room = Room { data: data.path().into(), last_probe: Some(earlier).into() };
+        let is_full = ask(&room).await;
+        let last = room.last_probe.into_inner().unwrap();
+        let is_new = last.began != earlier.began;
+        assert_eq!([is_full, last.is_full], [earlier.is_full && !is_new; 2]);
+        is_new
+    }
+
+    #[tokio::test]
+    async fn a_probe_that_began_after_a_question_answers_it() {
+        for is_full in [false, true] {
+            let probe = Probe { began: Instant::now() + Duration::from_hours(1), is_full };
+            assert!(!probes_again(probe, Room::is_full).await);
+            assert!(!probes_again(probe, Room::is_full_now).await);
+        }
+    }
+
+    #[tokio::test]
+    async fn an_earlier_probe_does_not_stand_if_it_is_old_or_found_no_room_or_the_question_is_about_now() {
+        let probe = |age, is_full| Probe { began: Instant::now() - age, is_full };
+        let moment = Duration::from_millis(1);
+        assert!(probes_again(probe(LOOK_PERIOD, false), Room::is_full).await);
+        assert!(probes_again(probe(moment, true), Room::is_full).await);
+        assert!(probes_again(probe(moment, false), Room::is_full_now).await);
+    }
+}

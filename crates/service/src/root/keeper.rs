@@ -4,7 +4,7 @@
 
 use super::hosted::{Job, News, Order, PING_PERIOD};
 use super::lookouts::Lookouts;
-use super::{Resumption, Root, Site, StartMode, Traces, remains};
+use super::{NEVER_STARTED, Resumption, Root, Site, StartMode, Traces, remains};
 use crate::folder::RunFolder;
 use crate::queue::{Uploads, persist};
 use crate::room::Room;
@@ -146,7 +146,14 @@ impl Keeper {
             keep_for: job.keep_for,
             is_first: matches!(assignment.mode, StartMode::Begin),
         };
-        let resumption = Resumption::await_turn(&assignment.mode).await;
+        let resumption = match assignment.mode {
+            StartMode::Resume => tokio::select! {
+                biased;
+                () = cancel.notified() => return Ok((Ok(NEVER_STARTED.into()), Traces::default())),
+                turn = Resumption::await_turn() => Some(turn),
+            },
+            _ => None,
+        };
         let started = {
             let (keeper, stay, bulletin) = (self.clone(), stay.clone(), watch.bulletin.clone());
             let _permit = self.starts.acquire().await;

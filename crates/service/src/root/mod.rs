@@ -31,6 +31,9 @@ const CANCEL_SILENCE_MAX: Duration = Duration::from_secs(60);
 const CANCEL_RETRY: Duration = Duration::from_millis(20);
 const CANCEL_REPEAT: Duration = Duration::from_secs(1);
 
+/// How the root of a run that was cancelled first has ended.
+pub const NEVER_STARTED: &str = "it was never started";
+
 /// What a folder says of its roots, once none is live.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Traces {

@@ -2,7 +2,6 @@
 //!
 //! Hundreds would starve the roots that are there already, until those lost their leases and had to be replaced too.
 
-use super::StartMode;
 use crate::blocking;
 use crate::folder::RunFolder;
 use std::sync::LazyLock;
@@ -25,24 +24,60 @@ static TURNS: LazyLock<Semaphore> = LazyLock::new(|| {
 pub struct Resumption(SemaphorePermit<'static>);
 
 impl Resumption {
-    /// `None` for a root that takes over from none on another machine.
-    pub async fn await_turn(mode: &StartMode) -> Option<Self> {
-        let StartMode::Resume = mode else { return None };
-        TURNS.acquire().await.ok().map(Self)
+    /// It can take many seconds. Give it up if the run is cancelled, or its root could start commands after that.
+    pub async fn await_turn() -> Self {
+        Self(TURNS.acquire().await.expect("it is never closed"))
     }
 
     /// Call it once the root has been started.
     pub fn end_once_begun(self, folder: RunFolder) {
-        let is_over = move || {
+        let look = move || {
             let folder = folder.clone();
-            let has_ended = |folder: &RunFolder| !folder.has_had_root() || folder.ending().is_some();
-            blocking(move || Ok(offshoot_run::residence::has_begun(&folder.local_state) || has_ended(&folder)))
+            blocking(move || Ok(is_over(&folder)))
         };
         tokio::spawn(timeout(TURN_MAX, async move {
-            while let Ok(false) = is_over().await {
+            while let Ok(false) = look().await {
                 sleep(LOOK_PERIOD).await;
             }
             drop(self.0);
         }));
+    }
+}
+
+fn is_over(folder: &RunFolder) -> bool {
+    offshoot_run::residence::has_begun(&folder.local_state) || !folder.has_had_root() || folder.ending().is_some()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::FutureExt;
+    use std::fs;
+
+    fn start_root(folder: &RunFolder) {
+        fs::create_dir_all(&folder.local_state).unwrap();
+        fs::write(folder.root_pid(), "1").unwrap();
+    }
+
+    #[test]
+    fn a_turn_lasts_only_while_a_root_is_starting() {
+        let data = tempfile::tempdir().unwrap();
+        let folder = RunFolder::in_service(data.path(), "run");
+        assert!(is_over(&folder));
+        start_root(&folder);
+        assert!(!is_over(&folder));
+        fs::write(folder.local_state.join("control.root"), "").unwrap();
+        assert!(is_over(&folder));
+    }
+
+    #[tokio::test]
+    async fn roots_that_never_begin_hold_up_the_next_but_not_for_good() {
+        let data = tempfile::tempdir().unwrap();
+        let (folder, turns) = (RunFolder::in_service(data.path(), "run"), TURNS.available_permits());
+        start_root(&folder);
+        let taken = futures::future::join_all((0..turns).map(|_| Resumption::await_turn())).await;
+        taken.into_iter().for_each(|turn| turn.end_once_begun(folder.clone()));
+        assert!(tokio::task::unconstrained(Resumption::await_turn()).now_or_never().is_none());
+        assert!(timeout(TURN_MAX * 60, TURNS.acquire_many(turns as u32)).await.is_ok());
     }
 }

@@ -11,7 +11,7 @@ use super::{Queue, RETRY_PAUSE, compile, has_left, persist, waiting};
 use crate::changes::Listener;
 use crate::folder::RunFolder;
 use crate::model::RunStatus;
-use crate::root::{Assignment, Resumption, Root, StartMode, Traces};
+use crate::root::{Assignment, NEVER_STARTED, Resumption, Root, StartMode, Traces};
 use crate::{Error, Result, blocking};
 use inheritance::in_store;
 use offshoot_core::{Outcome, Status};
@@ -35,7 +35,6 @@ const ROOM_PATIENCE_MAX: Duration = Duration::from_hours(1);
 const MESSAGE_BYTES_MAX: usize = 16 << 10;
 const WAS_GONE: &str = "it was gone when the service started";
 const WAS_SILENT: &str = "it and its replica fell silent";
-const NEVER_STARTED: &str = "it was never started";
 
 struct Supervisor {
     queue: Arc<Queue>,
@@ -365,7 +364,13 @@ impl Supervisor {
     async fn run_root(&mut self, mode: StartMode) -> Result<String> {
         let (program, is_ending) = (self.program().await?, matches!(mode, StartMode::WindUp(_)));
         let (queue, submitted_at) = (self.queue.clone(), self.row.run.submitted_at);
-        let resumption = if queue.engines.roots.is_none() { Resumption::await_turn(&mode).await } else { None };
+        let mut resumption = None;
+        if queue.engines.roots.is_none() && matches!(mode, StartMode::Resume) {
+            let Some(turn) = self.unless_cancelled(Resumption::await_turn()).await else {
+                return Ok(NEVER_STARTED.into());
+            };
+            resumption = Some(turn);
+        }
         let permit = queue.starts.acquire().await;
         let mut assignment = self.assignment(mode).await?;
         if let Some(client) = &queue.engines.roots {
