@@ -36,6 +36,11 @@ begins after 8.5 s of silence, and then makes about 31 requests, 26 of them in t
 75 in the store, 35 in replicas and 19 in the timing. On all 32 cores that is 7.3 s, so 15.8 s is the least there. Only about 14 cores
 were busy, and the slowest run waited 12 s for its turn. Whether the host explains all of that is unknown.
 
+The last row shows no sign of more work for each start. With 45 runs open and 80 started at 10 a second, at a load of 200, the builds
+from before and after these changes were run in turn, three times each. Both made 22 requests a run. PostgreSQL took 12 to 13 ms a run
+before, and 11 to 12 after. All processes took 239 to 249 ms in the earlier release build, and 270 to 279 in the later debug build. The
+medians were 1.41, 1.28 and 0.46 s before, and 0.91, 1.21 and 0.42 s after.
+
 ## Ten machines
 
 Each had 8 cores: one for three replicas and PostgreSQL, one for the orchestrator and the engines, five for roots, and three for
@@ -56,3 +61,6 @@ of the slowest 1% was at most 51 ms. A take-over took 70 to 100 ms of a core. Wi
 trial their roots then polled the store, 1,000 times a second on each, and those that were sampled had lost their leases. A limit of
 eight take-overs at once for each core was meant to prevent that. It didn't at 250 roots a core, and wasn't timed alone. The next step
 would be a waiting root that wakes less often.
+
+The wait for such a turn at first ignored cancels, so a cancelled run still got a root that could start commands. It now goes straight to
+its `finally`. Of 110 runs that came to a host with 64 turns, 25 were cancelled as they waited: all 25 were resumed before, and none after.
