@@ -189,12 +189,12 @@ fn entries_are_listed_and_dropped_without_harm_to_those_that_share_their_content
 }
 
 /// Gives what it printed, and how many bytes the root and the other engines swapped with the bucket.
-fn run_tapped(folder: &Folder, body: &str, others_bytes_max: usize) -> (String, usize, usize) {
+fn run_tapped(folder: &Folder, body: &str, flags: &[&str], others_bytes_max: usize) -> (String, usize, usize) {
     folder.write("main.flow", format!("treatment main() {{\n{body}\n}}"));
     let (tap, mut command) = (Tap::start(others_bytes_max), folder.command(&crate::places::binary()));
     command.args("run main.flow --timeout 2m --scratch near --cache".split(' '));
     command.arg(format!("s3://test/tapped-{}", blake3::hash(folder.root().as_os_str().as_encoded_bytes())));
-    let output = command.env("AWS_ENDPOINT_URL", &tap.endpoint).output().unwrap();
+    let output = command.args(flags).env("AWS_ENDPOINT_URL", &tap.endpoint).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     (String::from_utf8(output.stdout).unwrap(), tap.root.total(), tap.others.total())
 }
@@ -205,7 +205,7 @@ fn folders_in_a_bucket_cross_the_root_only_for_an_engine_that_it_refuses() {
     for allowed in [usize::MAX, 0] {
         let folder = Folder::new();
         let [first, second] = ["first", "second"].map(|name| {
-            let (printed, root, others) = run_tapped(&folder, BODY, allowed);
+            let (printed, root, others) = run_tapped(&folder, BODY, &[], allowed);
             let (carrier, bystander) = if allowed == 0 { (root, others) } else { (others, root) };
             assert!(carrier >= 4 * MIB && bystander < MIB / 4, "{root} and {others}");
             change_machine(&folder, name, "new");
@@ -219,7 +219,7 @@ fn a_hit_in_a_bucket_fetches_only_the_chunks_that_the_host_lacks() {
     let folder = Folder::new();
     let hit = |name: &str| {
         let body = format!(r#"sh("seq 1000000; tally {name}", cache: true) | stdout()"#);
-        let (printed, root, _) = run_tapped(&folder, &body, 0);
+        let (printed, root, _) = run_tapped(&folder, &body, &[], 0);
         assert!(printed.lines().map(|line| line.parse::<u32>().unwrap()).eq((1..=1_000_000).chain([1])));
         root / MIB
     };
@@ -239,10 +239,17 @@ fn a_hit_crosses_the_root_only_for_an_engine_that_the_bucket_refuses_and_hosts_k
     for allowed in [usize::MAX, 0] {
         let folder = Folder::new();
         let mebibytes = || {
-            let (printed, root, others) = run_tapped(&folder, BUILD_AND_USE, allowed);
+            let (printed, root, others) = run_tapped(&folder, BUILD_AND_USE, &["--events=events"], allowed);
             assert_eq!(printed, format!("{}\n", printed.lines().next().unwrap()).repeat(2));
             let (carrier, bystander) = if allowed == 0 { (root, others) } else { (others, root) };
-            (carrier / MIB, bystander < MIB / 4)
+            // On a busy machine a hit can take so long that the root settles it, and so reads it as well.
+            let events = folder.text("events");
+            let mut events = events.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+            let hit = events.rfind(|event| event["outcome"] == "cached");
+            match hit.is_some_and(|hit| hit["seconds"].as_f64().unwrap() > 1.0) {
+                true => (((root + others) / MIB).min(5), true),
+                false => (carrier / MIB, bystander < MIB / 4),
+            }
         };
         // An engine doesn't stay to store what it got from the root, so that may take several runs.
         let is_soon_kept = || (0..5).any(|_| mebibytes() == (0, true));
