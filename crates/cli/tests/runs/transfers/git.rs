@@ -208,3 +208,22 @@ fn a_new_root_gives_engines_the_same_large_commit() {
     folder.resume(&state, "").succeeds();
     assert_eq!(folder.text("out"), "2\n2\n");
 }
+
+#[test]
+fn a_run_that_is_killed_at_a_mirror_gives_up_its_turn() {
+    let (folder, words) = (repositories(), "url=app.git --scratch scratch --cache cache");
+    let git = with_git(folder.root(), "unset -f git; command -v git");
+    let stall = r#"case "$*" in *read-tree*) [ "$(tally checkouts)" != 1 ] || hold checkout;; esac"#;
+    folder.write("stalling-git", format!("#!/bin/sh\n{stall}\nexec {} \"$@\"\n", git.trim()));
+    with_git(folder.root(), "mkdir -p bin; install stalling-git bin/git");
+    let is_free =
+        || with_git(folder.root(), "for it in scratch/osb1-*/turn-*; do flock -n $it true || echo; done").is_empty();
+    let mut holder = folder.start(PROGRAM, words);
+    holder.until_held("checkout", 1);
+    assert!(!is_free());
+    let waiter = folder.start(PROGRAM, words);
+    holder.crash();
+    folder.release("checkout");
+    assert_eq!(waiter.succeeds().text(), format!("{LISTED}2\nlibrary\n"));
+    assert!(is_free() && mirrors(&folder) == "2\n");
+}
