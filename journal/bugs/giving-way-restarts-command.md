@@ -10,6 +10,10 @@ Found by a model, with the simulator (seeds 710052914, and 811054280 with the ca
 **Cause.** Its item holds the pool's last slot, and waits over a lease for its input or its reader, while an earlier item wants
 the slot. The pool can't tell that from a deadlock, so the later item gives way.
 
+**A second way.** Later items of an `each` also [give way to a parked one](parked-item-behind-full-spool.md) when the spool is
+full. They do so at once, even if one of them would have ended and freed a place. A model saw this on real processes, with `width: 2`,
+`--spool 16MiB`, 33 MB from the second item and a third that slept: both started twice, where they had started once before that fix.
+
 **Tried.** The earlier item was let share the slot instead, as in [once-holder-jams-pool](once-holder-jams-pool.md). On real processes
 nothing started twice then. But when the slow input came, both commands worked at once in a pool of one slot, so it was undone. A fix
 must know that the wait doesn't depend on the earlier item, and commands may wait for one another outside the graph.
