@@ -155,10 +155,12 @@ fn spellings(text: &[u8], opener: u8) -> Vec<(usize, String)> {
         b'\\' => {
             let mut all: Vec<_> = named(&[(b'\n', r"\n"), (b'\r', r"\r"), (b'\t', r"\t"), (8, r"\b"), (12, r"\f")]);
             all.extend([(1, format!(r"\x{byte:02x}")), (1, format!(r"\{byte:03o}"))]);
-            all.extend(letter().map(|letter| {
-                let units = letter.encode_utf16(&mut [0; 2]).iter().map(|unit| format!(r"\u{unit:04x}")).collect();
-                (letter.len_utf8(), units)
-            }));
+            if let Some(letter) = letter() {
+                let units = Vec::from_iter(letter.encode_utf16(&mut [0; 2]).iter().map(|it| format!(r"\u{it:04x}")));
+                all.push((letter.len_utf8(), units.concat()));
+                // A second layer of quoting puts a backslash between the halves of a pair.
+                all.extend((units.len() > 1).then(|| (letter.len_utf8(), units.join(r"\"))));
+            }
             all
         }
         _ => Vec::new(),

@@ -123,6 +123,11 @@ mod tests {
     use super::*;
     use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE, Engine};
 
+    #[test]
+    fn a_surrogate_pair_is_hidden_in_json_that_is_quoted_again() {
+        assert_eq!(shown(&["pass😀word"], r"(pass\ud83d\ude00word, pass\\ud83d\\ude00word)"), "(***, ***)");
+    }
+
     /// Asserts that the result is the same however the text is cut.
     fn shown(secrets: &[&'static str], text: &str) -> String {
         let forms = Arc::new(SecretForms::new(&secrets.iter().map(|&secret| secret.into()).collect::<Vec<_>>()));
