@@ -73,7 +73,15 @@ impl Spool {
 impl Streams {
     pub fn spool_quota(&self) -> u64 {
         let lowered = self.spool.disk_full.filter(|&(_, since)| self.now < since + FULL_DISK_PATIENCE);
-        lowered.map_or(self.limits.spool_bytes.saturating_add(self.excused_bytes()), |(quota, _)| quota)
+        let quota = lowered.map_or(self.limits.spool_bytes.saturating_add(self.excused_bytes()), |(quota, _)| quota);
+        self.indexable_bytes().map_or(quota, |most| most.min(quota))
+    }
+
+    /// Once the index is large, how much the spool can hold before that leaves other work too little memory.
+    fn indexable_bytes(&self) -> Option<u64> {
+        let index = Some(self.page_index_bytes()).filter(|&bytes| bytes > 0)?;
+        let pages_left = (self.limits.held_bytes_max / 4 * 3).saturating_sub(index) / INDEX_BYTES_A_PAGE;
+        Some(self.spooled_bytes().saturating_add(pages_left.saturating_mul(self.limits.page_bytes)))
     }
 
     pub(super) fn spooled_bytes(&self) -> u64 {

@@ -1,6 +1,8 @@
 //! A spool that often can't read back what it wrote.
 
 use crate::story;
+use offshoot_core::Status;
+use offshoot_sim::Story;
 
 #[test]
 #[should_panic = "this item needs its file again"]
@@ -26,17 +28,40 @@ fn open_bug_an_item_whose_file_is_lost_again_and_again_ends_the_run() {
     .weathers(&[], 100);
 }
 
+/// The index has room for a few hundred pages, which is far less than the spool could hold.
+fn with_little_memory(program: &str) -> Story {
+    story(program).with(|it| {
+        let limits = &mut it.settings.limits;
+        (limits.resident_bytes, limits.work_bytes, limits.held_bytes_max) = (256 << 10, 64 << 10, 128 << 10);
+    })
+}
+
 #[test]
-fn an_index_of_pages_that_fills_the_memory_ends_the_run() {
-    let tight = |program| {
-        story(program).with(|it| {
-            let limits = &mut it.settings.limits;
-            (limits.resident_bytes, limits.work_bytes, limits.held_bytes_max) = (256 << 10, 64 << 10, 128 << 10);
-        })
-    };
-    let retained = r#"exec(["make", "prelude=500000"]) | exec(["copy"]) on engine() | write("out")"#;
-    tight(retained).tell_once(|run| _ = run.await_ending(offshoot_core::Status::Succeeded));
-    let unread = "let made = exec([\"make\", \"prelude=500000\"]).stdout\nconcat(made, made) | write(\"out\")";
-    tight(unread)
-        .tell_once(|run| assert!(run.await_ending(offshoot_core::Status::OverLimit).message.contains("tables")));
+fn a_full_index_drops_pages_that_are_only_retained() {
+    with_little_memory(r#"exec(["make", "prelude=500000"]) | exec(["copy"]) on engine() | write("out")"#)
+        .tell_once(|run| _ = run.await_ending(Status::Succeeded));
+}
+
+#[test]
+fn a_full_index_holds_back_what_runs_ahead() {
+    with_little_memory(
+        r#"range(2) | each(n => exec(["make{n}", "prelude=500000", "works_ms={60000 - 60000 * n}"]), width: 2)
+            | write("out")"#,
+    )
+    .tell_once(|run| _ = run.await_ending(Status::Succeeded));
+}
+
+#[test]
+fn a_full_index_is_a_full_spool_to_a_reader_that_is_left_behind() {
+    let twice = |source| with_little_memory(&format!("let made = {source}\nconcat(made, made) | write(\"out\")"));
+    twice("random_bytes(200000)").tell_once(|run| _ = run.await_ending(Status::Succeeded));
+    twice(r#"exec(["make", "prelude=500000"]).stdout"#)
+        .tell_once(|run| assert!(run.await_ending(Status::OverLimit).message.contains("more than the spool holds")));
+}
+
+#[test]
+fn an_index_of_checkpoints_that_fills_the_memory_ends_the_run() {
+    story(r#"range(5000) | each(n => exec(["make{n}"], once: true) | write("out/{n}"), width: 1)"#)
+        .with(|it| (it.settings.limits.work_bytes, it.settings.limits.held_bytes_max) = (64 << 10, 16 << 10))
+        .tell_once(|run| assert!(run.await_ending(Status::OverLimit).message.contains("--memory")));
 }
