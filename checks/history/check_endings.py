@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from kinds import CANCELS, ENGINE_LOSSES, HARMFUL, MOVES, REWINDS, ROOT_KILLS, SERVICE_FAULTS, STORE_FAULTS
-from record import Fault, History, Json, Root
+from record import STATE_IN_BUCKET, Fault, History, Json, Root
 
 STATUSES = {0: "succeeded", 1: "failed", 2: "invalid", 3: "no_engine", 4: "diverged", 5: "over_limit", 130: "cancelled"}
 FIELDS = {
@@ -23,6 +23,9 @@ FIELDS = {
 }
 # The command at fault in deploy.flow and liar.flow.
 WORK = "work/sh"
+OUT_OF_REACH = "the run's state couldn't be reached for a whole --lease"
+# How long a question to the store may have been under way when that was paused.
+_ASKING_SLACK_SECONDS = 0.5
 # Time for a root to start, notice and shut down on a loaded machine.
 ENDING_SLACK_SECONDS = 3.0
 # Time for the root to store a `once` command's output after its exit.
@@ -156,9 +159,24 @@ def _allowed_exits(history: History, index: int) -> set[int]:
         ("changed_source" in before, {1}),
         ("liar" in history.traits and (during | before) & (HARMFUL | MOVES) and _blames_work(history, root), {4}),
         ("once" in history.traits and _once_was_lost(history, root), {1}),
+        (_state_was_out_of_reach(history, root), {1}),
     ]
     plain = {1} if "poison" in history.traits or root.has_failing_step else {0}
     return plain.union(*(codes for cause, codes in causes if cause))
+
+
+def _state_was_out_of_reach(history: History, root: Root) -> bool:
+    """Whether a root that no service would replace blames its state's store, and that was paused for over a lease."""
+    finish, lease = _finish(history, root), history.settings.lease
+    if history.served or STATE_IN_BUCKET not in history.traits or OUT_OF_REACH not in (finish.get("message") or ""):
+        return False
+    # The lease counts from the last answer, which may have come a quarter of one before the pause.
+    soonest, latest = lease * 0.75 - _ASKING_SLACK_SECONDS, lease + ENDING_SLACK_SECONDS
+    return any(
+        pause.until - max(pause.time, root.started) > lease
+        and pause.time + soonest < finish["time"] < pause.until + latest
+        for pause in history.faults_of(frozenset({"store_paused"}))
+    )
 
 
 def _once_was_lost(history: History, root: Root) -> bool:

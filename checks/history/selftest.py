@@ -6,7 +6,7 @@ from collections.abc import Callable
 from random import Random
 
 import workloads
-from check_endings import WORK
+from check_endings import OUT_OF_REACH, WORK
 from claims import CLAIMS, violations
 from deployment import selftest as deployment
 from deployment.check_machines import MACHINE_CLAIMS
@@ -158,6 +158,13 @@ def _clean_up(history: History, status: str) -> None:
 def _cancel_while(history: History, kind: str, until: float) -> None:
     history.traits.append("state_in_bucket")
     history.faults += [Fault("cancel", 0.5, 0, 0.5), Fault(kind, 1, 0, until, machine="a")]
+
+
+def _lose_touch(history: History, paused: float = 7, leases: float = 1.1) -> None:
+    history.traits.append("state_in_bucket")
+    history.faults.append(Fault("store_paused", paused, 0, paused + leases * history.settings.lease, machine="a"))
+    _end(history, 1, status="failed", message=OUT_OF_REACH)
+    history.statuses = []
 
 
 def _cancel_late(history: History) -> None:
@@ -314,6 +321,7 @@ _NEAR_MISSES: list[Edits] = [
     [lambda h: _lose_once(h, 5.5)],
     [lambda h: _restart_on_orphan(h, 7.8)],
     [_cancel_late],
+    [_lose_touch],
     [lambda h: _cancel_while(h, "store_paused", 2.5)],
     [lambda h: _cancel_while(h, "freeze_service", 4)],
     [_lose_empty_file, lambda h: _strike(h, "root_power_loss")],
@@ -394,6 +402,12 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("survives", [lambda h: _lose_once(h, 0.5)]),
     ("survives", [lambda h: h.traits.append("outgrows_spool"), lambda h: _lose_once(h, 8.5)]),
     ("survives", [lambda h: h.traits.append("poison")]),
+    ("survives", [lambda h: _lose_touch(h, leases=0.9)]),
+    ("survives", [lambda h: _lose_touch(h, paused=0.1)]),
+    ("survives", [lambda h: _lose_touch(h, paused=8.9)]),
+    ("survives", [_lose_touch, lambda h: h.traits.remove("state_in_bucket")]),
+    ("survives", [_lose_touch, lambda h: _end(h, 1, message="cannot write an object")]),
+    ("survives", [_lose_touch, _serve]),
     ("deadline_kept", [lambda h: _starve(h, 1, "work")]),
     ("deadline_kept", [lambda h: _starve(h, 20, "work")]),
     ("deadline_kept", [lambda h: _starve(h, 8, "")]),
