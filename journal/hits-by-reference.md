@@ -49,6 +49,6 @@ A test that dropped an entry in mid-read saw no rerun. Its command was `yes`, wh
 - Engines that can read the bucket form no line, so it sends a result once to each cold host.
 - A miss is still stored by the root, and leaves no copy on its own host.
 - Entries share no content in the cache. An object for each chunk would take a request each, and eviction would have to read every entry.
-- Lost entries are found one at a time, as a reader comes to each. With 24 hits of 2 MiB in one `concat`, all dropped while their reader
+- Lost entries are [found one at a time](bugs/lost-hits-found-one-by-one.md), as a reader comes to each. With 24 hits of 2 MiB in one `concat`, all dropped while their reader
   waited, the reader started 19 times and the commands ran 36 times. With `--spool 8MiB` they ran 261 times. When the root read hits
   itself, it had all 24 before the drop. With 30 hits as the items of an `each`, the reader started twice.

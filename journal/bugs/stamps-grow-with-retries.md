@@ -7,4 +7,5 @@ Status: open
   printed adds one, of 16 bytes. Checkpoints are weighed with them, but the copy that each stream has isn't counted.
 - **Cause:** Both ends of a connection must give a position the same stamp, so one engine alone can't drop old ones.
 - **Tried:** Nothing.
-- **Test:** None.
+- **Test:** `checks/open-bugs/tests/stamps-grow-with-retries` is expected to fail. Of 25 items that each print and are retried, a late
+  one adds about 200 bytes more to the journal than an early one.
