@@ -247,7 +247,9 @@ fn a_hit_crosses_the_root_only_for_an_engine_that_the_bucket_refuses_and_hosts_k
             let mut events = events.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
             let hit = events.rfind(|event| event["outcome"] == "cached");
             match hit.is_some_and(|hit| hit["seconds"].as_f64().unwrap() > 1.0) {
-                true => (((root + others) / MIB).min(5), true),
+                true if allowed == 0 => ((root / MIB).min(5), root < 12 * MIB && others < MIB / 4),
+                // They share the host's store, so either may find there what the other has fetched.
+                true => (((root + others) / MIB).min(5), root.max(others) < 6 * MIB),
                 false => (carrier / MIB, bystander < MIB / 4),
             }
         };
