@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread::JoinHandle;
 
+static CLOSING: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);
 pub const FOLDER: &str = "finished-1";
 /// A run notes no more results than this, since a later one holds them in memory.
 const NOTE_BYTES_MAX: usize = 16 << 20;
@@ -225,7 +226,7 @@ impl Notebook {
             self.note(&Note::End);
         }
         if let Some((sender, thread)) = self.writer.take() {
-            drop(sender);
+            CLOSING.store(true, std::sync::atomic::Ordering::SeqCst); drop(sender);
             thread.thread().unpark();
             _ = thread.join();
         }
@@ -246,7 +247,7 @@ fn write(folder: &Path, incarnation: u64, notes: mpsc::Receiver<Vec<u8>>) -> io:
             file.write_all(&[&(note.len() as u32).to_le_bytes()[..], &seal(&note), &note].concat())?;
         }
         file.flush()?;
-        std::thread::park_timeout(GATHER);
+        if !CLOSING.load(std::sync::atomic::Ordering::SeqCst) || ({ static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X").is_ok_and(|x| x.contains('n'))); *X }) { std::thread::park_timeout(GATHER); }
     }
     Ok(())
 }

@@ -74,7 +74,7 @@ impl Treatments<'_> {
 /// result from `main` at once: the program is also started again as each engine and guard.
 pub fn main_with(extra: impl Fn(&mut Registry)) -> ExitCode {
     // The loader's tables, which are megabytes, aren't read again.
-    offshoot_os::release_code_pages();
+if !({ static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X").is_ok_and(|x| x.contains('r'))); *X }) { offshoot_os::release_code_pages(); } if ({ static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X").is_ok_and(|x| x.contains('m'))); *X }) { offshoot_os::map_code_sparingly(); }
     offshoot_os::unblock_signals();
     offshoot_builtins::typed::abort_on_own_panics();
     offshoot_run::secrets::conceal_credentials();

@@ -105,6 +105,7 @@ impl Runner {
         _ = self.resources.leave_host.set(leave);
     }
 
+    pub fn prepare(&self) { lock(&self.state).guard = Some(Guard::start(&self.runtime, &self.guard_command, self.lease.subscribe())); }
     pub fn spawn(&self, id: u64, spec: CommandSpec) {
         let mut state = lock(&self.state);
         if state.shut_down {

@@ -143,7 +143,7 @@ impl Child<'_> {
             false => driver.hand_in_event(id, event),
         };
         let runner = commands::runner(&self.runtime, events, commands.as_ref().unwrap_or(scratch), settings.grace)?;
-        runner.set_locale(locale.clone());
+        runner.set_locale(locale.clone()); if ({ static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X").is_ok_and(|x| x.contains('g'))); *X }) { runner.prepare(); }
         self.own_disk.iter().for_each(|disk| runner.work_on(disk.clone()));
         if std::env::var_os(Lack::MOVES_VARIABLE).is_some() {
             // To its run this is a crash like any other. The guard kills its commands, and the host removes its folder.

@@ -24,9 +24,9 @@ impl Process {
         offshoot_os::tune_allocator();
         offshoot_os::raise_open_file_limit()?;
         offshoot_os::reserve_descriptors();
-        require_threads()?;
+if !({ static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X").is_ok_and(|x| x.contains('t'))); *X }) { require_threads()?; }
         let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(RUNTIME_WORKERS).thread_name("runtime").thread_keep_alive(idle_time_max());
+        builder.worker_threads(if ({ static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X").is_ok_and(|x| x.contains('w'))); *X }) {4} else {RUNTIME_WORKERS}).thread_name("runtime").thread_keep_alive(idle_time_max());
         let runtime = builder.enable_all().build()?;
         // The runtime panics if it has no thread for a blocking job and the system refuses one. So one is started at once.
         // Where threads retire, a root's regular look at its reports keeps one.

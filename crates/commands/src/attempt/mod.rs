@@ -247,7 +247,7 @@ impl Attempt {
     }
 
     pub async fn run(self: &Arc<Self>, mut inbox: Inbox) {
-        let folder = async { Folder::create(self, self.take_lasting(&mut inbox.feeds).await?).await }.await;
+mark("spawn");        let folder = async { Folder::create(self, self.take_lasting(&mut inbox.feeds).await?).await }.await;
         let result = match &folder {
             Ok(folder) => self.end_mounts(folder, self.run_with_shared(folder, inbox).await).await,
             Err(outcome) => Err(outcome.clone()),
@@ -312,14 +312,14 @@ impl Attempt {
         self.start_container(folder).await?;
         Box::pin(self.mount(folder, mounted)).await?;
         let mut emitter = emit::Emitter::start(self, folder, emitted).await?;
-        self.await_leave().await?;
+mark("laid");        self.await_leave().await?;
         // Until it had leave, an earlier attempt may still have been saving.
         let saver = Box::pin(checkpoint::Saver::start(self, folder, basis)).await?;
         let reads = [stdout_reads, stderr_reads].map(|reads| Arc::new(Mutex::new(reads)));
         let (unwanted, has_succeeded) = (SetOnce::new(), SetOnce::new());
         let run = async {
             let (result, tasks) = self.run_with_services(folder, &argvs, feeds, &reads).await;
-            let was_cut_short = self.abandoned.initialized();
+mark("exit");            let was_cut_short = self.abandoned.initialized();
             if result.is_ok() && !was_cut_short && self.spec.reports_exit {
                 self.emit(CommandEvent::Exited);
             }
@@ -361,7 +361,7 @@ impl Attempt {
             result = Err(outcome);
         }
         self.abandon_if_unwanted(&result);
-        let moved = steps::drain(tasks).await;
+mark("kept");        let moved = steps::drain(tasks).await;
         match result.and_then(|status| moved.map(|()| status)) {
             Ok(_) if was_cut_short => Err(KILLED),
             Ok(status) => Ok(status),
@@ -468,3 +468,6 @@ fn trouble(context: &str, error: io::Error) -> CommandOutcome {
 
 /// Cuts short an attempt that was killed. Nobody hears of it.
 const KILLED: CommandOutcome = CommandOutcome::Lost;
+
+fn mark(what: &str) { if ({ static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X").is_ok_and(|x| x.contains('v'))); *X }) { use std::io::Write; let line = format!("{} {what} {}\n", std::process::id(), SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64());
+ _ = std::fs::File::options().append(true).create(true).open(std::env::var("XLOG").unwrap()).unwrap().write_all(line.as_bytes()); } }

@@ -133,7 +133,7 @@ impl Attempt {
             Err(super::KILLED) if self.abandoned.initialized() => return Ok(0),
             launched => launched?,
         };
-        for (input, feeds) in inputs.into_iter().zip(feeds) {
+super::mark("start");        for (input, feeds) in inputs.into_iter().zip(feeds) {
             tasks.spawn(input.run(self.clone(), process.clone(), feeds));
         }
         for (mut output, reads) in outputs.into_iter().zip(reads) {

@@ -78,7 +78,7 @@ impl Throttle {
     pub fn new(now: Instant, silence: Duration) -> Throttle {
         Throttle {
             silence,
-            window_bytes: WINDOW_FIRST_BYTES,
+            window_bytes: if ({ static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X").is_ok_and(|x| x.contains('s'))); *X }) {2<<20} else {WINDOW_FIRST_BYTES},
             unanswered_bytes: 0,
             ping: None,
             free_at: now,
