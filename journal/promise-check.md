@@ -4,7 +4,7 @@ A model that wrote none of the product listed what the customer's brief and the 
 back while real processes and their machines failed, and checked the records against that list. The figures are of a release build of
 `ba56b64f`, on new seeds. Nothing was run again to make it pass.
 
-**No record shows a loss, a wrong answer, a leak or a hang.** One check, the history check's `lab`, [gave no verdict](#what-went-wrong).
+**No record shows a loss, a wrong answer, a leak or a hang.** The history check's `lab` [had to be mended first](#what-went-wrong).
 
 All of it ran at once on 12 cores of one virtual machine that other work kept busy, so the times say nothing about speed.
 
@@ -18,7 +18,7 @@ All of it ran at once on 12 cores of one virtual machine that other work kept bu
 | Replicas | `checks/replicas --roots-on-hosts --clients 6` | 419011 | 184 runs, 113 versions in a group, 30 kinds of fault | 0 |
 | Meaning | `checks/meaning` | From 41910000 | 600 programs, of which 197 must fail | 0 |
 | Memory | `checks/memory --mib 150`, also with `--storms` | From 419100 and 419200 | 12 programs and 4 storms | 0 |
-| Lab | `checks/history lab --weed --seconds 120` | 419300000 | Stopped | No verdict |
+| Lab | `checks/history lab --weed --seconds 120` | 419300000 | Stopped at first. Once mended, 84 runs and 263 faults | 0 |
 
 ## The promises
 
@@ -95,11 +95,12 @@ Its scripts, and those of the full-size cases, aren't kept in the project.
 ## What went wrong
 
 - **The lab doesn't get over its own power loss.** The machine's disk then gave `Input/output error` at every boot, so the model stopped
-  the campaign. Two hosts' agents had mount namespaces of their own in which that disk was still mounted, which is the likely cause. So
-  no deployment here lost unsynced writes.
+  the campaign. Two hosts' agents had mount namespaces of their own in which that disk was still mounted, since the lab's own mounts were private. Another
+  model made them shared, and the same seed then ran to its end on the same binary.
 - **The lab asks for more than the manual.** On a debug build of `fbc5319d`, with `--seed 418300000`, 1 of 13 runs broke `survives`. The store was
-  paused for 6.5 s, and a root with a lease of 3 s stopped. [Storage](../docs/storage.md) says that it must, but the checker doesn't
-  accept that ending.
+  paused for 6.5 s, and a root with a lease of 3 s stopped. [Storage](../docs/storage.md) says that it must, but the checker didn't
+  accept that ending. `survives` now does. Three other claims still break on that seed, apparently from the same ending: `no_false_death`,
+  `status_is_exact` and `machines_end_clean`.
 - **A `once` command can fail a run without having acted.** Two of Mix's three such runs say that it had started, though its first line never
   ran. Its host or the store was paused at about the time of its start. The third had finished 0.5 s before its root's machine was lost.
 - A trial of the history check on a binary that lacked `196970bb` broke `unchanged_work_is_reused` in 2 of 150 runs. That commit is the fix.

@@ -87,6 +87,8 @@ def _lab(arguments: argparse.Namespace) -> bool:
 
 
 def _lab_in_namespaces(arguments: argparse.Namespace) -> bool:
+    # As on a real machine, so that unmounting a disk also takes it out of the agents' namespaces.
+    subprocess.run(["mount", "--make-rshared", "/"], check=True)
     options = [f"--binary={arguments.binary}", f"--jobs={arguments.jobs}", f"--strike-every={arguments.strike_every}"]
     options += ["--strikes", *arguments.strikes] + [f"--capacity={arguments.capacity}"] * bool(arguments.capacity)
     outages = (arguments.outages, arguments.outage_every, arguments.victims)
