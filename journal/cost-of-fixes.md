@@ -67,7 +67,7 @@ Loopback hides most of that loss. `one-object-4` ran once for each on a busy mac
 build of today's code. The root's link carried 0.001 of the payload before, and 1.02 now, which alone takes 20 s. The other 18 s
 weren't traced. More workers can't shorten it.
 
-## Not traced
+## Not traced at first
 
 `each-pool` runs no command, and lost 16%. `submit` takes 8 ms longer, of which the run itself explains 1. `pipe` uses 11% more
 CPU, though `pipe-disk` got faster.
@@ -130,3 +130,33 @@ Release builds took turns, this one first, with no warm-up, so its first run may
 | `builtin-read-files` | Small input, ms | 23.5; 21.7; 20.5 | 18.1; 19.7; 19.6 | **+11%** |
 | `builtin-gzip` | MB/s | 75.6; 81.4; 73.2 | 73.7; 79.4; 80.9 | −5% |
 | `builtin-gzip` | Small input, ms | 15.8; 16.6; 15.5 | 13.4; 16.3; 13.7 | +15% |
+
+## What became of those losses
+
+[The manual](../docs/benchmarks.md#against-020) has `ba56b64f`, timed in the same way, after 56 GiB of memory had been touched.
+
+| Row | `7a16b697` | `ba56b64f` | Account |
+|---|---:|---:|---|
+| `each-single`, `each-pool` | −13%, −22% | +24%, +53% | [The root's work](root-cpu.md), and [one thread](one-thread-for-a-busy-core.md) |
+| `try-input`, `command-text`, `pipe-lines` | −9%, −8%, −13% | 0%, +3%, −6% | [Mostly noise](root-cpu.md#release-builds) |
+| `pipe` and `pipe-disk`, CPU | +6%, +11% | −8%, −9% | [A call for every 4 KiB](fast-links.md#printing-to-a-pipe) |
+| `masking`'s rate | −16% | −2% | [A call at every byte](small-runs.md) |
+| `file-tree`, small | +74% | +7% | [A pause of 20 ms](small-runs.md) |
+| Other small inputs | +6% to +65% | −13% to +34% | [About 2 ms are traced](small-runs.md), of up to 7 |
+
+The jobs weren't run beside 0.2.0 again. Nor were `relay-kill` and `kill-uneven`, whose 12% more bytes redone remain untraced.
+
+## A death at 6 GB of 20
+
+`kill-second-command` made these four runs, in this order.
+
+| Build | Death | Seconds | MB redone | Peak MiB |
+|---|---|---:|---:|---:|
+| `ba56b64f` | Yes | 45.8 | 6,154 | 182 |
+| 0.2.0 | Yes | 57.2 | 6,067 | 215 |
+| `ba56b64f` | No | 22.5 | 0 | 140 |
+| 0.2.0 | No | 39.1 | 0 | 174 |
+
+At each build's own rate, the bytes redone explain 6.9 of the 23.3 s added, and 11.9 of 0.2.0's 18.1. The rest wasn't traced.
+[At 4 GB](fast-links.md#spooling) a death added 2.18 s against 2.24, but twice the row's first run added about 7 s. This was a first
+run too. Memory had been touched, though 17 minutes before. Letting 0.2.0 go first would tell whether the order or the build is the cause.
