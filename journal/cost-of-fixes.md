@@ -144,7 +144,8 @@ Release builds took turns, this one first, with no warm-up, so its first run may
 | `file-tree`, small | +74% | +7% | [A pause of 20 ms](small-runs.md) |
 | Other small inputs | +6% to +65% | −13% to +34% | [About 2 ms are traced](small-runs.md), of up to 7 |
 
-The jobs weren't run beside 0.2.0 again. Nor were `relay-kill` and `kill-uneven`, whose 12% more bytes redone remain untraced.
+Of the jobs, only `job-release-fast` was run beside 0.2.0 again: 3.39 s against 3.44. `relay-kill` wasn't. The 12% more bytes redone
+in `kill-uneven` didn't recur: 175 MB against 192, as medians of three.
 
 ## A death at 6 GB of 20
 
@@ -160,3 +161,6 @@ The jobs weren't run beside 0.2.0 again. Nor were `relay-kill` and `kill-uneven`
 At each build's own rate, the bytes redone explain 6.9 of the 23.3 s added, and 11.9 of 0.2.0's 18.1. The rest wasn't traced.
 [At 4 GB](fast-links.md#spooling) a death added 2.18 s against 2.24, but twice the row's first run added about 7 s. This was a first
 run too. Memory had been touched, though 17 minutes before. Letting 0.2.0 go first would tell whether the order or the build is the cause.
+
+Two more turns followed on another such machine, with 60 GB of memory touched just before. The death added 13.9 and 22.5 s to this
+build, and 9.9 and 27.5 s to 0.2.0. So each build's spread is wider than the gap between them. The cause of the spread is unknown.
