@@ -54,8 +54,17 @@ impl Slot {
         Ok(Some(slot))
     }
 
+    /// `None` if it is in use, which includes being removed by its last holder.
     fn lock(folder: PathBuf) -> io::Result<Option<Self>> {
-        if !folder.symlink_metadata().is_ok_and(|it| it.is_dir() && offshoot_os::is_own_file(&it)) {
+        match Self::lock_existing(folder) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            locked => locked,
+        }
+    }
+
+    fn lock_existing(folder: PathBuf) -> io::Result<Option<Self>> {
+        let found = folder.symlink_metadata()?;
+        if !found.is_dir() || !offshoot_os::is_own_file(&found) {
             return Err(io::Error::other(format!("{} isn't a folder of this user's", folder.display())));
         }
         let path = folder.join("lock");
@@ -216,4 +225,23 @@ fn is_slot_name(name: &str) -> bool {
     name.strip_prefix(PREFIX).and_then(|rest| rest.split_once('-')).is_some_and(|(digits, number)| {
         digits.len() == KEY_DIGITS && u64::from_str_radix(digits, 16).is_ok() && number.parse::<u32>().is_ok()
     })
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slot_that_is_being_removed_counts_as_in_use() {
+        let base = tempfile::tempdir().unwrap();
+        std::thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| {
+                    for _ in 0..2000 {
+                        Slot::take(base.path(), &Digest::default(), 0).unwrap().inspect(Slot::remove);
+                    }
+                });
+            }
+        });
+    }
 }
