@@ -13,13 +13,15 @@ pub enum Release {
     V0_1,
     #[serde(rename = "Fourth")]
     V0_2,
-    #[default]
     #[serde(rename = "0.3.0")]
     V0_3,
+    #[default]
+    #[serde(rename = "0.4.0")]
+    V0_4,
 }
 
 impl Release {
-    pub const CURRENT: Self = Self::V0_3;
+    pub const CURRENT: Self = Self::V0_4;
 
     /// That of a record which names none.
     pub fn unrecorded() -> Self {
@@ -38,6 +40,7 @@ impl Display for Release {
             Self::V0_1Early | Self::V0_1 => "0.1.0",
             Self::V0_2 => "0.2.0",
             Self::V0_3 => "0.3.0",
+            Self::V0_4 => "0.4.0",
         })
     }
 }
