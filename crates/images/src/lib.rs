@@ -13,6 +13,7 @@ mod manifest;
 mod registry;
 #[cfg(target_os = "linux")]
 mod seal;
+mod session;
 mod store;
 
 pub use registry::pin;

@@ -1,14 +1,14 @@
 //! Reads the file that `docker login` writes.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use oci_client::secrets::RegistryAuth;
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 
 pub struct Login {
-    pub auth: RegistryAuth,
+    /// A user and a password.
+    pub auth: Option<(String, String)>,
     /// What to tell a user whom the registry refuses.
     pub advice: String,
 }
@@ -56,7 +56,7 @@ impl Login {
                 Some(helper) => format!("`{path}` leaves its login to `docker-credential-{helper}`, which isn't run"),
                 None => format!("`{path}` has no login for {registry}"),
             };
-            return Ok(Self { auth: RegistryAuth::Anonymous, advice });
+            return Ok(Self { auth: None, advice });
         };
         let pair = BASE64_STANDARD.decode(entry.auth.trim()).ok().and_then(|pair| String::from_utf8(pair).ok());
         let (user, password) = match pair.as_deref() {
@@ -66,7 +66,7 @@ impl Login {
                 .ok_or(format!("the `auth` for {registry} isn't USER:PASSWORD in base64"))?,
         };
         let advice = format!("The login was that for {registry} in `{path}`");
-        Ok(Self { auth: RegistryAuth::Basic(user.into(), password.into()), advice })
+        Ok(Self { auth: Some((user.into(), password.into())), advice })
     }
 }
 
@@ -87,9 +87,9 @@ mod tests {
         let text = "\u{feff}{\"auths\": {\"https://index.docker.io/v1/\": {\"auth\": \"YTpiOmMK\"}, \"kept.test\": {},\r\n\
             \"own.test:5000\": {\"username\": \"u\", \"password\": \"p\"}}, \"credsStore\": \"pass\"}";
         let login = |registry| Login::parse(text, "file", registry).unwrap();
-        assert_eq!(login("docker.io").auth, RegistryAuth::Basic("a".into(), "b:c".into()));
-        assert_eq!(login("own.test:5000").auth, RegistryAuth::Basic("u".into(), "p".into()));
-        assert_eq!(login("own.test").auth, RegistryAuth::Anonymous);
+        assert_eq!(login("docker.io").auth, Some(("a".into(), "b:c".into())));
+        assert_eq!(login("own.test:5000").auth, Some(("u".into(), "p".into())));
+        assert_eq!(login("own.test").auth, None);
         assert!(login("kept.test").advice.contains("docker-credential-pass"));
     }
 

@@ -1,36 +1,25 @@
 //! Asks a registry for manifests and blobs.
 
 use crate::digest::Digest;
-use crate::login::Login;
 use crate::manifest::Descriptor;
+use crate::session::{Failure, Session};
 use backon::{ExponentialBuilder, Retryable};
-use futures::TryStreamExt;
-use oci_client::client::{BlobResponse, ClientConfig, ClientProtocol};
-use oci_client::errors::{OciDistributionError as Error, OciErrorCode};
-use oci_client::secrets::RegistryAuth;
-use oci_client::{Client, Reference, RegistryOperation, manifest};
+use oci_spec::distribution::Reference;
 use offshoot_blobs::Blob;
+use reqwest::StatusCode;
+use reqwest::header::{ACCEPT, HeaderMap, HeaderValue, RANGE};
 use sha2::{Digest as _, Sha256};
 use std::io::{self, Read};
-use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// As in Docker's registry.
 const MANIFEST_BYTES_MAX: usize = 4 << 20;
-const USER_AGENT: &str = concat!("offshoot/", env!("CARGO_PKG_VERSION"));
-const SILENCE_MAX: Duration = Duration::from_secs(20);
-const CERTIFICATE_ADVICE: &str = ". A registry's certificate must be in date, name it and say CA:FALSE, and it or its \
-    authority must be among this machine's certificates, or those of SSL_CERT_FILE";
 /// Their pauses add up to about eight seconds.
 const RETRIES: ExponentialBuilder =
     ExponentialBuilder::new().with_min_delay(Duration::from_millis(500)).with_max_times(4);
-const MANIFEST_TYPES: &[&str] = &[
-    manifest::OCI_IMAGE_INDEX_MEDIA_TYPE,
-    manifest::OCI_IMAGE_MEDIA_TYPE,
-    manifest::IMAGE_MANIFEST_LIST_MEDIA_TYPE,
-    manifest::IMAGE_MANIFEST_MEDIA_TYPE,
-];
+const MANIFEST_TYPES: &str = "application/vnd.oci.image.index.v1+json, application/vnd.oci.image.manifest.v1+json, \
+    application/vnd.docker.distribution.manifest.list.v2+json, application/vnd.docker.distribution.manifest.v2+json";
 
 /// Gives `NAME@DIGEST`. The digest is that of the index, if there is one, so it holds for every kind of machine. No registry
 /// is asked about a name that has one already.
@@ -48,33 +37,11 @@ pub fn parse(name: &str) -> io::Result<Reference> {
 }
 
 /// One repository in a registry.
-pub struct Registry {
-    client: Client,
-    /// For manifests, which the other would read whole, whatever their size.
-    http: reqwest::Client,
-    manifests_url: String,
-    reference: Reference,
-    login: Login,
-}
+pub struct Registry(Session);
 
 impl Registry {
     pub fn new(reference: Reference) -> io::Result<Self> {
-        let host = reference.registry().split(':').next().unwrap_or_default();
-        let is_local = host == "localhost" || host.parse().is_ok_and(|address: Ipv4Addr| address.is_loopback());
-        let config = ClientConfig {
-            protocol: if is_local { ClientProtocol::Http } else { ClientProtocol::Https },
-            read_timeout: Some(SILENCE_MAX),
-            connect_timeout: Some(SILENCE_MAX),
-            user_agent: USER_AGENT,
-            ..ClientConfig::default()
-        };
-        let login = Login::find(reference.registry())?;
-        let http = reqwest::Client::builder().read_timeout(SILENCE_MAX).connect_timeout(SILENCE_MAX);
-        let http = http.user_agent(USER_AGENT).build().map_err(io::Error::other)?;
-        let scheme = if is_local { "http" } else { "https" };
-        let manifests_url =
-            format!("{scheme}://{}/v2/{}/manifests", reference.resolve_registry(), reference.repository());
-        Ok(Self { client: config.try_into().map_err(io::Error::other)?, http, manifests_url, reference, login })
+        Session::new(reference).map(Self)
     }
 
     pub async fn manifest(&self, digest: &Digest) -> io::Result<Vec<u8>> {
@@ -83,65 +50,42 @@ impl Registry {
     }
 
     async fn manifest_at(&self, tag_or_digest: &str) -> io::Result<Vec<u8>> {
-        let text = self.ask(|| self.start_of_manifest(tag_or_digest)).await?;
+        let text = with_retries(|| self.start_of_manifest(tag_or_digest)).await?;
         if text.len() > MANIFEST_BYTES_MAX {
             return Err(io::Error::other(format!("its manifest is over {} MiB", MANIFEST_BYTES_MAX >> 20)));
         }
         Ok(text)
     }
 
-    /// Reads no further once the answer is too large for a manifest.
-    async fn start_of_manifest(&self, tag_or_digest: &str) -> Result<Vec<u8>, Error> {
-        let url = format!("{}/{tag_or_digest}", self.manifests_url);
-        let request = self.http.get(&url).header(reqwest::header::ACCEPT, MANIFEST_TYPES.join(", "));
-        let token = self.client.auth(&self.reference, &self.login.auth, RegistryOperation::Pull).await;
-        let request = match (token, &self.login.auth) {
-            (Ok(Some(token)), _) => request.bearer_auth(token),
-            (Ok(None), RegistryAuth::Basic(user, password)) => request.basic_auth(user, Some(password)),
-            _ => request,
-        };
-        let (mut response, mut text) = (request.send().await?, Vec::new());
-        while text.len() <= MANIFEST_BYTES_MAX
-            && let Some(bytes) = response.chunk().await?
-        {
-            text.extend_from_slice(&bytes);
-        }
-        match response.status().as_u16() {
-            200 => Ok(text),
-            401 => Err(Error::UnauthorizedError { url }),
-            code => Err(match serde_json::from_slice(&text) {
-                Ok(envelope) if response.status().is_client_error() => Error::RegistryError { envelope, url },
-                _ => Error::ServerError { code, url, message: String::from_utf8_lossy(&text).into() },
-            }),
-        }
+    async fn start_of_manifest(&self, tag_or_digest: &str) -> Result<Vec<u8>, Failure> {
+        let headers = HeaderMap::from_iter([(ACCEPT, HeaderValue::from_static(MANIFEST_TYPES))]);
+        let answer = self.0.get(&format!("manifests/{tag_or_digest}"), headers).await?;
+        self.0.start_of(answer, MANIFEST_BYTES_MAX).await
     }
 
     /// Adds what `copy` lacks, and checks all of it.
     pub async fn complete(&self, blob: &Descriptor, copy: &Arc<Blob>) -> io::Result<()> {
-        self.client.store_auth_if_needed(self.reference.resolve_registry(), &self.login.auth).await;
         // What other engines gave may be wrong, and not every registry takes a range.
         if copy.filled_bytes() > 0 && self.download(blob, copy).await.is_ok() {
             return Ok(());
         }
-        self.ask(|| {
+        with_retries(|| {
             copy.start_again();
             self.download(blob, copy)
         })
         .await
     }
 
-    async fn download(&self, blob: &Descriptor, copy: &Arc<Blob>) -> Result<(), Error> {
+    async fn download(&self, blob: &Descriptor, copy: &Arc<Blob>) -> Result<(), Failure> {
         let (name, had, start) = (blob.digest.to_string(), copy.filled_bytes(), copy.reader()?);
         let mut hasher = on_thread(move || hash(start)).await?;
         if had < blob.size {
-            let mut body = match had {
-                0 => self.client.pull_blob_stream(&self.reference, name.as_str()).await?,
-                _ => match self.client.pull_blob_stream_partial(&self.reference, name.as_str(), had, None).await? {
-                    BlobResponse::Partial(rest) => rest,
-                    BlobResponse::Full(_) => return Err(io::Error::from(io::ErrorKind::Unsupported).into()),
-                },
-            };
-            while let Some(bytes) = body.try_next().await? {
+            let range = (had > 0).then(|| (RANGE, format!("bytes={had}-").parse().expect("it is ASCII")));
+            let mut answer = self.0.get(&format!("blobs/{name}"), HeaderMap::from_iter(range)).await?;
+            if had > 0 && answer.status() != StatusCode::PARTIAL_CONTENT {
+                return Err(io::Error::from(io::ErrorKind::Unsupported).into());
+            }
+            while let Some(bytes) = answer.chunk().await.map_err(|error| self.0.explain(&error))? {
                 if bytes.len() as u64 > blob.size - copy.filled_bytes() {
                     return Err(io::Error::other("more was sent than its manifest says that it has").into());
                 }
@@ -153,41 +97,11 @@ impl Registry {
         }
         Ok(blob.digest.require(&hasher.into())?)
     }
+}
 
-    async fn ask<T, F: Future<Output = Result<T, Error>>>(&self, request: impl Fn() -> F) -> io::Result<T> {
-        // The client keeps a token that is no longer taken, and goes on with none if it fails to get one.
-        let with_login = || async {
-            match request().await {
-                Err(Error::UnauthorizedError { .. }) => {}
-                answer => return answer,
-            }
-            self.client.auth(&self.reference, &self.login.auth, RegistryOperation::Pull).await?;
-            request().await
-        };
-        with_login.retry(RETRIES).when(may_pass).await.map_err(|error| self.explain(error))
-    }
-
-    fn explain(&self, error: Error) -> io::Error {
-        let registry = self.reference.registry();
-        io::Error::other(match error {
-            Error::IoError(error) => return error,
-            Error::UnauthorizedError { .. } | Error::AuthenticationFailure(_) => {
-                format!("{registry} refused access, or has no such image. {}", self.login.advice)
-            }
-            Error::RegistryError { envelope, .. } => {
-                let messages = Vec::from_iter(envelope.errors.into_iter().map(|error| error.message));
-                format!("{registry} answered: {:.300}", messages.join(", "))
-            }
-            Error::RequestError(error) => {
-                let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
-                let cause = causes.last().unwrap_or(&error).to_string();
-                // This library takes no verifier of ours, and has no other sign of a refused certificate.
-                let advice = if cause.contains("certificate") { CERTIFICATE_ADVICE } else { "" };
-                format!("a request to {registry} failed: {cause}{advice}")
-            }
-            other => format!("{:.300}", other.to_string()),
-        })
-    }
+async fn with_retries<T, F: Future<Output = Result<T, Failure>>>(request: impl Fn() -> F) -> io::Result<T> {
+    let answer = request.retry(RETRIES).when(|failure| matches!(failure, Failure::Passing(_))).await;
+    answer.map_err(|(Failure::Passing(error) | Failure::Lasting(error))| error)
 }
 
 /// The work begins at once.
@@ -204,18 +118,4 @@ fn hash(mut bytes: impl Read) -> io::Result<Sha256> {
         hasher.update(&buffer[..len]);
     }
     Ok(hasher)
-}
-
-fn may_pass(error: &Error) -> bool {
-    let is_passing = |status: u16| status >= 500 || status == 429;
-    match error {
-        Error::RequestError(error) => error.status().is_none_or(|status| is_passing(status.as_u16())),
-        Error::ServerError { code, .. } => is_passing(*code),
-        Error::RegistryError { envelope, .. } => {
-            envelope.errors.iter().any(|it| it.code == OciErrorCode::Toomanyrequests)
-        }
-        // A body that was cut off or spoilt, rather than the disk's error.
-        Error::IoError(error) => error.raw_os_error().is_none(),
-        _ => false,
-    }
 }

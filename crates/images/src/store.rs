@@ -61,7 +61,7 @@ impl Unpacked {
 
 /// An image's registry, which isn't looked at unless the store lacks something.
 struct Source<'a> {
-    reference: oci_client::Reference,
+    reference: oci_spec::distribution::Reference,
     registry: OnceLock<Registry>,
     exchange: Option<&'a Arc<Exchange>>,
     on_pull: &'a (dyn Fn() + Sync),

@@ -23,6 +23,8 @@ pub struct Briefing {
     /// Unless it may have, this is to go once its state is made, so that a restore of the queue shows.
     pub queue_seal: Option<PathBuf>,
     pub secrets: secrets::Sent,
+    /// The places of the service's own that the run may have, unless it is isolated.
+    pub allowed_secrets: Option<Vec<String>>,
     /// The run is to end like this, and only its `finally` is to run.
     pub ended: Option<Outcome>,
     /// If the run's state is in object storage.

@@ -7,7 +7,7 @@ use offshoot_os::supervise::{Exposure, conceal_memory, conceal_variables};
 use offshoot_storage::confinement;
 use std::collections::BTreeMap;
 use std::io::Read;
-use std::path::Path;
+use std::path::{Component, Path};
 
 /// Linux takes no environment variable of 128 KiB.
 const BYTES_MAX: usize = 64 << 10;
@@ -80,6 +80,20 @@ pub fn gather(program: &Program, arguments: &[Value], base: Option<&Path>) -> Re
 
 pub fn are_all_sent(program: &Program, arguments: &[Value], sent: &Sent) -> bool {
     places(program, arguments).all(|(_, place)| sent.contains_key(&place.to_text()))
+}
+
+/// Fails if a served run would get a secret of the service's that isn't `allowed`. A file in its working directory is its own.
+pub fn check_unsent(program: &Program, arguments: &[Value], sent: &Sent, allowed: &[String]) -> Result<()> {
+    let is_below = |path| Path::new(path).components().all(|it| matches!(it, Component::Normal(_) | Component::CurDir));
+    let named = Vec::from_iter(places(program, arguments).map(|(name, place)| (name, place.to_text())));
+    for (name, place) in &named {
+        if !sent.contains_key(place) && !allowed.contains(place) && !place.strip_prefix("file:").is_some_and(is_below) {
+            let advice =
+                format!("Set it where you submit, or give the service `--allow-secret {place}` to use its own");
+            return Err(wrong(name, format!("`{place}` wasn't sent with the run. {advice}")));
+        }
+    }
+    Ok(())
 }
 
 /// Whether each one is sound, and is wanted.

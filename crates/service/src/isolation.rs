@@ -1,4 +1,4 @@
-//! What each team's runs may use, on a service that keeps teams apart.
+//! What each team's runs may use.
 
 use crate::model::Submission;
 use crate::tokens::{Holder, Right};
@@ -14,6 +14,12 @@ pub struct TeamOptions {
     /// A folder, an s3:// prefix or a server on loopback that this team's runs may use, or without a name every team's. It can be given many times
     #[arg(long, value_name = "[TEAM=]PLACE", requires = "isolate", value_parser = parse_grant, help_heading = "Isolation")]
     allow: Vec<Grant>,
+    /// Serve several teams without --isolate. Each can then read the others' runs, secrets and tokens
+    #[arg(long, conflicts_with = "isolate", help_heading = "Isolation")]
+    teams_trust_each_other: bool,
+    /// A secret of this service, as env:NAME or file:PATH, that this team's runs get if they send none, or without a name every team's. It can be given many times
+    #[arg(long, value_name = "[TEAM=]PLACE", conflicts_with = "isolate", value_parser = parse_secret_grant, help_heading = "Isolation")]
+    allow_secret: Vec<Grant>,
 }
 
 #[derive(Clone, Debug)]
@@ -47,13 +53,32 @@ fn parse_grant(text: &str) -> Result<Grant, String> {
     Ok(Grant { team, names })
 }
 
+fn parse_secret_grant(text: &str) -> Result<Grant, String> {
+    let is_place = |text: &str| matches!(text.split_once(':'), Some(("env" | "file", name)) if !name.is_empty());
+    match text.split_once('=') {
+        _ if is_place(text) => Ok(Grant { team: None, names: vec![text.into()] }),
+        Some((team, place)) if is_place(place) => Ok(Grant { team: Some(team.into()), names: vec![place.into()] }),
+        _ => Err("expected env:NAME or file:PATH".into()),
+    }
+}
+
+fn granted(grants: &[Grant], team: &str) -> Vec<String> {
+    let own = grants.iter().filter(|grant| grant.team.as_ref().is_none_or(|own| own == team));
+    own.flat_map(|grant| grant.names.clone()).collect()
+}
+
 impl TeamOptions {
     pub(crate) fn confinement_of(&self, team: &str) -> Option<Confinement> {
-        let grants = self.allow.iter().filter(|grant| grant.team.as_ref().is_none_or(|own| own == team));
-        Some(Confinement {
-            exposed: self.isolation.exposed()?,
-            places: grants.flat_map(|it| it.names.clone()).collect(),
-        })
+        Some(Confinement { exposed: self.isolation.exposed()?, places: granted(&self.allow, team) })
+    }
+
+    /// The places of the service's own secrets that a team may have. `None` if its confinement decides that.
+    pub(crate) fn secrets_allowed_to(&self, team: &str) -> Option<Vec<String>> {
+        (!self.isolation.isolate).then(|| granted(&self.allow_secret, team))
+    }
+
+    pub(crate) fn may_be_several(&self) -> bool {
+        self.isolation.isolate || self.teams_trust_each_other
     }
 
     /// The one team whose runs a token may see, unless it may see all.
@@ -86,13 +111,19 @@ pub fn check_grants(options: &ServeOptions) -> Result {
         ("--scratch", Some(options.local.scratch.clone().unwrap_or_else(offshoot_os::disk_temp_dir))),
         ("--token-file", options.token_file.clone()),
         ("--read-token-file", options.read_token_file.clone()),
+        ("--metrics-token-file", options.metrics_token_file.clone()),
         ("--orchestrator-token-file", options.orchestrator_token_file.clone()),
         ("--webhook-token-file", options.webhook_token_file.clone()),
         ("--secrets-key-file", options.secrets_key_file.clone()),
         ("--tls-key", options.tls_key.clone()),
     ];
     for (option, path) in own.into_iter().filter_map(|(option, path)| Some((option, path?))) {
-        let path = path.canonicalize().unwrap_or(path);
+        let path = match Location::is_object(path.as_os_str().as_encoded_bytes()) {
+            true => path,
+            false => offshoot_storage::confinement::destination(
+                &std::path::absolute(path).map_err(Error::cannot(format!("find the {option}")))?,
+            ),
+        };
         let mut places = options.teams.allow.iter().flat_map(|grant| &grant.names);
         if let Some(place) = places.rfind(|place| path.starts_with(place) || Path::new(place).starts_with(&path)) {
             return Err(Error::Invalid(format!("--allow names `{place}`, which overlaps the service's own {option}")));

@@ -29,6 +29,7 @@ mod root;
 mod runs;
 mod splitting;
 mod start;
+mod teams;
 mod tokens;
 
 pub use archive::Packing;

@@ -4,7 +4,8 @@ use crate::folder::RunFolder;
 use crate::http::{App, Listener};
 use crate::queue::{Address, Queue};
 use crate::runs::Runs;
-use crate::tokens::{Right, TOKEN_FILE, Tokens, ensure_token_file, new_token};
+use crate::teams::{self, Teams};
+use crate::tokens::{Right, TOKEN_FILE, Tokens, new_token};
 use crate::{Error, Result, ServeOptions};
 use offshoot_run::GivenOptions;
 use offshoot_treatment::Registry;
@@ -50,16 +51,20 @@ pub fn serve(mut options: ServeOptions, registry: Registry, ready: impl FnOnce(&
         crate::isolation::check_grants(&options)?;
         // Nothing has started if a given file is wrong. The default one may come from the database.
         let mut tokens = given_tokens(&options)?;
+        teams::check_at_start(&tokens, &options)?;
         let executable = executable()?;
         let registry = Arc::new(registry);
         let queue = Queue::start(options, registry.clone(), executable.clone()).await?;
         if queue.options.token_file.is_none() {
             let own = queue.options.data.join(TOKEN_FILE);
-            ensure_token_file(&own).and_then(|()| tokens.grant_file(Right::Write, &own))?;
+            queue.provide_default_tokens().await?;
+            tokens.grant_file(Right::Write, &own)?;
+            teams::check_at_start(&tokens, &queue.options)?;
             log!("the token is in {}", own.display());
         }
+        let teams = Teams::of(&tokens, &queue).await?;
         ready(&listener.url());
-        listener.serve(App::new(Runs::Queue(queue), tokens, registry, executable)).await
+        listener.serve(App::new(Runs::Queue(queue), tokens, teams, registry, executable)).await
     })
 }
 
@@ -70,7 +75,13 @@ pub fn view(state: &Path, port: u16, registry: Registry, ready: impl FnOnce(&str
         let (mut tokens, token) = (Tokens::default(), new_token()?);
         tokens.grant(Right::Read, &token);
         let folder = RunFolder::of_state(state).map_err(Error::cannot("find the working directory"))?;
-        let app = App::new(Runs::One { state: state.into(), folder }, tokens, registry.into(), executable()?);
+        let app = App::new(
+            Runs::One { state: state.into(), folder },
+            tokens,
+            Teams::default(),
+            registry.into(),
+            executable()?,
+        );
         ready(&format!("{}/#token={token}", listener.url()));
         listener.serve(app).await
     })

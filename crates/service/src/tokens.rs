@@ -4,9 +4,9 @@ use crate::folder::save_private;
 use crate::{Error, Result};
 use offshoot_os::FileIdentity;
 use parking_lot::Mutex;
-use std::collections::HashSet;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 /// In the data folder.
 pub const TOKEN_FILE: &str = "token";
@@ -38,8 +38,17 @@ struct Line<'a> {
     team: Option<&'a str>,
 }
 
-/// Kept as hashes, which compare in constant time.
-type Known = Vec<(blake3::Hash, Holder)>;
+/// What a token's own line says of its holder.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listed {
+    /// Hashes compare in constant time.
+    hash: blake3::Hash,
+    pub right: Right,
+    pub name: String,
+    pub team: Option<String>,
+}
+
+pub type Known = Arc<Vec<Listed>>;
 
 #[derive(Default)]
 pub struct Tokens {
@@ -57,21 +66,34 @@ struct TokenFile {
 
 impl Tokens {
     pub fn grant(&mut self, right: Right, token: &str) {
-        self.fixed.push(Line { token, name: None, team: None }.known(right, &HashSet::new()));
+        Arc::make_mut(&mut self.fixed).push(Line { token, name: None, team: None }.listed(right));
     }
 
     /// The file must be sound now. It is read again whenever it has changed.
     pub fn grant_file(&mut self, right: Right, path: &Path) -> Result {
         read_tokens(path)?;
-        self.files.push(Mutex::new(TokenFile { path: path.into(), right, identity: None, known: Known::new() }));
+        self.files.push(Mutex::new(TokenFile { path: path.into(), right, identity: None, known: Known::default() }));
         Ok(())
     }
 
-    pub fn holder_of(&self, token: &str) -> Option<Holder> {
+    pub fn find(&self, token: &str) -> Option<Listed> {
         let given = blake3::hash(token.as_bytes());
-        let find = |known: &Known| known.iter().find(|(hash, _)| *hash == given).map(|(_, holder)| holder.clone());
+        let find = |known: &Known| known.iter().find(|listed| listed.hash == given).cloned();
         let listed = self.files.iter().filter_map(|file| find(file.lock().current()));
-        listed.chain(find(&self.fixed)).max_by_key(|holder| holder.right)
+        listed.chain(find(&self.fixed)).max_by_key(|listed| listed.right)
+    }
+
+    /// Those that may submit.
+    pub fn writers(&self) -> Known {
+        let file = self.files.iter().map(Mutex::lock).find(|file| file.right == Right::Write);
+        file.map(|mut file| file.current().clone()).unwrap_or_default()
+    }
+}
+
+impl From<Listed> for Holder {
+    /// A token with no team is one by itself.
+    fn from(Listed { right, name, team, .. }: Listed) -> Self {
+        Self { right, team: team.unwrap_or_else(|| name.clone()), name }
     }
 }
 
@@ -85,21 +107,17 @@ impl TokenFile {
             self.identity = identity.filter(|_| text.is_ok());
             let text = text.unwrap_or_default();
             let sound = lines(&text).filter_map(|line| line.inspect_err(|why| complain(why)).ok());
-            let sound = Vec::from_iter(sound);
-            let teams = HashSet::from_iter(sound.iter().filter_map(|line| line.team));
-            self.known = sound.iter().map(|line| line.known(self.right, &teams)).collect();
+            self.known = Arc::new(sound.map(|line| line.listed(self.right)).collect());
         }
         &self.known
     }
 }
 
 impl Line<'_> {
-    /// A token with no team is one by itself, even if it is named like one of `teams`.
-    fn known(&self, right: Right, teams: &HashSet<&str>) -> (blake3::Hash, Holder) {
+    fn listed(&self, right: Right) -> Listed {
         let hash = blake3::hash(self.token.as_bytes());
         let name = self.name.map_or_else(|| format!("token-{}", &hash.to_hex()[..8]), String::from);
-        let own = || if teams.contains(&*name) { format!("{name} (alone)") } else { name.clone() };
-        (hash, Holder { right, team: self.team.map_or_else(own, String::from), name })
+        Listed { hash, right, name, team: self.team.map(String::from) }
     }
 }
 

@@ -7,19 +7,18 @@ use crate::sources::tree::canonical_so_far;
 use offshoot_graph::{Confinement, ObjectUrl};
 use offshoot_treatment::Fault;
 use reqwest::Url;
-use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use std::fmt::Display;
-use std::net::{IpAddr, SocketAddr};
-use std::path::{Component, Path};
+use std::path::{Component, Path, PathBuf};
 use std::sync::OnceLock;
 
-/// How the refusal of an address ends. The HTTP library passes only its text on.
-pub(crate) const CLOSED_ADDRESS: &str = "is the machine's own or its cloud's, and this run is isolated";
+/// Linux follows no more.
+const LINKS_MAX: usize = 40;
 
 static CONFINEMENT: OnceLock<Confinement> = OnceLock::new();
 
 /// It holds for the whole process, and for good.
 pub fn confine(confinement: Confinement) {
+    offshoot_web::close_own_addresses(confinement.places.clone());
     _ = CONFINEMENT.set(confinement);
 }
 
@@ -43,8 +42,19 @@ pub fn check_path(path: &Path) -> Result<()> {
     let is_inside = |path: &Path| {
         allows(|place| path.starts_with(place)) && path.components().all(|part| part != Component::ParentDir)
     };
-    let is_allowed = current().is_none() || is_inside(path) && is_inside(&canonical_so_far(path));
+    let is_allowed = current().is_none() || is_inside(path) && is_inside(&destination(path));
     if is_allowed { Ok(()) } else { refuse(path.display()) }
+}
+
+/// Where an absolute path leads, also through links to what isn't there yet.
+pub fn destination(path: &Path) -> PathBuf {
+    let through_link = |path: &PathBuf| {
+        let (link, target) = path.ancestors().find_map(|link| Some((link, link.read_link().ok()?)))?;
+        let onward = PathBuf::from_iter(link.parent()?.join(target).iter().chain(path.strip_prefix(link).ok()?));
+        Some(canonical_so_far(&onward))
+    };
+    let steps = std::iter::successors(Some(canonical_so_far(path)), through_link);
+    steps.take(LINKS_MAX + 1).last().expect("there is a first")
 }
 
 pub(crate) fn check_object(url: &ObjectUrl) -> Result<()> {
@@ -90,46 +100,8 @@ pub fn check_links_in(folder: &Path) -> Result<(), crate::Error> {
     Ok(())
 }
 
-fn is_closed(address: IpAddr) -> bool {
-    let address = address.to_canonical();
-    address.is_loopback() || address.is_unspecified() || offshoot_os::is_metadata_address(address)
-}
-
-/// For an address that a URL spells out. [`OpenAddresses`] sees to names.
-pub(crate) fn check_url(url: &Url) -> std::result::Result<(), String> {
-    let host = url.host_str().unwrap_or_default();
-    let is_open = host != "localhost" && !host.trim_matches(['[', ']']).parse().is_ok_and(is_closed);
-    match is_open || allows(|place| place == url.origin().ascii_serialization()) {
-        true => Ok(()),
-        false => Err(format!("the address {host} {CLOSED_ADDRESS}")),
-    }
-}
-
 /// `image` is a name as a program gives it.
 pub fn check_registry(image: &str) -> std::result::Result<(), String> {
     let url = image.split_once('/').and_then(|(registry, _)| Url::parse(&format!("http://{registry}")).ok());
-    url.iter().try_for_each(check_url)
-}
-
-/// Where another program may connect for this URL. It is empty if the URL itself decides that. It blocks.
-pub(crate) fn open_addresses(url: &Url) -> std::result::Result<Vec<SocketAddr>, String> {
-    check_url(url)?;
-    let Some(name) = url.domain().filter(|&name| name != "localhost") else { return Ok(Vec::new()) };
-    keep_open(name, url.socket_addrs(|| None).map_err(|error| format!("{name}: {error}"))?)
-}
-
-fn keep_open(name: &str, mut addresses: Vec<SocketAddr>) -> std::result::Result<Vec<SocketAddr>, String> {
-    addresses.retain(|address| !is_closed(address.ip()));
-    if addresses.is_empty() { Err(format!("the address of {name} {CLOSED_ADDRESS}")) } else { Ok(addresses) }
-}
-
-pub(crate) struct OpenAddresses;
-
-impl Resolve for OpenAddresses {
-    fn resolve(&self, name: Name) -> Resolving {
-        Box::pin(async move {
-            let all = tokio::net::lookup_host((name.as_str(), 0)).await?;
-            Ok(Box::new(keep_open(name.as_str(), all.collect())?.into_iter()) as Addrs)
-        })
-    }
+    url.iter().try_for_each(offshoot_web::check_url)
 }

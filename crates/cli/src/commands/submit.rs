@@ -192,7 +192,7 @@ fn submission(path: &str, args: &Args, treatments: Treatments<'_>) -> Result<Sub
         (given, false) => given.clone(),
     };
     let (secrets, absent) = secrets::gather(&program, &arguments, args.directory.is_none().then_some(&here))?;
-    absent.iter().for_each(|place| say!("the secret `{place}` isn't sent from here, so the service will read its own"));
+    absent.iter().for_each(|place| say!("the secret `{place}` isn't sent from here, so the service is asked for it"));
     let rename = relative_names(&here, sources.files.keys());
     let parameters = args.arguments.iter().filter_map(|argument| argument.split_once('='));
     let mut options = args.options.0.clone();

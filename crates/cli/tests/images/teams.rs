@@ -31,7 +31,11 @@ fn serve_web(listener: TcpListener, asked: &Mutex<Vec<String>>) {
         let Some(path) = head.first().and_then(|line| line.split(' ').nth(1)) else { continue };
         asked.lock().unwrap().push(path.into());
         let status = match path {
-            "/onwards" => {
+            "/v2/asks/manifests/1" => format!(
+                "401 Unauthorized\r\nWWW-Authenticate: Bearer realm=\"http://127.0.0.1:{}/closed\"",
+                stream.local_addr().unwrap().port()
+            ),
+            "/onwards" | "/v2/onwards/manifests/1" => {
                 format!("302 Found\r\nLocation: http://127.0.0.1:{}/closed", stream.local_addr().unwrap().port())
             }
             "/films/a" if head.iter().any(|line| line.starts_with("range: ")) => {
@@ -344,4 +348,30 @@ fn a_repository_leads_only_to_open_addresses() {
     assert_says("blue", &url, 1, "this run is isolated");
     assert_says("red", &url, 0, "library\nlarge\n");
     assert_eq!(*teams.asked.lock().unwrap(), [""; 0]);
+}
+
+#[test]
+#[ignore = "needs root, slirp4netns, docker-registry and a static busybox"]
+fn a_registry_leads_to_no_closed_address() {
+    let mut teams = Teams::new();
+    teams.serve(&format!("--allow http://127.0.0.2:{}", teams.port));
+    for name in ["onwards", "asks"] {
+        let body = format!(r#"sh(''':''') on engine(image: "127.0.0.2:$PORT/{name}:1")"#);
+        teams.assert_says("red", &body, "", 1, "isolated");
+    }
+    let asked = teams.asked.lock().unwrap().join(" ");
+    assert!(asked.contains("/v2/asks") && !asked.contains("closed"), "{asked}");
+}
+
+#[test]
+#[ignore = "needs root, slirp4netns, docker-registry and a static busybox"]
+fn a_link_to_a_missing_file_leads_nowhere_outside() {
+    let mut teams = Teams::new();
+    teams.serve("");
+    teams.site.shell("ln -s ../missing reds/dangling; ln -s dangling reds/chain");
+    for sink in [r#"write("$HERE/reds/dangling")"#, r#"append("$HERE/reds/chain")"#] {
+        teams.assert_says("red", &format!(r#""a" | bytes() | {sink}"#), "", 1, "isolated");
+    }
+    teams.assert_says("red", r#"items(["a"]) | publish("$HERE/reds/chain")"#, "", 1, "isolated");
+    assert!(!teams.site.path("missing").exists());
 }

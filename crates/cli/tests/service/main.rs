@@ -1,6 +1,7 @@
 //! `offshoot serve`, `submit` and `view` as real processes, with real runs.
 #![cfg(unix)]
 
+mod access;
 mod api;
 mod approvals;
 mod by_id;

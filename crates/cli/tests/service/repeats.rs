@@ -10,7 +10,7 @@ fn with_tokens(tokens: &str) -> Service {
     service.write("tokens", tokens);
     service.write("ana", ANA);
     service.write("bob", BOB);
-    service.start(&["--token-file", "tokens"]);
+    service.start(&["--token-file", "tokens", "--teams-trust-each-other"]);
     service
 }
 

@@ -21,7 +21,8 @@ impl Fleet {
         let (_orchestrator, url) = Process::announced(&mut replica.offshoot(&words));
         let usual = ["--orchestrator", &url, "--orchestrator-token-file=token", "--roots-on-hosts"];
         replica.environment.push(("ONLY_AT_THE_SERVICE", "hidden".into()));
-        shared.start(&mut replica, &[&usual, options].concat());
+        let lent = (!options.contains(&"--isolate")).then_some("--allow-secret=env:ONLY_AT_THE_SERVICE");
+        shared.start(&mut replica, &[&usual, lent.as_slice(), options].concat());
         replica.environment.clear();
         Self { _orchestrator, url, replica }
     }

@@ -90,7 +90,7 @@ fn a_submitters_secret_reaches_its_commands_and_goes_once_the_run_succeeds() {
     const SECRET: &str = "s3cret-of-the-submitter";
     let mut service = Service::stopped();
     service.environment.push(("SHARED", "of the service".into()));
-    service.start(&[]);
+    service.start(&["--allow-secret=env:SHARED"]);
     service.environment = vec![("MINE", SECRET.into())];
     let program = r#"treatment main(mine: Secret, key: Secret, shared: Secret, gate: String) {
         sh('''echo "$A" >&2; [ -e "$GATE" ] && echo "$A/$B/$C" | rev''', env: { A: mine, B: key, C: shared, GATE: gate })

@@ -14,6 +14,10 @@ use std::collections::BTreeSet;
 pub const PART_BYTES_MIN: usize = 4;
 /// Shorter strings in a JSON secret are words like `user`.
 const JSON_STRING_BYTES_MIN: usize = 8;
+/// Six layers of quoting make this many of one.
+const BACKSLASHES_MAX: usize = 64;
+/// On average, for each byte of a form. It bounds what is held back, and what is looked at from each place.
+const SPELLING_BYTES_MAX: usize = 2 * BACKSLASHES_MAX;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Form {
@@ -100,7 +104,15 @@ impl Form {
             (matched, at) = (matched + plain, at + plain);
             match (self.text.get(matched), text.get(at)) {
                 (None, _) => found.length = found.length.max(at),
+                _ if at > (matched + 1) * SPELLING_BYTES_MAX => {}
                 (_, None) => found.is_open = true,
+                // Each layer of quoting adds backslashes, and only the last can open an escape.
+                (Some(&wanted), _) if text[at..].starts_with(br"\\") => {
+                    let run = text[at..].iter().take(BACKSLASHES_MAX + 1).take_while(|&&byte| byte == b'\\').count();
+                    let passed = if wanted == b'\\' { 1 } else { run - 1 };
+                    readings.extend((wanted == b'\\').then_some((matched + 1, at + 1)));
+                    readings.extend((run <= BACKSLASHES_MAX).then_some((matched, at + passed)));
+                }
                 (_, Some(b'\r' | b'\n')) if self.wraps => {
                     readings.extend((matched >= PART_BYTES_MIN).then_some((matched, at + 1)));
                 }
@@ -117,7 +129,6 @@ impl Form {
                 (Some(wanted), _) if wanted.is_ascii_alphanumeric() => {}
                 (Some(wanted), Some(seen)) => {
                     readings.extend((wanted == seen).then_some((matched + 1, at + 1)));
-                    // Each layer of quoting adds backslashes.
                     readings.extend((*seen == b'\\').then_some((matched, at + 1)));
                     for (stands_for, spelling) in spellings(&self.text[matched..], *seen) {
                         let common = spelling.len().min(text.len() - at);
@@ -150,6 +161,8 @@ fn spellings(text: &[u8], opener: u8) -> Vec<(usize, String)> {
             for ((length, number), digits) in numbers.flat_map(|number| (1..=4).map(move |digits| (number, digits))) {
                 all.extend([(length, format!("&#{number:0digits$};")), (length, format!("&#x{number:0digits$x};"))]);
             }
+            // A report escapes again the markup that a test has printed.
+            all.extend(all.clone().into_iter().map(|(length, entity)| (length, entity.replacen('&', "&amp;", 1))));
             all
         }
         b'\\' => {

@@ -167,6 +167,7 @@ mod tests {
             "%24it%27s%20%22a%2F%C3%A9%5C%F0%9F%98%80",
             "%24it's+%22a/%c3%a9%5c%f0%9f%98%80",
             r"$it&#39;s &quot;a/é\😀",
+            r"$it&amp;#39;s &amp;quot;a/é\😀",
             r"$it&apos;s &#034;a/&#233;\&#x1F600;",
         ] {
             assert_eq!(shown(&[r#"$it's "a/é\😀"#], &format!("<{text}>")), "<***>", "{text}");
@@ -214,6 +215,18 @@ mod tests {
             shown(&secrets, "https://host/a Zq81mWx0\x1b[1mPd73LkRt5 Wx0P"),
             "https://host/a ***\x1b[1m*** Wx0P"
         );
+    }
+
+    #[test]
+    fn no_run_of_quoting_is_held_back_without_end() {
+        let secret = "-----BEGIN KEY-----";
+        let forms = Arc::new(SecretForms::new(&[secret.into(), r"\\host\share".into()]));
+        for (start, filler) in [("", r"\"), ("--", r"\"), ("LS0tLS1C", "\n"), ("LS0tLS1C", r"\n")] {
+            let text = start.to_owned() + &filler.repeat(1500);
+            assert!(Mask::new(forms.clone()).pass(text.into()).len() > 1000, "{start}{filler}");
+        }
+        let run = r"\".repeat(100);
+        assert!(shown(&[secret], &format!("{run}{secret}{run}.")).ends_with(&format!(r"\***{run}.")));
     }
 
     #[test]

@@ -330,13 +330,16 @@ impl Live {
         outcome.message = super::logs::masked_message(outcome.message.into(), &forms);
         // The service sends what is left after a failure.
         _ = reporting::send();
+        if let Some(Err(error)) = checkpoints.filter(|_| outcome.status == Status::Succeeded).map(|all| all.clear()) {
+            crate::warn(format!("cannot remove the commands' checkpoints: {error}"));
+        }
+        if outcome.status == Status::Succeeded && has_secrets {
+            super::conclusion::replace_records(&root.store, &outcome);
+        }
         if outcome.status == Status::Succeeded
             && let Err(error) = offshoot_run::success::note(&root.place, &run_id, &outcome)
         {
             crate::warn(format!("cannot tell other machines that the run has succeeded: {error}"));
-        }
-        if let Some(Err(error)) = checkpoints.filter(|_| outcome.status == Status::Succeeded).map(|all| all.clear()) {
-            crate::warn(format!("cannot remove the commands' checkpoints: {error}"));
         }
         scratch.remove();
         // A root that is only out of touch leaves the run interrupted, so that a service resumes it.

@@ -1,6 +1,7 @@
 //! A run's first engine, which keeps its record.
 
 mod checkpoints;
+mod conclusion;
 pub mod control;
 pub mod events;
 mod images;
@@ -218,7 +219,11 @@ impl Successor {
             if is_ours { Ok(()) } else { Err(Fault::Failed(term::TAKEN_OVER.into())) }
         };
         let mut records = Records::new(&folder::local(&state));
-        let (observer, take_record) = (observer(events.clone()), &mut |record: &[u8]| records.add(record));
+        let (observer, mut success) = (observer(events.clone()), None);
+        let take_record = &mut |record: &[u8]| match conclusion::success_in(record) {
+            None => records.add(record),
+            found => success = found,
+        };
         let started = Instant::now();
         let opened = match only_ends {
             true => Store::open_to_end(&state, observer, &is_our_term, take_record),
@@ -229,7 +234,7 @@ impl Successor {
             true => Err(Fault::OverLimit("the run reached its --timeout while it waited for standard input".into())),
             false => Ok(!reception.is_cancelled()),
         };
-        let opened = opened.and_then(|(store, _)| match only_ends {
+        let opened = opened.and_then(|(store, _)| match only_ends || success.is_some() {
             true => Ok(store),
             false => store.check_input(may_wait).map(|()| store).map_err(offshoot_storage::Error::Run),
         });
@@ -240,6 +245,12 @@ impl Successor {
                 fault.into()
             }
         })?;
+        if let Some(success) = success {
+            // The last root may have died before the earlier records had left the bucket.
+            conclusion::replace_records(&store, &success);
+            offshoot_run::success::note(&state, &run_id, &success).map_err(unreadable)?;
+            return Err(success);
+        }
         // The first note may have expired while this process stood still.
         announce().map_err(unreadable)?;
         Ok(Root {

@@ -18,6 +18,7 @@ pub use listener::Listener;
 use crate::Error;
 use crate::model::Problem;
 use crate::runs::Runs;
+use crate::teams::Teams;
 use crate::tokens::{Holder, Right, Tokens};
 use axum::extract::{DefaultBodyLimit, RawPathParams, Request, State};
 use axum::http::{HeaderName, Method, StatusCode, header};
@@ -51,6 +52,7 @@ const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src '
 pub struct App {
     runs: Runs,
     tokens: Tokens,
+    teams: Teams,
     registry: Arc<Registry>,
     growth: growth::Growth,
     executable: PathBuf,
@@ -62,11 +64,12 @@ pub struct App {
 type Shared = State<Arc<App>>;
 
 impl App {
-    pub fn new(runs: Runs, tokens: Tokens, registry: Arc<Registry>, executable: PathBuf) -> Self {
+    pub fn new(runs: Runs, tokens: Tokens, teams: Teams, registry: Arc<Registry>, executable: PathBuf) -> Self {
         let [writes, inspections] = [WRITES_AT_ONCE_MAX, INSPECTIONS_AT_ONCE_MAX].map(Semaphore::new);
         Self {
             runs,
             tokens,
+            teams,
             registry,
             growth: Default::default(),
             executable,
@@ -118,11 +121,19 @@ fn router(app: App) -> Router {
 async fn admit(State(app): Shared, mut request: Request, next: Next) -> Response {
     let token = header_text(&request, header::AUTHORIZATION).and_then(|value| value.split_once(' '));
     let token = token.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-    let Some(holder) = token.and_then(|(_, token)| app.tokens.holder_of(token.trim())) else {
+    let Some(listed) = token.and_then(|(_, token)| app.tokens.find(token.trim())) else {
         let refusal = problem(StatusCode::UNAUTHORIZED, "the service's token is missing or wrong".into());
         return ([(header::WWW_AUTHENTICATE, "Bearer")], refusal).into_response();
     };
     let is_write = ![Method::GET, Method::HEAD].contains(request.method());
+    let holder = match &app.runs {
+        Runs::Queue(queue) => match app.teams.holder(listed, &app.tokens, queue).await {
+            Ok(Ok(holder)) => holder,
+            Ok(Err(why)) => return problem(StatusCode::FORBIDDEN, why),
+            Err(error) => return error.into_response(),
+        },
+        Runs::One { .. } => listed.into(),
+    };
     if holder.right == Right::Metrics && request.uri().path() != METRICS_PATH {
         return problem(StatusCode::FORBIDDEN, format!("this token may only get {METRICS_PATH}"));
     }

@@ -21,6 +21,9 @@ pub fn check(submission: &Submission, team: &str, queue: &Queue) -> Result<Progr
     let program = compile(submission, Release::CURRENT, &queue.registry)?;
     let arguments = offshoot_lang::bind_arguments(&program, &submission.arguments()).map_err(Error::Invalid)?;
     offshoot_run::secrets::check(&program, &arguments, &submission.secrets)?;
+    if let Some(allowed) = queue.options.teams.secrets_allowed_to(team) {
+        offshoot_run::secrets::check_unsent(&program, &arguments, &submission.secrets, &allowed)?;
+    }
     if queue.is_shared() {
         check_movable(submission, &program, &arguments, &queue.options.shared_path)?;
     }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod database;
+mod default_tokens;
 mod earlier;
 mod expiry;
 mod groups;
@@ -23,6 +24,7 @@ mod secrets;
 mod shares;
 mod starting;
 mod supervisor;
+mod team_names;
 #[cfg(test)]
 mod tests;
 mod uploads;
@@ -32,6 +34,7 @@ mod webhook;
 pub use admission::compile;
 pub use database::Address;
 pub use rows::{Key, Owner};
+pub use team_names::{Bearer, Bearers};
 pub use uploads::Uploads;
 pub use waiting::approvals;
 
@@ -155,6 +158,10 @@ impl Queue {
             adopting: Arc::default(),
         });
         if let Some(earlier) = earlier {
+            if earlier.read(|db| opening::setting(db, moving::MOVED)).await?.is_none() {
+                queue.keep_default_tokens_apart()?;
+                queue.take_names_from(&earlier).await?;
+            }
             moving::move_queue(&queue, earlier, &home).await?;
         }
         if queue.is_shared() {

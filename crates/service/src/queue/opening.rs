@@ -4,7 +4,6 @@ use super::database::{Address, Database, Db, News, values};
 use super::secrets::Keys;
 use super::{moving, replicas};
 use crate::changes::Signals;
-use crate::folder::save_private;
 use crate::tokens::{TOKEN_FILE, new_token};
 use crate::{Error, Result, ServeOptions};
 use std::path::Path;
@@ -31,12 +30,9 @@ pub async fn open(options: &ServeOptions, keys: &Arc<Keys>, changes: Signals<Str
     let database = Database::postgres(Address::parse(url)?, hear).await?;
     let (file, prefix, keys) = (options.data.join(TOKEN_FILE), prefix.to_owned(), keys.clone());
     let own = std::fs::read_to_string(&file).or_else(|_| new_token().map(|token| token + "\n"))?;
-    let tokens = database.write(move |db| agree(db, &keys, &prefix, &own)).await?;
+    database.write(move |db| agree(db, &keys, &prefix, &own)).await?;
     let isolates = options.teams.isolation.isolate;
     database.write(move |db| agree_on_isolation(db, isolates)).await?;
-    if options.token_file.is_none() && !file.exists() {
-        save_private(&file, &tokens)?;
-    }
     Ok(database)
 }
 
@@ -58,8 +54,8 @@ async fn open_sqlite(data: &Path, keys: Arc<Keys>) -> Result<Database> {
     Ok(database)
 }
 
-/// The first replica's prefix and default tokens hold for all. Gives those tokens, which also prove the key.
-fn agree(db: &dyn Db, keys: &Keys, prefix: &str, tokens: &str) -> Result<String> {
+/// The first replica's prefix holds for all. It also stores the first default tokens, which prove the key.
+fn agree(db: &dyn Db, keys: &Keys, prefix: &str, tokens: &str) -> Result {
     let agreed = first(db, "state", prefix)?;
     if agreed != prefix {
         return Err(Error::Invalid(format!(
@@ -71,7 +67,7 @@ fn agree(db: &dyn Db, keys: &Keys, prefix: &str, tokens: &str) -> Result<String>
             let advice = "give every replica the same --secrets-key-file, or none, and the same store";
             Error::Invalid(format!("the secrets in this --database are encrypted with another key: {advice}"))
         })?;
-    set(db, TOKEN_FILE, &keys.encrypt(TOKEN_FILE, &tokens)?).map(|()| tokens)
+    set(db, TOKEN_FILE, &keys.encrypt(TOKEN_FILE, &tokens)?)
 }
 
 /// Any replica may start any run, so one that didn't isolate would open every team to the others.

@@ -26,6 +26,7 @@ impl Queue {
             prefix: options.state.clone(),
             has_replicas: self.is_shared(),
             confinement: options.teams.confinement_of(&run.team),
+            allowed_secrets: options.teams.secrets_allowed_to(&run.team),
             memory_max: options.memory_max,
             spool_max: options.spool_max,
             cache: options.cache.clone(),

@@ -55,6 +55,7 @@ pub struct Assignment {
     pub has_replicas: bool,
     pub was_accepted_as_movable: bool,
     pub confinement: Option<Confinement>,
+    pub allowed_secrets: Option<Vec<String>>,
     pub memory_max: Option<u64>,
     pub spool_max: Option<u64>,
     pub cache: Option<PathBuf>,
@@ -174,6 +175,7 @@ impl Assignment {
             memory_max: self.memory_max,
             spool_max: self.spool_max,
             confinement: self.confinement.clone(),
+            allowed_secrets: self.allowed_secrets.clone(),
             ..Briefing::default()
         }
     }

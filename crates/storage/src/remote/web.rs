@@ -10,7 +10,6 @@
 use super::looks::{self, Look, NARROW_WINDOW_BYTES, WideWindow};
 use super::registrar::{Question, ask};
 use super::wait;
-use crate::confinement::{self, CLOSED_ADDRESS, OpenAddresses};
 use crate::encoding::{decode_state, encode, key_of};
 use crate::error::{Result, fail};
 use crate::prefix::Prefix;
@@ -22,10 +21,10 @@ use bytes::{Buf, Bytes};
 use offshoot_s3::explain;
 use offshoot_s3::limits::{FIRST_SILENCE_MAX, LAST_SILENCE_MAX, OUTAGE_MAX, PAUSES, is_passing};
 use offshoot_treatment::{Fault, Input, Memory, Output, Start, Treatment, Want};
+use offshoot_web::CLOSED_ADDRESS;
 use reqwest::header::{
     ACCEPT_ENCODING, CONTENT_RANGE, ETAG, HeaderName, IF_MATCH, LAST_MODIFIED, RANGE, RETRY_AFTER, TRANSFER_ENCODING,
 };
-use reqwest::redirect::Policy;
 use reqwest::{Client, Response, StatusCode, Url, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -35,7 +34,6 @@ use std::time::{Duration, Instant, SystemTime};
 /// In a row that bring no new byte. Fewer than for object storage, since each may download much again. An outage
 /// gets as many, and more until it has lasted for [`OUTAGE_MAX`].
 const RETRIES_MAX: usize = 6;
-const REDIRECTS_MAX: usize = 10;
 /// How long `resume` tries to learn whether a URL has changed.
 const CHECK_TIME_MAX: Duration = Duration::from_secs(30);
 /// A stretch takes what comes in this time, up to this length. Each costs the root a journal entry.
@@ -49,25 +47,12 @@ pub(super) const ANSWER_BYTES_MAX: usize = 1 << 20;
 fn client(is_narrow: bool) -> Result<&'static Client> {
     static CLIENTS: [OnceLock<std::result::Result<Client, String>>; 2] = [OnceLock::new(), OnceLock::new()];
     let client = CLIENTS[usize::from(is_narrow)].get_or_init(|| {
-        let redirects = Policy::custom(|next| {
-            let was_secure = next.previous().iter().any(|url| url.scheme() == "https");
-            match next.url().scheme() {
-                "http" if was_secure => next.error("it redirects to an address without TLS"),
-                _ if next.previous().len() > REDIRECTS_MAX => next.error("it redirects too often"),
-                _ if let Err(why) = confinement::check_url(next.url()) => next.error(why),
-                _ => next.follow(),
-            }
-        });
-        // A `Referer` would show the query, which may be a secret, to whichever server it is redirected to.
-        let builder = Client::builder().user_agent("offshoot").redirect(redirects).referer(false);
-        let builder = if confinement::current().is_some() { builder.dns_resolver(OpenAddresses) } else { builder };
-        let builder = builder.no_gzip().no_brotli().no_zstd().no_deflate();
+        let builder = offshoot_web::client_builder().map_err(|error| error.to_string())?;
         // On a shared HTTP/2 connection, downloads that wait their turn would leave no room for the one that is wanted.
         let window = if is_narrow { NARROW_WINDOW_BYTES } else { ANSWER_BYTES_MAX };
         let builder = builder.pool_max_idle_per_host(0).http2_initial_stream_window_size(window as u32);
-        let tls = offshoot_trust::web_client_config(None).map_err(|error| error.to_string())?;
         let builder = builder.connect_timeout(FIRST_SILENCE_MAX).read_timeout(LAST_SILENCE_MAX);
-        builder.tls_backend_preconfigured(tls).build().map_err(|error| explain(&error))
+        builder.build().map_err(|error| explain(&error))
     });
     client.as_ref().map_err(|why| Fault::Failed(format!("can't make web requests: {why}")))
 }
@@ -77,7 +62,7 @@ fn get(url: &str, is_narrow: bool) -> Result<reqwest::RequestBuilder> {
 }
 
 pub fn request(method: reqwest::Method, url: &str, is_narrow: bool) -> Result<reqwest::RequestBuilder> {
-    Url::parse(url).iter().try_for_each(confinement::check_url).map_err(closed)?;
+    Url::parse(url).iter().try_for_each(offshoot_web::check_url).map_err(closed)?;
     Ok(client(is_narrow)?.request(method, url))
 }
 

@@ -43,6 +43,12 @@ pub fn become_container(plan: &ContainerPlan) -> io::Result<()> {
         // That one holds the limits of cgroups.
         bind(folder, &below(&root, folder), folder == "/sys")?;
     }
+    // Most of these ask only for user 0, and for no capability.
+    for settings in ["/proc/sys", "/proc/sysrq-trigger", "/proc/irq", "/proc/bus", "/proc/fs"].map(Path::new) {
+        if settings.exists() {
+            bind(settings, &below(&root, settings), true)?;
+        }
+    }
     plan.binds.iter().try_for_each(|(source, target)| bind(source, &below(&root, target), true))?;
     fix_folders(plan, &root)?;
     (plan.finish)(&root)?;
@@ -172,7 +178,7 @@ pub(super) fn add_drivers(plan: &ContainerPlan, root: &Path) -> io::Result<()> {
 }
 
 pub(super) fn bind(source: &Path, point: &Path, is_read_only: bool) -> io::Result<()> {
-    bind_at(source, File::open(point)?.into(), is_read_only)
+    bind_at(source, rustix::fs::open(point, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?, is_read_only)
 }
 
 fn bind_at(source: &Path, point: OwnedFd, is_read_only: bool) -> io::Result<()> {

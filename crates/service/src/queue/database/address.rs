@@ -43,6 +43,7 @@ impl Address {
         let config = format!("{place}?{}", others.join("&")).parse::<Config>();
         let mut config = config.map_err(|error| wrong(format!("can't be read: {}", cause(&error))))?;
         let is_here = config.get_hosts().iter().all(is_here) && config.get_hostaddrs().iter().all(IpAddr::is_loopback);
+        let mode = mode.filter(|&mode| is_here || mode != SslMode::Prefer);
         let mode = mode.unwrap_or(if is_here && roots.is_none() { SslMode::Disable } else { SslMode::Require });
         // In a fixed order, a host that takes connections and then says nothing would hide those after it.
         config
@@ -93,6 +94,8 @@ mod tests {
         for (url, mode) in [
             ("postgres://u@127.0.0.1/d", SslMode::Disable),
             (" postgresql://u@localhost:1,[::1]:2/d\n", SslMode::Disable),
+            ("postgres://u@db.example/d?sslmode=prefer", SslMode::Require),
+            ("postgres://u@localhost/d?sslmode=allow", SslMode::Prefer),
             ("postgres://u@localhost,db.example/d", SslMode::Require),
             ("postgres://u@db.example/d?connect_timeout=3&sslmode=disable", SslMode::Disable),
             ("postgres://u@localhost/d?sslmode=verify-full&sslrootcert=system", SslMode::Require),

@@ -218,7 +218,7 @@ impl Remote {
 
 fn pin_addresses(url: &Url) -> Result<Option<String>> {
     let found =
-        confinement::open_addresses(url).map_err(|why| Fault::Trouble(format!("can't read a repository: {why}")))?;
+        offshoot_web::open_addresses(url).map_err(|why| Fault::Trouble(format!("can't read a repository: {why}")))?;
     let (Some(name), Some(first)) = (url.domain(), found.first()) else { return Ok(None) };
     let written = found.iter().map(|it| if it.is_ipv6() { format!("[{}]", it.ip()) } else { it.ip().to_string() });
     Ok(Some(format!("http.curloptResolve={name}:{}:{}", first.port(), Vec::from_iter(written).join(","))))

@@ -1,0 +1,22 @@
+//! The one record that is left in the journal of a run with secrets, once it has succeeded.
+//!
+//! The core's records hold small outputs whole, and a command may have put a secret in those.
+
+use offshoot_core::Outcome;
+use offshoot_storage::Store;
+
+/// No record of the core's starts like this.
+const MARK: &[u8] = b"\x7fconcluded ";
+
+/// It takes one step, so a later root finds either all of the run's work or its success.
+pub fn replace_records(store: &Store, success: &Outcome) {
+    let record = [MARK, &serde_json::to_vec(success).expect("an outcome is plain data")].concat();
+    if let Err(fault) = store.compact([record]) {
+        let why = offshoot_storage::Error::from(fault);
+        crate::warn(format!("cannot remove the commands' outputs from the run's state: {why}"));
+    }
+}
+
+pub fn success_in(record: &[u8]) -> Option<Outcome> {
+    serde_json::from_slice(record.strip_prefix(MARK)?).ok()
+}
