@@ -98,6 +98,10 @@ impl<E: Send> Scan<'_, E> {
     fn complete(&self, mut draft: Draft) -> Result<(Draft, Vec<u8>), E> {
         for &(at, version) in &draft.unread {
             let place = draft.entries[at].place_in(self.base);
+            // It is asked between the stamp and the reading. Any writer that comes later moves the stamp.
+            if draft.stamps[at] != Stamp::MISSING && !offshoot_os::has_no_writer(&place) {
+                draft.stamps[at] = Stamp::MISSING;
+            }
             let chunk = draft.entries[at].chunk_mut().expect("only chunks are read");
             chunk.hash = blake3::hash(&(self.read)(&place, version, chunk.offset, chunk.len as usize)?).into();
         }

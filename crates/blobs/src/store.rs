@@ -17,6 +17,8 @@ pub const STAMPS: &str = "stamps";
 
 /// The number is the version of this layout.
 const PREFIX: &str = "osb1-";
+/// A new number retires all items, which then leave as others are added.
+const GENERATION: u8 = 2;
 const TREE: &str = "tree";
 const INDEX: &str = "index";
 /// Of a Git repository.
@@ -65,7 +67,7 @@ impl Store {
     }
 
     fn scoped(&self, key: u64) -> u64 {
-        short_hash(&encode(&(&self.scope, key)))
+        short_hash(&encode(&(GENERATION, &self.scope, key)))
     }
 
     /// Where a new item goes, if there is room for it.

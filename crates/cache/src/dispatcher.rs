@@ -75,9 +75,9 @@ impl Dispatcher {
     pub fn new(settings: Settings, patron: Patron<'_>, hooks: Hooks) -> Self {
         let mut locale = Locale::from_iter(patron.locale.into_iter().filter(|(name, _)| is_of_locale(name)));
         locale.extend(patron.umask.map(|umask| (crate::store::UMASK.into(), format!("{umask:o}"))));
-        let reuses = settings.reuses.clone();
+        let (reuses, around) = (settings.reuses.clone(), (locale.clone(), settings.fleet.is_none()));
         Self(Arc::new(Shared {
-            notebook: Notebook::new(patron.state, patron.incarnation, locale.clone(), reuses, patron.custody).into(),
+            notebook: Notebook::new(patron.state, patron.incarnation, around, reuses, patron.custody).into(),
             store: Arc::new(Store::new(settings, locale, patron.host_store)),
             hooks,
             scratch: patron.scratch,

@@ -108,6 +108,12 @@ impl Handler {
         let load = |state| Earlier::load(state, &shared.store.locale);
         let earlier =
             shared.earlier.get_or_init(|| shared.store.settings.reuses.as_deref().map(load).unwrap_or_default());
+        if earlier.was_local && !shared.store.is_local() && self.about.asks_for_kind_of_host() {
+            return Ok(Err("in the earlier run no host had its `tags` and `gpus`"));
+        }
+        if shared.store.settings.place.is_none() && !self.spec.cache_folders.is_empty() {
+            return Ok(Err("it may have started from `cache_folders`, and this run has --no-cache"));
+        }
         // A command that can't be reused needn't wait for the ends of its inputs.
         if let Err(why) = earlier.results_for(&self.about) {
             return Ok(Err(why));

@@ -1,6 +1,6 @@
 //! The root's side of `cache_folders`. It keeps each step's versions and blobs, and looks inside neither.
 //!
-//! | Below `folders-2-STEP` | Holds |
+//! | Below `folders-3-STEP` | Holds |
 //! |---|---|
 //! | `blobs/HASH` | Content, which all of a team's scopes share. Whoever reads it checks it against its name |
 //! | `versions/LINE/ID` | A [`Stored`] version. A *line* is one scope's versions at one path |
@@ -14,7 +14,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-pub(crate) const PREFIX: &str = "folders-2-";
+pub(crate) const PREFIX: &str = "folders-3-";
 pub(crate) const BLOBS: &str = "blobs";
 pub(crate) const VERSIONS: &str = "versions";
 const LINE_VERSIONS_MAX: usize = 12;

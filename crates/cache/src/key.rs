@@ -17,6 +17,8 @@ pub struct Circumstances<'a> {
     pub team: &'a str,
     pub scope: &'a str,
     pub platform: &'a str,
+    /// Whether engines are started on this machine, which grants any `tags` and `gpus`.
+    pub is_local: bool,
     pub locale: &'a Locale,
     /// The digest of each input.
     pub inputs: &'a [String],
@@ -45,6 +47,7 @@ impl Key {
             ("secrets", json!(spec.secrets)),
             ("read", json!(request.outputs)),
             ("engine", json!(request.needs)),
+            ("granted", json!(around.is_local && request.asks_for_kind_of_host())),
             ("platform", json!(around.platform)),
             ("locale", json!(around.locale)),
             ("scope", json!((around.team, around.scope))),
@@ -61,7 +64,7 @@ impl Key {
 
     pub fn digest(&self) -> Digest {
         // A new number retires all entries, which then leave as others are added.
-        blake3::derive_key("offshoot cache results 4", json!(self).to_string().as_bytes())
+        blake3::derive_key("offshoot cache results 5", json!(self).to_string().as_bytes())
     }
 
     pub fn name(&self) -> String {
@@ -82,6 +85,7 @@ fn known_as(field: &str) -> String {
         "env" | "secrets" => "`env`".into(),
         "read" | "kept_form" => "what is read of it".into(),
         "engine" => "what it asks of its engine".into(),
+        "granted" => "whether a host had its `tags` and `gpus`".into(),
         "platform" => "the system or processor".into(),
         "locale" => "the time zone, locale or umask".into(),
         option => format!("`{option}`"),
@@ -100,6 +104,7 @@ mod tests {
         team: &'static str,
         scope: &'static str,
         platform: &'static str,
+        is_local: bool,
         locale: Locale,
         inputs: Vec<String>,
         salt: Digest,
@@ -131,13 +136,18 @@ mod tests {
             team: "",
             scope: "",
             platform: "linux-x86_64",
+            is_local: false,
             locale: Locale::new(),
             inputs,
             salt: [0; 32],
         };
         change(&mut case);
-        let Case { spec, request, team, scope, platform, locale, inputs, salt } = &case;
-        Key::new(spec, request, &Circumstances { team, scope, platform, locale, inputs, salt: *salt })
+        let Case { spec, request, team, scope, platform, is_local, locale, inputs, salt } = &case;
+        Key::new(
+            spec,
+            request,
+            &Circumstances { team, scope, platform, is_local: *is_local, locale, inputs, salt: *salt },
+        )
     }
 
     #[test]
@@ -172,6 +182,8 @@ mod tests {
             |it| it.request.needs = Some(Needs { image: Some("a".into()), ..Needs::default() }),
             |it| it.request.needs = Some(Needs { tags: vec!["a".into()], ..Needs::default() }),
             |it| it.request.needs = Some(Needs { gpus: Some(1), ..Needs::default() }),
+            |it| (it.request.needs, it.is_local) = (Some(Needs { tags: vec!["a".into()], ..Needs::default() }), true),
+            |it| (it.request.needs, it.is_local) = (Some(Needs { gpus: Some(1), ..Needs::default() }), true),
             |it| it.platform = "linux-aarch64",
             |it| _ = it.locale.insert("TZ".into(), "Asia/Tokyo".into()),
             |it| it.team = "other",

@@ -21,7 +21,7 @@ const NOTE_BYTES_MAX: usize = 16 << 20;
 /// About half of that in notes of starts. Beyond it, only those that take a result back are noted.
 const STARTS_MAX: usize = 100_000;
 /// A new number retires all notes.
-const SEAL_CONTEXT: &str = "offshoot reuse notes 5";
+const SEAL_CONTEXT: &str = "offshoot reuse notes 6";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Attempt {
@@ -47,6 +47,8 @@ enum Note {
     End,
     /// The step was given this result of the earlier run. With none, it may start from now on.
     Verdict(StepId, Option<Provenance>),
+    /// This root starts engines on its own machine, which grants any `tags` and `gpus`.
+    Local,
 }
 
 impl Note {
@@ -72,6 +74,7 @@ pub enum Custody {
 pub struct Noted {
     pub locale: Locale,
     pub reuses: Option<PathBuf>,
+    pub was_local: bool,
     /// The last attempt at each step is in one of these two.
     pub finished: HashMap<StepId, (Attempt, Box<Finished>)>,
     pub unfinished: HashMap<StepId, Attempt>,
@@ -129,6 +132,7 @@ impl Noted {
             }
             Note::Gap => (self.has_gap, self.lacks_verdicts) = (true, true),
             Note::End => {}
+            Note::Local => self.was_local = true,
             Note::Verdict(step, None) => _ = self.started.insert(step),
             Note::Verdict(step, Some(result)) => _ = self.owners.insert(result, step),
         }
@@ -152,6 +156,7 @@ pub struct Notebook {
     folder: PathBuf,
     incarnation: u64,
     locale: Locale,
+    is_local: bool,
     writer: Option<Writer>,
     running: HashMap<AttemptId, Attempt>,
     /// For each step of those, the attempt that started last. Word of an earlier one's end may come after that.
@@ -168,7 +173,13 @@ pub struct Notebook {
 }
 
 impl Notebook {
-    pub fn new(state: &Path, incarnation: u64, locale: Locale, reuses: Option<PathBuf>, custody: Custody) -> Self {
+    pub fn new(
+        state: &Path,
+        incarnation: u64,
+        (locale, is_local): (Locale, bool),
+        reuses: Option<PathBuf>,
+        custody: Custody,
+    ) -> Self {
         let noted = Noted::load(state, incarnation.saturating_sub(1));
         let may_be_elsewhere = match custody {
             Custody::Sole => false,
@@ -179,6 +190,7 @@ impl Notebook {
             folder: state.join(FOLDER),
             incarnation,
             locale,
+            is_local,
             writer: None,
             running: HashMap::new(),
             latest: HashMap::new(),
@@ -277,6 +289,9 @@ impl Notebook {
         if self.writer.is_none() {
             self.writer = Some(Writer::start(self.folder.clone(), self.incarnation));
             self.note(&Note::Locale(self.locale.clone()));
+            if self.is_local {
+                self.note(&Note::Local);
+            }
         }
         self.writer.as_ref().expect("it has been started")
     }
@@ -315,7 +330,7 @@ mod tests {
     }
 
     fn as_root(state: &Path, incarnation: u64, work: impl FnOnce(&mut Notebook)) {
-        let mut notebook = Notebook::new(state, incarnation, Locale::new(), None, Custody::Sole);
+        let mut notebook = Notebook::new(state, incarnation, Default::default(), None, Custody::Sole);
         work(&mut notebook);
         notebook.close(true);
     }
@@ -360,7 +375,7 @@ mod tests {
 
     /// Leaves the notes as they were when the last verdict was given.
     fn as_killed_root(state: &Path, incarnation: u64, custody: Custody, work: impl FnOnce(&mut Notebook)) {
-        let mut notebook = Notebook::new(state, incarnation, Locale::new(), Some("earlier".into()), custody);
+        let mut notebook = Notebook::new(state, incarnation, Default::default(), Some("earlier".into()), custody);
         work(&mut notebook);
         notebook.sync()().unwrap();
     }

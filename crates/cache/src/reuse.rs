@@ -29,6 +29,8 @@ type Settled = HashMap<[u8; 32], (StoredStream, Vec<FileTime>)>;
 #[derive(Default)]
 pub struct Earlier {
     state: PathBuf,
+    /// Whether a root of it granted any `tags` and `gpus`.
+    pub was_local: bool,
     /// By identity, and then by what they waited for before they started.
     commands: HashMap<[u8; 32], HashMap<Provenance, Results>>,
     /// The identities and names of the steps that left no result. `None` if its notes lack some.
@@ -43,7 +45,12 @@ impl Earlier {
         let state = local_folder(state);
         let noted = Noted::load(&state, roots.into());
         let unfinished = noted.unfinished.into_values().map(|attempt| (attempt.identity, attempt.name));
-        let mut earlier = Self { state, unfinished: (!noted.has_gap).then(|| unfinished.collect()), ..Self::default() };
+        let mut earlier = Self {
+            state,
+            was_local: noted.was_local,
+            unfinished: (!noted.has_gap).then(|| unfinished.collect()),
+            ..Self::default()
+        };
         for (attempt, finished) in noted.finished.into_values().filter(|_| noted.locale == *locale) {
             let results = earlier.commands.entry(attempt.identity).or_default().entry(attempt.awaited).or_default();
             results.entry(finished.inputs.clone()).or_default().push((attempt, finished));

@@ -5,7 +5,7 @@
 //! | 64 hex digits | An entry |
 //! | `last-` and those | The key of a step's latest entry, to say why it misses |
 //! | `platform-` and those | The system and processor that a fleet last gave for some needs |
-//! | `folders-2-` and more | What [`crate::folders`] keeps |
+//! | `folders-3-` and more | What [`crate::folders`] keeps |
 //! | `salt` | The random bytes that keys with secrets, and those of folders, are made with |
 
 use crate::blobs::{BlobStore, Opened};
@@ -93,6 +93,10 @@ impl Store {
         self.patience.wait_for(bytes, move || work(&this))
     }
 
+    pub fn is_local(&self) -> bool {
+        self.settings.fleet.is_none()
+    }
+
     pub fn label(&self, step: String) -> Label {
         let Settings { team, scope, project, program, .. } = self.settings.clone();
         Label { team, scope, project, program, step }
@@ -123,7 +127,15 @@ impl Store {
         Ok(Key::new(
             spec,
             request,
-            &Circumstances { team: &self.settings.team, scope, platform, locale: &self.locale, inputs, salt },
+            &Circumstances {
+                team: &self.settings.team,
+                scope,
+                platform,
+                is_local: self.is_local(),
+                locale: &self.locale,
+                inputs,
+                salt,
+            },
         ))
     }
 

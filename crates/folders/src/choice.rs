@@ -8,7 +8,7 @@ use crate::blobs::Chunk;
 use crate::protocol::Digest;
 use crate::scan::shown;
 use crate::tree::{Content, Entry, Tree};
-use crate::version::{Version, pages, timeless};
+use crate::version::{Maker, Version, pages, timeless};
 use bytes::Bytes;
 use std::collections::HashMap;
 use std::io;
@@ -21,6 +21,8 @@ pub struct Choice {
     pub objection: Option<String>,
     /// How many inputs would be dated now.
     pub changes: usize,
+    /// Whether there is an input that it didn't have, which may hide another from the tool.
+    pub has_new_input: bool,
 }
 
 /// A sound version if there is one, with the fewest changes, and of those the first. Only the pages of inputs that differ
@@ -28,31 +30,35 @@ pub struct Choice {
 pub fn nearest(
     versions: &[Version],
     inputs: &Tree,
-    command: &Digest,
+    maker: &Maker,
     read: impl Fn(Chunk) -> io::Result<Vec<(Bytes, Entry)>>,
 ) -> io::Result<Option<Choice>> {
     let own: HashMap<Digest, usize> = pages(inputs).map(|page| (timeless(page), page.len())).collect();
     let compare = |index: usize| {
-        let (version, mut same, mut objection) = (&versions[index], 0, None);
+        let (version, mut same, mut known) = (&versions[index], 0, 0);
+        let mut objection = (version.maker.patterns != maker.patterns).then(|| "`keep` or `reports` changed".into());
         for (page, timeless) in &version.inputs {
             if let Some(len) = own.get(timeless) {
-                same += len;
+                (same, known) = (same + len, known + len);
                 continue;
             }
             for (path, then) in read(*page)? {
                 let now = inputs.get(&path);
+                known += usize::from(now.is_some());
                 same += usize::from(now.is_some_and(|now| (&now.content, now.mode) == (&then.content, then.mode)));
                 objection = objection.or_else(|| object(&path, &then, now));
             }
         }
-        let changes = inputs.len().saturating_sub(if version.command == *command { same } else { 0 });
-        io::Result::Ok(Choice { index, objection, changes })
+        let has_new_input = known < inputs.len();
+        let changes =
+            inputs.len().saturating_sub(if version.maker.is_same_as(maker) && !has_new_input { same } else { 0 });
+        io::Result::Ok(Choice { index, objection, changes, has_new_input })
     };
     let mut best: Option<Choice> = None;
     let rank = |it: &Choice| (it.objection.is_some(), it.changes, it.index);
     for (index, version) in versions.iter().enumerate() {
         // In a sound version, a page differs only by a change in it or just before it.
-        let fewest_changes = match version.command == *command {
+        let fewest_changes = match version.maker.is_same_as(maker) {
             true => version.inputs.iter().filter(|(_, timeless)| !own.contains_key(timeless)).count(),
             false => inputs.len(),
         };
@@ -92,7 +98,9 @@ mod tests {
 
     /// With how many pages were read.
     fn choose(earlier: &[Tree], inputs: &Tree) -> (Choice, usize) {
-        let versions = Vec::from_iter(earlier.iter().map(|it| Version::new([0; 32], it, &Tree::default())));
+        let versions = Vec::from_iter(
+            earlier.iter().map(|it| Version::new(Maker::default(), [it, &Tree::default(), &Tree::default()])),
+        );
         let chunks = versions.iter().flat_map(|it| &it.inputs).map(|(chunk, _)| chunk.hash);
         let stored: HashMap<_, _> = chunks.zip(earlier.iter().flat_map(pages)).collect();
         let reads = Cell::new(0);
@@ -100,7 +108,7 @@ mod tests {
             reads.set(reads.get() + 1);
             Ok(stored[&chunk.hash].to_vec())
         };
-        (nearest(&versions, inputs, &[0; 32], read).unwrap().unwrap(), reads.get())
+        (nearest(&versions, inputs, &Maker::default(), read).unwrap().unwrap(), reads.get())
     }
 
     #[test]
@@ -112,7 +120,7 @@ mod tests {
             tree(&[("work/a", file(1)), ("work/b", file(3))]),
         ];
         let chosen = choose(&earlier, &tree(&[("work/a", file(1)), ("work/b", file(1))]));
-        assert_eq!(chosen, (Choice { index: 2, objection: None, changes: 1 }, 3));
+        assert_eq!(chosen, (Choice { index: 3, objection: None, changes: 1, has_new_input: false }, 4));
     }
 
     #[test]

@@ -3,36 +3,68 @@
 //! An input's own time says nothing about the folders: an older commit has older files. So each is compared with what
 //! the run that left the folders was given.
 
-use crate::tree::{Tree, parent};
+use crate::tree::{Content, Entry, Tree};
+use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Between two times that are moved. Most file systems keep a tenth of it.
-const STEP_NS: i64 = 1000;
+pub const SECOND_NS: i64 = 1_000_000_000;
 
-/// An input that is as in `earlier` gets the time that it had there. The others are dated `now`, in the order that they
-/// had, and later than all else. With no `earlier`, inputs keep their times.
+/// A disk's clock.
+#[derive(Clone, Copy)]
+pub struct Clock {
+    pub now: i64,
+    /// Between two times that are moved. The disk tells them apart.
+    pub step_ns: i64,
+}
+
+/// The inputs that must be dated now. With no `earlier` to compare with, that is all. One that came with a later time than a
+/// file which differs must stay the later, or `make` would take that file for up to date.
+pub fn changed(inputs: &Tree, earlier: Option<&Tree>) -> BTreeSet<Bytes> {
+    let differs = |(path, input): &(&Bytes, &Entry)| {
+        earlier
+            .and_then(|it| it.get(path))
+            .is_none_or(|then| (&then.content, then.mode) != (&input.content, input.mode))
+    };
+    let files = inputs.iter().filter(|(_, input)| input.content != Content::Folder);
+    let first = files.filter(differs).map(|(_, input)| input.time).min().unwrap_or(i64::MAX);
+    inputs.iter().filter(|input| input.1.time > first || differs(input)).map(|(path, _)| path.clone()).collect()
+}
+
+/// When the `changed` inputs can all have a later second than any in a `version`. Some tools compare whole seconds.
+pub fn earliest_start(inputs: &Tree, changed: &BTreeSet<Bytes>, version: [&Tree; 2], clock: Clock) -> i64 {
+    let seconds = version.into_iter().flat_map(Tree::iter).map(|(_, entry)| whole_second(entry.time));
+    let steps = BTreeSet::from_iter(changed.iter().map(|path| inputs[path].time)).len().checked_sub(1);
+    let last = seconds.filter(|&second| second <= clock.now).max();
+    last.zip(steps)
+        .map_or(clock.now, |(last, steps)| last + SECOND_NS.max(clock.step_ns) + steps as i64 * clock.step_ns)
+}
+
+fn whole_second(time: i64) -> i64 {
+    time.saturating_sub(time.rem_euclid(SECOND_NS))
+}
+
+/// The `changed` inputs are dated now, in the order that they had, and later than all else. Any other gets the time that it
+/// had in `earlier`, if it is there.
 ///
-/// Nothing is left later than `now`, or what the command writes would seem older than what it is made from. So times
+/// Nothing is left later than now, or what the command writes would seem older than what it is made from. So times
 /// from a clock that is ahead are moved back, in their order.
-pub fn date(inputs: &mut Tree, earlier: Option<&Tree>, kept: &mut Tree, now: i64) {
-    let mut changed = BTreeSet::new();
-    for (earlier, (path, input)) in earlier.into_iter().cycle().zip(inputs.iter_mut()) {
-        match earlier.get(path) {
-            Some(then) if (&then.content, then.mode) == (&input.content, input.mode) => input.time = then.time,
-            Some(_) => _ = changed.insert(path.clone()),
-            // A folder's time tells that it has a new entry.
-            None => changed.extend(parent(path).into_iter().chain([path.clone()])),
-        }
+pub fn date(inputs: &mut Tree, changed: &BTreeSet<Bytes>, earlier: &Tree, kept: &mut Tree, clock: Clock) {
+    for (path, input) in inputs.iter_mut().filter(|(path, _)| !changed.contains(*path)) {
+        input.time = earlier.get(path).map_or(input.time, |then| then.time);
     }
     let inputs = inputs.iter_mut().map(|(path, input)| (changed.contains(path), &mut input.time));
     let mut dated: Vec<_> = inputs.chain(kept.iter_mut().map(|(_, entry)| (false, &mut entry.time))).collect();
     let mut moves: BTreeMap<_, _> = dated.iter().map(|(is_changed, time)| ((*is_changed, **time), **time)).collect();
-    let mut latest = now;
+    let (mut latest, mut latest_unchanged) = (clock.now, clock.now);
     for (&(is_changed, _), time) in moves.iter_mut().rev() {
-        if !is_changed && *time <= latest {
+        if is_changed {
+            latest_unchanged = whole_second(latest) - 1;
+        } else if *time <= latest.min(latest_unchanged) {
             break;
+        } else if latest > latest_unchanged {
+            latest = latest_unchanged + 1 - clock.step_ns;
         }
-        (*time, latest) = (latest, latest - STEP_NS);
+        (*time, latest) = (latest, latest - clock.step_ns);
     }
     dated.iter_mut().for_each(|(is_changed, time)| **time = moves[&(*is_changed, **time)]);
 }
@@ -40,9 +72,13 @@ pub fn date(inputs: &mut Tree, earlier: Option<&Tree>, kept: &mut Tree, now: i64
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::tree::{Content, Entry};
 
-    const NOW: i64 = 1_000_000;
+    const NOW: i64 = 9 * SECOND_NS + 1_000_000;
+    const STEP_NS: i64 = 1000;
+
+    fn date(inputs: &mut Tree, earlier: &Tree, kept: &mut Tree) {
+        super::date(inputs, &changed(inputs, Some(earlier)), earlier, kept, Clock { now: NOW, step_ns: STEP_NS });
+    }
 
     fn tree(files: &[(&'static str, u8, i64)]) -> Tree {
         let entry =
@@ -57,9 +93,9 @@ mod tests {
     #[test]
     fn changed_inputs_are_dated_now_in_their_order_and_the_rest_as_before() {
         let earlier = tree(&[("a", 1, 10), ("b", 1, 20), ("c", 1, 30)]);
-        let mut inputs = tree(&[("a", 2, 5), ("b", 1, 99), ("c", 2, 4), ("d", 1, 4)]);
+        let mut inputs = tree(&[("a", 2, 5), ("b", 1, 3), ("c", 2, 4), ("d", 1, 4)]);
         let mut kept = tree(&[("out", 1, 40)]);
-        date(&mut inputs, Some(&earlier), &mut kept, NOW);
+        date(&mut inputs, &earlier, &mut kept);
 
         assert_eq!((times(&inputs), times(&kept)), (vec![NOW, 20, NOW - STEP_NS, NOW - STEP_NS], vec![40]));
     }
@@ -69,9 +105,20 @@ mod tests {
         let earlier = tree(&[("a", 1, 10), ("b", 1, 2 * NOW)]);
         let mut inputs = tree(&[("a", 2, 5), ("b", 1, 5)]);
         let mut kept = tree(&[("app", 1, 4 * NOW), ("b.o", 1, 3 * NOW), ("old.o", 1, 11)]);
-        date(&mut inputs, Some(&earlier), &mut kept, NOW);
+        date(&mut inputs, &earlier, &mut kept);
 
-        assert_eq!(times(&inputs), [NOW, NOW - 3 * STEP_NS]);
-        assert_eq!(times(&kept), [NOW - STEP_NS, NOW - 2 * STEP_NS, 11]);
+        assert_eq!(times(&inputs), [NOW, 9 * SECOND_NS - 3 * STEP_NS]);
+        assert_eq!(times(&kept), [9 * SECOND_NS - STEP_NS, 9 * SECOND_NS - 2 * STEP_NS, 11]);
+    }
+
+    #[test]
+    fn changed_inputs_wait_for_seconds_that_the_version_does_not_have() {
+        let (version, inputs) = (tree(&[("a", 1, NOW - 1), ("b", 1, 5)]), tree(&[("a", 2, 1), ("b", 2, 2)]));
+        let start = |inputs: &Tree, step_ns| {
+            earliest_start(inputs, &changed(inputs, Some(&version)), [&version; 2], Clock { now: NOW, step_ns })
+        };
+        assert_eq!(start(&version, STEP_NS), NOW);
+        assert_eq!(start(&inputs, STEP_NS), 10 * SECOND_NS + STEP_NS);
+        assert_eq!(start(&inputs, SECOND_NS), 11 * SECOND_NS);
     }
 }

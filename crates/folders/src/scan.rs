@@ -63,21 +63,19 @@ impl Hashes {
         Ok(())
     }
 
-    pub fn count_all_as_touched(&mut self) {
-        self.0.values_mut().for_each(|seen| seen.is_pristine = false);
-    }
-
-    /// Moves the pristine files into new folders below `to`, and forgets the rest.
-    pub fn move_pristine(&mut self, from: &Path, to: &Path) {
+    /// Moves the untouched files that nothing has open for writing into new folders below `to`, and forgets the rest. Unless
+    /// their last command `is_trusted`, they must be pristine too.
+    pub fn move_untouched(&mut self, from: &Path, to: &Path, is_trusted: bool) {
         self.0.retain(|path, seen| {
-            let (from, to) = (on_disk(from, path), on_disk(to, path));
+            let (from, to, (_, len, time, _)) = (on_disk(from, path), on_disk(to, path), seen.stamp);
             let carry = || {
-                fs::create_dir_all(to.parent().expect("it is below a root"))?;
-                fs::rename(&from, &to).and_then(|()| to.symlink_metadata())
+                fs::create_dir_all(to.parent().expect("it is below a root")).ok()?;
+                fs::rename(&from, &to).ok().filter(|()| offshoot_os::has_no_writer(&to))?;
+                Some(stamp(&to.symlink_metadata().ok()?)).filter(|moved| (moved.1, moved.2) == (len, time))
             };
-            seen.is_pristine
+            (is_trusted || seen.is_pristine)
                 && from.symlink_metadata().is_ok_and(|now| stamp(&now) == seen.stamp)
-                && carry().map(|moved| seen.stamp = stamp(&moved)).is_ok()
+                && carry().map(|moved| seen.stamp = moved).is_some()
         });
     }
 

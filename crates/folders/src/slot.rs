@@ -7,12 +7,14 @@
 //! | `aside` | What its container must not see |
 //! | `kept` | The folders, between commands |
 //! | `hashes` | What is known of the files in them |
+//! | `unsynced` | The same, until those files are known to be on the disk |
 //! | `scope` | The scope whose command had them last |
-//! | `foreign` | What another scope left, while it is sifted |
+//! | `foreign` | What the last command left, while it is sifted |
 //! | `lists` | What the command that is running started with |
 //! | `bytes` | How much they take, as text. Its time is that of the last use |
 
 use crate::Digest;
+use crate::dating::{Clock, SECOND_NS};
 use crate::scan::Hashes;
 use offshoot_filetree::remove_tree;
 use std::fs::{self, File, TryLockError};
@@ -24,18 +26,24 @@ use std::time::{Duration, SystemTime};
 const PREFIX: &str = "osf1-";
 const AT: &str = "at";
 const FOREIGN: &str = "foreign";
+const HASHES: &str = "hashes";
+const UNSYNCED: &str = "unsynced";
 const SCOPE: &str = "scope";
-const HASHES_FORMAT: &str = "offshoot slot hashes 3";
+const HASHES_FORMAT: &str = "offshoot slot hashes 4";
 const KEY_DIGITS: usize = 16;
 const UNUSED_AGE_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Two readings of when the machine started differ by less than this, unless it has started again.
 const BOOT_SLACK_S: u64 = 5;
 /// The clock that dates files ticks at least this often, unless the disk is too coarse.
 const TICK_MS_MAX: usize = 11;
+/// Most file systems keep a tenth of it.
+const STEP_NS_MIN: i64 = 1000;
+const CLOCK_WAIT_MAX: Duration = Duration::from_secs(5);
 
 pub struct Slot {
     pub folder: PathBuf,
     lock: File,
+    writes: offshoot_os::Writes,
 }
 
 impl Slot {
@@ -75,7 +83,8 @@ impl Slot {
         }
         // Its last holder may have removed the slot.
         let inode = |metadata: io::Result<fs::Metadata>| metadata.ok().map(|it| offshoot_os::file_identity(&it).inode);
-        Ok((inode(lock.metadata()) == inode(path.metadata())).then_some(Self { folder, lock }))
+        let writes = offshoot_os::Writes::watch(&folder);
+        Ok((inode(lock.metadata()) == inode(path.metadata())).then_some(Self { folder, lock, writes }))
     }
 
     pub fn at(&self) -> PathBuf {
@@ -89,6 +98,7 @@ impl Slot {
     pub fn clear_command(&self) -> io::Result<()> {
         remove_tree(&self.aside())?;
         remove_tree(&self.folder.join(FOREIGN))?;
+        remove_tree(&self.folder.join(UNSYNCED))?;
         remove_tree(&self.at())
     }
 
@@ -101,10 +111,31 @@ impl Slot {
     }
 
     /// By the file system's own clock, which dates what the command writes.
-    pub fn now(&self) -> io::Result<i64> {
+    fn now(&self) -> io::Result<i64> {
         let path = self.folder.join("now");
         fs::write(&path, "now")?;
         Ok(offshoot_os::file_identity(&path.metadata()?).modified_ns)
+    }
+
+    pub fn clock(&self) -> io::Result<Clock> {
+        let (now, path) = (self.now()?, self.folder.join("now"));
+        // The disk rounds this down by all that it can't keep.
+        let even = now - now.rem_euclid(2 * SECOND_NS);
+        offshoot_os::set_modified(&path, even - 1)?;
+        let step_ns = even - offshoot_os::file_identity(&path.metadata()?).modified_ns;
+        Ok(Clock { now, step_ns: step_ns.max(STEP_NS_MIN) })
+    }
+
+    /// Gives the clock once it has reached `time`.
+    pub fn await_time(&self, time: i64) -> io::Result<Clock> {
+        loop {
+            let clock = self.clock()?;
+            match Duration::from_nanos((time - clock.now).max(0) as u64) {
+                Duration::ZERO => return Ok(clock),
+                left if left > CLOCK_WAIT_MAX => return Err(io::Error::other("the disk's times are too coarse")),
+                left => std::thread::sleep(left.clamp(Duration::from_millis(1), Duration::from_millis(100))),
+            }
+        }
     }
 
     /// A change in the same tick as the last leaves a file's stamp as it was. `false` if no tick comes soon.
@@ -127,32 +158,34 @@ impl Slot {
         fs::write(self.folder.join(SCOPE), postcard::to_stdvec(&(boot_time(), scope)).map_err(io::Error::other)?)
     }
 
-    /// Leaves only pristine files, in new folders. A command can change much that no scan sees: owners, ACLs, flags, hard
-    /// links and, through a mapping on some disks, even content.
-    pub fn sift(&self, hashes: &mut Hashes) -> io::Result<()> {
+    /// Leaves only untouched files, in new folders, since a job that the last command had a server start may still be in the old
+    /// ones. Unless that command `is_trusted`, they must be pristine: no scan sees owners, ACLs, flags or hard links.
+    pub fn sift(&self, hashes: &mut Hashes, is_trusted: bool) -> io::Result<()> {
         let foreign = self.folder.join(FOREIGN);
         match fs::rename(self.kept(), &foreign) {
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-            _ => hashes.move_pristine(&foreign, &self.kept()),
+            _ => hashes.move_untouched(&foreign, &self.kept(), is_trusted),
         }
         remove_tree(&foreign)
     }
 
-    /// Nothing is synced, so after the machine has stopped every file is read again. So it always is on a disk where a
+    /// After the machine has stopped every file is read again. So it always is on a disk where a
     /// write may leave no trace.
     pub fn hashes(&self) -> Hashes {
         if !offshoot_os::dates_every_change(&self.folder) {
             return Hashes::default();
         }
-        let stored = fs::read(self.folder.join("hashes")).unwrap_or_default();
+        let stored =
+            [UNSYNCED, HASHES].iter().find_map(|name| fs::read(self.folder.join(name)).ok()).unwrap_or_default();
         let sound =
             stored.split_at_checked(32).filter(|(hash, rest)| blake3::derive_key(HASHES_FORMAT, rest) == **hash);
         let decoded = sound.and_then(|(_, rest)| postcard::from_bytes::<(u64, Hashes)>(rest).ok());
         decoded.filter(|(boot, _)| boot.abs_diff(boot_time()) < BOOT_SLACK_S).unwrap_or_default().1
     }
 
+    /// They last only for this visit, unless [`Self::confirm_hashes`] follows.
     pub fn keep_hashes(&self, hashes: &Hashes) -> io::Result<()> {
-        let path = self.folder.join("hashes");
+        let path = self.folder.join(UNSYNCED);
         let mut file = File::options().read(true).write(true).create(true).truncate(true).open(path)?;
         let unsealed = (Digest::default(), boot_time(), hashes);
         postcard::to_io(&unsealed, io::BufWriter::new(&file)).map_err(io::Error::other)?.flush()?;
@@ -162,6 +195,14 @@ impl Slot {
             0,
             blake3::Hasher::new_derive_key(HASHES_FORMAT).update_reader(&file)?.finalize().as_bytes(),
         )
+    }
+
+    /// A write that the disk refuses later leaves a file's stamp as it was, so this waits for all of them.
+    pub fn confirm_hashes(&self) -> io::Result<()> {
+        match self.writes.confirm()? && self.await_tick() {
+            true => fs::rename(self.folder.join(UNSYNCED), self.folder.join(HASHES)),
+            false => remove_tree(&self.folder.join(HASHES)),
+        }
     }
 
     pub fn leave(&self, bytes: u64) -> io::Result<()> {

@@ -4,6 +4,7 @@ use crate::blobs::{BLOB_BYTES, Blob, Carrier, Chunk, damaged, draw, runs};
 use crate::parallel;
 use crate::protocol::{Digest, Head, Reply, Request, unexpected};
 use crate::scan::{about, on_disk};
+use crate::secrets::Secrets;
 use crate::tree::{Content, Entry, Part, Tree};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -22,11 +23,30 @@ pub type Page = [(Bytes, Entry)];
 /// The body of a [`Head`].
 #[derive(Serialize, Deserialize)]
 pub struct Version {
-    /// The hash of the command and its `env`, keyed by the cache, since that may hold secrets.
-    pub command: Digest,
+    pub maker: Maker,
     /// Each page has the times that the inputs had when the command started, and comes with its [`timeless`] hash.
     pub inputs: Vec<(Chunk, Digest)>,
     pub kept: Vec<Chunk>,
+    /// The paths that `keep` and `reports` took.
+    pub given: Vec<Chunk>,
+}
+
+/// The command that makes a version.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Maker {
+    /// The hash of the command and its `env`, keyed by the cache, since that may hold secrets.
+    pub command: Digest,
+    pub has_streams: bool,
+    /// As in [`crate::Products`].
+    pub patterns: Digest,
+    pub secrets: Secrets,
+}
+
+impl Maker {
+    /// Whether the two are known to have been given the same, apart from their files.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        self.command == other.command && !self.has_streams && !other.has_streams
+    }
 }
 
 /// A page ends where a path's hash says so, so that trees which are alike have most pages in common.
@@ -54,10 +74,10 @@ fn encode(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
 }
 
 impl Version {
-    pub fn new(command: Digest, inputs: &Tree, kept: &Tree) -> Self {
+    pub fn new(maker: Maker, [inputs, kept, given]: [&Tree; 3]) -> Self {
         let chunk = |page: &Page| Chunk::of(&encode(page));
         let inputs = pages(inputs).map(|page| (chunk(page), timeless(page))).collect();
-        Self { command, inputs, kept: pages(kept).map(chunk).collect() }
+        Self { maker, inputs, kept: pages(kept).map(chunk).collect(), given: pages(given).map(chunk).collect() }
     }
 }
 
@@ -73,9 +93,10 @@ pub struct Draft<'a> {
     pub root: &'a Path,
     pub path: Digest,
     pub step_name: &'a str,
-    pub command: Digest,
+    pub maker: Maker,
     pub inputs: Tree,
     pub kept: Tree,
+    pub given: Tree,
     pub parent: Option<Digest>,
     pub damaged: Option<Digest>,
 }
@@ -95,19 +116,21 @@ impl Carrier<'_> {
 
     /// Only the blobs that the cache lacks are sent.
     pub fn save(&self, draft: &Draft<'_>) -> io::Result<()> {
-        let Draft { root, path, command, ref inputs, ref kept, parent, damaged, .. } = *draft;
-        let version = Version::new(command, inputs, kept);
+        let Draft { root, path, ref maker, ref inputs, ref kept, ref given, parent, damaged, .. } = *draft;
+        let version = Version::new(maker.clone(), [inputs, kept, given]);
         let kinds =
             inputs.iter().map(|(path, it)| (path, Some(&it.content).filter(|it| !matches!(it, Content::File { .. }))));
         let head = Box::new(Head {
-            id: hash_of(version.inputs.iter().map(|(_, timeless)| timeless).chain([&command])),
+            id: hash_of(version.inputs.iter().map(|(_, timeless)| timeless).chain([&maker.command, &maker.patterns])),
             shape: hash_of(kinds),
             parent,
             bytes: kept.bytes(),
             body: encode(&version).into(),
         });
-        let chunks = version.inputs.iter().map(|(chunk, _)| chunk).chain(&version.kept);
-        let lists = chunks.map(|&it| Blob(vec![it]).name()).zip(pages(inputs).chain(pages(kept)).map(Source::Page));
+        let chunks = version.inputs.iter().map(|(chunk, _)| chunk).chain(&version.kept).chain(&version.given);
+        let lists = chunks
+            .map(|&it| Blob(vec![it]).name())
+            .zip([inputs, kept, given].into_iter().flat_map(pages).map(Source::Page));
         let files = runs(kept).into_iter().map(|parts| (Blob::of(&parts).name(), Source::Files(parts)));
         let sources: BTreeMap<Digest, Source<'_>> = lists.chain(files).collect();
         let blobs = || Vec::from_iter(sources.keys().copied());

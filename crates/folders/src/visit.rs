@@ -2,17 +2,20 @@
 
 use crate::blobs::{Carrier, damaged};
 use crate::choice::{self, Choice};
+use crate::products::{Ending, Expected};
 use crate::protocol::{Digest, Line, Opened, Reply, Request, unexpected};
 use crate::scan::{Hashes, about, on_disk};
+use crate::secrets::Secrets;
 use crate::slot::{self, Slot};
-use crate::tree::{Content, Entry, Tree, ancestors, parent};
-use crate::version::{Draft, Version};
+use crate::tree::{Content, Tree, ancestors, parent};
+use crate::version::{Draft, Maker, Version};
+use crate::wish::Wish;
 use crate::{dating, restore};
 use bytes::Bytes;
 use offshoot_blobs::{Stash, Store};
-use offshoot_filetree::{check_relative, remove_tree};
+use offshoot_filetree::remove_tree;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -35,74 +38,11 @@ pub struct Host {
     pub memory_bytes: u64,
 }
 
-/// What a command asks for.
-#[derive(Clone)]
-pub struct Wish {
-    /// From the command's own folder, in order. None is inside another.
-    folders: Vec<Bytes>,
-    /// Every folder that was named, with whether it holds dependencies.
-    named: BTreeMap<Bytes, bool>,
-    same_path: bool,
-    command: Digest,
-    step_name: String,
-}
-
-impl Wish {
-    /// `folders` are as the program writes them, and `dependencies` are among them.
-    /// `command` is a hash of what is run, and with what `env`.
-    pub fn new(
-        step_name: String,
-        [folders, dependencies]: [&[Bytes]; 2],
-        same_path: bool,
-        command: Digest,
-    ) -> Result<Self, String> {
-        let place = |written: &Bytes| {
-            let path = written.strip_suffix(b"/").unwrap_or(written);
-            let (top, path) = path.strip_prefix(b"~/").map_or(("work/", path), |rest| ("home/", rest));
-            let path = path.strip_prefix(b"./").unwrap_or(path);
-            let option = if dependencies.contains(written) { "dependency_folders" } else { "cache_folders" };
-            check_relative(path).map_err(|why| format!("in `{option}`, {why}"))?;
-            if path.contains(&b'*') {
-                return Err(format!("`{option}` takes the names of folders, and no wildcards"));
-            }
-            Ok(Bytes::from([top.as_bytes(), path].concat()))
-        };
-        let mut named = BTreeMap::new();
-        for folder in folders {
-            *named.entry(place(folder)?).or_insert(true) &= dependencies.contains(folder);
-        }
-        let is_outermost = |path: &&Bytes| !ancestors(path).skip(1).any(|it| named.contains_key(&it));
-        Ok(Self { folders: named.keys().filter(is_outermost).cloned().collect(), named, same_path, command, step_name })
-    }
-
-    pub fn folders(&self) -> &BTreeMap<Bytes, bool> {
-        &self.named
-    }
-
-    fn dependencies(&self) -> impl Iterator<Item = &Bytes> {
-        self.named.iter().filter(|(_, holds_dependencies)| **holds_dependencies).map(|(path, _)| path)
-    }
-
-    /// What stays of `kept` although one of the `inputs` that it was made with has gone. The innermost named folder decides.
-    fn dependencies_in(&self, kept: &Tree, inputs: &Tree) -> Tree {
-        let ways = Vec::from_iter(self.dependencies().flat_map(ancestors));
-        let stays = |(path, entry): &(&Bytes, &Entry)| {
-            let is_dependency = ancestors(path).find_map(|it| self.named.get(&it)) == Some(&true);
-            match entry.content {
-                Content::Folder => is_dependency || ways.contains(path),
-                _ => is_dependency && inputs.get(path).is_none(),
-            }
-        };
-        kept.iter().filter(stays).map(|(path, entry)| (path.clone(), entry.clone())).collect()
-    }
-}
-
 /// All of its methods block, and so does dropping it.
 pub struct Visit {
     slot: Slot,
     wish: Wish,
-    /// As in [`Version::command`].
-    command: Digest,
+    maker: Maker,
     /// A hash of the step and the slot's path.
     path: Digest,
     line: Box<Line>,
@@ -114,11 +54,21 @@ pub struct Visit {
     parent: Option<(Digest, bool)>,
     /// Whether the command has the folders. Meanwhile its [`Lists`] are on the disk.
     has_folders: bool,
+    expects_products: bool,
     kept_bytes: u64,
+}
+
+struct Restored {
+    bytes: u64,
+    report: String,
+    expected: Vec<Expected>,
+    /// Those that the folders may hold once the command has had them.
+    secrets: Secrets,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Lists {
+    expected: Vec<Expected>,
     /// As the command got them, once they are dated.
     inputs: Tree,
     input_hashes: Hashes,
@@ -154,7 +104,12 @@ impl Visit {
         Ok(Some(Self {
             slot,
             wish: wish.clone(),
-            command: blake3::keyed_hash(&key, &wish.command).into(),
+            maker: Maker {
+                command: blake3::keyed_hash(&key, &wish.command.hash).into(),
+                has_streams: wish.command.has_streams,
+                patterns: wish.command.products.patterns,
+                secrets: Secrets::new(&key, &wish.command.secrets),
+            },
             path,
             line,
             store: host.store.clone(),
@@ -162,6 +117,7 @@ impl Visit {
             cache,
             parent: None,
             has_folders: false,
+            expects_products: false,
             kept_bytes: 0,
         }))
     }
@@ -194,22 +150,21 @@ impl Visit {
             Ok(inputs) => inputs,
             Err(why) => return Ok(format!("they start empty, since {why}")),
         };
-        let (given, now) = (inputs.clone(), self.slot.now()?);
-        let mut chosen = None;
-        let restored = self.restore(&mut inputs, &mut chosen, now);
+        let (given, mut chosen) = (inputs.clone(), None);
+        let restored = self.restore(&mut inputs, &mut chosen);
         self.parent = chosen.map(|id| (id, restored.as_ref().is_err_and(|why| why.kind() == damaged().kind())));
-        let report = match restored {
-            Ok((bytes, report)) => {
-                self.kept_bytes = bytes;
-                report
+        let (report, expected) = match restored {
+            Ok(Restored { bytes, report, expected, secrets }) => {
+                (self.kept_bytes, self.maker.secrets, self.expects_products) = (bytes, secrets, !expected.is_empty());
+                (report, expected)
             }
             Err(why) => {
                 if let Err(why) = remove_tree(&self.slot.kept()) {
                     return Ok(format!("they start empty, and won't be saved, since the last can't be removed: {why}"));
                 }
                 inputs = given.clone();
-                dating::date(&mut inputs, None, &mut Tree::default(), now);
-                format!("they start empty, since {why}")
+                dating::date(&mut inputs, &BTreeSet::new(), &Tree::default(), &mut Tree::default(), self.slot.clock()?);
+                (format!("they start empty, since {why}"), Vec::new())
             }
         };
         if let Some(scope) = self.cache.as_ref().ok().and_then(|cache| cache.scopes.first()) {
@@ -236,62 +191,120 @@ impl Visit {
             }
         }
         drop(given);
-        let lists = postcard::to_stdvec(&Lists { inputs, input_hashes }).map_err(io::Error::other)?;
+        let lists = postcard::to_stdvec(&Lists { expected, inputs, input_hashes }).map_err(io::Error::other)?;
         fs::write(self.slot.lists(), lists)?;
         self.has_folders = true;
         Ok(report)
     }
 
-    /// Makes the slot's copy that of the nearest version, and works out the inputs' times. Gives its bytes, and a report.
-    fn restore(&self, inputs: &mut Tree, chosen: &mut Option<Digest>, now: i64) -> io::Result<(u64, String)> {
+    /// The versions that this command may have, with their scopes and ids.
+    fn versions(&self) -> io::Result<Vec<(&str, Digest, Version)>> {
         let Opened { versions: heads, project, scopes, .. } =
             self.cache.as_ref().map_err(|why| io::Error::other(why.clone()))?;
-        let Some((_, newest)) = heads.first() else {
-            let project = if project.is_empty() { String::new() } else { format!(", in the project `{project}`") };
-            return Err(io::Error::other(format!("the cache has none of this step at this path{project}")));
+        let decoded = heads.iter().filter_map(|(scope, head)| {
+            let version: Version = postcard::from_bytes(&head.body).ok()?;
+            let is_allowed = self.maker.secrets.cover(&version.maker.secrets, scopes.first() == Some(scope));
+            is_allowed.then_some((&**scope, head.id, version))
+        });
+        let versions = Vec::from_iter(decoded);
+        let project = if project.is_empty() { String::new() } else { format!(", in the project `{project}`") };
+        Err(io::Error::other(match () {
+            _ if self.wish.starts_empty => "its last attempt may have needed that".into(),
+            _ if heads.is_empty() => format!("the cache has none of this step at this path{project}"),
+            _ if versions.is_empty() => "they were made with a secret that this command isn't given".into(),
+            _ => return Ok(versions),
+        }))
+    }
+
+    /// Makes the slot's copy that of the nearest version, and works out the inputs' times.
+    fn restore(&self, inputs: &mut Tree, chosen: &mut Option<Digest>) -> io::Result<Restored> {
+        let (names, versions): (Vec<_>, Vec<_>) =
+            self.versions()?.into_iter().map(|(scope, id, version)| ((scope, id), version)).unzip();
+        *chosen = Some(names[0].1);
+        let (carrier, folders) = (self.carrier(), &self.wish.folders);
+        let Choice { index, mut objection, has_new_input, .. } =
+            choice::nearest(&versions, inputs, &self.maker, |page| carrier.page(page))?.ok_or_else(damaged)?;
+        let ((scope, id), version) = (names[index], &versions[index]);
+        *chosen = Some(id);
+        let mut start_empty_for = |objection: &Option<String>| match (objection, self.wish.dependencies().next()) {
+            (Some(why), None) => {
+                *chosen = None;
+                Err(io::Error::other(why.clone()))
+            }
+            _ => Ok(()),
         };
-        *chosen = Some(newest.id);
-        let (carrier, kept, folders) = (self.carrier(), self.slot.kept(), &self.wish.folders);
-        let versions = heads.iter().map(|(_, head)| postcard::from_bytes(&head.body).map_err(|_| damaged()));
-        let versions: Vec<Version> = versions.collect::<io::Result<_>>()?;
-        let Choice { index, objection, changes } =
-            choice::nearest(&versions, inputs, &self.command, |page| carrier.page(page))?.ok_or_else(damaged)?;
-        let ((scope, head), version) = (&heads[index], &versions[index]);
-        *chosen = Some(head.id);
-        if let (Some(why), None) = (&objection, self.wish.dependencies().next()) {
-            *chosen = None;
-            return Err(io::Error::other(why.clone()));
-        }
+        start_empty_for(&objection)?;
         let mut whole = Some(carrier.tree(&version.kept)?).filter(|it| it.is_within(folders)).ok_or_else(damaged)?;
         let earlier = carrier.tree(&Vec::from_iter(version.inputs.iter().map(|(page, _)| *page)))?;
-        // `make` doesn't notice other flags, so to another command every input is new.
-        let (is_same_command, none) = (version.command == self.command, Tree::default());
-        dating::date(inputs, Some(if is_same_command { &earlier } else { &none }), &mut whole, now);
-        let dependencies = objection.is_some().then(|| self.wish.dependencies_in(&whole, &earlier));
-        drop(earlier);
-        let (wanted, mut hashes) = (dependencies.as_ref().unwrap_or(&whole), self.slot.hashes());
-        if self.slot.last_scope().is_none_or(|last| !scopes.contains(&last)) {
-            self.slot.sift(&mut hashes)?;
+        // `make` notices none of these.
+        let novelty = match () {
+            _ if version.maker.command != self.maker.command => Some("the command or `env` changed"),
+            _ if !version.maker.is_same_as(&self.maker) => Some("its `stdin` or `pipes` may differ"),
+            _ => has_new_input.then_some("one of them is new"),
+        };
+        let changed = dating::changed(inputs, novelty.is_none().then_some(&earlier));
+        let start = dating::earliest_start(inputs, &changed, [&earlier, &whole], self.slot.clock()?);
+        dating::date(inputs, &changed, &earlier, &mut whole, self.slot.await_time(start)?);
+        let changes = changed.len();
+        drop(changed);
+
+        let mut wanted = self.wish.command.products.withheld_from(&whole, inputs);
+        let mut expected = Expected::all(&carrier.tree(&version.given)?, inputs, [&wanted, &whole]);
+        if !self.wish.command.can_run_again && expected.iter().any(Expected::must_be_made) {
+            objection.get_or_insert("it can't run again if it leaves out a file that it is to give".into());
+            start_empty_for(&objection)?;
         }
-        let found = match hashes.scan_kept(&kept, folders, self.entries_max.saturating_sub(inputs.len())) {
+        if objection.is_some() {
+            wanted = self.wish.dependencies_in(&wanted, &earlier);
+            // An installer may not notice that a part of them is missing.
+            let dependencies = self.wish.dependencies_in(&whole, &earlier);
+            if wanted.len() < dependencies.len() {
+                wanted = Tree::default();
+            }
+            expected.clear();
+        }
+        drop(earlier);
+        let part = (wanted.len() < whole.len()).then_some(wanted);
+        let wanted = part.as_ref().unwrap_or(&whole);
+        self.lay_out([wanted, &whole], &carrier, self.entries_max.saturating_sub(inputs.len()))?;
+
+        let scope = if scope.is_empty() { String::new() } else { format!(", of the scope `{scope}`") };
+        let how = match (objection, novelty) {
+            (Some(why), _) => format!("all but the dependencies start empty, since {why}"),
+            (_, Some(why)) => format!("all inputs are dated now, since {why}"),
+            _ => format!("{changes} of the inputs differ from the nearest version{scope}"),
+        };
+        let (bytes, fetched) = (wanted.bytes(), carrier.moved_bytes.into_inner());
+        let report = format!("{how}. {bytes} bytes are back, for {fetched} fetched");
+        Ok(Restored { bytes, report, expected, secrets: self.maker.secrets.after(&version.maker.secrets) })
+    }
+
+    /// As [`restore::restore`], in the slot.
+    fn lay_out(&self, trees: [&Tree; 2], carrier: &Carrier<'_>, entries_max: usize) -> io::Result<()> {
+        let (kept, folders, mut hashes) = (self.slot.kept(), &self.wish.folders, self.slot.hashes());
+        let is_read = |last| self.cache.as_ref().is_ok_and(|cache| cache.scopes.contains(&last));
+        self.slot.sift(&mut hashes, self.slot.last_scope().is_some_and(is_read))?;
+        let found = match hashes.scan_kept(&kept, folders, entries_max) {
             Ok(found) => found,
             Err(_) => remove_tree(&kept).map(|()| Tree::default())?,
         };
         folders.iter().filter_map(parent).try_for_each(|above| fs::create_dir_all(on_disk(&kept, &above)))?;
-        restore::restore(&kept, found, [wanted, &whole], &mut hashes, &carrier)?;
+        restore::restore(&kept, found, trees, &mut hashes, carrier)?;
         if !self.slot.await_tick() {
-            hashes.count_all_as_touched();
+            hashes = Hashes::default();
         }
-        self.slot.keep_hashes(&hashes)?;
+        self.slot.keep_hashes(&hashes)
+    }
 
-        let scope = if scope.is_empty() { String::new() } else { format!(", of the scope `{scope}`") };
-        let how = match objection {
-            Some(why) => format!("all but the dependencies start empty, since {why}"),
-            None if is_same_command => format!("{changes} of the inputs differ from the nearest version{scope}"),
-            None => "all inputs are dated now, since the command or `env` changed".into(),
-        };
-        let (bytes, fetched) = (wanted.bytes(), carrier.moved_bytes.into_inner());
-        Ok((bytes, format!("{how}. {bytes} bytes are back, for {fetched} fetched")))
+    /// Follows the command's end. Says why it must run again, from empty folders, if it must.
+    pub fn doubt(&self, ending: Ending) -> io::Result<Option<String>> {
+        if !self.expects_products {
+            return Ok(None);
+        }
+        // They are the start of the lists.
+        let (expected, _): (Vec<Expected>, _) =
+            postcard::take_from_bytes(&fs::read(self.slot.lists())?).map_err(io::Error::other)?;
+        Ok(self.wish.command.products.doubt(&self.root(), &expected, ending))
     }
 
     /// Follows the command's success. It says what it did, for the log, if there was anything to do.
@@ -301,7 +314,7 @@ impl Visit {
     }
 
     fn send(&mut self) -> io::Result<String> {
-        let Lists { mut inputs, input_hashes } =
+        let Lists { mut inputs, input_hashes, .. } =
             postcard::from_bytes(&fs::read(self.slot.lists())?).map_err(io::Error::other)?;
         let root = self.root();
         // What was built from an input that the command rewrote isn't built from that input.
@@ -312,14 +325,9 @@ impl Visit {
                 *hashes = [Digest::default()].into();
             }
         }
-        self.put_away()?;
+        let given = self.wish.command.products.list(&root, self.entries_max)?;
         drop(input_hashes);
-        let mut hashes = self.slot.hashes();
-        let kept =
-            hashes.scan_kept(&self.slot.kept(), &self.wish.folders, self.entries_max.saturating_sub(inputs.len()))?;
-        self.slot.keep_hashes(&hashes)?;
-        drop(hashes);
-        self.kept_bytes = kept.bytes();
+        let kept = self.put_away(self.entries_max.saturating_sub(inputs.len()))?;
         if self.cache.as_ref().is_ok_and(|cache| self.kept_bytes > cache.bytes_max) {
             return Err(io::Error::other(format!("their {} bytes are over --cache-limit", self.kept_bytes)));
         }
@@ -327,22 +335,34 @@ impl Visit {
         carrier.stash.bytes_max = self.kept_bytes + STASH_EXTRA_BYTES;
         let [parent, damaged] =
             [false, true].map(|is_damaged| self.parent.filter(|it| it.1 == is_damaged).map(|it| it.0));
-        let (root, path, step_name, command) = (&self.slot.kept(), self.path, &self.wish.step_name, self.command);
-        carrier.save(&Draft { root, path, step_name, command, inputs, kept, parent, damaged })?;
+        let (root, path, step_name, maker) = (&self.slot.kept(), self.path, &self.wish.step_name, self.maker.clone());
+        carrier.save(&Draft { root, path, step_name, maker, inputs, kept, given, parent, damaged })?;
         Ok(format!("{} bytes are saved, for {} sent", self.kept_bytes, carrier.moved_bytes.into_inner()))
     }
 
-    fn put_away(&self) -> io::Result<()> {
+    /// Gives what the command has left in its folders.
+    fn put_away(&mut self, entries_max: usize) -> io::Result<Tree> {
+        // What can't be measured and synced doesn't stay.
+        self.kept_bytes = u64::MAX;
         remove_tree(&self.slot.kept())?;
         fs::create_dir(self.slot.kept())?;
-        self.wish.folders.iter().try_for_each(|it| move_folder(&self.root(), &self.slot.kept(), it).map_err(about(it)))
+        self.wish
+            .folders
+            .iter()
+            .try_for_each(|it| move_folder(&self.root(), &self.slot.kept(), it).map_err(about(it)))?;
+        let mut hashes = self.slot.hashes();
+        let kept = hashes.scan_kept(&self.slot.kept(), &self.wish.folders, entries_max)?;
+        self.slot.keep_hashes(&hashes)?;
+        self.slot.confirm_hashes()?;
+        self.kept_bytes = kept.bytes();
+        Ok(kept)
     }
 }
 
 impl Drop for Visit {
     /// What a failed command leaves stays too, since most of it is as the next attempt will want it.
     fn drop(&mut self) {
-        let is_put_away = !self.has_folders || self.put_away().is_ok();
+        let is_put_away = !self.has_folders || self.put_away(self.entries_max).is_ok();
         let bytes_max = self.cache.as_ref().map_or(0, |cache| cache.bytes_max);
         let stays = is_put_away && !self.wish.folders.is_empty() && bytes_max > 0 && self.kept_bytes <= bytes_max;
         if !stays || self.slot.clear_command().and_then(|()| self.slot.leave(self.kept_bytes)).is_err() {
@@ -361,7 +381,7 @@ fn move_folder(from: &Path, to: &Path, path: &Bytes) -> io::Result<()> {
         return Ok(());
     }
     for above in way[1..].iter().rev().map(|path| on_disk(to, path)) {
-        match fs::create_dir(&above) {
+        match beside(&above, || fs::create_dir(&above)) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists && !is_folder(&above) => return Ok(()),
             Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
             _ => {}
@@ -377,9 +397,20 @@ fn merge(from: &Path, to: &Path) -> io::Result<()> {
         // Only a folder that can be written to can be moved.
         let mode = Some(offshoot_os::file_mode(&own)).filter(|mode| own.is_dir() && mode & 0o200 == 0);
         mode.map_or(Ok(()), |_| offshoot_os::set_file_mode(from, 0o700))?;
-        fs::rename(from, to)?;
+        beside(from, || beside(to, || fs::rename(from, to)))?;
         return mode.map_or(Ok(()), |mode| offshoot_os::set_file_mode(to, mode));
     };
     let children: Vec<_> = if own.is_dir() && other.is_dir() { from.read_dir()?.collect() } else { Vec::new() };
     children.into_iter().try_for_each(|child| child.and_then(|child| merge(&child.path(), &to.join(child.file_name()))))
+}
+
+/// Lets `change` make or remove `place` even if its folder is read-only.
+fn beside(place: &Path, change: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let folder = place.parent().expect("it is below a root");
+    let mode = offshoot_os::file_mode(&folder.symlink_metadata()?);
+    if mode & 0o200 != 0 {
+        return change();
+    }
+    offshoot_os::set_file_mode(folder, mode | 0o700)?;
+    change().and(offshoot_os::set_file_mode(folder, mode))
 }

@@ -70,4 +70,4 @@ pub use stdio::{
     Patient, file_behind, grow_stdin_pipe, is_stdout_piped, reopen_stdout, stdout_has_room, write_what_fits,
 };
 pub use trees::{may_have_holes, name_count, next_data, set_modified, time_of_last_change};
-pub use unchanged::{dates_every_change, own_user};
+pub use unchanged::{Writes, dates_every_change, has_no_writer, own_user};

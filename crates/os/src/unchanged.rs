@@ -3,19 +3,54 @@
 use std::path::Path;
 
 /// Whether every change to a file there moves its time of change, by this machine's clock. On tmpfs, a write through a
-/// mapping needn't.
+/// mapping needn't. An overlay doesn't tell what is below it.
 #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
 pub fn dates_every_change(path: &Path) -> bool {
     #[cfg(target_os = "linux")]
     {
-        use libc::{BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, F2FS_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC, XFS_SUPER_MAGIC};
+        use libc::{BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, F2FS_SUPER_MAGIC, XFS_SUPER_MAGIC};
         let zfs = 0x2fc1_2fc1;
-        let known =
-            [EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC, zfs];
+        let known = [EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC, zfs];
         rustix::fs::statfs(path).is_ok_and(|disk| known.iter().any(|&kind| kind as u32 == disk.f_type as u32))
     }
     #[cfg(not(target_os = "linux"))]
     false
+}
+
+/// Whether it is certain that no process has this file open or mapped for writing. One that has can change it and move no
+/// time, since a write is dated as it begins. Only the file's owner and root can be certain.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn has_no_writer(path: &Path) -> bool {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::fs::{Mode, OFlags};
+        use std::os::fd::AsRawFd;
+        const F_SETSIG: libc::c_int = 10;
+        let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
+        let Ok(file) = rustix::fs::open(path, flags, Mode::empty()) else { return false };
+        // A writer that comes during the lease sends a signal. SIGIO would end this process, and SIGURG is ignored.
+        let calls = [(F_SETSIG, libc::SIGURG), (libc::F_SETLEASE, libc::F_RDLCK), (libc::F_SETLEASE, libc::F_UNLCK)];
+        // SAFETY: the descriptor is open, and each call takes a number.
+        calls.into_iter().all(|(call, number)| unsafe { libc::fcntl(file.as_raw_fd(), call, number) } == 0)
+    }
+    #[cfg(not(target_os = "linux"))]
+    false
+}
+
+/// What is written to a disk from now on. If the disk refuses some of it later, no file's times show that.
+pub struct Writes(Option<std::fs::File>);
+
+impl Writes {
+    pub fn watch(folder: &Path) -> Self {
+        Self(dates_every_change(folder).then(|| std::fs::File::open(folder).ok()).flatten())
+    }
+
+    /// Waits until it is all on the disk. `false` if that can't be told there, or the disk's times are of no use anyway.
+    pub fn confirm(&self) -> std::io::Result<bool> {
+        #[cfg(target_os = "linux")]
+        self.0.iter().try_for_each(rustix::fs::syncfs)?;
+        Ok(self.0.is_some())
+    }
 }
 
 /// This process's user id. On Windows each user has a temporary folder of their own, and it is 0.

@@ -151,7 +151,7 @@ pub fn results(program: &str, options: &Options, working_directory: &Path) -> of
         bytes_max: options.cache_limit,
         program: Path::new(program).file_name().unwrap_or_default().to_string_lossy().into(),
         reuses: options.reuse.clone(),
-        fleet: (options.orchestrator != "local").then(|| host.into()),
+        fleet: (options.orchestrator != "local" && !options.single).then(|| host.into()),
     }
 }
 

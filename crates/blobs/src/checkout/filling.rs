@@ -42,7 +42,9 @@ struct Planner<'a> {
 }
 
 impl Tree {
-    pub fn fill(&mut self, pages: &Pages, follower: &Follower, offer: &Offer) -> io::Result<()> {
+    /// Says whether it wrote any content.
+    pub fn fill(&mut self, pages: &Pages, follower: &Follower, offer: &Offer) -> io::Result<bool> {
+        let mut has_written = false;
         let (files, note) = (&self.folder.join(FILES), self.note.clone());
         let mut planner =
             Planner { tree: self, files, pages, next_page: 0, first_hash: [0; 32], wanted: VecDeque::new(), note };
@@ -52,6 +54,7 @@ impl Tree {
             batches,
             |batch| self.write_batch(batch, files, follower).inspect(|filled| offer.set_filled(filled.clone())),
             |filled| {
+                has_written = true;
                 offer.set_filled(0..filled.end);
                 Ok(())
             },
@@ -66,7 +69,7 @@ impl Tree {
                 self.link_of(entry).map_or(Ok(()), |link| hard_link(&place, &link))
             })?;
         }
-        Ok(())
+        Ok(has_written)
     }
 
     pub fn for_each(&self, mut visit: impl FnMut(&Entry) -> io::Result<()>) -> io::Result<()> {

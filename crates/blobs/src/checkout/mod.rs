@@ -21,6 +21,7 @@ use offshoot_graph::{FileHeader, FileKind, FileTime, TIME_STEP_NS};
 use salvage::Doubt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread::{self, JoinHandle};
 use std::{fs, io};
 use tree::{FILES, LINKS, Note, RECEIPTS, SPARE, Tree};
 
@@ -38,6 +39,8 @@ pub struct Checkout {
     tree: Tree,
     offer: Arc<Offer>,
     membership: Membership,
+    /// Tells whether the content that was written has reached the disk. It runs beside the command.
+    syncing: Option<JoinHandle<bool>>,
 }
 
 impl Checkout {
@@ -75,6 +78,7 @@ impl Checkout {
         note: Note,
     ) -> io::Result<Self> {
         offshoot_os::create_private_dir(&place.join(TRASH))?;
+        let writes = offshoot_os::Writes::watch(place);
         let (listing, stamps) = (Arc::new(Listing::create(&place.join(LISTING))?), Stamps::open(&place.join(STAMPS))?);
         let (mut pages, mut lack) = (Pages::new(asker, &listing), None);
         let receipts = Receipts::open(&place.join(RECEIPTS))?.into();
@@ -91,13 +95,14 @@ impl Checkout {
         );
         exchange.offers.lock().insert(checkout, offer.clone());
         let membership = Membership { exchange: exchange.clone(), snapshot: asker.snapshot, checkout };
-        tree.fill(&pages, &Follower::join(asker, checkout, lack)?, &offer)?;
+        let has_written = tree.fill(&pages, &Follower::join(asker, checkout, lack)?, &offer)?;
         if tree.note.spare_bytes > tree.note.bytes / 2 {
             remove_tree(&tree.folder.join(SPARE))?;
             fs::create_dir(tree.folder.join(SPARE))?;
             tree.note.spare_bytes = 0;
         }
-        Ok(Self { place: place.into(), tree, offer, membership })
+        let sync = || thread::Builder::new().spawn(move || writes.confirm().unwrap_or(false));
+        Ok(Self { place: place.into(), tree, offer, membership, syncing: has_written.then(sync).transpose()? })
     }
 
     /// If it `unties`, each file gets a later time than the one before.
@@ -152,20 +157,23 @@ impl Checkout {
         self.relocate(&self.files(), work, Doubt::None)
     }
 
-    /// Takes back those that are still as they were. Nothing may be using that folder.
+    /// Takes back those that are still as they were. A job that the command had a server start may still be in its folders.
     pub fn reclaim(&mut self) -> io::Result<()> {
         let work = self.offer.place.read().clone();
         // A mount moves with the folder above it, and one of a file onto itself shows in no stamp.
         if offshoot_os::has_mount_below(&work) {
             return Err(io::ErrorKind::ResourceBusy.into());
         }
-        self.relocate(&work, &self.files(), Doubt::Changed)
+        self.relocate(&work, &self.files(), Doubt::ChangedOrOpen)
     }
 
     fn relocate(&mut self, from: &Path, to: &Path, doubt: Doubt) -> io::Result<()> {
         let mut place = self.offer.place.write();
         place.clear();
         self.tree.salvage(from, to, &self.place.join(TRASH), doubt)?;
+        if doubt != Doubt::None {
+            self.tree.suspect_those_in_use(to)?;
+        }
         self.tree.finish(to)?;
         if !self.tree.await_tick() {
             self.tree.note.boot = None;
@@ -183,7 +191,11 @@ impl Checkout {
         if !self.is_home() {
             return Ok(());
         }
-        let Self { place, tree: Tree { folder, listing, stamps, receipts, mut note, .. }, offer, membership } = self;
+        let Self { place, tree: Tree { folder, listing, stamps, receipts, mut note, .. }, offer, membership, syncing } =
+            self;
+        if syncing.is_some_and(|thread| !thread.join().unwrap_or(false)) {
+            note.boot = None;
+        }
         let exchange = membership.exchange.clone();
         note.listing = listing.digest();
         receipts.limit_to(note.bytes)?;

@@ -4,7 +4,7 @@ use super::tree::Tree;
 use crate::entry::{Entry, Kind};
 use crate::parallel;
 use crate::stamps::Stamp;
-use offshoot_os::{file_identity, path_from_bytes, random_id};
+use offshoot_os::{FileIdentity, file_identity, has_no_writer, path_from_bytes, random_id};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -67,6 +67,23 @@ impl Tree {
             }
             self.stamps.write(page.first, &stamps)
         })
+    }
+
+    /// Follows a move into new folders. It finds the files that were written since they were judged, or still can be.
+    pub fn suspect_those_in_use(&self, files: &Path) -> io::Result<()> {
+        let judge_page = |page| {
+            let page = self.listing.page(page)?;
+            let mut stamps = self.stamps.of(&page)?;
+            for (entry, stamp) in page.entries.iter().zip(&mut stamps).filter(|(_, stamp)| **stamp != Stamp::MISSING) {
+                let (Kind::File { len, .. }, place) = (&entry.kind, entry.place_in(files)) else { continue };
+                let is_as_made = |found: FileIdentity| (found.size, found.modified_ns) == (*len, self.time_of(entry));
+                if !has_no_writer(&place) || !place.symlink_metadata().is_ok_and(|it| is_as_made(file_identity(&it))) {
+                    *stamp = Stamp::SUSPECT;
+                }
+            }
+            self.stamps.write(page.first, &stamps)
+        };
+        parallel::in_order(parallel::cores(), self.pages(), judge_page, Ok)
     }
 }
 

@@ -47,7 +47,7 @@ pub struct Note {
     /// The same for every source with the same arguments.
     pub snapshot: u64,
     pub listing: Hash,
-    /// The start of the machine during which the stamps hold. Nothing is synced, so they say nothing after another.
+    /// The start of the machine during which the stamps hold. They say nothing after another.
     pub boot: Option<String>,
     pub is_read_only: bool,
     pub has_hard_links: bool,

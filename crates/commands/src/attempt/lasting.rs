@@ -5,8 +5,8 @@ use super::{Attempt, Feeds, KILLED, Step, trouble};
 use crate::mask::masked;
 use crate::resources::on_thread;
 use crate::runner::lock;
-use offshoot_folders::{Digest, Host, Reply, Request, Visit, Wish};
-use offshoot_graph::{CommandEvent, CommandOutcome};
+use offshoot_folders::{Command, Digest, Ending, Host, Products, Reply, Request, Visit, Wish};
+use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec};
 use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
@@ -22,7 +22,22 @@ pub type FolderLine = Arc<dyn Fn(&Digest, Request, &dyn Fn() -> bool) -> io::Res
 pub struct Lasting {
     pub root: PathBuf,
     pub aside: PathBuf,
+    step: Digest,
     visit: Arc<Mutex<Option<Visit>>>,
+}
+
+fn describe(spec: &CommandSpec, locale: &offshoot_os::Locale) -> Result<Command, String> {
+    let locale = Vec::from_iter(locale.iter().filter(|(name, _)| offshoot_os::is_of_locale(name)));
+    let steps = Vec::from_iter(spec.step_settings.iter().map(|step| (step.is_wanted, step.when, &step.env)));
+    let run = (&spec.argv, &spec.later_steps, &spec.scripts, &spec.env, &spec.services, locale, steps);
+    let variables = spec.env.iter().chain(spec.step_settings.iter().flat_map(|step| &step.env));
+    Ok(Command {
+        hash: blake3::hash(&postcard::to_stdvec(&run).expect("plain data")).into(),
+        secrets: variables.filter(|(_, value)| !value.is_empty() && spec.secrets.contains(value)).cloned().collect(),
+        has_streams: spec.stdin || !spec.pipes.is_empty(),
+        can_run_again: !spec.once && !spec.live,
+        products: Products::new([&spec.keep, &spec.keep_optional, &spec.reports, &spec.checkpoint])?,
+    })
 }
 
 impl Attempt {
@@ -35,24 +50,15 @@ impl Attempt {
             return Ok(None);
         };
         let (spec, locale) = (&self.spec, self.resources.locale.get_or_init(offshoot_os::own_locale));
-        let locale = Vec::from_iter(locale.iter().filter(|(name, _)| offshoot_os::is_of_locale(name)));
-        let mut command = postcard::to_stdvec(&(&spec.argv, &spec.later_steps, &spec.env, &spec.services, locale))
-            .expect("plain data");
-        for step in &spec.step_settings {
-            command = postcard::to_extend(&(step.is_wanted, step.when, &step.env), command).expect("plain data");
-        }
         let (name, _item_numbers) = about.0.rsplit_once(" [").unwrap_or((&about.0, ""));
-        let wish = Wish::new(
-            name.into(),
-            [&spec.cache_folders, &spec.dependency_folders],
-            spec.same_path,
-            blake3::hash(&command).into(),
-        )
-        .map_err(CommandOutcome::Failed)?;
+        let folders = [&spec.cache_folders[..], &spec.dependency_folders];
+        let wish = describe(spec, locale).and_then(|command| Wish::new(name.into(), folders, spec.same_path, command));
+        let mut wish = wish.map_err(CommandOutcome::Failed)?;
         let mut about = postcard::to_stdvec(&(about, offshoot_graph::platform(), wish.folders())).expect("plain data");
         // What one image's tools have built may look up to date to another's.
         about.extend(spec.image.iter().flat_map(|image| image.reference.bytes()));
         let (step, mut has_waited) = (blake3::hash(&about).into(), false);
+        wish.starts_empty = lock(&self.resources.steps_to_start_empty).contains(&step);
         if self.spec.same_path && self.spec.held && !self.spec.once && !self.spec.live {
             self.await_leave_without_path(feeds).await?;
         }
@@ -63,6 +69,7 @@ impl Attempt {
                     return Ok(Some(Lasting {
                         root: visit.root(),
                         aside: visit.aside(),
+                        step,
                         visit: Arc::new(Some(visit).into()),
                     }));
                 }
@@ -115,8 +122,34 @@ impl Attempt {
         Ok(())
     }
 
+    /// Follows the end of its processes. The attempt is lost if it might have given something else from empty folders.
+    pub(super) async fn check_products(&self, lasting: Option<&Lasting>, result: Step<i64>) -> Step<i64> {
+        let Some(lasting) = lasting.filter(|_| !self.spec.cache_folders.is_empty()) else { return result };
+        let are_files_taken = self.wants_outputs(&result) && self.spec.read[CommandOutput::Files as usize];
+        let ending = match result {
+            _ if self.is_unwanted.initialized() || self.interrupted.initialized() => return result,
+            _ if self.has_succeeded(&result) => Ending::Succeeded,
+            Ok(_) | Err(CommandOutcome::Rejected(_)) => Ending::Failed { are_files_taken },
+            _ if are_files_taken => Ending::Failed { are_files_taken },
+            _ => return result,
+        };
+        let doubt = self.with_lists(lasting, move |visit| visit.doubt(ending)).await;
+        let Some(why) = doubt.map_err(|error| trouble("its `cache_folders` could not be checked", error))? else {
+            return result;
+        };
+        if self.spec.once || self.spec.live {
+            return Err(CommandOutcome::Trouble(format!("{why}, from its `cache_folders`")));
+        }
+        lock(&self.resources.steps_to_start_empty).insert(lasting.step);
+        self.say(&format!("[cache_folders: it runs again without them, since {why}]")).await;
+        Err(CommandOutcome::Lost)
+    }
+
     /// It must come before the attempt's last event, so that a retry finds the folder free.
     pub(super) async fn leave_lasting(&self, lasting: Lasting, has_succeeded: bool) {
+        if has_succeeded {
+            lock(&self.resources.steps_to_start_empty).remove(&lasting.step);
+        }
         if has_succeeded
             && !self.spec.cache_folders.is_empty()
             && !self.abandoned.initialized()
@@ -134,7 +167,11 @@ impl Attempt {
     }
 
     /// The lists of one command's folders may take most of `--memory`, so commands take turns to have them.
-    async fn with_lists<T: Send + 'static>(&self, lasting: &Lasting, work: fn(&mut Visit) -> T) -> T {
+    async fn with_lists<T: Send + 'static>(
+        &self,
+        lasting: &Lasting,
+        work: impl FnOnce(&mut Visit) -> T + Send + 'static,
+    ) -> T {
         let (visit, _turn) = (lasting.visit.clone(), self.resources.folder_lists.acquire().await);
         on_thread(move || work(lock(&visit).as_mut().expect("it hasn't been left"))).await
     }

@@ -319,6 +319,7 @@ impl Attempt {
         let (unwanted, has_succeeded) = (SetOnce::new(), SetOnce::new());
         let run = async {
             let (result, tasks) = self.run_with_services(folder, &argvs, feeds, &reads).await;
+            let result = Box::pin(self.check_products(folder.lasting.as_ref(), result)).await;
             let was_cut_short = self.abandoned.initialized();
             if result.is_ok() && !was_cut_short && self.spec.reports_exit {
                 self.emit(CommandEvent::Exited);

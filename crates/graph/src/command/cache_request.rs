@@ -39,6 +39,11 @@ pub struct CacheRequest {
 
 impl CacheRequest {
     pub const MISS: i64 = 1;
+
+    /// Whether it has needs that only an orchestrator matches.
+    pub fn asks_for_kind_of_host(&self) -> bool {
+        self.needs.as_ref().is_some_and(|needs| needs.has_gpus() || !needs.tags.is_empty())
+    }
 }
 
 /// The system and processor of this engine.

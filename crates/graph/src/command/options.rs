@@ -188,7 +188,7 @@ options! {
         "Like `files`, but read-only, and laid out once on each engine however many items use it."
     Services services: Services, keyed: true, not_with(Worker, "ends them with each item"),
         "Programs such as a database, which are ready before it starts and end with it."
-    CacheFolders cache_folders: Globs, keyed: false, not_with(Worker, "has its folder to itself"),
+    CacheFolders cache_folders: Globs, keyed: true, not_with(Worker, "has its folder to itself"),
         not_with(Shared, "gives its inputs their times"),
         "Folders such as `target`, which start as an earlier success of the step left them. They may speed it up, and are never needed."
     SamePath same_path: Flag, keyed: true, not_with(Worker, "has its folder to itself"),
@@ -208,7 +208,7 @@ options! {
     Mounted mounted: FileStream<Option<crate::Bodies>>, keyed: true,
         not_with(Worker, "has them for one attempt"), not_with(CacheFolders, "has inputs whose content is unknown"),
         "Like `files`, but read-only, and those from `s3://` are [fetched as it reads them](mounted-files.md)."
-    DependencyFolders dependency_folders: Globs, keyed: false, not_with(Worker, "has its folder to itself"),
+    DependencyFolders dependency_folders: Globs, keyed: true, not_with(Worker, "has its folder to itself"),
         not_with(Shared, "gives its inputs their times"), not_with(Mounted, "compares its inputs' content"),
         "Like `cache_folders`, for those such as `node_modules` that hold nothing made from its sources. They stay when an input has gone."
     Restart restart: Flag, keyed: false, not_with(Once, "may run twice"),

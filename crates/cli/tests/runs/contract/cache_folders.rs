@@ -30,7 +30,10 @@ pub fn change_machine(folder: &Folder, left: &str, reached: &str) {
 
 pub fn sources() -> Folder {
     let folder = Folder::new();
-    ["a", "b"].iter().for_each(|name| folder.write(&format!("src/{name}"), "first"));
+    for name in ["src/a", "src/b"] {
+        folder.write(name, "first");
+        offshoot_os::set_modified(&folder.path(name), 1 << 60).unwrap();
+    }
     folder
 }
 
@@ -85,9 +88,11 @@ fn only_an_input_that_differs_is_newer_than_the_folders_whatever_the_clocks_say(
         assert_eq!(stale(), "a\nb");
         folder.write("src/a", "first");
         assert_eq!(stale(), "");
+        write_long_ago(&folder, "src/a", "first");
         write_long_ago(&folder, "src/b", "other");
+        assert_eq!((stale(), stale()), ("b".into(), String::new()));
         write_long_ago(&folder, "src/c", "new");
-        assert_eq!((stale(), stale()), ("b\nc".into(), String::new()));
+        assert_eq!((stale(), stale()), ("a\nb\nc".into(), String::new()));
     }
 }
 

@@ -3,10 +3,11 @@
 use super::super::folder::{Folder, Layer};
 use super::super::{Attempt, Feed, Feeds, Step, failure, records};
 use super::Reader;
+use bytes::Bytes;
 use offshoot_filetree::Glob;
 use offshoot_graph::objects::{BodyPart, ObjectRange};
 use offshoot_graph::{CommandOutcome, CommandSpec, FileHeader, FileKind, Piece};
-use offshoot_os::path_from_bytes;
+use offshoot_os::{file_identity, path_from_bytes};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Seek, Write};
@@ -23,9 +24,11 @@ pub struct Stub {
     path: Vec<u8>,
     pub object: ObjectRange,
     pub mode: u32,
-    pub modified_ns: Option<i64>,
+    is_dated: bool,
     /// No file of the program's holds it.
     nonce: u64,
+    /// It is known by this once all files are laid out.
+    inode: Option<u64>,
 }
 
 impl Stub {
@@ -41,7 +44,25 @@ impl Stub {
     fn stands_in(&self, work: &Path) -> io::Result<bool> {
         let (path, content) = (work.join(self.path()), self.content());
         let found = fs::symlink_metadata(&path)?;
-        Ok(found.is_file() && found.len() == content.len() as u64 && fs::read(path)? == content)
+        Ok(match self.inode {
+            Some(inode) => file_identity(&found).inode == inode,
+            None => found.is_file() && found.len() == content.len() as u64 && fs::read(path)? == content,
+        })
+    }
+
+    /// As it was laid out, which for a cached command may be later than its object's.
+    pub fn time_in(&self, work: &Path) -> io::Result<Option<i64>> {
+        let found = fs::symlink_metadata(work.join(self.path()))?;
+        Ok(self.is_dated.then(|| file_identity(&found).modified_ns))
+    }
+
+    /// To a process that doesn't see the mount, it then has the file's size and can't be opened.
+    pub fn close_in(&self, work: &Path) -> io::Result<()> {
+        let path = work.join(self.path());
+        offshoot_os::supervise::bar_others(&path)?;
+        let file = File::options().write(true).open(path)?;
+        let time = file.metadata()?.modified()?;
+        file.set_len(self.object.size()).and_then(|()| file.set_modified(time))
     }
 }
 
@@ -130,7 +151,10 @@ impl Choice {
     fn new(spec: &CommandSpec) -> Result<Self, String> {
         let kept = [&spec.keep[..], &spec.keep_optional].concat();
         let given = [&kept, &spec.emit, &spec.reports, &spec.checkpoint].into_iter().filter(|it| !it.is_empty());
-        Ok(Self { collected: given.map(Glob::kept).collect::<Result<_, _>>()?, mounts: 0, previous: PathBuf::new() })
+        // An exclusion may turn out to be a file's very name, and then excludes no other.
+        let is_sure = |text: &&Bytes| !text.starts_with(b"!") || !text.iter().any(|byte| b"[?\\".contains(byte));
+        let widest = |patterns: &Vec<Bytes>| Glob::kept(patterns.iter().filter(is_sure));
+        Ok(Self { collected: given.map(widest).collect::<Result<_, _>>()?, mounts: 0, previous: PathBuf::new() })
     }
 
     fn takes(&mut self, header: &FileHeader) -> bool {
@@ -184,8 +208,8 @@ pub async fn lay_out(
                 }
                 (Piece::FileEnd, Some((reader, _))) => {
                     if let Some(object) = held.take_if(|_| choice.takes(&header)) {
-                        let (path, mode, modified_ns) = (header.path.to_vec(), header.mode, header.notes.time);
-                        let stub = Stub { path, object, mode, modified_ns, nonce };
+                        let (path, mode, is_dated) = (header.path.to_vec(), header.mode, header.notes.time.is_some());
+                        let stub = Stub { path, object, mode, is_dated, nonce, inode: None };
                         records::write(&mut writer.listed, &stub).map_err(unlaid)?;
                         writer.add(Piece::Data(stub.content().into())).await?;
                     }
@@ -198,6 +222,17 @@ pub async fn lay_out(
     }
     writer.flush().await?;
     let (layer, list) = writer.files.expect("no write has failed");
-    attempt.resources.on_disk(move || layer.finish()).await.map_err(unlaid)?;
-    Ok((choice.mounts > 0).then_some(list))
+    let (work, list) = (folder.work(), (choice.mounts > 0).then_some(list));
+    let finish = move || layer.finish().and_then(|()| list.map(|list| list_by_inode(list.path(), &work)).transpose());
+    attempt.resources.on_disk(finish).await.map_err(unlaid)
+}
+
+fn list_by_inode(list: &Path, work: &Path) -> io::Result<NamedTempFile> {
+    let mut standing = io::BufWriter::new(NamedTempFile::new_in(list.parent().expect("it is in a folder"))?);
+    for found in Stubs::new(list, work.into()) {
+        let (_, stub) = found?;
+        let inode = Some(file_identity(&fs::symlink_metadata(work.join(stub.path()))?).inode);
+        records::write(&mut standing, &Stub { inode, ..stub })?;
+    }
+    Ok(standing.into_inner()?)
 }

@@ -14,12 +14,13 @@ use crate::runner::lock;
 use laying::{Stub, Stubs, unlaid};
 use offshoot_graph::objects::{ObjectRange, ReadError};
 use offshoot_graph::{Bodies, CommandOption, CommandOutcome};
-use offshoot_os::supervise::{LazyFile, LazyMounts, LazySource, MountPlan};
+use offshoot_os::supervise::{LazyFile, LazyMounts, LazySource, MountPlan, admit_others};
 use offshoot_os::{file_identity, set_file_mode, set_modified};
 use read_ahead::ReadAhead;
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom, Write};
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
@@ -62,6 +63,7 @@ struct Download<'a> {
 /// Those that have stubs.
 pub struct LazyFiles {
     reader: Reader,
+    work: PathBuf,
     list: Mutex<NamedTempFile>,
     ahead: Mutex<ReadAhead>,
     /// For those that came with no time.
@@ -86,19 +88,30 @@ impl Attempt {
         let Some((reader, list)) = reader.zip(list) else { return Ok(None) };
         let laid_out_ns = file_identity(&list.as_file().metadata().map_err(unlaid)?).modified_ns;
         let (ahead, reads) = Default::default();
-        Ok(Some(Arc::new(LazyFiles { reader, list: list.into(), ahead, laid_out_ns, reads })))
+        Ok(Some(Arc::new(LazyFiles { reader, work: folder.work(), list: list.into(), ahead, laid_out_ns, reads })))
     }
 
     /// Follows the start of its container. Where nothing can be mounted, the stubs are filled.
     pub(super) async fn mount(self: &Arc<Self>, folder: &Folder, files: Option<Arc<LazyFiles>>) -> Step<()> {
         let Some(files) = files else { return Ok(()) };
-        let stubs = || Stubs::new(lock(&files.list).path(), folder.work());
+        let Err(error) = self.try_to_mount(folder, &files).await else { return Ok(()) };
+        self.say(&format!("[mounted: fetching the files whole, since they can't be mounted here: {error}]")).await;
+        let mut rest = files.stubs();
+        loop {
+            let next;
+            (next, rest) = self.resources.on_disk(move || (rest.next(), rest)).await;
+            let Some((_, stub)) = next.transpose().map_err(unlaid)? else { return Ok(()) };
+            files.fill(stub).await?;
+        }
+    }
+
+    async fn try_to_mount(self: &Arc<Self>, folder: &Folder, files: &Arc<LazyFiles>) -> io::Result<()> {
+        let (mut stubs, work) = (files.stubs(), folder.work());
+        let closed = self.resources.on_disk(move || stubs.try_for_each(|found| found?.1.close_in(&work))).await;
         // A container's namespace has no path to the list.
-        let ((sender, places), mut listed) = (std::sync::mpsc::sync_channel(PLACES_AHEAD), stubs());
+        let ((sender, places), mut listed) = (std::sync::mpsc::sync_channel(PLACES_AHEAD), files.stubs());
         let place = |(number, stub): (u64, Stub)| (number, stub.path());
-        std::thread::Builder::new()
-            .spawn(move || listed.try_for_each(|found| sender.send(found.map(place))))
-            .map_err(unlaid)?;
+        std::thread::Builder::new().spawn(move || listed.try_for_each(|found| sender.send(found.map(place))))?;
         let plan = MountPlan {
             container: folder.container.get().map(|container| container.keeper),
             folder: self.as_seen(folder.work()),
@@ -110,17 +123,9 @@ impl Attempt {
             attempt.abandoned.wait().await;
             tokio::time::sleep(attempt.resources.grace + KILLING_TIME).await;
         };
-        let mounted = served.mount(plan, files.clone(), is_over).await;
+        let mounted = if closed.is_ok() { served.mount(plan, files.clone(), is_over).await } else { closed };
         _ = folder.mounts.set(Mounts { served, files: files.clone() });
-        let Err(error) = mounted else { return Ok(()) };
-        self.say(&format!("[mounted: fetching the files whole, since they can't be mounted here: {error}]")).await;
-        let mut rest = stubs();
-        loop {
-            let next;
-            (next, rest) = self.resources.on_disk(move || (rest.next(), rest)).await;
-            let Some((_, stub)) = next.transpose().map_err(unlaid)? else { return Ok(()) };
-            files.fill(folder, stub).await?;
-        }
+        mounted
     }
 
     /// A failed read counts, whatever the command made of it.
@@ -185,17 +190,25 @@ impl Download<'_> {
 }
 
 impl LazyFiles {
+    fn stubs(&self) -> Stubs {
+        Stubs::new(lock(&self.list).path(), self.work.clone())
+    }
+
     /// A file's number is the offset of its stub in the list.
     fn stub(&self, number: u64) -> io::Result<Stub> {
         let mut list = lock(&self.list);
         list.seek(SeekFrom::Start(number)).and_then(|_| records::read(&mut *list))
     }
 
-    async fn fill(&self, folder: &Folder, stub: Stub) -> Step<()> {
-        let (resources, path) = (&self.reader.attempt.resources, folder.work().join(stub.path()));
-        let open = move || set_file_mode(&path, 0o600).and_then(|()| Ok((File::create(&path)?, path)));
-        let (mut file, path) = resources.on_disk(open).await.map_err(unlaid)?;
-        let (mut download, time) = (self.reader.download(stub.object), stub.modified_ns.unwrap_or(self.laid_out_ns));
+    async fn fill(&self, stub: Stub) -> Step<()> {
+        let (resources, work) = (&self.reader.attempt.resources, self.work.clone());
+        let open = move || {
+            let (path, time) = (work.join(stub.path()), stub.time_in(&work)?);
+            set_file_mode(&path, 0o600).and_then(|()| admit_others(&path))?;
+            Ok((File::create(&path)?, path, time, stub))
+        };
+        let (mut file, path, time, stub) = resources.on_disk(open).await.map_err(unlaid)?;
+        let (mut download, time) = (self.reader.download(stub.object), time.unwrap_or(self.laid_out_ns));
         while let Some(data) = download.next().await? {
             file = resources.on_disk(move || file.write_all(&data).map(|()| file)).await.map_err(unlaid)?;
         }
@@ -207,8 +220,9 @@ impl LazyFiles {
 
 impl LazySource for LazyFiles {
     fn describe(&self, number: u64) -> io::Result<LazyFile> {
-        let Stub { object, mode, modified_ns, .. } = self.stub(number)?;
-        Ok(LazyFile { size: object.size(), mode, modified_ns: modified_ns.unwrap_or(self.laid_out_ns) })
+        let stub = self.stub(number)?;
+        let modified_ns = stub.time_in(&self.work)?.unwrap_or(self.laid_out_ns);
+        Ok(LazyFile { size: stub.object.size(), mode: stub.mode, modified_ns })
     }
 
     fn read(self: Arc<Self>, number: u64, range: Range<u64>) -> impl Future<Output = Option<Vec<u8>>> + Send + 'static {

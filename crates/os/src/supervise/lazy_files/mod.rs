@@ -4,14 +4,19 @@
 //! mounts, and they end with the last process that holds the namespace, however that dies.
 
 #[cfg(target_os = "linux")]
+mod barring;
+#[cfg(target_os = "linux")]
 mod fuse;
 #[cfg(target_os = "linux")]
 mod mounting;
 
-#[cfg(target_os = "linux")]
-pub use mounting::{LazyMounts, start_in_namespace};
 #[cfg(not(target_os = "linux"))]
-pub use unsupported::{LazyMounts, start_in_namespace};
+pub use unsupported::{LazyMounts, admit_others, bar_others, start_in_namespace};
+#[cfg(target_os = "linux")]
+pub use {
+    barring::{admit_others, bar_others},
+    mounting::{LazyMounts, start_in_namespace},
+};
 
 use std::io;
 use std::ops::Range;
@@ -69,6 +74,14 @@ mod unsupported {
         pub fn namespace(&self) -> Option<&str> {
             None
         }
+    }
+
+    pub fn bar_others(_path: &std::path::Path) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    pub fn admit_others(_path: &std::path::Path) -> io::Result<()> {
+        Ok(())
     }
 
     pub fn start_in_namespace(_command: &mut std::process::Command, _namespace: &str) -> io::Result<()> {
