@@ -27,6 +27,8 @@ pub struct Glob {
     /// that takes a whole tree.
     steps: Arc<[Step]>,
     starts: Vec<usize>,
+    /// Where the steps of each list after the first begin. An exclusion holds only in its own list.
+    later_lists: Vec<usize>,
     /// Whether no link is ever followed. Otherwise a linked folder is entered as a shell would.
     pub(crate) confined: bool,
     pub(crate) links_to: Arc<[PathBuf]>,
@@ -41,7 +43,7 @@ enum Purpose<'a> {
     Kept,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Step {
     Name {
         pattern: Vec<u8>,
@@ -94,6 +96,24 @@ impl Glob {
     /// The same for `keep`, where a folder that a wildcard matches comes with all below it, as for `cp -r`.
     pub fn kept(patterns: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<Self, String> {
         Self::compile(&patterns.into_iter().collect::<Vec<_>>(), Purpose::Kept)
+    }
+
+    /// What [`Self::kept`] gives for any of these lists.
+    pub fn kept_by_any<L: IntoIterator<Item: AsRef<[u8]>>>(lists: impl IntoIterator<Item = L>) -> Result<Self, String> {
+        let mut all = Self::kept([""; 0])?;
+        for list in lists {
+            let (next, offset) = (Self::kept(list)?, all.steps.len());
+            all.later_lists.push(offset);
+            all.starts.extend(next.starts.iter().map(|start| start + offset));
+            all.steps = all.steps.iter().chain(&*next.steps).cloned().collect();
+        }
+        Ok(all)
+    }
+
+    /// The steps of the list that this one is in.
+    fn list_around(&self, at: usize) -> std::ops::Range<usize> {
+        let (before, after) = self.later_lists.split_at(self.later_lists.partition_point(|&start| start <= at));
+        before.last().copied().unwrap_or(0)..after.first().copied().unwrap_or(self.steps.len())
     }
 
     /// All of a folder in which no run keeps anything, so that no name is passed over. It follows no link.
@@ -191,7 +211,15 @@ impl Glob {
             [b""] => "/".into(),
             _ => offshoot_os::path_from_bytes(&names.join(&b'/')),
         };
-        Ok(Self { base, steps: steps.into(), starts, confined, links_to: Arc::default(), hides_own: true })
+        Ok(Self {
+            base,
+            steps: steps.into(),
+            starts,
+            later_lists: Vec::new(),
+            confined,
+            links_to: Arc::default(),
+            hides_own: true,
+        })
     }
 
     pub(crate) fn start(&self) -> Position {
@@ -287,7 +315,7 @@ impl Glob {
                 Step::Name { pattern, .. } if from.spelt_out.contains(&at) => match self.steps[at + 1] {
                     _ if pattern != name => {}
                     // A last part that names a folder gives all below it, as if it had no wildcard.
-                    Step::Include { .. } => self.reach(self.steps.len() - 1, &mut reached),
+                    Step::Include { .. } => self.reach(self.list_around(at).end - 1, &mut reached),
                     _ => self.reach(at + 1, &mut reached),
                 },
                 Step::Name { pattern, .. } if wildcard::matches(pattern, name) => self.reach(at + 1, &mut reached),
@@ -295,8 +323,14 @@ impl Glob {
                 Step::Name { .. } | Step::Include { tree: false } | Step::Exclude => {}
             }
         }
+        let mut is_excluded = false;
+        while let Some(&exclusion) = reached.iter().find(|&&at| matches!(self.steps[at], Step::Exclude)) {
+            let list = self.list_around(exclusion);
+            reached.retain(|at| !list.contains(at));
+            is_excluded = true;
+        }
         let position = Position { steps: reached, spelt_out: Vec::new() };
-        (!self.any(&position, |step| matches!(step, Step::Exclude))).then_some(position)
+        (!is_excluded || self.takes_file(&position) || self.may_match_below(&position)).then_some(position)
     }
 
     pub(crate) fn takes_file(&self, position: &Position) -> bool {

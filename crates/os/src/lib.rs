@@ -66,8 +66,6 @@ pub use staging::{
     watch_disk_of, write_at,
 };
 pub use stderr::Stderr;
-pub use stdio::{
-    Patient, file_behind, grow_stdin_pipe, is_stdout_piped, reopen_stdout, stdout_has_room, write_what_fits,
-};
+pub use stdio::{Patient, file_behind, is_stdout_piped, reopen_stdout, stdout_has_room, write_what_fits};
 pub use trees::{may_have_holes, name_count, next_data, set_modified, time_of_last_change};
 pub use unchanged::{Writes, dates_every_change, has_no_writer, own_user};

@@ -8,13 +8,6 @@ use std::os::fd::AsFd as Stream;
 use std::os::windows::io::AsHandle as Stream;
 use std::time::Duration;
 
-/// Lets a pipe on standard input hold this much, where the system allows it.
-#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
-pub fn grow_stdin_pipe(bytes: usize) {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::pipe::fcntl_setpipe_size(std::io::stdin(), bytes);
-}
-
 /// A standard stream, if it is a regular file.
 pub fn file_behind(stream: impl Stream) -> Option<File> {
     #[cfg(unix)]

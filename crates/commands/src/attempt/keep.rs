@@ -1,6 +1,7 @@
 //! Streams the files that `keep` and `keep_optional` choose, one requested batch at a time.
 
 use super::emit::Version;
+use super::links::{LinkCheck, Site};
 use super::{Attempt, KILLED, Reads, Step, failure};
 use crate::Original;
 use bytes::Bytes;
@@ -33,6 +34,7 @@ struct Kept {
     /// The attempt's folder, if its files were made in a container.
     beneath: Option<PathBuf>,
     left_out: Option<Glob>,
+    links: Option<Box<LinkCheck>>,
     modes: Arc<super::modes::Modes>,
     /// How its one file must stay until it has been read.
     version: Option<Version>,
@@ -54,16 +56,18 @@ struct Current {
 
 impl Keep {
     pub fn new(spec: &CommandSpec, emitted: Glob) -> Step<Self> {
-        let given = || spec.keep.iter().chain(&spec.keep_optional);
         let excludes = |glob: &&Bytes| glob.starts_with(b"!");
         // Written for a shell, it would match nothing without a word.
         let is_for_shell = |glob: &&Bytes| refuse_braces(glob).is_err();
+        let optional = spec.keep_optional.iter().filter(is_for_shell).map(|glob| (glob, &spec.keep_optional));
         let required =
-            spec.keep.iter().chain(spec.keep_optional.iter().filter(is_for_shell)).filter(|glob| !excludes(glob));
-        let alone = |glob: &Bytes| Ok((glob.clone(), Glob::kept(given().filter(excludes).chain([glob]))?));
+            spec.keep.iter().map(|glob| (glob, &spec.keep)).chain(optional).filter(|(glob, _)| !excludes(glob));
+        let alone = |(glob, list): (&Bytes, &Vec<Bytes>)| {
+            Ok((glob.clone(), Glob::kept(list.iter().filter(excludes).chain([glob]))?))
+        };
         let keep = || {
             Ok(Self {
-                all: Glob::kept(given())?,
+                all: Glob::kept_by_any([&spec.keep, &spec.keep_optional])?,
                 required: required.map(alone).collect::<Result<_, String>>()?,
                 emitted,
             })
@@ -72,10 +76,10 @@ impl Keep {
     }
 
     /// Follows a command's exit. Unless it is salvaged, nothing is sent if a required glob has no match.
-    pub async fn collect(self, attempt: &Attempt, work: PathBuf, result: &Step<i64>, reads: &mut Reads) -> Step<()> {
+    pub async fn collect(self, attempt: &Attempt, site: Site, result: &Step<i64>, reads: &mut Reads) -> Step<()> {
         let (spec, Self { all, required, emitted }) = (&attempt.spec, self);
         let has_succeeded = attempt.has_succeeded(result);
-        let mut matched = Ok(());
+        let (work, mut matched) = (&site.work, Ok(()));
         if attempt.has_container() && work.is_symlink() {
             return Err(CommandOutcome::Failed("it has put a link in the place of its working folder".into()));
         }
@@ -98,8 +102,10 @@ impl Keep {
         if !is_read || spec.keep.is_empty() && spec.keep_optional.is_empty() {
             return matched;
         }
-        let reader = TreeReader::new(all.walk(&work, None), spec.kept_form, attempt.origin);
-        send(attempt, reader, work, Some(emitted), None, reads).await.and(matched)
+        let reader = TreeReader::new(all.walk(work, None), spec.kept_form, attempt.origin);
+        // What a failed command has left is given as it is.
+        let links = result.is_ok().then(|| LinkCheck::new(attempt, &site, [all, emitted.clone()]));
+        send(attempt, reader, &site, links, Some(emitted), None, reads).await.and(matched)
     }
 }
 
@@ -144,7 +150,8 @@ fn satisfies(found: &Found, glob: &[u8]) -> bool {
 pub async fn send(
     attempt: &Attempt,
     reader: TreeReader,
-    work: PathBuf,
+    Site { work, seen_at, .. }: &Site,
+    links: Option<Box<LinkCheck>>,
     left_out: Option<Glob>,
     version: Option<Version>,
     reads: &mut Reads,
@@ -152,9 +159,9 @@ pub async fn send(
     // A file with a version is a snapshot, which no container sees.
     let beneath = work.parent().filter(|_| attempt.has_container() && version.is_none()).map(PathBuf::from);
     let final_folder = (version.is_none() && has_final_files(attempt)).then(|| work.clone());
-    let reader = reader.leaving(attempt.as_seen(work));
+    let reader = reader.leaving(seen_at.clone());
     let mut kept =
-        Kept { reader, beneath, left_out, version, final_folder, modes: attempt.modes.clone(), current: None };
+        Kept { reader, beneath, links, left_out, version, final_folder, modes: attempt.modes.clone(), current: None };
     kept = attempt.resources.on_disk(move || kept.find_next().map(|()| kept)).await.map_err(uncollected)?;
     // The middle of a large file is read while the core takes the part before it.
     let mut ahead = Bytes::new();
@@ -210,6 +217,9 @@ impl Kept {
         let Some(mut entry) = self.reader.find(|entry| !entry.as_ref().is_ok_and(is_left_out)).transpose()? else {
             return Ok(());
         };
+        if let Some(links) = self.links.as_ref().filter(|_| entry.header.kind == FileKind::Symlink) {
+            links.check(&entry.header)?;
+        }
         self.modes.restore(&mut entry.header);
         let mut current = Current {
             start: vec![entry.header.to_piece()],

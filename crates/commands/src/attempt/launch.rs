@@ -5,10 +5,11 @@ use super::emit;
 use super::folder::Folder;
 use super::input::Input;
 use super::output::Output;
+use super::services::{PROBE, SERVICE};
 use super::timeout::Timer;
 use super::{Attempt, KILLED, Step, failure, trouble};
 use crate::container::cdi::DEVICES_VARIABLE;
-use crate::guard::{Launch, Process};
+use crate::guard::{Awaited, Launch, Process};
 use crate::script;
 use crate::shortage::Shortage;
 use bytes::Bytes;
@@ -56,6 +57,7 @@ const INHERITED_OUTSIDE: &[&str] = &[
 
 pub struct Launched {
     pub process: Arc<Process>,
+    pub pid: u32,
     /// `stdin` if it is given, and then the named pipes.
     pub inputs: Vec<Input>,
     pub outputs: Vec<Output>,
@@ -173,7 +175,7 @@ async fn try_launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
     let process = Arc::new(attempt.guard.launch(launch, ends));
     let started = process.started().await?.inspect(|&pid| attempt.meter().follow(pid));
     started.iter().for_each(|_| attempt.checkpointing.follow(&mut outputs, spec.read));
-    Ok(started.map(|pid| Launched { process, inputs, outputs, timer: timer.for_process(pid) }))
+    Ok(started.map(|pid| Launched { process, pid, inputs, outputs, timer: timer.for_process(pid) }))
 }
 
 struct Pipes {
@@ -263,10 +265,19 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
     let folder = path_bytes(&folder.work()).to_vec();
     let spec = &attempt.spec;
     let (kept, emitted) = match spec.read[CommandOutput::Files as usize] {
-        true => ([&spec.keep[..], &spec.keep_optional].concat(), spec.emit.clone()),
+        true => ([spec.keep.clone(), spec.keep_optional.clone()], spec.emit.clone()),
         false => Default::default(),
     };
-    let gives_files = !(kept.is_empty() && emitted.is_empty() && spec.cache_folders.is_empty());
+    let gives_files =
+        kept.iter().chain([&emitted, &spec.reports]).any(|it| !it.is_empty()) || !spec.cache_folders.is_empty();
+    let awaited = match step {
+        SERVICE => Awaited::All,
+        _ if gives_files || step < spec.later_steps.len() => Awaited::Session,
+        _ => Awaited::Printers,
+    };
+    let prints_outputs = !matches!(step, SERVICE | PROBE) && !spec.worker;
+    let read =
+        [CommandOutput::Stdout, CommandOutput::Stderr].map(|output| prints_outputs && spec.read[output as usize]);
     let container = container.map(|container| container.keeper);
     let account = attempt.account.id();
     Launch {
@@ -283,6 +294,7 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
         grace: attempt.resources.grace,
         kept,
         emitted,
-        gives_files,
+        awaited,
+        read,
     }
 }

@@ -10,11 +10,13 @@ mod disk;
 mod emit;
 mod feeds;
 mod folder;
+mod given;
 mod image;
 mod input;
 mod keep;
 mod lasting;
 mod launch;
+mod links;
 mod meter;
 mod modes;
 mod mounted;
@@ -23,6 +25,7 @@ mod output;
 mod records;
 mod remains;
 mod reports;
+mod rivals;
 mod services;
 mod shared;
 mod shell;
@@ -33,6 +36,7 @@ mod steps;
 mod tail;
 mod timeout;
 mod untying;
+mod vetting;
 mod worker;
 
 pub use disk::make_own_disk;
@@ -118,11 +122,16 @@ pub struct Attempt {
     /// Some step has ended with a status other than 0, even if that was accepted.
     is_flawed: SetOnce<()>,
     has_cut_service: SetOnce<()>,
+    /// When its steps that gave 0 ran, on the disk's clock, if the others can't fail it and it has `emit`.
+    sound_times: std::sync::Mutex<Vec<std::ops::Range<i64>>>,
     /// The first step whose failure was its own.
     failed_step: OnceLock<usize>,
     /// When its first program started, and the first with a secret.
     began: OnceLock<SystemTime>,
     exposed: OnceLock<SystemTime>,
+    given: OnceLock<given::Given>,
+    /// How often the guard had been signalled before its start, if a later signal voids its output.
+    stop_signals: OnceLock<u32>,
     /// Why some of its output was dropped.
     voided: SetOnce<CommandOutcome>,
     /// What its scratch disk had, when that was first seen to be too little.
@@ -220,6 +229,9 @@ impl Attempt {
             meter: Default::default(),
             is_unwanted: SetOnce::new(),
             voided: SetOnce::new(),
+            sound_times: Default::default(),
+            stop_signals: OnceLock::new(),
+            given: OnceLock::new(),
             muted: SetOnce::new(),
             failed_step: OnceLock::new(),
             began: OnceLock::new(),
@@ -311,10 +323,12 @@ impl Attempt {
         }
         self.start_container(folder).await?;
         Box::pin(self.mount(folder, mounted)).await?;
-        let mut emitter = emit::Emitter::start(self, folder, emitted).await?;
+        let mut emitter = emit::Emitter::start(self, folder, emitted, &keep).await?;
         self.await_leave().await?;
         // Until it had leave, an earlier attempt may still have been saving.
         let saver = Box::pin(checkpoint::Saver::start(self, folder, basis)).await?;
+        Box::pin(self.note_given(folder)).await?;
+        Box::pin(self.count_stop_signals()).await?;
         let reads = [stdout_reads, stderr_reads].map(|reads| Arc::new(Mutex::new(reads)));
         let (unwanted, has_succeeded) = (SetOnce::new(), SetOnce::new());
         let run = async {
@@ -357,7 +371,7 @@ impl Attempt {
         };
         if is_between_files
             && self.wants_outputs(&result)
-            && let Err(outcome) = keep.collect(self, folder.work(), &result, &mut file_reads).await
+            && let Err(outcome) = keep.collect(self, self.site(folder), &result, &mut file_reads).await
         {
             result = Err(outcome);
         }
@@ -412,17 +426,6 @@ impl Attempt {
             self.abandoned.set(()).ok();
         }
         !is_wanted
-    }
-
-    /// Asked between taking output and passing it on. That of a `repeatable` or `live` command may be acknowledged at once, so
-    /// it must not be what a shell made of a child that the kernel had killed.
-    async fn may_give_output(&self) -> Step<()> {
-        if (self.spec.repeatable || self.spec.live)
-            && let Err(outcome) = Box::pin(self.account.check()).await
-        {
-            _ = (self.voided.set(outcome), self.abandoned.set(()));
-        }
-        self.voided.get().cloned().map_or(Ok(()), Err)
     }
 
     /// Waits until the last piece of the log is confirmed. [`Self::log`] must follow.

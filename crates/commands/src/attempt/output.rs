@@ -47,14 +47,13 @@ impl Output {
         if let Some(transcript) = &self.transcript {
             Box::pin(self.give_inherited(attempt, transcript, reads, &mut record)).await?;
         }
-        let mut growth = attempt.resources.pipe_growth();
         loop {
             tokio::select! {
                 biased;
                 _ = attempt.exited[self.step].wait() => break,
                 readable = self.pipe.readable() => if !readable? { break },
             }
-            growth.carried(self.carry_some(attempt, reads, &mut record).await?, |bytes| self.pipe.grow(bytes));
+            self.carry_some(attempt, reads, &mut record).await?;
             tokio::task::coop::consume_budget().await;
         }
         // Counted once, since a process that could not be killed might write for ever.
@@ -129,10 +128,14 @@ impl Output {
             }
             Record::Last(tail) => tail.add(&attempt.resources, &data).await,
         }
-        if request.is_some() && attempt.may_give_output().await.is_ok() {
+        if request.is_some() && self.may_give(attempt).await {
             attempt.emit(CommandEvent::Output { output: self.name, pieces: vec![Piece::Data(data)] });
         }
         Ok(length)
+    }
+
+    async fn may_give(&self, attempt: &Attempt) -> bool {
+        attempt.may_give_output().await.is_ok() && attempt.outlasts_disk_lack(self.step, &self.pipe).await
     }
 
     fn is_masked(&self, attempt: &Attempt) -> bool {
@@ -144,7 +147,7 @@ impl Output {
         while self.is_masked(attempt)
             && !text.is_empty()
             && let Some(bytes_max) = self.next_request(attempt, reads).await
-            && attempt.may_give_output().await.is_ok()
+            && self.may_give(attempt).await
         {
             let pieces = vec![Piece::Data(text.split_to(text.len().min(bytes_max)))];
             attempt.emit(CommandEvent::Output { output: self.name, pieces });
@@ -161,6 +164,7 @@ impl Output {
             biased;
             _ = attempt.abandoned.wait() => None,
             _ = attempt.muted.wait() => None,
+            _ = attempt.voided.wait() => None,
             request = reads.recv() => request,
         }
     }

@@ -2,13 +2,16 @@
 
 use super::folder::Folder;
 use super::launch::{Launched, launch};
-use super::{Attempt, KILLED, Step};
-use crate::guard::{Exit, Process};
+use super::rivals::Rivals;
+use super::{Attempt, KILLED, Step, trouble};
+use crate::guard::{Exit, Process, TERMINATED_STATUS};
 use crate::mask::Mask;
 use crate::script::{self, Author};
 use bytes::Bytes;
+use offshoot_filetree::{Found, Glob};
 use offshoot_graph::{CommandOutcome, CommandOutput, Service};
-use offshoot_os::supervise::PipeReader;
+use offshoot_os::file_identity;
+use offshoot_os::supervise::{PipeReader, ServiceSign};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::SetOnce;
@@ -21,26 +24,35 @@ const PROBE_PAUSE_MAX: Duration = Duration::from_millis(500);
 const READ_BYTES_MAX: usize = 16 << 10;
 /// Of what the last `ready` printed, for the message.
 const SAID_BYTES_MAX: usize = 400;
-/// None of the command's own steps, so it is given no input.
-const NO_STEP: usize = usize::MAX;
+/// These are none of the command's own steps, so they are given no input.
+pub const SERVICE: usize = usize::MAX;
+pub const PROBE: usize = usize::MAX - 1;
+
+type Watch = JoinHandle<Step<Option<String>>>;
 
 #[derive(Default)]
-pub struct Services(Vec<(Arc<Signals>, JoinHandle<Step<()>>)>);
+pub struct Services(Vec<(Arc<Signals>, Watch)>);
 
 #[derive(Default)]
 struct Signals {
     ready: SetOnce<()>,
     unwanted: SetOnce<()>,
+    sign: SetOnce<ServiceSign>,
 }
 
 impl Services {
     pub async fn start(&mut self, attempt: &Arc<Attempt>, folder: &Folder) -> Step<()> {
         for service in &attempt.spec.services {
+            let (own, env) = (service.clone(), attempt.spec.env.clone());
+            let rivals = Arc::new(attempt.resources.on_disk(move || Rivals::before_start(&own, &env)).await);
             let (signals, launched) =
                 (Arc::<Signals>::default(), start(attempt, folder, service, Author::Service).await?);
+            let pid = launched.pid;
             let watch = tokio::spawn(watch(attempt.clone(), service.name.clone(), launched, signals.clone()));
             self.0.push((signals.clone(), watch));
-            await_ready(attempt, folder, service).await?;
+            let sign = ServiceSign::put_up(rivals.kind, pid);
+            _ = signals.sign.set(sign.map_err(|error| trouble("its service could not be made known", error))?);
+            await_ready(attempt, folder, service, (rivals, pid)).await?;
             signals.ready.set(()).ok();
             check_substitutions(attempt, folder).await?;
         }
@@ -51,12 +63,36 @@ impl Services {
     pub async fn stop(self, attempt: &Attempt, folder: &Folder) -> Step<()> {
         let is_moot = self.0.is_empty() || attempt.abandoned.initialized();
         let mut result = if is_moot { Ok(()) } else { check_substitutions(attempt, folder).await };
+        let gives_files = !is_moot && attempt.spec.read[CommandOutput::Files as usize];
         for (signals, watch) in self.0.into_iter().rev() {
+            let stopped_at = if gives_files { attempt.next_tick(folder).await } else { Ok(0) };
             signals.unwanted.set(()).ok();
-            result = watch.await.unwrap_or(Err(KILLED)).and(result);
+            let ended = async {
+                let flaw = watch.await.unwrap_or(Err(KILLED))?.filter(|_| gives_files);
+                if let Some(flaw) = flaw {
+                    refuse_late_files(attempt, folder, stopped_at?, &flaw).await
+                } else {
+                    Ok(())
+                }
+            };
+            result = ended.await.and(result);
         }
         result
     }
+}
+
+/// Many servers answer SIGTERM with some odd status. That counts only if a file which is given has changed meanwhile.
+async fn refuse_late_files(attempt: &Attempt, folder: &Folder, stopped_at: i64, flaw: &str) -> Step<()> {
+    let (spec, work) = (&attempt.spec, folder.work());
+    let glob = Glob::kept_by_any([&spec.keep, &spec.keep_optional, &spec.emit]).map_err(CommandOutcome::Failed)?;
+    let is_late = move |it: &Found| it.metadata.is_file() && file_identity(&it.metadata).modified_ns >= stopped_at;
+    let late = attempt.resources.on_disk(move || glob.walk(work, None).flatten().find(is_late)).await;
+    late.map_or(Ok(()), |file| {
+        let file = String::from_utf8_lossy(&file.path);
+        Err(CommandOutcome::Failed(format!(
+            "{flaw}, so `{file}`, which was written meanwhile, may be cut off. Have it end with 0, or don't keep that file"
+        )))
+    })
 }
 
 async fn take_note(attempt: &Attempt, folder: &Folder, author: Author) -> Option<i64> {
@@ -72,7 +108,7 @@ async fn check_substitutions(attempt: &Attempt, folder: &Folder) -> Step<()> {
 }
 
 async fn start(attempt: &Attempt, folder: &Folder, service: &Service, author: Author) -> Step<Launched> {
-    let program = if author == Author::Probe { &service.ready } else { &service.run };
+    let (program, step) = if author == Author::Probe { (&service.ready, PROBE) } else { (&service.run, SERVICE) };
     let failed = |why: &str| CommandOutcome::Failed(format!("its service `{}`: {why}", service.name));
     let argv = if program.is_script {
         script::argv(author, &program.argv[0], &attempt.spec.env)
@@ -83,14 +119,15 @@ async fn start(attempt: &Attempt, folder: &Folder, service: &Service, author: Au
     if argv.first().is_none_or(Bytes::is_empty) {
         return Err(failed("it names no program"));
     }
-    launch(attempt, folder, NO_STEP, &argv).await.map_err(|outcome| match outcome {
+    launch(attempt, folder, step, &argv).await.map_err(|outcome| match outcome {
         CommandOutcome::Failed(why) => failed(&why),
         other => other,
     })
 }
 
 /// Logs what it prints until it is gone. One that ends by itself stops the command, unless that has shut it down.
-async fn watch(attempt: Arc<Attempt>, name: String, launched: Launched, signals: Arc<Signals>) -> Step<()> {
+/// Gives what was wrong with its end, if it was stopped.
+async fn watch(attempt: Arc<Attempt>, name: String, launched: Launched, signals: Arc<Signals>) -> Step<Option<String>> {
     let (Launched { process, outputs, .. }, gone) = (launched, SetOnce::new());
     let supervise = async {
         let unwanted = async {
@@ -98,11 +135,17 @@ async fn watch(attempt: Arc<Attempt>, name: String, launched: Launched, signals:
         };
         let ended = match run_until(&process, unwanted).await {
             Ok(End::Stopped(exit)) if exit.outlasted_grace && !attempt.abandoned.initialized() => {
-                killed(&attempt, &name).await
+                killed(&attempt, &name).await.map(|()| None)
             }
-            Ok(End::Stopped(_)) => Ok(()),
-            Ok(End::Own(0)) if signals.ready.initialized() => Ok(()),
-            Ok(End::Own(status)) => {
+            Ok(End::Stopped(Exit { has_stopped_reader: true, .. })) => {
+                Ok(Some(format!("a pipeline's reader in its service `{name}` didn't end with its input")))
+            }
+            Ok(End::Stopped(Exit { status: 0 | TERMINATED_STATUS, .. })) => Ok(None),
+            Ok(End::Stopped(Exit { status, .. })) => {
+                Ok(Some(format!("its service `{name}` ended with status {status} after SIGTERM")))
+            }
+            Ok(End::Own(Exit { status: 0, cut_off: None, .. })) if signals.ready.initialized() => Ok(None),
+            Ok(End::Own(Exit { status, .. })) => {
                 let advice = if status == 0 { ". It must stay in the foreground" } else { "" };
                 Err(CommandOutcome::Failed(format!("its service `{name}` ended with status {status}{advice}")))
             }
@@ -134,7 +177,7 @@ async fn killed(attempt: &Attempt, name: &str) -> Step<()> {
 }
 
 enum End {
-    Own(i64),
+    Own(Exit),
     Stopped(Exit),
 }
 
@@ -142,7 +185,7 @@ enum End {
 async fn run_until(process: &Process, unwanted: impl Future<Output = ()>) -> Step<End> {
     tokio::select! {
         biased;
-        exit = process.exited() => return Ok(End::Own(exit?.status)),
+        exit = process.exited() => return Ok(End::Own(exit?)),
         () = unwanted => process.stop(),
     }
     process.exited().await.map(End::Stopped)
@@ -179,10 +222,15 @@ async fn log(attempt: &Attempt, name: &str, pipe: &PipeReader, gone: &SetOnce<()
 }
 
 /// Runs the service's `ready` until it succeeds.
-async fn await_ready(attempt: &Attempt, folder: &Folder, service: &Service) -> Step<()> {
+async fn await_ready(
+    attempt: &Attempt,
+    folder: &Folder,
+    service: &Service,
+    (rivals, pid): (Arc<Rivals>, u32),
+) -> Step<()> {
     let (patience, began) = (attempt.spec.timeout.unwrap_or(READY_PATIENCE), tokio::time::Instant::now());
     let at_most = async |time: Duration| _ = tokio::time::timeout(time, attempt.abandoned.wait()).await;
-    let (mut pause, mut said) = (PROBE_PAUSE_MIN, Vec::new());
+    let (mut pause, mut said, mut doubt, mut is_confirming) = (PROBE_PAUSE_MIN, Vec::new(), None, false);
     while let Some(left) = patience.checked_sub(began.elapsed()) {
         let (Launched { process, outputs, .. }, gone) =
             (start(attempt, folder, service, Author::Probe).await?, SetOnce::new());
@@ -198,7 +246,16 @@ async fn await_ready(attempt: &Attempt, folder: &Folder, service: &Service) -> S
         );
         let noted = take_note(attempt, folder, Author::Probe).await;
         match status? {
-            End::Own(0) if noted.is_none() => return Ok(()),
+            // A sandbox has a network of its own.
+            End::Own(Exit { status: 0, .. }) if noted.is_none() && attempt.is_sandboxed() => return Ok(()),
+            End::Own(Exit { status: 0, .. }) if noted.is_none() => {
+                let rivals = rivals.clone();
+                doubt = attempt.resources.on_disk(move || rivals.doubt(pid)).await;
+                // A rival that has only just gone may have answered this probe too.
+                if !std::mem::replace(&mut is_confirming, doubt.is_some()) && doubt.is_none() {
+                    return Ok(());
+                }
+            }
             End::Own(_) => said = [out, error].concat(),
             End::Stopped(_) => {}
         }
@@ -210,6 +267,7 @@ async fn await_ready(attempt: &Attempt, folder: &Folder, service: &Service) -> S
     }
     let said = String::from_utf8_lossy(said.trim_ascii());
     let said = if said.is_empty() { String::new() } else { format!(". Its `ready` said: {said}") };
+    let said = doubt.map_or(said, |doubt| format!(". {doubt}"));
     Err(CommandOutcome::Failed(format!("its service `{}` wasn't ready within {patience:?}{said}", service.name)))
 }
 

@@ -129,7 +129,9 @@ impl Attempt {
         reads: &[Arc<Mutex<Reads>>; 2],
         tasks: &mut PipeTasks,
     ) -> Step<i64> {
-        let Launched { process, inputs, outputs, timer } = match launch(self, folder, step, argv).await {
+        let is_dated = self.spec.check.is_none() && self.spec.emit_when.is_some() && !self.spec.later_steps.is_empty();
+        let began = if is_dated { Some(Box::pin(self.next_tick(folder)).await?) } else { None };
+        let Launched { process, inputs, outputs, timer, .. } = match launch(self, folder, step, argv).await {
             Err(super::KILLED) if self.abandoned.initialized() => return Ok(0),
             launched => launched?,
         };
@@ -142,6 +144,10 @@ impl Attempt {
         }
         let result = self.await_result(folder, (step, argv), &process, timer).await;
         self.conclude_step(step, &result);
+        if let Some(began) = began.filter(|_| result == Ok(0)) {
+            let ended = Box::pin(self.next_tick(folder)).await?;
+            crate::runner::lock(&self.sound_times).push(began..ended);
+        }
         result
     }
 
@@ -188,6 +194,7 @@ impl Attempt {
             exit = process.exited() => return self.judge(exit?),
             // It was killed, or one of its pipes broke.
             _ = self.abandoned.wait() => {}
+            () = Box::pin(self.abandon_once_void()) => {}
             _ = self.interrupted.wait() => {
                 process.stop();
                 let exit = process.exited().await?;
@@ -214,7 +221,7 @@ impl Attempt {
             }
             Some(CutOff::Reader(program)) => Err(CommandOutcome::Failed(format!(
                 "`{program}` was still reading what the command wrote {grace:?} after it had exited, and was killed. \
-                 Have the command `wait` for it, or start a daemon with `</dev/null`"
+                 Have the command `wait` for it, or start a daemon with `setsid` and `</dev/null`"
             ))),
             Some(CutOff::Writer { program, file }) => Err(CommandOutcome::Failed(format!(
                 "the background job that writes `{file}` was still running `{program}` {grace:?} after the command had \
@@ -222,7 +229,7 @@ impl Attempt {
             ))),
             Some(CutOff::Job(program)) => Err(CommandOutcome::Failed(format!(
                 "its background job `{program}` was still running {grace:?} after the command had exited, and was killed, \
-                 so its files may be incomplete. Have the command `wait` for it or stop it, or start a daemon with `setsid`"
+                 so its output may be incomplete. Have the command `wait` for it or stop it, or start a daemon with `setsid`"
             ))),
             None => Ok(status),
         }

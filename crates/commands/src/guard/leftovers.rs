@@ -81,7 +81,7 @@ impl Leftovers {
         }
     }
 
-    /// One that is idle after its grace is taken for a daemon, unless it is in a script's `>(...)`.
+    /// One that is idle after its grace is taken for a daemon, if it has left the session and isn't in a script's `>(...)`.
     fn judge_idle(&mut self, now: Duration, survivors: &[Survivor]) -> Verdict {
         let mut readers = BTreeSet::new();
         let (inside, daemons): (Vec<_>, Vec<_>) = survivors
@@ -89,7 +89,10 @@ impl Leftovers {
             .partition(|it| (it.name == READER_NAME || readers.contains(&it.parent)) && readers.insert(it.pid));
         self.cleared_at = self.cleared_at.or((!daemons.is_empty()).then_some(now));
         match inside.last() {
-            None => Verdict::Over,
+            None => {
+                let reader = survivors.iter().rfind(|it| it.is_in_session && self.spared.get(&it.pid) == Some(&true));
+                reader.map_or(Verdict::Over, |reader| Verdict::CutOff(CutOff::Reader(reader.name.clone())))
+            }
             Some(_) if self.cleared_at.is_some_and(|at| now < at + self.grace) => {
                 Verdict::Wait(daemons.iter().map(|daemon| daemon.pid).collect())
             }
@@ -162,7 +165,9 @@ mod tests {
     }
 
     #[test]
-    fn a_reader_fails_the_command_only_if_it_is_still_at_work() {
+    fn a_reader_fails_the_command_if_it_is_still_at_work_or_in_the_session() {
+        let waiting = Survivor { is_in_session: true, ..idle(1, &[7], &[]) };
+        assert_eq!(verdicts(&[waiting], [0, 5000]), [Wait(vec![]), cut_off("p1")]);
         assert_eq!(verdicts(&[idle(1, &[7], &[])], [0, 5000]), [Wait(vec![]), Over]);
         let busy = Survivor { is_running: true, ..idle(1, &[7], &[]) };
         assert_eq!(verdicts(&[busy], [0, 5000]), [Wait(vec![]), cut_off("p1")]);

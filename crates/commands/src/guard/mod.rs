@@ -6,8 +6,9 @@ mod freezing;
 mod leftovers;
 mod protocol;
 mod server;
+mod stopping;
 mod writing_jobs;
 
 pub use client::{Guard, OpenAccount, Process, tags_from};
-pub use protocol::{Breach, CutOff, Exit, Launch, Lease, Liveness};
-pub use server::guard_main;
+pub use protocol::{Awaited, Breach, CutOff, Exit, Launch, Lease, Liveness};
+pub use server::{TERMINATED_STATUS, guard_main};

@@ -92,11 +92,24 @@ pub struct Launch {
     pub has_stdin: bool,
     /// How long its processes have to end, once they are asked to or its own has.
     pub grace: Duration,
-    /// The globs of `keep`, and those of `emit`, if its files are wanted.
-    pub kept: Vec<Bytes>,
+    /// The globs of `keep` and `keep_optional`, and those of `emit`, if its files are wanted.
+    pub kept: [Vec<Bytes>; 2],
     pub emitted: Vec<Bytes>,
-    /// Some of its files outlast it: those, or its `cache_folders`.
-    pub gives_files: bool,
+    pub awaited: Awaited,
+    /// Whether its `stdout` is read, and its `stderr`.
+    pub read: [bool; 2],
+}
+
+/// Which of the processes that a command leaves must end by themselves, besides those that write a kept file.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub enum Awaited {
+    /// Those of its session that could print to an output which is read.
+    #[default]
+    Printers,
+    /// All of its session, since its files are used afterwards.
+    Session,
+    /// It is a service, so any of them may be the server.
+    All,
 }
 
 /// Sent with a command's tag. Each but `Started` is the last for that command, and means that its whole tree is gone.
@@ -169,7 +182,7 @@ pub enum CutOff {
         program: String,
         file: String,
     },
-    /// Of a command that gives files. It had none of them open.
+    /// One that is [`Awaited`].
     Job(String),
 }
 
@@ -181,6 +194,8 @@ pub struct Exit {
     pub was_stopped: bool,
     /// And some of it was still there when its grace ended.
     pub outlasted_grace: bool,
+    /// Or a later stage of a service's pipeline didn't end with its input.
+    pub has_stopped_reader: bool,
 }
 
 pub fn encode(message: &impl Serialize) -> Vec<u8> {

@@ -3,7 +3,8 @@
 use super::accounts::Accounts;
 use super::freezing::{Frost, Wards};
 use super::leftovers::{Leftovers, Verdict};
-use super::protocol::{CutOff, Exit, Launch, Liveness, Report, Request, decode, encode};
+use super::protocol::{Awaited, CutOff, Exit, Launch, Liveness, Report, Request, decode, encode};
+use super::stopping::LaterStages;
 use super::writing_jobs::WritingJobs;
 use crate::container::WORK_FOLDER;
 use offshoot_os::supervise::{CgroupError, EngineLine, Entrance, PipeEnd, ProcessTrees, StandardEnds, Starting};
@@ -25,7 +26,7 @@ const LAST_SWEEP_PERIOD: Duration = Duration::from_millis(1);
 /// A process that is stuck in the kernel, or belongs to another user, may outlast SIGKILL.
 const KILL_PATIENCE: Duration = Duration::from_secs(3);
 const KILLED_STATUS: i64 = 128 + 9;
-const TERMINATED_STATUS: i64 = 128 + 15;
+pub const TERMINATED_STATUS: i64 = 128 + 15;
 /// A shutdown signals every process, one after another. Nothing starts for this long after the guard's signal.
 const SHUTDOWN_SPREAD: Duration = Duration::from_secs(2);
 /// A command that SIGTERM has killed is reported this much later, in case the guard's own is on its way.
@@ -109,13 +110,14 @@ struct Running {
     /// From then until `kill_at` is set.
     leftovers: Option<Leftovers>,
     writing_jobs: WritingJobs,
-    gives_files: bool,
     cut_off: Option<CutOff>,
     /// Set once it is ending: when whatever is left of it gets SIGKILL.
     kill_at: Option<Duration>,
     /// The engine asked for that.
     is_stopped: bool,
     outlasted_grace: bool,
+    unsignalled: LaterStages,
+    has_stopped_reader: bool,
     reported_from: Duration,
     /// How it ends will say nothing about the command.
     lost: bool,
@@ -293,7 +295,14 @@ impl Server {
                     command.kill_at = Some(now().saturating_add(command.grace));
                     self.trees.survey();
                     command.is_stopped = !self.trees.is_gone(tag);
-                    self.trees.terminate(tag);
+                    let is_service = command.writing_jobs.kind == Awaited::All;
+                    let all =
+                        is_service.then(|| self.trees.survivors(tag, &command.pipes)).flatten().unwrap_or_default();
+                    command.unsignalled = LaterStages::among(&all);
+                    match command.unsignalled.is_empty() {
+                        true => self.trees.terminate(tag),
+                        false => terminate(command.unsignalled.others(&all)),
+                    }
                 }
             }
             Request::Look { tag, question } => {
@@ -331,16 +340,15 @@ impl Server {
             .envs(launch.env.iter().map(|(name, value)| (os_string_from_bytes(name), os_string_from_bytes(value))))
             .current_dir(path_from_bytes(&launch.folder));
         let input = launch.has_stdin.then(&mut next_end).transpose()?;
-        let command = (command, StandardEnds { input, output: next_end()?, errors: next_end()? });
+        let (output, errors) = (next_end()?, next_end()?);
+        let writing_jobs = WritingJobs::new(&launch, [output.identity(), errors.identity()]);
+        let command = (command, StandardEnds { input, output, errors });
         let entrance =
             launch.container.map(|keeper| Entrance { keeper, is_sandbox: launch.is_sandboxed, folder: WORK_FOLDER });
         let spawn = |cgroup: &_| self.trees.spawn(tag, command, cgroup, launch.mount_namespace.as_deref(), entrance);
         let starting = self.accounts.start(launch.account, spawn)?;
         let account = launch.account.tag;
         let input_writers = ends.map(Some).collect();
-        let seen_at = launch.container.map(|_| WORK_FOLDER.into());
-        let work = path_from_bytes(&launch.folder);
-        let writing_jobs = WritingJobs::new(work, seen_at, launch.kept, launch.emitted);
         self.commands.insert(
             tag,
             Running {
@@ -349,7 +357,6 @@ impl Server {
                 mount_device,
                 pipes,
                 writing_jobs,
-                gives_files: launch.gives_files,
                 grace: launch.grace,
                 ..Running::default()
             },
@@ -361,9 +368,6 @@ impl Server {
     fn report_starts(&mut self, is_over: impl Fn(u64, &Starting) -> bool) {
         for (tag, start) in Vec::from_iter(self.starts.extract_if(|&tag, start| is_over(tag, start))) {
             let started = start.wait().map(|()| self.trees.leader(tag).expect("it has begun"));
-            if let (Ok(pid), Some(command)) = (&started, self.commands.get_mut(&tag).filter(|it| it.gives_files)) {
-                command.writing_jobs.session = Some(*pid);
-            }
             if started.is_err() {
                 let account = self.commands.remove(&tag).expect("it was starting").account;
                 self.trees.forget(tag);
@@ -388,6 +392,10 @@ impl Server {
                 command.leftovers = Some(Leftovers::new(now, command.grace));
                 if was_killed && command.kill_at.is_none() {
                     (command.is_killed_by_another, command.kill_at) = (true, Some(now));
+                }
+                if status != 0 && command.writing_jobs.kind == Awaited::All {
+                    // A service has failed, which its command must hear of at once.
+                    command.kill_at.get_or_insert(now);
                 }
                 if status == TERMINATED_STATUS && !command.is_stopped {
                     command.reported_from = now + OWN_SIGNAL_WAIT;
@@ -415,6 +423,12 @@ impl Server {
             let gone = self.trees.is_gone(tag);
             let command = self.commands.get_mut(&tag).expect("it is ending");
             let strays_remain = strays_remain || occupied.contains(&command.account);
+            if !command.unsignalled.is_empty() && kill_at.saturating_sub(now) < command.grace / 2 {
+                let idle =
+                    command.unsignalled.take_idle(&self.trees.survivors(tag, &command.pipes).unwrap_or_default());
+                command.has_stopped_reader |= !idle.is_empty();
+                terminate(idle);
+            }
             if !gone && kill_at <= now {
                 command.outlasted_grace = command.is_stopped;
                 self.trees.kill(tag);
@@ -446,7 +460,15 @@ impl Server {
                 continue;
             }
             let Some(leftovers) = &mut command.leftovers else { continue };
-            let survivors = self.trees.survivors(tag, &command.pipes);
+            let Some(survivors) = self.trees.survivors(tag, &command.pipes) else {
+                if !leftovers.has_grace_left(now) {
+                    (command.kill_at, command.cut_off) = (Some(now), Some(CutOff::Job("?".into())));
+                }
+                continue;
+            };
+            if command.writing_jobs.are_held_up(&survivors) {
+                *leftovers = Leftovers::new(now, command.grace);
+            }
             let held = command.writing_jobs.judge(&survivors, leftovers.has_grace_left(now));
             match held.unwrap_or_else(|| leftovers.judge(now, &survivors)) {
                 Verdict::Wait(daemons) => daemons.into_iter().for_each(|pid| _ = offshoot_os::kill_process(pid)),
@@ -468,12 +490,14 @@ impl Server {
             cut_off,
             is_stopped: was_stopped,
             outlasted_grace,
+            has_stopped_reader,
             ..
         } = self.commands.remove(&tag).expect("it is ending");
         let (breach, usage) = (self.accounts.judge(account), self.accounts.note_end(account, status != Some(0)));
         self.forget_if_closed(account);
         self.report(account, Report::Used(usage));
-        let exit = Exit { status: status.unwrap_or(KILLED_STATUS), cut_off, was_stopped, outlasted_grace };
+        let exit =
+            Exit { status: status.unwrap_or(KILLED_STATUS), cut_off, was_stopped, outlasted_grace, has_stopped_reader };
         let ending = if is_killed_by_another { Report::KilledByAnother } else { Report::Exited(exit) };
         self.report(tag, if lost { Report::Lost } else { breach.map_or(ending, Report::Killed) });
     }
@@ -497,6 +521,10 @@ impl Server {
         }
         self.slots.iter().for_each(|base| offshoot_folders::clear_abandoned(base));
     }
+}
+
+fn terminate(pids: Vec<u32>) {
+    pids.into_iter().for_each(|pid| _ = offshoot_os::terminate_process(pid));
 }
 
 fn not_started(error: &io::Error) -> Report {

@@ -1,18 +1,19 @@
-//! Gives a command's background jobs time to finish the files that are its result.
+//! Gives a command's background jobs time to finish its outputs.
 //!
-//! Nothing tells what a process has yet to write. So each one in the command's session is a job. One that has left it has
-//! declared itself a daemon, and is awaited only if it has such a file open.
+//! Nothing tells what a process has yet to write. So each one in the command's session that could write an output is a
+//! job. One that has left it has declared itself a daemon, and is awaited only if it has a kept file open.
 //!
 //! Nothing is killed meanwhile: a daemon may be what feeds such a job, which would take its death for the input's end.
 
 use super::leftovers::Verdict;
-use super::protocol::CutOff;
+use super::protocol::{Awaited, CutOff, Launch};
+use crate::container::WORK_FOLDER;
 use crate::script::READER_NAME;
 use bytes::Bytes;
 use offshoot_filetree::Glob;
-use offshoot_os::path_bytes;
 use offshoot_os::supervise::Survivor;
-use std::collections::BTreeMap;
+use offshoot_os::{path_bytes, path_from_bytes};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 #[derive(Default)]
@@ -20,17 +21,52 @@ pub struct WritingJobs {
     work: PathBuf,
     /// Its path in the command's container.
     seen_at: Option<PathBuf>,
-    kept: Vec<Bytes>,
+    kept: [Vec<Bytes>; 2],
     emitted: Vec<Bytes>,
-    /// The command's, if it gives files.
-    pub session: Option<u32>,
+    pub kind: Awaited,
+    /// The identities of the pipes that the program reads.
+    outputs: Vec<u64>,
     /// The processes that have been seen with such a file open, and those that wait for them, each with its latest file.
     awaited: BTreeMap<u32, PathBuf>,
 }
 
 impl WritingJobs {
-    pub fn new(work: PathBuf, seen_at: Option<PathBuf>, kept: Vec<Bytes>, emitted: Vec<Bytes>) -> Self {
-        Self { work, seen_at, kept, emitted, session: None, awaited: BTreeMap::new() }
+    pub fn new(launch: &Launch, outputs: [u64; 2]) -> Self {
+        Self {
+            work: path_from_bytes(&launch.folder),
+            seen_at: launch.container.map(|_| WORK_FOLDER.into()),
+            kept: launch.kept.clone(),
+            emitted: launch.emitted.clone(),
+            kind: launch.awaited,
+            outputs: outputs
+                .into_iter()
+                .zip(launch.read)
+                .filter_map(|(pipe, is_read)| is_read.then_some(pipe))
+                .collect(),
+            awaited: BTreeMap::new(),
+        }
+    }
+
+    /// Whether they may be waiting for the rest of the program.
+    pub fn are_held_up(&self, survivors: &[Survivor]) -> bool {
+        survivors
+            .iter()
+            .filter(|it| it.is_in_session)
+            .flat_map(|it| &it.full_outputs)
+            .any(|it| self.outputs.contains(it))
+    }
+
+    /// The outputs, and the pipes whose readers write to one of these.
+    fn pipes_to_outputs(&self, survivors: &[Survivor]) -> BTreeSet<u64> {
+        let (mut pipes, mut known) = (BTreeSet::from_iter(self.outputs.iter().copied()), 0);
+        while std::mem::replace(&mut known, pipes.len()) < pipes.len() {
+            for survivor in survivors {
+                if survivor.writes.iter().any(|pipe| pipes.contains(pipe)) {
+                    pipes.extend(&survivor.reads);
+                }
+            }
+        }
+        pipes
     }
 
     /// `None` if no job is awaited.
@@ -44,14 +80,22 @@ impl WritingJobs {
         let writer = survivors.iter().rev().find_map(|it| {
             Some(CutOff::Writer { file: self.awaited.get(&it.pid)?.display().to_string(), program: it.name.clone() })
         });
-        let other = || jobs().rfind(|it| Some(it.session) == self.session).map(|it| CutOff::Job(it.name.clone()));
+        let pipes = self.pipes_to_outputs(survivors);
+        let is_awaited = |job: &&Survivor| match self.kind {
+            // One that runs may be moving its descriptors while they are listed.
+            Awaited::Printers if job.is_running && has_grace_left && !pipes.is_empty() => job.is_in_session,
+            Awaited::Printers => job.is_in_session && job.writes.iter().any(|pipe| pipes.contains(pipe)),
+            Awaited::Session => job.is_in_session,
+            Awaited::All => true,
+        };
+        let other = || jobs().rfind(is_awaited).map(|it| CutOff::Job(it.name.clone()));
         writer.or_else(other).map(|job| if has_grace_left { Verdict::Wait(Vec::new()) } else { Verdict::CutOff(job) })
     }
 
     /// As a path in the working folder.
     fn result_among(&self, files: &[PathBuf]) -> Option<PathBuf> {
         let work = self.seen_at.clone().or_else(|| self.work.canonicalize().ok())?;
-        let globs = [Glob::kept(&self.kept).ok()?, Glob::confined(&self.emitted).ok()?];
+        let globs = [Glob::kept_by_any(&self.kept).ok()?, Glob::confined(&self.emitted).ok()?];
         let inside = files.iter().filter_map(|file| file.strip_prefix(&work).ok());
         let mut matches = inside.filter(|path| globs.iter().any(|glob| glob.matches(path_bytes(path))));
         matches.find(|path| self.work.join(path).exists()).map(PathBuf::from)

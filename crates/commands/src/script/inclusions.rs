@@ -21,6 +21,7 @@ const PIPED: &[u8] = b"/dev/fd/61";
 const STDIN: &str = "/dev/fd/60";
 /// These are set for this program if the script has those [`Rules`].
 const SIGNALS_JOBS: &str = "_sh_signals_jobs";
+const SENDS_UNCAUGHT: &str = "_sh_sends_uncaught";
 const INCLUDES_BY_VARIABLE: &str = "_sh_by_variable";
 
 pub fn edits(prefix_text: &[u8], Inclusion { prefix, end, is_piped, .. }: &Inclusion) -> [Edit; 2] {
@@ -31,12 +32,16 @@ pub fn edits(prefix_text: &[u8], Inclusion { prefix, end, is_piped, .. }: &Inclu
 
 /// Defines the function. Text that can hold neither a pipeline nor another inclusion costs no process.
 pub(super) fn hook(rules: Rules) -> Vec<u8> {
-    let flags = [(SIGNALS_JOBS, rules.signals_jobs), (INCLUDES_BY_VARIABLE, rules.includes_by_variable)];
+    let flags = [
+        (SIGNALS_JOBS, rules.signals_jobs),
+        (SENDS_UNCAUGHT, rules.sends_uncaught_signals),
+        (INCLUDES_BY_VARIABLE, rules.includes_by_variable),
+    ];
     let settings = String::from_iter(flags.iter().filter(|flag| flag.1).map(|(name, _)| format!("{name}=1 ")));
     let start = "_sh_hook=_sh_wrap; _sh_wrap() { local _sh_code; \
         case ${_sh_words[0]-} in eval | trap | source | .) ;; *) return $_sh_status;; esac; \
         case \"${_sh_words[0]}:${_sh_words[*]:1}\" in \
-        [et]*:*[\\|.]* | [et]*:*[\\<\\>]\\(* | [et]*:*eval* | *source* | .:*) \
+        [et]*:*[\\|\\&.]* | [et]*:*[\\<\\>]\\(* | [et]*:*eval* | *source* | .:*) \
         _sh_code=$(exec 60<&0; builtin printf '%s\\0' \"${_sh_words[@]}\" | ";
     let end = b" script 2>/dev/null) || _sh_code=";
     [
@@ -74,7 +79,11 @@ pub fn script_main() -> ! {
 fn replacement(words: &[&[u8]]) -> Option<Vec<u8>> {
     let refusal = |why: String| [b"echo ", &quoted(why.as_bytes())[..], b" >&2; exit 2"].concat();
     let is_set = |name| std::env::var_os(name).is_some();
-    let rules = Rules { signals_jobs: is_set(SIGNALS_JOBS), includes_by_variable: is_set(INCLUDES_BY_VARIABLE) };
+    let rules = Rules {
+        signals_jobs: is_set(SIGNALS_JOBS),
+        sends_uncaught_signals: is_set(SENDS_UNCAUGHT),
+        includes_by_variable: is_set(INCLUDES_BY_VARIABLE),
+    };
     let if_changed =
         |text: &[u8]| Some(wrapped(text, Part::Included, rules).unwrap_or_else(refusal)).filter(|new| new != text);
     let all_quoted = |words: &[&[u8]]| Vec::from_iter(words.iter().map(|word| quoted(word))).join(&b' ');

@@ -1,12 +1,15 @@
 //! Turns the text of an `sh` into the arguments that run it.
 //!
-//! A pipeline must fail if any stage does, unless that stage only lost its reader. Bash's `pipefail` makes no such
-//! exception, and no trap can change a pipeline's status afterwards. So each stage but the last is put in a wrapper that
-//! turns SIGPIPE into success. No line moves. See `journal/pipelines.md`.
+//! A pipeline must fail if any stage does, unless that stage only printed and lost its reader. Bash's `pipefail` makes no such
+//! exception, and no trap can change a pipeline's status afterwards. So its stages are put in wrappers, which
+//! give the statuses that it should go by. No line moves. See `journal/pipelines.md`.
 
 mod inclusions;
+mod jobs;
 mod own_name;
+mod printers;
 mod scan;
+mod stages;
 mod substitutions;
 mod unwrapped;
 
@@ -27,14 +30,14 @@ const STRICT_SUBSTITUTIONS: &str = "shopt -s inherit_errexit 2>&- || :; ";
 /// may have functions of its own with the names of built-ins.
 const STAGE_START: &str = "{ ( { _sh_status=$? _sh_word=$_; builtin trap - ERR INT QUIT; : \"$_sh_word\"; \
     ((!_sh_status)) || (builtin exit $_sh_status) && ((1)); } 2>&-; ";
-const STAGE_WAIT: &str = " ) <&0 & { builtin wait $! || { _sh_status=$?; if ";
-const STAGE_EXIT: &str = "; then builtin exit 0; fi; builtin exit $_sh_status; }; } 2>&-; } ";
 
 /// What a script passes on to the text that it includes.
 #[derive(Clone, Copy, Default)]
 struct Rules {
     /// The script may signal its jobs.
     signals_jobs: bool,
+    /// It may send signals that no wrapper could pass on.
+    sends_uncaught_signals: bool,
     /// A variable that names a command may hold `eval` or `source`.
     includes_by_variable: bool,
 }
@@ -42,6 +45,8 @@ struct Rules {
 /// A wrapper's test of whether its body has only lost its reader. Any program may exit with 141, or meet another broken
 /// pipe. But the writing end of a pipe counts as readable only once it has no reader, and `read -t 0` just looks.
 const LOST_READER: &str = "[[ $_sh_status = 141 && -p /dev/stdout ]] && builtin read -t 0 <&1";
+
+const HAS_NO_READER: &str = "[[ -p /dev/stdout ]] && builtin read -t 0 <&1";
 
 pub fn argv(author: Author, script: &[u8], env: &[(String, Bytes)]) -> Result<Vec<Bytes>, String> {
     let includes_by_variable = env.iter().any(|(_, value)| scan::starts_with_inclusion(value));
@@ -68,6 +73,16 @@ fn signals_jobs(script: &[u8]) -> bool {
         || commands.any(|it| has_word(it, "kill") && it.contains(&b'%') || has_word(it, "pkill") && has(it, "-P") > 0)
 }
 
+fn sends_uncaught_signals(script: &[u8]) -> bool {
+    let is_uncaught = |command: &[u8]| ["-9", "KILL", "STOP"].iter().any(|signal| has(command, signal) > 0);
+    script.split(|byte| b"\n;&|".contains(byte)).any(|command| has(command, "kill") > 0 && is_uncaught(command))
+}
+
+/// Whether its variables may hold words that aren't in its text.
+fn reads_data(script: &[u8]) -> bool {
+    ["read", "mapfile", "$(", "`"].iter().any(|word| has(script, word) > 0)
+}
+
 /// As `load=source` and `${load:-.}` do.
 fn assigns_inclusion(script: &[u8]) -> bool {
     let starts_value = |&at: &usize| script[..at].ends_with(b"=") || script[..at].ends_with(b":-");
@@ -90,46 +105,57 @@ fn wrapped(script: &[u8], part: Part, rules: Rules) -> Result<Vec<u8>, String> {
             ));
         }
     };
-    let Outline { early_stages, mut inclusions, substitutions, tested_sources, .. } = outline;
+    let Outline { mut stages, mut inclusions, substitutions, substituting, tested, tested_sources, job_ends, .. } =
+        outline;
     let rules = Rules {
-        // A signal to a job would hit its wrappers, and not its programs.
+        sends_uncaught_signals: rules.sends_uncaught_signals || sends_uncaught_signals(script),
         signals_jobs: rules.signals_jobs || signals_jobs(script),
         includes_by_variable: rules.includes_by_variable || outline.passes_inclusion || assigns_inclusion(script),
     };
-    inclusions.retain(|it| !it.is_by_variable || rules.includes_by_variable);
+    inclusions.retain(|it| !it.is_by_variable || rules.includes_by_variable || reads_data(script));
+    if has(script, "lastpipe") > 0 {
+        stages.retain(|stage| stage.output != scan::Output::Inherited);
+    }
     let is_partial = outline.is_partial
         || rules.includes_by_variable && outline.has_unreachable_variable
         || has(script, "expand_aliases") > 0;
-    let mut edits: Vec<Edit> = Vec::new();
+    let mut edits = Vec::from_iter(stages.iter().flat_map(|stage| stages::edits(stage, rules)));
     let mut replace = |place, order, parts: &[&str]| edits.push((place, order, parts.concat().into()));
-    for stage in early_stages.iter().filter(|stage| !(stage.is_job && rules.signals_jobs)) {
-        let Range { start, end } = stage.text;
-        replace(start..start, 4, &[STAGE_START, if stage.is_time { "\\" } else { "" }]);
-        match stage.joins_stderr {
-            true => replace(end..end + 2, 1, &[" 2>&1", STAGE_WAIT, LOST_READER, STAGE_EXIT, "|"]),
-            false => replace(end..end, 1, &[STAGE_WAIT, LOST_READER, STAGE_EXIT]),
-        }
+    for &Range { start, end } in &substituting {
+        replace(start..start, 4, &[substitutions::ARM]);
+        replace(end..end, 1, &[if outline.assignments.contains(&start) { substitutions::CHECK } else { "" }, "; } "]);
     }
+    job_ends.iter().for_each(|&end| replace(end..end, 0, &[jobs::ENROL]));
     for &Range { start, end } in &substitutions {
         let is_lone_input = scan::is_lone_input(&script[start..end]);
         replace(start..start, 2, &[STAGE_START, if is_lone_input { "command cat " } else { "" }]);
         let role = match script[start - 2] {
+            _ if script[start - 1] == b'`' => Role::Assigned,
+            b'$' => Role::Assigned,
             b'>' => Role::Reader,
             _ if tested_sources.contains(&start) => Role::TestedSource,
             _ => Role::Writer,
         };
-        replace(end..end, 3, &substitutions::end(role));
+        replace(end..end, 3, &substitutions::end(role, tested.contains(&start)));
     }
     edits.extend(inclusions.iter().flat_map(|it| inclusions::edits(&script[it.prefix.clone()], it)));
     let mut text = Vec::new();
     if let Part::Whole(author) = part {
-        let may_substitute = !substitutions.is_empty() || !inclusions.is_empty() || is_partial;
-        text.extend(if may_substitute { author.prelude() } else { String::new() }.bytes());
+        let may_tell = !substitutions.is_empty() || stages.iter().any(|stage| stage.output == scan::Output::PartOfWork);
+        let may_use = |word| !inclusions.is_empty() || !job_ends.is_empty() && has(script, word) > 0;
+        text.extend(if may_tell || may_use("wait") || is_partial { author.prelude() } else { String::new() }.bytes());
+        if may_use("wait") {
+            text.extend(jobs::on_one_line(jobs::WAIT).bytes());
+            text.extend(if may_use("kill") { jobs::SIGNALLED } else { "" }.bytes());
+        }
         text.extend(STRICT_SUBSTITUTIONS.bytes());
         if !inclusions.is_empty() {
             text.extend(own_name::PRELUDE.bytes());
             text.extend(inclusions::hook(rules));
         }
+    }
+    if has(script, "wait") > 0 && (has(script, "kill") > 0 || !inclusions.is_empty()) {
+        text.extend(jobs::on_one_line(jobs::KILL).bytes());
     }
     text.extend(if is_partial { unwrapped::watch() } else { Vec::new() });
     text.extend(edited(script, edits));

@@ -1,6 +1,8 @@
 //! Reads just enough of bash's grammar to find where the stages of pipelines lie, and where here-documents end.
 
 use super::has;
+use super::printers::only_prints;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// The scanner recurses. No script that a person wrote comes near this.
@@ -8,10 +10,18 @@ const DEPTH_MAX: usize = 100;
 
 #[derive(Default)]
 pub struct Outline {
-    /// Each stage of a pipeline but its last. They may nest.
-    pub early_stages: Vec<Stage>,
+    /// Each stage of a pipeline, apart from a last one that doesn't drain. They may nest.
+    pub stages: Vec<Stage>,
+    /// The place after each `&` that starts a job.
+    pub job_ends: Vec<usize>,
+    /// The commands that have substitutions of their own.
+    pub substituting: Vec<Range<usize>>,
+    /// Where those start whose substitutions are in assignments.
+    pub assignments: BTreeSet<usize>,
+    /// Where the substitutions start whose commands' status is tested, but not ignored.
+    pub tested: BTreeSet<usize>,
     pub inclusions: Vec<Inclusion>,
-    /// The inside of each `<(...)` and `>(...)`.
+    /// The inside of each `<(...)` and `>(...)`, and of each `$(...)` in an assignment that doesn't give that its status.
     pub substitutions: Vec<Range<usize>>,
     /// Where those start that a command sources whose status is tested.
     pub tested_sources: Vec<usize>,
@@ -27,7 +37,7 @@ impl Outline {
     /// Whether the last of anything that needs a wrapper lies after this place.
     fn has_any_from(&self, start: usize) -> bool {
         let mut inclusions = self.inclusions.iter().rev().take_while(|it| it.prefix.start >= start);
-        self.early_stages.last().is_some_and(|it| it.text.start >= start)
+        self.stages.last().is_some_and(|it| it.text.start >= start)
             || self.substitutions.last().is_some_and(|it| it.start >= start)
             || inclusions.any(|it| !it.is_by_variable)
     }
@@ -42,6 +52,20 @@ pub struct Stage {
     pub joins_stderr: bool,
     /// Its pipeline is followed by `&`.
     pub is_job: bool,
+    /// It is followed by `|| true`, or is part of something that is.
+    pub is_ignored: bool,
+    pub output: Output,
+    /// The stage before it must not lose its reader.
+    pub drains: bool,
+}
+
+/// What a stage's printing is to it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Output {
+    OnlyWork,
+    PartOfWork,
+    /// It is the last, so that is a matter for the stage around it, if there is one.
+    Inherited,
 }
 
 /// An `eval`, `source` or `trap`.
@@ -82,6 +106,12 @@ struct Scanner<'t> {
     last_array: usize,
     /// Where each `<(...)` starts that is sourced or is the target of a redirection, and whether it is the former.
     redirected: Vec<(usize, bool)>,
+    /// Where the last thing starts that may do more than print.
+    last_effect: Option<usize>,
+    /// Where the substitutions before a `|| true` start.
+    ignored: BTreeSet<usize>,
+    /// The inside of each `$(...)` that is in no other which has ended.
+    captures: Vec<Range<usize>>,
     outline: Outline,
 }
 
@@ -149,6 +179,9 @@ impl<'t> Scanner<'t> {
             awaited: Vec::new(),
             last_array: 0,
             redirected: Vec::new(),
+            last_effect: None,
+            ignored: BTreeSet::new(),
+            captures: Vec::new(),
             outline: Outline::default(),
         }
     }
@@ -188,9 +221,11 @@ impl<'t> Scanner<'t> {
         let (whole, awaited, start) = (self.text, std::mem::take(&mut self.awaited), self.at);
         self.text = &whole[..end];
         if self.nested(scan).is_err() {
-            self.outline.early_stages.retain(|stage| stage.text.start < start);
+            self.outline.stages.retain(|stage| stage.text.start < start);
             self.outline.inclusions.retain(|inclusion| inclusion.prefix.start < start);
             self.outline.substitutions.retain(|inside| inside.start < start);
+            self.outline.job_ends.retain(|&end| end <= start);
+            self.outline.substituting.retain(|command| command.start < start);
             self.outline.is_partial = true;
         }
         (self.text, self.awaited, self.at) = (whole, awaited, end);
@@ -236,24 +271,37 @@ impl<'t> Scanner<'t> {
                 is_condition = true;
             } else if self.eat_keyword("!") {
                 is_negated = true;
-            } else if !(self.eat(";") || self.eat("||") || self.eat("&&") || (!self.sees("&>") && self.eat("&"))) {
+            } else if !self.sees("&&") && !self.sees("&>") && self.eat("&") {
+                self.outline.job_ends.push(self.at);
+            } else if !(self.eat(";") || self.eat("||") || self.eat("&&")) {
                 let start = self.at;
                 self.nested(Self::pipeline)?;
                 let is_tested = std::mem::take(&mut is_negated) || is_condition || self.sees("||") || self.sees("&&");
                 let is_function = self.text[..start].trim_ascii_end().ends_with(b"()");
                 if is_tested && !is_function {
-                    self.spare_redirections(start);
+                    self.note_test(start);
                 }
             }
         }
     }
 
-    /// Bash turns `-e` off for the words of a command whose status is tested, but not for its redirections. A wrapper
-    /// there fails the script, which is right unless that says `|| true`: the test would never see the failure. Only
-    /// a `source` can be made to see it.
-    fn spare_redirections(&mut self, from: usize) {
+    /// A test never sees a substitution's failure, so that fails the script unless it says `|| true`. Bash then turns `-e` off
+    /// for the command's words, but not for its redirections. Only a `source` can be made to see it.
+    fn note_test(&mut self, from: usize) {
         let next = self.rest().strip_prefix(b"||").and_then(|rest| rest.trim_ascii_start().split(ends_word).next());
         let is_ignored = matches!(next, Some(b"true" | b":"));
+        if is_ignored {
+            for stage in self.outline.stages.iter_mut().rev().take_while(|stage| stage.text.start >= from) {
+                stage.is_ignored = true;
+            }
+        }
+        let own = self.outline.substitutions.iter().rev().map(|it| it.start).take_while(|&start| start >= from);
+        for start in own {
+            _ = match is_ignored {
+                true => self.outline.tested.remove(&start) | self.ignored.insert(start),
+                false => !self.ignored.contains(&start) && self.outline.tested.insert(start),
+            };
+        }
         let inside = self.redirected.partition_point(|&(start, _)| start < from);
         let spared = self.redirected.extract_if(inside.., |&mut (_, is_sourced)| is_sourced || is_ignored);
         let (sourced, spared): (Vec<_>, Vec<_>) = spared.partition(|&(_, is_sourced)| is_sourced);
@@ -264,7 +312,7 @@ impl<'t> Scanner<'t> {
     }
 
     fn pipeline(&mut self) -> Scanned {
-        let mut stages = Vec::new();
+        let (mut stages, mut drains) = (Vec::new(), false);
         loop {
             let (start, first) = (self.at, self.keyword());
             let is_compound = self.compound()?;
@@ -276,25 +324,50 @@ impl<'t> Scanner<'t> {
             let (text, joins_stderr) = (start..self.at, self.sees("|&"));
             if text.is_empty() {
                 return Err(Stop::Unknown);
-            } else if self.sees("||") || !(self.eat("|&") || self.eat("|")) {
-                break;
             }
+            let is_last = self.sees("||") || !(self.eat("|&") || self.eat("|"));
             // These report on the shell itself, and would see another from inside a subshell.
             let reads = |variable| !is_compound && has(&self.text[text.clone()], variable) > 0;
             let looks_at_shell = matches!(first, "jobs" | "trap")
                 || ["PIPESTATUS", "BASH_COMMAND", "$(jobs", "`jobs"].into_iter().any(reads);
-            let stage = Stage { text, is_time: first == "time", joins_stderr, is_job: false };
-            stages.extend((!looks_at_shell).then_some(stage));
+            let output = match self.last_effect >= Some(start) {
+                _ if is_last => Output::Inherited,
+                true => Output::PartOfWork,
+                false => Output::OnlyWork,
+            };
+            // `$!` must stay the program's.
+            let (may_wrap, is_time) = (!(looks_at_shell || is_last && self.sees_job_end()), first == "time");
+            let seen_to = self.outline.substituting.last().map_or(0, |inner| inner.end).max(start);
+            if may_wrap && !is_time && self.outline.substitutions.last().is_some_and(|it| it.start > seen_to) {
+                self.outline.substituting.push(text.clone());
+            }
+            if may_wrap && (drains || !is_last) {
+                stages.push(Stage { text, is_time, joins_stderr, is_job: false, is_ignored: false, output, drains });
+            }
+            if is_last {
+                break;
+            }
+            drains = may_wrap && output == Output::PartOfWork;
             self.gaps()?;
         }
-        let is_job = self.sees("&") && !self.sees("&&");
-        self.outline.early_stages.extend(stages.into_iter().map(|stage| Stage { is_job, ..stage }));
+        let is_job = self.sees_job_end();
+        self.outline.stages.extend(stages.into_iter().map(|stage| Stage { is_job, ..stage }));
         Ok(())
+    }
+
+    fn sees_job_end(&self) -> bool {
+        self.sees("&") && !self.sees("&&")
     }
 
     fn simple_command(&mut self) -> Scanned {
         let start = self.at;
         self.prefix()?;
+        let mut captures = self.captures.split_off(self.captures.partition_point(|it| it.start < start));
+        if self.sees("#") || self.rest().first().is_none_or(ends_word) {
+            captures.pop();
+        }
+        self.outline.assignments.extend(captures.first().map(|_| start));
+        self.outline.substitutions.extend(captures);
         // It is to be moved behind the words, and so behind the search for a file.
         let (prefix, is_movable) =
             (start..self.at, !self.outline.has_any_from(start) && has(&self.text[start..self.at], "PATH") == 0);
@@ -302,6 +375,7 @@ impl<'t> Scanner<'t> {
         let arguments = self.text.len() - self.rest()[self.keyword().len()..].trim_ascii_start().len();
         let words_end = self.words(false)?;
         let words = &self.text[prefix.end..words_end.unwrap_or(self.at)];
+        self.last_effect = self.last_effect.max((!only_prints(words)).then_some(start));
         let is_by_variable = name.starts_with('$') && name != "$";
         let passed = self.text.get(arguments..words_end.unwrap_or(self.at)).unwrap_or_default();
         self.outline.passes_inclusion |= starts_with_inclusion(passed) && passed != b"." && !passed.starts_with(b". -");
@@ -327,7 +401,7 @@ impl<'t> Scanner<'t> {
         }
         match words_end.filter(|_| is_movable && fits) {
             // `$!` must stay the program's.
-            end if is_by_variable && (end.is_none() || self.sees("&") && !self.sees("&&")) => {
+            end if is_by_variable && (end.is_none() || self.sees_job_end()) => {
                 self.outline.has_unreachable_variable = true;
             }
             Some(end) => {
@@ -457,12 +531,15 @@ impl<'t> Scanner<'t> {
 
     fn redirection(&mut self) -> Scanned {
         const OPERATORS: [&str; 12] = ["<<<", "<<-", "<<", "&>>", "&>", ">>", ">|", ">&", "<&", "<>", "<", ">"];
+        let is_of_stderr = self.text[..self.at].ends_with(b" 2");
         let operator = OPERATORS.into_iter().find(|operator| self.eat(operator));
         self.blanks();
         let start = self.at;
         self.word()?;
         let word = &self.text[start..self.at];
         self.redirected.extend(word.starts_with(b"<(").then_some((start + 2, false)));
+        let is_to_file = matches!(operator, Some("&>>" | "&>" | ">>" | ">|" | "<>" | ">")) && word != b"/dev/null";
+        self.last_effect = self.last_effect.max((is_to_file && !is_of_stderr).then_some(start));
         if word.is_empty() {
             return Err(Stop::Unknown);
         } else if let Some("<<" | "<<-") = operator {
@@ -561,7 +638,7 @@ impl<'t> Scanner<'t> {
         let (length, scan): (usize, fn(&mut Self) -> Scanned) = match self.rest() {
             [] => return Err(Stop::Unknown),
             [b'\\', _, ..] | [b'$', b'$', ..] => (2, |_| Ok(())),
-            [b'$', b'(', ..] => (1, Self::substitution),
+            [b'$', b'(', ..] => (1, Self::capture),
             [b'$', b'{', ..] => (2, |it| it.enclosed(b'}')),
             [b'$', b'[', ..] => (2, |it| it.enclosed(b']')),
             [b'`', ..] => (1, Self::backquoted),
@@ -576,8 +653,18 @@ impl<'t> Scanner<'t> {
 
     fn substitution(&mut self) -> Scanned {
         let outer = std::mem::take(&mut self.awaited);
+        let known = self.captures.len();
         self.nested(Self::parentheses)?;
+        self.captures.truncate(known);
         self.awaited.splice(..0, outer);
+        Ok(())
+    }
+
+    /// What follows a `$` and starts with `(`.
+    fn capture(&mut self) -> Scanned {
+        let (inside, may_be_arithmetic) = (self.at + 1, self.sees("(("));
+        self.substitution()?;
+        self.captures.extend((!may_be_arithmetic).then_some(inside..self.at - 1));
         Ok(())
     }
 
@@ -588,7 +675,10 @@ impl<'t> Scanner<'t> {
         if inside.windows(2).any(|pair| matches!(pair, [b'\\', b'`' | b'$' | b'\\' | b'"'])) {
             self.outline.is_partial |= inside.contains(&b'|');
         } else {
+            let (known, inside) = (self.captures.len(), self.at..end);
             self.part(end, |it| it.list(""));
+            self.captures.truncate(known);
+            self.captures.push(inside);
         }
         self.at = end + 1;
         Ok(())

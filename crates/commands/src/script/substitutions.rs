@@ -19,9 +19,22 @@ macro_rules! note {
 const PRELUDE: &str = concat!(
     "_sh_note=${PWD%/*}/",
     note!(),
-    "; builtin trap '{ [[ ! -s $_sh_note && ! -x $_sh_note ]] || { builtin read _sh_status <\"$_sh_note\" || _sh_status=1; \
-    builtin exit $_sh_status; }; } 2>&-' URG; "
+    "; _sh_stop='{ [[ ! -s $_sh_note && ! -x $_sh_note ]] || { builtin read _sh_status <\"$_sh_note\" || _sh_status=1; \
+    builtin exit $_sh_status; }; } 2>&-'; builtin trap \"$_sh_stop\" URG; "
 );
+
+/// An exported function has no note to write.
+pub(super) const NOTE: &str = "[[ ! ${_sh_note-} ]] || builtin echo $_sh_status >> \"$_sh_note\" \
+    || command -p chmod u+x \"$_sh_note\" 2>/dev/null || :; ";
+pub(super) const SIGNAL: &str = "[[ ! ${_sh_note-} ]] || builtin kill -URG ${_sh_nearest-} $$ || :; ";
+
+/// Follows a command with a [`Role::Assigned`].
+pub(super) const CHECK: &str = "; { _sh_status=$?; builtin eval \"${_sh_stop-}\"; \
+    ((!_sh_status)) || (builtin exit $_sh_status) && ((1)); } 2>&-";
+
+/// Opens a group around a command that has substitutions. It may be in a subshell, which has lost the trap.
+pub(super) const ARM: &str = "{ { _sh_status=$? _sh_word=$_ _sh_nearest=${BASHPID-}; builtin trap -- \"${_sh_stop--}\" URG; \
+    : \"$_sh_word\"; ((!_sh_status)) || (builtin exit $_sh_status) && ((1)); } 2>&-; ";
 
 /// What the wrapper of a `>(...)` calls its process, by which the guard knows that it is no daemon.
 pub const READER_NAME: &str = "sh-reader";
@@ -34,14 +47,16 @@ const RETURN: &str =
 pub(super) enum Role {
     Reader,
     Writer,
+    /// A `$(...)`. It sends no signal, since bash 5.2 misreads a trap that runs while it expands the next one.
+    Assigned,
     /// Its failure is that of the `source` that reads it, for the script to handle.
     TestedSource,
 }
 
 /// Follows the body of a stage's wrapper. A lost reader and the script's own `kill $!` are no failures. Nor is the
 /// guard's SIGKILL for a `<(...)` that is left after the shell's exit. The `false` finds out whether `-e` holds here, which
-/// it doesn't in a condition. An exported function has no note to write.
-pub(super) fn end(role: Role) -> Vec<&'static str> {
+/// it doesn't in a function that is called as a condition.
+pub(super) fn end(role: Role, is_tested: bool) -> Vec<&'static str> {
     let start = ") <&0 & { _sh_killed=; builtin trap '_sh_killed=1; builtin kill $!' TERM; ";
     let wait = [
         "builtin wait $! && builtin exit; _sh_status=$?; if [[ $_sh_killed ]] || { ",
@@ -49,14 +64,18 @@ pub(super) fn end(role: Role) -> Vec<&'static str> {
         "; }; then builtin exit $_sh_status; fi; ",
     ];
     // Bash 4.4 ends a substitution at the first `)` that has no partner.
-    let tell = "case ${_sh_note:+noted}$(builtin trap - ERR; builtin false; builtin echo lax) in (noted) \
-        builtin echo $_sh_status >> \"$_sh_note\" || command -p chmod u+x \"$_sh_note\" 2>/dev/null || :; \
-        builtin kill -URG $$;; esac; builtin exit $_sh_status; } 2>&-; } ";
+    let look = if is_tested {
+        "case $- in (*e*) "
+    } else {
+        "case $(builtin trap - ERR; builtin false; builtin echo lax) in ('') "
+    };
+    let tell =
+        [look, NOTE, if role == Role::Assigned { "" } else { SIGNAL }, ";; esac; builtin exit $_sh_status; } 2>&-; } "];
     let naming = ["builtin printf ", READER_NAME, " 2>/dev/null >| /proc/self/comm || :; "];
     match role {
-        Role::Reader => [&[start][..], &naming, &wait, &[tell]].concat(),
+        Role::Reader => [&[start][..], &naming, &wait, &tell].concat(),
         Role::TestedSource => [&[start][..], &wait, &[RETURN]].concat(),
-        _ => [&[start][..], &wait, &["((_sh_status != 137)) || builtin kill -0 $$ || builtin exit; ", tell]].concat(),
+        _ => [&[start][..], &wait, &["((_sh_status != 137)) || builtin kill -0 $$ || builtin exit; "], &tell].concat(),
     }
 }
 

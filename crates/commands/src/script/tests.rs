@@ -90,7 +90,7 @@ fn a_failed_process_substitution_stops_the_script_wherever_a_failed_command_woul
         ("cat <(echo a; sh -c 'kill $$'); echo on", 143, "a"),
         ("head -1 <(yes); sleep 0.1; echo on", 0, "y on"),
         ("cat <(false || true); echo on", 0, "on"),
-        ("if cat <(false); then echo yes; fi; cat <(false) || echo no; echo on", 0, "yes on"),
+        ("cat <(false) || true; echo on", 0, "on"),
         ("set +e; cat <(exit 3); wait $!; echo $?", 0, "3"),
         ("exec 3< <(echo a; exec sleep 60); read <&3; sleep 0.2; kill $!; cat <&3; echo on", 0, "on"),
     ] {
@@ -187,4 +187,58 @@ fn the_parentheses_of_wrappers_are_balanced() {
     let text = argv(b"cat <(:) >(:)").unwrap().pop().unwrap();
     let substitutions = &text[text.windows(4).position(|it| it == b"cat ").unwrap()..];
     assert_eq!(super::has(substitutions, "("), super::has(substitutions, ")"));
+}
+
+fn assert_results(cases: &[(&str, i32, &str)]) {
+    for &(script, status, printed) in cases {
+        assert_eq!(result(script), (Some(status), printed.into()), "{script}");
+    }
+}
+
+#[test]
+fn a_stage_that_does_more_than_print_finishes_or_fails_the_script() {
+    assert_results(&[
+        ("seq 100000 | tee all | cat | head -1; wc -l < all", 0, "1 100000"),
+        ("{ seq 100000; false; } | head -1; echo on", 1, "1"),
+        ("for n in 1 2; do seq 100000; echo $n >> done; done | grep -q 1; cat done", 0, "1 2"),
+        ("if echo 100000 | xargs seq | grep -q 1; then echo found; fi", 0, "found"),
+        ("if env yes | grep -q y; then echo yes; fi; echo on", 141, ""),
+        ("{ env yes || true; } | head -1; env yes | head -1 || true; echo on", 0, "y y on"),
+        ("set +o pipefail; env yes | head -1; echo on", 0, "y on"),
+        ("shopt -s lastpipe; env echo a | read x; echo $x", 0, "a"),
+    ]);
+}
+
+#[test]
+fn wait_reports_each_failure_that_the_script_has_neither_caused_nor_seen() {
+    let ended = "while kill -0 $! 2>&-; do sleep 0.01; done; sleep 0; jobs > /dev/null";
+    assert_results(&[
+        (&format!("(exit 3) | cat & {ended}; wait $!; echo on"), 3, ""),
+        (&format!("trap 'kill $(jobs -p) || :' EXIT; (exit 3) | cat & {ended}; wait $!; echo on"), 3, ""),
+        (&format!("( (exit 3) | cat & {ended}; wait ); echo on"), 3, ""),
+        (&format!("set -u; false | cat & wait $! || echo seen; true | cat & {ended}; wait $!; wait"), 0, "seen"),
+        ("(exit 4) & true & wait; echo on", 4, ""),
+        ("(exit 4) & a=$!; true & wait $a $!; echo on", 4, ""),
+        ("(exit 4) & (true & wait); wait $! || echo $?", 0, "4"),
+        (
+            "(trap 'exit 1' TERM; touch up; while sleep 0.01; do :; done) & until [ -e up ]; do :; done; kill $!; wait; echo on",
+            0,
+            "on",
+        ),
+        ("trap 'kill %1 || :' EXIT; yes | head -1 & wait $!", 0, "y"),
+    ]);
+}
+
+#[test]
+fn no_assignment_test_or_subshell_hides_a_failed_substitution() {
+    assert_results(&[
+        ("v=\"$(exit 3)-$(echo b)\"; echo on", 3, ""),
+        ("a=`exit 3` b=$(true); echo on", 3, ""),
+        ("echo a > f; v=$(< f)$(echo $(false) b)$((1 + 1))`echo c`$(false || true)$(echo d); echo $v", 0, "ab2cd"),
+        ("cat <(exit 3) || exit 1; echo on", 3, ""),
+        ("if cat <(exit 3); then echo yes; fi", 3, ""),
+        ("{ cat <(exit 3) || true; } && echo on", 0, "on"),
+        ("(cat <(exit 3); echo on)", 3, ""),
+        ("echo a | while read x; do cat <(exit 3); echo on; done", 3, ""),
+    ]);
 }

@@ -106,3 +106,23 @@ fn a_wrong_declaration_fails_the_command_at_any_speed() {
         }
     }
 }
+
+#[test]
+fn a_match_that_was_written_in_place_must_not_go_undeclared() {
+    let renaming = |script| given(emitting(EmitWhen::Renamed, &["*.ts"], sh(script)));
+    for script in ["touch 1.ts; rm 1.ts", "touch 1.ts; mv 1.ts old", "touch 1.ts; mv 1.ts ~"] {
+        let outcome = renaming(script).0;
+        assert!(
+            matches!(&outcome, Failed(why) if why.contains("`1.ts` was written in place")),
+            "{script}: {outcome:?}"
+        );
+    }
+    assert_eq!(renaming("touch new.ts other; mv new.ts 1.ts; rm other"), (Accepted(0), "1.ts=".into()));
+}
+
+#[test]
+fn undeclared_files_go_by_the_status_of_the_step_that_wrote_them() {
+    let later_steps = ["touch b; exit 1", "touch c"].map(|script| sh(script).argv).into();
+    let spec = CommandSpec { later_steps, check: None, ..emitting(EmitWhen::Named, &["*"], sh("touch a")) };
+    assert_eq!(given(spec), (Accepted(0), "a= c=".into()));
+}

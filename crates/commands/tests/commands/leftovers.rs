@@ -16,7 +16,7 @@ fn a_reader_of_the_commands_pipe_finishes_its_work() {
         "seq 1000 > >(sleep 0.8; wc -l)",
         "seq 1000 > >(sort | { sleep 0.8; gzip; } | gunzip | wc -l)",
         "exec > >(sleep 0.1; wc -l); sleep 300 >&2 & seq 1000",
-        "exec > >(wc -l); sleep 300 & seq 1000",
+        "exec > >(wc -l); setsid sleep 300 & seq 1000",
         "mkfifo p; { sleep 0.8; wc -l; } < p & seq 1000 > p",
         "seq 1000 | { sleep 0.8; cat; } | wc -l & sleep 0.3",
     ] {
@@ -78,6 +78,40 @@ fn daemons_are_not_waited_for() {
         "sleep 300 | sleep 300 &",
         "tail -f /dev/null | cat &",
     ] {
-        assert_eq!(bench.run(script(&format!("{text} sleep 0.1")), vec![]).0, Accepted(0), "{text}");
+        let unread = CommandSpec { read: [false; 3], ..script(&format!("{text} sleep 0.1")) };
+        assert_eq!(bench.run(unread, vec![]).0, Accepted(0), "{text}");
     }
+    for text in ["setsid sleep 300 &", "sleep 300 > log &"] {
+        assert_eq!(bench.run(script(text), vec![]).0, Accepted(0), "{text}");
+    }
+}
+
+const OUTLIVE_SHELL: &str = "while kill -0 $$ 2>&-; do sleep 0.01; done; sleep 0.6";
+
+#[test]
+fn a_background_job_finishes_what_it_prints() {
+    let (outcome, record) = Bench::new().run(script(&format!("{{ {OUTLIVE_SHELL}; echo late; }} &")), vec![]);
+    assert_eq!((outcome, record.stdout().as_str()), (Accepted(0), "late\n"));
+}
+
+#[test]
+fn a_job_is_not_missed_while_it_passes_from_parent_to_child() {
+    let bench = Bench::new();
+    let relay = "hop() { if (($1)); then hop $(($1 - 1)) & else echo end; fi; }; hop 300";
+    for _ in 0..3 {
+        let (outcome, record) = bench.run(keeping(relay), vec![]);
+        assert_eq!((outcome, record.stdout().as_str()), (Accepted(0), "end\n"));
+    }
+}
+
+#[test]
+fn a_job_lives_while_any_of_its_threads_does() {
+    let job = "import ctypes, os, threading, time
+def work():
+    while open('/proc/self/stat').read().split()[2] != 'Z': time.sleep(0.01)
+    os.mkdir('left'); time.sleep(1); os.write(1, b'late'); os._exit(0)
+threading.Thread(target=work).start(); ctypes.CDLL(None).pthread_exit(None)";
+    let spec = keeping(&format!("python3 -c \"{job}\" & until [ -e left ]; do sleep 0.01; done"));
+    let (outcome, record) = Bench::new().run(spec, vec![]);
+    assert_eq!((outcome, record.stdout().as_str()), (Accepted(0), "late"));
 }

@@ -4,10 +4,13 @@
 mod emitting;
 mod files;
 mod freezing;
+mod kept;
 mod leftovers;
 mod orphans;
+mod services;
 mod starting;
 mod streams;
 mod support;
 mod timeouts;
+mod vetting;
 mod workers;

@@ -10,8 +10,8 @@ use std::time::Duration;
 /// Starts a background job, a double fork, and a daemon with a session and environment of its own.
 const FAMILY: &str = r#"
     echo "$PPID" > "$NOTES/guard"; echo "$PWD" > "$NOTES/folder"; echo $$ > "$NOTES/leader"
-    sleep 300 & echo $! > "$NOTES/job"
-    (sleep 300 & echo $! > "$NOTES/orphan")
+    sleep 300 >&2 & echo $! > "$NOTES/job"
+    (sleep 300 >&2 & echo $! > "$NOTES/orphan")
     (setsid env -i sh -c 'echo $$ > "$0/daemon"; exec sleep 300' "$NOTES" &)
     until [ -s "$NOTES/daemon" ]; do sleep 0.01; done
 "#;

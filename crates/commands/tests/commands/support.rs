@@ -123,11 +123,11 @@ impl Bench {
                 CommandEvent::Ready => self.runner.go(id),
                 CommandEvent::Exited
                 | CommandEvent::Used(_)
+                | CommandEvent::NextStep(_)
                 | CommandEvent::Found(_)
                 | CommandEvent::Attached(_)
                 | CommandEvent::CachedOutput { .. }
                 | CommandEvent::Hit { .. } => {}
-                CommandEvent::NextStep(_) => panic!("these commands have one step"),
                 CommandEvent::Fed { input } => feed(input),
                 CommandEvent::Closed { input } => record.closed.push(input),
                 CommandEvent::Output { output, pieces } => {

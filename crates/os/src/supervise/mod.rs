@@ -7,6 +7,7 @@ mod disk_use;
 mod frame;
 mod init;
 mod lazy_files;
+mod listeners;
 mod own_disk;
 mod privacy;
 mod renames;
@@ -33,6 +34,7 @@ pub use container::{
 pub use disk_use::{tree_disk_bytes, unnamed_disk_bytes};
 pub use init::leave_an_init_behind;
 pub use lazy_files::{LazyFile, LazyMounts, LazySource, MountPlan, admit_others, bar_others, start_in_namespace};
+pub use listeners::{Listener, ServiceSign, listeners, sockets_of};
 pub use own_disk::mount_own_disk;
 pub use privacy::{Exposure, conceal_memory, conceal_variables};
 pub use renames::{Change, RenameWatch};
@@ -83,7 +85,8 @@ pub struct Message {
 pub struct Survivor {
     pub pid: u32,
     pub parent: u32,
-    pub session: u32,
+    /// It hasn't left its command's session, as a daemon does.
+    pub is_in_session: bool,
     pub name: String,
     /// Rather than asleep.
     pub is_running: bool,
@@ -91,7 +94,10 @@ pub struct Survivor {
     /// The pipes that it reads as its `stdin` or by name, apart from the engine's. Each is a [`PipeEnd::identity`].
     pub reads: Vec<u64>,
     pub has_unread_input: bool,
+    /// The engine's too.
     pub writes: Vec<u64>,
+    /// Those of the engine's that have no room.
+    pub full_outputs: Vec<u64>,
     /// The real paths of the plain files that it has open for writing.
     pub written_files: Vec<std::path::PathBuf>,
 }

@@ -10,17 +10,13 @@ pub enum Change {
     Renamed {
         path: PathBuf,
         is_folder: bool,
+        /// The same as in the [`Change::Left`] of its old name.
+        rename: u32,
     },
+    /// A file was removed, or renamed.
+    Left { path: PathBuf, rename: Option<u32> },
     /// One or more writes to the pipe with this number.
     Written(i32),
-}
-
-impl RenameWatch {
-    /// The files among the changes, or `None` if there are none.
-    pub fn take(&self) -> io::Result<Option<Vec<PathBuf>>> {
-        let file = |change| if let Change::Renamed { path, is_folder: false } = change { Some(path) } else { None };
-        Ok(Some(Vec::from_iter(self.take_changes()?.into_iter().filter_map(file))).filter(|paths| !paths.is_empty()))
-    }
 }
 
 #[cfg(target_os = "linux")]
@@ -57,6 +53,16 @@ mod system {
             Ok(())
         }
 
+        /// Also reports the files that leave a folder which has been added.
+        pub fn add_departures(&self, folder: &Path) -> io::Result<()> {
+            inotify::add_watch(
+                &self.queue,
+                folder,
+                WatchFlags::DELETE | WatchFlags::MOVED_FROM | WatchFlags::MASK_ADD,
+            )?;
+            Ok(())
+        }
+
         /// Writes to it are reported under the number that this gives, in order with the renames.
         pub fn add_pipe(&self, pipe: &PipeReader) -> io::Result<i32> {
             Ok(inotify::add_watch(&self.queue, format!("/proc/self/fd/{}", pipe.descriptor()), WatchFlags::MODIFY)?)
@@ -85,7 +91,13 @@ mod system {
                 let gone = || io::Error::other(format!("the folder `{}` was removed or moved", folder.display()));
                 let name = event.file_name().ok_or_else(gone)?;
                 let path = folder.join(crate::path_from_bytes(name.to_bytes()));
-                changes.push(Change::Renamed { path, is_folder: event.events().contains(ReadFlags::ISDIR) });
+                let (is_folder, rename) = (event.events().contains(ReadFlags::ISDIR), event.cookie());
+                if event.events().contains(ReadFlags::MOVED_TO) {
+                    changes.push(Change::Renamed { path, is_folder, rename });
+                } else if !is_folder {
+                    let rename = event.events().contains(ReadFlags::MOVED_FROM).then_some(rename);
+                    changes.push(Change::Left { path, rename });
+                }
             }
             Ok(changes)
         }
@@ -104,6 +116,10 @@ mod system {
         }
 
         pub fn add(&mut self, _folder: &Path, _name: PathBuf) -> io::Result<()> {
+            Ok(())
+        }
+
+        pub fn add_departures(&self, _folder: &Path) -> io::Result<()> {
             Ok(())
         }
 

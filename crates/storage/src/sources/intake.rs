@@ -123,10 +123,7 @@ impl Intake {
     }
 
     fn copier(self: &Arc<Self>, root: &Root, log: &Arc<Tape>, input: Option<Input>, had_ended: bool) -> Copier {
-        let input = input.unwrap_or_else(|| {
-            offshoot_os::grow_stdin_pipe(FRAME_BYTES_MAX * 2);
-            Box::new(offshoot_os::Patient(io::stdin()))
-        });
+        let input = input.unwrap_or_else(|| Box::new(offshoot_os::Patient(io::stdin())));
         let (folder, journal) = (root.folder.clone(), root.journal.clone());
         Copier { intake: self.clone(), log: log.clone(), folder, journal, input, hasher: Hasher::new(), had_ended }
     }

@@ -82,7 +82,7 @@ fn an_unchecked_command_is_killed_when_its_readers_stop_unless_its_status_is_rea
 
 #[test]
 fn what_a_command_left_running_is_killed() {
-    assert_eq!(printed("sh('''hold never & echo done''') on engine() | stdout()"), "done\n");
+    assert_eq!(printed("sh('''hold never >&2 & echo done''') on engine() | stdout()"), "done\n");
 }
 
 #[test]

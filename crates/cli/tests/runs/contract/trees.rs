@@ -69,7 +69,7 @@ fn a_links_data_is_its_content_or_a_failure_that_names_it() {
         read(r#"read_files("in/*", links_to: ["."])"#)
             .starts_with("../real: content\n: content\n: content\n`d` has no `data`: it is a link to `gone`")
     );
-    let linked = r#"sh("echo secret > real; ln -s real a", keep: ["a"]).files"#;
+    let linked = r#"sh("echo secret > real; ln -s real a", keep: ["a", "real"]).files"#;
     assert!(read(linked).starts_with("`a` has no `data`"));
     let unpacked = read(r#"read("t") | untar()"#);
     assert!(unpacked.contains("`in/a` has no `data`") && unpacked.contains("it is a hard link to `in/"), "{unpacked}");

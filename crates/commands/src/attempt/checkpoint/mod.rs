@@ -72,9 +72,11 @@ impl Saver {
         let patterns = Patterns::new(&attempt.spec.checkpoint).map_err(CommandOutcome::Failed)?;
         let folders = patterns.fixed_folders("`checkpoint` needs. List each folder").map_err(not_set_up)?;
         let session = Arc::new(Mutex::new(new_session(attempt, basis)));
-        let kept = attempt.spec.keep.iter().chain(&attempt.spec.keep_optional).filter(|_| attempt.spec.read[2]);
-        let kept =
-            Kept { glob: Glob::kept(kept).map_err(CommandOutcome::Failed)?, outline: folder.aside().join("outline") };
+        let kept = [&attempt.spec.keep, &attempt.spec.keep_optional].into_iter().filter(|_| attempt.spec.read[2]);
+        let kept = Kept {
+            glob: Glob::kept_by_any(kept).map_err(CommandOutcome::Failed)?,
+            outline: folder.aside().join("outline"),
+        };
         let transcripts = restore(attempt, folder, kept.clone(), session.clone()).await?;
         _ = attempt.checkpointing.transcripts.set(transcripts.clone());
         let work = folder.work();

@@ -128,7 +128,7 @@ mod tests {
     fn a_rename_gets_a_place_in_the_output_only_if_that_is_sure() {
         let placed = |changes: &str, printed| {
             let change = |letter| match letter {
-                'r' => Change::Renamed { path: "c".into(), is_folder: false },
+                'r' => Change::Renamed { path: "c".into(), is_folder: false, rename: 0 },
                 _ => Change::Written(1),
             };
             let mut counts = [1, 2].map(|pipe| Count { pipe: Some(pipe), bytes: 5, is_stale: false });

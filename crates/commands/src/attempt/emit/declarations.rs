@@ -1,5 +1,6 @@
 //! Hears which files a command declares finished, in either way of `emit_when`.
 
+use super::arrivals::Arrivals;
 use super::misuse;
 use super::patterns::{Patterns, names};
 use crate::attempt::folder::Folder;
@@ -38,7 +39,7 @@ enum Source {
         inode: u64,
         unended_line: Vec<u8>,
     },
-    Renamed(RenameWatch),
+    Renamed(RenameWatch, Arrivals),
 }
 
 impl Declarations {
@@ -49,7 +50,12 @@ impl Declarations {
                 let (path, (pipe, _writer)) = (pipe.to_owned(), PipeReader::named(pipe)?);
                 Source::Named { pipe, _writer, inode: inode_at(&path)?, path, unended_line: Vec::new() }
             }
-            EmitWhen::Renamed => Source::Renamed(make_and_watch(&work, &patterns.fixed_folders(NEEDS_FOLDER)?)?),
+            EmitWhen::Renamed => {
+                let folders = patterns.fixed_folders(NEEDS_FOLDER)?;
+                let watch = make_and_watch(&work, &folders)?;
+                folders.iter().try_for_each(|folder| watch.add_departures(&work.join(folder)))?;
+                Source::Renamed(watch, Arrivals::new(patterns.glob.clone(), &work)?)
+            }
         };
         Ok(Self { source, patterns, work, seen_at })
     }
@@ -58,7 +64,7 @@ impl Declarations {
     pub async fn readable(&self) -> io::Result<()> {
         match &self.source {
             Source::Named { pipe, .. } => pipe.readable().await.map(drop),
-            Source::Renamed(watch) => watch.readable().await,
+            Source::Renamed(watch, _) => watch.readable().await,
         }
     }
 
@@ -78,9 +84,9 @@ impl Declarations {
                 let lines = lines.map(|line| line.strip_suffix(b"\r").unwrap_or(line));
                 lines.filter(|line| !line.is_empty()).map(|line| self.path_named(line)).collect::<io::Result<_>>()?
             }
-            Source::Renamed(watch) => match watch.take()? {
-                Some(paths) => Vec::from_iter(paths.iter().map(|path| path_bytes(path).to_vec())),
-                None => return Ok(None),
+            Source::Renamed(watch, arrivals) => match watch.take_changes()? {
+                changes if changes.is_empty() => return Ok(None),
+                changes => arrivals.declared_by(changes)?,
             },
         };
         paths.retain(|path: &Vec<u8>| self.patterns.glob.matches(path));
@@ -98,12 +104,19 @@ impl Declarations {
                 Err(misuse(unended_line, "was named with no line end. Print each path as a line"))
             }
             Source::Named { .. } => Ok(()),
-            Source::Renamed(_) => self.patterns.inclusions.iter().try_for_each(|glob| {
-                match self.work.join(path_from_bytes(glob)).symlink_metadata().is_ok_and(|it| it.is_dir()) {
-                    true => Err(misuse(glob, "is a folder. With \"renamed\", match the files in it, as `out/*` does")),
-                    false => Ok(()),
-                }
-            }),
+            Source::Renamed(_, arrivals) => self
+                .patterns
+                .inclusions
+                .iter()
+                .try_for_each(|glob| {
+                    match self.work.join(path_from_bytes(glob)).symlink_metadata().is_ok_and(|it| it.is_dir()) {
+                        true => {
+                            Err(misuse(glob, "is a folder. With \"renamed\", match the files in it, as `out/*` does"))
+                        }
+                        false => Ok(()),
+                    }
+                })
+                .and(arrivals.check()),
         }
     }
 

@@ -1,5 +1,6 @@
 //! Gives the files of `emit`: each that the command declares finished, at once, and the others if it succeeds.
 
+mod arrivals;
 mod declarations;
 mod patterns;
 mod snapshots;
@@ -9,6 +10,8 @@ pub use patterns::Patterns;
 pub use snapshots::Version;
 
 use super::folder::Folder;
+use super::keep::Keep;
+use super::links::{LinkCheck, Site};
 use super::{Attempt, Reads, Step, failure, keep};
 use crate::resources::on_thread;
 use crate::runner::lock;
@@ -17,7 +20,6 @@ use offshoot_filetree::{Glob, TreeReader};
 use offshoot_graph::{CommandOutcome, CommandOutput};
 use snapshots::{Snapshot, Snapshots};
 use std::io;
-use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::{SetOnce, mpsc};
@@ -30,15 +32,16 @@ const DISCARD_EVERY: Duration = Duration::from_millis(20);
 pub struct Emitter {
     declarations: Declarations,
     snapshots: Arc<Mutex<Snapshots>>,
-    work: PathBuf,
-    /// As [`stop_signals`] gave before the command's start.
-    stop_signals: u32,
+    site: Site,
+    /// Those of `keep`, and its own.
+    globs: [Glob; 2],
 }
 
 impl Emitter {
     /// Call it before the command starts. One without `emit` has none.
-    pub async fn start(attempt: &Attempt, folder: &Folder, patterns: Patterns) -> Step<Option<Self>> {
+    pub async fn start(attempt: &Attempt, folder: &Folder, patterns: Patterns, keep: &Keep) -> Step<Option<Self>> {
         let Some(when) = attempt.spec.emit_when else { return Ok(None) };
+        let globs = [keep.all.clone(), patterns.glob.clone()];
         let snapshots = Snapshots::new(patterns.glob.clone(), folder.work(), folder.aside().join("emitted"));
         let (work, seen_at, pipe) = (folder.work(), attempt.as_seen(folder.work()), pipe_path(folder));
         let declarations =
@@ -46,8 +49,8 @@ impl Emitter {
         Ok(Some(Self {
             declarations: declarations.map_err(|error| failure("its `emit` could not be set up", error))?,
             snapshots: Arc::new(snapshots.into()),
-            work: folder.work(),
-            stop_signals: stop_signals(attempt).await?,
+            site: attempt.site(folder),
+            globs,
         }))
     }
 
@@ -56,10 +59,10 @@ impl Emitter {
     pub async fn run(&mut self, attempt: &Attempt, has_succeeded: &SetOnce<bool>, reads: &mut Reads) -> Step<Step<()>> {
         // Each entry is a file on the command's own disk.
         let (declared, mut queue) = mpsc::unbounded_channel();
-        let work = self.work.clone();
+        let (site, globs) = (self.site.clone(), self.globs.clone());
         let send_declared = async {
             while let Some(snapshot) = queue.recv().await {
-                send(attempt, snapshot, work.clone(), reads).await?;
+                send(attempt, snapshot, &site, &globs, reads).await?;
             }
             Ok(())
         };
@@ -69,16 +72,22 @@ impl Emitter {
             if attempt.spec.salvage { Ok(heard) } else { heard.map(Ok) }
         };
         let (heard, ()) = tokio::try_join!(listen, send_declared).inspect_err(|_| _ = attempt.abandoned.set(()))?;
-        if heard.is_err() || attempt.abandoned.initialized() || !*has_succeeded.wait().await {
+        if heard.is_err() || attempt.abandoned.initialized() {
             return Ok(heard);
         }
-        let undeclared = match self.with_snapshots(|snapshots| snapshots.undeclared()).await {
+        let times = (!*has_succeeded.wait().await).then(|| lock(&attempt.sound_times).clone());
+        if times.as_ref().is_some_and(Vec::is_empty) {
+            return Ok(heard);
+        } else if times.is_some() {
+            attempt.may_give_output().await?;
+        }
+        let undeclared = match self.with_snapshots(move |snapshots| snapshots.undeclared(times.as_deref())).await {
             Ok(paths) => paths,
             Err(outcome) => return Ok(Err(outcome)),
         };
         for path in undeclared.into_iter().filter(|_| attempt.spec.read[CommandOutput::Files as usize]) {
             let snapshot = self.with_snapshots(move |snapshots| snapshots.link(&path)).await?;
-            send(attempt, snapshot, work.clone(), reads).await?;
+            send(attempt, snapshot, &site, &globs, reads).await?;
         }
         Ok(Ok(()))
     }
@@ -107,9 +116,6 @@ impl Emitter {
                 Some(paths) => {
                     let declare = move |all: &mut Snapshots| paths.iter().map(|path| all.declare(path)).collect();
                     let snapshots: Vec<_> = self.with_snapshots(declare).await?;
-                    if stop_signals(attempt).await? != self.stop_signals {
-                        return Err(CommandOutcome::Lost);
-                    }
                     if !snapshots.is_empty() {
                         attempt.may_give_output().await?;
                     }
@@ -138,17 +144,12 @@ impl Emitter {
     }
 }
 
-/// A shutdown signals the guard and the command alike, and the attempt is lost. Only the files of a `repeatable` command
-/// must then be those that its next attempt gives.
-async fn stop_signals(attempt: &Attempt) -> Step<u32> {
-    if attempt.spec.repeatable { attempt.guard.stop_signals().await } else { Ok(0) }
-}
-
-async fn send(attempt: &Attempt, snapshot: Snapshot, work: PathBuf, reads: &mut Reads) -> Step<()> {
+async fn send(attempt: &Attempt, snapshot: Snapshot, site: &Site, globs: &[Glob; 2], reads: &mut Reads) -> Step<()> {
     if attempt.spec.read[CommandOutput::Files as usize] {
         let walk = Glob::confined(["**"]).expect("it is a glob").walk(&snapshot.folder, None);
         let reader = TreeReader::new(walk, attempt.spec.kept_form, attempt.origin);
-        keep::send(attempt, reader, work, None, Some(snapshot.version), reads).await?;
+        let links = Some(LinkCheck::new(attempt, site, globs.clone()));
+        keep::send(attempt, reader, site, links, None, Some(snapshot.version), reads).await?;
     }
     attempt.resources.remove(snapshot.folder).await;
     Ok(())

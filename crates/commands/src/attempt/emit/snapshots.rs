@@ -8,6 +8,7 @@ use offshoot_os::{PathHandle, file_identity, file_mode, path_bytes, path_from_by
 use std::collections::HashMap;
 use std::fs::{self, Metadata};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::PathBuf;
 
 /// From this many declared files on, those that the command has removed are forgotten. Each takes about 60 bytes.
@@ -42,9 +43,9 @@ pub struct Snapshot {
     folder_modes: Digest,
 }
 
-type Digest = [u8; 12];
+pub type Digest = [u8; 12];
 
-fn digest(bytes: &[u8]) -> Digest {
+pub fn digest(bytes: &[u8]) -> Digest {
     *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
@@ -119,10 +120,14 @@ impl Snapshots {
         Ok(())
     }
 
-    /// In path order, with digits compared as numbers.
-    pub fn undeclared(&self) -> io::Result<Vec<Bytes>> {
+    /// In path order, with digits compared as numbers. With `times`, only those that last changed in one of them.
+    pub fn undeclared(&self, times: Option<&[Range<i64>]>) -> io::Result<Vec<Bytes>> {
         let is_declared = |path: &Bytes| self.declared.contains_key(&digest(path));
-        let paths = self.files().map(|found| Ok(found?.path)).filter(|path| !path.as_ref().is_ok_and(is_declared));
+        let is_in_time = |file: &Found| {
+            times.is_none_or(|times| times.iter().any(|time| time.contains(&file_identity(&file.metadata).changed_ns)))
+        };
+        let files = self.files().filter(|found| found.as_ref().map_or(true, is_in_time));
+        let paths = files.map(|found| Ok(found?.path)).filter(|path| !path.as_ref().is_ok_and(is_declared));
         let mut paths = paths.collect::<io::Result<Vec<_>>>()?;
         paths.sort_by(|one, other| natural_order(one).cmp(natural_order(other)));
         Ok(paths)

@@ -4,6 +4,7 @@ mod junit;
 
 use super::Attempt;
 use super::attaching::Courier;
+use super::given::Given;
 use crate::mask::{Mask, SecretForms, masked};
 use bytes::Bytes;
 use offshoot_filetree::{Found, Glob};
@@ -28,6 +29,7 @@ pub fn glob(spec: &CommandSpec) -> Result<Option<Glob>, String> {
 struct Collector {
     work: PathBuf,
     is_from_container: bool,
+    given: Given,
     secrets: Arc<SecretForms>,
     tests: Option<Tests>,
     read_bytes: u64,
@@ -42,6 +44,7 @@ impl Attempt {
         let mut collector = Collector {
             work,
             is_from_container,
+            given: self.given(),
             secrets,
             tests: None,
             read_bytes: 0,
@@ -68,7 +71,11 @@ impl Attempt {
 impl Collector {
     fn collect(&mut self, glob: &Glob, courier: &Courier) {
         let walk = (!self.work.is_symlink()).then(|| glob.walk(&self.work, None)).into_iter().flatten();
-        let mut files = walk.filter(|found| found.as_ref().map_or(true, |found| found.metadata.is_file()));
+        let given = std::mem::take(&mut self.given);
+        let is_own = |it: &Found| {
+            it.metadata.is_file() && !given.includes(&offshoot_os::path_from_bytes(&it.path), &it.metadata)
+        };
+        let mut files = walk.filter(|found| found.as_ref().map_or(true, is_own));
         for found in files.by_ref().take(FILES_MAX).take_while(|_| courier.is_wanted()) {
             let read = found.map_err(|error| error.to_string()).and_then(|found| {
                 let path = String::from_utf8_lossy(&found.path);

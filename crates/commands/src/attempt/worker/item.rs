@@ -2,12 +2,14 @@
 //! worker has the item, so no item sees another's files.
 
 use crate::attempt::folder::Folder;
+use crate::attempt::links::Site;
 use crate::attempt::{Attempt, Feeds, Step, failure, trouble};
+use crate::runner::lock;
 use offshoot_filetree::Glob;
 use offshoot_os::{PathHandle, file_identity, file_mode, name_count, set_file_mode, set_modified};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::{fs, io};
 
 pub struct ItemFolder {
@@ -15,6 +17,8 @@ pub struct ItemFolder {
     /// What the worker knows it by. No two are alike, since it may remember files by their paths.
     name: String,
     kept: Glob,
+    /// The folder of the worker that had it last.
+    lent_to: Mutex<PathBuf>,
 }
 
 impl ItemFolder {
@@ -26,7 +30,7 @@ impl ItemFolder {
         }
         let folder = Folder::create(attempt, None).await?;
         let name = format!("item-{}", folder.root.file_name().unwrap_or_default().display());
-        Ok(Some(Self { folder, name, kept: kept.clone() }))
+        Ok(Some(Self { folder, name, kept: kept.clone(), lent_to: Mutex::default() }))
     }
 
     pub async fn lay_out(&self, attempt: &Attempt, feeds: Feeds) -> Step<()> {
@@ -38,7 +42,13 @@ impl ItemFolder {
         format!("../{}", self.name)
     }
 
+    pub fn site(&self, attempt: &Attempt) -> Site {
+        let around = lock(&self.lent_to).clone();
+        Site { work: self.folder.work(), seen_at: attempt.as_seen(around.join(&self.name)), around }
+    }
+
     pub async fn lend(&self, attempt: &Attempt, worker: &Path) -> Step<()> {
+        *lock(&self.lent_to) = worker.into();
         let moved = rename(attempt, self.folder.work(), worker.join(&self.name)).await;
         moved.map_err(|error| trouble("its item's folder could not be given to the worker", error))
     }

@@ -47,6 +47,7 @@ impl Attempt {
         let run = async {
             if let Some((item, feeds)) = item.as_ref().zip(inbox.take_feeds(&self.spec, CommandOption::ItemFiles)) {
                 item.lay_out(self, feeds).await?;
+                self.note_given(&item.folder).await?;
             }
             self.await_leave().await?;
             let Inbox { mut feeds, reads: [stdout, stderr, mut kept], .. } = inbox;
@@ -54,7 +55,7 @@ impl Attempt {
             let result = self.blame_disk(folder, self.watch_disk(folder, Box::pin(asked)).await).await;
             if let Some(item) = item.as_ref().filter(|item| self.wants_outputs(&result) && item.folder.work().exists())
             {
-                keep.collect(self, item.folder.work(), &result, &mut kept).await?;
+                keep.collect(self, item.site(self), &result, &mut kept).await?;
             }
             result
         };

@@ -17,7 +17,7 @@ impl Execution {
             CommandOutcome::Killed => (
                 LOSSES_A_KILL,
                 "SIGKILL has ended it too often, which is never a result. Its machine may be short of memory. If the \
-                 command kills itself, as `timeout -s KILL` does, have a shell outlive it: `... || exit $?`",
+                 command kills itself, as `kill -KILL $$` does, have it exit with a status instead",
             ),
             CommandOutcome::Lost if !is_interrupted && !self.placement.has_lapsed_since(created_at) => (
                 1,

@@ -1,6 +1,6 @@
 //! What Linux offers for keeping track of processes.
 
-use crate::supervise::Survivor;
+use crate::supervise::{PipeEnd, Survivor};
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxAttributes, StatxFlags};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use std::ops::RangeInclusive;
@@ -84,7 +84,7 @@ pub fn kill_tagged(tags: RangeInclusive<u64>) {
             .filter_map(|entry| parse_pid(entry.file_name().to_str()?))
             .filter(|&pid| tag(pid).is_some_and(|tag| tags.contains(&tag)))
             .filter(|&pid| process::kill_process(pid, Signal::KILL).is_ok())
-            .filter(|&pid| statistics(pid).is_some_and(|fields| !fields.starts_with('Z')))
+            .filter(|&pid| living_thread(pid).is_some())
             .count();
         if killed == 0 {
             break;
@@ -106,31 +106,76 @@ pub fn cpu_time(pid: Pid) -> Option<Duration> {
     Some(Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second()))
 }
 
+/// A process lives on after its first thread has ended, but shows its files only under another.
+fn living_thread(pid: Pid) -> Option<Pid> {
+    let lives = |thread: &Pid| statistics(*thread).is_some_and(|fields| !fields.starts_with(['Z', 'X']));
+    Some(pid).filter(lives).or_else(|| {
+        let threads = fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten();
+        threads.filter_map(|thread| parse_pid(thread.file_name().to_str()?)).find(lives)
+    })
+}
+
+/// Reaps a child, and says whether a SIGKILL that may be another's has ended it.
+pub fn reap_one() -> Option<(Pid, process::WaitStatus, bool)> {
+    // SAFETY: zeros are a valid record, which the call fills in for a child that has exited.
+    let (pid, is_killed) = unsafe {
+        let mut exit: libc::siginfo_t = std::mem::zeroed();
+        libc::waitid(libc::P_ALL, 0, &mut exit, libc::WEXITED | libc::WNOHANG | libc::WNOWAIT);
+        (Pid::from_raw(exit.si_pid())?, exit.si_code == libc::CLD_KILLED && exit.si_status() == libc::SIGKILL)
+    };
+    let is_killed = is_killed && !is_expired_timeout(pid);
+    let (pid, status) = process::waitpid(Some(pid), process::WaitOptions::NOHANG).ok()??;
+    Some((pid, status, is_killed))
+}
+
+/// `timeout` kills its whole group, and so itself, in its handler of SIGALRM. Only there does it block that signal
+/// without SIGCHLD, and a process keeps its mask until it is reaped.
+fn is_expired_timeout(pid: Pid) -> bool {
+    let blocked = statistics(pid).and_then(|fields| fields.split(' ').nth(29)?.parse::<u64>().ok()).unwrap_or(0);
+    let blocks = |signal: libc::c_int| blocked >> (signal - 1) & 1 == 1;
+    blocks(libc::SIGALRM) && !blocks(libc::SIGCHLD) && name(pid).is_some_and(|name| name == "timeout")
+}
+
+fn name(pid: Pid) -> Option<String> {
+    Some(String::from_utf8_lossy(fs::read(format!("/proc/{pid}/comm")).ok()?.trim_ascii()).into())
+}
+
+pub fn sockets(pid: Pid) -> impl Iterator<Item = u64> {
+    living_thread(pid).into_iter().flat_map(open_files).filter(|it| it.kind == FileType::Socket).map(|it| it.inode)
+}
+
 /// `None` if it has exited.
-pub fn survivor(pid: Pid, engines_pipes: &[u64]) -> Option<Survivor> {
-    let fields = statistics(pid).filter(|fields| !fields.starts_with(['Z', 'X']))?;
+pub fn survivor(pid: Pid, session: Pid, engines_pipes: &[u64]) -> Option<Survivor> {
+    let thread = living_thread(pid)?;
+    let fields = statistics(thread).or_else(|| statistics(pid))?;
     let mut survivor = Survivor {
         pid: pid.as_raw_pid() as u32,
         parent: fields.split(' ').nth(1)?.parse().ok()?,
-        session: fields.split(' ').nth(3)?.parse().ok()?,
-        name: String::from_utf8_lossy(fs::read(format!("/proc/{pid}/comm")).ok()?.trim_ascii()).into(),
+        is_in_session: fields.split(' ').nth(3)?.parse() == Ok(session.as_raw_pid()),
+        name: name(pid)?,
         is_running: fields.starts_with(['R', 'D']),
         cpu_time: cpu_time(pid)?,
         ..Survivor::default()
     };
-    for OpenFile { link, kind, inode, mode } in open_files(pid) {
+    for OpenFile { link, kind, inode, mode } in open_files(thread) {
         if kind == FileType::RegularFile && mode & 0o200 != 0 {
             survivor.written_files.extend(fs::read_link(&link));
         }
-        let Some(pipe) = Some(inode).filter(|pipe| kind == FileType::Fifo && !engines_pipes.contains(pipe)) else {
+        if kind != FileType::Fifo {
             continue;
-        };
-        survivor.writes.extend((mode & 0o200 != 0).then_some(pipe));
+        }
+        let open = |access| rustix::fs::open(&link, access | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty());
+        survivor.writes.extend((mode & 0o200 != 0).then_some(inode));
+        if engines_pipes.contains(&inode) {
+            let is_full = mode & 0o200 != 0 && open(OFlags::WRONLY).is_ok_and(|end| PipeEnd(end).is_full());
+            survivor.full_outputs.extend(is_full.then_some(inode));
+            continue;
+        }
         let has_name = || fs::read_link(&link).is_ok_and(|target| target.is_absolute());
         if mode & 0o400 != 0 && (link.ends_with("0") || has_name()) {
-            survivor.reads.push(pipe);
-            let opened = rustix::fs::open(&link, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty());
-            survivor.has_unread_input |= opened.and_then(rustix::io::ioctl_fionread).is_ok_and(|bytes| bytes > 0);
+            survivor.reads.push(inode);
+            survivor.has_unread_input |=
+                open(OFlags::RDONLY).and_then(rustix::io::ioctl_fionread).is_ok_and(|bytes| bytes > 0);
         }
     }
     Some(survivor)

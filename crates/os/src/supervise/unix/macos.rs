@@ -39,7 +39,12 @@ pub fn tag(_pid: Pid) -> Option<u64> {
     None
 }
 
-pub fn survivor(_pid: Pid, _engines_pipes: &[u64]) -> Option<crate::supervise::Survivor> {
+pub fn reap_one() -> Option<(Pid, rustix::process::WaitStatus, bool)> {
+    let (pid, status) = rustix::process::wait(rustix::process::WaitOptions::NOHANG).ok()??;
+    Some((pid, status, status.terminating_signal() == Some(libc::SIGKILL)))
+}
+
+pub fn survivor(_pid: Pid, _session: Pid, _engines_pipes: &[u64]) -> Option<crate::supervise::Survivor> {
     None
 }
 

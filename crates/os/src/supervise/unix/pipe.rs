@@ -16,13 +16,14 @@ pub struct PipeEnd(pub(in crate::supervise) OwnedFd);
 /// The engine's end of a command's input.
 pub struct PipeWriter(OwnEnd);
 
-/// The engine's end of a command's output.
+/// The engine's end of a command's output. A writer may lend its own pages with `vmsplice`, and fill them again once the
+/// pipe has given them up. So this pipe has no porch, and keeps its size.
 pub struct PipeReader(OwnEnd);
 
 struct OwnEnd {
     pipe: AsyncFd<OwnedFd>,
-    /// The reading and the writing end of a private pipe, which a busy pipe's bytes pass through. The kernel locks a
-    /// pipe while it copies, so a copy to or from the shared one would stop the command. Moving pages takes no time.
+    /// The reading and the writing end of a private pipe, which a busy input's bytes pass through. The kernel locks a
+    /// pipe while it copies, so a copy to the shared one would stop the command. Moving pages takes no time.
     porch: OnceLock<(OwnedFd, OwnedFd)>,
 }
 
@@ -131,19 +132,9 @@ impl PipeReader {
     pub fn read(&self, bytes_max: usize) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::with_capacity(self.queued_bytes().min(bytes_max));
         if bytes.capacity() > 0 {
-            let mut source = self.0.pipe.get_ref();
-            if let Some((exit, entrance)) = self.0.porch.get() {
-                kernel::move_pages(source, entrance, bytes.capacity())?;
-                source = exit;
-            }
-            rustix::io::read(source, rustix::buffer::spare_capacity(&mut bytes))?;
+            rustix::io::read(&self.0.pipe, rustix::buffer::spare_capacity(&mut bytes))?;
         }
         Ok(bytes)
-    }
-
-    /// Gives whether the system allowed it.
-    pub fn grow(&self, bytes: usize) -> bool {
-        self.0.grow(bytes)
     }
 }
 

@@ -16,12 +16,17 @@ use std::time::Duration;
 
 pub use kernel::kill_tagged;
 
+/// How often a list of processes is made again because it changed meanwhile.
+const LOOKS_MAX: usize = 16;
+
 /// One for a process. It reaps all of that process's children.
 pub struct ProcessTrees {
     trees: HashMap<u64, Tree>,
     tags_by_leader: HashMap<Pid, u64>,
     /// As of the last survey, with each one's tag if it still has that of a tree.
     adopted: Vec<(Pid, Option<u64>)>,
+    /// The sandboxes' first processes whose children that survey could not list.
+    restless: Vec<Pid>,
     sweeper: Option<Pid>,
     spawners: Spawners,
     unborn: Vec<Unborn>,
@@ -53,6 +58,7 @@ impl ProcessTrees {
             trees,
             tags_by_leader,
             adopted,
+            restless: Vec::new(),
             sweeper: None,
             spawners,
             unborn,
@@ -125,10 +131,10 @@ impl ProcessTrees {
     }
 
     /// The trees whose first process has exited since the last call, with its status, which is 128 + N after signal N, and
-    /// whether SIGKILL ended it.
+    /// whether a SIGKILL that may be another's ended it.
     pub fn reap(&mut self) -> Vec<(u64, i64, bool)> {
         let mut exited = Vec::new();
-        while let Ok(Some((pid, status))) = process::wait(WaitOptions::NOHANG) {
+        while let Some((pid, status, is_killed)) = kernel::reap_one() {
             self.note_births(None);
             self.sweeper.take_if(|sweeper| *sweeper == pid);
             if let Some(&tag) = self.tags_by_leader.get(&pid)
@@ -136,7 +142,7 @@ impl ProcessTrees {
             {
                 tree.leader_runs = false;
                 let code = status.terminating_signal().map(|signal| 128 + signal).or(status.exit_status());
-                exited.push((tag, code.unwrap_or(128).into(), status.terminating_signal() == Some(libc::SIGKILL)));
+                exited.push((tag, code.unwrap_or(128).into(), is_killed));
             }
         }
         exited
@@ -158,14 +164,40 @@ impl ProcessTrees {
             orphans.filter(|pid| !self.tags_by_leader.contains_key(pid)).map(|pid| (pid, tag_of(pid))).collect();
         // One with no tag ends with its sandbox. It may also be the child of a stranger that has got a dead adopter's id.
         let adopters = HashSet::<Pid>::from_iter(self.trees.values().filter_map(|tree| tree.adopter));
-        let in_sandboxes = adopters.into_iter().flat_map(kernel::children);
-        self.adopted.extend(in_sandboxes.filter_map(|pid| Some((pid, Some(tag_of(pid)?)))));
+        self.restless.clear();
+        for adopter in adopters {
+            // It reaps while its children are listed, which can hide any of them.
+            let steady = (0..LOOKS_MAX).find_map(|_| {
+                let children = kernel::children(adopter);
+                let tagged = Vec::from_iter(children.iter().filter_map(|&pid| Some((pid, Some(tag_of(pid)?)))));
+                (children == kernel::children(adopter)).then_some(tagged)
+            });
+            self.restless.extend(steady.is_none().then_some(adopter));
+            self.adopted.extend(steady.into_iter().flatten());
+        }
     }
 
-    /// The living processes of a tree whose first one has exited. Parents come before their children.
-    pub fn survivors(&self, tag: u64, engines_pipes: &[u64]) -> Vec<Survivor> {
-        let all = with_descendants(self.adopted_with(Some(tag)).collect());
-        all.into_iter().filter_map(|pid| kernel::survivor(pid, engines_pipes)).collect()
+    /// The living processes of a tree, with parents before their children. `None` if they change too fast to be listed.
+    ///
+    /// A walk misses a process whose parent exits meanwhile. That one is adopted, so a walk counts only if none was.
+    pub fn survivors(&mut self, tag: u64, engines_pipes: &[u64]) -> Option<Vec<Survivor>> {
+        let Some(&Tree { leader, leader_runs, adopter, .. }) = self.trees.get(&tag) else { return Some(Vec::new()) };
+        let roots = |trees: &Self| {
+            let is_listed = adopter.is_none_or(|adopter| !trees.restless.contains(&adopter));
+            is_listed.then(|| Vec::from_iter(trees.adopted_with(Some(tag)).chain(leader_runs.then_some(leader))))
+        };
+        for _ in 0..LOOKS_MAX {
+            let before = roots(self)?;
+            let all = with_descendants(before.clone()).into_iter();
+            let living = all.filter_map(|pid| kernel::survivor(pid, leader, engines_pipes)).collect();
+            if !before.is_empty() {
+                self.survey();
+            }
+            if roots(self)? == before {
+                return Some(living);
+            }
+        }
+        None
     }
 
     /// Whether freezing this group stops all of the tree. A process with the right to do so may have left the group.
@@ -173,7 +205,7 @@ impl ProcessTrees {
         let leader = self.trees.get(&tag).and_then(|tree| tree.leader_runs.then_some(tree.leader));
         let (all, inside) =
             (with_descendants(self.adopted_with(Some(tag)).chain(leader).collect()), cgroup.freezable());
-        all.into_iter().all(|pid| inside.contains(&pid.as_raw_pid()) || kernel::survivor(pid, &[]).is_none())
+        all.into_iter().all(|pid| inside.contains(&pid.as_raw_pid()) || kernel::survivor(pid, pid, &[]).is_none())
     }
 
     pub fn terminate(&mut self, tag: u64) {

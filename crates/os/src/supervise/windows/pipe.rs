@@ -116,10 +116,6 @@ impl PipeReader {
         let mut bytes = vec![0; self.queued_bytes().min(bytes_max)];
         (&self.0).read_exact(&mut bytes).map(|()| bytes)
     }
-
-    pub fn grow(&self, _bytes: usize) -> bool {
-        false
-    }
 }
 
 impl NamedPipe {

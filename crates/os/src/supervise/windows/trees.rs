@@ -74,8 +74,8 @@ impl ProcessTrees {
 
     pub fn survey(&mut self) {}
 
-    pub fn survivors(&self, _tag: u64, _engines_pipes: &[u64]) -> Vec<crate::supervise::Survivor> {
-        Vec::new()
+    pub fn survivors(&mut self, _tag: u64, _engines_pipes: &[u64]) -> Option<Vec<crate::supervise::Survivor>> {
+        Some(Vec::new())
     }
 
     /// Windows can't ask a process to end.

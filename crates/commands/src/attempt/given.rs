@@ -1,0 +1,79 @@
+//! Tells the files that a command was given from those that it has made or changed.
+
+use super::folder::Folder;
+use super::{Attempt, Step, trouble};
+use offshoot_graph::CommandOutput;
+use offshoot_os::{file_identity, name_count, path_from_bytes};
+use std::fs::Metadata;
+use std::io::{self, Write};
+use std::path::{Component, Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+const TICK_POLL: Duration = Duration::from_micros(250);
+
+#[derive(Clone, Default)]
+pub struct Given {
+    /// On the disk's clock. Every input was laid out before it, and the command started no earlier.
+    start_ns: i64,
+    /// Other commands link its inputs too, which moves their times of change.
+    has_shared_files: bool,
+    /// What is in these is the work of earlier attempts.
+    cache_folders: Vec<PathBuf>,
+}
+
+impl Given {
+    /// `path` starts from the working folder.
+    pub fn includes(&self, path: &Path, metadata: &Metadata) -> bool {
+        let identity = file_identity(metadata);
+        let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let was_there = born.map(|born| (born.as_nanos() as i64) < self.start_ns);
+        let is_shared = self.has_shared_files && name_count(metadata) > 1 && identity.modified_ns < self.start_ns;
+        let is_only_touched =
+            if metadata.is_dir() { was_there == Some(true) } else { is_shared && was_there != Some(false) };
+        (identity.changed_ns < self.start_ns || is_only_touched)
+            && !self.cache_folders.iter().any(|folder| path.starts_with(folder))
+    }
+}
+
+impl Attempt {
+    /// Call it between laying the inputs out and starting the command.
+    pub(super) async fn note_given(&self, folder: &Folder) -> Step<()> {
+        let spec = &self.spec;
+        let has_inputs = spec.files || spec.shared || spec.item_files || spec.mounted.is_some();
+        if !has_inputs || !spec.read[CommandOutput::Files as usize] && spec.reports.is_empty() {
+            return Ok(());
+        }
+        let plain = |path: PathBuf| path.components().filter(|part| *part != Component::CurDir).collect();
+        _ = self.given.set(Given {
+            start_ns: self.next_tick(folder).await?,
+            has_shared_files: spec.shared || self.borrowed.get().is_some(),
+            cache_folders: spec.cache_folders.iter().map(|path| plain(path_from_bytes(path.as_ref()))).collect(),
+        });
+        Ok(())
+    }
+
+    pub(super) async fn next_tick(&self, folder: &Folder) -> Step<i64> {
+        let base = folder.base().to_owned();
+        self.resources
+            .on_disk(move || next_tick(&base))
+            .await
+            .map_err(|error| trouble("its scratch disk took no more", error))
+    }
+
+    pub(super) fn given(&self) -> Given {
+        self.given.get().cloned().unwrap_or_default()
+    }
+}
+
+/// Waits until the disk dates a change later than all so far, and gives that time.
+fn next_tick(folder: &Path) -> io::Result<i64> {
+    let mut file = tempfile::tempfile_in(folder)?;
+    let first = file_identity(&file.metadata()?).modified_ns;
+    loop {
+        file.write_all(&[0])?;
+        match file_identity(&file.metadata()?).modified_ns {
+            time if time != first => return Ok(time),
+            _ => std::thread::sleep(TICK_POLL),
+        }
+    }
+}

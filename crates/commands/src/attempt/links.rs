@@ -1,0 +1,110 @@
+//! Refuses a kept link that leads to something which the command made, and which goes with its folders.
+
+use super::Attempt;
+use super::folder::Folder;
+use super::given::Given;
+use offshoot_filetree::Glob;
+use offshoot_graph::FileHeader;
+use offshoot_os::{path_bytes, path_from_bytes};
+use std::io;
+use std::path::{Component, Path, PathBuf};
+
+/// As many as Linux follows.
+const HOPS_MAX: usize = 40;
+/// Each container has one of its own.
+const CONTAINERS_TEMPORARY: &str = "/tmp";
+
+/// A folder from which files are collected.
+#[derive(Clone)]
+pub struct Site {
+    pub work: PathBuf,
+    /// The command's path for it.
+    pub seen_at: PathBuf,
+    /// What the command found above it, with its `HOME` and `TMPDIR`.
+    pub around: PathBuf,
+}
+
+impl Attempt {
+    pub(super) fn site(&self, folder: &Folder) -> Site {
+        Site { work: folder.work(), seen_at: self.as_seen(folder.work()), around: folder.root.clone() }
+    }
+}
+
+pub struct LinkCheck {
+    site: Site,
+    /// All that choose files to give.
+    globs: [Glob; 2],
+    given: Given,
+    has_container: bool,
+}
+
+impl LinkCheck {
+    pub fn new(attempt: &Attempt, site: &Site, globs: [Glob; 2]) -> Box<Self> {
+        Box::new(Self { site: site.clone(), globs, given: attempt.given(), has_container: attempt.has_container() })
+    }
+
+    /// It blocks.
+    pub fn check(&self, link: &FileHeader) -> io::Result<()> {
+        let (path, target) = (path_from_bytes(&link.path), path_from_bytes(&link.layout.target));
+        if !self.is_lost(&path.with_file_name("").join(&target), HOPS_MAX) {
+            return Ok(());
+        }
+        Err(io::Error::other(format!(
+            "{} is a link to `{}`, which isn't kept and goes with the command's folders. Keep that too, put a copy in the \
+             link's place, or leave the link out with `!`",
+            link.shown_path(),
+            target.display()
+        )))
+    }
+
+    /// `way` is absolute, or starts from the working folder. One that leads nowhere even now loses nothing.
+    fn is_lost(&self, way: &Path, hops_left: usize) -> bool {
+        let Site { work, seen_at, around } = &self.site;
+        if way.is_absolute() {
+            let roots = [seen_at.parent().map(PathBuf::from), around.canonicalize().ok()];
+            return match roots.iter().flatten().find_map(|root| way.strip_prefix(root).ok()) {
+                Some(rest) => self.is_lost_from_above(rest, hops_left),
+                None => self.has_container && way.parent().is_some_and(|it| it.starts_with(CONTAINERS_TEMPORARY)),
+            };
+        }
+        let (mut at, mut parts) = (PathBuf::new(), way.components());
+        while let Some(part) = parts.next() {
+            match part {
+                Component::Normal(name) => at.push(name),
+                Component::ParentDir if !at.pop() => return self.is_lost_from_above(parts.as_path(), hops_left),
+                _ => continue,
+            }
+            if let Ok(target) = work.join(&at).read_link() {
+                let onward = at.with_file_name("").join(target).join(parts.as_path());
+                return self.is_dropped(&at) || hops_left > 0 && self.is_lost(&onward, hops_left - 1);
+            }
+        }
+        !at.as_os_str().is_empty() && self.is_dropped(&at)
+    }
+
+    fn is_lost_from_above(&self, way: &Path, hops_left: usize) -> bool {
+        let mut parts = way.components();
+        match parts.next() {
+            Some(Component::Normal(name)) if Some(name) == self.site.seen_at.file_name() => {
+                hops_left > 0 && self.is_lost(parts.as_path(), hops_left - 1)
+            }
+            Some(Component::Normal(name)) => self.site.around.join(name).symlink_metadata().is_ok(),
+            _ => false,
+        }
+    }
+
+    /// A link to an input may be meant, as in a tree that is laid over the same sources.
+    fn is_dropped(&self, path: &Path) -> bool {
+        let Ok(metadata) = self.site.work.join(path).symlink_metadata() else { return false };
+        let name = Vec::from_iter(path.iter().map(|name| path_bytes(name.as_ref()))).join(&b'/');
+        let inside = [&name[..], b"/"].concat();
+        let gives_part = |glob: &Glob| {
+            glob.walk(&self.site.work, Some(&inside))
+                .next()
+                .is_some_and(|it| it.is_ok_and(|it| it.path.starts_with(&inside)))
+        };
+        let is_kept = |glob: &Glob| glob.matches_as(&name, metadata.is_dir()) || metadata.is_dir() && gives_part(glob);
+        let could_travel = metadata.is_file() || metadata.is_dir() || metadata.is_symlink();
+        could_travel && !self.given.includes(path, &metadata) && !self.globs.iter().any(is_kept)
+    }
+}

@@ -1,0 +1,45 @@
+//! A command is tested against its own services, and gets their files whole.
+
+use crate::support::*;
+use offshoot_graph::{CommandOutcome::*, CommandSpec, Piece, Service, ServiceProgram};
+use std::time::Duration;
+
+fn serving(run: &str, ready: &str, spec: CommandSpec) -> CommandSpec {
+    let [run, ready] = [run, ready].map(|text| ServiceProgram { argv: vec![text.to_owned().into()], is_script: true });
+    CommandSpec { services: vec![Service { name: "s".into(), run, ready }], ..spec }
+}
+
+#[test]
+fn a_ready_that_another_server_has_answered_does_not_count() {
+    let other = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let ready = format!(": < /dev/tcp/127.0.0.1/{}; mkdir once || touch twice", other.local_addr().unwrap().port());
+    let spec = serving("until [ -e twice ]; do sleep 0.01; done; exit 98", &ready, sh("true"));
+    assert!(Bench::new().failure(spec, vec![]).contains("ended with status 98"));
+}
+
+#[test]
+fn a_service_that_leaves_its_server_behind_fails_the_command() {
+    let spec = serving("setsid sleep 300 & until [ -e begun ]; do sleep 0.01; done", ":", sh("touch begun; sleep 50"));
+    assert!(Bench::with_grace(Duration::from_millis(100)).failure(spec, vec![]).contains("stay in the foreground"));
+}
+
+#[test]
+fn a_service_saves_its_files_whole_or_fails_the_command() {
+    let saving = |status| {
+        let server = format!(
+            "trap 'sleep 1; echo saved; exit {status}' TERM; mkfifo never; : > up; while :; do read -t 0.05 <> never || :; done"
+        );
+        let run =
+            if status == 0 { format!("bash -c \"{server}\" | cat > dump") } else { format!("exec > dump; {server}") };
+        CommandSpec {
+            keep: vec!["dump".into()],
+            read: [false, false, true],
+            ..serving(&run, "[ -e up -a -e dump ]", sh(":"))
+        }
+    };
+    let bench = Bench::new();
+    let (outcome, record) = bench.run(saving(0), vec![]);
+    assert_eq!((outcome, record.outputs[2].get(1)), (Accepted(0), Some(&Piece::Data("saved\n".into()))));
+    let message = bench.failure(saving(1), vec![]);
+    assert!(message.contains("`dump`, which was written meanwhile"), "{message}");
+}
