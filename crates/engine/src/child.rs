@@ -40,6 +40,7 @@ pub fn run_child(ticket: &Ticket, treatments: Treatments<'_>) -> io::Result<Opti
     let of_host = ticket.exposed.clone().map(|exposed| Confinement { exposed, ..of_run.clone().unwrap_or_default() });
     of_host.or(of_run).into_iter().for_each(offshoot_storage::confinement::confine);
     offshoot_os::lead_own_session();
+    ticket.hold_scratch()?;
     offshoot_filetree::mark_own(&ticket.scratch)?;
     let _sole = occupy(&ticket.scratch)?;
     // Without one, `disk` is only measured.

@@ -44,6 +44,14 @@ pub struct Ticket {
 impl Ticket {
     /// In its scratch folder. By this its supervisor finds it, even behind a script that started it.
     pub const SIGNATURE_FILE: &str = "engine.pid";
+
+    /// Marks the scratch folder as in use, for as long as this process or its guard lives.
+    pub fn hold_scratch(&self) -> std::io::Result<()> {
+        #[cfg(unix)]
+        crate::backend::folder::hold(&self.scratch)?;
+        Ok(())
+    }
+
     /// Names a file to read the ticket from, where an engine can't be given a standard input.
     pub const FILE_VARIABLE: &str = "OFFSHOOT_TICKET_FILE";
     /// How many milliseconds an engine's machine has left, once the engine gets SIGTERM.

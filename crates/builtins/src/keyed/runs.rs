@@ -1,13 +1,15 @@
 //! Sorted entries in temporary files, and their merging.
 //!
-//! A *run* is a file of blocks. Each is its length as a little-endian `u64`, and then whole entries.
+//! A *run* is a file of blocks. Each is its length as a little-endian `u64`, its checksum, and then whole entries.
 
 use super::entry::{self, Entry, Prefix};
+use crate::support::checked_file::{checksum, damaged};
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
 use std::path::Path;
 
 const LENGTH_BYTES: usize = size_of::<u64>();
+const HEAD_BYTES: usize = LENGTH_BYTES + size_of::<u32>();
 
 pub struct Run {
     file: File,
@@ -18,7 +20,7 @@ pub struct Run {
 
 pub struct RunWriter {
     run: Run,
-    /// It starts with the place for its length.
+    /// It starts with the place for its length and checksum.
     block: Vec<u8>,
     block_bytes: usize,
 }
@@ -26,7 +28,7 @@ pub struct RunWriter {
 impl RunWriter {
     pub fn new(scratch: &Path, block_bytes: usize) -> io::Result<Self> {
         let run = Run { file: tempfile::tempfile_in(scratch)?, blocks: 0, block_bytes_max: 0 };
-        Ok(Self { run, block: vec![0; LENGTH_BYTES], block_bytes })
+        Ok(Self { run, block: vec![0; HEAD_BYTES], block_bytes })
     }
 
     #[inline]
@@ -36,13 +38,15 @@ impl RunWriter {
     }
 
     fn end_block(&mut self) -> io::Result<()> {
-        let length = self.block.len() - LENGTH_BYTES;
+        let length = self.block.len() - HEAD_BYTES;
         if length > 0 {
             self.block[..LENGTH_BYTES].copy_from_slice(&(length as u64).to_le_bytes());
+            let sum = checksum(self.run.blocks, &self.block[HEAD_BYTES..]).sum();
+            self.block[LENGTH_BYTES..HEAD_BYTES].copy_from_slice(&sum.to_le_bytes());
             self.run.file.write_all(&self.block)?;
             self.run.blocks += 1;
             self.run.block_bytes_max = self.run.block_bytes_max.max(length);
-            self.block.truncate(LENGTH_BYTES);
+            self.block.truncate(HEAD_BYTES);
         }
         Ok(())
     }
@@ -55,8 +59,8 @@ impl RunWriter {
 }
 
 struct RunReader {
-    /// With the blocks that are left.
     run: Run,
+    blocks_read: u64,
     block: Vec<u8>,
     /// Where the current entry starts and ends in `block`.
     start: usize,
@@ -73,7 +77,7 @@ impl RunReader {
     #[inline]
     fn advance(&mut self) -> io::Result<Option<Prefix>> {
         if self.end == self.block.len() {
-            if self.run.blocks == 0 {
+            if self.blocks_read == self.run.blocks {
                 return Ok(None);
             }
             self.read_block()?;
@@ -85,14 +89,21 @@ impl RunReader {
     }
 
     fn read_block(&mut self) -> io::Result<()> {
-        let mut length = [0; LENGTH_BYTES];
+        let (mut length, mut sum) = ([0; LENGTH_BYTES], [0; HEAD_BYTES - LENGTH_BYTES]);
         self.run.file.read_exact(&mut length)?;
+        self.run.file.read_exact(&mut sum)?;
         let length = u64::from_le_bytes(length) as usize;
+        if length > self.run.block_bytes_max {
+            return Err(damaged());
+        }
         self.block.reserve_exact(length.saturating_sub(self.block.len()));
         self.block.resize(length, 0);
-        self.run.blocks -= 1;
-        self.end = 0;
-        self.run.file.read_exact(&mut self.block)
+        self.run.file.read_exact(&mut self.block)?;
+        if checksum(self.blocks_read, &self.block).sum().to_le_bytes() != sum {
+            return Err(damaged());
+        }
+        (self.blocks_read, self.end) = (self.blocks_read + 1, 0);
+        Ok(())
     }
 }
 
@@ -105,7 +116,7 @@ pub struct Merge {
 
 impl Merge {
     pub fn new(runs: impl Iterator<Item = Run>) -> io::Result<Self> {
-        let readers = runs.map(|run| RunReader { run, block: Vec::new(), start: 0, end: 0 }).collect();
+        let readers = runs.map(|run| RunReader { run, blocks_read: 0, block: Vec::new(), start: 0, end: 0 }).collect();
         let mut merge = Self { readers, heads: Vec::new() };
         for (run, reader) in merge.readers.iter_mut().enumerate() {
             merge.heads.extend(reader.advance()?.map(|prefix| (prefix, run)));
@@ -148,6 +159,23 @@ impl Merge {
             }
             self.heads.swap(place, least);
             place = least;
+        }
+    }
+}
+
+#[test]
+fn any_changed_byte_of_a_run_is_noticed() {
+    let scratch = tempfile::tempdir().unwrap();
+    for place in 0.. {
+        let mut writer = RunWriter::new(scratch.path(), 1).unwrap();
+        writer.write((b"key", b"value")).unwrap();
+        let (mut run, mut stored) = (writer.finish().unwrap(), Vec::new());
+        run.file.read_to_end(&mut stored).unwrap();
+        let is_damaged = stored.get_mut(place).map(|byte| *byte ^= 8).is_some();
+        run.file.rewind().and_then(|()| run.file.write_all(&stored)).and_then(|()| run.file.rewind()).unwrap();
+        assert_eq!(Merge::new([run].into_iter()).is_err(), is_damaged, "{place}");
+        if !is_damaged {
+            break;
         }
     }
 }

@@ -1,5 +1,6 @@
 //! What the built-ins share.
 
+pub mod checked_file;
 mod encoding;
 mod headers;
 mod keeping;

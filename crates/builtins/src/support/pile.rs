@@ -1,19 +1,17 @@
 //! Bytes that a treatment keeps for later, which move to the engine's disk when memory is short.
 
+use super::checked_file::CheckedFile;
 use super::{scratch_fault, state};
 use bytes::Bytes;
 use offshoot_treatment::{Fault, Memory};
-use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::ops::Range;
+use std::io;
 use std::path::Path;
-use tempfile::{NamedTempFile, TempPath};
 
 /// First in, first out. The oldest bytes are those on disk.
 #[derive(Default)]
 pub struct Pile {
-    /// The file isn't kept open, since an engine may have more piles than descriptors. The range is never empty.
-    on_disk: Option<(TempPath, Range<u64>)>,
+    /// With how much of it has been taken, which is never all.
+    on_disk: Option<(CheckedFile, usize)>,
     in_memory: Vec<u8>,
     /// How much of `in_memory` has been taken.
     taken: usize,
@@ -38,7 +36,7 @@ impl Pile {
 
     #[inline]
     fn disk_bytes(&self) -> usize {
-        self.on_disk.as_ref().map_or(0, |(_, range)| (range.end - range.start) as usize)
+        self.on_disk.as_ref().map_or(0, |(file, taken)| file.len() - taken)
     }
 
     /// The place to add to.
@@ -86,28 +84,22 @@ impl Pile {
 
     /// A copy of up to `length` bytes from `offset`, for one from which nothing is taken. It stops where the disk's end.
     pub fn read_at(&self, offset: usize, length: usize) -> Result<Vec<u8>, Fault> {
-        let Some((path, _)) = self.on_disk.as_ref().filter(|_| offset < self.disk_bytes()) else {
+        let Some((file, _)) = self.on_disk.as_ref().filter(|_| offset < self.disk_bytes()) else {
             let rest = &self.in_memory[offset - self.disk_bytes()..];
             return Ok(rest[..length.min(rest.len())].into());
         };
         let mut part = vec![0; length.min(self.disk_bytes() - offset)];
-        let read = File::open(path).and_then(|mut file| {
-            file.seek(SeekFrom::Start(offset as u64))?;
-            file.read_exact(&mut part)
-        });
-        read.map(|()| part).map_err(scratch_fault)
+        file.read_exact_at(offset, &mut part).map(|()| part).map_err(scratch_fault)
     }
 
     fn read_from_disk(&mut self, bytes_max: usize, into: &mut Vec<u8>) -> io::Result<()> {
         let length = self.disk_bytes().min(bytes_max);
-        let Some((path, range)) = &mut self.on_disk else { return Ok(()) };
-        let mut file = File::open(path)?;
-        file.seek(SeekFrom::Start(range.start))?;
+        let Some((file, taken)) = &mut self.on_disk else { return Ok(()) };
         into.reserve_exact(length);
         into.resize(length, 0);
-        file.read_exact(into)?;
-        range.start += length as u64;
-        self.on_disk.take_if(|(_, range)| range.is_empty());
+        file.read_exact_at(*taken, into)?;
+        *taken += length;
+        self.on_disk.take_if(|(file, taken)| *taken == file.len());
         Ok(())
     }
 
@@ -140,12 +132,31 @@ impl Pile {
         if rest.is_empty() {
             return Ok(());
         }
-        let (path, range) = match &mut self.on_disk {
+        let (file, _) = match &mut self.on_disk {
             Some(on_disk) => on_disk,
-            none => none.insert((NamedTempFile::new_in(scratch)?.into_temp_path(), 0..0)),
+            none => none.insert((CheckedFile::new(scratch)?, 0)),
         };
-        File::options().append(true).open(path)?.write_all(rest)?;
-        range.end += rest.len() as u64;
-        Ok(())
+        file.append(rest)
+    }
+}
+
+#[test]
+fn a_pile_gives_back_what_it_was_given_or_fails() {
+    let mut random = fastrand::Rng::with_seed(1);
+    for _ in 0..50 {
+        let (scratch, mut pile, mut all) = (tempfile::tempdir().unwrap(), Pile::default(), Vec::new());
+        for length in [4096, random.usize(1..9000), random.usize(..9000)] {
+            let part = Vec::from_iter((0..length).map(|_| random.u8(..)));
+            pile.end().extend(&part);
+            pile.shed(scratch.path()).unwrap();
+            all.extend(part);
+            let offset = random.usize(..all.len());
+            assert_eq!(pile.read_at(offset, usize::MAX).unwrap(), all[offset..]);
+        }
+        let path = scratch.path().read_dir().unwrap().next().unwrap().unwrap().path();
+        let mut stored = std::fs::read(&path).unwrap();
+        *random.choice(&mut stored).unwrap() ^= 8;
+        std::fs::write(path, stored).unwrap();
+        assert!(pile.take_all().is_err());
     }
 }

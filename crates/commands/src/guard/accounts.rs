@@ -38,8 +38,14 @@ impl Accounts {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(new) => new.insert(Allotment::create(tag, limits.cpus, memory)?),
         };
+        allotment.make_again_if_removed(tag, limits.cpus, memory)?;
         let open = match self.open.entry(tag) {
-            Entry::Occupied(known) => known.into_mut(),
+            Entry::Occupied(mut known) => {
+                if known.get().cgroup.is_removed() {
+                    known.get_mut().cgroup = allotment.add(limits.processes())?;
+                }
+                known.into_mut()
+            }
             Entry::Vacant(new) => {
                 let cgroup = allotment.add(limits.processes())?;
                 new.insert(Open { cgroup, limits, commands: 0, is_closed: false, has_failed: false, breach: None })

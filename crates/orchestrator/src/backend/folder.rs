@@ -8,7 +8,7 @@ use offshoot_graph::Needs;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 const LOCK_FILE: &str = "engine.lock";
@@ -32,13 +32,13 @@ pub(crate) struct Record {
 pub(super) struct Orphan {
     pub key: Key,
     pub record: Record,
-    lock: File,
+    folder: PathBuf,
     _supervised: File,
 }
 
 impl Orphan {
     pub fn is_alive(&self) -> bool {
-        is_locked(&self.lock)
+        is_occupied(&self.folder)
     }
 }
 
@@ -46,16 +46,33 @@ fn is_locked(file: &File) -> bool {
     matches!(file.try_lock(), Err(fs::TryLockError::WouldBlock))
 }
 
+/// An engine of 0.3.0 that a script has redirected has only its signature.
 pub(super) fn is_occupied(folder: &Path) -> bool {
-    File::open(folder.join(LOCK_FILE)).is_ok_and(|lock| is_locked(&lock))
+    open_plain(&folder.join(LOCK_FILE)).is_some_and(|lock| is_locked(&lock))
+        || offshoot_os::signer(&folder.join(crate::Ticket::SIGNATURE_FILE)).is_some()
 }
 
 /// Gives the locked file that the engine must inherit.
 pub(super) fn create(folder: &Path) -> io::Result<File> {
     offshoot_filetree::mark_own(folder)?;
     let lock = File::create_new(folder.join(LOCK_FILE))?;
-    lock.lock()?;
+    lock.lock_shared()?;
     Ok(lock)
+}
+
+/// For the engine itself, since a script that starts it may have given it another standard output.
+#[cfg(unix)]
+pub(crate) fn hold(folder: &Path) -> io::Result<()> {
+    match File::options().read(true).append(true).open(folder.join(LOCK_FILE)) {
+        // A cloud's engine has no supervisor on its machine.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        Err(error) => Err(error),
+        Ok(lock) => match lock.try_lock_shared() {
+            // That of a supervisor of 0.3.0 isn't shared.
+            Err(fs::TryLockError::WouldBlock) => Ok(()),
+            locked => locked.map_err(io::Error::from).and_then(|()| Ok(rustix::stdio::dup2_stdout(lock)?)),
+        },
+    }
 }
 
 /// The engine counts as supervised until the result is dropped.
@@ -73,12 +90,11 @@ pub(super) fn record(folder: &Path, owner: &str, pid: u32, needs: Needs, devices
 }
 
 pub(super) fn orphans(scratch: &Path, owner: &str) -> Vec<Orphan> {
-    let orphan = |(key, folder): (Key, std::path::PathBuf)| {
-        let lock = open_plain(&folder.join(LOCK_FILE)).filter(is_locked)?;
-        let file = open_plain(&folder.join(RECORD_FILE))?;
+    let orphan = |(key, folder): (Key, PathBuf)| {
+        let file = open_plain(&folder.join(RECORD_FILE)).filter(|_| is_occupied(&folder))?;
         let record: Record = serde_json::from_reader(io::BufReader::new((&file).take(RECORD_BYTES_MAX))).ok()?;
         let ours = record.version == RECORD_VERSION && record.owner == owner && file.try_lock().is_ok();
-        ours.then_some(Orphan { key, record, lock, _supervised: file })
+        ours.then_some(Orphan { key, record, folder, _supervised: file })
     };
     folders(scratch).filter_map(orphan).collect()
 }
@@ -90,14 +106,14 @@ pub(super) fn sweep(scratch: &Path) {
         // A record is written only once the engine has started.
         let unsupervised = open_plain(&folder.join(RECORD_FILE)).is_some_and(|record| record.try_lock().is_ok());
         let abandoned = |lock: File| (unsupervised || old(&lock) == Some(true)) && lock.try_lock().is_ok();
-        if open_plain(&folder.join(LOCK_FILE)).is_some_and(abandoned) {
+        if open_plain(&folder.join(LOCK_FILE)).is_some_and(abandoned) && !is_occupied(&folder) {
             _ = offshoot_filetree::remove_tree(&folder);
         }
     }
 }
 
 /// This user's engine folders. The scratch folder is often one that anybody can write in.
-fn folders(scratch: &Path) -> impl Iterator<Item = (Key, std::path::PathBuf)> {
+fn folders(scratch: &Path) -> impl Iterator<Item = (Key, PathBuf)> {
     let named = subfolders(scratch).filter_map(|entry| Some((Key::from_name(entry.file_name().to_str()?)?, entry)));
     named
         .filter(|(_, entry)| entry.metadata().is_ok_and(|it| offshoot_os::is_own_file(&it)))

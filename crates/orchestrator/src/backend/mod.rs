@@ -1,7 +1,7 @@
 //! The ways to start an engine.
 
 pub(crate) mod command;
-mod folder;
+pub(crate) mod folder;
 pub(crate) mod hosts;
 pub(crate) mod kubernetes;
 pub(crate) mod process;

@@ -35,8 +35,8 @@ impl Starting {
             return Ok(());
         }
         Err(match io::Error::from_raw_os_error(said[1].into()) {
-            error if said[0] == PROGRAM_FAILED || super::is_shortage(&error) => error,
-            error => io::Error::other(CgroupError(error.to_string())),
+            error if said[0] == PROGRAM_FAILED => error,
+            error => CgroupError::unless_passing(error, |error| error.to_string()),
         })
     }
 }

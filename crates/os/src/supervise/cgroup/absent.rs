@@ -31,6 +31,10 @@ impl Allotment {
         Ok(Self)
     }
 
+    pub fn make_again_if_removed(&mut self, _tag: u64, _cpus: Option<u64>, _memory: Option<u64>) -> io::Result<()> {
+        Ok(())
+    }
+
     pub fn add(&mut self, _processes_max: u64) -> io::Result<Cgroup> {
         Ok(Cgroup)
     }
@@ -39,6 +43,10 @@ impl Allotment {
 }
 
 impl Cgroup {
+    pub fn is_removed(&self) -> bool {
+        false
+    }
+
     #[cfg(unix)]
     pub(in crate::supervise) fn spawn(
         &self,

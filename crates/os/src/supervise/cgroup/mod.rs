@@ -43,6 +43,21 @@ fn key_in(counters: &std::path::Path) -> &'static str {
 #[derive(Debug)]
 pub struct CgroupError(pub String);
 
+impl CgroupError {
+    /// A shortage stays as it is, to be waited out. A group that was removed counts as one, since the next try makes it again.
+    pub(super) fn unless_passing(
+        error: std::io::Error,
+        describe: impl FnOnce(std::io::Error) -> String,
+    ) -> std::io::Error {
+        match error.raw_os_error() {
+            #[cfg(unix)]
+            Some(libc::ENOENT | libc::ENODEV) => std::io::Error::from_raw_os_error(libc::EAGAIN),
+            _ if super::is_shortage(&error) => error,
+            _ => std::io::Error::other(Self(describe(error))),
+        }
+    }
+}
+
 impl std::fmt::Display for CgroupError {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "its cgroup could not be used: {}", self.0)

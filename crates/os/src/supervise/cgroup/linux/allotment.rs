@@ -2,7 +2,7 @@
 
 use super::hierarchy::{Hierarchy, LIMITING, pass_down};
 use super::removal::OwnGroup;
-use super::{Cgroup, about, number, set};
+use super::{Cgroup, about, is_removed, number, set};
 use rustix::event::{EventfdFlags, eventfd};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
@@ -28,6 +28,8 @@ pub struct Allotment {
     groups: Vec<(Hierarchy, OwnGroup)>,
     v1_alarms: Option<MemoryAlarms>,
     has_reserved_memory: bool,
+    /// Its groups have been removed, and not yet made again.
+    is_removed: bool,
     cores: Option<rustix::thread::CpuSet>,
 }
 
@@ -41,6 +43,7 @@ impl Allotment {
             groups: Vec::new(),
             v1_alarms: None,
             has_reserved_memory: memory_bytes.is_some(),
+            is_removed: false,
             cores: cpus.and_then(super::cores::given_cores),
         };
         for hierarchy in Hierarchy::all()? {
@@ -55,6 +58,17 @@ impl Allotment {
             }
         }
         Ok(allotment)
+    }
+
+    /// systemd removes every empty group below a unit that stops, even if some of the unit's processes live on.
+    pub fn make_again_if_removed(&mut self, tag: u64, cpus: Option<u64>, memory_bytes: Option<u64>) -> io::Result<()> {
+        self.is_removed |= self.groups.iter().any(|(_, group)| is_removed(&group.path));
+        if self.is_removed {
+            (self.spares, self.groups, self.v1_alarms) = Default::default();
+            // An attempt may still have the name of a group that was removed.
+            *self = Self { cgroups_made: self.cgroups_made, ..Self::create(tag, cpus, memory_bytes)? };
+        }
+        Ok(())
     }
 
     fn make_group(&mut self, at: &Hierarchy, tag: u64, cpus: Option<u64>, memory: Option<u64>) -> io::Result<OwnGroup> {
@@ -147,7 +161,7 @@ fn unless(harmless: ErrorKind, result: io::Result<()>) -> io::Result<()> {
 struct MemoryAlarms {
     /// The group's and the sibling's, each with its count so far.
     counters: [(File, u64); 2],
-    _witness: OwnGroup,
+    witness: OwnGroup,
 }
 
 impl MemoryAlarms {
@@ -158,7 +172,7 @@ impl MemoryAlarms {
             set(group, "cgroup.event_control", format!("{} {}", counter.as_raw_fd(), subject.as_raw_fd()))?;
             io::Result::Ok((counter, 0))
         };
-        Ok(Self { counters: [subscribe(group)?, subscribe(&witness.path)?], _witness: witness })
+        Ok(Self { counters: [subscribe(group)?, subscribe(&witness.path)?], witness })
     }
 
     fn has_own(&mut self) -> bool {
@@ -166,6 +180,7 @@ impl MemoryAlarms {
             let mut more = [0; 8];
             *count += counter.read_exact(&mut more).map_or(0, |()| u64::from_ne_bytes(more));
         }
-        self.counters[0].1 > self.counters[1].1
+        // The removal of a group sounds its alarm too.
+        self.counters[0].1 + u64::from(is_removed(&self.witness.path)) > self.counters[1].1
     }
 }

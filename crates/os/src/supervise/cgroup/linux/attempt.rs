@@ -44,6 +44,10 @@ impl Cgroup {
             }
     }
 
+    pub fn is_removed(&self) -> bool {
+        self.groups.iter().any(|(_, group)| super::is_removed(group))
+    }
+
     pub(super) fn extend(&mut self, at: &Hierarchy, parent: &Path, name: u64, processes_max: u64) -> io::Result<()> {
         if is_shared(at) {
             self.groups.push((at.clone(), parent.to_owned()));

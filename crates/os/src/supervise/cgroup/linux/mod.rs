@@ -42,10 +42,10 @@ fn number_in(text: &str, key: &str) -> Option<u64> {
     text.lines().find_map(|line| line.strip_prefix(key)?.trim().parse().ok())
 }
 
-/// A shortage stays as it is, to be waited out.
+fn is_removed(group: &Path) -> bool {
+    matches!(group.try_exists(), Ok(false))
+}
+
 fn about(group: &Path, error: io::Error) -> io::Error {
-    match crate::supervise::is_shortage(&error) {
-        true => error,
-        false => io::Error::other(CgroupError(format!("{}: {error}", group.display()))),
-    }
+    CgroupError::unless_passing(error, |error| format!("{}: {error}", group.display()))
 }
