@@ -41,6 +41,7 @@ _CHANGED_AFTER = {
         "an `each` with `after`": [r"\bafter: \w+ =>"],
         "a command with an input inside a `try`, beside `stdin()` or `live`": [r"\btry \{", r"\bstdin\(|\blive:"],
     },
+    "25e31cf": {},
 }
 
 

@@ -39,7 +39,7 @@ CLAIMS = [
 _PROGRAMS = [name for name in WORKLOADS if name not in ("poison", "liar", "orphans", "unrepeatable", "live_cut")]
 _LATER_PROGRAMS = _PROGRAMS + [name for name in PROGRAMS if name not in (*WORKLOADS, "recut")]
 # Each release's commit, and the programs that it can run.
-RELEASES = {"e4f34fd": _PROGRAMS, "7c2986b": _LATER_PROGRAMS, "c1bc4a6": _LATER_PROGRAMS}
+RELEASES = {"e4f34fd": _PROGRAMS, "7c2986b": _LATER_PROGRAMS, "c1bc4a6": _LATER_PROGRAMS, "25e31cf": _LATER_PROGRAMS}
 _STORES = [[], [], [], [IN_BUCKET], [STATE_IN_BUCKET], [IN_BUCKET, STATE_IN_BUCKET]]
 # One seed in this many takes any program. The others draw again until theirs must resume.
 _ANY_PROGRAM_EVERY = 4
@@ -83,7 +83,7 @@ class UpgradeSession(Session):
             text = _write_for(release, plan.workload, must_resume)
             text += " s3://" * (IN_BUCKET in traits) + " --reuse" * ("reuses" in plan.workload.traits)
             self._changes = changes.used(release, text)
-            is_too_new = any(
+            is_too_new = release != "25e31cf" and any(
                 f"{option}:" in text
                 for option in ("checkpoint", "dependency_folders", "retain", "restart", "item_files")
             )
@@ -179,7 +179,7 @@ class UpgradeSession(Session):
     def _await_refusal(self) -> set[str]:
         """The changes that the latest root names, unless it gets to work."""
         said = self._await_objection()
-        return changes.named_in(said) if "Finish it with offshoot 0.2.0" in said else set()
+        return changes.named_in(said) if "Finish it with offshoot 0." in said else set()
 
     def _await_objection(self) -> str:
         """What the latest root says as it exits with `invalid`, or nothing if it gets to work."""
@@ -204,7 +204,8 @@ def _write_for(release: str, workload: Workload, must_resume: bool) -> str:
     workload.program = Path(workload.program.name)
     files[str(workload.program)] = text
     for name in files:
-        files[name] = re.sub(r',\s*emit_when: "\w+"', "", files[name]).replace('"$OFFSHOOT_EMIT"', "/dev/null")
+        if release != "25e31cf":
+            files[name] = re.sub(r',\s*emit_when: "\w+"', "", files[name]).replace('"$OFFSHOOT_EMIT"', "/dev/null")
         if release == "e4f34fd" and must_resume:
             # It is what `sh` meant there.
             files[name] = re.sub(r"\bsh\(('''.*?''')", r'exec(["sh", "-ec", \1]', files[name], flags=re.DOTALL)

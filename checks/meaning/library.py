@@ -114,7 +114,8 @@ class Library:
     def under(self, files: Value, folder: str) -> Stream:
         return Stream(self._each_item(files_in(files), lambda one: one | {"path": f"{folder}/{one['path']}"}))
 
-    def inside(self, files: Value, folder: str) -> Stream:
+    def inside(self, files: Value, folder: str, optional: bool) -> Stream:
+        assert optional, "no generated program requires its folder"
         below = self.filter(files, Lambda(lambda one: one["path"].startswith(f"{folder}/"), could_fail=True))
         return Stream(self._each_item(below, lambda one: one | {"path": one["path"].removeprefix(f"{folder}/")}))
 

@@ -26,7 +26,7 @@ def to_files(dice: Dice, at: Setting, other: str) -> str:
         'enumerate() | filter($ => $.index % 3 != 1) | each($ => $.item | under("1"))',
         f'join_by({other}, {key}, {key}) | take(6) | each($ => $.{dice.pick(["left", "right"])} | under("0"))',
         f'outer_join_by({other}, {key}, {key}) | take(6) | each($ => $.right | under("1"))',
-        f'enumerate() | each($ => $.item | under("{{$.index % 2}}")) | inside("{size % 2}")',
+        f'enumerate() | each($ => $.item | under("{{$.index % 2}}")) | inside("{size % 2}", optional: true)',
         "filter($ => $.size != 2)",
     ]
     return named(dice.pick(steps), at)

@@ -1,6 +1,7 @@
 //! Decompression, no faster than there is room. A decoder's state can be saved only between frames.
 
 use crate::Entry;
+use crate::support::state::Added;
 use crate::support::{Stage, Started, drive, emit, emit_and_fail, room};
 use bytes::{Buf, Bytes};
 use flate2::{Decompress, FlushDecompress, Status};
@@ -199,7 +200,7 @@ impl Decoder for Gzip {
 }
 
 fn decompress(start: &Start<'_>, decoder: impl Decoder) -> Started {
-    drive(start, Decompressor { decoder, place: Place::Start })
+    drive(start, Decompressor { decoder, place: Place::Start, is_in_padding: false })
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -214,18 +215,22 @@ enum Place {
 struct Decompressor<D> {
     decoder: D,
     place: Place,
+    is_in_padding: bool,
 }
 
 impl<D: Decoder> Stage for Decompressor<D> {
-    /// Whether a frame has ended.
-    type State = bool;
+    /// Whether a frame has ended, and whether zeros have followed it.
+    type State = (bool, Added<bool>);
     const MAY_HOLD_MUCH: bool = true;
 
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
         if D::MAY_BE_PADDED && self.place == Place::AfterFrame {
+            self.is_in_padding |= data.first() == Some(&0);
             data.advance(data.iter().take_while(|&&byte| byte == 0).count());
             if data.is_empty() {
                 return Ok(());
+            } else if self.is_in_padding {
+                return Err(D::damaged("there are zeros in place of a member"));
             }
         }
         let mut output = Vec::with_capacity(room(out));
@@ -271,11 +276,13 @@ impl<D: Decoder> Stage for Decompressor<D> {
         if matches!(self.place, Place::Start | Place::AfterFrame) { self.decoder.rest() } else { Ok(()) }
     }
 
-    fn save(&self) -> Option<bool> {
-        matches!(self.place, Place::Start | Place::AfterFrame).then_some(self.place == Place::AfterFrame)
+    fn save(&self) -> Option<Self::State> {
+        matches!(self.place, Place::Start | Place::AfterFrame)
+            .then_some((self.place == Place::AfterFrame, Added(self.is_in_padding)))
     }
 
-    fn restore(&mut self, after_frame: bool) {
+    fn restore(&mut self, (after_frame, Added(is_in_padding)): Self::State) {
+        self.is_in_padding = is_in_padding;
         self.place = if after_frame { Place::AfterFrame } else { Place::Start };
     }
 }

@@ -2,9 +2,10 @@
 
 use super::paths;
 use crate::Entry;
-use crate::support::{Stage, Started, drive};
+use crate::support::state::Added;
+use crate::support::{Stage, Started, drive, is_lenient, quoted};
 use bytes::Bytes;
-use offshoot_graph::{EachItem, FileHeader, Piece};
+use offshoot_graph::{EachItem, FileHeader, FileKind, Piece};
 use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Start, Takes};
 
 pub const UNDER: Entry = Entry {
@@ -33,10 +34,11 @@ pub const UNDER: Entry = Entry {
 };
 
 pub const INSIDE: Entry = Entry {
-    signature: "inside(files: Stream<File>, folder: String) -> Stream<File>",
+    signature: "inside(files: Stream<File>, folder: String, optional: Bool = false) -> Stream<File>",
     doc: "The tree below `folder`, with that folder taken off each path. Other files are left out. It undoes `under`:\n\
           `build.files | inside(\"dist\")` turns `dist/app.js` into `app.js`. It fails on a hard link from `untar` to a file\n\
-          outside the folder.",
+          outside the folder, and if the folder is a link. Unless it is `optional`, it also fails if there are files and the\n\
+          folder isn't among them.",
     cost: Cost::Light,
     fails: Fails::OnInput,
     takes: Takes::Declared,
@@ -45,8 +47,9 @@ pub const INSIDE: Entry = Entry {
         let mut prefix = paths::normalize(start.args[0].as_bytes())?;
         prefix.extend((!prefix.is_empty()).then_some(b'/'));
         let depth = prefix.iter().filter(|&&byte| byte == b'/').count();
+        let sought = Sought { prefix: prefix.clone(), is_optional: is_lenient(start, 1), is_found: None };
         let below = move |path: &Bytes| path.starts_with(&prefix).then(|| path.slice(prefix.len()..));
-        relabel(start, move |file| {
+        let change = move |file: &mut FileHeader| {
             let Some(path) = below(&file.path) else { return Ok(false) };
             let first_name = file.layout.same_as.as_ref().map(&below);
             if first_name == Some(None) && !std::mem::take(&mut file.layout.has_content) {
@@ -59,7 +62,8 @@ pub const INSIDE: Entry = Entry {
             file.layout.folder_modes.drain(..depth.min(file.layout.folder_modes.len()));
             file.notes.folder_times.drain(..depth.min(file.notes.folder_times.len()));
             Ok(true)
-        })
+        };
+        drive(start, Relabel { change, is_kept: true, sought: Some(sought) })
     },
 };
 
@@ -90,20 +94,43 @@ fn add_unknown<T>(known: &mut Vec<Option<T>>, count: usize) {
 
 /// `change` says whether the file is kept.
 fn relabel(start: &Start<'_>, change: impl Fn(&mut FileHeader) -> Result<bool, Fault> + Send + 'static) -> Started {
-    drive(start, Relabel { change, is_kept: true })
+    drive(start, Relabel { change, is_kept: true, sought: None })
 }
 
 struct Relabel<Change> {
     change: Change,
     is_kept: bool,
+    sought: Option<Sought>,
+}
+
+/// The folder of `inside`.
+struct Sought {
+    /// With its `/`.
+    prefix: Vec<u8>,
+    is_optional: bool,
+    /// `None` before the first file.
+    is_found: Option<bool>,
+}
+
+impl Sought {
+    fn look_at(&mut self, file: &FileHeader) -> Result<(), Fault> {
+        let rest = self.prefix.strip_prefix(&file.path[..]).unwrap_or_default();
+        if file.kind == FileKind::Symlink && rest.starts_with(b"/") {
+            return Err(paths::refuse(&file.path, "is a link, which `inside` doesn't follow. Name the folder itself"));
+        }
+        let is_here = file.path.starts_with(&self.prefix) || file.kind == FileKind::Folder && rest == b"/";
+        *self.is_found.get_or_insert_default() |= is_here;
+        Ok(())
+    }
 }
 
 impl<Change: Fn(&mut FileHeader) -> Result<bool, Fault> + Send + 'static> Stage for Relabel<Change> {
-    type State = bool;
+    type State = (bool, Added<Option<bool>>);
 
     const TAKES_BODIES: bool = true;
 
     fn start_file(&mut self, mut header: FileHeader, out: &mut Output) -> Result<(), Fault> {
+        self.sought.iter_mut().try_for_each(|sought| sought.look_at(&header))?;
         self.is_kept = (self.change)(&mut header)?;
         out.pieces.extend(self.is_kept.then(|| header.to_piece()));
         Ok(())
@@ -127,11 +154,22 @@ impl<Change: Fn(&mut FileHeader) -> Result<bool, Fault> + Send + 'static> Stage 
         Ok(())
     }
 
-    fn save(&self) -> Option<bool> {
-        Some(self.is_kept)
+    fn finish(&mut self, _: &mut Output) -> Result<(), Fault> {
+        match &self.sought {
+            Some(Sought { prefix, is_optional: false, is_found: Some(false) }) => Err(Fault::Failed(format!(
+                "none of the files is inside {}. If that may be so, add `optional: true`",
+                quoted(prefix, 200)
+            ))),
+            _ => Ok(()),
+        }
     }
 
-    fn restore(&mut self, is_kept: bool) {
+    fn save(&self) -> Option<Self::State> {
+        Some((self.is_kept, Added(self.sought.as_ref().and_then(|sought| sought.is_found))))
+    }
+
+    fn restore(&mut self, (is_kept, Added(is_found)): Self::State) {
         self.is_kept = is_kept;
+        self.sought.iter_mut().for_each(|sought| sought.is_found = is_found);
     }
 }

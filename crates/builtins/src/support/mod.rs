@@ -123,6 +123,11 @@ impl Limit {
     }
 }
 
+/// Whether the call's argument at `place` accepts input that may be damaged. A run of an earlier release had no way to say so.
+pub fn is_lenient(start: &Start<'_>, place: usize) -> bool {
+    start.release < offshoot_graph::Release::V0_4 || start.args.get(place) == Some(&Value::Bool(true))
+}
+
 pub fn scratch_fault(error: io::Error) -> Fault {
     let message = format!("can't use a temporary file in the engine's scratch folder: {error}");
     if offshoot_os::is_scratch_full(&error) { Fault::OverLimit(message) } else { Fault::Trouble(message) }

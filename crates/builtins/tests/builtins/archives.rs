@@ -81,7 +81,14 @@ fn hard_links_in_any_order_can_be_unpacked_and_one_without_its_file_is_refused()
 
 #[test]
 fn archives_come_back_whole_also_when_joined() {
-    assert!(bare(untar(&[tar(&tree()), tar(&[]), tar(&tree())].concat()).run().files()) == [tree(), tree()].concat());
+    assert!(
+        bare(
+            untar(&[tar(&tree()), tar(&[]), tar(&tree())].concat())
+                .arg(offshoot_graph::Value::Bool(true))
+                .run()
+                .files()
+        ) == [tree(), tree()].concat()
+    );
     assert_eq!(untar(&tar(&[])).run().files(), []);
 }
 

@@ -154,8 +154,10 @@ fn settle(graphs: &mut [Graph], entries: &[(GraphId, usize)], arguments: &[Value
             let form = node.outputs.iter().map(|&wire| needs[wire as usize].form).max();
             if is_one_of(node, &["untar"]) {
                 let Need { modes, is_saved, .. } = needs[node.outputs[0] as usize];
-                node.args =
-                    [modes == Modes::AppliedAfterParting, is_saved].map(|it| Expr::Const(Value::Bool(it))).into();
+                // Only the first is the program's own.
+                node.args.truncate(1);
+                node.args
+                    .extend([modes == Modes::AppliedAfterParting, is_saved].map(|it| Expr::Const(Value::Bool(it))));
             }
             tell(node, form.unwrap_or(FileForm::Tree));
         }

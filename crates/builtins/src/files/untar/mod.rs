@@ -12,7 +12,7 @@ use super::paths::{self, refuse};
 use super::{BLOCK_BYTES, padding};
 use crate::Entry;
 use crate::support::state::Added;
-use crate::support::{Limit, Stage, detached, drive, state, zeros};
+use crate::support::{Limit, Stage, detached, drive, is_lenient, state, zeros};
 use attributes::{Details, Extras, Names};
 use bytes::Bytes;
 use folders::{ListedFolders, OpenFolders, PrivateFolders, UnlistedFolders, WaitingFolders, is_inside, is_private};
@@ -33,14 +33,15 @@ const EXTENSION_BYTES_MAX: u64 = 1 << 20;
 const TARGETS_BYTES_MAX: usize = 2 << 20;
 
 pub const UNTAR: Entry = Entry {
-    signature: "untar(data: Stream<Byte>) -> Stream<File>",
+    signature: "untar(data: Stream<Byte>, joined: Bool = false) -> Stream<File>",
     doc: "The files, links and empty folders of a tar archive, in its order and with their modes, times and holes. A `/` that\n\
           starts a path is dropped. A hard link has no `data`, and needs the file that it names. The run fails if the archive\n\
           is damaged or cut short, if a path has a `..` or lies under a link, or if an entry is a device or a pipe. Unless\n\
           the archive is from `tar()`, an empty folder comes after the rest of the folder that it is in. A folder that\n\
           is listed after its files, with a mode narrower than 755, fails the run if they pass a step such as `filter` on their\n\
           way to `write_files`, `tar` or a command. For the first two, files in a folder that isn't listed yet therefore wait on\n\
-          the engine's disk for the archive's end.",
+          the engine's disk for the archive's end. An entry after a block of zeros fails the run, unless `joined` says that the\n\
+          input is several archives, end to end.",
     cost: Cost::Heavy,
     fails: Fails::OnInput,
     takes: Takes::Declared,
@@ -48,14 +49,15 @@ pub const UNTAR: Entry = Entry {
     start: |start| {
         let (at, more, waiting, versions, recent, private, in_doubt) = Default::default();
         let origin = FileNotes::origin_of_archive(start.path);
-        let unlisted = (start.args.first() == Some(&Value::Bool(true))).then(UnlistedFolders::default);
+        let unlisted = (start.args.get(1) == Some(&Value::Bool(true))).then(UnlistedFolders::default);
         let withheld =
-            (unlisted.is_some() && start.args.get(1) == Some(&Value::Bool(true))).then(|| Withheld::new(start.scratch));
+            (unlisted.is_some() && start.args.get(2) == Some(&Value::Bool(true))).then(|| Withheld::new(start.scratch));
         drive(
             start,
             Untar {
                 limit: Limit::of(start),
                 origin,
+                is_joined: is_lenient(start, 0),
                 at,
                 more,
                 waiting,
@@ -73,6 +75,7 @@ pub const UNTAR: Entry = Entry {
 struct Untar {
     limit: Limit,
     origin: u64,
+    is_joined: bool,
     at: Place,
     more: More,
     waiting: WaitingFolders,
@@ -278,8 +281,7 @@ impl Untar {
     }
 
     fn read_header(&mut self, header: &Header, out: &mut Output) -> Result<(), Fault> {
-        // Reading goes on past the end, so that archives joined end to end lose nothing.
-        self.at.at_end = header.as_bytes() == &[0; BLOCK_BYTES];
+        let follows_zeros = std::mem::replace(&mut self.at.at_end, header.as_bytes() == &[0; BLOCK_BYTES]);
         if self.at.at_end {
             self.move_to(b"", out);
             for (path, folder) in self.recent.listed.empty() {
@@ -291,6 +293,9 @@ impl Untar {
         }
         if !has_right_checksum(header) {
             return Err(compressed(header.as_bytes()).unwrap_or_else(|| damaged("a header's checksum is wrong")));
+        }
+        if follows_zeros && !self.is_joined {
+            return Err(damaged("an entry follows a block of zeros. If it is several archives, add `joined: true`"));
         }
         let kind = header.as_old().linkflag[0];
         // A volume's label leaves its numbers blank.

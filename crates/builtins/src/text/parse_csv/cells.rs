@@ -53,7 +53,14 @@ impl Columns {
             return Ok(());
         };
         let Some((places, count)) = header else {
-            let places = fields.iter().map(|(name, ty)| column(cells, name, ty, fields)).collect::<Result<_, _>>()?;
+            let places =
+                fields.iter().map(|(name, ty)| column(cells, name, ty, fields)).collect::<Result<Vec<_>, _>>()?;
+            if places.iter().all(Option::is_none) && fields.iter().any(|(name, _)| is_among_words(name, cells)) {
+                let names = quoted(&cells.join(&b", "[..]), 500);
+                return Err(format!(
+                    "no column is named like a field. The names are {names}. Does it need a `separator:`?"
+                ));
+            }
             *header = Some((places, cells.len()));
             return Ok(());
         };
@@ -95,6 +102,13 @@ fn column(names: &[&[u8]], name: &str, ty: &Type, fields: &[(String, Type)]) -> 
         }
         (place, _) => Ok(place),
     }
+}
+
+/// Whether it would be a cell with some other separator.
+fn is_among_words(name: &str, cells: &[&[u8]]) -> bool {
+    let spaced =
+        |text: &[u8]| format!(" {} ", plain_name(text).to_lowercase().replace(|it: char| !it.is_alphanumeric(), " "));
+    cells.iter().any(|cell| spaced(cell).contains(&spaced(name.as_bytes())))
 }
 
 fn have_same_letters(one: &str, other: &str) -> bool {

@@ -6,7 +6,7 @@ mod quotes;
 
 use crate::Entry;
 use crate::support::state::Added;
-use crate::support::{Limit, Stage, batch_for, drive, emit, emit_and_fail, item_type, state};
+use crate::support::{Limit, Stage, batch_for, drive, emit, emit_and_fail, is_lenient, item_type, state};
 use bytes::{Buf, Bytes};
 use cells::Columns;
 use csv_core::{ReadRecordResult, Reader, ReaderBuilder};
@@ -15,7 +15,7 @@ use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Start, Takes
 use serde::{Deserialize, Serialize};
 
 pub const PARSE_CSV: Entry = Entry {
-    signature: "parse_csv<T>(data: Stream<Byte>, separator: String = \"\") -> Stream<T>",
+    signature: "parse_csv<T>(data: Stream<Byte>, separator: String = \"\", ragged: Bool = false) -> Stream<T>",
     doc: "One item for each row, as in `parse_csv<{ name: String, \"unit price\": Option<Float> }>()`. If `T` is a record, the\n\
           first row names the columns, and those that `T` lacks are ignored. A field is a `String`, `Int`, `Byte`, `Float`,\n\
           `Bool` or `Duration` in seconds, or an `Option` of one, which is `none` if its cell is empty or its column absent.\n\
@@ -25,7 +25,8 @@ pub const PARSE_CSV: Entry = Entry {
           and tab that the first row has outside quotes. If it has several, the run fails unless one finds the most of `T`'s\n\
           fields. Quoted cells may hold separators, line ends and `\"\"`, and end at their closing quote. Any kind of line end\n\
           and a byte order mark are accepted, and lines that are empty or have only spaces, or only separators, are left out.\n\
-          A short row ends in empty cells, unless it is the last and has no line end. Either every row may end in a spare separator, or none.\n\
+          A row has as many cells as the first. With `ragged`, a short row ends in empty cells, unless it is the last and has no\n\
+          line end, and either every row may end in a spare separator, or none.\n\
           \n\
           Text is kept as it is. Names, numbers and `Bool`s may have spaces around them, and `TRUE` may be in any\n\
           case. With `;` between cells, `1,5` is a `Float`. `3.0` and `1e+05` are `Int`s. Anything else fails the run, and the\n\
@@ -53,6 +54,7 @@ pub const PARSE_CSV: Entry = Entry {
                 raw: Vec::new(),
                 row: None,
                 is_quoted: false,
+                is_ragged: is_lenient(start, 1),
                 has_spare_cell: None,
                 has_ended: false,
             },
@@ -81,6 +83,7 @@ struct Parser {
     row: Option<Row>,
     /// Whether the first line so far ends inside quotes.
     is_quoted: bool,
+    is_ragged: bool,
     /// Whether rows have an empty cell after the last column, once one has shown it.
     has_spare_cell: Option<bool>,
     has_ended: bool,
@@ -176,6 +179,10 @@ impl Parser {
             }
             if let Some((_, count)) = header.as_ref() {
                 check_width(cells.len(), *count, *rows, &mut self.has_spare_cell, self.has_ended)?;
+                if !self.is_ragged && cells.len() != *count {
+                    let advice = "Is a quote or a cell missing? If the file is meant to be so, add `ragged: true`";
+                    return Err(format!("it has {} cells, but there are {count} columns. {advice}", cells.len()));
+                }
             }
             self.columns.take_row(&cells, header, numbers, batch)
         };

@@ -3,6 +3,7 @@
 //! A line that is one sound value is parsed where it lies. Anything else goes through the [`Scanner`], which accepts all
 //! that the first way does, so it doesn't matter how the input is cut.
 
+mod grammar;
 mod scanner;
 
 use crate::Entry;
@@ -90,7 +91,7 @@ fn bad(Place { line, column }: Place, reason: impl std::fmt::Display) -> Fault {
 }
 
 impl Stage for Parser {
-    type State = (Bytes, u64, Added<Option<Scanner>>);
+    type State = (Bytes, u64, Added<Option<Scanner>>, Added<Option<grammar::Grammar>>);
 
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
         let (mut batch, enough) = batch_for(data, out);
@@ -130,14 +131,16 @@ impl Stage for Parser {
     }
 
     fn save(&self) -> Option<Self::State> {
-        Some((self.text.small().filter(|_| self.unscanned.is_empty())?, 0, Added(Some(self.scanner.clone()))))
+        let text = self.text.small().filter(|_| self.unscanned.is_empty())?;
+        Some((text, 0, Added(Some(self.scanner.clone())), Added(self.scanner.skipped.clone())))
     }
 
-    fn restore(&mut self, (text, line, Added(scanner)): Self::State) {
+    fn restore(&mut self, (text, line, Added(scanner), Added(skipped)): Self::State) {
         match scanner {
             Some(scanner) => (self.scanner, self.text) = (scanner, Vec::from(text).into()),
             None => (self.scanner, self.unscanned) = (Scanner::at_line(line), text),
         }
+        self.scanner.skipped = skipped;
     }
 
     fn is_sound(&self, _: &Start<'_>) -> bool {

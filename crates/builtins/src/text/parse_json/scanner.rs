@@ -3,6 +3,7 @@
 //! It follows strings and brackets, and leaves the rest of the grammar to the parser. The value of a field that isn't
 //! wanted becomes `0`, so the parser never sees what was there.
 
+use super::grammar::Grammar;
 use offshoot_graph::{Type, json};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +37,9 @@ pub struct Scanner {
     is_skipping: bool,
     /// The name being read, as it is written.
     name: Vec<u8>,
+    /// Of the value that is left out. It is saved apart, since earlier releases had none.
+    #[serde(skip)]
+    pub skipped: Option<Grammar>,
 }
 
 /// Where it stands in a list around the values.
@@ -105,7 +109,7 @@ impl Scanner {
     }
 
     pub fn held_bytes(&self) -> usize {
-        size_of_val(&self.anchors[..]) + self.name.len()
+        size_of_val(&self.anchors[..]) + self.name.len() + self.skipped.as_ref().map_or(0, Grammar::held_bytes)
     }
 
     pub fn is_sound(&self) -> bool {
@@ -144,6 +148,7 @@ impl Scanner {
             }
             if self.token == Token::None && self.deeper == 0 {
                 if std::mem::take(&mut self.is_skipping) {
+                    self.skipped = None;
                     self.anchors.truncate(ANCHORS_MAX - 1);
                     self.anchors.push((kept + text.len(), self.place));
                 }
@@ -201,7 +206,14 @@ impl Scanner {
             (Token::Text, _) => length = memchr::memchr3(b'"', b'\\', b'\n', data).unwrap_or(data.len()),
             (Token::Escape, _) => self.token = Token::Text,
             (Token::Word, _) => {}
-            (Token::None, _) => self.begin_token(byte, ty, text),
+            (Token::None, _) => {
+                self.begin_token(byte, ty, text);
+                if let Some(grammar) = self.skipped.as_mut().filter(|_| !byte.is_ascii_whitespace()) {
+                    grammar
+                        .take(byte)
+                        .map_err(|reason| (Place { column: self.place.column + 1, ..self.place }, reason))?;
+                }
+            }
         }
         if is_name && (!self.name.is_empty() || self.token == Token::Text) {
             self.name.extend(data[..length].iter().take(NAME_BYTES_MAX.saturating_sub(self.name.len())));
@@ -224,7 +236,7 @@ impl Scanner {
             (b',', Some(open @ Open::Field(_))) if self.deeper == 0 => return *open = Open::BeforeName,
             _ if byte.is_ascii_whitespace() || matches!(byte, b',' | b':') => return,
             (_, Some(Open::Field(None))) if !self.is_skipping => {
-                self.is_skipping = true;
+                (self.is_skipping, self.skipped) = (true, Some(Grammar::default()));
                 text.push(b'0');
             }
             _ => {}

@@ -174,7 +174,11 @@ fn nothing_is_saved_in_a_folder_whose_mode_may_yet_come() {
          tar -cf late --no-recursion d/keys/{id,large,}; tar -cf never d/keys/{id,large}; cat never never > twice",
     );
     let start = |archive: &str, rest: &str| {
-        folder.start_body(&format!(r#"read("{archive}") | untar() | {rest} | write_files("{archive}.out")"#), "")
+        let is_joined = archive == "twice";
+        folder.start_body(
+            &format!(r#"read("{archive}") | untar({is_joined}) | {rest} | write_files("{archive}.out")"#),
+            "",
+        )
     };
     // With `take`, the run could be over before the folder's entry is read.
     for rest in ["take(1)", r#"filter(f => f.kind == "file")"#] {

@@ -20,6 +20,7 @@ fn assert_reads(call: &str, cases: &[(&str, &str)]) {
 }
 
 const PAIRS: &str = "parse_csv<{ a: String, b: Option<String> }>()";
+const RAGGED_PAIRS: &str = "parse_csv<{ a: String, b: Option<String> }>(ragged: true)";
 const ROWS: &str = "parse_csv<List<String>>()";
 
 #[test]
@@ -38,7 +39,7 @@ fn a_quote_that_swallows_rows_is_refused() {
 #[test]
 fn a_spare_cell_is_taken_only_if_every_row_has_it() {
     assert_reads(
-        PAIRS,
+        RAGGED_PAIRS,
         &[
             ("a,b\n1,2\nskin, left,\n", "row 3: it has 3 cells"),
             ("a,b\nskin, left,\n1,2\n", "row 3: it has 2 cells"),
@@ -57,7 +58,10 @@ fn an_optional_column_with_other_spaces_or_quotes_is_not_taken_for_absent() {
 #[test]
 fn a_quoted_empty_cell_is_a_row_and_a_cut_off_row_fails() {
     assert_reads("parse_csv<{ n: Option<Int> }>()", &[("n\n1\n\"\"\n\n3", r#"{"n":1} {"n":null} {"n":3}"#)]);
-    assert_reads(PAIRS, &[("a,b\n1,2\n3", "row 3: it has 1 of 2 cells"), ("a,b\n,\n3\n", r#"{"a":"3","b":null}"#)]);
+    assert_reads(
+        RAGGED_PAIRS,
+        &[("a,b\n1,2\n3", "row 3: it has 1 of 2 cells"), ("a,b\n,\n3\n", r#"{"a":"3","b":null}"#)],
+    );
 }
 
 #[test]
@@ -97,7 +101,7 @@ fn a_csv_line_of_spaces_is_empty_and_a_csv_without_a_header_is_refused() {
         folder.write("in.csv", text);
         folder.start_body(r#"read("in.csv") | parse_csv<{ a: String }>() | to_json() | stdout()"#, "")
     };
-    for text in ["a,b\n  \nx,y\n \t", " \r\n\t\r\na;b\r\nx;y\r\n \r\n", "a\n \nx\n", "a,b\nx,y,\n \n"] {
+    for text in ["a,b\n  \nx,y\n \t", " \r\n\t\r\na;b\r\nx;y\r\n \r\n", "a\n \nx\n", "a,b,\nx,y,\n \n"] {
         assert_eq!(start(text).succeeds().text(), "{\"a\":\"x\"}\n", "{text:?}");
     }
     assert_eq!(start("a\n\" \"\n").succeeds().text(), "{\"a\":\" \"}\n");
