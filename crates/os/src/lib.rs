@@ -44,7 +44,7 @@ pub use heap::{Allocator, Heap, Thrift, tune_allocator};
 pub use host::{
     cover_again, cover_file, follow_program, has_mount_below, keep_to_itself, usable_memory_bytes, user_signal,
 };
-pub use locks::{try_lock_advisory, try_lock_apart, unlock_advisory, unlock_apart};
+pub use locks::{NameLock, try_lock_advisory, try_lock_apart, unlock_advisory, unlock_apart};
 pub use machine::{boot_id, disk_temp_dir, host_name, is_own_file, own_process_group, total_memory_bytes};
 pub use memory::{ResidentSize, map_code_sparingly, peak_rss_bytes, release_code_pages};
 pub use names::{
@@ -62,8 +62,8 @@ pub use session::lead_own_session;
 pub use signals::{Stop, StopSignals, unblock_signals};
 pub use socket::{PathReport, leave_bbr, limit_unsent_bytes, listen, path_report, send_unpaced};
 pub use staging::{
-    can_sync_disk_of, forget_cached, is_no_more_open, is_out_of_descriptors, label, read_at, set_label, sync_disk_of,
-    watch_disk_of, write_at,
+    DiskWatch, forget_cached, is_no_more_open, is_out_of_descriptors, label, open_file_limit, read_at, set_label,
+    write_at,
 };
 pub use stderr::Stderr;
 pub use stdio::{Patient, file_behind, is_stdout_piped, reopen_stdout, stdout_has_room, write_what_fits};

@@ -3,56 +3,60 @@
 use std::fs::File;
 use std::io;
 use std::path::Path;
+use std::sync::{Mutex, PoisonError};
 
-/// Whether [`sync_disk_of`] is known to work on the file system that holds `folder`. Others, such as FUSE, may report
-/// success and do nothing.
-#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
-pub fn can_sync_disk_of(folder: &Path) -> bool {
-    #[cfg(target_os = "linux")]
-    {
-        use libc::{BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, F2FS_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC};
-        let known = [
-            EXT4_SUPER_MAGIC,
-            libc::XFS_SUPER_MAGIC,
-            BTRFS_SUPER_MAGIC,
-            F2FS_SUPER_MAGIC,
-            OVERLAYFS_SUPER_MAGIC,
-            TMPFS_MAGIC,
-        ];
-        rustix::fs::statfs(folder).is_ok_and(|disk| known.iter().any(|&kind| kind as u32 == disk.f_type as u32))
+/// A descriptor on a file system. Linux reports to it every write there that has failed since it was opened, while a new
+/// one would miss those that another process has been told of.
+pub struct DiskWatch {
+    #[cfg_attr(not(target_os = "linux"), allow(dead_code))]
+    folder: File,
+    /// The system reports each only once.
+    failure: Mutex<Option<i32>>,
+}
+
+impl DiskWatch {
+    /// `None` unless the file system that holds `folder` is known to report failed writes to a sync of all of it. FUSE may
+    /// do nothing, and overlayfs keeps those of the disk beneath to itself.
+    #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+    pub fn begin(folder: &Path) -> Option<Self> {
+        #[cfg(target_os = "linux")]
+        {
+            use libc::{BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, F2FS_SUPER_MAGIC, TMPFS_MAGIC, XFS_SUPER_MAGIC};
+            // Earlier kernels drop some or all of the errors of `syncfs`.
+            const KERNEL_MIN: [u32; 2] = [5, 17];
+            let system = rustix::system::uname();
+            let release = system.release().to_string_lossy();
+            let version = release.split(|it: char| !it.is_ascii_digit()).map_while(|part| part.parse::<u32>().ok());
+            let known = [EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC, TMPFS_MAGIC];
+            let kind = rustix::fs::statfs(folder).ok()?.f_type;
+            if version.ge(KERNEL_MIN) && known.iter().any(|&known| known as u32 == kind as u32) {
+                return Some(Self { folder: File::open(folder).ok()?, failure: Mutex::default() });
+            }
+        }
+        None
     }
-    #[cfg(not(target_os = "linux"))]
-    false
+
+    /// Makes all that was written since the watch began durable. Once it has failed, it always does.
+    pub fn sync(&self) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        return self.remember(|| Ok(rustix::fs::syncfs(&self.folder)?));
+        #[cfg(not(target_os = "linux"))]
+        self.remember(|| Err(io::ErrorKind::Unsupported.into()))
+    }
+
+    fn remember(&self, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let mut failure = self.failure.lock().unwrap_or_else(PoisonError::into_inner);
+        let outcome = failure.map_or_else(sync, |code| Err(io::Error::from_raw_os_error(code)));
+        outcome.inspect_err(|error| *failure = error.raw_os_error())
+    }
 }
 
-/// A descriptor on each file system, by its device. Linux reports to it every write that has failed since it was opened,
-/// while a new one would miss those that another process has been told of.
-#[cfg(target_os = "linux")]
-fn witness_of(folder: &Path) -> io::Result<std::sync::Arc<File>> {
-    use std::collections::{BTreeMap, btree_map::Entry};
-    use std::sync::{Arc, Mutex, PoisonError};
-    static WITNESSES: Mutex<BTreeMap<u64, Arc<File>>> = Mutex::new(BTreeMap::new());
-    let device = crate::file_identity(&folder.metadata()?).device;
-    Ok(match WITNESSES.lock().unwrap_or_else(PoisonError::into_inner).entry(device) {
-        Entry::Occupied(known) => known.get().clone(),
-        Entry::Vacant(place) => place.insert(File::open(folder)?.into()).clone(),
-    })
-}
-
-/// Call it before writing what [`sync_disk_of`] is to vouch for. A folder that can't be opened fails that instead.
-#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
-pub fn watch_disk_of(folder: &Path) {
-    #[cfg(target_os = "linux")]
-    drop(witness_of(folder));
-}
-
-/// Makes everything durable on the file system that holds `folder`.
-#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
-pub fn sync_disk_of(folder: &Path) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    return Ok(rustix::fs::syncfs(witness_of(folder)?)?);
-    #[cfg(not(target_os = "linux"))]
-    return Err(io::ErrorKind::Unsupported.into());
+/// How many files this process may have open.
+pub fn open_file_limit() -> u64 {
+    #[cfg(unix)]
+    return rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
+    #[cfg(windows)]
+    u64::MAX
 }
 
 /// Has a plain file read from the disk again, but for what is yet to be written there. Only Linux has this.
@@ -175,5 +179,18 @@ mod system {
 
     pub fn label(_path: &Path) -> io::Result<Option<Vec<u8>>> {
         Err(io::ErrorKind::Unsupported.into())
+    }
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_sync_of_a_disk_succeeds_after_one_has_failed() {
+        let watch = DiskWatch { folder: File::open(".").unwrap(), failure: Mutex::default() };
+        assert!(watch.remember(|| Ok(())).is_ok());
+        assert!(watch.remember(|| Err(io::Error::from_raw_os_error(libc::EIO))).is_err());
+        assert_eq!(watch.sync().unwrap_err().raw_os_error(), Some(libc::EIO));
     }
 }

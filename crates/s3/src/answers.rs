@@ -5,6 +5,7 @@
 
 use crate::limits::is_passing;
 use bytes::Bytes;
+use http::header::AUTHORIZATION;
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, Method, Response, StatusCode};
 
@@ -56,7 +57,13 @@ pub fn judge(request: &Parts, answer: Response<Bytes>) -> Result<Response<Bytes>
         (Some(code), None) => format!("{code:.100}"),
         (None, _) => NO_REASON.into(),
     };
-    if is_passing(head.status) || code.is_some_and(|code| PASSING_CODES.contains(&code)) {
+    // A gateway that has lost its route answers 404 too. So may a source of keys, to which nothing signed is sent.
+    let is_signed = request.headers.get(AUTHORIZATION).is_some_and(|it| it.as_bytes().starts_with(b"AWS4"));
+    let is_unproved = head.status == StatusCode::NOT_FOUND
+        && is_signed
+        && request.method != Method::HEAD
+        && !code.is_some_and(|code| code.starts_with("NoSuch"));
+    if is_passing(head.status) || is_unproved || code.is_some_and(|code| PASSING_CODES.contains(&code)) {
         return Err(Trouble::Passing(format!("the server answers {}: {reason}", head.status)));
     }
     if head.status.is_success() {

@@ -111,9 +111,17 @@ impl Object {
         self.bucket.client.get_opts(&self.key, options).await.map_err(|error| self.cant("read", error))
     }
 
-    /// `None` if there is no such object.
+    /// `None` if there is no such object. Only the answer to a `GET` has the code that tells the store's word for that
+    /// from a gateway's.
     pub async fn head(&self) -> Result<Option<Head>> {
-        let answer = self.get(GetOptions { head: true, ..Default::default() }).await;
+        let mut answer = self.get(GetOptions { head: true, ..Default::default() }).await;
+        if answer.as_ref().is_err_and(|error| error.kind == ErrorKind::Missing) {
+            answer = self.get(GetOptions { range: Some((0..1).into()), ..Default::default() }).await;
+        }
+        // It is empty.
+        if answer.as_ref().is_err_and(|error| error.message.contains("InvalidRange")) {
+            answer = self.get(GetOptions::default()).await;
+        }
         Ok(unless(ErrorKind::Missing, answer)?.as_ref().map(Head::of))
     }
 
@@ -210,8 +218,16 @@ impl Object {
 
     /// The metadata of that object, if it is there.
     pub async fn folder_marker(&self) -> Result<Option<Metadata>> {
-        let request = Request { method: Method::HEAD, key: &self.prefix(), ..Default::default() };
-        let answer = unless(ErrorKind::Missing, self.bucket.send(request).await);
+        let ask = async |method| {
+            unless(
+                ErrorKind::Missing,
+                self.bucket.send(Request { method, key: &self.prefix(), ..Default::default() }).await,
+            )
+        };
+        let answer = match ask(Method::HEAD).await {
+            Ok(None) => ask(Method::GET).await,
+            answer => answer,
+        };
         Ok(answer.map_err(|error| self.cant("read", error))?.map(|answer| {
             let kind = answer.headers().get(CONTENT_TYPE).and_then(|kind| kind.to_str().ok()).unwrap_or_default();
             let parameters = kind.split(';').filter_map(|parameter| parameter.trim().split_once('='));

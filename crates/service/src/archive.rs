@@ -307,12 +307,12 @@ pub(crate) fn read<I: Iterator<Item = io::Result<Bytes>>>(
     io::copy(&mut Joined { may_end: true, ..archive.into_inner() }, &mut io::sink()).map(drop)
 }
 
-/// Makes all that is in a folder durable.
-pub(crate) fn sync_tree(folder: &Path) -> io::Result<()> {
+/// Makes all that is in a folder durable. `disk` has been watched since before that was written.
+pub(crate) fn sync_tree(folder: &Path, disk: Option<offshoot_os::DiskWatch>) -> io::Result<()> {
     let mut tree = Packing::default();
     tree.add(folder, PathBuf::new(), &|_| true)?;
-    if tree.files.len() > SYNCS_MAX && offshoot_os::can_sync_disk_of(folder) {
-        return offshoot_os::sync_disk_of(folder);
+    if let Some(disk) = disk.filter(|_| tree.files.len() > SYNCS_MAX) {
+        return disk.sync();
     }
     tree.files.values().filter(|path| !path.is_symlink()).try_for_each(|path| match path.is_dir() {
         true => offshoot_os::sync_dir(path),

@@ -173,7 +173,7 @@ pub fn register(registry: &mut Registry, store: Arc<Store>) {
 }
 
 fn read(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
-    match location(&start)? {
+    match location(store, &start)? {
         Location::Object(url) => remote::download::read(store, &url, start),
         Location::Web(url) => remote::web::read(store, url, start),
         Location::Path(_) => sources::file::start(store, start),
@@ -181,7 +181,7 @@ fn read(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
 }
 
 fn read_files(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
-    match location(&start)? {
+    match location(store, &start)? {
         Location::Object(glob) => remote::listing::read_files(store, &glob, start),
         Location::Web(_) => fail("a web address can't be listed. Use `read` for each file"),
         Location::Path(_) => sources::tree::start(store, start),
@@ -199,7 +199,7 @@ fn write(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Treatme
         _ => kind,
     };
     let rolls = matches!(kind, Kind::Rolling(_));
-    match location(&start)? {
+    match location(store, &start)? {
         Location::Object(_) if rolls && store.root().is_err() => Err(Fault::OnlyOnRoot),
         Location::Object(_) if rolls => sinks::start(store, kind, start),
         Location::Object(url) => remote::upload::start(store, &url, kind, start),
@@ -208,10 +208,11 @@ fn write(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Treatme
     }
 }
 
-fn location<'a>(start: &Start<'a>) -> Result<Location<'a>> {
+fn location<'a>(store: &Arc<Store>, start: &Start<'a>) -> Result<Location<'a>> {
     let location = Location::parse(start.args[0].as_bytes()).map_err(Fault::Failed)?;
     if let Location::Object(url) = &location {
         crate::confinement::check_object(url)?;
+        remote::reach::check_same_store(store, url)?;
     }
     Ok(location)
 }

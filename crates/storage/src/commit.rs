@@ -27,6 +27,7 @@ pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]]) -> Result<()> {
     }
     let _committing = root.misses.committing.lock();
     *root.route.lock() = Route::default();
+    root.rivals.lock().clear();
     // It was reported to whoever met it, and the path itself remembers it.
     _ = root.claims.lock().take_late_clash();
     let mut syncs = Syncs::default();
@@ -78,6 +79,9 @@ fn publish(root: &Root, batch: Vec<(SharedSink, SinkState)>) -> Result<()> {
     syncs.run()?;
     back_up(root, batch.iter().map(|(_, state)| state))?;
     root.footprint.flush()?;
+    if batch.iter().any(|(_, state)| !matches!(state.kind, Kind::Stored | Kind::Stdout | Kind::Uploads)) {
+        crate::lost_disks::note_landmarks(root)?;
+    }
     let settles = |state: &SinkState| state.complete && state.kind != Kind::Stdout;
     for (_, state) in &batch {
         let entry = if settles(state) { Entry::Settled } else { Entry::Published };

@@ -6,6 +6,7 @@
 use crate::encoding::key_of;
 use crate::error::{Context, Result, fail, found};
 use crate::journal::{self, Entry, Journal};
+use crate::lost_disks::LostDisks;
 use crate::own_folder::moved;
 use crate::remote::{Audit, Audited, Fact};
 use crate::root::Root;
@@ -94,6 +95,8 @@ pub struct Footprint {
     journal: Arc<Journal>,
     /// Not yet in the journal, with the earliest of their change times.
     written: Mutex<(Paths<Written>, Option<i64>)>,
+    /// The last of them, with its change time.
+    last: Mutex<Option<(PathBuf, Written, i64)>>,
     folders: Mutex<Paths<u32>>,
     /// Every file that has been noted as written, by any root.
     published: Mutex<Table>,
@@ -103,11 +106,12 @@ pub struct Footprint {
 
 impl Footprint {
     pub fn new(journal: Arc<Journal>, state_folder: &Path) -> Self {
-        let (written, folders) = Default::default();
+        let (written, last, folders) = Default::default();
         Self {
             journal,
             published: Table::new(state_folder).into(),
             written,
+            last,
             folders,
             is_rival_suspected: false.into(),
             next_look: Instant::now().into(),
@@ -137,6 +141,7 @@ impl Footprint {
     pub fn note_seen(&self, path: &Path, owner: u64, metadata: Option<Metadata>) -> Result<()> {
         self.recall_written(path);
         let Some(metadata) = metadata else { return Ok(()) };
+        *self.last.lock() = Some((path.into(), Written::new(owner, &metadata), file_identity(&metadata).changed_ns));
         let mut written = self.written.lock();
         written.0.push(path, Written::new(owner, &metadata));
         written.1 = written.1.into_iter().chain([file_identity(&metadata).changed_ns]).min();
@@ -186,6 +191,14 @@ pub fn check_outputs(root: &Root) -> Result<()> {
     check_outputs_after(root, Audited::default()).map(drop)
 }
 
+/// The same for the last that this root wrote.
+pub fn check_last_output(root: &Root) -> Result<()> {
+    let last = root.footprint.last.lock().clone();
+    last.map_or(Ok(()), |(path, written, changed_ns)| {
+        check_output(root, &path, written, root.created_ns.min(changed_ns))
+    })
+}
+
 /// The same, but for the objects that a check has just looked at.
 pub fn check_outputs_after(root: &Root, earlier: Audited) -> Result<Audited> {
     let (mut remote, mut since_ns) = (Audit::new(root, earlier), i64::MIN);
@@ -211,6 +224,14 @@ pub fn check_nothing_is_stranded(root: &Root) -> Result<()> {
     }
     visit(root, |entry| match entry {
         Entry::Remote(Fact::Stranded(object)) => crate::remote::check_given_again(root, object),
+        _ => Ok(()),
+    })
+}
+
+/// Fails if a file that the run wrote has gone with its disk.
+pub fn check_written_are_not_lost(root: &Root, lost: &LostDisks) -> Result<()> {
+    visit(root, |entry| match entry {
+        Entry::Written(paths) => paths.iter().try_for_each(|(path, _)| lost.check(root, &path)),
         _ => Ok(()),
     })
 }
@@ -252,6 +273,7 @@ fn claim(root: &Root, entry: &Entry) -> Result<()> {
             addition.recall(root);
             Ok(())
         }
+        Entry::Remote(Fact::Glob(glob) | Fact::GlobIn(_, glob)) => glob.claim(root),
         Entry::Remote(Fact::Written(objects)) => {
             objects.iter().try_for_each(|(name, owner)| root.claims.lock().write(&name, owner))
         }

@@ -4,10 +4,13 @@ use crate::claims::STDOUT;
 use crate::error::{Context, Error, Result, fail};
 use crate::folder::{Folder, JOURNAL};
 use crate::journal::{self, Entry, Journal, Summary};
+use crate::lost_disks::LostDisks;
 use crate::own_folder::{self, moved};
 use crate::remote::{Audited, Mirror};
 use crate::root::{LostBase, Root};
-use crate::sinks::{ClosedFolders, Kind, PipeReader, Piping, SinkState, Sinks, check_stdout_offset, printed_part};
+use crate::sinks::{
+    ClosedFolders, Kind, PipeReader, Piping, SinkState, Sinks, check_stdout_offset, printed_part, rolling,
+};
 use crate::sources::{Identities, Relinked};
 use crate::store::{Observer, Recovered, Store};
 use crate::{commit, footprint, seal, unsaved};
@@ -58,6 +61,7 @@ impl Store {
             let Recalled { root, summary, .. } = Recalled::read(Folder::lock(copy.path())?, Arc::new(drop))?;
             let is_a_copy = reader.exists && seal::is_a_copy_at(dir, summary.seal)?;
             check_stdout_offset(&root, &summary, reader.offset, is_a_copy, false)?;
+            footprint::check_written_are_not_lost(&root, &LostDisks::find(&root, &summary)?).map_err(Error::Run)?;
             let outputs = footprint::check_outputs_after(&root, Audited::default()).map_err(Error::Run)?;
             audited = Some((root.run_id, [outputs, footprint::recall(&root, Audited::default()).map_err(Error::Run)?]));
         }
@@ -147,6 +151,9 @@ impl Recalled {
     fn carry_on(&mut self, [outputs, sources]: [Audited; 2]) -> Result<()> {
         self.check_working_directory()?;
         footprint::check_outputs_after(&self.root, outputs)?;
+        let lost = LostDisks::find(&self.root, &self.summary)?;
+        footprint::check_written_are_not_lost(&self.root, &lost)?;
+        self.summary.sinks.values().try_for_each(|sink| rolling::check_on_resume(&self.root, sink, &lost))?;
         footprint::recall_written(&self.root)?;
         unsaved::save_staged_again(&self.root, self.summary.sinks.values())?;
         commit::revoke_if_lost(&self.root, &mut self.summary, &self.last_acks)?;

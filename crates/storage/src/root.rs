@@ -4,7 +4,7 @@ use crate::claims::Claims;
 use crate::error::{Context, Result, fail, found};
 use crate::folder::Folder;
 use crate::footprint::Footprint;
-use crate::journal::{Header, Journal};
+use crate::journal::{Entry, Header, Journal};
 use crate::misses::Misses;
 use crate::own_folder::{Backup, moved};
 use crate::remote::Leftovers;
@@ -14,8 +14,9 @@ use crate::sources::{Identities, Intake, Relinked};
 use crate::staging::{Areas, hidden_name, stem_of};
 use crate::store::{Observer, OutputEvent};
 use crate::syncs::{Syncs, folder_of};
+use crate::watches::watch_disk_of;
 use bytes::Bytes;
-use offshoot_os::{path_from_bytes, watch_disk_of};
+use offshoot_os::path_from_bytes;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::fs;
@@ -53,12 +54,13 @@ pub struct Root {
     pub misses: Misses,
     pub areas: Arc<Areas>,
     pub footprint: Footprint,
+    pub rivals: Mutex<crate::rivals::Rivals>,
     pub route: Mutex<Route>,
     pub blanks_turn: Mutex<crate::sinks::BlanksTurn>,
     pub identities: Mutex<Identities>,
     pub relinked: Arc<Relinked>,
     pub sinks: Mutex<Sinks>,
-    /// By sink, where links led the unfinished trees of earlier roots.
+    /// By sink, where links led the unfinished trees and rolling sinks of earlier roots.
     pub placed: BTreeMap<u64, PathBuf>,
     pub closed_folders: Mutex<ClosedFolders>,
     /// New folders, which the next commit makes durable.
@@ -100,6 +102,7 @@ impl Root {
             claims: Mutex::new(Claims::new(&folder.path, areas.clone())),
             misses: Misses::new(&folder.path),
             areas,
+            rivals: Mutex::default(),
             route: Mutex::default(),
             blanks_turn: Mutex::default(),
             identities: Mutex::new(Identities::new(&folder.path)),
@@ -242,6 +245,20 @@ impl Root {
                 "can't write `{}`: --events names it too. Give the events another file",
                 path.display()
             ));
+        }
+        Ok(())
+    }
+
+    /// Where a link had led a sink that has shown something. The rest belongs there too, unless that has been moved.
+    pub fn first_place(&self, state: &SinkState) -> Option<PathBuf> {
+        let is_there = |place: &&PathBuf| !state.is_first() && place.canonicalize().is_ok_and(|now| now == **place);
+        self.placed.get(&state.id).filter(is_there).inspect(|place| _ = watch_disk_of(place)).cloned()
+    }
+
+    /// Call it before a sink first shows something at this canonical path.
+    pub fn note_first_place(&self, state: &SinkState, place: &Path) -> Result<()> {
+        if place != self.locate(&state.path) || self.placed.contains_key(&state.id) {
+            self.journal.append(&Entry::Placed { sink: state.id, dir: offshoot_os::path_bytes(place) })?;
         }
         Ok(())
     }

@@ -1,11 +1,12 @@
 //! Makes many files and folders durable at once.
 
 use crate::error::{Context, Result, found};
-use offshoot_os::{can_sync_disk_of, file_identity, sync_dir, sync_disk_of, sync_open_dir};
+use crate::watches::{sync_disk, sync_file, watch_disk_of};
+use offshoot_os::{sync_dir, sync_open_dir};
 use offshoot_treatment::Fault;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
@@ -36,14 +37,15 @@ pub struct Syncs {
 }
 
 impl Syncs {
-    /// A file's content, without its name. It must not change after the next call of this.
+    /// A file's content, without its name. It must not change after the next call of this, and its writes must have been
+    /// [watched](crate::watches).
     pub fn content(&mut self, file: &Path) {
         if self.is_covered(folder_of(file)) {
             return;
         }
         if self.files.len() >= WAITING_FILES_MAX {
-            let files = Vec::from_iter(std::mem::take(&mut self.files));
-            let synced = in_parallel(&files, |path| sync_file(path).cant("sync", path));
+            let files = std::mem::take(&mut self.files);
+            let synced = self.sync_all(&files, &BTreeSet::new());
             self.fault = self.fault.take().or(synced.err());
         }
         self.files.insert(file.to_owned());
@@ -102,8 +104,7 @@ impl Syncs {
         if let Some((_, is_covered)) = self.last.as_ref().filter(|(last, _)| last == folder) {
             return *is_covered;
         }
-        let is_covered = can_sync_disk_of(folder)
-            && fs::metadata(folder).map(|it| self.disks.insert(file_identity(&it).device, folder.to_owned())).is_ok();
+        let is_covered = watch_disk_of(folder).map(|device| self.disks.insert(device, folder.to_owned())).is_some();
         self.last = Some((folder.to_owned(), is_covered));
         is_covered
     }
@@ -114,27 +115,24 @@ impl Syncs {
         let (mut files, mut folders) = (std::mem::take(&mut self.files), std::mem::take(&mut self.folders));
         files.retain(|file| !self.is_covered(folder_of(file)));
         folders.retain(|folder| !self.is_covered(folder));
-        let files = files.iter().map(|path| (path, sync_file as SyncCall));
-        let folders = folders.iter().map(|path| (path, sync_folder as SyncCall));
-        let disks = self.disks.values().map(|path| (path, sync_disk_of as SyncCall));
-        let jobs: Vec<_> = files.chain(folders).chain(disks).collect();
-        in_parallel(&jobs, |(path, sync)| sync(path).cant("sync", path))
+        self.sync_all(&files, &folders)?;
+        in_parallel(&Vec::from_iter(self.disks), |(device, folder)| sync_disk(*device).cant("sync", folder))
+    }
+
+    fn sync_all(&mut self, files: &BTreeSet<PathBuf>, folders: &BTreeSet<PathBuf>) -> Result<()> {
+        let disks = Mutex::new(&mut self.disks);
+        in_parallel(&Vec::from_iter(files.iter().chain(folders)), |path| {
+            if folders.contains(*path) {
+                // One that has been removed since has nothing to keep.
+                return found(sync_dir(path)).map(drop).cant("sync", path);
+            }
+            sync_file(path).map(|device| disks.lock().extend(device.map(|device| (device, folder_of(path).into()))))
+        })
     }
 }
 
 pub fn folder_of(path: &Path) -> &Path {
     path.parent().unwrap_or(path)
-}
-
-type SyncCall = fn(&Path) -> std::io::Result<()>;
-
-fn sync_file(path: &Path) -> std::io::Result<()> {
-    File::options().write(true).open(path)?.sync_all()
-}
-
-/// A folder that has been removed since has nothing to keep.
-fn sync_folder(path: &Path) -> std::io::Result<()> {
-    found(sync_dir(path)).map(drop)
 }
 
 /// Deals out work on files among as many threads as it is worth. Its error is that of the earliest share to have one.

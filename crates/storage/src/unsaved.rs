@@ -11,7 +11,8 @@ use crate::root::Root;
 use crate::sinks::{Kind, MANIFEST};
 use crate::staging::{Label, LockedFile, Purpose, Segments};
 use crate::syncs::{Syncs, folder_of};
-use offshoot_os::{forget_cached, path_from_bytes, read_at, watch_disk_of, write_at};
+use crate::watches::{watch_disk_of, watch_file};
+use offshoot_os::{forget_cached, path_from_bytes, read_at, write_at};
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -41,8 +42,8 @@ pub fn save_staged_again<'a>(root: &Root, sinks: impl Iterator<Item = &'a OpenSi
     for sink in sinks.clone() {
         visit_staged(root, sink, |path, from| {
             watch_disk_of(folder_of(path));
-            write_again(path, from).cant("write", path)?.inspect(|_| syncs.content(path));
-            Ok(())
+            let Some(file) = write_again(path, from).cant("write", path)? else { return Ok(()) };
+            watch_file(path, &file).map(|()| syncs.content(path))
         })?;
     }
     syncs.run()?;

@@ -114,13 +114,14 @@ impl Uploads {
         let fresh = folder.with_extension("new");
         _ = offshoot_filetree::remove_tree(&fresh);
         let unpack = || -> io::Result<()> {
+            let disk = fresh.ancestors().find(|above| above.exists()).and_then(offshoot_os::DiskWatch::begin);
             if index.is_empty() {
                 archive::unpack(self.read_all(&bodies), &fresh)?;
             } else {
                 let [index, bodies] = [&index, &bodies].map(|names| Joined::to_their_end(self.read_all(names)));
                 archive::unpack(splitting::join(index, bodies, self.bytes_max)?, &fresh)?;
             }
-            archive::sync_tree(&fresh).and_then(|()| fs::rename(&fresh, folder))
+            archive::sync_tree(&fresh, disk).and_then(|()| fs::rename(&fresh, folder))
         };
         unpack().map_err(|error| {
             _ = offshoot_filetree::remove_tree(&fresh);

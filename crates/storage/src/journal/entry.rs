@@ -74,7 +74,7 @@ pub enum Entry<'a> {
     Completing,
     /// What tells this state from a copy of it.
     Sealed(Seal),
-    /// The folder in which a `write_files` has begun to show files, if a link led it there. Kept in the ledger.
+    /// Where a `write_files` or a `publish` has begun to show files, if a link led it there. Kept in the ledger.
     Placed {
         sink: u64,
         dir: &'a [u8],

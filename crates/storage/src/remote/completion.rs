@@ -140,8 +140,7 @@ impl Completion {
                         root.footprint.suspect_rival();
                     }
                 }
-                let folder = if object.key() == self.target.key() { &object.parent() } else { &self.target };
-                keeping::keep(root, folder, object, &head).await
+                keeping::keep(root, object, &head).await
             }
             None => Addition::note(root, Path::new(&object.to_string()), sink.id),
         }
@@ -159,12 +158,8 @@ impl Publisher for Completion {
                 return unlisted::check_key(root, &self.target.with_key(&staged.key)?, true).await;
             };
             let (object, name) = (upload.object.clone(), upload.object.to_string());
-            // An earlier root may have read it.
-            let is_read = root.identities.lock().is_known(key_of(&name))?;
-            keeping::claim(root, &name, |claims, path| match is_read {
-                true => claims.read_and_written(path),
-                false => claims.write(path, owner(to, staged)),
-            })?;
+            keeping::check_unread(root, &name)?;
+            keeping::claim(root, &name, |claims, path| claims.write(path, owner(to, staged)))?;
             root.misses.check_write(Path::new(&name), to.id)?;
             self.prepare_upload(root, to, staged, upload).await?;
             unlisted::check_key(root, &object, false).await

@@ -62,7 +62,7 @@ pub struct ObjectGlob {
 }
 
 impl ObjectGlob {
-    pub(super) fn claim(&self, root: &Root) -> Result<()> {
+    pub fn claim(&self, root: &Root) -> Result<()> {
         let glob = Pattern::new(self.glob.clone(), self.excluded.clone())?.to_glob()?;
         root.claims.lock().read_glob(Path::new(self.base.trim_end_matches('/')), key_of(self), glob);
         Ok(())
@@ -125,17 +125,13 @@ impl<'a> Audit<'a> {
         }
     }
 
-    /// Takes over what an earlier root claimed. Fails, now or later, unless it is as that left it.
+    /// Fails, now or later, unless a source is as an earlier root read it.
     pub fn recall(&mut self, fact: &Fact) -> Result<()> {
         match fact {
             Fact::Folder(_) | Fact::Stranded(_) | Fact::Uploading(_) => {}
-            Fact::Glob(glob) | Fact::GlobIn(_, glob) => glob.claim(self.root)?,
+            Fact::Glob(_) | Fact::GlobIn(..) | Fact::Written(_) => {}
             Fact::Read(objects) => {
                 objects.iter().try_for_each(|(name, was)| self.add(Check::Source(name.display().to_string(), was)))?
-            }
-            Fact::Written(objects) => {
-                objects.iter().try_for_each(|(name, owner)| self.root.claims.lock().write(&name, owner))?;
-                self.check_outputs(fact)?;
             }
             Fact::Downloaded { name, is_whole: true } => self.add(Check::Url(name.clone()))?,
             Fact::Downloaded { name, is_whole: false } => self.pass_over(name.clone()),

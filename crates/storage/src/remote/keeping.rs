@@ -15,8 +15,9 @@ use std::path::Path;
 /// In place of the length of the URL of the folder that holds the copy.
 const IN_VERSIONS: u64 = u64::MAX;
 
-/// `head` is that of the object as it stands, and `folder` is one that the object is in.
-pub(super) async fn keep(root: &Root, folder: &Object, object: &Object, head: &Head) -> Result<()> {
+/// `head` is that of the object as it stands. The copy lies beside it, so that a bucket's rules for its folder cover both.
+pub(super) async fn keep(root: &Root, object: &Object, head: &Head) -> Result<()> {
+    let folder = object.parent();
     let (name, folder_name) = (object.to_string(), folder.to_string());
     if root.identities.lock().is_known(fact(&name))? {
         return Ok(());
@@ -48,6 +49,12 @@ pub(super) fn claim(root: &Root, object: &str, make: impl FnOnce(&mut Claims, &P
     let clash = Fault::Failed(format!("{clash}. The object from before the run is kept {place}"));
     claims.reword_late_clash(&clash);
     Err(clash)
+}
+
+/// Fails if any root has read the object. A new root's claims have only what it has read itself.
+pub(super) fn check_unread(root: &Root, object: &str) -> Result<()> {
+    let is_read = root.identities.lock().is_known(key_of(&object))?;
+    if is_read { claim(root, object, |claims, path| claims.read_and_written(path)) } else { Ok(()) }
 }
 
 fn fact(object: &str) -> u64 {

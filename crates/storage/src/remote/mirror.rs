@@ -3,7 +3,8 @@
 //!
 //! A number is taken with a put that fails if the object exists. A new root starts by taking the next one with a
 //! *fence*, so the old root's next sync fails before it can acknowledge anything. For that to hold, a fence and the
-//! newest object are never removed.
+//! newest object are never removed. A free number proves nothing by itself, since the whole series may have been cleared
+//! away. So a root then also looks whether its own object before that number is still there.
 //!
 //! A sync sometimes repeats the end of its file, in place of many small objects. So the number of objects follows the size
 //! of the folder, and not its age.
@@ -52,6 +53,8 @@ const FENCES_AT_ONCE_MAX: u64 = 128;
 const FENCE_ASKS_MAX: u32 = 3;
 /// A replaced root that is running finds that out in a quarter of its lease.
 const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(30);
+/// A root that hasn't saved for this long also looks before it puts, since the series may be another run's by now.
+const PROOF_AGE_MAX: Duration = Duration::from_secs(2);
 /// Objects are downloaded together until they hold this much and are this many.
 const DOWNLOADED_BYTES: u64 = 8 << 20;
 const DOWNLOADS_MIN: usize = 4;
@@ -98,10 +101,11 @@ pub struct Mirror {
     probe: Mutex<Option<Task<offshoot_s3::Result<bool>>>>,
 }
 
-#[derive(Default)]
 struct State {
     /// Those that may be removed one day, in their order.
     objects: Vec<Saved>,
+    /// When it last knew the run to be its own, by a clock that counts suspend.
+    proved_at: Duration,
 }
 
 struct Saved {
@@ -184,7 +188,7 @@ impl Mirror {
             copy,
             taken_at: None,
             next: 0.into(),
-            state: Mutex::default(),
+            state: State { objects: Vec::new(), proved_at: offshoot_os::now() }.into(),
             probe: Mutex::default(),
         })
     }
@@ -302,15 +306,38 @@ impl Mirror {
     pub fn save(&self, name: &str, offset: u64, data: Vec<u8>) -> Result<()> {
         let mut state = self.state.lock();
         let number = self.next.load(SeqCst);
+        let began = offshoot_os::now();
+        if began > state.proved_at + PROOF_AGE_MAX && !wait(self.is_own(number - 1))? {
+            return self.check_server().and_then(|()| self.lost());
+        }
         if !wait(self.put(number, name, offset, data.into()))? {
             return fail(format!("another root has taken over the run in `{}`", self.series));
         }
-        self.next.store(number + 1, SeqCst);
         self.check_server()?;
+        if !wait(self.is_own(number - 1))? {
+            wait(self.object(number)?.remove().map(Ok))?;
+            return self.lost();
+        }
+        self.next.store(number + 1, SeqCst);
+        state.proved_at = began;
         state.objects.push(Saved { number, file: name.into(), offset });
         drop(state);
         self.remove_where(|it| it.number < number && it.offset >= offset && it.file == name);
         Ok(())
+    }
+
+    fn lost(&self) -> Result<()> {
+        fail(format!("another root has taken over the run in `{}`, or its state has been removed", self.series))
+    }
+
+    /// `None` if there is no such object.
+    async fn has_written(&self, number: u64) -> Result<Option<bool>> {
+        let start = self.object(number)?.read_start(HEADER_BYTES_MAX).await?;
+        Ok(start.map(|start| header_of(&start).is_some_and(|it| it.writer == self.writer)))
+    }
+
+    async fn is_own(&self, number: u64) -> Result<bool> {
+        Ok(self.has_written(number).await? == Some(true))
     }
 
     pub fn note(&self, name: &str) -> Result<Object> {
@@ -326,12 +353,22 @@ impl Mirror {
         self.taken_at.is_some_and(|time| time.elapsed() < HAND_OVER_TIME_MAX)
     }
 
-    /// Looks for another root's fence. It asks again while earlier answers may still come, and counts its waits one by
+    /// Looks for another root's fence, and then for its own newest object.
+    ///
+    /// It asks again while earlier answers may still come, and counts its waits one by
     /// one, so that a pause of this process doesn't pass for the store's silence.
     pub fn ownership(&self, patience: Duration) -> Ownership {
         let ask = async || {
-            let start = self.object(self.next.load(SeqCst))?.read_start(HEADER_BYTES_MAX).await?;
-            let is_ours = start.is_none_or(|start| header_of(&start).is_some_and(|it| it.writer == self.writer));
+            let is_ours = loop {
+                let next = self.next.load(SeqCst);
+                if self.has_written(next).await? != Some(false) && self.is_own(next - 1).await? {
+                    break true;
+                }
+                // A save may have removed that object meanwhile.
+                if self.next.load(SeqCst) == next {
+                    break false;
+                }
+            };
             Ok::<_, Fault>(if is_ours { Ownership::Ours } else { Ownership::Replaced })
         };
         let answer = wait(async {

@@ -10,7 +10,7 @@ use crate::error::{Error, Result, diverged, fail};
 use crate::footprint::{Paths, replaced};
 use crate::misses::Addition;
 use crate::root::Root;
-use crate::sinks::rolling::{Outlet, Record, has_shown};
+use crate::sinks::rolling::{Outlet, Record, Sight, has_shown};
 use bytes::Bytes;
 use futures::{FutureExt, Stream, stream};
 use offshoot_graph::ObjectUrl;
@@ -69,8 +69,14 @@ impl BucketOutlet {
         } else if run.is_some() && record.is_version() && has_shown(root, &place)? {
             return replaced("another run", &place);
         }
-        let folder = if self.is_tree { self.target.clone() } else { object.parent() };
-        keeping::keep(root, &folder, object, old).await.map(|()| true)
+        self.sight(root, old).check_is_no_newer(root, self.sink, &place)?;
+        keeping::keep(root, object, old).await.map(|()| true)
+    }
+
+    fn sight(&self, root: &Root, head: &Head) -> Sight {
+        let run = run_of(&head.metadata);
+        let index = place_in_stream(&head.metadata, self.sink).filter(|_| run == Some(root.run_id));
+        Sight { run, index, time: head.modified_s }
     }
 
     fn show_one(&self, root: &Root, record: &Record, bodies: &Path) -> Result<()> {
@@ -153,8 +159,13 @@ impl Outlet for BucketOutlet {
                 "`{object}` is over the 5 GiB that an object may have with `retain`"
             )));
         }
+        keeping::check_unread(root, &object.to_string())?;
         Addition::note(root, &self.place(record)?, self.sink)?;
         wait(unlisted::check_key(root, &object, false))
+    }
+
+    fn look(&self, root: &Root, record: &Record) -> Result<Option<Sight>> {
+        Ok(offshoot_s3::wait(self.object(record)?.head_or_reason())?.map(|head| self.sight(root, &head)))
     }
 
     fn show(&mut self, root: &Root, records: &[Record], bodies: &Path) -> Result<()> {
@@ -166,7 +177,8 @@ impl Outlet for BucketOutlet {
             let (object, stamp) = (self.object(record)?, self.stamp(root, record));
             match object.head_or_reason().await? {
                 Some(head) if stamp_of(&head.metadata) == Some(&stamp) => Ok(object.remove_if_unchanged(&head).await?),
-                _ => Ok(()),
+                Some(head) => self.sight(root, &head).check_is_no_rivals(root, self.sink, &self.place(record)?),
+                None => Ok(()),
             }
         };
         at_once(records, |record| wait(remove(record)))

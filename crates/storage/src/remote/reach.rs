@@ -11,13 +11,13 @@ use crate::encoding::key_of;
 use crate::error::{Result, fail};
 use crate::store::Store;
 use bytes::Bytes;
-use offshoot_graph::Location;
 use offshoot_graph::objects::ObjectRange;
+use offshoot_graph::{Location, ObjectUrl};
 use offshoot_s3::Object;
 use offshoot_treatment::Fault;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 /// A firewall may drop requests without a word.
@@ -32,6 +32,26 @@ pub struct Reach {
     buckets: Mutex<BTreeMap<String, Option<Instant>>>,
     /// The folders in which this engine has been able to stage.
     writable: Mutex<BTreeSet<String>>,
+    /// What the root has answered to [`Question::Endpoint`].
+    root_endpoint: OnceLock<u64>,
+}
+
+/// Sends a source or a sink to the root if this engine has another endpoint, and so perhaps another store's bucket of that
+/// name. A root without keys has no store that it could differ from.
+pub fn check_same_store(store: &Arc<Store>, url: &ObjectUrl) -> Result<()> {
+    let bucket = store.line.get().and_then(|_| Object::parse(format!("s3://{}/", url.bucket)).ok());
+    match bucket {
+        Some(bucket) if ![0, endpoint_of(&bucket)].contains(&root_endpoint(store, &bucket)?) => Err(Fault::OnlyOnRoot),
+        _ => Ok(()),
+    }
+}
+
+fn root_endpoint(store: &Arc<Store>, object: &Object) -> Result<u64> {
+    if let Some(known) = store.reach.root_endpoint.get() {
+        return Ok(*known);
+    }
+    let answer = wait(ask(store.clone(), Question::Endpoint { object: object.to_string() }))?;
+    Ok(*store.reach.root_endpoint.get_or_init(|| answer))
 }
 
 /// For a bucket that the program itself reads on this engine.
@@ -51,8 +71,8 @@ pub fn object(store: &Arc<Store>, url: &str) -> Result<Object> {
         Some(Some(failed_at)) if failed_at.elapsed() < TRY_AGAIN_AFTER => return Err(Fault::OnlyOnRoot),
         _ => {}
     }
+    let is_same = root_endpoint(store, &object)? == endpoint_of(&object);
     let works = wait(async {
-        let is_same = ask(store.clone(), Question::Endpoint { object: url.into() }).await? == endpoint_of(&object);
         Ok(is_same && matches!(tokio::time::timeout(FIRST_ANSWER_WAIT, object.head()).await, Ok(Ok(_))))
     })?;
     store.reach.buckets.lock().insert(object.bucket().into(), (!works).then(Instant::now));

@@ -11,6 +11,7 @@ use crate::prefix::{Checkpoints, block_length};
 use crate::root::Root;
 use crate::staging::{GROWING, Label, LockedFile, Occupant, Purpose, Segmented, occupant};
 use crate::syncs::{Syncs, folder_of};
+use crate::watches::watch_write;
 use offshoot_graph::Piece;
 use offshoot_os::{file_identity, path_bytes, read_at, write_at};
 use std::fs::{self, File};
@@ -102,6 +103,10 @@ impl GrowingFile {
         let old = occupant(root, &self.path, self.id)?;
         self.check_nothing_is_lost(&old)?;
         if matches!(old, Occupant::Ours(_)) || !self.may_replace && self.adopt(root, &old)? {
+            if root.folder.is_mirrored() {
+                // This gives its disk an area, as a landmark. Not every folder can be written.
+                _ = staging_file(root, first, &self.path).map(fs::remove_file);
+            }
             syncs.content(&self.path);
             syncs.name(&self.path);
             return Ok(false);
@@ -275,8 +280,10 @@ impl Publisher for GrowingFile {
             return if len >= to.received.len { Ok(()) } else { not_staged(to, self.staging()) };
         }
         syncs.content(&self.path);
-        self.blocks(start..to.received.len, |path, offset, block| {
-            write_at(&file.0, offset, block).cant("write", path)
+        watch_write(&self.path.clone(), &file.0, || {
+            self.blocks(start..to.received.len, |path, offset, block| {
+                write_at(&file.0, offset, block).cant("write", path)
+            })
         })?;
         if to.complete {
             Label { owner: self.id, acknowledged: to.received.len }.attach(root, &file.0);

@@ -12,6 +12,7 @@ use crate::prefix::{BLOCK_BYTES, Checkpoints, Prefix};
 use crate::root::Root;
 use crate::staging::{Label, NamingMark, Occupant, occupant};
 use crate::syncs::{Syncs, map_in_shares};
+use crate::watches::watch_file;
 use offshoot_filetree::{Folders, check_relative, locate, lost_first_name, real_place, write_sparse};
 use offshoot_graph::{FileHeader, FileKind};
 use offshoot_os::{file_identity, file_mode, path_from_bytes, read_at, set_file_mode, set_modified, symlink};
@@ -265,7 +266,8 @@ impl Layout {
         } else if header.layout.holes.is_empty() {
             body
         } else {
-            self.spread(root, index, record).cant("write", &self.place(&header.path))?
+            let (copy, file) = self.spread(root, index, record).cant("write", &self.place(&header.path))?;
+            watch_file(&copy, &file).map(|()| copy)?
         };
         // Some file systems have no times to set.
         let _ = header.notes.time.map(|time| set_modified(&ready, time));
@@ -282,7 +284,7 @@ impl Layout {
         self.body(index).with_extension("sparse")
     }
 
-    fn spread(&self, root: &Root, index: u64, record: &Record) -> io::Result<PathBuf> {
+    fn spread(&self, root: &Root, index: u64, record: &Record) -> io::Result<(PathBuf, File)> {
         let (layout, body, copy) = (&record.header.layout, File::open(self.body(index))?, self.sparse_copy(index));
         found(fs::remove_file(&copy))?;
         let file = offshoot_os::private_file_options().write(true).create_new(true).open(&copy)?;
@@ -290,7 +292,7 @@ impl Layout {
         for offset in (0..record.body.len).step_by(BLOCK_BYTES) {
             write_sparse(&file, layout, offset, &read_at(&body, offset, BLOCK_BYTES)?)?;
         }
-        file.set_len(record.body.len + layout.hole_bytes()).map(|()| copy)
+        file.set_len(record.body.len + layout.hole_bytes()).map(|()| (copy, file))
     }
 
     /// For a pass that publishes records in order.
@@ -350,10 +352,9 @@ impl Layout {
                     renamed.push((path, owner));
                     return Ok(());
                 }
-            } else if record.header.layout.same_as.is_some() {
-                // Without labels, only its note says that the link's first name is this run's.
-                note_all_written(root, &std::mem::take(&mut renamed))?;
             }
+            // A look for a rival's work goes by the notes. So does a hard link, on a disk without labels.
+            note_all_written(root, &std::mem::take(&mut renamed))?;
             self.publish(root, (*index, reached), record, (folders, mark), syncs)
         });
         note_all_written(root, &renamed).and(outcome)

@@ -6,9 +6,11 @@ use crate::encoding::key_of;
 use crate::error::{Context, Result, diverged, fail, found};
 use crate::footprint::replaced;
 use crate::prefix::{Checkpoints, Prefix};
+use crate::rivals::{check_not_behind, lock_name};
 use crate::root::Root;
 use crate::staging::{GROWING, Label, Linkers, Occupant, hidden_name, is_of_a_rival, occupant};
 use crate::syncs::{Syncs, folder_of};
+use crate::watches::{unwatch, watch_disk_of, watch_file};
 use offshoot_os::{file_mode, path_bytes, read_at};
 use std::collections::VecDeque;
 use std::fs::{self, File, Metadata};
@@ -129,7 +131,8 @@ impl Placing<'_> {
     pub fn prepare_after(&self, last: &mut LastPlace, old: &Occupant, syncs: &mut Syncs) -> Result<()> {
         let Self { root, path, mode, .. } = *self;
         let (folder, Trial { is_direct, allowed, group }) = last.move_to(root, self.staged, path)?;
-        let ready = if is_direct { self.staged.into() } else { self.carry_over(folder)?.0 };
+        let (ready, copy) = if is_direct { (self.staged.into(), None) } else { self.carry_over(folder)? };
+        copy.map_or(Ok(()), |copy| watch_file(&ready, &copy))?;
         let metadata = ready.symlink_metadata().cant("read", &ready)?;
         match old {
             _ if metadata.is_symlink() => {}
@@ -171,32 +174,51 @@ impl Placing<'_> {
     /// Follows `prepare`, and only renames.
     pub fn publish(&self, syncs: &mut Syncs) -> Result<()> {
         let Self { root, staged, path, owner, .. } = *self;
-        if let Ok(old) = path.symlink_metadata() {
-            if old.is_dir() {
-                return check_replaceable(path, &old);
-            } else if old.len() > 0 {
-                root.areas.keep_at_last(path);
+        self.give_name(|old| {
+            if let Some(old) = old {
+                if old.is_dir() {
+                    return check_replaceable(path, old);
+                }
+                check_not_behind(root, path, old)?;
+                if old.len() > 0 {
+                    root.areas.keep_at_last(path);
+                }
             }
-        }
-        if staged.is_symlink() {
-            Linkers::join(root, path);
-        }
-        self.give_name()?;
+            if staged.is_symlink() {
+                Linkers::join(root, path);
+            }
+            Ok(())
+        })?;
         syncs.name(path);
         root.footprint.note_written(path, owner)
     }
 
-    /// The rename itself, of which the run keeps no record.
-    pub fn give_name(&self) -> Result<()> {
+    /// The rename itself, of which the run keeps no record. It replaces no run's file but one that `make_way` has seen.
+    pub fn give_name(&self, make_way: impl Fn(Option<&Metadata>) -> Result<()>) -> Result<()> {
+        let _lock = lock_name(self.root, self.path)?;
+        loop {
+            let old = found(self.path.symlink_metadata()).cant("write", self.path)?;
+            make_way(old.as_ref())?;
+            // `make_way` may have moved it away, and a free name is taken without the lock.
+            let inode = |file: &Metadata| offshoot_os::file_identity(file).inode;
+            let replaces =
+                old.is_some_and(|old| self.path.symlink_metadata().is_ok_and(|now| inode(&now) == inode(&old)));
+            match self.rename_staged(replaces)? {
+                Err(error) if !replaces && error.kind() == ErrorKind::AlreadyExists => {}
+                renamed => return renamed.cant("write", self.path),
+            }
+        }
+    }
+
+    fn rename_staged(&self, replaces: bool) -> Result<std::io::Result<()>> {
         let Self { root, staged, path, .. } = *self;
-        match (self.rename(staged), self.carried_name(folder_of(path))) {
+        Ok(match (self.rename(staged, replaces), self.carried_name(folder_of(path))) {
             // The original stays until this is durable, which its own file system can't see to.
             (Err(error), carried) if error.kind() == ErrorKind::CrossesDevices => {
-                self.rename(&root.areas.find(&carried)?.unwrap_or(carried))
+                self.rename(&root.areas.find(&carried)?.unwrap_or(carried), replaces)
             }
             (renamed, _) => renamed,
-        }
-        .cant("write", path)
+        })
     }
 
     /// Makes the path another name of `staged`, which is published. Returns false if the file system refuses that,
@@ -264,14 +286,18 @@ impl Placing<'_> {
         Ok(())
     }
 
-    fn rename(&self, ready: &Path) -> std::io::Result<()> {
+    fn rename(&self, ready: &Path, replaces: bool) -> std::io::Result<()> {
         if let Mode::AtMost(mode) = self.mode
             && mode & OWNER_USE != OWNER_USE
             && !ready.is_symlink()
         {
             set_mode(ready, file_mode(&ready.metadata()?) & (mode | !OWNER_USE))?;
         }
-        fs::rename(ready, self.path)
+        match (!replaces).then(|| offshoot_os::rename_to_free_name(ready, self.path)) {
+            Some(Err(error)) if error.kind() == ErrorKind::AlreadyExists => Err(error),
+            Some(Ok(())) => Ok(()),
+            _ => fs::rename(ready, self.path),
+        }
     }
 
     fn carried_name(&self, folder: &Path) -> PathBuf {
@@ -282,7 +308,9 @@ impl Placing<'_> {
     fn carry_over(&self, folder: &Path) -> Result<(PathBuf, Option<File>)> {
         let Self { root, staged, path, owner, .. } = *self;
         let beside = self.carried_name(folder);
+        watch_disk_of(folder);
         if let Some(earlier) = root.areas.find(&beside)? {
+            unwatch(&earlier);
             fs::remove_file(&earlier).cant("remove", &earlier)?;
         }
         if staged.symlink_metadata().cant("read", staged)?.is_symlink() {
@@ -335,13 +363,16 @@ pub fn check_replaceable(path: &Path, old: &Metadata) -> Result<()> {
 
 /// For a path of a commit that an earlier root left unfinished. It fails if another run has written there since.
 pub fn check_not_overtaken(root: &Root, path: &Path) -> Result<()> {
-    let was_seen = |now| sighting(root, path, now).map_or(Ok(false), |fact| root.identities.lock().is_known(fact));
     match &found(path.symlink_metadata()).cant("write", path)? {
-        Some(now) if is_of_a_rival(root, path, now) && !root.areas.is_kept(path, now) && !was_seen(now)? => {
-            replaced("another run", path)
-        }
+        Some(now) if is_of_a_rival(root, path, now) && !was_seen(root, path, now)? => replaced("another run", path),
         _ => Ok(()),
     }
+}
+
+/// Whether a commit has seen this file, and means to replace it.
+pub fn was_seen(root: &Root, path: &Path, file: &Metadata) -> Result<bool> {
+    let is_known = |fact| root.identities.lock().is_known(fact);
+    Ok(sighting(root, path, file).map_or(Ok(false), is_known)? || root.areas.is_kept(path, file))
 }
 
 /// Names the fact that a commit has seen this file, if it is another run's, and means to replace it.

@@ -10,6 +10,7 @@ use crate::staging::{Label, LockedFile, Purpose};
 use crate::store::{OutputEvent, Store};
 use crate::syncs::Syncs;
 use crate::table::Table;
+use crate::watches::unwatch;
 use offshoot_graph::Piece;
 use offshoot_os::{path_bytes, path_from_bytes};
 use offshoot_treatment::Fault;
@@ -141,7 +142,11 @@ impl Sinks {
                 sink.discard(root);
             }
         }
-        let left = root.areas.close(succeeded).err().map(|fault| Error::from(fault).to_string());
+        let left = root
+            .areas
+            .close(succeeded, |area| crate::lost_disks::is_landmark(root, area) != Ok(false))
+            .err()
+            .map(|fault| Error::from(fault).to_string());
         if let Some(notice) = left.or_else(|| root.areas.advice_on_room()) {
             (root.observer)(OutputEvent::Notice(notice));
         }
@@ -383,6 +388,9 @@ impl Sink {
     pub fn tidy(&mut self, state: &SinkState) {
         let from = std::mem::replace(&mut self.published, state.clone());
         if let Some(destination) = &mut self.destination {
+            if state.complete {
+                unwatch(destination.staging());
+            }
             destination.tidy(&from, state);
         }
     }
@@ -401,6 +409,7 @@ impl Sink {
             destination.target().inspect(|path| root.claims.lock().release(path, self.acknowledged.id));
         }
         if let Some(staging) = self.staging.take() {
+            unwatch(&staging);
             Label::remove_beside(&staging);
             let _ = fs::remove_file(&staging).or_else(|_| offshoot_filetree::remove_tree(&staging));
         }

@@ -8,7 +8,6 @@ use super::placing::{LastPlace, has_content};
 use super::spellings::Spellings;
 use super::{Publisher, SinkState, Stager, check_movable, not_staged, out_of_order};
 use crate::error::{Context, Result, diverged, fail, found};
-use crate::journal::Entry;
 use crate::misses::Addition;
 use crate::prefix::Prefix;
 use crate::root::Root;
@@ -67,9 +66,7 @@ pub(super) fn locate_dir(root: &Root, state: &SinkState) -> Result<PathBuf> {
 
 impl Tree {
     pub fn new(root: &Root, state: &SinkState) -> Result<Self> {
-        // The rest belongs with what has appeared, unless that has been moved.
-        let is_there = |dir: &&PathBuf| !state.is_first() && dir.canonicalize().is_ok_and(|now| now == **dir);
-        let dir = root.placed.get(&state.id).filter(is_there).cloned().map_or_else(|| locate_dir(root, state), Ok)?;
+        let dir = root.first_place(state).map_or_else(|| locate_dir(root, state), Ok)?;
         let make = |staging: &Path| fs::create_dir(staging).cant("write in", &dir);
         let staging = root.staging_for(state, root.staging_in(&dir, state.id), make)?;
         let manifest = Staged::new(staging.join(MANIFEST), state.id);
@@ -334,9 +331,7 @@ impl Publisher for Tree {
         if dir != self.layout.dir {
             check_movable(root, published, &self.layout.staging, &root.staging_in(&dir, sink))?;
         }
-        if dir != root.locate(&published.path) || root.placed.contains_key(&sink) {
-            root.journal.append(&Entry::Placed { sink, dir: offshoot_os::path_bytes(&dir) })?;
-        }
+        root.note_first_place(published, &dir)?;
         self.layout.dir = dir;
         Ok(())
     }

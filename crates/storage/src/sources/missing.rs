@@ -104,6 +104,7 @@ fn look(
     };
     if let Location::Object(url) = &location {
         crate::confinement::check_object(url)?;
+        crate::remote::reach::check_same_store(store, url)?;
     }
     if !matches!(location, Location::Path(_)) {
         let message = crate::remote::look_out(store, location, is_glob, start)?;

@@ -85,6 +85,14 @@ impl Areas {
         Ok(())
     }
 
+    pub fn known(&self) -> Vec<PathBuf> {
+        self.known.lock().clone()
+    }
+
+    pub fn made(&self) -> Vec<PathBuf> {
+        self.made.read().clone()
+    }
+
     /// Where an area may be made for an output in `folder`, if no other reaches it.
     fn places_for(&self, folder: &Path) -> [PathBuf; 3] {
         let nearest = || folder.ancestors().skip(1).find(|above| above.exists());
@@ -250,11 +258,14 @@ impl Areas {
         ))
     }
 
-    /// After a success they go with all that they hold, and otherwise only if that is nothing.
-    pub fn close(&self, succeeded: bool) -> Result<()> {
+    /// After a success they go with all that they hold, and otherwise only if that is nothing, and they aren't landmarks.
+    pub fn close(&self, succeeded: bool, is_landmark: impl Fn(&Path) -> bool) -> Result<()> {
         let close = |area: &PathBuf| {
+            crate::watches::unwatch(area);
             if !succeeded {
-                remove_if_unused(area);
+                if !is_landmark(area) {
+                    remove_if_unused(area);
+                }
                 return Ok(());
             }
             found(remove_tree(area)).map(drop).cant("remove", area)

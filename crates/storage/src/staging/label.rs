@@ -118,7 +118,10 @@ fn is_probably_ours(root: &Root, path: &Path, metadata: &Metadata) -> bool {
 
 /// A new owner or name moves the change time of an old file too, but not every file system knows when one was made.
 fn is_young(root: &Root, metadata: &Metadata) -> bool {
-    let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).filter(|it| !it.is_zero());
     file_identity(metadata).changed_ns >= root.created_ns
-        && born.is_none_or(|born| born.as_nanos() as i64 >= root.created_ns - FILE_CLOCK_LAG_NS)
+        && born_ns(metadata).is_none_or(|born| born >= root.created_ns - FILE_CLOCK_LAG_NS)
+}
+
+pub fn born_ns(metadata: &Metadata) -> Option<i64> {
+    Some(metadata.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos() as i64).filter(|born| *born != 0)
 }

@@ -8,7 +8,7 @@ mod segmented;
 mod staged;
 
 pub use area::{Areas, first_area, hidden_name, stem_of};
-pub use label::{GROWING, Label, Occupant, is_of_a_rival, occupant};
+pub use label::{GROWING, Label, Occupant, born_ns, is_of_a_rival, occupant};
 pub use links::Linkers;
 pub use naming::NamingMark;
 pub use segmented::{Segmented, Segments, read_segments, trimmed_below};

@@ -6,6 +6,7 @@ use crate::folder::{DATA, Folder, open_private};
 use crate::prefix::{Checkpoints, Prefix};
 use crate::root::Root;
 use crate::syncs::Syncs;
+use crate::watches::{unwatch, watch_file};
 use offshoot_os::{create_private_dir, read_at, start_writeback, write_at};
 use std::fs::{self, File};
 use std::ops::Range;
@@ -108,6 +109,7 @@ impl Segments {
 
     fn remove(&mut self, index: u64) {
         self.open = None;
+        unwatch(&self.segment(index));
         self.folder.remove_stream_data(&self.segment(index));
     }
 }
@@ -172,6 +174,9 @@ impl Segmented {
             };
             let (part, rest) = data.split_at((range.end - range.start) as usize);
             write_at(file, range.start, part).cant("write", &path)?;
+            if !self.segments.folder.is_mirrored() {
+                watch_file(&path, file)?;
+            }
             if range.end == SEGMENT_BYTES {
                 start_writeback(file, 0, SEGMENT_BYTES);
             }

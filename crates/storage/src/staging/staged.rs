@@ -9,6 +9,7 @@ use crate::error::{Context, Result, diverged, fail, found};
 use crate::footprint::replaced;
 use crate::prefix::{Checkpoints, Prefix};
 use crate::root::Root;
+use crate::watches::watch_write;
 use offshoot_os::{FileIdentity, file_identity, read_at, start_writeback, try_lock_advisory, try_lock_apart, write_at};
 use std::fs::{self, File, TryLockError};
 use std::io::Seek;
@@ -255,7 +256,7 @@ impl Staged {
             return diverged(output.display());
         }
         let (start, end) = (offset + repeated.len() as u64, offset + data.len() as u64);
-        write_at(file, start, fresh).cant("write", output)?;
+        watch_write(&self.path, file, || write_at(file, start, fresh).cant("write", output))?;
         let (from, to) = (start - start % WRITEBACK_BYTES, end - end % WRITEBACK_BYTES);
         if from < to {
             start_writeback(file, from, to - from);
@@ -271,7 +272,9 @@ impl Staged {
         self.is_changed = true;
         let mut source = File::open(published).cant("read", published)?;
         let mut copy = self.file()?;
-        let len = copy.rewind().and_then(|()| std::io::copy(&mut source, &mut copy)).cant("write", &self.path)?;
+        let len = watch_write(&self.path, copy, || {
+            copy.rewind().and_then(|()| std::io::copy(&mut source, &mut copy)).cant("write", &self.path)
+        })?;
         self.protect(root, len)
     }
 

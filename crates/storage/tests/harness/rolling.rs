@@ -133,7 +133,64 @@ pub fn the_record_holds_nothing_for_each_file(base: &Path, place: &dyn Place) {
     assert_eq!(sizes[0], sizes[1]);
 }
 
-pub const PROMISES: [fn(&Path, &dyn Place); 5] = [
+pub fn a_run_whose_retained_file_is_replaced_neither_goes_on_nor_resumes(base: &Path, place: &dyn Place) {
+    for (name, is_resumed) in [("a", false), ("b", true)] {
+        let [old, new] = ["old", "new"].map(|state| Engine::create_at(&base.join(name).join(state), base));
+        let [mut first, mut second] = [&old, &new].map(|root| retaining(root, place, "1", None));
+        show(&old, &mut first, &file(name, b"old"))
+            .and_then(|()| show(&new, &mut second, &file(name, b"new")))
+            .unwrap();
+        if is_resumed {
+            drop((first, old));
+            assert_fails(Engine::resume_at(&base.join(name).join("old")), "another run has replaced");
+        } else {
+            assert_fails(show(&old, &mut first, &file("next", b"old")), "another run has replaced");
+        }
+        assert_eq!(place.get(name).unwrap(), "new");
+    }
+}
+
+pub fn a_file_that_one_commit_shows_and_removes_still_replaces_an_old_one(base: &Path, place: &dyn Place) {
+    place.put("a", "from before");
+    let root = Engine::create(base);
+    show(&root, &mut retaining(&root, place, "1", None), &[file("a", b"a"), file("b", b"b")].concat()).unwrap();
+    assert_eq!(place.names(), ["b"]);
+}
+
+pub fn an_old_state_may_not_end_below_the_version_that_is_shown(base: &Path, place: &dyn Place) {
+    let root = Engine::create(base);
+    let mut sink = publishing(&root, place, None);
+    show(&root, &mut sink, &version("0")).unwrap();
+    let early = sink.state();
+    copy_folder(&base.join("state"), &base.join("backup"));
+    ["1", "2"].into_iter().for_each(|text| show(&root, &mut sink, &version(text)).unwrap());
+    drop((sink, root));
+    copy_folder(&base.join("backup"), &base.join("state"));
+    let root = Engine::resume(base).0;
+    let mut sink = publishing(&root, place, Some(&early));
+    show(&root, &mut sink, &version("last")).unwrap();
+    assert!(matches!(root.commit(&sink.end().unwrap()), Err(Fault::Diverged(_))));
+}
+
+pub fn what_an_earlier_root_has_read_is_not_replaced(base: &Path, place: &dyn Place) {
+    place.put("now", "precious");
+    let root = Engine::create(base);
+    root.read("read", &[&format!("{}/now", place.url())]).and_then(|_| root.store.sync()).unwrap();
+    drop(root);
+    let root = Engine::resume(base).0;
+    let published = root.start("publish", 2, &[&format!("{}/now", place.url())], None);
+    assert_fails(published.and_then(|mut sink| show(&root, &mut sink, &version("new"))), "both reads and writes");
+    drop(root);
+    let root = Engine::resume(base).0;
+    assert_fails(show(&root, &mut retaining(&root, place, "1", None), &file("now", b"new")), "both reads and writes");
+    assert_eq!(place.get("now").unwrap(), "precious");
+}
+
+pub const PROMISES: &[fn(&Path, &dyn Place)] = &[
+    a_run_whose_retained_file_is_replaced_neither_goes_on_nor_resumes,
+    a_file_that_one_commit_shows_and_removes_still_replaces_an_old_one,
+    an_old_state_may_not_end_below_the_version_that_is_shown,
+    what_an_earlier_root_has_read_is_not_replaced,
     only_its_own_older_files_are_removed,
     an_old_state_never_takes_a_version_back,
     a_run_stops_once_another_has_taken_its_file,

@@ -94,3 +94,28 @@ fn every_version_is_as_private_as_the_file_from_before_the_run() {
         assert_eq!(offshoot_os::file_mode(&place.0.join("now").metadata().unwrap()) & 0o777, 0o600);
     }
 }
+
+#[cfg(unix)]
+#[test]
+fn after_resume_the_rest_goes_where_a_link_first_led() {
+    let base = tempdir().unwrap();
+    let [first, second, link] = ["first", "second", "link"].map(|name| Folder(base.path().join(name)));
+    let turn_to = |folder: &Folder| {
+        _ = fs::remove_file(&link.0);
+        fs::create_dir(&folder.0).and_then(|()| offshoot_os::symlink(&folder.0, &link.0)).unwrap()
+    };
+    turn_to(&first);
+    let root = Engine::create(base.path());
+    let (mut files, mut versions) = (retaining(&root, &link, "2", None), publishing(&root, &link, None));
+    show(&root, &mut files, &file("a", b"a")).and_then(|()| show(&root, &mut versions, &version("1"))).unwrap();
+    let states = [files, versions].map(|sink| sink.state());
+    drop(root);
+    turn_to(&second);
+    let root = Engine::resume(base.path()).0;
+    show(&root, &mut retaining(&root, &link, "2", Some(&states[0])), &file("b", b"b")).unwrap();
+    show(&root, &mut publishing(&root, &link, Some(&states[1])), &version("2")).unwrap();
+    assert_eq!(
+        (first.names().join(" "), first.get("now").unwrap(), second.names()),
+        ("a b now".into(), "2".into(), vec![])
+    );
+}

@@ -7,6 +7,7 @@ mod harness;
 mod keys;
 mod objects;
 mod own_process;
+mod proofs;
 mod rolling;
 mod scripted;
 mod seaweed;

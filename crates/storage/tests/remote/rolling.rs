@@ -34,7 +34,7 @@ impl Place for Prefix {
 #[ignore = "needs `weed`, from SeaweedFS, on PATH"]
 fn a_bucket_keeps_the_promises_of_rolling_sinks() {
     with_bucket(|| {
-        for (number, promise) in PROMISES.into_iter().enumerate() {
+        for (number, promise) in PROMISES.iter().enumerate() {
             promise(tempdir().unwrap().path(), &Prefix(format!("rolling-{number}")));
         }
     });

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 /// In place of a status: the connection stays open, and nothing comes.
 const SILENCE: u16 = 0;
+const GATEWAY: &[u8] = b"404 page not found";
 
 #[derive(Default)]
 pub struct Reply {
@@ -62,9 +63,21 @@ fn with_replies<const N: usize>(replies: [(&'static str, Option<Reply>); N], tes
 }
 
 /// Gives its URL. `answer` gets a request's lines and its body. It gives `None` to reset the connection.
+/// After a `HEAD` that got 404, the `GET` which confirms that is answered for it, unless the 404 was a [`GATEWAY`]'s.
 pub fn start_server(mut answer: impl FnMut(&str, Vec<u8>) -> Option<Reply> + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
+    let mut missing = Vec::<String>::new();
+    let mut answer = move |request: &str, body| {
+        let line = request.lines().next().unwrap();
+        if let Some(at) = missing.iter().position(|get| get == line) {
+            missing.remove(at);
+            return error(404, "NoSuchKey");
+        }
+        let is_missing = |reply: &Reply| reply.status == 404 && reply.body != GATEWAY && line.starts_with("HEAD");
+        answer(request, body)
+            .inspect(|reply| missing.extend(is_missing(reply).then(|| line.replacen("HEAD", "GET", 1))))
+    };
     std::thread::spawn(move || listener.incoming().flatten().for_each(|socket| serve(socket, &mut answer)));
     url
 }
@@ -403,5 +416,24 @@ fn a_glob_asks_only_for_what_it_can_match() {
     with_script(answer, || {
         let files = Engine::detached().read("read_files", &["s3://test/logs/web-?/app/day-*.txt"]);
         assert_eq!(files, Ok(file("web-1/app/day-1.txt", b"x")));
+    });
+}
+
+#[test]
+fn a_404_without_the_stores_code_is_no_missing_object() {
+    let replies = [
+        ("HEAD", reply(404, GATEWAY)),
+        ("GET", reply(404, GATEWAY)),
+        ("GET", reply(206, "x")),
+        ("GET", reply(404, GATEWAY)),
+        ("GET", reply(206, "x")),
+        ("GET", page([("in/empty", 0)], "")),
+        ("HEAD", reply(404, GATEWAY)),
+        ("GET", error(416, "InvalidRange")),
+        ("GET", reply(200, "")),
+    ];
+    with_replies(replies, || {
+        assert_eq!(bytes_of(&Engine::detached().read("read", &["s3://test/a"]).unwrap()), b"x");
+        assert_eq!(Engine::detached().read("read_files", &["s3://test/in/*"]), Ok(file("empty", b"")));
     });
 }

@@ -56,6 +56,45 @@ fn what_a_disk_failed_to_take_of_a_waiting_sink_is_staged_again() {
     });
 }
 
+/// Stages a tree in `top`, of which the disk loses the last few files while they are closed. `then` may hear of it first.
+fn assert_lost_bodies_are_noticed(folder: &Folder, top: &str, files: usize, then: &str) {
+    let body = format!(
+        r#"concat(random_bytes({files} * 100_000), sh("hold more"), random_bytes(3 * 100_000), sh("hold end"))
+            | chunks(100_000) | write_files("{top}/out")"#
+    );
+    let mut run = folder.start_body(&body, "");
+    let mut await_files = |files: usize| {
+        run.until("they were staged", |events| events.received(&format!("{top}/out")) == files * 100_000);
+    };
+    await_files(files);
+    shell(folder, FILL_POOL);
+    folder.release("more");
+    await_files(files + 3);
+    shell(folder, &format!("sync -f disk && exit 1; rm pool/filler; {then}; until sync -f disk; do :; done"));
+    folder.release("end");
+    let ended = run.exits();
+    assert!(ended.stderr.contains("can't sync") && !folder.has(&format!("{top}/out/00000000")), "{}", ended.stderr);
+}
+
+#[test]
+#[ignore = "needs root, loop devices and mkfs.ext4"]
+fn a_failed_write_beneath_an_overlay_is_noticed() {
+    isolated(|_, folder| {
+        let mount = "mount -t overlay overlay -o lowerdir=lower,upperdir=disk/upper,workdir=disk/work overlay";
+        shell(folder, &format!("{THIN_DISK}; mkdir lower overlay disk/{{upper,work}}; {mount}"));
+        assert_lost_bodies_are_noticed(folder, "overlay", 300, ":");
+    });
+}
+
+#[test]
+#[ignore = "needs root, loop devices and mkfs.ext4"]
+fn a_failed_write_to_a_closed_file_is_noticed_though_another_process_has_synced_it() {
+    isolated(|_, folder| {
+        shell(folder, THIN_DISK);
+        assert_lost_bodies_are_noticed(folder, "disk", 3, "find disk -type f -exec sync {} + || :");
+    });
+}
+
 #[test]
 #[ignore = "needs root, loop devices and mkfs.ext4"]
 fn what_a_disk_failed_to_take_of_the_journal_is_not_built_upon() {

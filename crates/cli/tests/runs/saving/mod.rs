@@ -11,6 +11,7 @@ mod printing;
 mod redirecting;
 mod reopening;
 mod restoring;
+mod rivals;
 mod rolling;
 mod silent_pipes;
 mod sinks;

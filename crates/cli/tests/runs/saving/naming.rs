@@ -74,8 +74,8 @@ fn a_file_that_was_taken_away_before_the_journal_had_its_name_counts() {
         made | write("out/a")
         made | write("out/b")"#,
     );
-    // Both are in one commit, whose first rename is a trial.
-    die_at(&folder, "rename", 3);
+    // Both are in one commit, and only their renames ask for a free name.
+    die_at(&folder, "renameat2", 2);
     assert_eq!(folder.files("out").len(), 1);
     shell(&folder, "mv out sent");
     folder.resume("state", "").succeeds();

@@ -60,7 +60,7 @@ impl Scene {
                 );
             }
             let Some(&(_, size)) = OBJECTS.iter().find(|(key, _)| target.ends_with(key)) else {
-                return reply(socket, "404 None", b"");
+                return reply(socket, "404 None", b"<Error><Code>NoSuchKey</Code></Error>");
             };
             let stamp = format!("etag: \"{version}\"\r\nlast-modified: Thu, 01 Jan 2026 00:00:00 GMT");
             let Some((from, last)) = header(request, "range").and_then(|it| it["bytes=".len()..].split_once('-'))

@@ -62,7 +62,7 @@ fn a_cache_may_have_the_marker_of_its_folder() {
             reply(socket, "200 OK", &listing(&[&prefix], ""))
         }
         None if request.starts_with("put") => reply(socket, "200 OK\r\netag: \"1\"", b""),
-        None => reply(socket, "404 Not Found", b""),
+        None => reply(socket, "404 Not Found", b"<Error><Code>NoSuchKey</Code></Error>"),
     });
     let output = run_against(&server, r#"sh("echo made", cache: true) | stdout()"#, "--cache s3://test/cache");
     assert!(output.status.success() && output.stdout == b"made\n", "{output:?}");

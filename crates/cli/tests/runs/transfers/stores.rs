@@ -57,7 +57,12 @@ impl Bucket {
                 self.objects.extend(self.uploads.remove(id).map(whole));
                 document("CompleteMultipartUploadResult", "<ETag>1</ETag>")
             }
-            ("DELETE", Some(id)) => status(self.uploads.remove(id).map_or("404 None", |_| "204 Done")),
+            ("DELETE", Some(id)) => self
+                .uploads
+                .remove(id)
+                .map_or(("404 None".into(), b"<Error><Code>NoSuchUpload</Code></Error>".into()), |_| {
+                    status("204 Done")
+                }),
             ("GET", Some(_)) => status("501 Not Implemented"),
             ("GET", None) if value("list-type").is_some() => {
                 let rest = "<LastModified>2026-01-01T00:00:00Z</LastModified><ETag>1</ETag>";
@@ -74,7 +79,7 @@ impl Bucket {
             }
             ("POST" | "DELETE", _) => status("403 Nothing Is Removed"),
             _ => match (self.objects.get(&key), range_in(request, "range")) {
-                (None, _) => status("404 None"),
+                (None, _) => ("404 None".into(), b"<Error><Code>NoSuchKey</Code></Error>".into()),
                 (Some(data), None) => (format!("200 OK{}", self.stamps.get(&key).map_or("", |it| it)), data.clone()),
                 (Some(data), Some(range)) => {
                     let (first, last) = (*range.start(), (data.len() - 1).min(*range.end()));

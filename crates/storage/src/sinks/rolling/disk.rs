@@ -2,17 +2,19 @@
 //!
 //! A root holds a lock from its look at a file until it has replaced or removed it, however long it stands still.
 
-use super::{Outlet, Record, has_shown};
+use super::{Outlet, Record, Sight, has_shown};
 use crate::encoding::key_of;
 use crate::error::{Context, Result, diverged, found};
 use crate::footprint::replaced;
 use crate::misses::Addition;
+use crate::rivals::lock_name;
 use crate::root::Root;
 use crate::sinks::layout::{has_body, is_folder, mode_of};
 use crate::sinks::placing::{Mode, Placing};
 use crate::sinks::{SinkState, check_replaceable, nearest_folder, tree};
-use crate::staging::{Label, LockedFile, NamingMark, Occupant, Purpose};
+use crate::staging::{Label, LockedFile, NamingMark, Occupant, Purpose, born_ns};
 use crate::syncs::{Syncs, folder_of};
+use crate::watches::watch_file;
 use offshoot_filetree::{Folders, real_place, saved_folder_mode};
 use offshoot_os::path_from_bytes;
 use std::fs;
@@ -34,9 +36,10 @@ pub struct DiskOutlet {
 
 impl DiskOutlet {
     pub fn new(root: &Root, state: &SinkState, is_tree: bool) -> Result<Self> {
-        let target = match is_tree {
-            true => tree::locate_dir(root, state)?,
-            false => root.check_is_no_descriptor(&state.path).and_then(|()| root.locate_output(&state.path))?,
+        let target = match root.first_place(state) {
+            Some(place) => place,
+            None if is_tree => tree::locate_dir(root, state)?,
+            None => root.check_is_no_descriptor(&state.path).and_then(|()| root.locate_output(&state.path))?,
         };
         Ok(Self { first: state.first(), target, is_tree, staging: None })
     }
@@ -80,8 +83,20 @@ impl DiskOutlet {
             Some(Err(_)) if record.index < named || has_body(&path, &record.header, record.body)? => Ok(None),
             Some(Err(_)) if is_known => Ok(Some(Occupant::Ours(old))),
             _ if is_known && Label::is_of_another_run(root.run_id, &path) => replaced("another run", &path),
-            _ => check_replaceable(&path, &old).map(|()| Some(Occupant::Foreign(old))),
+            _ => {
+                self.sight(root, &path, &old).check_is_no_newer(root, self.first.id, &path)?;
+                check_replaceable(&path, &old).map(|()| Some(Occupant::Foreign(old)))
+            }
         }
+    }
+
+    fn sight(&self, root: &Root, path: &Path, file: &fs::Metadata) -> Sight {
+        let own =
+            Label::read(root.run_id, path).ok().flatten().filter(|it| it.owner == self.label(it.acknowledged).owner);
+        // A second name or a new mode moves the change time of an old file, but not every disk has times of birth.
+        let time = born_ns(file).unwrap_or(offshoot_os::file_identity(file).changed_ns);
+        let time = if root.areas.is_kept(path, file) { i64::MIN } else { time };
+        Sight { run: Label::run_of(path).ok().flatten(), index: own.map(|label| label.acknowledged), time }
     }
 
     fn write_out(&self, root: &Root, record: &Record, bodies: &Path, placing: &Placing) -> Result<()> {
@@ -93,7 +108,7 @@ impl DiskOutlet {
         record.content(bodies).try_for_each(|block| file.write_all(&block?).cant("write", path))?;
         // Some file systems have no times to set.
         _ = record.header.notes.time.map(|time| offshoot_os::set_modified(staged, time));
-        Ok(())
+        watch_file(staged, &file)
     }
 }
 
@@ -110,6 +125,15 @@ impl Outlet for DiskOutlet {
         folders.into_iter().rev().try_for_each(|folder| is_folder(folder).map(drop))?;
         root.route.lock().try_out(root, &staging, nearest_folder(&path)?)?;
         self.to_replace(root, record, 0).map(drop)
+    }
+
+    fn look(&self, root: &Root, record: &Record) -> Result<Option<Sight>> {
+        let path = self.place(record)?;
+        Ok(path.symlink_metadata().ok().map(|file| self.sight(root, &path, &file)))
+    }
+
+    fn note_place(&self, root: &Root) -> Result<()> {
+        root.note_first_place(&self.first, &self.target)
     }
 
     fn show(&mut self, root: &Root, records: &[Record], bodies: &Path) -> Result<()> {
@@ -135,10 +159,14 @@ impl Outlet for DiskOutlet {
         });
         for (record, placing, old) in ready {
             folders.enter(&record.header, |folder| syncs.name(folder)).cant("write", placing.path)?;
-            if matches!(old, Occupant::Foreign(old) if old.len() > 0) {
-                root.areas.keep_at_last(placing.path);
-            }
-            placing.give_name()?;
+            placing.give_name(|now| {
+                let sight = now.map(|now| self.sight(root, placing.path, now));
+                sight.map_or(Ok(()), |sight| sight.check_is_no_newer(root, self.first.id, placing.path))?;
+                if matches!(&old, Occupant::Foreign(old) if old.len() > 0) {
+                    root.areas.keep_at_last(placing.path);
+                }
+                Ok(())
+            })?;
         }
         // An earlier root may have died between its rename and its sync.
         names.iter().for_each(|(_, path)| syncs.name(path));
@@ -152,6 +180,8 @@ impl Outlet for DiskOutlet {
         let (_lock, mut syncs) = (self.lock(root)?, Syncs::default());
         for record in records {
             let Ok(path) = real_place(&self.target, &record.header.path) else { continue };
+            let _name = lock_name(root, &path)?;
+            self.look(root, record)?.map_or(Ok(()), |sight| sight.check_is_no_rivals(root, self.first.id, &path))?;
             let is_own = |label: Option<Label>| label.is_some_and(|it| it.owner == self.label(record.index).owner);
             // A file that is written over in place, as by `cp`, keeps its label.
             if Label::read(root.run_id, &path).map_or(true, is_own)

@@ -8,11 +8,13 @@
 
 mod disk;
 mod record;
+mod rivalry;
 
 use super::{Kind, Publisher, SinkState, Stager, not_staged, out_of_order};
 use crate::encoding::key_of;
 use crate::error::{Result, fail};
 use crate::prefix::Prefix;
+use crate::remote::at_once;
 use crate::root::Root;
 use crate::staging::Segmented;
 use crate::syncs::Syncs;
@@ -22,6 +24,7 @@ use offshoot_graph::file::Listing;
 use offshoot_graph::{FileHeader, FileKind, Location, Piece};
 use offshoot_treatment::Fault;
 pub use record::Record;
+pub use rivalry::{Sight, check_on_resume};
 use serde::{Deserialize, Serialize};
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
@@ -53,12 +56,20 @@ impl Roll {
 }
 
 /// Where the files appear: a disk or a bucket. Everything may be asked of it again.
-pub trait Outlet: Send {
+pub trait Outlet: Send + Sync {
     /// The canonical path or the URL of a file.
     fn place(&self, record: &Record) -> Result<PathBuf>;
 
     /// Fails if it can tell that the file couldn't appear.
     fn check(&mut self, root: &Root, record: &Record) -> Result<()>;
+
+    /// What is at its place now.
+    fn look(&self, root: &Root, record: &Record) -> Result<Option<Sight>>;
+
+    /// Records where its path leads, for later roots.
+    fn note_place(&self, _root: &Root) -> Result<()> {
+        Ok(())
+    }
 
     /// Puts each in its place for good, unless it or a later one is there. No two have one path.
     fn show(&mut self, root: &Root, records: &[Record], bodies: &Path) -> Result<()>;
@@ -184,18 +195,25 @@ impl Rolling {
         Ok(group)
     }
 
-    /// It passes over what the same group would replace or remove.
+    /// It passes over what the same group would replace, or would remove with nothing replaced.
     fn show(&mut self, root: &Root, group: Vec<(u64, Record)>, kept_from: u64) -> Result<()> {
-        let mut seen = HashSet::new();
+        let (mut seen, replacing) = (HashSet::new(), parking_lot::Mutex::new(HashSet::new()));
+        let fleeting = Vec::from_iter(group.iter().filter(|(offset, it)| *offset < kept_from && !it.is_version()));
+        let outlet = &*self.outlet;
+        at_once(&fleeting, |(offset, record)| {
+            outlet.look(root, record).map(|old| replacing.lock().extend(old.map(|_| *offset)))
+        })?;
+        let replacing = replacing.into_inner();
         let lasts = |(offset, record): &(u64, Record)| match record.is_version() {
             true => seen.insert(record.header.path.clone()),
-            false => *offset >= kept_from,
+            false => *offset >= kept_from || replacing.contains(offset),
         };
         let mut lasting = Vec::from_iter(group.into_iter().rev().filter(lasts).map(|(_, record)| record));
         lasting.reverse();
         let (versions, files): (Vec<_>, Vec<_>) = lasting.into_iter().partition(Record::is_version);
         for records in [&files, &versions].into_iter().filter(|records| !records.is_empty()) {
             self.outlet.show(root, records, &self.bodies.segments.path)?;
+            self.note_beginning(root, &records[0])?;
         }
         for version in &versions {
             let place = self.outlet.place(version)?;
@@ -270,6 +288,7 @@ impl Publisher for Rolling {
     fn follow_links(&mut self, root: &Root, published: &SinkState) -> Result<()> {
         if published.is_first() {
             self.outlet = Self::new(root, published)?.outlet;
+            self.outlet.note_place(root)?;
         }
         Ok(())
     }
@@ -299,7 +318,7 @@ impl Publisher for Rolling {
             kept_from = record.kept_from;
         }
         self.paths = Some(paths);
-        Ok(())
+        if to.complete { self.check_nothing_is_ahead(root, to) } else { Ok(()) }
     }
 
     fn publish(&mut self, root: &Root, from: &SinkState, to: &SinkState, _syncs: &mut Syncs) -> Result<()> {

@@ -1,0 +1,53 @@
+//! Keeps a run that another has overtaken from replacing that one's files, however long it was held up, and wherever.
+
+use crate::encoding::key_of;
+use crate::error::{Result, fail};
+use crate::footprint::{check_last_output, check_outputs};
+use crate::root::Root;
+use crate::sinks::was_seen;
+use crate::staging::Label;
+use crate::syncs::folder_of;
+use offshoot_os::{NameLock, file_identity};
+use std::collections::BTreeSet;
+use std::fs::Metadata;
+use std::path::Path;
+use std::time::Duration;
+
+/// The pauses between them come to half a minute. They are counted, so that a pause of this process uses up none.
+const LOCK_TRIES_MAX: u32 = 6000;
+const LOCK_PAUSE_MICROS_MAX: u64 = 10_000;
+
+/// The runs for whose sake the commit under way has looked at all outputs. `None` stands for those that left no label.
+pub type Rivals = BTreeSet<Option<u64>>;
+
+/// Hold it from the look at a file until that is replaced or removed. It keeps out only other runs, so a root that stands
+/// still doesn't hold up its successor.
+pub fn lock_name(root: &Root, path: &Path) -> Result<NameLock> {
+    let name = key_of(&path.file_name().unwrap_or_default().as_encoded_bytes()) as u16;
+    for _ in 0..LOCK_TRIES_MAX {
+        if let Some(lock) = NameLock::try_take(folder_of(path), name, root.run_id as u32) {
+            return Ok(lock);
+        }
+        std::thread::sleep(Duration::from_micros(offshoot_os::random_id() % LOCK_PAUSE_MICROS_MAX));
+    }
+    fail(format!(
+        "can't write `{}`: another run has stood still while replacing it. End that, and `resume`",
+        path.display()
+    ))
+}
+
+/// Call it before replacing `old`. If that may be another run's, it fails if such a run has replaced what this one wrote.
+pub fn check_not_behind(root: &Root, path: &Path, old: &Metadata) -> Result<()> {
+    let rival = match old.is_file().then(|| Label::run_of(path)) {
+        Some(Ok(Some(run))) if run != root.run_id => Some(run),
+        Some(Ok(_)) => return Ok(()),
+        _ if file_identity(old).changed_ns < root.created_ns => return Ok(()),
+        _ => None,
+    };
+    check_last_output(root)?;
+    if !was_seen(root, path, old)? && root.rivals.lock().insert(rival) {
+        root.footprint.flush()?;
+        check_outputs(root)?;
+    }
+    Ok(())
+}

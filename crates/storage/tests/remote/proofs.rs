@@ -1,0 +1,60 @@
+//! What a root must find before it takes a run, or its outputs, for its own.
+
+use crate::harness::*;
+use crate::seaweed::{get, keys, put, with_bucket};
+use offshoot_storage::Ownership;
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+use tempfile::tempdir;
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_root_whose_state_has_been_cleared_away_acknowledges_nothing() {
+    with_bucket(|| {
+        let (base, url) = (tempdir().unwrap(), Path::new("s3://test/cleared"));
+        let old = Engine::create_at(url, base.path());
+        (0..5).for_each(|_| old.store.append(b"old", true).unwrap());
+        keys("cleared").iter().for_each(|key| offshoot_s3::notes::remove(&format!("s3://test/{key}")).unwrap());
+        Engine::create_at(url, base.path()).store.append(b"new", true).unwrap();
+        assert_eq!(old.store.ownership(Duration::from_secs(600)), Ownership::Replaced);
+        assert_fails(old.save("write", 1, "s3://test/stale", &data(b"old")), "its state has been removed");
+        assert_eq!(get("stale"), None);
+        assert_eq!(Engine::resume_at(url).unwrap().1.records, [b"new"]);
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_run_is_resumed_without_outputs_that_were_taken_but_not_without_their_disk() {
+    with_bucket(|| {
+        for (sink, pieces) in [("write", data(b"x")), ("append", data(b"x")), ("write_files", file("a", b"x"))] {
+            let (base, url) = (tempdir().unwrap(), format!("s3://test/landmark-{sink}"));
+            let root = Engine::create_at(url.as_ref(), base.path());
+            root.save(sink, 1, "out/it", &pieces).and_then(|()| root.store.finish(false)).unwrap();
+            fs::remove_dir_all(base.path().join("out")).unwrap();
+            Engine::resume_at(url.as_ref()).unwrap().0.store.finish(false).unwrap();
+            fs::remove_dir_all(&base).and_then(|()| fs::create_dir(&base)).unwrap();
+            let refusal = Engine::resume_at(url.as_ref()).map(drop).unwrap_err().to_string();
+            fs::create_dir_all(refusal.split_once("make the folder `").unwrap().1.trim_end_matches('`')).unwrap();
+            Engine::resume_at(url.as_ref()).unwrap();
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn the_copy_of_a_replaced_object_stays_in_that_objects_folder() {
+    with_bucket(|| {
+        for args in [&["s3://test/plain"][..], &["s3://test/retained", "5"]] {
+            let (base, site) = (tempdir().unwrap(), &args[0]["s3://test/".len()..]);
+            put(&format!("{site}/private/pay"), b"old");
+            let root = Engine::create(base.path());
+            let mut sink = root.start("write_files", 1, args, None).unwrap();
+            sink.feed(&file("private/pay", b"new")).and_then(|()| root.commit(&sink.end()?)).unwrap();
+            assert_eq!((keys(site).len(), keys(&format!("{site}/private")).len()), (2, 2));
+            root.store.finish(true).unwrap();
+            assert_eq!(keys(site), [format!("{site}/private/pay")]);
+        }
+    });
+}
