@@ -119,14 +119,15 @@ def generic(dice: Dice, at: Setting) -> str:
     return f"({stream} | {called})"
 
 
-def after(dice: Dice, at: Setting, is_sink: bool = False) -> str:
+def after(dice: Dice, at: Setting) -> str:
     known = at.values_of(INT, BOOL, COMMAND)
     if not (dice.rarely(0.3) and known):
         return ""
     awaited = dice.favourite(known)
-    # A sink refuses to wait for a `Bool` as it is.
-    is_refused = is_sink and awaited in at.values_of(BOOL).values()
-    return f", after: [(if {awaited} {{ 1 }} else {{ 0 }})]" if is_refused else f", after: [{awaited}]"
+    # `after` refuses a `Bool`, and what may come from a `try` or an unchecked command, unless an `if` has looked at it.
+    is_bool, is_command = (awaited in at.values_of(kind).values() for kind in (BOOL, COMMAND))
+    condition = awaited if is_bool else f"{awaited}{'.status' if is_command else ''} > 0"
+    return f", after: [(if {condition} {{ range(1) | count() }} else {{ 0 }})]"
 
 
 def shell(script: str, number: str, parent: Dice, at: Setting, options: str = "", env: str = "") -> str:
@@ -242,7 +243,7 @@ def sink(dice: Dice, at: Setting) -> str:
 
 def save(text: str, type: str, dice: Dice, at: Setting) -> str:
     stream = text if type == STREAM else f"items([{text}])"
-    waits = after(dice, at, is_sink=True)
+    waits = after(dice, at)
     return f"({stream} | to_json() | write({at.path('.out')}{waits if at.has('sink_after') else ''}))"
 
 

@@ -29,7 +29,7 @@ const SOURCES: [(&str, Starter, &str); 2] = [
     (
         "_approval(timeout: Duration, name: String, by: List<String>) -> Stream<Byte>",
         |run, start| run.ask_for_approval(start),
-        "Asks for an approval, and gives its answer for `_verdict`.",
+        "Asks for an approval, and gives its answer for `_verdict`. Without `by`, anyone may answer.",
     ),
 ];
 

@@ -44,7 +44,7 @@ pub fn compile_recorded(
     load: &dyn Fn(&str) -> io::Result<Vec<u8>>,
     registry: &Registry,
 ) -> Result<Program, Diagnostics> {
-    compile_with(path, load, registry, Diagnostics::of_recorded()).map(|program| Program { release, ..program })
+    compile_with(path, load, registry, Diagnostics::of_recorded(release)).map(|program| Program { release, ..program })
 }
 
 fn compile_with(

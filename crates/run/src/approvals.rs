@@ -23,6 +23,9 @@ pub struct Approval {
     pub asked_at: f64,
     pub deadline: f64,
     pub answer: Option<Answer>,
+    /// The path of the step that asks. Before 0.4.0 there was none, and all steps that gave one name shared its answer.
+    #[serde(default)]
+    step: Option<Vec<u64>>,
     /// How the names of its notes start.
     #[serde(skip)]
     key: String,
@@ -71,11 +74,26 @@ impl Approvals {
         folder::note_url(state, APPROVALS).map_or_else(|| Self::Folder(state.join(APPROVALS)), Self::Store)
     }
 
-    /// One that the run has asked for before keeps its deadline and its answer.
-    pub fn ask(&self, run_id: &str, name: String, by: Vec<String>, seconds: f64) -> io::Result<Approval> {
-        let (key, asked_at) = (format!("{run_id}-{}", &blake3::hash(name.as_bytes()).to_hex()[..32]), now());
-        let asked = Approval { name, by, asked_at, deadline: asked_at + seconds, answer: None, key };
-        self.write_if_new(&asked.key, ASKED, &asked).and_then(|()| self.get(&asked.key))
+    /// Asks by the first of `names` that no other step has taken. One that this step has asked for before keeps its
+    /// deadline and its answer.
+    pub fn ask(
+        &self,
+        run_id: &str,
+        step: &[u64],
+        names: &[String],
+        by: &[String],
+        seconds: f64,
+    ) -> io::Result<Approval> {
+        for name in names {
+            let (key, asked_at) = (format!("{run_id}-{}", &blake3::hash(name.as_bytes()).to_hex()[..32]), now());
+            let (name, by, deadline) = (name.clone(), by.into(), asked_at + seconds);
+            let asked = Approval { name, by, asked_at, deadline, answer: None, step: Some(step.into()), key };
+            let first = self.write_if_new(&asked.key, ASKED, &asked).and_then(|()| self.get(&asked.key))?;
+            if first.step.as_ref().is_none_or(|first| first == step) {
+                return Ok(first);
+            }
+        }
+        Err(io::Error::other("another approval has its name"))
     }
 
     /// Looks for its answer, which is a timeout once the deadline has passed.

@@ -15,7 +15,7 @@ pub struct Answering {
     /// Refuse it
     #[arg(long, value_name = "ID", groups = ["what", "answer"], help_heading = "Approvals")]
     reject: Option<String>,
-    /// Which approval, if the run waits for several
+    /// Which approval, if the run has asked for several
     #[arg(long, value_name = "NAME", requires = "answer", help_heading = "Approvals")]
     approval: Option<String>,
     /// A line that is recorded with the answer
@@ -46,9 +46,18 @@ impl Answering {
     }
 
     fn decision(&self, all: Vec<Approval>) -> Result<Decision> {
+        let is_first = all.iter().all(|it| it.answer.is_none());
         let open = Vec::from_iter(all.into_iter().filter(|it| it.answer.is_none()).map(|it| it.name));
         let name = match (&self.approval, &open[..]) {
-            (Some(name), _) | (_, [name]) => name.clone(),
+            (Some(name), _) => name.clone(),
+            (_, [name]) if is_first => name.clone(),
+            // It may be meant for the one that somebody has just answered.
+            (_, [name]) => {
+                let word = crate::shell_quoted(name.clone());
+                return Err(Error::invalid(format!(
+                    "the run has had an answer, and now waits for `{name}`: to answer that, add --approval={word}"
+                )));
+            }
             (_, []) => return Err(Error::invalid("the run waits for no approval")),
             _ => {
                 return Err(Error::invalid(format!(

@@ -21,13 +21,19 @@ struct Asking {
 }
 
 pub fn ask(run: &'static OwnRun, start: Start) -> Result<Box<dyn Treatment>, Fault> {
-    let [Value::Duration(timeout), name, by] = start.args else { unreachable!("the compiler gives these") };
-    let (name, by) = (name.to_text().to_string(), by.as_slice().iter().map(|it| it.to_text().to_string()).collect());
+    let [Value::Duration(timeout), name, given @ ..] = start.args else { unreachable!("the compiler gives these") };
+    let (name, by) = (name.to_text(), Vec::from_iter(given.iter().flat_map(Value::as_slice).map(Value::to_text)));
     if name.is_empty() || name.len() > NAME_BYTES_MAX || name.contains(char::is_control) {
         return Err(Fault::Trouble(format!("an approval's name is one line of 1 to {NAME_BYTES_MAX} bytes")));
+    } else if !given.is_empty() && by.is_empty() {
+        return Err(Fault::Failed(format!("nobody may approve `{name}`, since its `by` is empty")));
     }
+    // Items may have one label, and so one name.
+    let step = start.name.rsplit_once('/').map_or(start.name, |(around, _)| around);
+    let path = Vec::from_iter(start.path.iter().map(u64::to_string)).join(".");
+    let names = [name.clone(), format!("{name} ({step})"), format!("{name} ({step}, {path})")];
     let approval =
-        Approvals::of(&run.state).ask(&run.id, name, Vec::clone(&by), timeout.as_secs_f64()).map_err(trouble)?;
+        Approvals::of(&run.state).ask(&run.id, start.path, &names, &by, timeout.as_secs_f64()).map_err(trouble)?;
     if approval.by != by {
         return Err(Fault::Trouble(format!("two approvals are called `{}`, but their `by` differs", approval.name)));
     } else if approval.answer.is_none() {

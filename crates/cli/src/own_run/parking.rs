@@ -86,7 +86,8 @@ fn idle_parts(run: &OwnRun) -> Option<Vec<Part>> {
         let (is_whole, with_items) =
             (engine.answered && engine.parts.len() < EngineReport::PARTS_MAX, engine.parts_with_items());
         let only_has_items = |part: &Part| part.wait == Wait::Nothing && with_items.contains(&*part.name);
-        is_whole && engine.once_commands == 0 && engine.parts.iter().all(|part| is_idle(part) || only_has_items(part))
+        let can_start_again = engine.once_commands == 0 && !engine.holds_failure;
+        is_whole && can_start_again && engine.parts.iter().all(|part| is_idle(part) || only_has_items(part))
     });
     are_idle.then(|| engines.into_iter().flat_map(|engine| engine.parts).collect())
 }

@@ -192,6 +192,7 @@ mod tests {
             spooled_bytes: 0,
             protected_commands: 0,
             once_commands: 0,
+            holds_failure: false,
             parts,
         }
     }

@@ -9,7 +9,8 @@ const RELEASE: &str = r#"
 treatment main(place: String, by: List<String> = [], patience: Duration = 2d) {
     let build = sh('''head -c 9000000 /dev/urandom > app; cksum < app >> "$PLACE.built"''', env: { PLACE: place }, keep: ["app"]) on engine()
     let tests = sh('''test -s app; echo >> "$PLACE.tested"''', env: { PLACE: place }, files: build.files) on engine()
-    let approver = approval("production", timeout: patience, by: by, after: [tests])
+    let approver = if len(by) > 0 { approval("production", timeout: patience, by: by, after: [tests]) }
+        else { approval("production", timeout: patience, after: [tests]) }
     let deploy = sh('''cksum < app >> "$PLACE.live"; echo "$WHO"''', env: { PLACE: place, WHO: approver }, files: build.files, once: true) on engine()
     deploy | exec(["cat"]) on engine() | stdout()
 }
@@ -23,7 +24,7 @@ fn release(service: &Service, name: &str, words: &[&str]) -> String {
     service.command(&[&["submit", "release.flow", &place], words].concat(), 0).0.trim().into()
 }
 
-fn await_waiting(service: &Service, id: &str) -> Value {
+pub fn await_waiting(service: &Service, id: &str) -> Value {
     eventually("the run to wait", || {
         let run = service.get(&format!("/v1/runs/{id}"));
         assert!(run["finished_at"].is_null(), "{run}");
@@ -130,7 +131,7 @@ fn a_run_waits_for_each_items_approval_and_the_command_that_it_prints_gives_no_o
         service.command(&["submit", "--approve", &id, "--approval=-ana's stage"], 0);
         assert_eq!(await_waiting(&service, &id)["waits_for"], "the approval of `production`");
     }
-    let (printed, said) = service.command(&["submit", "--approve", &id, "--wait"], 0);
+    let (printed, said) = service.command(&["submit", "--approve", &id, "--approval=production", "--wait"], 0);
     assert_eq!(printed, "-ana's stage\nproduction\n");
     assert!(!said.contains("cancelled"), "{said}");
 }

@@ -39,7 +39,7 @@ fn a_chatty_command_keeps_to_the_limit_and_hides_neither_its_end_nor_its_neighbo
     let service = Service::new(&["--log-limit", "2MiB"]);
     let program = r#"treatment main() {
         let chatty = try { sh('''seq 3000000 >&2''') }
-        let later = sh('''echo the true cause >&2; exit 1''', after: [chatty.ok])
+        let later = sh('''echo the true cause >&2; exit 1''', after: [chatty.failures])
     }"#;
     service.write("p.flow", program);
     let id = service.command(&["submit", "p.flow"], 0).0.trim().to_owned();

@@ -4,6 +4,7 @@
 mod access;
 mod api;
 mod approvals;
+mod approved;
 mod by_id;
 mod database_faults;
 mod downloads;

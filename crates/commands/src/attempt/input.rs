@@ -25,7 +25,7 @@ impl Input {
         let ended = tokio::select! {
             biased;
             ended = self.feed_all(&attempt, &mut feeds) => ended,
-            _ = attempt.exited[0].wait() => Ok(false),
+            _ = attempt.exited[attempt.spec.fed_step()].wait() => Ok(false),
         };
         match ended {
             Ok(true) => process.end_input(self.writer),
@@ -41,7 +41,7 @@ impl Input {
         drop(self.pipe);
         let Some(name) = self.name else { return Ok(()) };
         let mut pause = ADMIT_PAUSE_MIN;
-        while tokio::time::timeout(pause, attempt.exited[0].wait()).await.is_err() {
+        while tokio::time::timeout(pause, attempt.exited[attempt.spec.fed_step()].wait()).await.is_err() {
             name.admit_readers();
             pause = (pause * 2).min(ADMIT_PAUSE_MAX);
         }

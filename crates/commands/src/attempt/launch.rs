@@ -116,7 +116,7 @@ pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
         match try_launch(attempt, folder, step, argv).await? {
             Ok(launched) => return Ok(launched),
             Err(error) if is_shortage(&error) => {
-                if step == 0 {
+                if step == spec.fed_step() {
                     remove_pipes(attempt, folder).await;
                 }
                 shortage.wait(&error).await?;
@@ -151,7 +151,7 @@ pub async fn remove_pipes(attempt: &Attempt, folder: &Folder) {
 /// The inner error is a shortage, or the system's reason for not starting the program.
 async fn try_launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Bytes]) -> Step<io::Result<Launched>> {
     let (spec, mut named) = (&attempt.spec, Vec::new());
-    for name in spec.pipes.iter().filter(|_| step == 0) {
+    for name in spec.pipes.iter().filter(|_| step == spec.fed_step()) {
         let path = folder.work().join(name);
         match attempt.resources.on_disk(move || NamedPipe::create(&path)).await {
             Ok(pipe) => named.push(pipe),
@@ -192,7 +192,7 @@ impl Pipes {
         named: Vec<(NamedPipe, PipeWriter)>,
         timer: &mut Timer,
     ) -> io::Result<Self> {
-        let (stdin, stdin_end) = (spec.stdin && step == 0).then(PipeWriter::new).transpose()?.unzip();
+        let (stdin, stdin_end) = (spec.stdin && step == spec.fed_step()).then(PipeWriter::new).transpose()?.unzip();
         let mut pipes = Self { inputs: Vec::new(), outputs: Vec::new(), ends: Vec::from_iter(stdin_end) };
         for (name, logged) in [(CommandOutput::Stdout, spec.log || !spec.read[0]), (CommandOutput::Stderr, true)] {
             let (pipe, end) = PipeReader::new()?;
@@ -260,7 +260,7 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
         false => argv[0].clone(),
     };
     let (arguments, env) = (argv[1..].to_vec(), opening.into_iter().chain(env).collect());
-    let has_stdin = attempt.spec.stdin && step == 0;
+    let has_stdin = attempt.spec.stdin && step == attempt.spec.fed_step();
     let mount_namespace = folder.mounts.get().and_then(|mounts| mounts.served.namespace()).map(String::from);
     let folder = path_bytes(&folder.work()).to_vec();
     let spec = &attempt.spec;

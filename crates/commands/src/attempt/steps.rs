@@ -85,7 +85,7 @@ impl Attempt {
                 None if self.has_succeeded(&Ok(status)) => Standing::Sound,
                 None => Standing::Flawed,
             };
-            let feeds = std::mem::take(&mut feeds);
+            let feeds = if step == self.spec.fed_step() { std::mem::take(&mut feeds) } else { Vec::new() };
             let result = match self.spec.reason_to_skip(step, standing) {
                 Some(why) => Ok(self.skip_step(why, feeds).await),
                 None => self.run_step(folder, (step, argv), feeds, reads, tasks).await,

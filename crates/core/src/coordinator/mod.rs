@@ -330,8 +330,8 @@ impl Coordinator {
                 }
             }
             ToRoot::Fail(outcome) => self.end_run(outcome),
-            ToRoot::Report { query, buffered_bytes, spooled_bytes, parts } => {
-                self.on_report(from.id, query, (buffered_bytes, spooled_bytes), parts);
+            ToRoot::Report { query, buffered_bytes, spooled_bytes, holds_failure, parts } => {
+                self.on_report(from.id, query, (buffered_bytes, spooled_bytes), holds_failure, parts);
             }
             ToRoot::Moving { query, found } => self.on_moving(from.id, query, found),
         }

@@ -70,6 +70,7 @@ impl Coordinator {
                     spooled_bytes: 0,
                     protected_commands: self.dormancy.saved_tokens_on(engine),
                     once_commands: self.once_commands_on(engine),
+                    holds_failure: false,
                     parts,
                 },
             )
@@ -80,11 +81,19 @@ impl Coordinator {
         peers.into_iter().for_each(|peer| self.tell(peer, question.clone()));
     }
 
-    pub(super) fn on_report(&mut self, from: EngineId, id: u64, bytes: (u64, u64), parts: Vec<Part>) {
+    pub(super) fn on_report(
+        &mut self,
+        from: EngineId,
+        id: u64,
+        bytes: (u64, u64),
+        holds_failure: bool,
+        parts: Vec<Part>,
+    ) {
         let Some(query) = self.queries.get_mut(&id) else { return };
         if let Some(report) = query.reports.get_mut(&from) {
             query.unanswered -= usize::from(!report.answered);
             (report.answered, (report.buffered_bytes, report.spooled_bytes), report.parts) = (true, bytes, parts);
+            report.holds_failure = holds_failure;
         }
         if query.unanswered == 0 {
             self.answer_query(id);
@@ -93,7 +102,7 @@ impl Coordinator {
 
     pub(super) fn on_moving(&mut self, from: EngineId, id: u64, found: bool) {
         if !found {
-            self.on_report(from, id, (0, 0), Vec::new());
+            self.on_report(from, id, (0, 0), false, Vec::new());
         } else if self.queries.remove(&id).is_some() {
             self.reply(id, Reply::Done);
         }

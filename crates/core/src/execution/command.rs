@@ -229,7 +229,7 @@ impl Execution {
             feeds: vec![Feed::Ready; self.nodes[id].inputs().len()],
             reading: [false; 3],
             usage: Default::default(),
-            stoppable: spec.check.is_none() && !status_read && spec.read.contains(&true),
+            stoppable: command.is_stoppable && spec.check.is_none() && !status_read && spec.read.contains(&true),
             retries,
             paused_until,
             on_failure: command.on_failure,

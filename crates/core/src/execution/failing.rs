@@ -48,6 +48,15 @@ impl Execution {
         true
     }
 
+    /// Whether any step has failed in a way that `resume` would forget.
+    pub(super) fn holds_failure(&self) -> bool {
+        self.nodes.iter().any(|(_, node)| {
+            node.uncaught.unfinished
+                || node.checkpoints.last().is_some_and(|last| last.holds_unfinished())
+                || matches!(&node.state, State::Each(each) if each.holds_unfinished())
+        })
+    }
+
     /// What goes into a finished node's last checkpoint.
     pub(super) fn uncaught_of(&self, id: NodeId) -> Uncaught {
         let node = &self.nodes[id];

@@ -238,7 +238,8 @@ impl Execution {
             FromRoot::SaveLastOutput => self.begin_saving(),
             FromRoot::Report { query } => {
                 let (buffered_bytes, spooled_bytes) = self.streams.held_bytes();
-                self.outbox.tell_root(ToRoot::Report { query, buffered_bytes, spooled_bytes, parts: self.parts() });
+                let (holds_failure, parts) = (self.holds_failure(), self.parts());
+                self.outbox.tell_root(ToRoot::Report { query, buffered_bytes, spooled_bytes, holds_failure, parts });
             }
             FromRoot::Move { query, name } => {
                 let found = self.move_named(&name);

@@ -251,6 +251,9 @@ pub struct EngineReport {
     /// The `once` and `live` commands that are running.
     #[serde(default)]
     pub once_commands: usize,
+    /// Whether a command has failed there while the run keeps going. Another root would run it again.
+    #[serde(default)]
+    pub holds_failure: bool,
     /// What is unfinished there: the first thousand at most.
     pub parts: Vec<Part>,
 }

@@ -289,11 +289,10 @@ impl Planner<'_> {
         )
     }
 
-    /// Whether it is the sink that has come between a command and whatever needed it to be stored.
-    fn stores_a_command(&self, node: &Node) -> bool {
+    /// Whether it is the wrapper of this source or sink.
+    fn wraps(&self, node: &Node, hidden: Hidden) -> bool {
         let Op::Scope { body, place: Place::Root } = node.op else { return false };
-        let is_store = |inner: &Node| Hidden::of(&inner.op) == Some(Hidden::Store);
-        self.graphs[body as usize].nodes.iter().any(is_store)
+        self.graphs[body as usize].nodes.iter().any(|inner| Hidden::of(&inner.op) == Some(hidden))
     }
 
     /// Works backwards from the readers.
@@ -334,10 +333,11 @@ impl Planner<'_> {
             // What a failed command read must still be there for `resume`, although it is acknowledged meanwhile.
             let stored = contents.has(Contents::ONCE)
                 || contents.has(Contents::KEEPS_GOING)
-                || self.stores_a_command(node)
+                || self.wraps(node, Hidden::Store)
                 || feeds_once(node, &demands);
             reads(node).for_each(|wire| demands[wire as usize].feeds_once |= stored);
-            let has_effects = contents.has(Contents::COMMAND) || contents.has(Contents::SINK);
+            let asks = self.release >= offshoot_graph::Release::V0_4 && self.wraps(node, Hidden::Approval);
+            let has_effects = contents.has(Contents::COMMAND) || contents.has(Contents::SINK) || asks;
             if has_effects || node.outputs.iter().any(|&wire| demands[wire as usize].heeded) {
                 reads(node).for_each(|wire| demands[wire as usize].heeded = true);
             }

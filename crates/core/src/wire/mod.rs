@@ -598,6 +598,7 @@ pub(crate) enum ToRoot {
         query: u64,
         buffered_bytes: u64,
         spooled_bytes: u64,
+        holds_failure: bool,
         parts: Vec<Part>,
     },
     /// Whether it holds the subgraph that is to be moved.

@@ -41,6 +41,8 @@ pub struct Command {
     pub on_failure: OnFailure,
     /// Whether it is caught only by an `each` with `stop_early`. Its failure is then no result, and `resume` runs it again.
     pub is_searched: bool,
+    /// False if no reader could stop before its end, so that only one which never started would seem to.
+    pub is_stoppable: bool,
     /// Whether the times of its files become part of an archive.
     pub has_times_packed: bool,
     /// Of the files that it keeps.
@@ -194,6 +196,7 @@ mod tests {
             secrets: Vec::new(),
             on_failure: OnFailure::EndRun,
             is_searched: false,
+            is_stoppable: true,
             has_times_packed: false,
             kept_form: FileForm::default(),
             cache_request: None,

@@ -84,6 +84,11 @@ impl CommandSpec {
         }
     }
 
+    /// The one that reads `stdin` and `pipes`, which is the first to run.
+    pub fn fed_step(&self) -> usize {
+        (0..self.step_settings.len()).find(|&step| self.reason_to_skip(step, Standing::Sound).is_none()).unwrap_or(0)
+    }
+
     /// Whether a step after this one runs even if the command has failed.
     pub fn goes_on_after(&self, step: usize) -> bool {
         (step + 1..self.step_settings.len()).any(|later| self.reason_to_skip(later, Standing::Failed).is_none())

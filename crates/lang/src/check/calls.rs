@@ -34,7 +34,7 @@ impl Form {
 
 pub const FORMS: &[Form] = &[
     Form {
-        signature: "approval(name: String, timeout: Duration = 7d, by: List<String> = [], after: [blocks]) -> String",
+        signature: "approval(name: String, timeout: Duration = 7d, by: List<String>, after: [blocks]) -> String",
         doc: "Waits for a person's approval, and gives their name. A rejection or a timeout fails.",
     },
     Form {

@@ -33,16 +33,10 @@ impl Checker<'_> {
     /// `written` is in the options' order.
     pub fn command_options(&mut self, written: Vec<(CommandOption, Given)>, steps: &[String]) -> Option<Options> {
         let spans: BTreeMap<_, _> = written.iter().map(|(option, given)| (*option, given.span)).collect();
-        let is_set = |given: &Given| {
-            !matches!(given.source, Source::Written(ast::Expr { kind: ExprKind::Literal(Value::Bool(false)), .. }))
-        };
-        let runs_once = written
-            .iter()
-            .any(|(option, given)| matches!(option, CommandOption::Once | CommandOption::Live) && is_set(given));
         let mut options = Options::default();
         let checked = all(written.into_iter().map(|(option, given)| {
             let (row, span, first_own) = (option.row(), given.span, self.builder.next_symbol());
-            let value = self.command_option(&row, given, steps, runs_once, &mut options)?;
+            let value = self.command_option(&row, given, steps, &mut options)?;
             if option == CommandOption::Shared && self.context.in_each && options.inputs.last() >= Some(&first_own) {
                 let error = Diagnostic::at(span, "these files are made anew for each item, so nothing shares them");
                 return self.fail(error.help("name them with a `let` before the `each`, or give them as `files`"));
@@ -96,7 +90,6 @@ impl Checker<'_> {
         row: &OptionRow,
         given: Given,
         steps: &[String],
-        runs_once: bool,
         options: &mut Options,
     ) -> Option<Expr> {
         const GIVEN: Expr = Expr::Const(Value::Bool(true));
@@ -108,7 +101,7 @@ impl Checker<'_> {
             OptionKind::Variables => return self.variables(given, &mut options.secrets),
             OptionKind::Services => return self.services(given),
             OptionKind::Blocks => {
-                options.blocks.extend(self.after(given, runs_once)?);
+                options.blocks.extend(self.after(given, true)?);
                 return Some(GIVEN);
             }
             OptionKind::Statuses => {
@@ -213,7 +206,7 @@ impl Checker<'_> {
     }
 
     /// The blocks to wait for. They needn't have one type, and a bundle stands for the blocks in it. `is_gate` says
-    /// that what waits can't be undone.
+    /// that what waits would act.
     pub fn after(&mut self, after: Given, is_gate: bool) -> Option<Vec<Symbol>> {
         let items = match after.source {
             Source::Written(ast::Expr { kind: ExprKind::List(items), .. }) => items,
@@ -222,10 +215,10 @@ impl Checker<'_> {
         };
         let blocks = items.iter().map(|item| {
             let operand = self.expr(item)?;
-            if is_gate {
-                self.note_gate(&operand, item.span);
-            }
             let operand = self.compute_unread(operand);
+            if is_gate {
+                self.gates.note(&operand, item.span);
+            }
             let (values, _) = operand.clone().split();
             if values.is_empty() {
                 let help = "wait for a command's `.status`, a sink's result, or a stream's `| count()`";

@@ -47,6 +47,7 @@ impl Checker<'_> {
             secrets,
             on_failure: OnFailure::EndRun,
             is_searched: false,
+            is_stoppable: true,
             has_times_packed: false,
             kept_form: Default::default(),
             cache_request: None,
@@ -54,7 +55,12 @@ impl Checker<'_> {
         };
         let node = Node { blocks, ..node(&call.name.text, Op::Command(command.into()), Vec::new(), inputs) };
         let like = self.new_parameter(&results(!steps.is_empty()), &mut std::iter::empty());
+        let first_own = self.builder.next_symbol();
         let mut result = self.emit_at(node, like, piped.place);
+        if is_checked.as_ref().is_some_and(|it| *it != Expr::Const(Value::Bool(true))) {
+            self.gates.note_outcome(&result, false);
+            self.unchecked.insert(first_own, (self.builder.next_symbol(), call.span));
+        }
         self.name_statuses(&mut result, &steps, is_checked, call.span).map(|()| result)
     }
 

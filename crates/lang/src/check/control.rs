@@ -103,7 +103,9 @@ impl Checker<'_> {
         let (span, used) = (condition.span, used && otherwise.is_some());
         let condition = self.expr_of(condition, &Ty::Bool);
         let empty = || Some(Branch { draft: Draft::default(), result: Operand::Nothing, span });
-        let (then, otherwise) = (self.branch(then, used), otherwise.map_or_else(empty, |expr| self.branch(expr, used)));
+        let (then, otherwise) = self.under(condition.as_ref(), |checker| {
+            (checker.branch(then, used), otherwise.map_or_else(empty, |expr| checker.branch(expr, used)))
+        });
         let grounds = then.iter().chain(&otherwise).flat_map(|branch| grounds_of(&branch.result)).collect();
         let (condition, branches) = (condition?, self.agree(then?, otherwise?)?);
         let result = self.choose(condition, branches)?;

@@ -24,6 +24,12 @@ fn len(list: Expr) -> Box<Expr> {
     Expr::Call(Function::Len, vec![list]).into()
 }
 
+/// A bundle also has the parts of its first part.
+fn has_part(result: &Operand, name: &str) -> bool {
+    let Operand::Bundle(parts) = result else { return false };
+    parts.iter().any(|(own, _)| &**own == name) || has_part(&parts[0].1, name)
+}
+
 impl Checker<'_> {
     pub fn attempt(&mut self, body: &ast::Expr, used: bool) -> Option<Operand> {
         if let Some(what) = self.context.pure {
@@ -51,13 +57,22 @@ impl Checker<'_> {
         let [result, stream] = [result, stream].map(|inside| inside.map_leaves(&mut |leaf| self.recover(leaf)));
         let failures = self.first_failures(stream);
         let none = Expr::Binary(BinaryOp::Equal, len(failures.clone().split().0.pop()?), int(0));
+        if let Some(name) = [OK, FAILURES].into_iter().find(|name| has_part(&result, name)) {
+            let title = format!("this gives a part called `{name}`, which the `try`'s own `{name}` would hide");
+            self.lint(
+                true,
+                body.span,
+                &title,
+                "give it another name, as in `try { let it = ...; (log: it.log, passed: it.ok) }`",
+            );
+        }
         let mut parts = match result {
             Operand::Nothing => Vec::new(),
             Operand::Bundle(parts) if parts.iter().all(|(name, _)| ![OK, FAILURES].contains(&&**name)) => parts,
             result => vec![("value".into(), result)],
         };
         parts.extend([(OK.into(), Operand::Value(Ty::Bool, none)), (FAILURES.into(), failures)]);
-        Some(Operand::Bundle(parts))
+        Some(Operand::Bundle(parts)).inspect(|result| self.gates.note_outcome(result, true))
     }
 
     /// The context for a body whose failures are caught.

@@ -1,11 +1,10 @@
 //! Refuses what has a meaning, but would let a failed check or lost data pass in silence. A stored run is spared.
 
 use super::Checker;
-use super::assertions::grounds_of;
 use super::operand::Operand;
 use super::types::Ty;
 use crate::diagnostics::{Diagnostic, Span};
-use crate::emit::{Owner, is_sink, racing_tries, runs_once, unheeded_tries};
+use crate::emit::{Owner, Stopping, Wiring, find_stopping, is_sink, racing_tries, runs_once, unheeded_tries};
 use crate::syntax::ast::{self, ExprKind, Operator};
 use offshoot_graph::{BinaryOp, Expr, Function, Node, Op};
 use offshoot_treatment::Hidden;
@@ -21,19 +20,11 @@ fn is_question(expr: &ast::Expr) -> bool {
     }
 }
 
-/// A `Bool`, or a list or an option of them.
-fn holds_verdicts(ty: &Ty) -> bool {
-    match ty {
-        Ty::List(item) | Ty::Option(item) => holds_verdicts(item),
-        _ => *ty == Ty::Bool,
-    }
-}
-
 const DROPPED: &str = "this statement's value is never used, so `false` would fail nothing";
 const DROPPED_HELP: &str = "to check it, add `|| fail(\"why\")`";
 
 impl Checker<'_> {
-    fn lint(&mut self, is_mistake: bool, span: Span, title: &str, help: &str) {
+    pub fn lint(&mut self, is_mistake: bool, span: Span, title: &str, help: &str) {
         if is_mistake && self.diagnostics.wants_lints() {
             self.report(Diagnostic::at(span, title).help(help));
         }
@@ -65,26 +56,35 @@ impl Checker<'_> {
         }
     }
 
-    /// For something in the `after` of a sink or a `once` command.
-    pub fn note_gate(&mut self, gate: &Operand, span: Span) {
-        gate.clone().map_leaves(&mut |leaf| {
-            if matches!(&leaf, Operand::Value(ty, _) if holds_verdicts(ty)) {
-                self.gates.entry(span).or_default().extend(grounds_of(&leaf));
-            }
-            leaf
+    /// Once every graph is closed. Lets only readers that have started stop a command with `check: false`.
+    pub fn settle_stopping(&mut self) {
+        let wiring = Wiring::new(&self.builder);
+        let found = find_stopping(&wiring, self.registry).into_iter().map(|(id, at, stopping)| {
+            let output = wiring.sketch(id).draft.nodes[at].outputs[0];
+            let command = self.unchecked.range(..=output).next_back().filter(|(_, (end, _))| output < *end);
+            (id, at, stopping, command.map(|(_, (_, span))| *span))
         });
-    }
-
-    /// Once every graph is closed.
-    pub fn lint_gates(&mut self) {
-        for (span, grounds) in std::mem::take(&mut self.gates) {
-            let may_be_false = !self.diagnostics.is_full() && !self.assertions.all_hold(grounds);
-            self.lint(
-                may_be_false,
-                span,
-                "`after` waits for a `Bool` or a `try` whatever it holds, so this would go ahead on `false` too",
-                "to act only on a pass, write `if tests.ok { ... }`; to act either way, wait for `tests.failures`",
-            );
+        let mut mistakes = std::collections::BTreeMap::new();
+        for (id, at, stopping, span) in Vec::from_iter(found) {
+            if let Op::Command(command) = &mut self.builder.graphs[id as usize].0.nodes[at].op {
+                command.is_stoppable = stopping != Stopping::Never;
+            }
+            mistakes.extend(span.filter(|_| stopping > Stopping::ByReaders).map(|span| (span, stopping)));
+        }
+        for (span, stopping) in mistakes {
+            let (title, help) = match stopping {
+                Stopping::WithOtherItems => (
+                    "a command with `check: false` is stopped with its readers, and a reader of this one's `each` may stop early",
+                    "to run every item, read the `status`, or list the statuses, as in `check: [0, 1]`; to stop with the \
+                     reader, give the `each` `stop_early: true`",
+                ),
+                _ => (
+                    "a command with `check: false` is stopped with its readers, and this one's may never start",
+                    "to run it to its end, read its `status`, or list the statuses, as in `check: [0, 1]`; to run it only \
+                     for a reader, move it next to that reader",
+                ),
+            };
+            self.lint(true, span, title, help);
         }
     }
 

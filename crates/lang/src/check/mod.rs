@@ -15,6 +15,7 @@ mod drafts;
 mod each;
 mod expressions;
 mod failures;
+mod gates;
 mod inference;
 mod inlining;
 mod lambdas;
@@ -37,12 +38,12 @@ mod visibility;
 
 use crate::diagnostics::{Diagnostic, Diagnostics, Span};
 use crate::editor::Notes;
-use crate::emit::{Builder, Draft, finish};
+use crate::emit::{Builder, Draft, bind_to_approvals, finish};
 use crate::limits::{TYPE_NESTING_MAX, TYPE_PARTS_MAX, WORK_MAX};
 use crate::syntax::ast;
 use declarations::Declarations;
 use names::Names;
-use offshoot_graph::{GraphId, Program};
+use offshoot_graph::{GraphId, Program, Release};
 use offshoot_treatment::Registry;
 use treatments::Instances;
 pub use types::Ty;
@@ -87,8 +88,9 @@ struct Checker<'a> {
     /// The place of each `try`, by its body.
     tries: std::collections::HashMap<GraphId, Span>,
     assertions: assertions::Assertions,
-    /// Each `Bool` that something which can't be undone waits for, with what must hold if it is never to be `false`.
-    gates: std::collections::BTreeMap<Span, Vec<assertions::Ground>>,
+    gates: gates::Gates,
+    /// The place of each command with `check: false`, by the first of its symbols, with the end of those.
+    unchecked: std::collections::BTreeMap<crate::emit::Symbol, (crate::emit::Symbol, Span)>,
     /// The body and the place of each call of a treatment whose `Bool` is dropped.
     dropped_verdicts: Vec<(GraphId, Span)>,
     /// The values of statements in lambdas.
@@ -129,6 +131,7 @@ pub fn check(
         statements: Default::default(),
         assertions: Default::default(),
         gates: Default::default(),
+        unchecked: Default::default(),
         pools: Default::default(),
         written_out: Vec::new(),
         work: 0,
@@ -144,19 +147,19 @@ pub fn check(
         checker.lint_gates();
         checker.lint_tries();
         checker.lint_dropped_verdicts();
+        checker.settle_stopping();
     }
     if !checker.diagnostics.is_empty() {
         return None;
     }
+    if checker.diagnostics.is_laid_out_since(Release::V0_4) {
+        bind_to_approvals(&mut checker.builder);
+    }
     let entries = [Some((main, parameters.len())), finally.map(|finally| (finally, parameters.len() + 1))];
     match finish(&checker.builder.graphs, &Vec::from_iter(entries.into_iter().flatten()), registry) {
-        Ok(graphs) => Some(Program {
-            graphs,
-            finally: finally.map(|_| 1),
-            main: 0,
-            parameters,
-            release: offshoot_graph::Release::CURRENT,
-        }),
+        Ok(graphs) => {
+            Some(Program { graphs, finally: finally.map(|_| 1), main: 0, parameters, release: Release::CURRENT })
+        }
         Err(why) => checker.fail(Diagnostic::unplaced(format!("the compiler has made a mistake: {why}"))),
     }
 }

@@ -25,7 +25,10 @@ impl Checker<'_> {
         let a = self.expr_value(left);
         let is_lazy = matches!(operator, Operator::OrElse | Operator::Plain(BinaryOp::And | BinaryOp::Or));
         let context = Context { conditional: self.context.conditional || is_lazy, ..self.context };
-        let (mut draft, b) = self.drafting(|checker| checker.within(context, |checker| checker.expr_value(right)));
+        let condition = a.as_ref().filter(|_| is_lazy).map(|(_, left)| left);
+        let (mut draft, b) = self.under(condition, |checker| {
+            checker.drafting(|checker| checker.within(context, |checker| checker.expr_value(right)))
+        });
         let (a, b) = (a?, b?);
         let (types, span) = ((a.0.clone(), b.0.clone()), left.span.to(right.span));
         // All that is in a graph starts at once, so steps that may not be needed get a branch of their own.

@@ -4,33 +4,43 @@
 //! program. A draft may therefore use anything from the drafts around it. Closing it turns what it used into its
 //! arguments and inputs, and numbers everything as [`offshoot_graph::Program`] says.
 
+mod approvals;
 mod catching;
+mod coverage;
 mod file_forms;
 mod file_sizes;
 mod finish;
 mod guards;
 mod local_paths;
 mod locators;
+mod outcomes;
 mod plain_bodies;
 mod provisional;
+mod stopping;
 mod survey;
 mod unheeded;
 mod verify;
 pub mod walk;
+mod wiring;
 
+pub use approvals::bind_to_approvals;
+pub use coverage::blocks_cover_streams;
 pub use file_forms::{fit_to_arguments, known_entries};
 pub use finish::finish;
 pub use guards::{is_sink, runs_once};
 pub use locators::KnownTexts;
 use offshoot_graph::{Expr, Graph, GraphId, Node, Op, Shape, WireId};
+pub use outcomes::{Derivations, Outcome};
 pub use provisional::racing_tries;
 use std::collections::{BTreeSet, HashMap, HashSet};
+pub use stopping::{Stopping, find_stopping};
 pub use unheeded::unheeded_tries;
+pub use wiring::Wiring;
 
 /// A variable or a wire. In a draft's expressions, `Expr::Var` holds one: a variable, or the wire of a block.
 pub type Symbol = u32;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Draft {
     pub values: Vec<(Symbol, Expr)>,
     /// Their `blocks` are only those that they wait for without using.
@@ -41,7 +51,7 @@ pub struct Draft {
 }
 
 /// What a graph takes from outside, in order.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Ports {
     /// A block among these is waited for outside, and is a plain variable inside.
     pub args: Vec<Symbol>,
@@ -68,6 +78,8 @@ pub struct Builder {
     /// By symbol: a wire's shape, or `None` for a variable.
     shapes: Vec<Option<Shape>>,
     pub graphs: Vec<(Graph, Owner)>,
+    /// By graph: what it was made from.
+    sketches: Vec<wiring::Sketch>,
     /// Of each closed graph. Those of a node's blocks follow them.
     variable_counts: HashMap<GraphId, u32>,
 }
@@ -161,6 +173,7 @@ impl Builder {
     /// A number for a graph that is closed later.
     pub fn reserve(&mut self, owner: Owner) -> GraphId {
         self.graphs.push((Graph::default(), owner));
+        self.sketches.push(Default::default());
         self.graphs.len() as GraphId - 1
     }
 
@@ -172,6 +185,7 @@ impl Builder {
 
     /// `ports` must hold all that the draft uses from outside.
     pub fn close(&mut self, id: GraphId, mut draft: Draft, ports: &Ports) {
+        self.sketches[id as usize] = wiring::Sketch { ports: ports.clone(), draft: draft.clone() };
         let variables = numbered(ports.args.iter().chain(draft.values.iter().map(|(symbol, _)| symbol)));
         self.variable_counts.insert(id, variables.len() as u32);
         let wire_symbols: Vec<_> = ports.inputs.iter().chain(draft.nodes.iter().flat_map(|n| &n.outputs)).collect();

@@ -2,7 +2,7 @@
 
 /** @import { Approval } from "./api.js" */
 import { call } from "./api.js";
-import { action, badge, card, html, show, table } from "./dom.js";
+import { ask, badge, button, card, html, show, table } from "./dom.js";
 import { moment } from "./format.js";
 
 export class ApprovalsView {
@@ -39,11 +39,23 @@ export class ApprovalsView {
 
   /** @param {string} name */
   #buttons(name) {
-    const send = async (/** @type {boolean} */ approve) => {
-      await call(this.path, this.signal, "POST", { name, approve, comment: this.#comment.value });
+    return ["Approve", "Reject"].map((verb) => button(verb, () => this.#answer(verb, name)));
+  }
+
+  /**
+   * It is confirmed by name, since the next approval's button may have just moved under the pointer.
+   * @param {string} verb @param {string} name
+   */
+  async #answer(verb, name) {
+    const body = html("p", {}, "The first answer to ", html("code", {}, name), " stands for good.");
+    if ((await ask(`${verb} ${name}?`, [body], ["Don't answer", `${verb} ${name}`])) === 0) return;
+    show(this.#trouble);
+    try {
+      await call(this.path, this.signal, "POST", { name, approve: verb === "Approve", comment: this.#comment.value });
       this.#comment.value = "";
-    };
-    return [action("Approve", () => send(true), this.#trouble), action("Reject", () => send(false), this.#trouble)];
+    } catch (error) {
+      show(this.#trouble, `The answer to ${name} failed: ${/** @type {Error} */ (error).message}.`);
+    }
   }
 }
 

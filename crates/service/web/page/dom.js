@@ -93,6 +93,35 @@ export function button(label, act, attributes = {}) {
   return element;
 }
 
+/**
+ * Asks in a dialog. The first choice has the focus, and is what closing the dialog means.
+ * @param {string} title @param {Node[]} body @param {string[]} choices @returns {Promise<number>} Which was chosen.
+ */
+export function ask(title, body, choices) {
+  if (document.querySelector("dialog[open]")) return Promise.resolve(0);
+  const buttons = choices.map((label, index) =>
+    button(label, () => dialog.close(String(index)), index === 0 ? { autofocus: "" } : {}),
+  );
+  /** @type {HTMLDialogElement} */
+  const dialog = html(
+    "dialog",
+    { "aria-label": title },
+    html("h2", {}, title),
+    ...body,
+    html("div", { class: "bar" }, ...buttons),
+  );
+  // The second half of a double click was aimed at what opened the dialog.
+  dialog.addEventListener("click", (event) => event.detail > 1 && event.stopPropagation(), { capture: true });
+  document.querySelector("main")?.append(dialog);
+  dialog.showModal();
+  return new Promise((resolve) =>
+    dialog.addEventListener("close", () => {
+      dialog.remove();
+      resolve(Number(dialog.returnValue));
+    }),
+  );
+}
+
 /** @param {string} title @param {Node} body @param {...Node} extras */
 export function card(title, body, ...extras) {
   const heading = html("div", { class: "bar" }, html("h2", {}, title), html("span", { class: "end" }), ...extras);

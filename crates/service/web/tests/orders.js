@@ -54,10 +54,27 @@ test("a waiting run is approved on its page, and the next of its group says why 
       await page.getByLabel("Comment").fill("<i>looked at it");
       await photograph(page, "approval");
       await page.getByRole("button", { name: answer }).click();
+      await page.getByRole("button", { name: `${answer} <b>live` }).click();
       await see(page, ".heading .badge", status);
       await see(page, ".approvals td", /by token-.*<i>looked at it/);
     });
   }
+});
+
+test("a click that lands on the next approval's button answers nothing by itself", async () => {
+  const program = `treatment main() { approval("production", after: [approval("staging")]) }`;
+  await withPage(submitText("twice", program), async (page) => {
+    const press = (/** @type {string} */ name) => page.getByRole("button", { name, exact: true }).click();
+    await press("Approve");
+    await press("Approve staging");
+    await see(page, ".approvals td", "production");
+    await press("Approve");
+    await see(page, "dialog h2", "Approve production?");
+    await page.keyboard.press("Enter");
+    await press("Reject");
+    await press("Reject production");
+    await see(page, ".heading .badge", "failed");
+  });
 });
 
 test("a step's failed tests are named, though another step ran after it", async () => {

@@ -89,6 +89,7 @@ mod tests {
             answered: engine != 2,
             protected_commands: 0,
             once_commands: 0,
+            holds_failure: false,
             buffered_bytes: 1536,
             spooled_bytes: 0,
             parts: wait.into_iter().map(|wait| Part { name: "a".into(), wait, bytes_in: 0, bytes_out: 0 }).collect(),

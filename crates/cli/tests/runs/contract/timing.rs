@@ -37,7 +37,7 @@ fn every_failure_in_it_counts() {
 
 #[test]
 fn an_unchecked_command_in_it_is_still_stopped() {
-    let body = r#"range(3) | each(n => exec(["yes"], check: false) on engine(), width: 2) | take(4) | stdout()"#;
+    let body = r#"range(3) | each(n => exec(["yes"], check: false) on engine(), width: 2, stop_early: true) | take(4) | stdout()"#;
     assert_eq!(printed(body), "y\ny\n");
 }
 

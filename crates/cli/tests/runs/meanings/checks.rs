@@ -4,7 +4,7 @@ use super::{made_by, shell};
 use crate::support::*;
 
 /// What `offshoot check` says of a program, which is nothing if it is accepted.
-fn refusal(text: &str) -> String {
+pub fn refusal(text: &str) -> String {
     let folder = Folder::new();
     folder.write("main.flow", text);
     let output = folder.offshoot("check main.flow");
@@ -12,7 +12,7 @@ fn refusal(text: &str) -> String {
 }
 
 #[track_caller]
-fn assert_refuses(before: &str, refused: &[&str], words: &str, accepted: &[&str]) {
+pub fn assert_refuses(before: &str, refused: &[&str], words: &str, accepted: &[&str]) {
     let of = |rest: &str| refusal(&format!("treatment main(flag: Bool, text: String) {{\n{before}\n{rest}\n}}"));
     refused.iter().for_each(|rest| assert!(of(rest).contains(words), "{rest}: {}", of(rest)));
     accepted.iter().for_each(|rest| assert_eq!(of(rest), "", "{rest}"));
@@ -55,6 +55,7 @@ fn a_bool_is_no_gate_for_what_cannot_be_undone() {
     let refused = [
         r#"text | bytes() | write("a", after: [tests.ok])"#,
         r#"text | bytes() | append("a", after: tests)"#,
+        r#"exec(["deploy"], after: [tests.ok])"#,
         r#"exec(["deploy"], after: [tests.ok], once: true)"#,
         r#"exec(["deploy"], after: [tests.ok], live: true)"#,
         r#"text | bytes() | write("a", after: [range(2) | each(n => n < 2) | collect()])"#,
@@ -63,7 +64,6 @@ fn a_bool_is_no_gate_for_what_cannot_be_undone() {
         r#"let half = flag && (tests.ok || fail("no")); text | bytes() | write("a", after: [half])"#,
     ];
     let accepted = [
-        r#"exec(["clean"], after: [tests.ok])"#,
         r#"exec(["tell"], once: true, after: [tests.failures])"#,
         r#"let all = range(2) | each(n => n < 2 || fail("no")); text | bytes() | write("a", after: [all | collect()])"#,
         r#"let passed = tests.ok || fail("no"); text | bytes() | write("a", after: [passed])"#,
@@ -94,7 +94,7 @@ fn what_a_try_gives_is_not_saved_while_nothing_asks_how_it_went() {
         r#"if is_some(dump.status) { dump | write("a") }"#,
         r#"let t = try { exec(["a"]) on engine() }; if is_some(t.status) { t | write("a") }"#,
         r#"dump | write("a", after: [unwrap(dump.status)])"#,
-        r#"text | bytes() | write("a", after: [dump | count()])"#,
+        r#"text | bytes() | write("a", after: [dump | exec(["cat"])])"#,
         r#"(if (dump | text()) == "yes" { bytes("a") } else { bytes("b") }) | write("a")"#,
     ];
     assert_refuses(r#"let dump = try { exec(["dump"], keep: ["a"]) }"#, &refused, "`ok`", &accepted);

@@ -1,6 +1,7 @@
 mod archives;
 mod checks;
 mod data;
+mod gates;
 mod globs;
 mod memory;
 mod sources;

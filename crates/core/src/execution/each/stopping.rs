@@ -15,6 +15,14 @@ use crate::{Outcome, Status};
 use bytes::Bytes;
 use offshoot_graph::{Failure, OnFailure, Op, Piece, item};
 
+impl super::Each {
+    /// Whether a command has failed in one of the items that have ended.
+    pub(in crate::execution) fn holds_unfinished(&self) -> bool {
+        let mut ended = self.items.iter().filter_map(|item| item.done.as_ref());
+        self.uncaught.unfinished || ended.any(Checkpoint::holds_unfinished)
+    }
+}
+
 impl Execution {
     /// With `stop_early`, what becomes of a failure that counts.
     fn search(&self, id: NodeId) -> Option<OnFailure> {

@@ -1,0 +1,137 @@
+//! What waits for a step doesn't go ahead on its failure, and no reader that never starts stops it.
+
+use super::checks::{assert_refuses, refusal};
+use crate::support::*;
+
+#[track_caller]
+fn assert_gates(before: &str, refused: &[&str], words: &str, accepted: &[&str]) {
+    let gated = |gates: &[&str]| Vec::from_iter(gates.iter().map(|it| format!(r#"exec(["deploy"], after: [{it}])"#)));
+    let (refused, accepted) = (gated(refused), gated(accepted));
+    let [refused, accepted] = [&refused, &accepted].map(|all| Vec::from_iter(all.iter().map(String::as_str)));
+    assert_refuses(before, &refused, words, &accepted);
+}
+
+#[test]
+fn nothing_that_a_try_gives_is_a_gate_but_its_failures() {
+    let before = r#"let tests = try { exec(["test"]) on engine() }; let other = try { exec(["lint"]) }"#;
+    let refused = [
+        "tests.status",
+        "tests.status ?? 1",
+        "{ ok: tests.ok }",
+        "tests | count()",
+        "{ tests.status } on engine()",
+        r#"try { read("a") | sha256() }.value"#,
+        r#"(range(2) | each(n => try { exec(["test"]) })).status | collect()"#,
+        r#"if other.ok { exec(["a"]); tests.status } else { fail("no") }"#,
+    ];
+    let accepted = [
+        "tests.failures",
+        "unwrap(tests.status)",
+        r#"tests.status ?? fail("no")"#,
+        r#"if tests.ok { tests.status } else { fail("no") }"#,
+        r#"(range(2) | each(n => try { exec(["test"]) })).failures | collect()"#,
+        r#"tests | exec(["judge"])"#,
+    ];
+    assert_gates(before, &refused, "after a failure too", &accepted);
+    let under = |name| format!(r#"if {name}.ok {{ exec(["deploy"], after: [tests.status]) }}"#);
+    assert_refuses(before, &[&under("other")], "after a failure too", &[&under("tests")]);
+}
+
+#[test]
+fn an_unchecked_command_is_no_gate() {
+    let refused = [
+        "tests",
+        "tests.status",
+        "tests | count()",
+        r#"steps((a: ["a"], b: ["b"]), check: false)"#,
+        r#"unwrap(try { exec(["test"], check: false) }.status)"#,
+        r#"(range(2) | each(n => exec(["test"], check: false))).status | collect()"#,
+    ];
+    let accepted = [r#"tests.status == 0 || fail("no")"#, "tests | lines() | first()", r#"exec(["a"], check: [0, 1])"#];
+    assert_gates(r#"let tests = exec(["test"], check: false) on engine()"#, &refused, "`check: false`", &accepted);
+}
+
+#[test]
+fn a_bundle_is_a_gate_only_if_its_blocks_wait_for_what_makes_its_streams() {
+    let of = |block: &str| {
+        refusal(&format!(
+            r#"treatment test(app: Stream<Byte>) -> (log: Stream<Byte>, size: Block<Int>) {{
+                let run = app | exec(["test"]) on engine()
+                (log: run | zstd(), size: {block})
+            }}
+            treatment deploy(tests: (log: Stream<Byte>, size: Block<Int>)) {{ exec(["deploy"], after: [tests]) }}
+            treatment main() {{ deploy(exec(["make"]) | test()) }}"#
+        ))
+    };
+    for block in ["1", "app | count()", "run | take(1) | count()", r#"exec(["other"]).status"#] {
+        assert!(of(block).contains("could still fail"), "{block}: {}", of(block));
+    }
+    for block in ["run.status", "run | count()", r#"exec(["other"], after: [run]).status"#] {
+        assert_eq!(of(block), "", "{block}");
+    }
+}
+
+#[test]
+fn a_try_hides_no_part_of_its_result() {
+    let refused = [
+        "let t = try { (log: run.stdout, ok: run.status == 0) }",
+        "let t = try { (all: (log: run.stdout, failures: run.status), size: 1) }",
+        "let t = try { try { run } }",
+    ];
+    let accepted = ["let t = try { (log: run.stdout, passed: run.status == 0) }; t.passed | to_json() | stdout()"];
+    assert_refuses(r#"let run = exec(["test"], check: false)"#, &refused, "would hide", &accepted);
+}
+
+#[test]
+fn a_reader_that_never_starts_stops_no_unchecked_command() {
+    for reader in [
+        r#"if false { tests | write("log") }"#,
+        r#"let packed = tests | gzip(); if false { packed | write("log") }"#,
+        "ignore(tests)",
+        r#"range(1) | each(n => TESTS) | sh("head -1")"#,
+        r#"range(0) | each(n => exec(["true"], files: tests.files))"#,
+    ] {
+        // It prints so much that it can't end before its engine has had a say.
+        let folder = Folder::new();
+        let tests = format!(
+            r#"sh('''head -c 99000000 /dev/zero | tr "\0" "\n"; touch "{}"''', check: false)"#,
+            folder.path("done").display()
+        );
+        let body = match reader.contains("TESTS") {
+            true => reader.replace("TESTS", &tests),
+            false => format!("let tests = {tests}; {reader}"),
+        };
+        folder
+            .start(&format!("treatment ignore(log: Stream<Byte>) {{}}\ntreatment main() {{ {body} }}"), "")
+            .succeeds();
+        assert!(folder.has("done"), "{reader}");
+    }
+}
+
+#[test]
+fn an_unchecked_command_that_might_be_stopped_unread_is_refused() {
+    let before = r#"let all = exec(["yes"], check: false)"#;
+    let refused = [r#"if flag { all | exec(["head"]) }"#, "range(len(text)) | each(n => all | take(1)) | stdout()"];
+    let accepted = [
+        "(if flag { all | take(1) } else { all | take(2) }) | stdout()",
+        "all | take(0) | stdout(); if flag { all | take(1) }",
+        r#"if flag { all | exec(["head"]) }; all.status | to_json() | stdout()"#,
+    ];
+    assert_refuses(before, &refused, "may never start", &accepted);
+
+    let each = |more: &str, reader: &str| {
+        format!(r#"range(6) | each(n => exec(["test"], check: false) on engine(){more}) | {reader}"#)
+    };
+    let (refused, accepted) = (
+        [each("", "take(1)"), each("", "lines() | first()")],
+        [each(", stop_early: true", "take(1)"), each("", "stdout()")],
+    );
+    assert_refuses("", &[&refused[0], &refused[1]], "`stop_early: true`", &[&accepted[0], &accepted[1]]);
+}
+
+#[test]
+fn the_first_step_that_runs_gets_the_input() {
+    let skipped = r#"no: (run: ["false"], if: false), mend: (run: ["false"], when: "failed")"#;
+    let body = format!(r#"bytes("a") | steps(({skipped}, yes: ["cat", "-", "more"]), pipes: (more: bytes("b")))"#);
+    assert_eq!(printed(&format!("{body} | stdout()")), "ab");
+}
