@@ -42,6 +42,10 @@ fn short_hash(bytes: &[u8]) -> u64 {
     shortened(blake3::hash(bytes).as_bytes())
 }
 
+pub fn hash_of_file(path: &std::path::Path) -> io::Result<Hash> {
+    Ok(blake3::Hasher::new().update_reader(std::fs::File::open(path)?)?.finalize().into())
+}
+
 fn shortened(hash: &Hash) -> u64 {
     u64::from_le_bytes(*hash.first_chunk().expect("it is longer"))
 }

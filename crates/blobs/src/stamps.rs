@@ -17,6 +17,10 @@ impl Stamp {
     /// A file of the right length, which may have been changed.
     pub const SUSPECT: Self = Self(2);
 
+    pub fn of_content(path: &Path) -> io::Result<Self> {
+        Ok(Self(crate::shortened(&crate::hash_of_file(path)?).max(3)))
+    }
+
     /// No program can change a file, or what a folder holds, and keep its time of change.
     pub fn of(file: &FileIdentity) -> Self {
         let facts = [file.device, file.inode, file.size, file.modified_ns as u64, file.changed_ns as u64];

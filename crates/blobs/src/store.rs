@@ -6,6 +6,7 @@
 use crate::{encode, short_hash};
 use offshoot_filetree::remove_tree;
 use offshoot_os::random_id;
+use std::collections::HashSet;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -51,6 +52,7 @@ struct Item {
     path: PathBuf,
     kind: String,
     key: u64,
+    id: u64,
     bytes: u64,
     used: SystemTime,
 }
@@ -97,9 +99,16 @@ impl Store {
     fn items(&self) -> Vec<Item> {
         let describe = |entry: fs::DirEntry| {
             let name = entry.file_name().into_string().ok()?;
-            let [kind, key, _, bytes] = Vec::from_iter(name.split('-'))[..] else { return None };
+            let [kind, key, id, bytes] = Vec::from_iter(name.split('-'))[..] else { return None };
             let (key, used) = (u64::from_str_radix(key, 16).ok()?, entry.metadata().ok()?.modified().ok()?);
-            Some(Item { path: entry.path(), kind: kind.into(), key, bytes: bytes.parse().ok()?, used })
+            Some(Item {
+                path: entry.path(),
+                kind: kind.into(),
+                key,
+                id: u64::from_str_radix(id, 16).ok()?,
+                bytes: bytes.parse().ok()?,
+                used,
+            })
         };
         let entries = self.existing().and_then(|folder| folder.read_dir().ok()).into_iter().flatten();
         let mut items = Vec::from_iter(entries.map_while(Result::ok).filter_map(describe));
@@ -173,6 +182,15 @@ impl Store {
             None => {}
         }
         (own, others)
+    }
+
+    pub(crate) fn remove_mirrors(&self, keys: impl Iterator<Item = u64>) {
+        let keys = HashSet::<u64>::from_iter(keys.map(|key| self.scoped(key)));
+        self.items().iter().filter(|it| it.kind == MIRROR && keys.contains(&it.key)).for_each(|it| remove(&it.path));
+    }
+
+    pub(crate) fn remove_results(&self, results: HashSet<u64>) {
+        self.items().iter().filter(|it| it.kind == RESULT && results.contains(&it.id)).for_each(|it| remove(&it.path));
     }
 
     /// It counts as used.

@@ -14,8 +14,8 @@ const PART_BYTES: u64 = 8 << 20;
 const PARTS_MAX: u64 = 9000;
 /// The most that is read of a file that should be small.
 const SMALL_BYTES_MAX: u64 = 16 << 20;
-/// A file that is being written has a name that starts like this. One that nothing has been added to for long is
-/// what a dead run left.
+/// A file that is being written has a name that starts like this. One that isn't locked, or that nothing has been added
+/// to for long, is what a dead run left.
 const UNFINISHED: &str = ".unfinished-";
 const UNFINISHED_AGE_MAX: Duration = Duration::from_secs(24 * 3600);
 
@@ -44,6 +44,10 @@ enum Source {
 
 fn remote<T>(work: impl Future<Output = offshoot_s3::Result<T>>) -> io::Result<T> {
     wait(work).map_err(io::Error::other)
+}
+
+fn part_bytes(len: u64) -> u64 {
+    PART_BYTES.max(len.div_ceil(PARTS_MAX))
 }
 
 fn below(prefix: &Object, name: &str) -> io::Result<Object> {
@@ -146,7 +150,11 @@ impl BlobStore {
             offshoot_filetree::mark_own(folder)?;
             fs::write(ignore_file, "*\n")?;
         }
-        NamedTempFile::with_prefix_in(UNFINISHED, folder)
+        NamedTempFile::with_prefix_in(UNFINISHED, folder).inspect(|file| _ = file.as_file().try_lock())
+    }
+
+    pub fn bytes_held_to_put(&self, len: u64) -> u64 {
+        if let Self::Bucket(_) = self { part_bytes(len).min(len) } else { 0 }
     }
 
     /// Nothing is synced, since whatever is read is checked.
@@ -156,7 +164,7 @@ impl BlobStore {
             Self::Bucket(prefix) => new_below(prefix, name)?,
         };
         let len = file.as_file().metadata()?.len();
-        let size = PART_BYTES.max(len.div_ceil(PARTS_MAX));
+        let size = part_bytes(len);
         let part = |index| offshoot_os::read_at(file.as_file(), index * size, size.min(len - index * size) as usize);
         if len <= size {
             return remote(object.write([part(0)?.into()]));
@@ -218,7 +226,12 @@ impl BlobStore {
             let name = Some(file.replace('.', "/")).filter(|name| name.starts_with(&start))?;
             let metadata = entry.metadata().ok()?;
             let time = metadata.modified().ok()?;
-            if file.starts_with(UNFINISHED) && time.elapsed().is_ok_and(|age| age > UNFINISHED_AGE_MAX) {
+            // Its writer locks it before it adds anything.
+            let is_unlocked =
+                || metadata.len() > 0 && File::open(entry.path()).is_ok_and(|it| it.try_lock_shared().is_ok());
+            if file.starts_with(UNFINISHED)
+                && (time.elapsed().is_ok_and(|age| age > UNFINISHED_AGE_MAX) || is_unlocked())
+            {
                 _ = fs::remove_file(entry.path());
             }
             Some(Listed { time, name, len: metadata.len() })

@@ -57,6 +57,15 @@ fn id_of(name: &str) -> String {
     blake3::hash(part.unwrap_or(name).as_bytes()).to_hex()[..ID_DIGITS].into()
 }
 
+fn remove_copies(base: &Path, entries: &HashSet<&Listed>) {
+    let store = offshoot_blobs::Store::new(base, String::new(), None);
+    let parts = HashSet::<&str>::from_iter(entries.iter().filter_map(|file| file.name.split('/').next()));
+    let steps = parts.iter().filter_map(|part| part.strip_prefix(crate::folders::PREFIX));
+    steps.for_each(|step| offshoot_folders::drop_copies(base, &store, step));
+    let results = parts.iter().filter_map(|part| blake3::Hash::from_hex(part).ok());
+    offshoot_blobs::Copies::remove_all(&store, results.map(Into::into));
+}
+
 impl Catalogue {
     /// `place` is what `--cache` names. With a `team`, it has only that one's entries.
     pub fn at(place: &Path, team: Option<String>) -> io::Result<Self> {
@@ -93,8 +102,8 @@ impl Catalogue {
         Ok(is_shown.then(|| Entry { id: id_of(name), kind, bytes, used, label }))
     }
 
-    /// Gives the bytes that this has freed.
-    pub fn remove(&self, ids: &[String]) -> io::Result<u64> {
+    /// Gives the bytes that this has freed. This machine's copies go too, from the usual place and from `scratch`.
+    pub fn remove(&self, ids: &[String], scratch: Option<&Path>) -> io::Result<u64> {
         let (ids, listed) = (HashSet::<&str>::from_iter(ids.iter().map(String::as_str)), self.files.list_below("")?);
         let is_chosen = |file: &&Listed| ids.contains(&*id_of(&file.name));
         let mut eviction = Eviction::new(&self.files, &listed);
@@ -106,6 +115,9 @@ impl Catalogue {
         eviction.evict_strays();
         let freed = bytes_before - eviction.staying_bytes();
         eviction.finish()?;
+        for base in scratch.into_iter().chain([&*offshoot_os::disk_temp_dir()]) {
+            remove_copies(base, &chosen);
+        }
         match self.files.list_below("")?.iter().find(|file| chosen.contains(file)) {
             Some(left) => {
                 Err(io::Error::other(format!("the entry {} is still there. May you write to it?", id_of(&left.name))))

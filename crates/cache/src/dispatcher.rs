@@ -1,6 +1,6 @@
 //! Takes the core's orders for requests, each of which has a thread, and watches the commands whose results are kept.
 
-use crate::notes::{Custody, Notebook};
+use crate::notes::{Around, Custody, Notebook};
 use crate::patience::ANSWER_WAIT_MAX;
 use crate::reuse::Earlier;
 use crate::store::{Settings, Store};
@@ -26,6 +26,7 @@ pub struct Patron<'a> {
     /// These two are local folders.
     pub state: &'a Path,
     pub scratch: PathBuf,
+    pub memory_bytes: u64,
     pub host_store: offshoot_blobs::Store,
 }
 
@@ -37,7 +38,7 @@ pub struct Hooks {
     pub warn: fn(String),
 }
 
-/// No method blocks, but [`Self::close`].
+/// No method waits for the cache, but [`Self::close`].
 pub struct Dispatcher(Arc<Shared>);
 
 pub(crate) struct Shared {
@@ -75,14 +76,16 @@ impl Dispatcher {
     pub fn new(settings: Settings, patron: Patron<'_>, hooks: Hooks) -> Self {
         let mut locale = Locale::from_iter(patron.locale.into_iter().filter(|(name, _)| is_of_locale(name)));
         locale.extend(patron.umask.map(|umask| (crate::store::UMASK.into(), format!("{umask:o}"))));
-        let (reuses, around) = (settings.reuses.clone(), (locale.clone(), settings.fleet.is_none()));
+        let reuses = settings.reuses.clone();
+        let store = Arc::new(Store::new(settings, locale.clone(), patron.host_store, patron.memory_bytes));
+        let around = Around { locale, is_local: store.is_local(), endpoint: store.endpoint.clone() };
         Self(Arc::new(Shared {
             notebook: Notebook::new(patron.state, patron.incarnation, around, reuses, patron.custody).into(),
-            store: Arc::new(Store::new(settings, locale, patron.host_store)),
+            store,
             hooks,
-            scratch: patron.scratch,
+            scratch: patron.scratch.clone(),
             handlers: Mutex::default(),
-            watch: Watch::new(patron.secrets).into(),
+            watch: Watch::new(patron.secrets, patron.scratch).into(),
             watch_changed: Condvar::new(),
             earlier: OnceLock::new(),
             warned: Once::new(),
@@ -116,6 +119,14 @@ impl Dispatcher {
         self.0.watch.lock().log(attempt, name, text);
     }
 
+    pub fn see_attachment(&self, attempt: AttemptId, piece: &offshoot_graph::Attachment) {
+        self.0.watch.lock().attach(attempt, piece);
+    }
+
+    pub fn see_event(&self, event: &offshoot_core::Event) {
+        self.0.notebook.lock().see_event(event);
+    }
+
     pub fn folders(&self) -> crate::Folders {
         crate::Folders(self.0.store.clone())
     }
@@ -131,8 +142,8 @@ impl Dispatcher {
                 Some(_) if self.0.store.settings.place.is_none() => {}
                 Some(platform) => self.0.watch.lock().start(attempt, name, subject.step, subject.identity, platform),
             },
-            Memo::Ended { finished } => {
-                let finished = self.0.watch.lock().end(attempt, finished);
+            Memo::Ended { finished, tests } => {
+                let finished = self.0.watch.lock().end(attempt, finished, tests);
                 self.0.watch_changed.notify_all();
                 self.0.notebook.lock().end(attempt, finished);
             }

@@ -4,6 +4,7 @@
 //! file, or a host's store. A large file's chunks start at fixed offsets in it, so results that have it in common have the
 //! same chunks. The chunks of pieces say where the others go, so the root need read only those.
 
+use crate::allowance::{Allowance, Share};
 use crate::blobs::{BlobStore, Opened};
 use crate::catalogue::Label;
 use crate::chunks::{Extent, Source};
@@ -12,10 +13,11 @@ use crate::patience::{Held, Patience};
 use bytes::{Buf, Bytes};
 use offshoot_blobs::Copies;
 use offshoot_core::Finished;
-use offshoot_graph::{CachedChunk, FileHeader, FileTime, Piece, Provenance};
+use offshoot_graph::{Attachment, CachedChunk, FileHeader, FileTime, Piece, Provenance, Tests};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::io::{self, Write};
+use std::sync::Arc;
 use tempfile::NamedTempFile;
 
 const CHUNK_BYTES: usize = 256 << 10;
@@ -23,7 +25,7 @@ const CHUNK_BYTES: usize = 256 << 10;
 const SUMMARY_BYTES_MAX: u64 = 64 << 20;
 const FOOTER_BYTES: u64 = 40;
 /// It comes before the label.
-const FORMAT: &str = "offshoot result 3";
+const FORMAT: &str = "offshoot result 4";
 const LABEL_BYTES_MAX: u64 = 16 << 10;
 /// Less data than this goes among the pieces.
 const CHUNK_BYTES_MIN: usize = 16 << 10;
@@ -37,8 +39,6 @@ struct Summary {
     chunks: Vec<Chunk>,
     /// Every time that one of its files or folders had, in order.
     times: Vec<FileTime>,
-    /// For each step.
-    logs: Vec<Bytes>,
     provenance: Provenance,
     rests_on: Provenance,
 }
@@ -57,6 +57,17 @@ enum Holds {
     },
     /// Each is an output's number, a piece's kind and its bytes.
     Pieces,
+    /// One of these.
+    Told,
+}
+
+/// What a command gave besides its outputs.
+#[derive(Serialize, Deserialize)]
+pub enum Told {
+    Log(Bytes),
+    NextStep,
+    Report(Attachment),
+    Tests(Tests),
 }
 
 /// A command's outputs. An error may come in place of any piece, or of the end.
@@ -77,6 +88,10 @@ pub enum Part {
 pub trait Parts: Send {
     /// With the number of its output.
     fn next_part(&mut self) -> io::Result<Option<(u8, Part)>>;
+
+    fn next_told(&mut self) -> io::Result<Option<Told>> {
+        Ok(None)
+    }
 
     fn read(&mut self, _chunk: usize) -> io::Result<Bytes> {
         Err(damaged())
@@ -178,11 +193,17 @@ impl Writer {
         self.file.write_all(content)
     }
 
-    pub fn finish(mut self, key: &Digest, attempt: &Finished, logs: Vec<Bytes>) -> io::Result<NamedTempFile> {
+    pub fn tell(&mut self, told: Told) -> io::Result<()> {
+        let encoded = postcard::to_stdvec(&told).map_err(io::Error::other)?;
+        self.len += encoded.len() as u64;
+        self.write(Holds::Told, &encoded)
+    }
+
+    pub fn finish(mut self, key: &Digest, attempt: &Finished) -> io::Result<NamedTempFile> {
         (0..3).try_for_each(|output| self.end_data(output)).and_then(|()| self.end_pieces())?;
         let Self { mut file, chunks, times, .. } = self;
         let (offset, times) = (end_of(&chunks), times.into_iter().collect());
-        let summary = Summary { chunks, times, logs, provenance: attempt.provenance, rests_on: attempt.rests_on };
+        let summary = Summary { chunks, times, provenance: attempt.provenance, rests_on: attempt.rests_on };
         let mut end = postcard::to_stdvec(&summary).map_err(io::Error::other)?;
         if end.len() as u64 > SUMMARY_BYTES_MAX {
             return Err(io::ErrorKind::FileTooLarge.into());
@@ -197,11 +218,15 @@ pub struct Reader {
     /// If its chunks are worth referring to.
     source: Option<Source>,
     block_bytes: u64,
+    blocks: Arc<Allowance>,
+    /// Without one, it reads a chunk at a time.
+    share: Option<Share>,
     copies: Copies,
     summary: Summary,
-    /// Where to look for the next chunk of data, and the next of pieces.
+    /// Where to look for the next chunk of data, the next of pieces, and the next that is told.
     next_data: usize,
     next_pieces: usize,
+    next_told: usize,
     /// What was last read of the file, with its offset.
     block: (u64, Bytes),
     /// What is left of the last chunk of pieces.
@@ -214,7 +239,7 @@ impl Reader {
         file: Opened,
         source: Source,
         has_far_readers: bool,
-        patience: &Patience,
+        (patience, blocks): (&Patience, &Arc<Allowance>),
         host_store: &offshoot_blobs::Store,
     ) -> io::Result<Self> {
         let whole = if file.len < REFERRED_BYTES_MIN { file.read(0, file.len)? } else { Bytes::new() };
@@ -234,6 +259,9 @@ impl Reader {
             source: (has_far_readers || file.is_remote() && whole.is_empty()).then_some(source),
             block_bytes: file.block_bytes(),
             file: patience.hold(file),
+            blocks: blocks.clone(),
+            share: None,
+            next_told: 0,
             next_data: 0,
             next_pieces: 0,
             block: (0, whole),
@@ -241,18 +269,17 @@ impl Reader {
         })
     }
 
-    /// With the log of each step.
-    pub fn into_outputs(mut self) -> (Outputs, Vec<Bytes>) {
-        let Summary { chunks, times, logs, provenance, rests_on } = std::mem::take(&mut self.summary);
+    pub fn into_outputs(mut self) -> Outputs {
+        let Summary { chunks, times, provenance, rests_on } = std::mem::take(&mut self.summary);
         self.summary.chunks = chunks;
-        (Outputs { times, pieces: Box::new(self), provenance, rests_on }, logs)
+        Outputs { times, pieces: Box::new(self), provenance, rests_on }
     }
 
     fn next_chunk_of_data(&mut self) -> Option<Part> {
         let mut rest = self.summary.chunks.iter().enumerate().skip(self.next_data);
         let (number, extent, checksum) = rest.find_map(|(number, chunk)| match chunk.holds {
             Holds::Data { checksum } => Some((number, chunk.extent, checksum)),
-            Holds::Label | Holds::Pieces => None,
+            Holds::Label | Holds::Pieces | Holds::Told => None,
         })?;
         self.next_data = number + 1;
         let refer =
@@ -269,7 +296,7 @@ impl Parts for Reader {
             match chunk.holds {
                 Holds::Label => _ = self.read(self.next_pieces)?,
                 Holds::Pieces => self.pieces = self.read(self.next_pieces)?,
-                Holds::Data { .. } => {}
+                Holds::Data { .. } | Holds::Told => {}
             }
             self.next_pieces += 1;
         }
@@ -283,6 +310,13 @@ impl Parts for Reader {
         Ok(Some((output, part.ok_or_else(damaged)?)))
     }
 
+    fn next_told(&mut self) -> io::Result<Option<Told>> {
+        let mut rest = self.next_told..self.summary.chunks.len();
+        let Some(number) = rest.find(|&it| self.summary.chunks[it].holds == Holds::Told) else { return Ok(None) };
+        self.next_told = number + 1;
+        postcard::from_bytes(&self.read(number)?).map(Some).map_err(|_| damaged())
+    }
+
     /// It reads data ahead only after data, since that may not be wanted here.
     fn read(&mut self, number: usize) -> io::Result<Bytes> {
         let (Chunk { holds, extent }, (start, block)) = (self.summary.chunks[number], &self.block);
@@ -292,12 +326,14 @@ impl Parts for Reader {
             }
             let is_wanted = |later: &&Chunk| {
                 later.extent.offset - extent.offset < self.block_bytes
-                    && (matches!(holds, Holds::Data { .. }) || later.holds == Holds::Pieces)
+                    && (matches!(holds, Holds::Data { .. }) || [Holds::Pieces, holds].contains(&later.holds))
                     && !self.copies.has(&later.extent.hash)
             };
             let last = self.summary.chunks[number + 1..].iter().take_while(is_wanted).last();
-            let bytes = last.map_or(extent, |last| last.extent).end() - extent.offset;
-            self.block = (extent.offset, Bytes::new());
+            let most = last.map(|last| last.extent.end() - extent.offset);
+            (self.block, self.share) = ((extent.offset, Bytes::new()), None);
+            self.share = most.and_then(|bytes| self.blocks.try_take(bytes));
+            let bytes = most.filter(|_| self.share.is_some()).unwrap_or(extent.len.into());
             self.block.1 = self.file.with(bytes, move |file| file.read(extent.offset, bytes))?;
         }
         let content = extent.take_from(self.block.0, &self.block.1).ok_or_else(damaged)?;
@@ -318,7 +354,8 @@ mod tests {
     fn written(pieces: &[(u8, Piece)]) -> Vec<u8> {
         let mut writer = Writer::new(NamedTempFile::new().unwrap(), &Label::default()).unwrap();
         pieces.iter().for_each(|(output, piece)| writer.add(*output, piece).unwrap());
-        std::fs::read(writer.finish(&[1; 32], &Finished::default(), vec!["log".into()]).unwrap()).unwrap()
+        writer.tell(Told::Log("log".into())).unwrap();
+        std::fs::read(writer.finish(&[1; 32], &Finished::default()).unwrap()).unwrap()
     }
 
     /// What it gives, and whether it got to the end.
@@ -327,9 +364,16 @@ mod tests {
         std::fs::write(folder.path().join("entry"), bytes).unwrap();
         let opened = BlobStore::Folder(folder.path().into()).open("entry").unwrap().unwrap();
         let source = Source { key, ..Source::default() };
-        let reader = Reader::new(opened, source, true, &Patience::default(), &Default::default());
+        let reader = Reader::new(
+            opened,
+            source,
+            true,
+            (&Patience::default(), &Allowance::new(u64::MAX / 2)),
+            &Default::default(),
+        );
         let (Ok(mut reader), mut given) = (reader, Vec::new()) else { return (Vec::new(), false) };
-        assert_eq!(reader.summary.logs, ["log"]);
+        let Ok(told) = reader.next_told() else { return (given, false) };
+        assert!(matches!(told, Some(Told::Log(text)) if text == "log"));
         loop {
             match reader.next_part() {
                 Ok(Some((output, Part::Read(piece)))) => given.push((output, piece)),

@@ -1,24 +1,22 @@
 //! Looks a command up, and on a hit plays its part.
 
 use crate::dispatcher::{Handler, Stopped};
-use crate::entry::{Outputs, Part};
+use crate::entry::{Outputs, Part, Told};
 use crate::reuse::Earlier;
 use crate::store::Store;
-use bytes::Bytes;
 use offshoot_core::CommandOrder;
 use offshoot_graph::{
-    CacheRequest, CacheTask, CachedPart, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader,
-    FileNotes, FileTime, Piece, TIME_STEP_NS,
+    Bodies, CacheRequest, CacheTask, CachedPart, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader,
+    FileNotes, FileTime, Findings, Piece, TIME_STEP_NS,
 };
 use std::io;
 use std::time::SystemTime;
 
 const OUTPUTS: [CommandOutput; 3] = [CommandOutput::Stdout, CommandOutput::Stderr, CommandOutput::Files];
-const LOG_PIECE_BYTES: usize = 64 << 10;
 const UNREADABLE: &str = "its entry is damaged, or went away while it was read";
 
 enum Found {
-    Hit { name: String, result: (Outputs, Vec<Bytes>) },
+    Hit { name: String, outputs: Outputs },
     Miss(String),
 }
 
@@ -34,7 +32,7 @@ fn look_up(store: &Store, spec: &CommandSpec, request: &CacheRequest, inputs: &[
             why.get_or_insert(UNREADABLE.into());
         } else if let Some(opened) = store.blobs()?.open(&name)? {
             match store.read_entry(opened, &key, request) {
-                Ok(reader) => return Ok(Found::Hit { name, result: reader.into_outputs() }),
+                Ok(reader) => return Ok(Found::Hit { name, outputs: reader.into_outputs() }),
                 Err(_) => why.get_or_insert(UNREADABLE.into()),
             };
         } else if why.is_none() {
@@ -108,8 +106,11 @@ impl Handler {
         let load = |state| Earlier::load(state, &shared.store.locale);
         let earlier =
             shared.earlier.get_or_init(|| shared.store.settings.reuses.as_deref().map(load).unwrap_or_default());
-        if earlier.was_local && !shared.store.is_local() && self.about.asks_for_kind_of_host() {
+        if earlier.around.is_local && !shared.store.is_local() && self.about.asks_for_kind_of_host() {
             return Ok(Err("in the earlier run no host had its `tags` and `gpus`"));
+        }
+        if self.spec.mounted == Some(Bodies::Locators) && earlier.around.endpoint != shared.store.endpoint {
+            return Ok(Err("the earlier run didn't mount objects of this endpoint"));
         }
         if shared.store.settings.place.is_none() && !self.spec.cache_folders.is_empty() {
             return Ok(Err("it may have started from `cache_folders`, and this run has --no-cache"));
@@ -123,9 +124,8 @@ impl Handler {
         if shared.store.spoilt.lock().contains(&name) {
             return Ok(Err(UNREADABLE));
         }
-        let logs = vec!["[its result was taken from an earlier run]\n".into(); self.about.steps.len().max(1)];
         let found = earlier.take(&self.about, &inputs, self.rests_on, self.spec.timeout, &shared.notebook);
-        Ok(found.map(|outputs| Found::Hit { name, result: (outputs, logs) }))
+        Ok(found.map(|outputs| Found::Hit { name, outputs }))
     }
 
     fn conclude(&mut self, found: Found) -> Result<CommandOutcome, Stopped> {
@@ -134,8 +134,8 @@ impl Handler {
                 (self.shared.hooks.missed)(self.about.name.clone(), why);
                 Ok(CommandOutcome::Accepted(CacheRequest::MISS))
             }
-            Found::Hit { name, result: (outputs, logs) } => {
-                if self.play(outputs, logs)?.is_ok() {
+            Found::Hit { name, outputs } => {
+                if self.play(outputs)?.is_ok() {
                     return Ok(CommandOutcome::Accepted(0));
                 }
                 // The core takes back what was given, and the next attempt misses.
@@ -145,19 +145,23 @@ impl Handler {
         }
     }
 
-    fn play(&mut self, mut outputs: Outputs, logs: Vec<Bytes>) -> Result<io::Result<()>, Stopped> {
+    fn play(&mut self, mut outputs: Outputs) -> Result<io::Result<()>, Stopped> {
         self.tell(CommandEvent::Hit { provenance: outputs.provenance, rested_on: outputs.rests_on });
-        for (step, log) in logs.into_iter().enumerate() {
+        let is_reused = self.about.task == CacheTask::Reuse;
+        for step in (0..self.about.steps.len().max(1)).filter(|_| is_reused) {
             if step > 0 {
-                self.tell(CommandEvent::NextStep(0));
+                self.retell(Told::NextStep)?;
             }
-            for text in log.chunks(LOG_PIECE_BYTES) {
-                self.tell(CommandEvent::Log(log.slice_ref(text)));
-                self.order(|order| matches!(order, CommandOrder::LogSaved))?;
+            self.retell(Told::Log("[its result was taken from an earlier run]\n".into()))?;
+        }
+        while let Some(told) = outputs.pieces.next_told().transpose() {
+            match told {
+                Ok(told) => self.retell(told)?,
+                Err(error) => return Ok(Err(error)),
             }
         }
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as FileTime;
-        let origin = FileNotes::origin_of_attempt(offshoot_os::random_id(), self.about.task == CacheTask::Fetch);
+        let origin = FileNotes::origin_of_attempt(offshoot_os::random_id(), !is_reused);
         let redating = Redating { times: outputs.times, now, origin };
         let mut next = outputs.pieces.next_part();
         while let Ok(Some((number, _))) = next {
@@ -193,6 +197,17 @@ impl Handler {
             });
         }
         Ok(next.map(drop))
+    }
+
+    fn retell(&mut self, told: Told) -> Result<(), Stopped> {
+        let is_saved = matches!(told, Told::Log(_) | Told::Report(_));
+        self.tell(match told {
+            Told::Log(text) => CommandEvent::Log(text),
+            Told::NextStep => CommandEvent::NextStep(0),
+            Told::Report(piece) => CommandEvent::Attached(piece.into()),
+            Told::Tests(tests) => CommandEvent::Found(Findings { failed_step: None, tests: Some(tests) }.into()),
+        });
+        if is_saved { self.order(|order| matches!(order, CommandOrder::LogSaved)).map(drop) } else { Ok(()) }
     }
 
     /// Waits for one. Gives the most that it takes, and whether that may be references.

@@ -71,7 +71,7 @@ struct Step<'a> {
 
 impl Step<'_> {
     fn part(&self, kind: &str) -> String {
-        format!("{PREFIX}{}/{kind}", &blake3::hash(&self.key).to_hex()[..32])
+        format!("{PREFIX}{}/{kind}", offshoot_folders::step_digits(&self.key))
     }
 
     fn blob(&self, blob: &Digest) -> String {

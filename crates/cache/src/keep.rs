@@ -7,6 +7,9 @@ use offshoot_core::Finished;
 use offshoot_graph::{CommandOutcome, Piece, StreamDigest, Value, item};
 use std::io;
 
+/// A log and reports have as long to be written as this much data.
+const TOLD_BYTES: u64 = 1 << 20;
+
 fn is_success(status: &Value) -> bool {
     match status {
         Value::List(statuses) => statuses.iter().all(is_success),
@@ -78,10 +81,15 @@ impl Handler {
         // It has failed or been taken back, or it ran under an earlier root.
         let Some((finished, attempt)) = attempt else { return Ok(()) };
         let (spec, about, store) = (self.spec.clone(), self.about.clone(), store.clone());
+        let platform = attempt.platform.clone();
+        let (steps, scratch) = (about.steps.clone(), shared.scratch.clone());
+        let len = writer.with(TOLD_BYTES, move |writer| {
+            attempt.tell(&steps, &scratch, |told| writer.tell(told)).map(|()| writer.len)
+        })?;
+        let _part = store.parts.take(store.blobs()?.bytes_held_to_put(len));
         Ok(writer.spend(len, move |writer| {
-            let platform = attempt.platform.clone();
             let key = store.key(&spec, &about, &digests, (&store.settings.scope, &platform))?;
-            let file = writer.finish(&key.digest(), &finished, attempt.into_logs(&about.steps))?;
+            let file = writer.finish(&key.digest(), &finished)?;
             let bytes = file.as_file().metadata()?.len();
             store.blobs()?.put(&key.name(), file)?;
             store.note_added(&about, &key, &platform, bytes)

@@ -1,6 +1,6 @@
 //! What an entry is filed under: a digest of each thing that the program gives the command, by its name.
 
-use offshoot_graph::{CacheRequest, CommandSpec};
+use offshoot_graph::{Bodies, CacheRequest, CommandSpec};
 use offshoot_os::Locale;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
@@ -19,6 +19,9 @@ pub struct Circumstances<'a> {
     pub platform: &'a str,
     /// Whether engines are started on this machine, which grants any `tags` and `gpus`.
     pub is_local: bool,
+    /// Of the store that `mounted` objects are in.
+    pub endpoint: &'a str,
+    pub provided: crate::machine::Provided,
     pub locale: &'a Locale,
     /// The digest of each input.
     pub inputs: &'a [String],
@@ -48,6 +51,8 @@ impl Key {
             ("read", json!(request.outputs)),
             ("engine", json!(request.needs)),
             ("granted", json!(around.is_local && request.asks_for_kind_of_host())),
+            ("mounted", json!((spec.mounted == Some(Bodies::Locators)).then_some(around.endpoint))),
+            ("provided", json!(around.provided)),
             ("platform", json!(around.platform)),
             ("locale", json!(around.locale)),
             ("scope", json!((around.team, around.scope))),
@@ -64,7 +69,7 @@ impl Key {
 
     pub fn digest(&self) -> Digest {
         // A new number retires all entries, which then leave as others are added.
-        blake3::derive_key("offshoot cache results 5", json!(self).to_string().as_bytes())
+        blake3::derive_key("offshoot cache results 6", json!(self).to_string().as_bytes())
     }
 
     pub fn name(&self) -> String {
@@ -86,6 +91,7 @@ fn known_as(field: &str) -> String {
         "read" | "kept_form" => "what is read of it".into(),
         "engine" => "what it asks of its engine".into(),
         "granted" => "whether a host had its `tags` and `gpus`".into(),
+        "provided" => "the program's file or a variable that is passed on".into(),
         "platform" => "the system or processor".into(),
         "locale" => "the time zone, locale or umask".into(),
         option => format!("`{option}`"),
@@ -146,7 +152,17 @@ mod tests {
         Key::new(
             spec,
             request,
-            &Circumstances { team, scope, platform, is_local: *is_local, locale, inputs, salt: *salt },
+            &Circumstances {
+                team,
+                scope,
+                platform,
+                is_local: *is_local,
+                endpoint: "",
+                provided: Default::default(),
+                locale,
+                inputs,
+                salt: *salt,
+            },
         )
     }
 

@@ -5,6 +5,7 @@
 //! instead. The same blob store has the versions of commands' `folders`.
 //! No trouble here fails a run: it only costs a miss.
 
+mod allowance;
 mod blobs;
 mod catalogue;
 mod chunks;
@@ -15,10 +16,12 @@ mod fetch;
 mod folders;
 mod keep;
 mod key;
+mod machine;
 mod notes;
 mod patience;
 mod reuse;
 mod store;
+mod tail;
 mod threads;
 mod watch;
 

@@ -4,13 +4,16 @@
 //! postcard after its length in 4 bytes and its seal. A result that is lost or damaged only runs again.
 //! Only verdicts are synced, before they are given, so that the root after a killed one knows what it may still take.
 
+pub mod index;
 mod writer;
 
-use offshoot_core::{AttemptId, Finished, Subject};
+use index::{Indexed, short_hash};
+use offshoot_core::{AttemptId, EngineId, Event, Finished, Subject};
 use offshoot_graph::{CacheRequest, Provenance, StepId};
 use offshoot_os::Locale;
 use serde::{Deserialize, Serialize};
 use std::collections::{HashMap, HashSet};
+use std::io::{BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 use writer::Writer;
@@ -21,7 +24,7 @@ const NOTE_BYTES_MAX: usize = 16 << 20;
 /// About half of that in notes of starts. Beyond it, only those that take a result back are noted.
 const STARTS_MAX: usize = 100_000;
 /// A new number retires all notes.
-const SEAL_CONTEXT: &str = "offshoot reuse notes 6";
+const SEAL_CONTEXT: &str = "offshoot reuse notes 7";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Attempt {
@@ -32,23 +35,32 @@ pub struct Attempt {
     pub awaited: Provenance,
 }
 
+/// What all of a root's commands run under.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Around {
+    pub locale: Locale,
+    /// Engines are started on its own machine, which grants any `tags` and `gpus`.
+    pub is_local: bool,
+    /// Of `s3://` paths.
+    pub endpoint: String,
+}
+
 #[derive(Serialize, Deserialize)]
 enum Note {
-    /// What all of the run's commands ran under.
-    Locale(Locale),
+    Around(Around),
     /// This run took results from that one, and their large outputs are still there.
     Reuses(PathBuf),
     /// It takes back its step's result, if there is one.
     Started(Attempt),
     Finished(Attempt, Box<Finished>),
+    /// It takes back a result, since its step may have started again unheard.
+    Doubt(StepId),
     /// There was no room to note a start.
     Gap,
     /// The root has ended, and has noted all that it heard.
     End,
     /// The step was given this result of the earlier run. With none, it may start from now on.
     Verdict(StepId, Option<Provenance>),
-    /// This root starts engines on its own machine, which grants any `tags` and `gpus`.
-    Local,
 }
 
 impl Note {
@@ -72,12 +84,12 @@ pub enum Custody {
 /// What the notes of all of a run's roots come to.
 #[derive(Default)]
 pub struct Noted {
-    pub locale: Locale,
+    pub around: Around,
     pub reuses: Option<PathBuf>,
-    pub was_local: bool,
     /// The last attempt at each step is in one of these two.
-    pub finished: HashMap<StepId, (Attempt, Box<Finished>)>,
-    pub unfinished: HashMap<StepId, Attempt>,
+    pub finished: HashMap<StepId, Indexed>,
+    /// With the short hash of its identity and name.
+    pub unfinished: HashMap<StepId, u64>,
     /// Whether some attempts are missing from those.
     pub has_gap: bool,
     /// The steps that it ran itself, or was about to.
@@ -95,18 +107,23 @@ impl Noted {
     pub fn load(state: &Path, roots: u64) -> Self {
         let mut noted = Self::default();
         for incarnation in 1..=roots {
-            let content = fs::read(state.join(FOLDER).join(incarnation.to_string())).unwrap_or_else(|error| {
-                noted.lacks_file = true;
-                noted.lacks_verdicts |= error.kind() != io::ErrorKind::NotFound;
-                Vec::new()
-            });
-            let (mut rest, mut is_whole) = (&content[..], false);
-            while let (before, Some(note)) = (rest.len(), take_note(&mut rest)) {
-                is_whole = matches!(note, Note::End);
-                noted.bytes += note.charge(before - rest.len());
-                noted.add(note);
+            let file = fs::File::open(state.join(FOLDER).join(incarnation.to_string()));
+            let (mut offset, mut is_whole) = (0, false);
+            match file.and_then(|file| Ok((file.metadata()?.len(), BufReader::new(file)))) {
+                Ok((len, mut file)) => {
+                    while let Some((note, bytes)) = read_note(&mut file) {
+                        is_whole = matches!(note, Note::End);
+                        noted.bytes += note.charge(bytes);
+                        noted.add(note, (incarnation, offset));
+                        offset += bytes as u64;
+                    }
+                    noted.lacks_verdicts |= offset < len;
+                }
+                Err(error) => {
+                    noted.lacks_file = true;
+                    noted.lacks_verdicts |= error.kind() != io::ErrorKind::NotFound;
+                }
             }
-            noted.lacks_verdicts |= !rest.is_empty();
             // A root that died, or ran on another machine, may have started any step again.
             if !is_whole {
                 noted.finished.clear();
@@ -116,23 +133,25 @@ impl Noted {
         noted
     }
 
-    fn add(&mut self, note: Note) {
+    fn add(&mut self, note: Note, place: (u64, u64)) {
         match note {
-            Note::Locale(locale) => self.locale = locale,
+            Note::Around(around) => {
+                self.around = Around { is_local: around.is_local || self.around.is_local, ..around }
+            }
             Note::Reuses(before) => self.reuses = Some(before),
             Note::Started(attempt) => {
                 self.starts += 1;
                 self.started.insert(attempt.step);
                 self.finished.remove(&attempt.step);
-                self.unfinished.insert(attempt.step, attempt);
+                self.unfinished.insert(attempt.step, short_hash((attempt.identity, attempt.name)));
             }
             Note::Finished(attempt, finished) => {
                 self.unfinished.remove(&attempt.step);
-                self.finished.insert(attempt.step, (attempt, finished));
+                self.finished.insert(attempt.step, Indexed::new(&attempt, &finished, place));
             }
+            Note::Doubt(step) => self.has_gap |= self.finished.remove(&step).is_some(),
             Note::Gap => (self.has_gap, self.lacks_verdicts) = (true, true),
             Note::End => {}
-            Note::Local => self.was_local = true,
             Note::Verdict(step, None) => _ = self.started.insert(step),
             Note::Verdict(step, Some(result)) => _ = self.owners.insert(result, step),
         }
@@ -143,24 +162,26 @@ fn seal(note: &[u8]) -> [u8; 32] {
     blake3::derive_key(SEAL_CONTEXT, note)
 }
 
-/// The bytes stay as they are if it is damaged.
-fn take_note(bytes: &mut &[u8]) -> Option<Note> {
-    let mut rest = *bytes;
-    let (len, sealed) = (rest.split_off(..4)?.try_into().ok()?, rest.split_off(..32)?);
-    let note = rest.split_off(..u32::from_le_bytes(len) as usize).filter(|note| seal(note) == *sealed)?;
-    postcard::from_bytes(note).ok().inspect(|_| *bytes = rest)
+/// With how many bytes it took. `None` if it is damaged.
+fn read_note(file: &mut impl Read) -> Option<(Note, usize)> {
+    let (mut len, mut sealed, mut note) = ([0; 4], [0; 32], Vec::new());
+    file.read_exact(&mut len).and_then(|()| file.read_exact(&mut sealed)).ok()?;
+    file.take(u32::from_le_bytes(len).into()).read_to_end(&mut note).ok().filter(|_| seal(&note) == sealed)?;
+    Some((postcard::from_bytes(&note).ok()?, len.len() + sealed.len() + note.len()))
 }
 
 /// Writes on a thread of its own, which is started for the first note.
 pub struct Notebook {
     folder: PathBuf,
     incarnation: u64,
-    locale: Locale,
-    is_local: bool,
+    around: Around,
     writer: Option<Writer>,
     running: HashMap<AttemptId, Attempt>,
     /// For each step of those, the attempt that started last. Word of an earlier one's end may come after that.
     latest: HashMap<StepId, AttemptId>,
+    /// The short hash of the name of what each engine runs, and the steps whose results were made in each of those.
+    subgraphs: HashMap<EngineId, u64>,
+    finished_in: HashMap<u64, Vec<StepId>>,
     /// This and the rest are of all of the run's roots.
     bytes: usize,
     starts: usize,
@@ -173,13 +194,7 @@ pub struct Notebook {
 }
 
 impl Notebook {
-    pub fn new(
-        state: &Path,
-        incarnation: u64,
-        (locale, is_local): (Locale, bool),
-        reuses: Option<PathBuf>,
-        custody: Custody,
-    ) -> Self {
+    pub fn new(state: &Path, incarnation: u64, around: Around, reuses: Option<PathBuf>, custody: Custody) -> Self {
         let noted = Noted::load(state, incarnation.saturating_sub(1));
         let may_be_elsewhere = match custody {
             Custody::Sole => false,
@@ -189,8 +204,9 @@ impl Notebook {
         let mut notebook = Self {
             folder: state.join(FOLDER),
             incarnation,
-            locale,
-            is_local,
+            around,
+            subgraphs: HashMap::new(),
+            finished_in: HashMap::new(),
             writer: None,
             running: HashMap::new(),
             latest: HashMap::new(),
@@ -235,7 +251,26 @@ impl Notebook {
         };
         self.latest.remove(&attempt.step);
         if let Some(finished) = finished {
+            if let Some(&subgraph) = self.subgraphs.get(&id.0).filter(|_| self.bytes < NOTE_BYTES_MAX) {
+                self.finished_in.entry(subgraph).or_default().push(attempt.step);
+            }
             self.note_result(attempt, finished);
+        }
+    }
+
+    /// A command doesn't wait for word of its start to arrive, so what ran in a subgraph is in doubt once that starts again.
+    pub fn see_event(&mut self, event: &Event) {
+        match event {
+            Event::EngineStarted { engine, subgraph, .. } => {
+                self.subgraphs.insert(*engine, short_hash(subgraph));
+                for step in self.finished_in.remove(&short_hash(subgraph)).into_iter().flatten() {
+                    if self.finished.remove(&step) {
+                        self.note(&Note::Doubt(step));
+                    }
+                }
+            }
+            Event::EngineLost { engine, .. } | Event::EngineFinished { engine } => _ = self.subgraphs.remove(engine),
+            _ => {}
         }
     }
 
@@ -288,10 +323,7 @@ impl Notebook {
     fn writer(&mut self) -> &Writer {
         if self.writer.is_none() {
             self.writer = Some(Writer::start(self.folder.clone(), self.incarnation));
-            self.note(&Note::Locale(self.locale.clone()));
-            if self.is_local {
-                self.note(&Note::Local);
-            }
+            self.note(&Note::Around(self.around.clone()));
         }
         self.writer.as_ref().expect("it has been started")
     }

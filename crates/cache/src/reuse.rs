@@ -4,7 +4,8 @@
 //! since. Only what the earlier run made or took is looked at, since that run may have replaced any other, under any name.
 
 use crate::entry::{Outputs, times_of};
-use crate::notes::{Attempt, Notebook, Noted};
+use crate::notes::index::{Indexed, around_items, short_hash};
+use crate::notes::{Around, Notebook, Noted};
 use offshoot_core::Finished;
 use offshoot_graph::{CacheRequest, FileTime, Piece, Provenance, StreamDigest};
 use offshoot_storage::{StoredStream, last_root, local_folder};
@@ -19,9 +20,6 @@ use std::time::Duration;
 const EARLIER_RUNS_MAX: usize = 32;
 const OTHER_ATTEMPTS: &str = "it waits for a sink or for a command that ran again, or not for the same ones as before";
 
-/// By their inputs.
-type Results = HashMap<Vec<String>, Vec<(Attempt, Box<Finished>)>>;
-
 /// By content, with their files' times.
 type Settled = HashMap<[u8; 32], (StoredStream, Vec<FileTime>)>;
 
@@ -29,12 +27,11 @@ type Settled = HashMap<[u8; 32], (StoredStream, Vec<FileTime>)>;
 #[derive(Default)]
 pub struct Earlier {
     state: PathBuf,
-    /// Whether a root of it granted any `tags` and `gpus`.
-    pub was_local: bool,
-    /// By identity, and then by what they waited for before they started.
-    commands: HashMap<[u8; 32], HashMap<Provenance, Results>>,
-    /// The identities and names of the steps that left no result. `None` if its notes lack some.
-    unfinished: Option<HashSet<([u8; 32], String)>>,
+    pub around: Around,
+    /// In order.
+    results: Vec<Indexed>,
+    /// The steps that left no result, as in [`Noted`]. `None` if its notes lack some.
+    unfinished: Option<HashSet<u64>>,
     /// The streams that it and the runs before it have settled. They are read through once, if one is wanted.
     settled: OnceLock<Settled>,
 }
@@ -44,34 +41,30 @@ impl Earlier {
         let roots = last_root(state).ok().flatten().map_or(0, |(_, roots)| roots);
         let state = local_folder(state);
         let noted = Noted::load(&state, roots.into());
-        let unfinished = noted.unfinished.into_values().map(|attempt| (attempt.identity, attempt.name));
-        let mut earlier = Self {
-            state,
-            was_local: noted.was_local,
-            unfinished: (!noted.has_gap).then(|| unfinished.collect()),
-            ..Self::default()
-        };
-        for (attempt, finished) in noted.finished.into_values().filter(|_| noted.locale == *locale) {
-            let results = earlier.commands.entry(attempt.identity).or_default().entry(attempt.awaited).or_default();
-            results.entry(finished.inputs.clone()).or_default().push((attempt, finished));
-        }
-        earlier
+        let unfinished = (!noted.has_gap).then(|| noted.unfinished.into_values().collect());
+        let mut results = Vec::from_iter(noted.finished.into_values());
+        results.retain(|_| noted.around.locale == *locale);
+        results.sort_unstable();
+        Self { state, around: noted.around, results, unfinished, settled: OnceLock::new() }
     }
 
     /// Those that the request's step may take if its inputs fit, or why no inputs would.
-    pub fn results_for(&self, about: &CacheRequest) -> Result<&Results, &'static str> {
+    pub fn results_for(&self, about: &CacheRequest) -> Result<&[Indexed], &'static str> {
         const UNFINISHED: &str = "the earlier run didn't finish this command, or kept no note of that";
-        let results =
-            self.commands.get(&about.identity).ok_or(UNFINISHED)?.get(&about.awaited).ok_or(OTHER_ATTEMPTS)?;
-        let has_any = results.values().flatten().any(|(attempt, _)| self.is_due_to(about, attempt));
-        has_any.then_some(results).ok_or(UNFINISHED)
+        let results = those_with(&self.results, |it| it.identity, about.identity).ok_or(UNFINISHED)?;
+        let results = those_with(results, |it| it.awaited, about.awaited).ok_or(OTHER_ATTEMPTS)?;
+        self.due_to(about, results).next().map(|_| results).ok_or(UNFINISHED)
     }
 
-    /// A step that left no result takes no other item's, which would hide its failure.
-    fn is_due_to(&self, about: &CacheRequest, attempt: &Attempt) -> bool {
+    /// The step's own come first, and then those of the same step in other items. Any other step's input may have no end. A
+    /// step that left no result takes no other item's, which would hide its failure.
+    fn due_to<'a>(&self, about: &CacheRequest, results: &'a [Indexed]) -> impl Iterator<Item = &'a Indexed> + use<'a> {
         let has_failed =
-            || self.unfinished.as_ref().is_none_or(|it| it.contains(&(about.identity, about.name.clone())));
-        attempt.name == about.name || is_other_item(attempt, about) && !has_failed()
+            self.unfinished.as_ref().is_none_or(|it| it.contains(&short_hash((about.identity, &about.name))));
+        let (name, around) = (short_hash(&about.name), around_items(&about.name));
+        let around = (around.is_some() && !has_failed).then(|| short_hash(around));
+        let others = results.iter().filter(move |it| it.name != name && Some(it.around_items) == around);
+        results.iter().filter(move |it| it.name == name).chain(others)
     }
 
     /// Takes a result for the request's step, or says why there is none.
@@ -83,12 +76,13 @@ impl Earlier {
         timeout: Option<Duration>,
         notebook: &Mutex<Notebook>,
     ) -> Result<Outputs, &'static str> {
-        let results =
-            self.results_for(about)?.get(inputs).ok_or("the earlier run didn't finish it with these inputs")?;
-        let mut results = Vec::from_iter(results.iter().filter(|(attempt, _)| self.is_due_to(about, attempt)));
-        results.sort_by_key(|(attempt, _)| attempt.name != about.name);
+        let results = those_with(self.results_for(about)?, |it| it.inputs, inputs);
+        let results = self.due_to(about, results.ok_or("the earlier run didn't finish it with these inputs")?);
+        let results = results.filter_map(|it| it.read(&self.state)).filter(|(attempt, finished)| {
+            (attempt.identity, attempt.awaited) == (about.identity, about.awaited) && finished.inputs == inputs
+        });
         let mut why = "the earlier run's result is another step's, or this step has started since";
-        for (_, finished) in results {
+        for (_, ref finished) in results {
             if finished.rests_on != rests_on {
                 why = OTHER_ATTEMPTS;
             } else if timeout.is_some_and(|timeout| finished.worked > timeout) {
@@ -138,12 +132,11 @@ impl Earlier {
     }
 }
 
-/// Whether the attempt was the request's step in another item. Any other step's input may have no end.
-fn is_other_item(attempt: &Attempt, about: &CacheRequest) -> bool {
-    fn around_items(name: &str) -> Option<(&str, &str)> {
-        Some((name.split_once('[')?.0, name.rsplit_once(']')?.1))
-    }
-    around_items(&attempt.name).is_some_and(|it| Some(it) == around_items(&about.name))
+/// `results` are in the order of that field. `None` if there are none.
+fn those_with(results: &[Indexed], field: fn(&Indexed) -> u64, value: impl serde::Serialize) -> Option<&[Indexed]> {
+    let wanted = short_hash(value);
+    let range = results.partition_point(|it| field(it) < wanted)..results.partition_point(|it| field(it) <= wanted);
+    Some(&results[range]).filter(|found| !found.is_empty())
 }
 
 /// The pieces, and then an error unless they add up to `content`.

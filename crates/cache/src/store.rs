@@ -8,6 +8,7 @@
 //! | `folders-3-` and more | What [`crate::folders`] keeps |
 //! | `salt` | The random bytes that keys with secrets, and those of folders, are made with |
 
+use crate::allowance::Allowance;
 use crate::blobs::{BlobStore, Opened};
 use crate::catalogue::Label;
 use crate::chunks::{COPIED_BYTES_MIN, Source};
@@ -30,6 +31,7 @@ const SALT: &str = "salt";
 pub const UMASK: &str = "umask";
 /// It is trimmed whenever a run has added this share of the limit, and when the run ends.
 const TRIMS_PER_LIMIT: u64 = 16;
+const ALLOWANCES_PER_MEMORY: u64 = 12;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -57,6 +59,13 @@ pub struct Store {
     blobs: OnceLock<io::Result<BlobStore>>,
     folder_salt: OnceLock<Digest>,
     pub patience: Patience,
+    machine: crate::machine::Machine,
+    /// Of `s3://` paths.
+    pub endpoint: String,
+    /// For what hits read ahead.
+    blocks: Arc<Allowance>,
+    /// For what is sent to a bucket. Hits hold theirs while they wait, so it is apart.
+    pub parts: Arc<Allowance>,
     /// The entries that have failed this run, which may not be able to remove them.
     pub spoilt: Mutex<HashSet<String>>,
     /// Since it was last trimmed.
@@ -71,9 +80,26 @@ pub fn files_at(place: &Path) -> io::Result<BlobStore> {
 }
 
 impl Store {
-    pub fn new(settings: Settings, locale: Locale, host_store: offshoot_blobs::Store) -> Self {
-        let (blobs, folder_salt, patience, spoilt, added_bytes, trimming) = Default::default();
-        Self { settings, locale, host_store, blobs, folder_salt, patience, spoilt, added_bytes, trimming }
+    pub fn new(settings: Settings, locale: Locale, host_store: offshoot_blobs::Store, memory_bytes: u64) -> Self {
+        let [blocks, parts] = [(); 2].map(|()| Allowance::new(memory_bytes / ALLOWANCES_PER_MEMORY));
+        let endpoint =
+            offshoot_s3::Object::parse(b"s3://any/object").map(|it| it.endpoint().into()).unwrap_or_default();
+        let (machine, blobs, folder_salt, patience, spoilt, added_bytes, trimming) = Default::default();
+        Self {
+            machine,
+            settings,
+            locale,
+            host_store,
+            endpoint,
+            blocks,
+            parts,
+            blobs,
+            folder_salt,
+            patience,
+            spoilt,
+            added_bytes,
+            trimming,
+        }
     }
 
     pub fn blobs(&self) -> io::Result<&BlobStore> {
@@ -107,7 +133,7 @@ impl Store {
         let source = Source { key: key.digest(), step, len: opened.len, url: self.blobs()?.url(&key.name()) };
         // Engines on this machine would only copy what is on its disk already.
         let has_far_readers = self.settings.fleet.is_some() && source.len >= COPIED_BYTES_MIN;
-        Reader::new(opened, source, has_far_readers, &self.patience, &self.host_store)
+        Reader::new(opened, source, has_far_readers, (&self.patience, &self.blocks), &self.host_store)
     }
 
     /// Those that are read, with the run's own first.
@@ -123,7 +149,10 @@ impl Store {
         inputs: &[String],
         (scope, platform): (&str, &str),
     ) -> io::Result<Key> {
-        let salt = if spec.secrets.is_empty() { Digest::default() } else { self.salt()? };
+        let is_here = self.is_local() || request.needs.is_none();
+        let provided = if is_here { self.machine.provides(spec) } else { Default::default() };
+        let salt =
+            if spec.secrets.is_empty() && provided.variables.is_empty() { Digest::default() } else { self.salt()? };
         Ok(Key::new(
             spec,
             request,
@@ -132,6 +161,8 @@ impl Store {
                 scope,
                 platform,
                 is_local: self.is_local(),
+                endpoint: &self.endpoint,
+                provided,
                 locale: &self.locale,
                 inputs,
                 salt,

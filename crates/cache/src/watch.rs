@@ -1,18 +1,23 @@
-//! The attempts at cached commands: their logs while they run, and then their accounts until they are kept.
+//! The attempts at cached commands: their logs and reports while they run, and then their accounts until they are kept.
 
+use crate::entry::Told;
+use crate::tail::Tail;
 use bytes::Bytes;
-use offshoot_commands::{MergedMask, SecretForms};
+use offshoot_commands::{Mask, MergedMask, SecretForms};
 use offshoot_core::{AttemptId, Finished};
-use offshoot_graph::StepId;
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use offshoot_graph::{AttachedFile, Attachment, StepId, Tests};
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// Of a longer log, only the end is kept.
-const LOG_BYTES_MAX: usize = 1 << 20;
+const LOG_BYTES_MAX: u64 = 1 << 20;
 
 pub struct Watch {
     /// All of the run's. A command's own engine hides only those that it was given.
     secrets: Arc<SecretForms>,
+    scratch: PathBuf,
     running: HashMap<AttemptId, Watched>,
     /// By step, so that a later attempt takes the place of one that was never kept.
     ended: HashMap<StepId, (Box<Finished>, Watched)>,
@@ -25,35 +30,73 @@ pub struct Watched {
     pub platform: String,
     /// By what follows the command's name in the log's.
     logs: BTreeMap<String, Log>,
+    reports: Reports,
+    tests: Option<Tests>,
+    /// Why some of those are missing.
+    trouble: Option<io::Error>,
+}
+
+struct Reports {
+    /// With where each starts in `content`.
+    files: Vec<(AttachedFile, u64)>,
+    content: Tail,
+    /// Of the last file.
+    mask: Option<Mask>,
+}
+
+impl Reports {
+    fn add(&mut self, piece: &Attachment, secrets: &Arc<SecretForms>, scratch: &Path) -> io::Result<()> {
+        if piece.offset == 0 {
+            self.end_file(scratch)?;
+            self.files.push((piece.file.clone(), self.content.len));
+        }
+        self.content.add(&self.mask.get_or_insert_with(|| Mask::new(secrets.clone())).pass(piece.data.clone()), scratch)
+    }
+
+    fn end_file(&mut self, scratch: &Path) -> io::Result<()> {
+        self.mask.take().map_or(Ok(()), |mut mask| self.content.add(&mask.flush(), scratch))
+    }
 }
 
 struct Log {
     mask: MergedMask,
-    text: VecDeque<u8>,
-    is_cut: bool,
+    text: Tail,
 }
 
 impl Watch {
-    pub fn new(secrets: &[Bytes]) -> Self {
-        Self { secrets: SecretForms::new(secrets).into(), running: HashMap::new(), ended: HashMap::new() }
+    pub fn new(secrets: &[Bytes], scratch: PathBuf) -> Self {
+        Self { secrets: SecretForms::new(secrets).into(), scratch, running: HashMap::new(), ended: HashMap::new() }
     }
 
     pub fn start(&mut self, attempt: AttemptId, name: String, step: StepId, identity: [u8; 32], platform: String) {
-        self.running.insert(attempt, Watched { name, step, identity, platform, logs: BTreeMap::new() });
+        let (files, mask, logs, tests, trouble) = Default::default();
+        let reports = Reports { files, content: Tail::new(u64::MAX), mask };
+        self.running.insert(attempt, Watched { name, step, identity, platform, logs, reports, tests, trouble });
     }
 
     pub fn log(&mut self, attempt: AttemptId, name: &str, text: Bytes) {
         let Some(watched) = self.running.get_mut(&attempt) else { return };
-        let blank = || Log { mask: MergedMask::new(self.secrets.clone()), text: VecDeque::new(), is_cut: false };
+        let blank = || Log { mask: MergedMask::new(self.secrets.clone()), text: Tail::new(LOG_BYTES_MAX) };
         let log = watched.logs.entry(name.strip_prefix(&watched.name).unwrap_or(name).into()).or_insert_with(blank);
-        log.text.extend(log.mask.pass(text));
-        log.is_cut |= log.text.drain(..log.text.len().saturating_sub(LOG_BYTES_MAX)).len() > 0;
+        watched.trouble = watched.trouble.take().or_else(|| log.text.add(&log.mask.pass(text), &self.scratch).err());
+    }
+
+    pub fn attach(&mut self, attempt: AttemptId, piece: &Attachment) {
+        if let (Some(watched), AttachedFile::Report(_)) = (self.running.get_mut(&attempt), &piece.file) {
+            let add = || watched.reports.add(piece, &self.secrets, &self.scratch).err();
+            watched.trouble = watched.trouble.take().or_else(add);
+        }
     }
 
     /// Gives the account back if the attempt isn't of a cached command.
-    pub fn end(&mut self, attempt: AttemptId, finished: Option<Box<Finished>>) -> Option<Box<Finished>> {
+    pub fn end(
+        &mut self,
+        attempt: AttemptId,
+        finished: Option<Box<Finished>>,
+        tests: Option<Tests>,
+    ) -> Option<Box<Finished>> {
         let Some(watched) = self.running.remove(&attempt) else { return finished };
-        self.ended.extend(finished.map(|finished| (watched.step, (finished, watched))));
+        self.ended.extend(finished.map(|finished| (watched.step, (finished, Watched { tests, ..watched }))));
         None
     }
 
@@ -68,13 +111,34 @@ impl Watch {
 }
 
 impl Watched {
-    /// One for each step.
-    pub fn into_logs(mut self, steps: &[String]) -> Vec<Bytes> {
+    /// Gives the log of each step, and then the reports.
+    pub fn tell(
+        mut self,
+        steps: &[String],
+        scratch: &Path,
+        mut tell: impl FnMut(Told) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.trouble.map_or(Ok(()), Err)?;
         let names = steps.iter().map(|step| format!("/{step}")).chain(steps.is_empty().then(String::new));
-        let whole = |Log { mut mask, text, is_cut }| {
-            let notice = if is_cut { "[the cache has kept only the end of this log]\n" } else { "" };
-            notice.bytes().chain(text).chain(mask.flush()).collect()
-        };
-        names.map(|name| self.logs.remove(&name).map(whole).unwrap_or_default()).collect()
+        for (step, name) in names.enumerate() {
+            if step > 0 {
+                tell(Told::NextStep)?;
+            }
+            let Some(Log { mut mask, mut text }) = self.logs.remove(&name) else { continue };
+            text.add(&mask.flush(), scratch)?;
+            if text.kept().start > 0 {
+                tell(Told::Log("[the cache has kept only the end of this log]\n".into()))?;
+            }
+            text.read(text.kept(), |_, piece| tell(Told::Log(piece)))?;
+        }
+        self.reports.end_file(scratch)?;
+        let Reports { files, content, .. } = self.reports;
+        let ends = files.iter().skip(1).map(|(_, start)| *start).chain([content.len]);
+        for ((file, start), end) in files.iter().zip(ends) {
+            content.read(*start..end, |offset, data| {
+                tell(Told::Report(Attachment { file: file.clone(), offset, data }))
+            })?;
+        }
+        self.tests.map_or(Ok(()), |tests| tell(Told::Tests(tests)))
     }
 }

@@ -40,6 +40,10 @@ pub struct Desk {
 }
 
 impl Desk {
+    pub fn runtime(&self) -> Option<&Handle> {
+        self.server.get().map(|server| &server.runtime)
+    }
+
     pub fn forget(&self, engine: u64) {
         if let Some(Server { exchange, runtime, .. }) = self.server.get().cloned() {
             runtime.spawn(async move { exchange.upgrade().inspect(|exchange| exchange.forget(engine)) });
@@ -149,8 +153,12 @@ fn send(driver: &Driver, to: Peer, message: &Message, buffer: Option<OwnedSemaph
     if let Some(trial) = outgoing.trial() {
         outgoing.compress(trial);
     }
-    outgoing.parts[0] = Bytes::from_owner(Buffered { bytes: outgoing.parts[0].clone(), _buffer: buffer });
+    outgoing.parts[0] = holding(outgoing.parts[0].clone(), buffer);
     driver.with_wiring(|wiring| outgoing.send(&wiring.network));
+}
+
+pub fn holding(bytes: impl Into<Bytes>, buffer: Option<OwnedSemaphorePermit>) -> Bytes {
+    Bytes::from_owner(Buffered { bytes: bytes.into(), _buffer: buffer })
 }
 
 /// The link drops it once it has been acknowledged.

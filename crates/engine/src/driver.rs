@@ -392,7 +392,7 @@ impl Driver {
             Action::Event(event) => wiring.root().event(event),
             Action::Log { id, of, name, attempt, text } => wiring.root().log(id, of, name, attempt, text),
             Action::MendLog { id, names, attempt, tail } => wiring.root().mend_log(id, names, attempt, tail),
-            Action::Attach { id, name, attempt, piece } => wiring.root().attach(id, name, attempt, piece),
+            Action::Attach { id, of, name, attempt, piece } => wiring.root().attach(id, of, name, attempt, piece),
             Action::Reply { id, reply } => wiring.root().reply(id, reply),
         }
         None

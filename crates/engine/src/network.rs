@@ -172,8 +172,8 @@ pub fn send_to_store(network: &Network, to: Peer, message: Vec<u8>) {
     network.send(link_peer(to), TrafficClass::Control, vec![message.into(), Bytes::from_static(&[FOR_STORE])]);
 }
 
-pub fn send_question(network: &Network, to: Peer, message: Vec<u8>) {
-    network.send(link_peer(to), TrafficClass::Bulk, vec![message.into(), Bytes::from_static(&[FOR_QUESTIONS])]);
+pub fn send_question(network: &Network, to: Peer, message: Bytes) {
+    network.send(link_peer(to), TrafficClass::Bulk, vec![message, Bytes::from_static(&[FOR_QUESTIONS])]);
 }
 
 impl Receiver for Driver {

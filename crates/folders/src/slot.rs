@@ -24,6 +24,8 @@ use std::time::{Duration, SystemTime};
 
 /// The number is the version of this layout. A name is short, since a socket's path may have only about 100 bytes.
 const PREFIX: &str = "osf1-";
+/// How many attempts at one step may have a slot on one machine at once.
+pub const SLOTS_MAX: u32 = 64;
 const AT: &str = "at";
 const FOREIGN: &str = "foreign";
 const HASHES: &str = "hashes";
@@ -42,6 +44,8 @@ const CLOCK_WAIT_MAX: Duration = Duration::from_secs(5);
 
 pub struct Slot {
     pub folder: PathBuf,
+    /// Empty unless it was taken for a command.
+    pub stash_key: String,
     lock: File,
     writes: offshoot_os::Writes,
 }
@@ -49,14 +53,18 @@ pub struct Slot {
 impl Slot {
     /// The step's slot of this number, unless it is in use. `base` may be a folder that anybody can write in.
     pub fn take(base: &Path, key: &Digest, number: u32) -> io::Result<Option<Self>> {
-        let digits = &blake3::Hash::from_bytes(*key).to_hex()[..KEY_DIGITS];
-        let folder = base.join(format!("{PREFIX}{digits}-{number}"));
+        let named = |number: u64| base.join(format!("{PREFIX}{}-{number}", &step_digits(key)[..KEY_DIGITS]));
+        let mut folder = named(number.into());
+        if folder.symlink_metadata().is_ok_and(|found| !offshoot_os::is_own_file(&found)) {
+            folder = named((u64::from(offshoot_os::own_user()) + 1) * u64::from(SLOTS_MAX) + u64::from(number));
+        }
         offshoot_os::create_private_dir(base)?;
         match offshoot_os::supervise::create_new_private_dir(&folder) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
             _ => {}
         }
-        let Some(slot) = Self::lock(folder)? else { return Ok(None) };
+        let Some(mut slot) = Self::lock(folder)? else { return Ok(None) };
+        slot.stash_key = stash_key(&step_digits(key), number);
         offshoot_filetree::mark_own(&slot.folder)?;
         slot.clear_command()?;
         Ok(Some(slot))
@@ -84,7 +92,12 @@ impl Slot {
         // Its last holder may have removed the slot.
         let inode = |metadata: io::Result<fs::Metadata>| metadata.ok().map(|it| offshoot_os::file_identity(&it).inode);
         let writes = offshoot_os::Writes::watch(&folder);
-        Ok((inode(lock.metadata()) == inode(path.metadata())).then_some(Self { folder, lock, writes }))
+        Ok((inode(lock.metadata()) == inode(path.metadata())).then_some(Self {
+            folder,
+            stash_key: String::new(),
+            lock,
+            writes,
+        }))
     }
 
     pub fn at(&self) -> PathBuf {
@@ -227,6 +240,24 @@ impl Drop for Slot {
     }
 }
 
+/// How a step's slots, and its files in the cache, are named.
+pub fn step_digits(key: &Digest) -> String {
+    blake3::hash(key).to_hex()[..32].into()
+}
+
+/// Removes a step's idle slots in `base`, and the copies of its blobs in `store`.
+pub fn drop_copies(base: &Path, store: &offshoot_blobs::Store, step_digits: &str) {
+    let start = format!("{PREFIX}{}-", step_digits.get(..KEY_DIGITS).unwrap_or(step_digits));
+    let entries = base.read_dir().into_iter().flatten().flatten();
+    let slots = entries.filter(|entry| entry.file_name().to_str().is_some_and(|name| name.starts_with(&start)));
+    slots.filter_map(|entry| Slot::lock(entry.path()).ok()?).for_each(|slot| slot.remove());
+    offshoot_blobs::Stash::remove_all(store, (0..SLOTS_MAX).map(|number| stash_key(step_digits, number)));
+}
+
+fn stash_key(step_digits: &str, number: u32) -> String {
+    format!("{step_digits}-{number}")
+}
+
 fn boot_time() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(offshoot_os::now()).as_secs()
 }
@@ -264,7 +295,7 @@ pub fn trim(base: &Path, bytes_max: u64) {
 
 fn is_slot_name(name: &str) -> bool {
     name.strip_prefix(PREFIX).and_then(|rest| rest.split_once('-')).is_some_and(|(digits, number)| {
-        digits.len() == KEY_DIGITS && u64::from_str_radix(digits, 16).is_ok() && number.parse::<u32>().is_ok()
+        digits.len() == KEY_DIGITS && u64::from_str_radix(digits, 16).is_ok() && number.parse::<u64>().is_ok()
     })
 }
 

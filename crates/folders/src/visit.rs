@@ -6,7 +6,7 @@ use crate::products::{Ending, Expected};
 use crate::protocol::{Digest, Line, Opened, Reply, Request, unexpected};
 use crate::scan::{Hashes, about, on_disk};
 use crate::secrets::Secrets;
-use crate::slot::{self, Slot};
+use crate::slot::{self, SLOTS_MAX, Slot};
 use crate::tree::{Content, Tree, ancestors, parent};
 use crate::version::{Draft, Maker, Version};
 use crate::wish::Wish;
@@ -20,8 +20,6 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-/// How many attempts at one step may have a slot on one machine at once.
-const SLOTS_MAX: u32 = 64;
 /// About what a file takes in memory, over the manifests and hashes that are held together.
 const ENTRY_BYTES: u64 = 1024;
 /// What an engine needs besides those.
@@ -124,7 +122,12 @@ impl Visit {
 
     fn carrier(&self) -> Carrier<'_> {
         let bucket = self.cache.as_ref().ok().and_then(|cache| cache.bucket.clone());
-        Carrier { line: &self.line, bucket, stash: Stash::take(&self.store, &self.path), moved_bytes: 0.into() }
+        Carrier {
+            line: &self.line,
+            bucket,
+            stash: Stash::take(&self.store, self.slot.stash_key.as_bytes()),
+            moved_bytes: 0.into(),
+        }
     }
 
     /// Where the command's `work` and `home` go.

@@ -191,6 +191,7 @@ impl Checkout {
         if !self.is_home() {
             return Ok(());
         }
+        let grown_bytes = self.tree.grown_bytes()?;
         let Self { place, tree: Tree { folder, listing, stamps, receipts, mut note, .. }, offer, membership, syncing } =
             self;
         if syncing.is_some_and(|thread| !thread.join().unwrap_or(false)) {
@@ -203,7 +204,7 @@ impl Checkout {
         [LISTING, STAMPS, RECEIPTS].iter().try_for_each(|part| fs::rename(place.join(part), folder.join(part)))?;
         note.visited = tree::last_visit(&folder);
         note.write(&folder)?;
-        if exchange.store.keep_tree(&folder, note.bytes + note.spare_bytes).is_err() {
+        if exchange.store.keep_tree(&folder, grown_bytes.saturating_add(note.bytes + note.spare_bytes)).is_err() {
             let idle = place.with_extension("idle");
             fs::rename(folder, &idle)?;
             let replaced = exchange.last_tree.lock().replace(idle);

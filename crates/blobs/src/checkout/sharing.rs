@@ -6,10 +6,14 @@ use crate::parallel;
 use crate::stamps::{Stamp, Stamps};
 use offshoot_filetree::hard_link;
 use offshoot_os::{FileIdentity, file_identity, file_mode, path_from_bytes, set_file_mode, set_modified};
-use std::io;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 const OUTLINES: &str = "outlines";
+/// It is there only on a disk that doesn't date every write.
+const CONTENTS: &str = "contents";
+
+type Look = fn(&Path) -> io::Result<Stamp>;
 
 /// A file's size, time and mode. Its time of change says nothing here, since each new link moves it.
 fn outline(link: &Path) -> io::Result<Stamp> {
@@ -19,7 +23,12 @@ fn outline(link: &Path) -> io::Result<Stamp> {
 
 impl Checkout {
     pub(super) fn note_outlines(&self) -> io::Result<()> {
-        let (outlines, files) = (Stamps::open(&self.place.join(OUTLINES))?, self.files());
+        self.note(OUTLINES, outline)?;
+        if offshoot_os::dates_mapped_writes(&self.place) { Ok(()) } else { self.note(CONTENTS, Stamp::of_content) }
+    }
+
+    fn note(&self, list: &str, outline: Look) -> io::Result<()> {
+        let (outlines, files) = (Stamps::open(&self.place.join(list))?, self.files());
         let look = |entry: &Entry| {
             let Some(link) = self.tree.link_of(entry) else { return Ok(Stamp::MISSING) };
             // On a disk with no hard links, this makes a copy.
@@ -32,9 +41,17 @@ impl Checkout {
         parallel::in_order(parallel::cores(), self.tree.pages(), note_page, Ok)
     }
 
-    /// The first file whose size, time or mode has changed, under any of its names.
-    pub fn find_changed(&self) -> io::Result<Option<PathBuf>> {
-        let (outlines, mut changed) = (Stamps::open(&self.place.join(OUTLINES))?, None);
+    /// The first file whose size, time or mode has changed, under any of its names. If it `reads`, content is
+    /// compared where times may miss a write.
+    pub fn find_changed(&self, reads: bool) -> io::Result<Option<PathBuf>> {
+        match self.compare(OUTLINES, outline)? {
+            None if reads && self.place.join(CONTENTS).exists() => self.compare(CONTENTS, Stamp::of_content),
+            changed => Ok(changed),
+        }
+    }
+
+    fn compare(&self, list: &str, outline: Look) -> io::Result<Option<PathBuf>> {
+        let (outlines, mut changed) = (Stamps::open(&self.place.join(list))?, None);
         let search_page = |page| {
             let page = self.tree.listing.page(page)?;
             for (entry, then) in page.entries.iter().zip(outlines.of(&page)?) {
@@ -51,13 +68,16 @@ impl Checkout {
         Ok(changed)
     }
 
-    /// Whether all its files are back, and as they were.
-    pub fn can_be_lent(&self) -> bool {
+    /// Whether all its files are back and as they were, and can be renamed into this empty folder.
+    pub fn can_be_lent(&self, work: &Path) -> bool {
+        let (here, there) = (self.place.join("trial"), work.join("trial"));
+        let try_move =
+            || fs::write(&here, []).and_then(|()| fs::rename(&here, &there)).and_then(|()| fs::remove_file(&there));
         let is_whole = |page: io::Result<usize>| {
             let stamps = page.and_then(|page| self.tree.stamps.of(&self.tree.listing.page(page)?));
             stamps.is_ok_and(|stamps| !stamps.contains(&Stamp::MISSING) && !stamps.contains(&Stamp::SUSPECT))
         };
-        self.is_home() && self.tree.pages().all(is_whole)
+        self.is_home() && self.tree.pages().all(is_whole) && try_move().is_ok()
     }
 
     /// Must precede [`Self::link_into`]. From then on a file may change while it is stamped, so the next checkout reads them all.

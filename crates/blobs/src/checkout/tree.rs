@@ -148,6 +148,22 @@ impl Tree {
         closed.into_iter().rev().try_for_each(|(folder, mode)| set_file_mode(&folder, mode))
     }
 
+    /// The holes of the files that may have been changed, since they may have been filled.
+    pub fn grown_bytes(&self) -> io::Result<u64> {
+        let (mut on_disk, mut listed, mut is_suspect) = (0_u64, 0, false);
+        for page in self.pages() {
+            let page = self.listing.page(page?)?;
+            for (entry, stamp) in page.entries.iter().zip(self.stamps.of(&page)?) {
+                is_suspect = if entry.is_more() { is_suspect } else { stamp == Stamp::SUSPECT };
+                if let (true, Kind::File { len, .. }) = (is_suspect, &entry.kind) {
+                    on_disk = on_disk.saturating_add(*len);
+                }
+                listed += entry.chunk().filter(|_| is_suspect).map_or(0, |chunk| u64::from(chunk.len));
+            }
+        }
+        Ok(on_disk.saturating_sub(listed))
+    }
+
     /// Waits until any further change would show in a stamp. Says whether it does.
     pub fn await_tick(&self) -> bool {
         let now = || {

@@ -52,6 +52,9 @@ enum Action {
         /// Remove every entry
         #[arg(long, conflicts_with = "Filter")]
         all: bool,
+        /// Where else than in /var/tmp this machine has copies of them
+        #[arg(long, value_name = "DIR", env = "OFFSHOOT_SCRATCH")]
+        scratch: Option<PathBuf>,
         #[command(flatten)]
         place: Place,
     },
@@ -63,7 +66,7 @@ struct Filter {
     #[arg(value_name = "ID")]
     ids: Vec<String>,
     /// Only those of this team
-    #[arg(long, value_name = "NAME")]
+    #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     team: Option<String>,
     /// Only those of this --cache-scope
     #[arg(long, value_name = "NAME", alias = "cache-scope")]
@@ -112,9 +115,10 @@ pub fn run(Args { action }: Args) -> Result {
     if !offshoot_graph::Location::is_object(offshoot_os::path_bytes(cache)) && !cache.is_dir() {
         return Err(Error::invalid(format!("there is no cache at `{}`. Give --cache or --service", cache.display())));
     }
+    let scratch = if let Action::Drop { scratch, .. } = &action { scratch.as_deref() } else { None };
     let catalogue = Catalogue::at(cache, None).map_err(Error::invalid)?;
     match action.consider(catalogue.entries().map_err(Error::failed_to("read the cache"))?)? {
-        Some(ids) => report(&ids, catalogue.remove(&ids).map_err(Error::failed_to("remove from the cache"))?),
+        Some(ids) => report(&ids, catalogue.remove(&ids, scratch).map_err(Error::failed_to("remove from the cache"))?),
         None => Ok(()),
     }
 }

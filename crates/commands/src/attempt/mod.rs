@@ -99,6 +99,7 @@ pub struct Attempt {
     events: Events,
     secrets: Arc<SecretForms>,
     modes: Arc<modes::Modes>,
+    shared: OnceLock<shared::Use>,
     /// The snapshot among its `files`.
     borrowed: std::sync::OnceLock<snapshot::Tree>,
     /// As in [`offshoot_graph::FileNotes::origin`], for all the files that it gives.
@@ -215,6 +216,7 @@ impl Attempt {
             events,
             secrets,
             modes: Arc::default(),
+            shared: OnceLock::new(),
             borrowed: Default::default(),
             origin,
             allowed,
@@ -299,6 +301,7 @@ impl Attempt {
             return if self.spec.shared { Err(CommandOutcome::Lost) } else { self.run_in(folder, inbox).await };
         };
         let tree = shared::link(self, &mut shared, inbox.take_feeds(&self.spec, CommandOption::Shared), folder).await?;
+        _ = self.shared.set(tree.clone());
         let result = self.run_in(folder, inbox).await;
         tree.end(self).await.and(result)
     }

@@ -1,10 +1,11 @@
 //! The files of `shared`: laid out once on an engine, and linked into the folder of each attempt that uses them.
 //!
 //! They are read-only, but their owner can undo that and root ignores it. So they are looked at again after each command,
-//! and no result counts that may rest on a changed one.
+//! and before any output that could count sooner. No result counts that may rest on a changed one.
 
 use super::folder::{Folder, Layer};
 use super::{Attempt, Feed, Feeds, KILLED, Step, failure, records, snapshot, trouble};
+use offshoot_blobs::hash_of_file;
 use offshoot_filetree::hard_link;
 use offshoot_graph::CommandOutcome;
 use offshoot_os::{file_identity, file_mode, path_bytes, path_from_bytes, set_file_mode, set_modified};
@@ -29,6 +30,7 @@ pub enum Tree {
 }
 
 /// One attempt's use of a tree.
+#[derive(Clone)]
 pub struct Use {
     tree: Arc<Tree>,
     /// Whether it has the tree's own folders.
@@ -47,7 +49,8 @@ enum Entry {
     Folder(u32, i64),
     /// With its target and time.
     Link(Vec<u8>, i64),
-    File(Outline),
+    /// With the hash of its content, on a disk that doesn't date every write.
+    File(Outline, Option<[u8; 32]>),
 }
 
 /// A file's size, time and mode. Its time of change says nothing, since each new link moves it.
@@ -81,8 +84,7 @@ async fn lay_out(attempt: &Arc<Attempt>, folder: &Folder, mut feeds: Feeds) -> S
         return Ok(Tree::Snapshot(tree).into());
     }
     let (failed, root) = (|error| failure("its shared files could not be laid out", error), folder.work());
-    // A cached command may be among its users.
-    let mut writer = Layer::new(folder, true);
+    let mut writer = Layer::new(folder, attempt.spec.cache);
     while let Feed::Pieces(pieces) = feeds.next(attempt).await? {
         let write = move || pieces.iter().try_for_each(|piece| writer.piece(piece)).map(|()| writer);
         writer = attempt.resources.on_disk(write).await.map_err(failed)?;
@@ -123,6 +125,7 @@ impl Listed {
     /// Makes the files read-only, and notes how they are.
     fn seal(root: PathBuf) -> io::Result<Self> {
         let (list, mut unlisted, mut has_new_file) = (root.with_file_name("list"), vec![PathBuf::new()], false);
+        let needs_hashes = !offshoot_os::dates_mapped_writes(root.parent().expect("it is in a folder"));
         let mut entries = BufWriter::new(File::create(&list)?);
         while let Some(folder) = unlisted.pop() {
             for entry in fs::read_dir(root.join(&folder))? {
@@ -137,7 +140,10 @@ impl Listed {
                 } else {
                     set_file_mode(&on_disk, file_mode(&metadata) & !0o222)?;
                     has_new_file |= metadata.modified()? + CLOCK_TICK > SystemTime::now();
-                    Entry::File(outline(&fs::metadata(&on_disk)?))
+                    Entry::File(
+                        outline(&fs::metadata(&on_disk)?),
+                        needs_hashes.then(|| hash_of_file(&on_disk)).transpose()?,
+                    )
                 };
                 records::write(&mut entries, &(path_bytes(&path), entry))?;
             }
@@ -163,7 +169,7 @@ impl Listed {
             // Not every file system has times for links.
             Entry::Link(target, time) => offshoot_os::symlink(&path_from_bytes(&target), &work.join(path))
                 .map(|()| _ = set_modified(&work.join(path), time)),
-            Entry::File(_) => hard_link(&self.root.join(path), &work.join(path)),
+            Entry::File(..) => hard_link(&self.root.join(path), &work.join(path)),
         })?;
         self.for_each(|path, entry| {
             let Entry::Folder(mode, time) = entry else { return Ok(()) };
@@ -172,11 +178,12 @@ impl Listed {
         })
     }
 
-    fn find_changed(&self) -> io::Result<Option<PathBuf>> {
+    fn find_changed(&self, reads: bool) -> io::Result<Option<PathBuf>> {
         let mut changed = None;
         let looked = self.for_each(|path, entry| {
-            if let Entry::File(sealed) = entry
-                && outline(&fs::metadata(self.root.join(path))?) != sealed
+            if let Entry::File(sealed, hash) = entry
+                && (outline(&fs::metadata(self.root.join(path))?) != sealed
+                    || reads && hash.is_some() && hash != Some(hash_of_file(&self.root.join(path))?))
             {
                 changed.get_or_insert(path.to_owned());
             }
@@ -187,21 +194,23 @@ impl Listed {
 }
 
 impl Use {
-    /// Any command that uses the tree may have made a change, so it is no failure that one of them could be tried
-    /// again or caught for.
     pub async fn end(self, attempt: &Attempt) -> Step<()> {
+        let verdict = self.check(attempt, true).await;
+        if let (Tree::Snapshot(tree), true) = (&*self.tree, self.borrows) {
+            tree.reclaim(attempt).await;
+        }
+        verdict
+    }
+
+    /// Any command that uses the tree may have made a change, so it is no failure that one of them could be tried
+    /// again or caught for. If it `reads`, it compares content where times may miss a write.
+    pub async fn check(&self, attempt: &Attempt, reads: bool) -> Step<()> {
         let changed = match &*self.tree {
             Tree::Listed(listed) => {
                 let listed = listed.clone();
-                attempt.resources.on_disk(move || listed.find_changed()).await
+                attempt.resources.on_disk(move || listed.find_changed(reads)).await
             }
-            Tree::Snapshot(tree) => {
-                let changed = tree.look(&attempt.resources, |checkout| checkout.find_changed()).await;
-                if self.borrows {
-                    tree.reclaim(attempt).await;
-                }
-                changed
-            }
+            Tree::Snapshot(tree) => tree.look(&attempt.resources, move |checkout| checkout.find_changed(reads)).await,
         };
         match changed {
             Ok(Some(path)) => Err(CommandOutcome::Trouble(format!(

@@ -98,8 +98,7 @@ impl Tree {
         };
         feeds.put_back(Feed::Pieces(pieces));
         while is_shared && matches!(feeds.next(attempt).await?, Feed::Pieces(_)) {}
-        // A cached command may be among the users of shared files.
-        let unties = seal.is_burst && (attempt.spec.cache || is_shared);
+        let unties = seal.is_burst && attempt.spec.cache;
         let concluded = attempt.resources.on_disk(move || checkout.conclude(unties).map(|()| checkout)).await;
         *self.checkout.write().await = Some(concluded.map_err(blame)?);
         Ok(())
@@ -127,7 +126,7 @@ impl Tree {
     pub async fn share(&self, resources: &Resources, work: &Path) -> io::Result<bool> {
         let (lent_to, linked_to) = (work.to_owned(), work.to_owned());
         let lend = move |checkout: &mut Checkout| {
-            if checkout.can_be_lent() {
+            if checkout.can_be_lent(&lent_to) {
                 return checkout.lend(&lent_to).map(|()| true);
             }
             checkout.distrust_stamps();

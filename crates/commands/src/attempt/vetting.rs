@@ -28,6 +28,13 @@ impl Attempt {
     /// Asked between taking output and passing it on. It must not be what a shell made of a child that the kernel had killed,
     /// or what a program printed on a shutdown's signal. Only a `live` command's last words are wanted.
     pub(super) async fn may_give_output(&self) -> Step<()> {
+        // That of an unchecked command counts even if it is stopped.
+        if let Some(shared) =
+            self.shared.get().filter(|_| self.spec.repeatable || self.spec.live || self.spec.check.is_none())
+            && let Err(outcome) = Box::pin(shared.check(self, false)).await
+        {
+            _ = (self.voided.set(outcome), self.abandoned.set(()));
+        }
         if (self.is_trusted_early() || self.spec.live)
             && let Err(outcome) = Box::pin(self.account.check()).await
         {

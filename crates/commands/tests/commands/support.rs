@@ -124,6 +124,7 @@ impl Bench {
                 CommandEvent::Exited
                 | CommandEvent::Used(_)
                 | CommandEvent::NextStep(_)
+                | CommandEvent::Unaccountable
                 | CommandEvent::Found(_)
                 | CommandEvent::Attached(_)
                 | CommandEvent::CachedOutput { .. }

@@ -102,14 +102,14 @@ impl Coordinator {
         if self.departing.contains(engine) {
             self.last_words.insert((engine, id), attempt);
         }
-        if is_remembered {
-            self.outbox.act(Action::Remember((engine, id), Memo::Ended { finished }));
-        }
         let seconds = (self.now - since).as_micros() as f64 / 1e6;
         let masked = |text: String| String::from_utf8_lossy(&(self.mask)(text.into())).into();
         let reason = reason.map(masked);
         for test in findings.tests.iter_mut().flat_map(|tests| &mut tests.failures) {
             [&mut test.name, &mut test.message].into_iter().for_each(|text| *text = masked(std::mem::take(text)));
+        }
+        if is_remembered {
+            self.outbox.act(Action::Remember((engine, id), Memo::Ended { finished, tests: findings.tests.clone() }));
         }
         let event =
             Event::CommandFinished { name, attempt, engine, outcome, reason, exit_code, seconds, usage, findings };
@@ -121,7 +121,7 @@ impl Coordinator {
         let running = self.commands.get(&(from.id, command)).map(|it| (it.name.clone(), it.attempt));
         let Some((name, attempt)) = running else { return self.tell(from, receipt) };
         let id = self.on_receipt(from, receipt);
-        self.outbox.act(Action::Attach { id, name, attempt, piece });
+        self.outbox.act(Action::Attach { id, of: (from.id, command), name, attempt, piece });
     }
 
     pub(super) fn on_log_tail(&mut self, from: super::Peer, command: u64, names: Vec<String>, tail: Box<LogTail>) {

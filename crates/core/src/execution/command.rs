@@ -884,6 +884,7 @@ impl Execution {
                 self.command(id).logging = true;
                 return self.outbox.tell_root(ToRoot::Attach { id: command, piece });
             }
+            CommandEvent::Unaccountable => self.command(id).memento.iter_mut().for_each(|it| it.give_up()),
             CommandEvent::Found(findings) => self.command(id).findings = findings,
             CommandEvent::NextStep(status) => {
                 self.command(id).statuses.push(Value::Int(status));

@@ -75,10 +75,14 @@ impl Memento {
         self.subject.as_ref().is_some_and(|subject| subject.cached_on.is_some())
     }
 
+    pub fn give_up(&mut self) {
+        (self.is_given_up, self.outputs, self.small) = (true, Default::default(), Default::default());
+    }
+
     /// `offset` is how far one of its streams has come.
     fn give_up_if_futile(&mut self, provenance: Provenance, offset: u64) {
         if provenance.is_transient() && offset > FUTILE_BYTES_MAX {
-            (self.is_given_up, self.outputs, self.small) = (true, Default::default(), Default::default());
+            self.give_up();
             let own = self.inputs.iter_mut().filter(|it| matches!(it, Intake::Reading { is_shared: false, .. }));
             own.for_each(|intake| *intake = Intake::Ignored);
         }

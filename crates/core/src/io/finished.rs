@@ -21,7 +21,7 @@ pub struct Subject {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Memo {
     Started { name: String, subject: Subject },
-    Ended { finished: Option<Box<Finished>> },
+    Ended { finished: Option<Box<Finished>>, tests: Option<offshoot_graph::Tests> },
 }
 
 /// An attempt's own account of what it read and gave, if it exited with 0. It is stored, so the order of its fields is

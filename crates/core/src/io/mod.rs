@@ -188,6 +188,7 @@ pub enum Action {
     /// Root only: save a piece of a command's file. It is answered as a log is.
     Attach {
         id: u64,
+        of: AttemptId,
         name: String,
         attempt: u32,
         piece: Box<offshoot_graph::Attachment>,

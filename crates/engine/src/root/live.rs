@@ -144,6 +144,7 @@ impl Live {
         let patron = Patron {
             custody,
             host_store,
+            memory_bytes,
             locale: launch.locale,
             umask: launch.umask,
             secrets: &secrets,

@@ -73,6 +73,7 @@ impl Ports {
     }
 
     pub fn event(&mut self, event: Event) {
+        self.cache.see_event(&event);
         let mut line = Line::from(event);
         if let Line::CommandStarted { name, attempt, log_attempt, .. } = &mut line {
             *log_attempt = Some(self.numbering.lock().start(name, *attempt)).filter(|number| number != attempt);
@@ -108,8 +109,16 @@ impl Ports {
         _ = self.log.send(LogInput::Thawed { id, names, attempt, tail });
     }
 
-    pub fn attach(&mut self, id: u64, name: String, attempt: u32, piece: Box<offshoot_graph::Attachment>) {
+    pub fn attach(
+        &mut self,
+        id: u64,
+        of: AttemptId,
+        name: String,
+        attempt: u32,
+        piece: Box<offshoot_graph::Attachment>,
+    ) {
         self.note_printing(&name, attempt);
+        self.cache.see_attachment(of, &piece);
         _ = self.log.send(LogInput::Attached { id, name, attempt, piece });
     }
 

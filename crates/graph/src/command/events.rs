@@ -64,6 +64,8 @@ pub enum CommandEvent {
     /// A step has ended with this status, after all of its output and log, and the next is about to start. One that was
     /// skipped has 0.
     NextStep(i64),
+    /// It has an input whose content no digest stands for, so no later run may take its result.
+    Unaccountable,
     /// Replaces what was found before.
     Found(Box<crate::Findings>),
     /// Its last step was accepted, and its processes are gone. Output and log may follow.

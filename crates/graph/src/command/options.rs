@@ -201,7 +201,7 @@ options! {
         "The newest file or folder that it renames to one of these paths is saved, and its next attempt finds it there. It starts once its inputs have ended."
     Freeze freeze: OptOut, keyed: false,
         "`false` has it killed, and not frozen for up to two minutes, when its engine's parent is lost. Use it if it holds a lock elsewhere."
-    Reports reports: Globs, keyed: false, not_with(Worker, "has its folder to itself"),
+    Reports reports: Globs, keyed: true, not_with(Worker, "has its folder to itself"),
         "JUnit files, which the run [keeps](reports.md) whether it succeeds or fails. Its failure names the tests that failed."
     ItemFiles item_files: FileStream, keyed: true,
         "For a `worker`: laid out in a folder of the item's own, which is also where `keep` looks."

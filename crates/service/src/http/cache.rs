@@ -30,7 +30,7 @@ pub async fn drop_cache_entries(
     Extension(holder): Extension<Holder>,
     Json(CacheIds { ids }): Json<CacheIds>,
 ) -> Result<Json<Freed>> {
-    with_catalogue(&app, holder, move |catalogue| catalogue.remove(&ids)).await.map(|bytes| Json(Freed { bytes }))
+    with_catalogue(&app, holder, move |catalogue| catalogue.remove(&ids, None)).await.map(|bytes| Json(Freed { bytes }))
 }
 
 async fn with_catalogue<T: Send + 'static>(

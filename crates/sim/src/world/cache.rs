@@ -303,8 +303,8 @@ impl World<'_> {
             Memo::Started { subject, .. } => {
                 return drop(self.cache.0.borrow_mut().entries.remove(&Entry::Noted(subject.identity)));
             }
-            Memo::Ended { finished: None } => return,
-            Memo::Ended { finished: Some(finished) } => *finished,
+            Memo::Ended { finished: None, .. } => return,
+            Memo::Ended { finished: Some(finished), .. } => *finished,
         };
         self.cache.0.borrow_mut().accounts.push(finished.clone());
         let outputs: Option<Vec<_>> = finished.small.iter().cloned().collect();

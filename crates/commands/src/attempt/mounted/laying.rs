@@ -6,7 +6,7 @@ use super::Reader;
 use bytes::Bytes;
 use offshoot_filetree::Glob;
 use offshoot_graph::objects::{BodyPart, ObjectRange};
-use offshoot_graph::{CommandOutcome, CommandSpec, FileHeader, FileKind, Piece};
+use offshoot_graph::{CommandEvent, CommandOutcome, CommandSpec, FileHeader, FileKind, Piece};
 use offshoot_os::{file_identity, path_from_bytes};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
@@ -184,6 +184,7 @@ pub async fn lay_out(
     let files = Some((Layer::new(folder, attempt.spec.cache), list.map_err(unlaid)?));
     let mut writer = Writer { attempt, files, pieces: Vec::new(), listed: Vec::new(), bytes: 0 };
     let (mut choice, nonce) = (Choice::new(&attempt.spec).map_err(CommandOutcome::Failed)?, offshoot_os::random_id());
+    let mut have_etags = true;
     let mut located = reader.map(|reader| (reader, reader.fetcher.objects.parser()));
     // A body's first part is held until it is known to be the only one.
     let (mut header, mut held, mut is_first) = (FileHeader::default(), None, true);
@@ -199,6 +200,10 @@ pub async fn lay_out(
                 }
                 (Piece::Data(mut records), Some((reader, parser))) => {
                     while let Some(part) = parser(&mut records).map_err(CommandOutcome::Trouble)? {
+                        if matches!(&part, BodyPart::Object(it) if it.etag.is_none()) && std::mem::take(&mut have_etags)
+                        {
+                            attempt.emit(CommandEvent::Unaccountable);
+                        }
                         writer.add_object(reader, held.take()).await?;
                         match (part, std::mem::take(&mut is_first)) {
                             (BodyPart::Object(object), true) => held = Some(object),

@@ -35,7 +35,11 @@ pub fn introduce(program: &mut Program, entries: &[(GraphId, Vec<Option<Value>>)
     };
     // The offsets that earlier releases have stored count the skipped bytes.
     let seeks = program.release >= Release::V0_3 && seeking::seek(&mut wiring, &texts, &local);
-    if reading::fetch_late(&mut wiring, &texts, &local, &snapshots) || is_staged || seeks || !snapshots.is_empty() {
+    if reading::fetch_late(&mut wiring, &texts, &local, &snapshots, program.release)
+        || is_staged
+        || seeks
+        || !snapshots.is_empty()
+    {
         program.graphs = wiring.graphs;
     }
 }

@@ -4,7 +4,7 @@ use super::known_text::KnownTexts;
 use super::mounting::{expect_locators, mounter};
 use super::wiring::{DISTANCE_MAX, Reader, Step, Wire, Wiring, builtin_name, is_hand_off};
 use crate::emit::local_paths::LocalPaths;
-use offshoot_graph::{Expr, Location, Op, Place, Value, WireId};
+use offshoot_graph::{Expr, Location, Op, Place, Release, Value, WireId};
 use offshoot_treatment::Hidden;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -44,6 +44,8 @@ enum Use {
 
 struct Search<'a> {
     wiring: &'a Wiring,
+    /// A stored run must go on with the locators that it began with.
+    release: Release,
     /// The [`JOINERS`] that would mix locators with bytes, or with those of another kind.
     mixers: BTreeSet<Step>,
     /// What [`Self::is_all_needed`] has given.
@@ -64,7 +66,13 @@ struct Findings {
 }
 
 /// Says whether it changed anything.
-pub fn fetch_late(wiring: &mut Wiring, texts: &KnownTexts, local: &LocalPaths, snapshots: &[Step]) -> bool {
+pub fn fetch_late(
+    wiring: &mut Wiring,
+    texts: &KnownTexts,
+    local: &LocalPaths,
+    snapshots: &[Step],
+    release: Release,
+) -> bool {
     let origin = |step: Step| {
         let (node, known) = (wiring.node(step), texts.of(step.0, &wiring.node(step).args[0]));
         let place = match Location::is_object(known.folder()) {
@@ -83,7 +91,7 @@ pub fn fetch_late(wiring: &mut Wiring, texts: &KnownTexts, local: &LocalPaths, s
         .filter(|it| !snapshots.contains(it))
         .filter_map(origin)
         .collect();
-    let Findings { located, fetched, mounters, sifted } = Search::run(wiring, &sources);
+    let Findings { located, fetched, mounters, sifted } = Search::run(wiring, &sources, release);
     for (_, origin) in sources.iter().filter(|(wire, _)| located.contains_key(wire)) {
         let (step, node) = (origin.source, wiring.node_mut(origin.source));
         // It follows the arguments of its signature, and says whether a tiny body is better sent along.
@@ -111,8 +119,9 @@ fn is_fetched_for(fetched: &BTreeMap<Wire, Vec<Reader>>, wire: Wire, (_, node): 
 }
 
 impl<'a> Search<'a> {
-    fn run(wiring: &'a Wiring, sources: &[(Wire, Origin)]) -> Findings {
-        let mut search = Self { wiring, mixers: BTreeSet::new(), needs: BTreeMap::new(), mounts: BTreeMap::new() };
+    fn run(wiring: &'a Wiring, sources: &[(Wire, Origin)], release: Release) -> Findings {
+        let mut search =
+            Self { wiring, release, mixers: BTreeSet::new(), needs: BTreeMap::new(), mounts: BTreeMap::new() };
         loop {
             let mut findings = Findings::default();
             for (wire, origin) in sources {
@@ -238,9 +247,34 @@ impl<'a> Search<'a> {
                 let inside = |body: usize| (body, wiring.graphs[body].inputs - (node.inputs.len() - port) as WireId);
                 wiring.own_bodies(step).map_or(Use::Opens, |bodies| passes(bodies.into_iter().map(inside).collect()))
             }
-            _ if builtin_name(node) == "file" => passes(vec![(step.0, node.outputs[0])]),
+            _ if builtin_name(node) == "file"
+                && (self.release < Release::V0_4 || !self.is_measured((step.0, node.outputs[0]))) =>
+            {
+                passes(vec![(step.0, node.outputs[0])])
+            }
             _ => self.use_of(wire, reader, false),
         }
+    }
+
+    /// Whether the files on a wire reach a step that finds their sizes, which it would do by the lengths of their locators.
+    fn is_measured(&self, wire: Wire) -> bool {
+        let (mut seen, mut pending) = (BTreeSet::from([wire]), vec![wire]);
+        while let Some(wire) = pending.pop() {
+            for &reader in self.wiring.readers(wire) {
+                if let Reader::Node { node, .. } = reader {
+                    let node = self.wiring.node((wire.0, node));
+                    if KEEPERS.contains(&builtin_name(node)) || Hidden::of(&node.op) == Some(Hidden::Sized) {
+                        return true;
+                    } else if builtin_name(node) == "file" {
+                        continue;
+                    }
+                }
+                if let Use::Passes { to, .. } = self.use_for_mount(wire, reader) {
+                    pending.extend(to.into_iter().filter(|&next| seen.insert(next)));
+                }
+            }
+        }
+        false
     }
 
     fn use_of(&self, wire: Wire, reader: Reader, is_local: bool) -> Use {

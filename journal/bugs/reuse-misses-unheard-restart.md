@@ -1,0 +1,16 @@
+# reuse-misses-unheard-restart
+
+Status: fixed
+
+**Found by** a model, testing the caches of 0.3.0.
+
+**How it showed.** An install has finished, and its engine is lost. It starts again on an engine that is cut off just
+then, and the run is cancelled. `--reuse` takes the first result, and succeeds with the install half done.
+
+**Cause.** Only word of a new start took a result back, and a command doesn't wait for that word to arrive.
+
+**Fix.** The results that were made in a subgraph are taken back when it is given to another engine.
+
+**Test.** `checks/cases/reuse-misses-unheard-restart`.
+
+**Cost.** `--reuse` runs those again even if they were settled.
