@@ -5,7 +5,7 @@ use offshoot_graph::{FileHeader, FileTime};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A further folder is taken for empty at once. It is fixed, since the output must not depend on memory.
+/// Of folders that have been given already. It is fixed, since the output must not depend on memory.
 const WAITING_BYTES_MAX: usize = 2 << 20;
 const FOLDER_BYTES: usize = 96;
 /// Past this, any folder may be one of them.
@@ -74,7 +74,7 @@ pub struct Waiting {
 impl WaitingFolders {
     /// Says whether it is to be given as empty now.
     pub fn add(&mut self, path: &[u8], mode: u32, time: Option<FileTime>) -> bool {
-        if self.bytes >= WAITING_BYTES_MAX {
+        if self.is_depth_first && self.bytes >= WAITING_BYTES_MAX {
             return true;
         }
         let parent = &path[..memchr::memrchr(b'/', path).map_or(0, |slash| slash + 1)];
@@ -131,14 +131,9 @@ pub struct Listed {
 }
 
 impl ListedFolders {
-    /// Says whether there was room for it.
-    pub fn add(&mut self, path: &[u8], mode: u32, time: Option<FileTime>) -> bool {
-        let has_room = self.bytes < WAITING_BYTES_MAX;
-        if has_room {
-            self.by_path.insert(path.into(), Listed { mode, time, is_empty: true });
-            self.bytes += path.len() + FOLDER_BYTES;
-        }
-        has_room
+    pub fn add(&mut self, path: &[u8], mode: u32, time: Option<FileTime>) {
+        self.by_path.insert(path.into(), Listed { mode, time, is_empty: true });
+        self.bytes += path.len() + FOLDER_BYTES;
     }
 
     /// Notes that an entry has this path. It replaces a folder that had it.

@@ -29,8 +29,6 @@ use withheld::Withheld;
 
 /// The most that a long name, or the extended attributes of one entry, may take.
 const EXTENSION_BYTES_MAX: u64 = 1 << 20;
-/// A hard link to a later symbolic link is taken for one to a file. It is fixed, since the output must not depend on memory.
-const TARGETS_BYTES_MAX: usize = 2 << 20;
 
 pub const UNTAR: Entry = Entry {
     signature: "untar(data: Stream<Byte>, joined: Bool = false) -> Stream<File>",
@@ -353,8 +351,10 @@ impl Untar {
             // An incremental archive lists a folder's names as its body.
             self.at.padding_left = if kind == b'D' { (size as usize).saturating_add(padding(size)) } else { 0 };
             let is_incremental = kind == b'D' || extras.is_incremental;
-            let is_placed = path.is_empty() || is_incremental && self.recent.listed.add(&path, mode, file.notes.time);
-            if !is_placed {
+            self.limit.check(self.waiting.bytes() + self.recent.listed.bytes(), "the list of the archive's folders")?;
+            if is_incremental && !path.is_empty() {
+                self.recent.listed.add(&path, mode, file.notes.time);
+            } else if !path.is_empty() {
                 self.more.folders.open(path.clone(), file.mode, file.notes.time);
                 (self.at.folder, self.waiting.is_depth_first) = (Some((path, file.mode)), is_like_our_own(header));
             }
@@ -416,7 +416,7 @@ impl Untar {
         offshoot_filetree::check_link_target(&target)
             .map_err(|why| refuse(&link.path, format_args!("is refused: {why}")))?;
         self.at.links_bytes += size_of::<Vec<u8>>() + link.path.len();
-        self.limit.check(self.at.links_bytes, "the list of the archive's links")?;
+        self.limit.check(self.at.links_bytes.max(self.recent.targets_bytes), "the list of the archive's links")?;
         self.at.links.insert(link.path.to_vec());
         (link.kind, link.layout.target) = (FileKind::Symlink, target);
         link.mode = 0o777;
@@ -449,7 +449,7 @@ impl Untar {
             }
         }
         self.recent.targets.remove(&header.path[..]);
-        if header.kind == FileKind::Symlink && self.recent.targets_bytes < TARGETS_BYTES_MAX {
+        if header.kind == FileKind::Symlink {
             self.recent.targets_bytes += size_of::<(Vec<u8>, Bytes)>() + header.path.len() + header.layout.target.len();
             self.recent.targets.insert(header.path.to_vec(), Bytes::copy_from_slice(&header.layout.target));
         }
