@@ -7,6 +7,7 @@
 //! Files appear before the versions that follow them, and those before any removal. So a playlist names no missing file.
 
 mod disk;
+mod playlists;
 mod record;
 mod rivalry;
 
@@ -23,6 +24,7 @@ use bytes::Bytes;
 use offshoot_graph::file::Listing;
 use offshoot_graph::{FileHeader, FileKind, Location, Piece};
 use offshoot_treatment::Fault;
+use playlists::Playlists;
 pub use record::Record;
 pub use rivalry::{Sight, check_on_resume};
 use serde::{Deserialize, Serialize};
@@ -90,6 +92,7 @@ pub struct Rolling {
     bodies: Segmented,
     list: Segmented,
     paths: Option<PathIndex>,
+    playlists: Playlists,
     /// Whether the commit under way gives a file the path of one that it removes.
     reuses_paths: bool,
 }
@@ -139,7 +142,15 @@ impl Rolling {
             _ => Box::new(disk::DiskOutlet::new(root, state, is_tree)?),
         };
         let [bodies, list] = logs(state).map(|(id, _)| Segmented::new(root, id));
-        Ok(Self { sink: state.id, outlet, bodies, list, paths: None, reuses_paths: false })
+        Ok(Self {
+            sink: state.id,
+            outlet,
+            bodies,
+            list,
+            paths: None,
+            playlists: Playlists::default(),
+            reuses_paths: false,
+        })
     }
 
     fn read(&mut self, offset: &mut u64) -> Result<Record> {
@@ -148,7 +159,13 @@ impl Rolling {
 
     fn close_file(&mut self, state: &mut SinkState, header: FileHeader, body: Prefix) -> Result<()> {
         let mut roll = Roll::of(state);
-        let kept_max = roll.retain.unwrap_or(0).max(header.notes.listing.map_or(0, |listing| listing.reach.into()));
+        let mut playlists = std::mem::take(&mut self.playlists);
+        if playlists.list != state.log {
+            playlists = Playlists::read(&mut self.list.segments, roll.kept_from, state.log)?;
+        }
+        playlists.note(&header);
+        let reach = playlists.reach().max(header.notes.listing.map_or(0, |listing| listing.reach.into()));
+        let kept_max = roll.retain.unwrap_or(0).max(reach);
         roll.kept += u64::from(!header.notes.is_version());
         while roll.kept_from < state.log.len {
             let mut next = roll.kept_from;
@@ -160,7 +177,10 @@ impl Rolling {
         }
         state.kind = Kind::Rolling(roll);
         let (index, body_start) = (state.boundaries / 2, state.checked().len - body.len);
-        Record { header, index, body, body_start, kept_from: roll.kept_from }.append(&mut self.list, &mut state.log)
+        Record { header, index, body, body_start, kept_from: roll.kept_from }.append(&mut self.list, &mut state.log)?;
+        playlists.list = state.log;
+        self.playlists = playlists;
+        Ok(())
     }
 
     /// Of all that `state` retains, at least.
