@@ -9,8 +9,8 @@ then, and the run is cancelled. `--reuse` takes the first result, and succeeds w
 
 **Cause.** Only word of a new start took a result back, and a command doesn't wait for that word to arrive.
 
-**Fix.** The results that were made in a subgraph are taken back when it is given to another engine.
+**Fix.** The results that were made in a subgraph are taken back when its engine is lost, or it is given to another.
 
-**Test.** `checks/cases/reuse-misses-unheard-restart`.
+**Test.** `notes::tests::a_result_is_taken_back_once_its_subgraph_may_run_again`, in `crates/cache`.
 
 **Cost.** `--reuse` runs those again even if they were settled.

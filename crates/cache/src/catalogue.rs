@@ -115,6 +115,12 @@ impl Catalogue {
         eviction.evict_strays();
         let freed = bytes_before - eviction.staying_bytes();
         eviction.finish()?;
+        let parts = chosen
+            .iter()
+            .filter_map(|it| if let Role::Version(part) = Role::of(&it.name)? { Some(part) } else { None });
+        for part in HashSet::<&str>::from_iter(parts) {
+            self.files.write(&crate::folders::drop_note(part), offshoot_os::random_id().to_le_bytes().into(), true)?;
+        }
         for base in scratch.into_iter().chain([&*offshoot_os::disk_temp_dir()]) {
             remove_copies(base, &chosen);
         }

@@ -28,7 +28,9 @@ impl<'a> Role<'a> {
         let digest = |text: &str| blake3::Hash::from_hex(text).ok().map(Digest::from);
         match Vec::from_iter(name.split('/'))[..] {
             [part, ..] if ["folders-1-", "folders-2-"].iter().any(|old| part.starts_with(old)) => Some(Self::Obsolete),
-            [file] if let Some(rest) = file.strip_prefix("last-") => digest(rest).map(|_| Self::Note),
+            [file] if let Some(rest) = file.strip_prefix("last-").or(file.strip_prefix(folders::DROP_NOTE)) => {
+                digest(rest).map(|_| Self::Note)
+            }
             [file] => digest(file).map(|_| Self::Result),
             [part, ..] if !part.starts_with(folders::PREFIX) => None,
             [part, folders::BLOBS, file] => digest(file).map(|blob| Self::Blob(part, blob)),

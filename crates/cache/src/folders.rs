@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 pub(crate) const PREFIX: &str = "folders-3-";
+pub(crate) const DROP_NOTE: &str = "dropped-";
 pub(crate) const BLOBS: &str = "blobs";
 pub(crate) const VERSIONS: &str = "versions";
 const LINE_VERSIONS_MAX: usize = 12;
@@ -34,6 +35,11 @@ pub(crate) struct Stored {
     saved: SystemTime,
     pub head: Head,
     pub blobs: Vec<Digest>,
+}
+
+/// The name of a note that changes whenever a version in this part is dropped.
+pub(crate) fn drop_note(part: &str) -> String {
+    format!("{DROP_NOTE}{}", blake3::hash(part.as_bytes()))
 }
 
 fn seal(name: &str, encoded: &[u8]) -> blake3::Hash {
@@ -58,7 +64,7 @@ impl Folders {
             Request::Open { .. } if store.settings.place.is_none() => return Ok(Reply::Opened(None)),
             Request::Name | Request::Open { .. } => 0,
             Request::Get { .. } | Request::Put { .. } => BLOB_BYTES as u64,
-            Request::Check(_) | Request::Save { .. } => LISTING_BYTES,
+            Request::Check { .. } | Request::Save { .. } => LISTING_BYTES,
         };
         store.briefly(bytes, move |store| Step { store, key: store.folder_key(&step)? }.answer(request))
     }
@@ -72,6 +78,10 @@ struct Step<'a> {
 impl Step<'_> {
     fn part(&self, kind: &str) -> String {
         format!("{PREFIX}{}/{kind}", offshoot_folders::step_digits(&self.key))
+    }
+
+    fn last_drop(&self) -> io::Result<Option<bytes::Bytes>> {
+        self.store.blobs()?.peek(&drop_note(self.part("").trim_end_matches('/')))
     }
 
     fn blob(&self, blob: &Digest) -> String {
@@ -91,25 +101,36 @@ impl Step<'_> {
         Ok(match request {
             Request::Name => Reply::Named(self.key),
             Request::Open { path } => {
-                let mut versions = Vec::new();
+                let (last_drop, mut versions) = (self.last_drop()?, Vec::new());
                 for scope in self.store.scopes() {
                     versions.extend(self.heads(scope, &path)?.into_iter().map(|head| (scope.clone(), head)));
                 }
                 let (project, bucket) = (settings.project.clone(), files.url(&self.part(BLOBS)));
                 let scopes = self.store.scopes().cloned().collect();
-                Reply::Opened(Some(Opened { bytes_max: settings.bytes_max, project, scopes, versions, bucket }))
+                Reply::Opened(Some(Opened {
+                    bytes_max: settings.bytes_max,
+                    project,
+                    scopes,
+                    versions,
+                    bucket,
+                    last_drop,
+                }))
             }
             Request::Get { blob, .. } => Reply::Blob(files.peek(&self.blob(&blob))?),
             Request::Put { blob, content, .. } => {
                 files.write(&self.blob(&blob), content.into(), true).map(|()| Reply::Done)?
             }
-            Request::Check(blobs) => {
+            Request::Check { last_drop: Some(then), .. } if self.last_drop()? != then => Reply::Dropped,
+            Request::Check { blobs, .. } => {
                 let missing = self.missing(&blobs)?;
                 // The engine may send them straight to the bucket, and may never save.
                 self.store.count_added((missing.len() * BLOB_BYTES) as u64);
                 Reply::Missing(missing)
             }
-            Request::Save { path, step_name, head, blobs, damaged } => {
+            Request::Save { path, step_name, head, blobs, damaged, last_drop } => {
+                if head.parent.is_some() && self.last_drop()? != last_drop {
+                    return Ok(Reply::Dropped);
+                }
                 let missing = self.missing(&blobs)?;
                 if !missing.is_empty() {
                     return Ok(Reply::Missing(missing));

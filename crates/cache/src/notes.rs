@@ -258,19 +258,21 @@ impl Notebook {
         }
     }
 
-    /// A command doesn't wait for word of its start to arrive, so what ran in a subgraph is in doubt once that starts again.
+    /// A command doesn't wait for word of its start to arrive, so what ran in a subgraph is in doubt once that is lost or starts again.
     pub fn see_event(&mut self, event: &Event) {
-        match event {
+        let subgraph = match event {
             Event::EngineStarted { engine, subgraph, .. } => {
                 self.subgraphs.insert(*engine, short_hash(subgraph));
-                for step in self.finished_in.remove(&short_hash(subgraph)).into_iter().flatten() {
-                    if self.finished.remove(&step) {
-                        self.note(&Note::Doubt(step));
-                    }
-                }
+                Some(short_hash(subgraph))
             }
-            Event::EngineLost { engine, .. } | Event::EngineFinished { engine } => _ = self.subgraphs.remove(engine),
-            _ => {}
+            Event::EngineLost { engine, .. } => self.subgraphs.remove(engine),
+            Event::EngineFinished { engine } => self.subgraphs.remove(engine).and(None),
+            _ => None,
+        };
+        for step in subgraph.and_then(|it| self.finished_in.remove(&it)).into_iter().flatten() {
+            if self.finished.remove(&step) {
+                self.note(&Note::Doubt(step));
+            }
         }
     }
 
@@ -376,6 +378,28 @@ mod tests {
         });
         as_root(state.path(), 2, |notebook| start(notebook, 2, 5));
         assert_eq!(Vec::from_iter(Noted::load(state.path(), 2).finished.into_keys()), [[3; 16]]);
+    }
+
+    #[test]
+    fn a_result_is_taken_back_once_its_subgraph_may_run_again() {
+        let started = |engine, subgraph: &str| {
+            let (parent, depth, pid, attempt, origin) = Default::default();
+            let (host, subgraph) = ([127, 0, 0, 1].into(), subgraph.into());
+            Event::EngineStarted { engine, parent, depth, host, pid, subgraph, attempt, origin }
+        };
+        let results_after = |event: Event| {
+            let state = tempfile::tempdir().unwrap();
+            as_root(state.path(), 1, |notebook| {
+                notebook.see_event(&started(0, "install"));
+                start(notebook, 1, 1);
+                notebook.end((0, 1), Some(result(1)));
+                notebook.see_event(&event);
+            });
+            Noted::load(state.path(), 1).finished.len()
+        };
+        let lost = Event::EngineLost { engine: 0, reason: String::new() };
+        let events = [lost, started(1, "install"), started(1, "test"), Event::EngineFinished { engine: 0 }];
+        assert_eq!(events.map(results_after), [0, 0, 1, 1]);
     }
 
     #[test]

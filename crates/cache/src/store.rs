@@ -5,6 +5,7 @@
 //! | 64 hex digits | An entry |
 //! | `last-` and those | The key of a step's latest entry, to say why it misses |
 //! | `platform-` and those | The system and processor that a fleet last gave for some needs |
+//! | `dropped-` and those | Random bytes, which change when a version of a step's folders is dropped |
 //! | `folders-3-` and more | What [`crate::folders`] keeps |
 //! | `salt` | The random bytes that keys with secrets, and those of folders, are made with |
 

@@ -22,8 +22,11 @@ pub enum Request {
         bucket: Option<String>,
         content: Bytes,
     },
-    /// Asks which of these blobs are missing.
-    Check(Vec<Digest>),
+    /// Asks which of these blobs are missing. If their version has a parent, it is refused as a save would be.
+    Check {
+        blobs: Vec<Digest>,
+        last_drop: Option<Option<Bytes>>,
+    },
     /// Adds a version to the run's own scope, unless one of its `blobs` is missing.
     Save {
         path: Digest,
@@ -32,6 +35,8 @@ pub enum Request {
         blobs: Vec<Digest>,
         /// A version that couldn't be brought back.
         damaged: Option<Digest>,
+        /// As in [`Opened`]. A version with a parent is refused if that has changed.
+        last_drop: Option<Bytes>,
     },
 }
 
@@ -44,6 +49,7 @@ pub enum Reply {
     Blob(Option<Bytes>),
     Missing(Vec<Digest>),
     Done,
+    Dropped,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,6 +62,8 @@ pub struct Opened {
     pub versions: Vec<(String, Head)>,
     /// The `s3://` prefix below which the step's blobs have their names in hex, if they are in a bucket.
     pub bucket: Option<String>,
+    /// It differs after each `cache drop` of one of the step's versions.
+    pub last_drop: Option<Bytes>,
 }
 
 /// A version as the cache knows it.

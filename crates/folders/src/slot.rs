@@ -47,7 +47,7 @@ pub struct Slot {
     /// Empty unless it was taken for a command.
     pub stash_key: String,
     lock: File,
-    writes: offshoot_os::Writes,
+    writes: Option<offshoot_os::DiskWatch>,
 }
 
 impl Slot {
@@ -91,7 +91,7 @@ impl Slot {
         }
         // Its last holder may have removed the slot.
         let inode = |metadata: io::Result<fs::Metadata>| metadata.ok().map(|it| offshoot_os::file_identity(&it).inode);
-        let writes = offshoot_os::Writes::watch(&folder);
+        let writes = offshoot_os::DiskWatch::begin(&folder);
         Ok((inode(lock.metadata()) == inode(path.metadata())).then_some(Self {
             folder,
             stash_key: String::new(),
@@ -212,7 +212,7 @@ impl Slot {
 
     /// A write that the disk refuses later leaves a file's stamp as it was, so this waits for all of them.
     pub fn confirm_hashes(&self) -> io::Result<()> {
-        match self.writes.confirm()? && self.await_tick() {
+        match self.writes.as_ref().map(|it| it.sync()).transpose()?.is_some() && self.await_tick() {
             true => fs::rename(self.folder.join(UNSYNCED), self.folder.join(HASHES)),
             false => remove_tree(&self.folder.join(HASHES)),
         }

@@ -99,6 +99,7 @@ pub struct Draft<'a> {
     pub given: Tree,
     pub parent: Option<Digest>,
     pub damaged: Option<Digest>,
+    pub last_drop: Option<Bytes>,
 }
 
 impl Carrier<'_> {
@@ -114,8 +115,8 @@ impl Carrier<'_> {
         Ok(entries.into_iter().collect())
     }
 
-    /// Only the blobs that the cache lacks are sent.
-    pub fn save(&self, draft: &Draft<'_>) -> io::Result<()> {
+    /// Only the blobs that the cache lacks are sent. `false` if its parent may have been dropped.
+    pub fn save(&self, draft: &Draft<'_>) -> io::Result<bool> {
         let Draft { root, path, ref maker, ref inputs, ref kept, ref given, parent, damaged, .. } = *draft;
         let version = Version::new(maker.clone(), [inputs, kept, given]);
         let kinds =
@@ -135,17 +136,29 @@ impl Carrier<'_> {
         let sources: BTreeMap<Digest, Source<'_>> = lists.chain(files).collect();
         let blobs = || Vec::from_iter(sources.keys().copied());
         // Any blob that is there may be the damaged one.
-        let mut reply = if damaged.is_some() { Reply::Missing(blobs()) } else { (self.line)(Request::Check(blobs()))? };
+        let check = || Request::Check { blobs: blobs(), last_drop: parent.map(|_| draft.last_drop.clone()) };
+        let mut reply = if damaged.is_some() { Reply::Missing(blobs()) } else { (self.line)(check())? };
         for _ in 0..SAVE_TRIES {
-            let Reply::Missing(missing) = reply else { return Err(unexpected()) };
+            let missing = match reply {
+                Reply::Missing(missing) => missing,
+                Reply::Dropped => return Ok(false),
+                _ => return Err(unexpected()),
+            };
             parallel::map(&missing, |name| match sources.get(name).ok_or_else(unexpected)? {
                 Source::Page(page) => self.put(&Blob(vec![Chunk::of(&encode(page))]), encode(page)),
                 Source::Files(parts) => self.put(&Blob::of(parts), read(root, parts)?),
             })?;
             let (step_name, head) = (draft.step_name.into(), head.clone());
-            reply = (self.line)(Request::Save { path, step_name, head, blobs: blobs(), damaged })?;
-            if let Reply::Done = reply {
-                return Ok(());
+            reply = (self.line)(Request::Save {
+                path,
+                step_name,
+                head,
+                blobs: blobs(),
+                damaged,
+                last_drop: draft.last_drop.clone(),
+            })?;
+            if let Reply::Done | Reply::Dropped = reply {
+                return Ok(matches!(reply, Reply::Done));
             }
         }
         Err(io::Error::other("the cache is too full to hold them"))

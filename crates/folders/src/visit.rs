@@ -53,6 +53,8 @@ pub struct Visit {
     /// Whether the command has the folders. Meanwhile its [`Lists`] are on the disk.
     has_folders: bool,
     expects_products: bool,
+    /// Whether what the command started from may have been dropped since. A save finds that out.
+    pub is_dropped: bool,
     kept_bytes: u64,
 }
 
@@ -116,6 +118,7 @@ impl Visit {
             parent: None,
             has_folders: false,
             expects_products: false,
+            is_dropped: false,
             kept_bytes: 0,
         }))
     }
@@ -236,6 +239,9 @@ impl Visit {
             }
             _ => Ok(()),
         };
+        if self.wish.command.emits {
+            objection.get_or_insert("`emit` would lack the files that aren't made again".into());
+        }
         start_empty_for(&objection)?;
         let mut whole = Some(carrier.tree(&version.kept)?).filter(|it| it.is_within(folders)).ok_or_else(damaged)?;
         let earlier = carrier.tree(&Vec::from_iter(version.inputs.iter().map(|(page, _)| *page)))?;
@@ -339,7 +345,13 @@ impl Visit {
         let [parent, damaged] =
             [false, true].map(|is_damaged| self.parent.filter(|it| it.1 == is_damaged).map(|it| it.0));
         let (root, path, step_name, maker) = (&self.slot.kept(), self.path, &self.wish.step_name, self.maker.clone());
-        carrier.save(&Draft { root, path, step_name, maker, inputs, kept, given, parent, damaged })?;
+        let last_drop = self.cache.as_ref().ok().and_then(|cache| cache.last_drop.clone());
+        if !carrier.save(&Draft { root, path, step_name, maker, inputs, kept, given, parent, damaged, last_drop })? {
+            carrier.stash.bytes_max = 0;
+            drop(carrier);
+            self.is_dropped = true;
+            return Err(io::Error::other("`cache drop` has been used on this step meanwhile"));
+        }
         Ok(format!("{} bytes are saved, for {} sent", self.kept_bytes, carrier.moved_bytes.into_inner()))
     }
 
@@ -367,7 +379,11 @@ impl Drop for Visit {
     fn drop(&mut self) {
         let is_put_away = !self.has_folders || self.put_away(self.entries_max).is_ok();
         let bytes_max = self.cache.as_ref().map_or(0, |cache| cache.bytes_max);
-        let stays = is_put_away && !self.wish.folders.is_empty() && bytes_max > 0 && self.kept_bytes <= bytes_max;
+        let stays = is_put_away
+            && !self.is_dropped
+            && !self.wish.folders.is_empty()
+            && bytes_max > 0
+            && self.kept_bytes <= bytes_max;
         if !stays || self.slot.clear_command().and_then(|()| self.slot.leave(self.kept_bytes)).is_err() {
             self.slot.remove();
         } else {

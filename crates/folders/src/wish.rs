@@ -16,6 +16,7 @@ pub struct Command {
     /// Whether it has `stdin` or `pipes`, which can't be compared before it starts.
     pub has_streams: bool,
     pub can_run_again: bool,
+    pub emits: bool,
     pub products: Products,
 }
 

@@ -67,22 +67,6 @@ pub fn has_no_writer(path: &Path) -> bool {
     false
 }
 
-/// What is written to a disk from now on. If the disk refuses some of it later, no file's times show that.
-pub struct Writes(Option<std::fs::File>);
-
-impl Writes {
-    pub fn watch(folder: &Path) -> Self {
-        Self(dates_every_change(folder).then(|| std::fs::File::open(folder).ok()).flatten())
-    }
-
-    /// Waits until it is all on the disk. `false` if that can't be told there, or the disk's times are of no use anyway.
-    pub fn confirm(&self) -> std::io::Result<bool> {
-        #[cfg(target_os = "linux")]
-        self.0.iter().try_for_each(rustix::fs::syncfs)?;
-        Ok(self.0.is_some())
-    }
-}
-
 /// This process's user id. On Windows each user has a temporary folder of their own, and it is 0.
 pub fn own_user() -> u32 {
     #[cfg(unix)]

@@ -78,7 +78,7 @@ impl Checkout {
         note: Note,
     ) -> io::Result<Self> {
         offshoot_os::create_private_dir(&place.join(TRASH))?;
-        let writes = offshoot_os::Writes::watch(place);
+        let writes = offshoot_os::DiskWatch::begin(place);
         let (listing, stamps) = (Arc::new(Listing::create(&place.join(LISTING))?), Stamps::open(&place.join(STAMPS))?);
         let (mut pages, mut lack) = (Pages::new(asker, &listing), None);
         let receipts = Receipts::open(&place.join(RECEIPTS))?.into();
@@ -101,7 +101,7 @@ impl Checkout {
             fs::create_dir(tree.folder.join(SPARE))?;
             tree.note.spare_bytes = 0;
         }
-        let sync = || thread::Builder::new().spawn(move || writes.confirm().unwrap_or(false));
+        let sync = || thread::Builder::new().spawn(move || writes.is_some_and(|it| it.sync().is_ok()));
         Ok(Self { place: place.into(), tree, offer, membership, syncing: has_written.then(sync).transpose()? })
     }
 

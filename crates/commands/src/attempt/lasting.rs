@@ -35,6 +35,7 @@ fn describe(spec: &CommandSpec, locale: &offshoot_os::Locale) -> Result<Command,
         hash: blake3::hash(&postcard::to_stdvec(&run).expect("plain data")).into(),
         secrets: variables.filter(|(_, value)| !value.is_empty() && spec.secrets.contains(value)).cloned().collect(),
         has_streams: spec.stdin || !spec.pipes.is_empty(),
+        emits: !spec.emit.is_empty(),
         can_run_again: !spec.once && !spec.live,
         products: Products::new([&spec.keep, &spec.keep_optional, &spec.reports, &spec.checkpoint])?,
     })
@@ -153,8 +154,11 @@ impl Attempt {
         if has_succeeded
             && !self.spec.cache_folders.is_empty()
             && !self.abandoned.initialized()
-            && let Some(report) = self.with_lists(&lasting, Visit::save).await
+            && let (Some(report), is_dropped) = self.with_lists(&lasting, |it| (it.save(), it.is_dropped)).await
         {
+            if is_dropped {
+                self.emit(CommandEvent::Unaccountable);
+            }
             self.say(&format!("[cache_folders: {report}]")).await;
         }
         Box::pin(self.return_files()).await;

@@ -337,7 +337,6 @@ impl Tape {
             CommandEvent::Exited => (self.has_exited, is_news) = (true, is_news && self.reports_exit),
             CommandEvent::Found(ref findings) => self.findings = Some(findings.clone()),
             CommandEvent::Used(usage) => self.usage = Some(usage),
-            // It comes only of `mounted`, and such a command is never thawed.
             CommandEvent::Unaccountable => {}
             CommandEvent::Ready | CommandEvent::Hit { .. } | CommandEvent::CachedOutput { .. } => {}
             CommandEvent::Output { output, pieces } => {

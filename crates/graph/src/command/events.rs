@@ -64,7 +64,7 @@ pub enum CommandEvent {
     /// A step has ended with this status, after all of its output and log, and the next is about to start. One that was
     /// skipped has 0.
     NextStep(i64),
-    /// It has an input whose content no digest stands for, so no later run may take its result.
+    /// It rests on content that no digest stands for, or that has been dropped, so no later run may take its result.
     Unaccountable,
     /// Replaces what was found before.
     Found(Box<crate::Findings>),

@@ -154,7 +154,7 @@ fn files_that_cache_folders_brought_back_may_be_pruned_and_made_again() {
     for when in WAYS {
         let folder = Folder::new();
         let script = "if [ -e o/1.ts ]; then give 3.ts C; rm o/1.ts; else for n in 1 2 3; do give $n.ts $n; done; fi";
-        let call = emitting(when, script, r#"cache_folders: ["o"]"#);
+        let call = emitting(when, script, r#"dependency_folders: ["o"]"#);
         folder.write("p.flow", format!("treatment main() {{ {call}.files | each(it => it.data) | stdout() }}"));
         let run = || folder.start_file("p.flow", "--scratch scratch").succeeds().text().to_owned();
         assert_eq!([run(), run()], ["1\n2\n3\n", "C\n2\n"]);
