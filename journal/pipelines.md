@@ -42,3 +42,15 @@ never looks at a substitution's status.
 
 So each `<(...)` and `>(...)` gets the wrapper that a stage has. It leaves a note for the runner and signals the shell. It
 does neither where `-e` is off, which it finds out by running `false` in a substitution of its own.
+
+## Stages that do more than print
+
+Forgiving every SIGPIPE let `tar c . | tee release.tar | tar t | grep -q app` keep a cut archive.
+
+| Option | Why not |
+|---|---|
+| Look at the stage's open files | It is dead by then, and unfinished tests have none. |
+| Forgive only known printers | `tool --version \| head -1` would fail now and then. |
+| Drain every stage | `yes \| head -1` would take until the bound, and then need the list all the same. |
+
+So known printers are forgiven, and the others are drained.

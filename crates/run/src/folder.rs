@@ -44,9 +44,13 @@ pub fn taken_name(state: &Path) -> Option<&'static str> {
 /// Removes what a run keeps in the folder, and nothing else. The journal goes last, so that whatever can't be removed
 /// still belongs to a run.
 pub fn remove_run(state: &Path) {
+    remove_run_but(state, &[]);
+}
+
+pub fn remove_run_but(state: &Path, spared: &[&str]) {
     let is_gone = |name| {
         let path = local(state).join(name);
         offshoot_filetree::remove_tree(&path).is_ok()
     };
-    _ = STATE_NAMES.into_iter().chain([APPROVALS]).rev().all(is_gone);
+    _ = STATE_NAMES.into_iter().chain([APPROVALS]).rev().filter(|name| !spared.contains(name)).all(is_gone);
 }

@@ -37,6 +37,7 @@ pub struct Args {
 
 pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     let options = args.options.parse()?;
+    let is_quiet = options.quiet;
     let (events, is_temporary) = (options.events.clone(), args.state.is_none());
     let id = format!("{:012x}", offshoot_os::random_id() >> 16);
     let state = args.state.clone().unwrap_or_else(|| Path::new(folder::RUNS).join(&id));
@@ -44,8 +45,12 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
         .and_then(|prepared| start(prepared, &state, is_temporary, treatments));
     let outcome = outcome.map_err(|error| args.served.reject(&state, reject(events.as_deref(), false, error)))?;
     if is_temporary && outcome.status == Status::Succeeded {
-        folder::remove_run(&state);
+        folder::remove_run_but(&state, &[folder::REPORTS]);
         _ = fs::remove_dir(&state);
+        let reports = state.join(folder::REPORTS);
+        if reports.exists() && !is_quiet {
+            say!("its reports are in {}", reports.display());
+        }
     }
     conclude(offshoot_run::as_parked(outcome), &state, &args.served)
 }

@@ -48,9 +48,12 @@ impl Attempt {
             return;
         }
         if !self.spec.reports.is_empty() || self.failed_step.get().is_some() && !self.spec.later_steps.is_empty() {
-            self.tell_findings(Box::pin(self.send_reports(folder.work())).await);
+            self.tell_findings(Box::pin(self.send_reports(folder.work(), true)).await);
         }
-        if let Some(&step) = self.failed_step.get() {
+        let has_failed =
+            matches!(result, Err(CommandOutcome::Failed(_))) && self.began.get().is_some() && !self.spec.worker;
+        let last_step = || self.exited.iter().rposition(|step| step.initialized()).unwrap_or(0);
+        if let Some(step) = self.failed_step.get().copied().or(has_failed.then(last_step)) {
             Box::pin(self.send_remains(folder.root.clone(), step)).await;
         }
     }

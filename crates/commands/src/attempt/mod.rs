@@ -123,6 +123,8 @@ pub struct Attempt {
     /// Some step has ended with a status other than 0, even if that was accepted.
     is_flawed: SetOnce<()>,
     has_cut_service: SetOnce<()>,
+    /// A service has ended, which fails the current step. It is set only if steps follow a failure.
+    service_failure: SetOnce<CommandOutcome>,
     /// When its steps that gave 0 ran, on the disk's clock, if the others can't fail it and it has `emit`.
     sound_times: std::sync::Mutex<Vec<std::ops::Range<i64>>>,
     /// The first step whose failure was its own.
@@ -231,6 +233,7 @@ impl Attempt {
             meter: Default::default(),
             is_unwanted: SetOnce::new(),
             voided: SetOnce::new(),
+            service_failure: SetOnce::new(),
             sound_times: Default::default(),
             stop_signals: OnceLock::new(),
             given: OnceLock::new(),

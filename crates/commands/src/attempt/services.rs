@@ -6,16 +6,18 @@ use super::rivals::Rivals;
 use super::{Attempt, KILLED, Step, trouble};
 use crate::guard::{Exit, Process, TERMINATED_STATUS};
 use crate::mask::Mask;
+use crate::runner::lock;
 use crate::script::{self, Author};
 use bytes::Bytes;
 use offshoot_filetree::{Found, Glob};
 use offshoot_graph::{CommandOutcome, CommandOutput, Service};
 use offshoot_os::file_identity;
 use offshoot_os::supervise::{PipeReader, ServiceSign};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::SetOnce;
 use tokio::task::JoinHandle;
+use tokio::time::Instant;
 
 /// How long a service has to be ready, unless the command has a `timeout`.
 const READY_PATIENCE: Duration = Duration::from_secs(120);
@@ -36,8 +38,11 @@ pub struct Services(Vec<(Arc<Signals>, Watch)>);
 #[derive(Default)]
 struct Signals {
     ready: SetOnce<()>,
+    all_ready: SetOnce<()>,
     unwanted: SetOnce<()>,
     sign: SetOnce<ServiceSign>,
+    /// When each of its outputs began to wait for the log, while it does.
+    held_since: [Mutex<Option<Instant>>; 2],
 }
 
 impl Services {
@@ -52,10 +57,11 @@ impl Services {
             self.0.push((signals.clone(), watch));
             let sign = ServiceSign::put_up(rivals.kind, pid);
             _ = signals.sign.set(sign.map_err(|error| trouble("its service could not be made known", error))?);
-            await_ready(attempt, folder, service, (rivals, pid)).await?;
+            await_ready(attempt, folder, service, &signals, (rivals, pid)).await?;
             signals.ready.set(()).ok();
             check_substitutions(attempt, folder).await?;
         }
+        self.0.iter().for_each(|(signals, _)| _ = signals.all_ready.set(()));
         Ok(())
     }
 
@@ -152,12 +158,17 @@ async fn watch(attempt: Arc<Attempt>, name: String, launched: Launched, signals:
             Err(outcome) => Err(outcome),
         };
         gone.set(()).ok();
-        ended.inspect_err(|_| _ = attempt.abandoned.set(()))
+        ended.inspect_err(|outcome| match outcome {
+            CommandOutcome::Failed(_) if signals.all_ready.initialized() && attempt.spec.goes_on_after(0) => {
+                _ = attempt.service_failure.set(outcome.clone());
+            }
+            _ => _ = attempt.abandoned.set(()),
+        })
     };
     tokio::join!(
         supervise,
-        log(&attempt, &name, &outputs[0].pipe, &gone),
-        log(&attempt, &name, &outputs[1].pipe, &gone)
+        log(&attempt, &name, &outputs[0].pipe, &gone, &signals.held_since[0]),
+        log(&attempt, &name, &outputs[1].pipe, &gone, &signals.held_since[1])
     )
     .0
 }
@@ -202,7 +213,13 @@ async fn read(pipe: &PipeReader, gone: &SetOnce<()>) -> Option<Bytes> {
 }
 
 /// Each line goes to the command's log after the service's name.
-async fn log(attempt: &Attempt, name: &str, pipe: &PipeReader, gone: &SetOnce<()>) {
+async fn log(
+    attempt: &Attempt,
+    name: &str,
+    pipe: &PipeReader,
+    gone: &SetOnce<()>,
+    held_since: &Mutex<Option<Instant>>,
+) {
     let (mut mask, mut text, mut is_open) = (Mask::new(attempt.secrets.clone()), Vec::new(), true);
     while is_open {
         let data = read(pipe, gone).await;
@@ -215,7 +232,9 @@ async fn log(attempt: &Attempt, name: &str, pipe: &PipeReader, gone: &SetOnce<()
         let named = Vec::from_iter(named).concat();
         text.drain(..due);
         if !named.is_empty() {
+            *lock(held_since) = Some(Instant::now());
             attempt.turn_to_log().await;
+            *lock(held_since) = None;
             attempt.log(named.into());
         }
     }
@@ -226,12 +245,14 @@ async fn await_ready(
     attempt: &Attempt,
     folder: &Folder,
     service: &Service,
+    signals: &Signals,
     (rivals, pid): (Arc<Rivals>, u32),
 ) -> Step<()> {
-    let (patience, began) = (attempt.spec.timeout.unwrap_or(READY_PATIENCE), tokio::time::Instant::now());
+    let (patience, mut began) = (attempt.spec.timeout.unwrap_or(READY_PATIENCE), Instant::now());
     let at_most = async |time: Duration| _ = tokio::time::timeout(time, attempt.abandoned.wait()).await;
     let (mut pause, mut said, mut doubt, mut is_confirming) = (PROBE_PAUSE_MIN, Vec::new(), None, false);
     while let Some(left) = patience.checked_sub(began.elapsed()) {
+        let round = Instant::now();
         let (Launched { process, outputs, .. }, gone) =
             (start(attempt, folder, service, Author::Probe).await?, SetOnce::new());
         let probe = async {
@@ -260,6 +281,10 @@ async fn await_ready(
             End::Stopped(_) => {}
         }
         at_most(pause).await;
+        // It may have been waiting to print all this while.
+        if signals.held_since.iter().any(|since| lock(since).is_some_and(|since| since <= round)) {
+            began += round.elapsed();
+        }
         pause = (pause * 3 / 2).min(PROBE_PAUSE_MAX);
         if attempt.abandoned.initialized() {
             return Err(KILLED);

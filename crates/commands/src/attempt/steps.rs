@@ -74,6 +74,10 @@ impl Attempt {
                 }
                 if matches!(failure, Some((failed, _)) if failed + 1 == step) {
                     self.tell_findings(None);
+                    // The run may end for another reason while the later steps run. A sandbox could still change its folder.
+                    if !self.spec.reports.is_empty() && !self.is_sandboxed() {
+                        self.tell_findings(Box::pin(self.send_reports(folder.work(), false)).await);
+                    }
                 }
                 self.emit(CommandEvent::NextStep(status));
             }
@@ -195,6 +199,11 @@ impl Attempt {
             // It was killed, or one of its pipes broke.
             _ = self.abandoned.wait() => {}
             () = Box::pin(self.abandon_once_void()) => {}
+            outcome = self.service_failure.wait(), if self.failed_step.get().is_none() => {
+                self.muted.set(()).ok();
+                process.stop();
+                return process.exited().await.and(Err(outcome.clone()));
+            }
             _ = self.interrupted.wait() => {
                 process.stop();
                 let exit = process.exited().await?;

@@ -7,12 +7,12 @@ mod own_program;
 
 pub use keeper::keeper_main;
 
-use crate::resources::Resources;
+use crate::resources::{Resources, on_thread};
 use crate::runner::lock;
 use keeper::Plan;
 use offshoot_images::{Store, Unpacked};
 use offshoot_os::path_bytes;
-use offshoot_os::supervise::{SandboxHandle, is_shortage};
+use offshoot_os::supervise::{SandboxHandle, is_shortage, may_still_send};
 use std::collections::HashMap;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -29,6 +29,9 @@ pub const WORK_FOLDER: &str = "/offshoot/work";
 const USUAL_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 /// Each holds a descriptor for each of its layers.
 const IDLE_IMAGES_MAX: usize = 4;
+/// How long a sandbox may take to pass on what its ended commands have sent.
+pub const SENDING_PATIENCE: Duration = Duration::from_secs(120);
+const SENDING_POLL: Duration = Duration::from_millis(20);
 
 /// Those that this engine uses, by their references.
 #[derive(Default)]
@@ -118,6 +121,18 @@ impl Container {
     /// A dying process loses its descriptors before its connections break.
     pub fn has_network(&self) -> bool {
         self.sandbox.as_ref().is_none_or(|(_, carrier)| Path::new(&format!("/proc/{carrier}/fd/0")).is_symlink())
+    }
+
+    /// Call it when its commands are gone. The carrier ends each connection once it has passed on all that the sandbox held for
+    /// it. Gives whether that happened in time.
+    pub async fn finish_sending(&self) -> bool {
+        let Some((_, carrier)) = self.sandbox else { return true };
+        let sent = async {
+            while on_thread(move || may_still_send(carrier)).await {
+                tokio::time::sleep(SENDING_POLL).await;
+            }
+        };
+        tokio::time::timeout(SENDING_PATIENCE, sent).await.is_ok()
     }
 
     /// Returns once no process is left in a sandbox, however it has hidden. Only then can the engine trust what it finds

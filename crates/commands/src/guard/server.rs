@@ -296,12 +296,13 @@ impl Server {
                     self.trees.survey();
                     command.is_stopped = !self.trees.is_gone(tag);
                     let is_service = command.writing_jobs.kind == Awaited::All;
-                    let all =
-                        is_service.then(|| self.trees.survivors(tag, &command.pipes)).flatten().unwrap_or_default();
-                    command.unsignalled = LaterStages::among(&all);
-                    match command.unsignalled.is_empty() {
-                        true => self.trees.terminate(tag),
-                        false => terminate(command.unsignalled.others(&all)),
+                    let all = self.trees.survivors(tag, &command.pipes).unwrap_or_default();
+                    if is_service {
+                        command.unsignalled = LaterStages::among(&all);
+                    }
+                    match command.unsignalled.others(&all) {
+                        first if first.len() == all.len() => self.trees.terminate(tag),
+                        first => terminate(first),
                     }
                 }
             }

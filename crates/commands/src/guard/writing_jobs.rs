@@ -1,7 +1,7 @@
 //! Gives a command's background jobs time to finish its outputs.
 //!
 //! Nothing tells what a process has yet to write. So each one in the command's session that could write an output is a
-//! job. One that has left it has declared itself a daemon, and is awaited only if it has a kept file open.
+//! job. One that has left it has declared itself a daemon, and is awaited only if it is seen writing a kept file.
 //!
 //! Nothing is killed meanwhile: a daemon may be what feeds such a job, which would take its death for the input's end.
 
@@ -15,6 +15,12 @@ use offshoot_os::supervise::Survivor;
 use offshoot_os::{path_bytes, path_from_bytes};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
+use std::time::{Duration, Instant, SystemTime};
+
+/// How long daemons are watched for changes to the kept files.
+const DAEMON_WATCH: Duration = Duration::from_secs(1);
+/// The guard has one thread, which also keeps the lease.
+const FILES_WATCHED_MAX: usize = 10_000;
 
 #[derive(Default)]
 pub struct WritingJobs {
@@ -28,6 +34,9 @@ pub struct WritingJobs {
     outputs: Vec<u64>,
     /// The processes that have been seen with such a file open, and those that wait for them, each with its latest file.
     awaited: BTreeMap<u32, PathBuf>,
+    /// Since when only daemons have been left, and whether the files have been looked at.
+    alone_since: Option<(SystemTime, Instant)>,
+    has_looked: bool,
 }
 
 impl WritingJobs {
@@ -43,7 +52,7 @@ impl WritingJobs {
                 .zip(launch.read)
                 .filter_map(|(pipe, is_read)| is_read.then_some(pipe))
                 .collect(),
-            awaited: BTreeMap::new(),
+            ..Self::default()
         }
     }
 
@@ -89,7 +98,26 @@ impl WritingJobs {
             Awaited::All => true,
         };
         let other = || jobs().rfind(is_awaited).map(|it| CutOff::Job(it.name.clone()));
-        writer.or_else(other).map(|job| if has_grace_left { Verdict::Wait(Vec::new()) } else { Verdict::CutOff(job) })
+        let Some(job) = writer.or_else(other) else { return self.watch_daemons(survivors, has_grace_left) };
+        Some(if has_grace_left { Verdict::Wait(Vec::new()) } else { Verdict::CutOff(job) })
+    }
+
+    /// A kept file that changes while only daemons are left is their work.
+    fn watch_daemons(&mut self, survivors: &[Survivor], has_grace_left: bool) -> Option<Verdict> {
+        let lists = || self.kept.iter().chain([&self.emitted]);
+        let are_alone = !survivors.is_empty() && survivors.iter().all(|it| !it.is_in_session && it.reads.is_empty());
+        if self.has_looked || !are_alone || lists().all(Vec::is_empty) {
+            return None;
+        }
+        let (since, began) = *self.alone_since.get_or_insert_with(|| (SystemTime::now(), Instant::now()));
+        if began.elapsed() >= DAEMON_WATCH || !has_grace_left {
+            self.has_looked = true;
+            let mut files = Glob::kept_by_any(lists()).ok()?.walk(&self.work, None).take(FILES_WATCHED_MAX).flatten();
+            let file = files.find(|it| it.metadata.modified().is_ok_and(|at| since < at && at <= SystemTime::now()))?;
+            self.awaited.extend(survivors.iter().map(|it| (it.pid, path_from_bytes(&file.path))));
+            self.kind = Awaited::All;
+        }
+        Some(Verdict::Wait(Vec::new()))
     }
 
     /// As a path in the working folder.

@@ -59,6 +59,9 @@ pub(super) fn on_one_line(code: &str) -> String {
     code.lines().flat_map(|line| [line.trim_start(), " "]).collect()
 }
 
+/// What a wrapper that passes signals on calls its process, so that the guard doesn't signal its program twice.
+pub const RELAY_NAME: &str = "sh-relay";
+
 /// A signal to a job hits its wrappers, and not its programs. One that comes before the program's start is passed on after it.
 /// The stage is in no subshell of its own, so that `$!` is its program.
 pub(super) const START_PASSING_SIGNALS: &str = "{ { _sh_status=$? _sh_word=$_ _sh_signal= _sh_body=; builtin trap - ERR; \
@@ -67,5 +70,6 @@ pub(super) const START_PASSING_SIGNALS: &str = "{ { _sh_status=$? _sh_word=$_ _s
     : \"$_sh_word\"; ((!_sh_status)) || (builtin exit $_sh_status) && ((1)); } 2>&-; ";
 
 pub(super) const WAIT_PASSING_SIGNALS: &str = "_sh_again=1 _sh_early=$_sh_signal _sh_body=$!; \
+    builtin printf sh-relay 2>/dev/null >| /proc/self/comm || :; \
     [[ ! $_sh_early ]] || builtin kill -$_sh_early $! || :; \
     while [[ $_sh_again ]]; do _sh_again= _sh_status=0; builtin wait $! || _sh_status=$?; done; ";

@@ -14,6 +14,7 @@ mod substitutions;
 mod unwrapped;
 
 pub use inclusions::script_main;
+pub use jobs::RELAY_NAME;
 pub use own_name::opening_variable;
 pub use substitutions::{Author, READER_NAME, may_leave_note, take_note};
 

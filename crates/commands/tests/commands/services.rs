@@ -43,3 +43,12 @@ fn a_service_saves_its_files_whole_or_fails_the_command() {
     let message = bench.failure(saving(1), vec![]);
     assert!(message.contains("`dump`, which was written meanwhile"), "{message}");
 }
+
+#[test]
+fn a_services_wait_for_its_log_does_not_count_against_it() {
+    let (bench, timeout) = (Bench::new(), Duration::from_secs(15));
+    let spec = CommandSpec { timeout: Some(timeout), ..sh("true") };
+    bench.runner.spawn(1, serving("printf '%999s\\n' {1..300}; : > up; sleep 300", "[ -e up ]", spec));
+    std::thread::sleep(timeout + Duration::from_secs(2));
+    assert_eq!(bench.finish(1, vec![]).0, Accepted(0));
+}

@@ -113,3 +113,12 @@ fn an_item_that_is_not_one_json_value_is_refused() {
     let (outcome, _) = Bench::new().run(counter(), vec![data("1\n2\n")]);
     assert!(matches!(outcome, Failed(why) if why.contains("one JSON value")));
 }
+
+#[test]
+fn an_item_that_an_old_worker_never_reads_goes_to_a_new_one() {
+    let script = r#"read -r line; echo "${line%%,*}, \"result\": 1}"; sleep 300"#;
+    let (bench, spec) = (Bench::new(), CommandSpec { worker: true, stdin: true, ..sh(script) });
+    for timeout in [None, Some(std::time::Duration::from_secs(10))] {
+        assert_eq!(bench.run(CommandSpec { timeout, ..spec.clone() }, vec![data("1")]).0, Accepted(0));
+    }
+}

@@ -12,6 +12,8 @@ pub(super) struct RunningCommand {
     since: Time,
     is_remembered: bool,
     once: bool,
+    /// It will fail the run once its later steps have ended.
+    failed_step: Option<String>,
 }
 
 /// A run that may never end remembers at least so many of its items' commands, and at most twice as many.
@@ -45,6 +47,9 @@ impl Starts {
     }
 }
 
+/// A run's message names no more earlier failures once it is this long.
+const EXTENDED_MESSAGE_BYTES_MAX: usize = 2000;
+
 impl Coordinator {
     /// `log` is the name of the command, or of the step that it has reached. Its steps are logged under its attempt.
     pub(super) fn on_command_started(&mut self, engine: EngineId, log: &str, begun: Option<Begun>) {
@@ -66,18 +71,34 @@ impl Coordinator {
             let memo = Memo::Started { name: name.clone(), subject };
             self.outbox.act(Action::Remember((engine, id), memo));
         }
-        self.commands.insert((engine, id), RunningCommand { name, attempt, since: self.now, is_remembered, once });
+        self.commands.insert(
+            (engine, id),
+            RunningCommand { name, attempt, since: self.now, is_remembered, once, failed_step: None },
+        );
     }
 
     pub(super) fn once_commands_on(&self, engine: EngineId) -> usize {
         self.commands.range((engine, 0)..=(engine, u64::MAX)).filter(|(_, command)| command.once).count()
     }
 
-    pub(super) fn on_step_started(&mut self, engine: EngineId, id: u64, log: &str) {
+    pub(super) fn on_step_started(&mut self, engine: EngineId, id: u64, log: &str, failed_step: Option<String>) {
+        self.commands.entry((engine, id)).and_modify(|command| command.failed_step = failed_step);
         let Some(RunningCommand { name, attempt, .. }) = self.commands.get(&(engine, id)) else { return };
         let Some(step) = log.strip_prefix(name).and_then(|rest| rest.strip_prefix('/')) else { return };
         let event = Event::StepStarted { name: name.clone(), attempt: *attempt, engine, step: step.into() };
         self.outbox.act(Action::Event(event));
+    }
+
+    /// Adds the failures that came before this end, and that nothing else would name.
+    pub(super) fn with_failed_steps(&mut self, mut outcome: crate::Outcome) -> crate::Outcome {
+        for command in self.commands.values_mut().filter(|_| outcome.status != crate::Status::Succeeded) {
+            if let Some(step) =
+                command.failed_step.take().filter(|_| outcome.message.len() < EXTENDED_MESSAGE_BYTES_MAX)
+            {
+                outcome.message += &format!(". `{}/{step}` had failed too", command.name);
+            }
+        }
+        outcome
     }
 
     /// It isn't the latest attempt if a duplicate or a replacement has started since.

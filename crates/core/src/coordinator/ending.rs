@@ -114,7 +114,7 @@ impl Coordinator {
         if engines.is_empty() || self.is_winding_up() || !matches!(self.stage, Stage::Main { .. }) {
             return self.end_now(outcome);
         }
-        self.failure = Some((outcome, self.now + self.settings.grace + WINDING_UP_MAX));
+        self.failure = Some((self.with_failed_steps(outcome), self.now + self.settings.grace + WINDING_UP_MAX));
         self.saving = Some(Saving { engines, lingers_until: None, was_cancelled: false, is_interrupted: false });
         let at_work = self.members.values().filter(|member| member.parent.is_some()).map(|member| member.peer);
         Vec::from_iter(at_work).into_iter().for_each(|to| self.tell(to, FromRoot::SaveLastOutput));
@@ -155,6 +155,7 @@ impl Coordinator {
 
     fn end_now(&mut self, outcome: Outcome) {
         let outcome = self.failure.take().map_or(outcome, |(first, _)| first);
+        let outcome = self.with_failed_steps(outcome);
         let was_cancelled = self.saving.take().is_some_and(|saving| saving.was_cancelled);
         match &self.stage {
             Stage::Over | Stage::Stopping { .. } => {}

@@ -307,9 +307,9 @@ impl Coordinator {
                 let values = places.iter().map(|place| self.secrets.get(place).cloned()).collect();
                 self.tell(from, FromRoot::Secrets { id, values });
             }
-            ToRoot::CommandStarted { name, step_of, begun } => {
+            ToRoot::CommandStarted { name, step_of, failed_step, begun } => {
                 self.on_command_started(from.id, &name, begun);
-                step_of.into_iter().for_each(|id| self.on_step_started(from.id, id, &name));
+                step_of.into_iter().for_each(|id| self.on_step_started(from.id, id, &name, failed_step.clone()));
             }
             ToRoot::CommandFinished { id, outcome, reason, exit_code, finished, usage, findings } => {
                 self.on_command_finished(from.id, id, outcome, reason, (exit_code, *usage, findings), finished)

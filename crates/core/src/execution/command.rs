@@ -462,7 +462,10 @@ impl Execution {
     fn begin_log(&mut self, id: NodeId, begun: Option<Begun>) {
         let (name, run) = (self.step_name(id), self.command(id));
         let step_of = (!run.steps.is_empty()).then_some(run.id);
-        self.outbox.tell_root(ToRoot::CommandStarted { name, step_of, begun });
+        let (failed_step, retries) =
+            (run.failed_step().filter(|_| run.on_failure != OnFailure::Catch).cloned(), run.retries);
+        let failed_step = failed_step.filter(|_| self.nodes[id].failures >= retries);
+        self.outbox.tell_root(ToRoot::CommandStarted { name, step_of, failed_step, begun });
     }
 
     fn log(&mut self, id: NodeId, text: Bytes) {
@@ -522,6 +525,10 @@ impl Execution {
     pub(super) fn stop_commands_but(&mut self, spared: &[NodeId]) {
         for (command, id) in self.commands.remove_all_but(spared) {
             if self.command(id).is_spawned() {
+                // The steps that follow a failure were still running.
+                if self.command(id).findings.failed_step.is_some() {
+                    self.note_end(id, &CommandOutcome::Failed("a step had failed when the run was stopped".into()));
+                }
                 let name = self.step_name(id);
                 self.stop_command(command, Some(name));
             }

@@ -73,7 +73,12 @@ impl Execution {
                 "its output is staged, but it can't appear or give its result until `{holder}` has ended. If that is \
                  meant to keep running, give it `live: true`\n"
             );
-            self.outbox.tell_root(ToRoot::CommandStarted { name: name.clone(), step_of: None, begun: None });
+            self.outbox.tell_root(ToRoot::CommandStarted {
+                name: name.clone(),
+                step_of: None,
+                failed_step: None,
+                begun: None,
+            });
             let id = self.outbox.new_id();
             self.outbox.tell_root(ToRoot::Log { id, name, text: text.into() });
         }

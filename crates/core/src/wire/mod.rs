@@ -563,6 +563,8 @@ pub(crate) enum ToRoot {
         name: String,
         /// The command, if the name ends in that of one of its `steps`.
         step_of: Option<u64>,
+        /// An earlier one of those, whose failure will fail the run.
+        failed_step: Option<String>,
         /// Unless it is a later step.
         begun: Option<Begun>,
     },

@@ -21,6 +21,15 @@ pub fn listeners() -> Vec<Listener> {
     [rows("tcp", of_tcp), rows("tcp6", of_tcp), rows("unix", of_unix)].concat()
 }
 
+/// Whether a process has a TCP connection on which it has yet to end its own sending.
+pub fn may_still_send(pid: u32) -> bool {
+    let (own, open) = (sockets_of(pid), |row: &[&str]| {
+        let &[_, _, _, "01" | "08", _, _, _, _, _, socket, ..] = row else { return None };
+        socket.parse::<u64>().ok()
+    });
+    rows("tcp", open).iter().any(|socket| own.contains(socket))
+}
+
 fn rows<T>(table: &str, parse: impl Fn(&[&str]) -> Option<T>) -> Vec<T> {
     let text = std::fs::read(format!("/proc/self/net/{table}")).unwrap_or_default();
     String::from_utf8_lossy(&text).lines().filter_map(|line| parse(&Vec::from_iter(line.split_whitespace()))).collect()

@@ -34,7 +34,7 @@ pub use container::{
 pub use disk_use::{tree_disk_bytes, unnamed_disk_bytes};
 pub use init::leave_an_init_behind;
 pub use lazy_files::{LazyFile, LazyMounts, LazySource, MountPlan, admit_others, bar_others, start_in_namespace};
-pub use listeners::{Listener, ServiceSign, listeners, sockets_of};
+pub use listeners::{Listener, ServiceSign, listeners, may_still_send, sockets_of};
 pub use own_disk::mount_own_disk;
 pub use privacy::{Exposure, conceal_memory, conceal_variables};
 pub use renames::{Change, RenameWatch};

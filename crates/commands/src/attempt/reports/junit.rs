@@ -25,6 +25,7 @@ struct Case {
 /// The tests before an error have been added.
 pub fn add_tests(mut input: impl BufRead, tests: &mut Tests) -> io::Result<()> {
     let (mut markup, mut case, mut open_suites, mut has_suite) = (Vec::new(), Case::default(), 0_u64, false);
+    let mut suite = String::new();
     while skip_text(&mut input)? {
         markup.clear();
         let mut reader = Reader::from_reader((&mut input).take(TAG_BYTES_MAX));
@@ -47,11 +48,15 @@ pub fn add_tests(mut input: impl BufRead, tests: &mut Tests) -> io::Result<()> {
         };
         match tag.name().as_ref() {
             "testsuite" | "testsuites" => {
+                std::mem::take(&mut case).add_if_of_suite(&suite, tests);
+                if opens {
+                    suite = attribute(&tag, "name");
+                }
                 (has_suite, open_suites) = (true, (open_suites + u64::from(opens)).saturating_sub(closes.into()));
             }
             "testcase" => {
                 if opens {
-                    case = Case::new(&tag);
+                    std::mem::replace(&mut case, Case::new(&tag)).add_if_of_suite(&suite, tests);
                 }
                 if closes {
                     std::mem::take(&mut case).add_to(tests);
@@ -112,6 +117,13 @@ impl Case {
         Self { name, failure: None, is_skipped: status == "disabled", was_not_run: status == "notrun" }
     }
 
+    /// An error outside any test counts as a failed test with its suite's name.
+    fn add_if_of_suite(self, suite: &str, tests: &mut Tests) {
+        if self.failure.is_some() {
+            Self { name: suite.into(), ..self }.add_to(tests);
+        }
+    }
+
     fn add_to(self, tests: &mut Tests) {
         match self.failure {
             Some(message) => {
@@ -136,6 +148,12 @@ mod tests {
     }
 
     /// Each sample is what that tool wrote for a small suite.
+    #[test]
+    fn an_error_of_a_whole_suite_counts() {
+        let tests = read("<testsuite name='cart'><error message='no database'/></testsuite>").0;
+        assert_eq!(tests.failures, [FailedTest { name: "cart".into(), message: "no database".into() }]);
+    }
+
     #[test]
     fn real_reports_agree_with_what_their_tools_printed() {
         let samples = [

@@ -38,7 +38,8 @@ struct Collector {
 }
 
 impl Attempt {
-    pub(super) async fn send_reports(&self, work: PathBuf) -> Option<Tests> {
+    /// Trouble is logged only the last time.
+    pub(super) async fn send_reports(&self, work: PathBuf, is_last: bool) -> Option<Tests> {
         let glob = glob(&self.spec).ok()??;
         let (secrets, is_from_container) = (self.secrets.clone(), self.has_container());
         let mut collector = Collector {
@@ -56,7 +57,7 @@ impl Attempt {
             collector
         };
         let Collector { mut tests, complaints, .. } = self.attach(collect).await?;
-        for complaint in complaints {
+        for complaint in complaints.into_iter().filter(|_| is_last) {
             self.say(&format!("[reports: {complaint}]")).await;
         }
         for test in tests.iter_mut().flat_map(|tests| &mut tests.failures) {

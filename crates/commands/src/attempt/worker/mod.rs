@@ -96,7 +96,8 @@ impl Attempt {
                 hearing.ask(&worker, &line, is_new).await
             }
             .await;
-            let is_untouched = !is_new && worker.exit.initialized() && heard == Ok(false);
+            let is_unread = matches!(heard, Err(CommandOutcome::TimedOut(_))) && !worker.stdin.is_empty();
+            let is_untouched = !is_new && (worker.exit.initialized() && heard == Ok(false) || is_unread);
             let mut status = hearing.conclude(&worker, heard).await;
             if let Some(item) = item.filter(|_| lent.is_ok()) {
                 let taken = item.take_back(self, &worker.folder).await;
@@ -114,7 +115,7 @@ impl Attempt {
             for worker in unwanted {
                 worker.retire(&self.resources).await;
             }
-            // One that had exited before it took the item is no fault of this item.
+            // One that had exited, or stopped reading, before it took the item is no fault of this item.
             if !is_untouched {
                 break confirmed.and(status);
             }

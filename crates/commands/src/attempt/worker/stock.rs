@@ -83,6 +83,7 @@ impl Worker {
     pub async fn retire(self, resources: &Resources) {
         self.stop().await.ok();
         if let Some(container) = &self.container {
+            container.finish_sending().await;
             _ = container.empty().await;
         }
         resources.remove(self.folder).await;

@@ -16,6 +16,7 @@ use rustix::io::{Errno, FdFlags};
 use rustix::mount::{self, MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags};
 use rustix::process::{self, Pid, PidfdFlags, Signal, WaitOptions};
 use rustix::thread::{self, LinkNameSpaceType};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
@@ -23,7 +24,7 @@ use std::net::Ipv4Addr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{lchown, symlink};
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use tokio::io::unix::AsyncFd;
 
@@ -171,10 +172,14 @@ fn furnish(plan: &ContainerPlan, users: &Users, mut ready: PipeReader) -> io::Re
     Ok(own_id)
 }
 
-/// The machine's settings, with a server that passes questions on to the machine's own.
+/// The machine's settings, with a server that passes questions on to the machine's first. Its others follow, if
+/// a sandbox can reach them.
 fn name_servers() -> Vec<u8> {
     let own = fs::read_to_string("/etc/resolv.conf").unwrap_or_default();
-    let lines = own.lines().filter(|line| !line.starts_with("nameserver")).chain([NAME_SERVER, ""]);
+    let (servers, settings): (Vec<_>, Vec<_>) = own.lines().partition(|line| line.starts_with("nameserver"));
+    let address = |line: &str| line.split_whitespace().nth(1)?.parse::<Ipv4Addr>().ok();
+    let others = servers.into_iter().skip(1).filter(|line| address(line).is_some_and(|it| !it.is_loopback()));
+    let lines = settings.into_iter().chain([NAME_SERVER]).chain(others).chain([""]);
     Vec::from_iter(lines).join("\n").into()
 }
 
@@ -190,7 +195,25 @@ fn stand_in_for_image(root: &Path) -> io::Result<()> {
         file.and_then(|file| fs::copy(file.path(), own.join(file.file_name())))?;
     }
     process::chdir(&own)?;
-    Ok(mount::mount("overlay", &etc, "overlay", MountFlags::RDONLY, c"lowerdir=.:/etc")?)
+    mount::mount("overlay", &etc, "overlay", MountFlags::RDONLY, c"lowerdir=.:/etc")?;
+    // An overlay leaves out the mounts below its layers.
+    let mut bound: Vec<PathBuf> = Vec::new();
+    for point in mount_points()? {
+        let Some(name) = point.strip_prefix("/etc").ok().and_then(|inside| inside.iter().next()) else { continue };
+        let (is_covered, place) = (bound.iter().any(|outer| point.starts_with(outer)), below(root, &point));
+        if !own.join(name).exists() && !is_covered && point.exists() && place.exists() {
+            bind(&point, &place, true)?;
+            bound.push(point);
+        }
+    }
+    Ok(())
+}
+
+fn mount_points() -> io::Result<BTreeSet<PathBuf>> {
+    let escapes = [("\\040", " "), ("\\011", "\t"), ("\\012", "\n"), ("\\134", "\\")];
+    let plain = |point: &str| escapes.iter().fold(point.to_owned(), |text, (code, letter)| text.replace(code, letter));
+    let table = fs::read("/proc/self/mountinfo")?;
+    Ok(String::from_utf8_lossy(&table).lines().filter_map(|line| Some(plain(line.split(' ').nth(4)?).into())).collect())
 }
 
 fn make_devices(dev: &Path) -> io::Result<()> {

@@ -1,0 +1,14 @@
+#!/bin/bash
+# In a sandbox, a failed step's `reports` are lost if the run ends while a later step of its command is running.
+. "$(dirname "$0")/../lib.sh"
+export OFFSHOOT_SERVICE_TOKEN=bbbbbbbbbbbbbbbbbbbbbbbb; (umask 077; echo "$OFFSHOOT_SERVICE_TOKEN bob media" > tokens)
+bg "$OFFSHOOT" serve --data data --token-file tokens --listen 127.0.0.1:7002 --isolate > serve.log 2>&1
+until_ 'curl -s 127.0.0.1:7002'
+cat > p.flow <<'END'
+treatment main() {
+    steps((test: '''echo '<testsuite/>' > junit.xml; false''', tidy: (run: ["sleep", "200"], when: "always")), reports: ["junit.xml"])
+    sh("sleep 5; false")
+}
+END
+"$OFFSHOOT" submit --service http://127.0.0.1:7002 p.flow --wait; [ $? = 1 ] || exit 99
+find data -path '*reports*' -name junit.xml | grep .
