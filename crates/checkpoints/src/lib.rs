@@ -5,6 +5,7 @@
 //! whole checkpoint or none.
 
 mod kept;
+mod moment;
 mod packing;
 mod protocol;
 mod session;

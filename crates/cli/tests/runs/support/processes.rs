@@ -81,6 +81,7 @@ pub fn open_files(pid: u32) -> Vec<PathBuf> {
 #[derive(Debug)]
 pub struct Socket {
     pub port: u16,
+    pub peer_port: u16,
     pub on_loopback: bool,
     pub listens: bool,
 }
@@ -94,7 +95,8 @@ pub fn sockets(pid: u32) -> Vec<Socket> {
         .map(|row| {
             let (address, port) = row[1].split_once(':').unwrap();
             let on_loopback = u32::from_str_radix(address, 16).unwrap().to_ne_bytes()[0] == 127;
-            Socket { port: u16::from_str_radix(port, 16).unwrap(), on_loopback, listens: row[3] == "0A" }
+            let peer_port = u16::from_str_radix(row[2].split_once(':').unwrap().1, 16).unwrap();
+            Socket { port: u16::from_str_radix(port, 16).unwrap(), peer_port, on_loopback, listens: row[3] == "0A" }
         })
         .collect()
 }

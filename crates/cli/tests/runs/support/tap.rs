@@ -45,10 +45,12 @@ impl Tap {
     }
 
     fn connect(self: &Arc<Self>, mut client: TcpStream) -> io::Result<()> {
-        let port = client.peer_addr()?.port();
+        // The root's connection to an engine may have the same port as an engine's to this.
+        let ports = (client.peer_addr()?.port(), client.local_addr()?.port());
         let is_root = |&pid: &u32| processes::command_line(pid).get(1).is_some_and(|word| word == "run");
         let mut roots = processes::children(std::process::id()).into_iter().filter(is_root);
-        let is_root = roots.any(|root| processes::sockets(root).iter().any(|socket| socket.port == port));
+        let is_root =
+            roots.any(|root| processes::sockets(root).iter().any(|socket| (socket.port, socket.peer_port) == ports));
         if self.refuses(is_root) {
             thread::spawn(move || {
                 client.read_exact(&mut [0])?;
