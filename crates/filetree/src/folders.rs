@@ -53,22 +53,22 @@ impl Folders {
     pub fn enter(&mut self, header: &FileHeader, mut entered: impl FnMut(&Path)) -> io::Result<()> {
         let above = parts(&header.path).count() - 1;
         let names = || parts(&header.path).take(above + usize::from(header.kind == FileKind::Folder));
-        self.leave(names().zip(&self.open).take_while(|(name, open)| *name == open.name).count());
+        self.leave(names().zip(&self.open).take_while(|(name, open)| *name == open.name).count())?;
         for (depth, name) in names().enumerate() {
-            if depth == self.open.len() {
-                let open = Open::new(self.open.last().map_or(&self.root, |open| &open.on_disk), name)?;
-                entered(&open.on_disk);
-                self.open.push(open);
-            }
             let (mode, time) = match depth < above {
                 true => (header.layout.folder_modes.get(depth).copied(), header.notes.folder_times.get(depth).copied()),
                 false => (Some(Some(header.mode)), Some(header.notes.time)),
             };
+            if depth == self.open.len() {
+                let open = Open::new(self.open.last().map_or(&self.root, |open| &open.on_disk), name, mode.flatten())?;
+                entered(&open.on_disk);
+                self.open.push(open);
+            }
             let open = &mut self.open[depth];
             open.time = time.flatten();
             open.final_mode =
                 mode.flatten().map_or(open.final_mode, |mode| (self.rule)(mode, open.found, open.was_there));
-            open.set_mode(open.final_mode | OWNER);
+            open.set_mode(open.final_mode | OWNER)?;
         }
         Ok(())
     }
@@ -84,26 +84,40 @@ impl Folders {
         shut.map(|open| open.on_disk.as_path())
     }
 
+    /// Leaves the last file's folders. A drop does too, but can't report a failure.
+    pub fn finish(mut self) -> io::Result<()> {
+        self.leave(0)
+    }
+
     /// Leaves all but the first `depth` of the open folders.
-    fn leave(&mut self, depth: usize) {
-        for mut open in self.open.drain(depth..).rev() {
-            // Another user's folder, or one on some file systems, has no time or mode to set.
-            let _ = open.time.map(|time| set_modified(&open.on_disk, time));
-            open.set_mode(open.final_mode);
-        }
+    fn leave(&mut self, depth: usize) -> io::Result<()> {
+        self.open.drain(depth..).rev().try_for_each(|mut open| {
+            if_settable(open.time.map_or(Ok(()), |time| set_modified(&open.on_disk, time)))?;
+            open.set_mode(open.final_mode)
+        })
+    }
+}
+
+/// Another user's folder, or anything on some file systems, has no time or mode to set. Any other failure counts.
+pub fn if_settable(outcome: io::Result<()>) -> io::Result<()> {
+    use ErrorKind::{InvalidInput, NotFound, PermissionDenied, Unsupported};
+    match outcome {
+        Err(error) if matches!(error.kind(), PermissionDenied | Unsupported | InvalidInput | NotFound) => Ok(()),
+        outcome => outcome,
     }
 }
 
 impl Drop for Folders {
     fn drop(&mut self) {
-        self.leave(0);
+        _ = self.leave(0);
     }
 }
 
 impl Open {
-    fn new(parent: &Path, name: &[u8]) -> io::Result<Self> {
+    /// A new folder is never more open than `given`, whenever this process dies.
+    fn new(parent: &Path, name: &[u8], given: Option<u32>) -> io::Result<Self> {
         let on_disk = parent.join(path_from_bytes(name));
-        let was_there = match fs::create_dir(&on_disk) {
+        let was_there = match offshoot_os::create_dir_with_mode(&on_disk, given.unwrap_or(0o777) & 0o777 | OWNER) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => true,
             made => made.map(|()| false)?,
         };
@@ -115,9 +129,8 @@ impl Open {
         Ok(Self { name: name.into(), on_disk, was_there, found: mode, mode, final_mode: mode, time: None })
     }
 
-    fn set_mode(&mut self, mode: u32) {
-        if std::mem::replace(&mut self.mode, mode) != mode {
-            let _ = set_file_mode(&self.on_disk, mode);
-        }
+    fn set_mode(&mut self, mode: u32) -> io::Result<()> {
+        let is_new = std::mem::replace(&mut self.mode, mode) != mode;
+        if is_new { if_settable(set_file_mode(&self.on_disk, mode)) } else { Ok(()) }
     }
 }

@@ -18,7 +18,7 @@ mod writer;
 
 pub use clashes::one_name;
 pub use confine::{check_link_target, check_relative, real_place};
-pub use folders::{Folders, ModeRule, saved_folder_mode};
+pub use folders::{Folders, ModeRule, if_settable, saved_folder_mode};
 pub use glob::{Glob, braced_folder, refuse_braces};
 pub use holes::{LongestHoles, locate, write_sparse};
 pub use own::{is_own, mark_own, mark_service_data};

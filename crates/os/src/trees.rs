@@ -7,17 +7,27 @@ use std::path::Path;
 
 pub use system::*;
 
+/// Makes one folder, with this mode as far as the umask allows.
+#[cfg_attr(windows, allow(unused_variables))]
+pub fn create_dir_with_mode(path: &Path, mode: u32) -> io::Result<()> {
+    #[cfg(unix)]
+    return std::os::unix::fs::DirBuilderExt::mode(&mut std::fs::DirBuilder::new(), mode).create(path);
+    #[cfg(windows)]
+    std::fs::create_dir(path)
+}
+
 #[cfg(unix)]
 mod system {
     use super::*;
-    use rustix::fs::{AtFlags, CWD, SeekFrom, Timespec, Timestamps, UTIME_OMIT, seek, utimensat};
+    use rustix::fs::{AtFlags, CWD, SeekFrom, Timespec, Timestamps, UTIME_NOW, seek, utimensat};
     use std::os::unix::fs::MetadataExt;
 
     /// Sets when it was last modified, in nanoseconds since 1970. A link isn't followed.
     pub fn set_modified(path: &Path, time: i64) -> io::Result<()> {
         const SECOND: i64 = 1_000_000_000;
         let last_modification = Timespec { tv_sec: time.div_euclid(SECOND), tv_nsec: time.rem_euclid(SECOND) as _ };
-        let times = Timestamps { last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT }, last_modification };
+        // Some FUSE mounts ignore a change of one time alone.
+        let times = Timestamps { last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_NOW }, last_modification };
         Ok(utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW)?)
     }
 

@@ -1,6 +1,6 @@
 //! Writes and removals that take effect only if the object is still as it was last seen.
 //!
-//! One that gives false may yet have taken effect, if its first answer was lost.
+//! One that gives false, or nothing, may yet have taken effect, if its first answer was lost.
 
 use crate::bucket::Request;
 use crate::error::{ErrorKind, Result};
@@ -8,19 +8,19 @@ use crate::object::{Head, Metadata, Object};
 use crate::upload::{Upload, content_type};
 use bytes::Bytes;
 use futures::{Stream, stream};
-use http::header::{CONTENT_TYPE, IF_MATCH, IF_NONE_MATCH};
+use http::header::{CONTENT_TYPE, ETAG, IF_MATCH, IF_NONE_MATCH};
 use http::{Method, Response};
 use std::io;
 
 impl Object {
-    /// `old` is `None` if there was no such object. `body` gives `len` bytes, anew for each try.
+    /// `old` is `None` if there was no such object. `body` gives `len` bytes, anew for each try. Gives the new ETag.
     pub async fn replace<S>(
         &self,
         old: Option<&Head>,
         metadata: &Metadata,
         len: u64,
         body: impl Fn() -> S,
-    ) -> Result<bool>
+    ) -> Result<Option<String>>
     where
         S: Stream<Item = io::Result<Bytes>> + Send + 'static,
     {
@@ -29,7 +29,9 @@ impl Object {
         headers.extend(metadata.iter().map(|(name, value)| (format!("x-amz-meta-{name}"), value.clone())));
         headers.extend(self.bucket.settings.encryption.iter().map(|(name, value)| (name.to_string(), value.clone())));
         let request = Request { method: Method::PUT, key: self.key(), query: &[], headers };
-        self.was_unchanged("write", self.bucket.send_with(request, len, body).await)
+        let answer = self.bucket.send_with(request, len, body).await;
+        let etag = answer.as_ref().ok().and_then(|it| Some(it.headers().get(ETAG)?.to_str().ok()?.to_owned()));
+        Ok(self.was_unchanged("write", answer)?.then(|| etag.unwrap_or_default()))
     }
 
     pub async fn remove_if_unchanged(&self, old: &Head) -> Result<()> {

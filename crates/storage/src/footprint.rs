@@ -133,14 +133,20 @@ impl Footprint {
     }
 
     /// A file that a reader has already taken away needs no note.
-    pub fn note_written(&self, path: &Path, owner: u64) -> Result<()> {
-        self.note_seen(path, owner, found(path.symlink_metadata()).cant("read", path)?)
+    pub fn note_written(&self, root: &Root, path: &Path, owner: u64) -> Result<()> {
+        self.note_seen(root, path, owner, found(path.symlink_metadata()).cant("read", path)?)
     }
 
     /// The same, for a caller that has looked at the path.
-    pub fn note_seen(&self, path: &Path, owner: u64, metadata: Option<Metadata>) -> Result<()> {
+    pub fn note_seen(&self, root: &Root, path: &Path, owner: u64, metadata: Option<Metadata>) -> Result<()> {
         self.recall_written(path);
         let Some(metadata) = metadata else { return Ok(()) };
+        // Its disk may not count a rename as a change.
+        if file_identity(&metadata).changed_ns == file_identity(&metadata).modified_ns
+            && let (home, Some(inode)) = home_of(path)
+        {
+            root.identities.lock().first_seen(&self.journal, home, inode)?;
+        }
         *self.last.lock() = Some((path.into(), Written::new(owner, &metadata), file_identity(&metadata).changed_ns));
         let mut written = self.written.lock();
         written.0.push(path, Written::new(owner, &metadata));
@@ -215,6 +221,27 @@ pub fn check_outputs_after(root: &Root, earlier: Audited) -> Result<Audited> {
         _ => Ok(()),
     })?;
     remote.finish()
+}
+
+/// For a rolling sink, which claims no path that it may remove.
+pub fn note_replaced(root: &Root, path: &Path, sink: u64) -> Result<()> {
+    root.identities.lock().note_once(&root.journal, &Entry::Replaced { sink, path: path_bytes(path) })
+}
+
+/// Fails if a step has looked for such a file, perhaps only after it had gone. A success would remove its last copy.
+pub fn check_replaced_are_unread(root: &Root) -> Result<()> {
+    visit(root, |entry| {
+        let Entry::Replaced { sink, path } = entry else { return Ok(()) };
+        let path = moved(path);
+        root.claims.lock().check_writable(&path, *sink)?;
+        root.misses.check_write(&path, *sink)
+    })
+}
+
+/// Names the inode of the folder in which the run has put this file.
+fn home_of(path: &Path) -> (u64, Option<u64>) {
+    let folder = folder_of(path);
+    (key_of(&("home", path_bytes(folder))), folder.metadata().ok().map(|it| file_identity(&it).inode))
 }
 
 /// Fails if an object has appeared that only a revoked commit had.
@@ -338,8 +365,14 @@ fn check_output(root: &Root, path: &Path, written: Written, since_ns: i64) -> Re
         false => Label::run_of(path).map(|run| run.is_some_and(|run| run != root.run_id)),
     };
     let FileIdentity { changed_ns, modified_ns, .. } = file_identity(&now);
+    let is_in_same_folder = || {
+        let (home, inode) = home_of(path);
+        root.identities.lock().get(home).map(|known| known.is_some() && known == inode)
+    };
     match by_another_run {
-        Ok(true) if changed_ns >= since_ns => replaced("another run", path),
+        Ok(true) if changed_ns >= since_ns || changed_ns == modified_ns && is_in_same_folder()? => {
+            replaced("another run", path)
+        }
         // Many disks without labels give the time of writing for both, which doesn't show a rival's rename.
         Err(_) if changed_ns < since_ns && changed_ns != modified_ns => Ok(()),
         Err(_) if !now.is_dir() && is_other_file && is_other_version => replaced("another run or program", path),

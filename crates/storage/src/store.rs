@@ -256,6 +256,7 @@ impl Store {
     /// For a success. Fails if another run has replaced an output, or one is of an abandoned attempt. Like `commit`, it is for one thread.
     pub fn check_outputs(&self) -> Result<(), Fault> {
         let root = self.root()?;
+        footprint::check_replaced_are_unread(root)?;
         footprint::check_outputs(root).and_then(|()| footprint::check_nothing_is_stranded(root))
     }
 

@@ -103,6 +103,11 @@ pub enum Entry<'a> {
         sink: u64,
         bytes: u64,
     },
+    /// A rolling sink replaces a file from before the run here. Kept in the ledger.
+    Replaced {
+        sink: u64,
+        path: &'a [u8],
+    },
 }
 
 impl Entry<'_> {
@@ -126,6 +131,7 @@ impl Entry<'_> {
                 | Self::Uploaded(_)
                 | Self::BackedUp(_)
                 | Self::Placed { .. }
+                | Self::Replaced { .. }
                 | Self::Relinked { .. }
         )
     }
@@ -209,6 +215,7 @@ impl Summary {
             Entry::Revoked => self.sinks.values_mut().for_each(|sink| sink.acknowledged = sink.published.clone()),
             Entry::Record(_)
             | Entry::Removed { .. }
+            | Entry::Replaced { .. }
             | Entry::Source { .. }
             | Entry::Listed { .. }
             | Entry::Folders(_) => {}

@@ -214,7 +214,7 @@ fn owner(sink: &SinkState, staged: &Staged) -> u64 {
 
 /// An object that has appeared may be taken away at once, and only the journal can then tell it from a lost upload.
 async fn publish_once(root: &Root, staged: &Staged, upload: Upload) -> Result<()> {
-    let name = upload.object.to_string();
+    let (object, name) = (upload.object.clone(), upload.object.to_string());
     if is_stranded(root, &upload.object, staged)? {
         upload.abort().await;
     } else if !was_completed(root, staged)? {
@@ -223,6 +223,7 @@ async fn publish_once(root: &Root, staged: &Staged, upload: Upload) -> Result<()
     if is_noted(root, stranding(&name))? {
         note(root, replaying(&name))?;
     }
+    super::endpoints::note(root, &object)?;
     note_completed(root, staged)?;
     let journal = root.journal.clone();
     tokio::task::spawn_blocking(move || journal.sync()).await.or_else(|error| fail(error.to_string()))?

@@ -203,8 +203,9 @@ impl Check {
                 head => Ok(head.is_none().then(|| name.clone())),
             },
             Self::Url(url) => Ok((!web::check_unchanged(root, url).await?).then(|| url.clone())),
-            Self::Output(name) => match look(name).await?.and_then(|head| run_of(&head.metadata)) {
-                Some(run) if run != root.run_id => replaced("another run", Path::new(name)),
+            Self::Output(name) => match look(name).await?.map(|head| run_of(&head.metadata)) {
+                None => super::endpoints::check_missing(root, name).map(|()| None),
+                Some(Some(run)) if run != root.run_id => replaced("another run", Path::new(name)),
                 _ => Ok(None),
             },
         }

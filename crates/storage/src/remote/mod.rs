@@ -6,6 +6,7 @@
 mod batch;
 mod completion;
 pub mod download;
+pub mod endpoints;
 mod footprint;
 mod keeping;
 mod leftovers;

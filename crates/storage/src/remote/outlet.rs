@@ -7,8 +7,9 @@
 use super::metadata::{describe, numbered_stamp, place_in_stream, run_of, stamp_of};
 use super::{Fact, at_once, keeping, unlisted, wait};
 use crate::error::{Error, Result, diverged, fail};
-use crate::footprint::{Paths, replaced};
+use crate::footprint::{Paths, note_replaced, replaced};
 use crate::misses::Addition;
+use crate::prefix::Checkpoints;
 use crate::root::Root;
 use crate::sinks::rolling::{Outlet, Record, Sight, has_shown};
 use bytes::Bytes;
@@ -18,7 +19,7 @@ use offshoot_s3::limits::OUTAGE_MAX;
 use offshoot_s3::{ErrorKind, Head, Object};
 use offshoot_treatment::Fault;
 use parking_lot::Mutex;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -26,6 +27,7 @@ use std::path::{Path, PathBuf};
 const OBJECT_BYTES_MAX: u64 = 5 << 30;
 /// How often a write may find that the object has changed, or that its upload has been aborted.
 const TRIES_MAX: usize = 8;
+const ETAGS_MAX: usize = 8192;
 
 pub struct BucketOutlet {
     sink: u64,
@@ -34,12 +36,14 @@ pub struct BucketOutlet {
     is_tree: bool,
     /// The keys to which no earlier root has an upload left.
     fenced: Mutex<HashSet<String>>,
+    /// Of retained objects that this root has put, by their indexes. Others are read back before they are removed.
+    etags: Mutex<HashMap<u64, String>>,
 }
 
 impl BucketOutlet {
     pub fn new(url: &ObjectUrl, sink: u64, is_tree: bool) -> Result<Self> {
         let target = if is_tree { Object::at(url)? } else { Object::exactly_at(url)? };
-        Ok(Self { sink, target, is_tree, fenced: Mutex::default() })
+        Ok(Self { sink, target, is_tree, fenced: Mutex::default(), etags: Mutex::default() })
     }
 
     fn object(&self, record: &Record) -> Result<Object> {
@@ -70,6 +74,7 @@ impl BucketOutlet {
             return replaced("another run", &place);
         }
         self.sight(root, old).check_is_no_newer(root, self.sink, &place)?;
+        note_replaced(root, &place, self.sink)?;
         keeping::keep(root, object, old).await.map(|()| true)
     }
 
@@ -96,6 +101,25 @@ impl BucketOutlet {
         fail(format!("can't write `{object}`: something else keeps changing it, or aborting its uploads"))
     }
 
+    /// A tool that edits an object may keep its stamp.
+    fn remove_one(&self, root: &Root, record: &Record) -> Result<()> {
+        let (object, etag) = (self.object(record)?, self.etags.lock().remove(&record.index));
+        let Some(head) = offshoot_s3::wait(object.head_or_reason())? else { return Ok(()) };
+        if stamp_of(&head.metadata) != Some(&self.stamp(root, record)) || head.len != record.content_bytes() {
+            return self.sight(root, &head).check_is_no_rivals(root, self.sink, &self.place(record)?);
+        }
+        let read = |offset, length| {
+            let (place, run) = offshoot_filetree::locate(&record.header.layout, offset);
+            let range = place..place + run.min(length as u64);
+            let part = wait(super::download::fetch_version(&object, head.etag.clone(), Some(head.len), range))?;
+            Ok(part.map(|(_, data)| data.into()).unwrap_or_default())
+        };
+        if etag.is_some() && etag == head.etag || Checkpoints::default().holds(record.body, read)? {
+            offshoot_s3::wait(object.remove_if_unchanged(&head))?;
+        }
+        Ok(())
+    }
+
     /// False if it has to be looked at again.
     fn replace(
         &self,
@@ -108,7 +132,12 @@ impl BucketOutlet {
         let metadata = describe(&self.stamp(root, record), self.is_tree.then_some(&record.header));
         let (len, body) = (record.content_bytes(), || blocks(record.content(bodies)));
         if !record.is_version() {
-            return wait(async { Ok(object.replace(old, &metadata, len, body).await?) });
+            let Some(etag) = offshoot_s3::wait(object.replace(old, &metadata, len, body))? else { return Ok(false) };
+            let mut etags = self.etags.lock();
+            if etags.len() < ETAGS_MAX {
+                etags.insert(record.index, etag);
+            }
+            return Ok(true);
         }
         let upload = wait(async { Ok(object.begin_upload(&metadata).await?) })?;
         let finish = || {
@@ -169,19 +198,12 @@ impl Outlet for BucketOutlet {
     }
 
     fn show(&mut self, root: &Root, records: &[Record], bodies: &Path) -> Result<()> {
-        at_once(records, |record| self.show_one(root, record, bodies))
+        at_once(records, |record| self.show_one(root, record, bodies))?;
+        super::endpoints::note(root, &self.target)
     }
 
     fn remove(&mut self, root: &Root, records: &[Record]) -> Result<()> {
-        let remove = async |record: &Record| {
-            let (object, stamp) = (self.object(record)?, self.stamp(root, record));
-            match object.head_or_reason().await? {
-                Some(head) if stamp_of(&head.metadata) == Some(&stamp) => Ok(object.remove_if_unchanged(&head).await?),
-                Some(head) => self.sight(root, &head).check_is_no_rivals(root, self.sink, &self.place(record)?),
-                None => Ok(()),
-            }
-        };
-        at_once(records, |record| wait(remove(record)))
+        at_once(records, |record| self.remove_one(root, record))
     }
 
     fn note_lasting(&self, root: &Root, record: &Record) -> Result<()> {

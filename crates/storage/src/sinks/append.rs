@@ -80,8 +80,8 @@ impl GrowingFile {
     /// Makes an empty file its own where it stands, if it can. A rename would lose whatever is added to that meanwhile.
     fn adopt(&self, root: &Root, old: &Occupant) -> Result<bool> {
         let is_plain = matches!(old, Occupant::Foreign(old) if old.is_file() && offshoot_os::name_count(old) == 1);
-        if is_plain && LockedFile::is_held(&self.path, Purpose::output_of(root)) {
-            return fail(format!("another run is appending to `{}`", self.path.display()));
+        if is_plain {
+            self.check_is_idle(root)?;
         }
         let Some(file) = is_plain.then(|| LockedFile::open_if_free(&self.path, Purpose::output_of(root))).flatten()
         else {
@@ -89,6 +89,25 @@ impl GrowingFile {
         };
         self.check_nothing_is_lost(&Occupant::Foreign(file.0.metadata().cant("read", &self.path)?))?;
         Ok(Label { owner: self.id, acknowledged: GROWING }.attach(root, &file.0))
+    }
+
+    fn check_is_idle(&self, root: &Root) -> Result<()> {
+        let is_held = LockedFile::is_held(&self.path, Purpose::output_of(root));
+        if is_held { fail(format!("another run is appending to `{}`", self.path.display())) } else { Ok(()) }
+    }
+
+    /// Gives it its name. It stays locked, so that no other run takes it for an empty file before its first bytes are in.
+    fn publish_successor(&self, root: &Root, staged: &Path, syncs: &mut Syncs) -> Result<Option<LockedFile>> {
+        let file = LockedFile::open_if_free(staged, Purpose::output_of(root));
+        let may_replace = || {
+            if !self.may_replace {
+                self.check_is_idle(root)?;
+            }
+            self.check_nothing_is_lost(&occupant(root, &self.path, self.id)?)
+        };
+        Placing { root, staged, path: &self.path, owner: self.id, mode: Mode::Usual }.publish_if(may_replace, syncs)?;
+        // It may have been copied to another file system.
+        Ok(file.filter(|_| !staged.exists()))
     }
 
     /// The empty file that waits to replace what is at `path`, if there is one.
@@ -252,6 +271,7 @@ impl Publisher for GrowingFile {
     }
 
     fn publish(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
+        let mut new_file = None;
         if from.is_first() {
             // An empty file is made again if it has been lost since the commit was prepared.
             if self.successor(root)?.is_none()
@@ -261,16 +281,13 @@ impl Publisher for GrowingFile {
                 self.prepare_successor(root, from, syncs)?;
             }
             match self.successor(root)? {
-                Some(staged) => {
-                    self.check_nothing_is_lost(&occupant(root, &self.path, self.id)?)?;
-                    Placing { root, staged: &staged, path: &self.path, owner: self.id, mode: Mode::Usual }
-                        .publish(syncs)?
-                }
-                None => root.footprint.note_written(&self.path, self.id)?,
+                Some(staged) => new_file = self.publish_successor(root, &staged, syncs)?,
+                None => root.footprint.note_written(root, &self.path, self.id)?,
             }
             syncs.name(&self.path);
         }
-        let (file, len) = self.open(root, from)?;
+        self.is_verified |= new_file.is_some();
+        let (file, len) = new_file.map_or_else(|| self.open(root, from), |file| Ok((file, 0)))?;
         let mut start = from.received.len;
         if std::mem::take(&mut self.is_compared) {
             self.compare(root, &file.0, len, from, to)?;

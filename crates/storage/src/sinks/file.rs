@@ -122,6 +122,9 @@ impl Publisher for WholeFile {
                 return diverged(self.path.display());
             }
             self.staged.visit(root, |staged| staged.truncate(to.received.len))?;
+            if !has_content(&self.staged.path, to.received)? {
+                return not_staged(to, &self.staged.path);
+            }
             root.make_folder(folder_of(&self.path))?;
             Placing { root, staged: &self.staged.path, path: &self.path, owner: self.id, mode: Mode::Usual }
                 .prepare(&old, syncs)?;
@@ -151,7 +154,7 @@ impl Publisher for WholeFile {
         if self.is_named(root, to)? {
             self.staged.close();
             syncs.name(path);
-            return root.footprint.note_written(path, owner);
+            return root.footprint.note_written(root, path, owner);
         }
         let is_published = self.staged.visit(root, |staged| {
             let is_whole = staged.len()? == to.received.len && staged.holds(to.received)?;

@@ -80,7 +80,7 @@ impl Layout {
         }
         let body = self.body(index);
         syncs.content(&body);
-        Ok(found(body.metadata()).cant("read", &body)?.is_some_and(|file| file.len() == record.body.len))
+        has_content(&body, record.body)
     }
 
     /// Claims and checks a record of a commit that an earlier root left unfinished, having begun to name `reached` files.
@@ -269,8 +269,8 @@ impl Layout {
             let (copy, file) = self.spread(root, index, record).cant("write", &self.place(&header.path))?;
             watch_file(&copy, &file).map(|()| copy)?
         };
-        // Some file systems have no times to set.
-        let _ = header.notes.time.map(|time| set_modified(&ready, time));
+        let dated = header.notes.time.map_or(Ok(()), |time| set_modified(&ready, time));
+        offshoot_filetree::if_settable(dated).cant("set the time of", &self.place(&header.path))?;
         Ok(ready)
     }
 
@@ -376,7 +376,7 @@ impl Layout {
         }
         let (owner, mode) = (self.owner(index), mode_of(header));
         if self.is_named(root, (index, reached), record)? {
-            return root.footprint.note_written(&path, owner);
+            return root.footprint.note_written(root, &path, owner);
         }
         if index >= reached {
             mark.reach(index);
@@ -422,7 +422,7 @@ impl Layout {
 /// Each path comes with its owner.
 fn note_all_written(root: &Root, files: &[(PathBuf, u64)]) -> Result<()> {
     let seen = map_in_shares(files, |(path, _)| found(path.symlink_metadata()).cant("read", path))?;
-    files.iter().zip(seen).try_for_each(|((path, owner), seen)| root.footprint.note_seen(path, *owner, seen))
+    files.iter().zip(seen).try_for_each(|((path, owner), seen)| root.footprint.note_seen(root, path, *owner, seen))
 }
 
 fn needs_only_a_rename(file: &FileHeader) -> bool {

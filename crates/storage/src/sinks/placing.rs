@@ -11,6 +11,7 @@ use crate::root::Root;
 use crate::staging::{GROWING, Label, Linkers, Occupant, hidden_name, is_of_a_rival, occupant};
 use crate::syncs::{Syncs, folder_of};
 use crate::watches::{unwatch, watch_disk_of, watch_file};
+use offshoot_filetree::if_settable;
 use offshoot_os::{file_mode, path_bytes, read_at};
 use std::collections::VecDeque;
 use std::fs::{self, File, Metadata};
@@ -173,12 +174,18 @@ impl Placing<'_> {
 
     /// Follows `prepare`, and only renames.
     pub fn publish(&self, syncs: &mut Syncs) -> Result<()> {
+        self.publish_if(|| Ok(()), syncs)
+    }
+
+    /// No other run replaces the old file between `may_replace` and the rename.
+    pub fn publish_if(&self, may_replace: impl Fn() -> Result<()>, syncs: &mut Syncs) -> Result<()> {
         let Self { root, staged, path, owner, .. } = *self;
         self.give_name(|old| {
             if let Some(old) = old {
                 if old.is_dir() {
                     return check_replaceable(path, old);
                 }
+                may_replace()?;
                 check_not_behind(root, path, old)?;
                 if old.len() > 0 {
                     root.areas.keep_at_last(path);
@@ -190,7 +197,7 @@ impl Placing<'_> {
             Ok(())
         })?;
         syncs.name(path);
-        root.footprint.note_written(path, owner)
+        root.footprint.note_written(root, path, owner)
     }
 
     /// The rename itself, of which the run keeps no record. It replaces no run's file but one that `make_way` has seen.
@@ -325,9 +332,13 @@ impl Placing<'_> {
         let acknowledged = Label::read(root.run_id, staged).ok().flatten().map_or(0, |label| label.acknowledged);
         Label { owner, acknowledged }.attach(root, &copy);
         let metadata = original.metadata().cant("read", staged)?;
-        // Some file systems have no times or modes to set.
-        _ = metadata.modified().and_then(|time| copy.set_modified(time));
-        _ = copy.set_permissions(metadata.permissions());
+        if_settable(
+            metadata
+                .modified()
+                .and_then(|time| copy.set_times(fs::FileTimes::new().set_accessed(time).set_modified(time))),
+        )
+        .cant("set the time of", path)?;
+        if_settable(copy.set_permissions(metadata.permissions())).cant("set the mode of", path)?;
         Ok((carried, Some(copy)))
     }
 }
@@ -350,10 +361,7 @@ pub fn nearest_folder(path: &Path) -> Result<&Path> {
 
 /// Some file systems have no modes to set.
 fn set_mode(path: &Path, mode: u32) -> std::io::Result<()> {
-    match offshoot_os::set_file_mode(path, mode) {
-        Err(error) if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::Unsupported) => Ok(()),
-        outcome => outcome,
-    }
+    if_settable(offshoot_os::set_file_mode(path, mode))
 }
 
 pub fn check_replaceable(path: &Path, old: &Metadata) -> Result<()> {

@@ -384,6 +384,7 @@ impl Publisher for Tree {
         if published != Some(true) {
             return not_staged(to, &self.layout.staging);
         }
+        folders.finish().cant("write in", &self.layout.dir)?;
         let index = place_of(to).files;
         self.bodies = self.bodies.split_off(&index);
         if let Some((_, prefix)) = to.open_file.as_ref().filter(|(_, body)| body.len > 0) {

@@ -187,7 +187,9 @@ impl Segmented {
 
     /// Has what leads from `from` to `to` synced, if it holds that.
     pub fn prepare(&mut self, from: Prefix, to: Prefix, syncs: &mut Syncs) -> Result<bool> {
-        if !self.holds(from, to)? {
+        let mut read_back = Checkpoints::default();
+        read_back.start_at(from);
+        if !self.holds(from, to)? || !read_back.holds(to, |offset, length| self.segments.read(offset, length))? {
             return Ok(false);
         }
         for (index, within) in split(from.len..to.len) {

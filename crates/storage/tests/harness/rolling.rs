@@ -186,7 +186,17 @@ pub fn what_an_earlier_root_has_read_is_not_replaced(base: &Path, place: &dyn Pl
     assert_eq!(place.get("now").unwrap(), "precious");
 }
 
+pub fn a_later_glob_clashes_with_an_old_file_that_has_gone(base: &Path, place: &dyn Place) {
+    place.put("a", "from before");
+    let root = Engine::create(base);
+    show(&root, &mut retaining(&root, place, "1", None), &[file("a", b"a"), file("b", b"b")].concat()).unwrap();
+    root.store.check_outputs().unwrap();
+    root.read("read_files", &[&format!("{}/a*", place.url())]).unwrap_err();
+    assert_fails(root.store.finish(true), "both reads and writes");
+}
+
 pub const PROMISES: &[fn(&Path, &dyn Place)] = &[
+    a_later_glob_clashes_with_an_old_file_that_has_gone,
     a_run_whose_retained_file_is_replaced_neither_goes_on_nor_resumes,
     a_file_that_one_commit_shows_and_removes_still_replaces_an_old_one,
     an_old_state_may_not_end_below_the_version_that_is_shown,

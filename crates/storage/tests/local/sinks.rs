@@ -309,3 +309,17 @@ fn a_run_that_is_given_up_loses_its_staging_and_keeps_its_outputs() {
     assert_eq!(fs::read_dir(base.path()).unwrap().count(), ["done", "state"].len());
     assert_eq!(fs::read(base.path().join("done")).unwrap(), b"new");
 }
+
+#[test]
+fn a_staging_file_that_is_edited_in_place_is_not_acknowledged() {
+    let body = random(1, 100_000);
+    for (sink, pieces) in [("write", data(&body)), ("append", data(&body)), ("write_files", file("a", &body))] {
+        let base = tempfile::tempdir().unwrap();
+        let root = Engine::create(base.path());
+        let mut running = root.start(sink, 1, &["out"], None).unwrap();
+        running.feed(&pieces).unwrap();
+        let staged = files_below(base.path()).into_iter().find(|it| it.metadata().unwrap().len() == 100_000).unwrap();
+        offshoot_os::write_at(&std::fs::File::options().write(true).open(staged).unwrap(), 4096, &[0; 4096]).unwrap();
+        assert_fails(running.end().and_then(|state| root.commit(&state)), "has been changed or removed");
+    }
+}

@@ -437,3 +437,10 @@ fn a_404_without_the_stores_code_is_no_missing_object() {
         assert_eq!(Engine::detached().read("read_files", &["s3://test/in/*"]), Ok(file("empty", b"")));
     });
 }
+
+#[test]
+fn a_key_that_starts_with_a_slash_is_refused_by_its_name() {
+    with_replies([("GET", page([("/a", 1), ("a", 1)], "")), ("GET", reply(206, "x"))], || {
+        assert_fails(Engine::detached().read("read_files", &["s3://test/**"]), "`/a` starts with `/`");
+    });
+}

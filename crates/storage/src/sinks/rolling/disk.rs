@@ -5,7 +5,7 @@
 use super::{Outlet, Record, Sight, has_shown};
 use crate::encoding::key_of;
 use crate::error::{Context, Result, diverged, found};
-use crate::footprint::replaced;
+use crate::footprint::{note_replaced, replaced};
 use crate::misses::Addition;
 use crate::rivals::lock_name;
 use crate::root::Root;
@@ -106,8 +106,8 @@ impl DiskOutlet {
             offshoot_os::private_file_options().write(true).create_new(true).open(staged).cant("write", path)?;
         self.label(record.index).attach(root, &file);
         record.content(bodies).try_for_each(|block| file.write_all(&block?).cant("write", path))?;
-        // Some file systems have no times to set.
-        _ = record.header.notes.time.map(|time| offshoot_os::set_modified(staged, time));
+        let dated = record.header.notes.time.map_or(Ok(()), |time| offshoot_os::set_modified(staged, time));
+        offshoot_filetree::if_settable(dated).cant("set the time of", path)?;
         watch_file(staged, &file)
     }
 }
@@ -124,7 +124,14 @@ impl Outlet for DiskOutlet {
         let folders = Vec::from_iter(path.ancestors().skip(1).take_while(|folder| *folder != self.dir()));
         folders.into_iter().rev().try_for_each(|folder| is_folder(folder).map(drop))?;
         root.route.lock().try_out(root, &staging, nearest_folder(&path)?)?;
-        self.to_replace(root, record, 0).map(drop)
+        match self.to_replace(root, record, 0)? {
+            Some(Occupant::Foreign(old))
+                if offshoot_os::file_identity(&old).changed_ns < root.created_ns || Label::run_of(&path).is_ok() =>
+            {
+                note_replaced(root, &path, self.first.id)
+            }
+            _ => Ok(()),
+        }
     }
 
     fn look(&self, root: &Root, record: &Record) -> Result<Option<Sight>> {
@@ -200,7 +207,7 @@ impl Outlet for DiskOutlet {
         if record.is_version() && Label::read(root.run_id, &path).is_err() {
             return Ok(());
         }
-        root.footprint.note_written(&path, self.first.id)
+        root.footprint.note_written(root, &path, self.first.id)
     }
 
     fn discard(&mut self) {

@@ -45,7 +45,8 @@ struct Download {
 /// Gives the settings for the checkout.
 pub fn prepare(mirror: &Mirror, commit: &str) -> Result<Vec<String>> {
     // A checkout looks only at a kept file's size. This sets damaged ones aside, and fails for any that is missing.
-    let verify = || mirror.git(&["lfs", "fsck", "--objects", commit]);
+    let verify =
+        || mirror.git(&["-c", "lfs.fetchinclude=", "-c", "lfs.fetchexclude=", "lfs", "fsck", "--objects", commit]);
     if mirror.folder.join("lfs/objects").exists() {
         _ = verify();
     }

@@ -66,6 +66,10 @@ pub fn check_out(
     last
 }
 
+fn split_at(text: &[u8], separator: u8) -> Option<(&[u8], &[u8])> {
+    text.iter().position(|byte| *byte == separator).map(|at| (&text[..at], &text[at + 1..]))
+}
+
 fn bytes_in(folder: &Path) -> u64 {
     let entries = folder.read_dir().into_iter().flatten().flatten();
     let bytes =
@@ -127,22 +131,31 @@ impl Mirror<'_> {
         if self.git(&["ls-tree", commit, ".gitmodules"])?.is_empty() {
             return Ok(Vec::new());
         }
-        let listed =
-            self.git(&["config", "--no-includes", "--null", "--list", &format!("--blob={commit}:.gitmodules")])?;
-        let settings = || listed.split('\0').filter_map(|setting| setting.split_once('\n'));
+        let list = ["config", "--no-includes", "--null", "--list", &format!("--blob={commit}:.gitmodules")];
+        let listed = self.remote.run(self.remote.git(self.folder).args(list))?;
+        let settings = || listed.split(|byte| *byte == 0).filter_map(|setting| split_at(setting, b'\n'));
         let mut modules = Vec::new();
         for entry in self.git_list(&["ls-tree", "-r", "-z", commit])?.split(0) {
             let entry = entry.cant("read", self.scratch)?;
-            let module = || {
-                let (commit, path) = str::from_utf8(entry.strip_prefix(b"160000 commit ")?).ok()?.split_once('\t')?;
-                let section =
-                    settings().find_map(|(key, value)| key.strip_suffix(".path").filter(|_| value == path))?;
-                let setting =
-                    |name| settings().rfind(|(key, _)| key.strip_prefix(section) == Some(name)).map(|it| it.1);
-                let url = setting(".url").filter(|_| is_commit_id(commit) && setting(".update") != Some("none"))?;
-                Some(Submodule { path: path_from_bytes(path.as_bytes()), url: url.into(), commit: commit.into() })
+            let Some((commit, path)) = entry.strip_prefix(b"160000 commit ").and_then(|rest| split_at(rest, b'\t'))
+            else {
+                continue;
             };
-            modules.extend(module());
+            let section =
+                settings().rev().find_map(|(key, value)| key.strip_suffix(b".path").filter(|_| value == path));
+            let Some(section) = section else { continue };
+            let setting =
+                |name: &[u8]| settings().rfind(|(key, _)| key.strip_prefix(section) == Some(name)).map(|it| it.1);
+            let (path, commit) = (path_from_bytes(path), String::from_utf8_lossy(commit).into_owned());
+            match setting(b".url").and_then(|url| str::from_utf8(url).ok()) {
+                _ if setting(b".update") == Some(b"none") => {}
+                Some(url) if is_commit_id(&commit) => modules.push(Submodule { path, url: url.into(), commit }),
+                _ => {
+                    return self
+                        .remote
+                        .refuse(&format!("`.gitmodules` has no URL for the submodule `{}`", path.display()));
+                }
+            }
         }
         Ok(modules)
     }

@@ -139,7 +139,7 @@ impl Remote {
         Ok(Self { login: self.login.clone().filter(|_| module.origin == self.origin), ..module })
     }
 
-    /// Asks the server, unless it is a commit's id. A tag comes before a branch, as in git.
+    /// Asks the server, unless it is a commit's id.
     pub fn resolve(&self, revision: &str, scratch: &Path) -> Result<String> {
         if is_commit_id(revision) {
             return Ok(revision.into());
@@ -152,8 +152,16 @@ impl Remote {
         let listed = if is_name { list.retry(retries).sleep(std::thread::sleep).call()? } else { Vec::new() };
         let listed = String::from_utf8_lossy(&listed);
         let refs = || listed.lines().filter_map(|line| line.split_once('\t')).filter(|(id, _)| is_commit_id(id));
-        match names.iter().find_map(|name| refs().find(|(_, found)| found == name)) {
-            Some((id, _)) => Ok(id.into()),
+        let commit_of = |pair: &[String]| pair.iter().find_map(|name| refs().find(|(_, found)| found == name));
+        let found = Vec::from_iter(names.chunks(2).filter_map(|pair| Some((commit_of(pair)?.0, &pair[1]))));
+        match found.first() {
+            Some(&(id, name)) => match found.iter().find(|(other, _)| *other != id && name != revision) {
+                Some((_, other)) => fail(format!(
+                    "`{}` has both `{name}` and `{other}`, at different commits. Give one of those as the revision",
+                    self.url
+                )),
+                None => Ok(id.into()),
+            },
             None => fail(format!(
                 "`{}` has no branch or tag `{}`. Name one, or give a commit's whole id",
                 self.url,
