@@ -89,7 +89,11 @@ impl Diagnostics {
 
     /// Whether it may have the steps that `release` added. A stored run's checkpoints go by the steps' numbers.
     pub(crate) fn is_laid_out_since(&self, release: Release) -> bool {
-        self.recorded_by.is_none_or(|own| own >= release)
+        self.release() >= release
+    }
+
+    pub(crate) fn release(&self) -> Release {
+        self.recorded_by.unwrap_or(Release::CURRENT)
     }
 
     pub(crate) fn add_file(&mut self, path: &str, text: &str) -> usize {

@@ -61,6 +61,12 @@ pub(crate) fn parse_whole(text: &str) -> Result<i64, String> {
     i64::from_str_radix(&text[prefix.len()..].replace('_', ""), radix).map_err(|error| format!("`{text}`: {error}"))
 }
 
+/// Whether it is spelt like a mode for `chmod`, as `0644` is, and would be another number if it were one.
+pub(crate) fn looks_octal(text: &str) -> bool {
+    let digits = text.replace('_', "");
+    digits.starts_with('0') && i64::from_str_radix(&digits, 8).is_ok_and(|octal| octal > 7)
+}
+
 fn split_number(text: &str) -> (&str, &str) {
     text.split_at(text.find(|c: char| !c.is_ascii_digit() && c != '.' && c != '_').unwrap_or(text.len()))
 }

@@ -7,7 +7,7 @@ use super::operand::Operand;
 use super::types::Ty;
 use super::{Checker, Context};
 use crate::diagnostics::{Diagnostic, Span};
-use crate::emit::{Draft, Owner, walk};
+use crate::emit::{Draft, Owner, only_computes, walk};
 use crate::syntax::ast::{self, ExprKind, Statement};
 use offshoot_graph::{Expr, Op, Place};
 
@@ -28,7 +28,19 @@ impl Checker<'_> {
         for (statement, count) in block.statements.iter().zip(1..) {
             let used = used && count == block.statements.len();
             result = match statement {
-                Statement::Expr(expr) => self.stage(expr, Piped::none(used)).and_then(|it| self.no_pool(it, expr.span)),
+                Statement::Expr(expr) => {
+                    let (first_own, errors) = (self.draft.nodes.len(), self.diagnostics.len());
+                    let result = self.stage(expr, Piped::none(used));
+                    let only_computes =
+                        self.draft.nodes[first_own..].iter().all(|node| only_computes(&node.op, self.registry));
+                    // A block whose result nobody wants may still end in one.
+                    let follows_let = count > 1 && matches!(block.statements[count - 2], Statement::Let { .. });
+                    let is_stray = !used && (follows_let || (2..block.statements.len()).contains(&count));
+                    if is_stray && only_computes && self.diagnostics.len() == errors {
+                        self.lint_stray_line(expr);
+                    }
+                    result.and_then(|it| self.no_pool(it, expr.span))
+                }
                 Statement::Let { name, ty, value } => {
                     let operand = self.binding(name, ty.as_ref(), value);
                     self.bind(name, operand);

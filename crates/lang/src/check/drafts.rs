@@ -6,9 +6,9 @@ use super::operand::Operand;
 use super::parcels::Parcel;
 use super::types::Ty;
 use crate::diagnostics::{Diagnostic, Span};
-use crate::emit::{Draft, Owner, Symbol};
+use crate::emit::{Draft, Owner, Symbol, walk};
 use crate::limits::{EXPRESSION_PARTS_MAX, NESTING_MAX};
-use offshoot_graph::{BinaryOp, Expr, Node, Op, Place, Shape, Value};
+use offshoot_graph::{BinaryOp, Expr, Node, Op, Place, Release, Shape, Value};
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// A node with no outputs yet.
@@ -153,15 +153,17 @@ impl Checker<'_> {
     }
 
     /// Has `result` also work out each definition of a pure draft that could fail, as a graph would. A lambda does
-    /// that only for its statements.
+    /// that only for its statements, and for what nothing else uses.
     pub fn with_checks(&self, draft: &Draft, result: Expr) -> Expr {
         let blocks = draft.nodes.iter().map(|node| (node.outputs[0], &node.args[0]));
         let definitions: BTreeMap<_, _> =
             draft.values.iter().map(|(symbol, value)| (*symbol, value)).chain(blocks).collect();
         let (mut reached, mut parts) = (HashSet::new(), Vec::new());
         note_always_reached(&result, &mut reached);
+        let used: HashSet<_> = definitions.values().copied().chain([&result]).flat_map(walk::variables).collect();
         for (symbol, definition) in definitions.into_iter().rev() {
-            let is_due = self.context.pure.is_none() || self.statements.contains(&symbol);
+            let is_mere_check = !used.contains(&symbol) && self.diagnostics.is_laid_out_since(Release::V0_4);
+            let is_due = self.context.pure.is_none() || self.statements.contains(&symbol) || is_mere_check;
             if is_due && definition.can_fail() && reached.insert(symbol) {
                 parts.push(Expr::Var(symbol));
             }

@@ -2,6 +2,7 @@
 
 use super::Checker;
 use super::assertions::{Ground, grounds_of};
+use super::lints::{DROPPED, DROPPED_HELP};
 use super::operand::Operand;
 use super::types::Ty;
 use crate::diagnostics::Span;
@@ -44,6 +45,8 @@ struct Gate {
 pub struct Gates {
     all: Vec<Gate>,
     outcomes: Vec<Outcome>,
+    /// The place of each call whose `Bool` is dropped.
+    dropped: HashMap<Symbol, Span>,
     /// What each is over, and the one around it.
     conditions: Vec<(Vec<Symbol>, Option<usize>)>,
     condition: Option<usize>,
@@ -80,6 +83,10 @@ impl Gates {
         self.outcomes.push(Outcome { results: [blocks, streams].concat(), is_caught });
     }
 
+    pub fn note_dropped(&mut self, verdict: Symbol, span: Span) {
+        self.dropped.insert(verdict, span);
+    }
+
     fn conditions_of(&self, gate: &Gate) -> impl Iterator<Item = &Symbol> {
         std::iter::successors(gate.condition, |&at| self.conditions[at].1).flat_map(|at| &self.conditions[at].0)
     }
@@ -98,7 +105,8 @@ impl Checker<'_> {
     /// Once every graph is closed.
     pub fn lint_gates(&mut self) {
         let gates = std::mem::take(&mut self.gates);
-        let Some(first) = gates.all.first().filter(|_| self.diagnostics.wants_lints()) else { return };
+        let first = gates.all.iter().map(|gate| gate.span).chain(gates.dropped.values().copied()).min();
+        let Some(first) = first.filter(|_| self.diagnostics.wants_lints()) else { return };
         let (wiring, mut mistakes, mut work) = (Wiring::new(&self.builder), BTreeMap::new(), 0);
         let mut waiting = HashMap::<Symbol, Vec<&Gate>>::new();
         for gate in &gates.all {
@@ -119,12 +127,17 @@ impl Checker<'_> {
                     mistakes.entry(gate.span).or_insert(if outcome.is_caught { CAUGHT } else { UNCHECKED });
                 }
             }
+            for (&verdict, &span) in spread.blind.iter().filter_map(|symbol| gates.dropped.get_key_value(symbol)) {
+                if !self.assertions.all_hold(vec![Ground::Symbol(verdict)]) {
+                    mistakes.insert(span, [DROPPED, DROPPED_HELP]);
+                }
+            }
             work += (spread.telling.len() + spread.blind.len()) / SYMBOLS_PER_WORK;
             if work > WORK_MAX || mistakes.len() > crate::limits::ERRORS_MAX {
                 break;
             }
         }
-        self.spend(work, first.span);
+        self.spend(work, first);
         mistakes.into_iter().for_each(|(span, [title, help])| self.lint(true, span, title, help));
     }
 }

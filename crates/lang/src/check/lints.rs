@@ -20,14 +20,34 @@ fn is_question(expr: &ast::Expr) -> bool {
     }
 }
 
-const DROPPED: &str = "this statement's value is never used, so `false` would fail nothing";
-const DROPPED_HELP: &str = "to check it, add `|| fail(\"why\")`";
+/// Whether it starts as the rest of an expression would.
+fn may_be_continuation(expr: &ast::Expr) -> bool {
+    match &expr.kind {
+        ExprKind::Binary(Operator::Plain(BinaryOp::And | BinaryOp::Or) | Operator::OrElse, ..) => false,
+        ExprKind::Parenthesized(first) | ExprKind::Binary(_, first, _) => may_be_continuation(first),
+        ExprKind::Literal(_) | ExprKind::Interpolate(_) | ExprKind::Negate(_) | ExprKind::List(_) => true,
+        _ => false,
+    }
+}
+
+pub const DROPPED: &str = "this statement's value is never used, so `false` would fail nothing";
+pub const DROPPED_HELP: &str = "to check it, add `|| fail(\"why\")`";
 
 impl Checker<'_> {
     pub fn lint(&mut self, is_mistake: bool, span: Span, title: &str, help: &str) {
         if is_mistake && self.diagnostics.wants_lints() {
             self.report(Diagnostic::at(span, title).help(help));
         }
+    }
+
+    /// For a statement that follows another, and only computes a value that is dropped.
+    pub fn lint_stray_line(&mut self, statement: &ast::Expr) {
+        self.lint(
+            may_be_continuation(statement),
+            statement.span,
+            "this line is a statement of its own, and its value is never used",
+            "to go on from the line above, end that with an operator, such as `+` or `-`",
+        );
     }
 
     /// For an expression whose result is dropped.
@@ -43,6 +63,7 @@ impl Checker<'_> {
             && self.builder.owner(*body) == Owner::Treatment
         {
             self.dropped_verdicts.push((*body, statement.span));
+            self.gates.note_dropped(*verdict, statement.span);
         }
     }
 

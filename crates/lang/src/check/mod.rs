@@ -156,7 +156,12 @@ pub fn check(
         bind_to_approvals(&mut checker.builder);
     }
     let entries = [Some((main, parameters.len())), finally.map(|finally| (finally, parameters.len() + 1))];
-    match finish(&checker.builder.graphs, &Vec::from_iter(entries.into_iter().flatten()), registry) {
+    match finish(
+        &checker.builder.graphs,
+        &Vec::from_iter(entries.into_iter().flatten()),
+        registry,
+        checker.diagnostics.release(),
+    ) {
         Ok(graphs) => {
             Some(Program { graphs, finally: finally.map(|_| 1), main: 0, parameters, release: Release::CURRENT })
         }

@@ -2,20 +2,25 @@
 
 use super::verify::{Rules, verify};
 use super::{Owner, file_forms, file_sizes, guards, numbered, plain_bodies, walk};
-use offshoot_graph::{Graph, GraphId, Node, Op};
+use offshoot_graph::{Graph, GraphId, Node, Op, Release};
 use offshoot_treatment::{Hidden, Registry};
 use std::collections::{HashMap, HashSet};
 
 type Graphs = [(Graph, Owner)];
 
 /// The graphs that `entries` can reach, with those first. Each entry comes with its number of arguments.
-pub fn finish(graphs: &Graphs, entries: &[(GraphId, usize)], registry: &Registry) -> Result<Vec<Graph>, String> {
+pub fn finish(
+    graphs: &Graphs,
+    entries: &[(GraphId, usize)],
+    registry: &Registry,
+    release: Release,
+) -> Result<Vec<Graph>, String> {
     let check = |graphs: &Graphs, entries: &[_], guarded, pass: &str| {
         let rules = Rules { guarded };
         verify(graphs, entries, rules).map_err(|rule| format!("after {pass}, it no longer holds that {rule}"))
     };
     check(graphs, entries, false, "checking types")?;
-    let mut graphs = guards::apply(graphs, &Vec::from_iter(entries.iter().map(|(id, _)| *id)), registry);
+    let mut graphs = guards::apply(graphs, &Vec::from_iter(entries.iter().map(|(id, _)| *id)), registry, release);
     let entries: Vec<_> = (0..).zip(entries.iter().map(|(_, args)| *args)).collect();
     check(&graphs, &entries, true, "guarding against failures")?;
     plain_bodies::simplify(&mut graphs);

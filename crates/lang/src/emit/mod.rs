@@ -30,7 +30,7 @@ pub use finish::finish;
 pub use guards::{is_sink, runs_once};
 pub use locators::KnownTexts;
 use offshoot_graph::{Expr, Graph, GraphId, Node, Op, Shape, WireId};
-pub use outcomes::{Derivations, Outcome};
+pub use outcomes::{Derivations, Outcome, only_computes};
 pub use provisional::racing_tries;
 use std::collections::{BTreeSet, HashMap, HashSet};
 pub use stopping::{Stopping, find_stopping};

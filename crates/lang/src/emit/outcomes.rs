@@ -44,7 +44,7 @@ fn unwraps(expr: &Expr) -> bool {
     matches!(expr, Expr::Call(Function::Unwrap, _)) || expr.children().into_iter().any(unwraps)
 }
 
-fn only_computes(op: &Op, registry: &Registry) -> bool {
+pub fn only_computes(op: &Op, registry: &Registry) -> bool {
     let Op::Builtin { name, .. } = op else { return *op == Op::Value };
     Hidden::of(op) != Some(Hidden::Fail) && registry.get(name).is_none_or(|builtin| builtin.role == Role::Pure)
 }

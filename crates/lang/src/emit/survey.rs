@@ -1,7 +1,7 @@
 //! What can fail in a program's graphs, and where a failure can get to, before any of them is copied.
 
 use super::{Owner, is_sink, walk};
-use offshoot_graph::{Expr, Graph, GraphId, Node, Op, Shape, Type, WireId};
+use offshoot_graph::{Expr, Graph, GraphId, Node, Op, Release, Shape, Type, WireId};
 use offshoot_treatment::{Fails, Hidden, Registry};
 use std::collections::HashSet;
 
@@ -12,6 +12,7 @@ const STEPS_FOLLOWED_MAX: u32 = 64;
 pub struct Survey<'a> {
     pub originals: &'a [(Graph, Owner)],
     pub registry: &'a Registry,
+    release: Release,
     /// By graph and wire: the node that makes it, and which of its outputs it is.
     producers: Vec<Vec<Option<(&'a Node, usize)>>>,
     /// By graph: the wires that a node reads or that it gives.
@@ -21,7 +22,7 @@ pub struct Survey<'a> {
 }
 
 impl<'a> Survey<'a> {
-    pub fn new(originals: &'a [(Graph, Owner)], registry: &'a Registry) -> Self {
+    pub fn new(originals: &'a [(Graph, Owner)], registry: &'a Registry, release: Release) -> Self {
         let producers = originals.iter().map(|(graph, _)| {
             let mut producers = vec![None; graph.wires.len()];
             for node in &graph.nodes {
@@ -35,7 +36,7 @@ impl<'a> Survey<'a> {
         });
         let (producers, read) = (producers.collect(), read.collect());
         let reports = vec![false; originals.len()];
-        let mut survey = Self { originals, registry, producers, read, reports };
+        let mut survey = Self { originals, registry, release, producers, read, reports };
         if originals.iter().any(|(_, owner)| matches!(owner, Owner::Try | Owner::Search)) {
             survey.find_reporters();
         }
@@ -76,6 +77,12 @@ impl<'a> Survey<'a> {
     pub fn fails(&self, op: &Op) -> Fails {
         let fails_itself = matches!(op, Op::Command(_)) || Hidden::of(op) == Some(Hidden::Fail);
         if fails_itself { Fails::OnInput } else { self.registry.fails(op) }
+    }
+
+    /// Whether it is a source that may find nothing. For Git that ends the run, and `ok` mustn't come first.
+    fn may_be_missing(&self, op: &Op) -> bool {
+        let is_git = matches!(op, Op::Builtin { name, .. } if name == "read_git");
+        matches!(self.fails(op), Fails::IfMissing(_)) || is_git && self.release >= Release::V0_4
     }
 
     /// Whether it has a stream of failures of its own, which also tells the `try` if it is skipped.
@@ -129,7 +136,7 @@ impl<'a> Survey<'a> {
         let Some((node, port)) = self.follow(id, wire, steps_left) else { return true };
         let bodies = walk::bodies(&node.op);
         let passes = match &node.op {
-            op if matches!(self.fails(op), Fails::IfMissing(_)) => return true,
+            op if self.may_be_missing(op) => return true,
             // A treatment or a `let` may hold the source itself.
             Op::Scope { .. } | Op::If { .. } if self.gives_source(&bodies, port) => return true,
             op if self.is_heard(op) || is_sink(op, self.registry) => false,
@@ -147,7 +154,7 @@ impl<'a> Survey<'a> {
         let mut seen = HashSet::new();
         while let Some(id) = pending.pop() {
             for node in &self.graph(id).nodes {
-                if matches!(self.fails(&node.op), Fails::IfMissing(_)) {
+                if self.may_be_missing(&node.op) {
                     return true;
                 }
                 pending.extend(walk::bodies(&node.op).into_iter().filter(|&body| seen.insert(body)));

@@ -5,7 +5,7 @@ use super::lexer::{Kind, Token};
 use super::parser::Parser;
 use crate::diagnostics::{Diagnostic, Span};
 use crate::limits::TYPE_NESTING_MAX;
-use crate::units::{parse_duration, parse_whole};
+use crate::units::{looks_octal, parse_duration, parse_whole};
 use offshoot_graph::{BinaryOp, Value};
 
 /// Above comparison and below arithmetic, so that `n + 1 | range() | count() > 2` reads from left to right.
@@ -242,6 +242,10 @@ impl Parser<'_> {
 
     fn number(&mut self) -> Option<Value> {
         let Token { text, span, .. } = self.advance();
+        if looks_octal(text) && self.diagnostics.wants_lints() {
+            let help = format!("write `0o{}` for octal, or leave the zero out", &text[1..]);
+            return self.fail(Diagnostic::at(span, "a leading zero doesn't make a number octal").help(help));
+        }
         let float = || text.replace('_', "").parse().ok().filter(|x: &f64| x.is_finite() && text.contains(['.', 'e']));
         let value = (parse_whole(text).ok().map(Value::Int))
             .or_else(|| parse_duration(text).ok().map(Value::Duration))

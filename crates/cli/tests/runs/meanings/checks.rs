@@ -171,10 +171,17 @@ fn a_statement_in_a_lambda_is_computed_unless_its_branch_is_not_taken() {
     let start = |lambda: &str| {
         Folder::new().start_body(&format!("range(2) | map(n => {lambda}) | to_json() | stdout()"), "").exits()
     };
-    for lambda in ["{ unwrap(at([1], n)); n }", "if n > 0 { unwrap(at([1], n)); n } else { n }"] {
+    for lambda in [
+        "{ unwrap(at([1], n)); n }",
+        "{ let spare = unwrap(at([1], n)); n }",
+        "if n > 0 { unwrap(at([1], n)); n } else { n }",
+    ] {
         assert_eq!(start(lambda).assert_says("`unwrap`").status, "failed");
     }
-    for lambda in ["{ let spare = unwrap(at([1], n)); n }", "if n < 1 { unwrap(at([1], n)); n } else { n }"] {
+    for lambda in [
+        "{ let spare = unwrap(at([1], n)); if n < 1 { spare - 1 } else { n } }",
+        "if n < 1 { unwrap(at([1], n)); n } else { n }",
+    ] {
         assert_eq!(start(lambda).text(), "0\n1\n");
     }
 }

@@ -135,3 +135,42 @@ fn the_first_step_that_runs_gets_the_input() {
     let body = format!(r#"bytes("a") | steps(({skipped}, yes: ["cat", "-", "more"]), pipes: (more: bytes("b")))"#);
     assert_eq!(printed(&format!("{body} | stdout()")), "ab");
 }
+
+#[test]
+fn a_line_that_was_meant_to_go_on_is_not_dropped() {
+    let refused =
+        ["let n = 9\n-len(text)", "let q = text\n\" and {text}\"\nq | bytes() | stdout()", "let n = [1]\n[0]"];
+    let accepted = ["let n = 9 -\nlen(text)", "let n = 1\n[1][n]", r#"range(2) | each(n => { exec(["a"]); "done" })"#];
+    assert_refuses("", &refused, "a statement of its own", &accepted);
+}
+
+#[test]
+fn a_number_that_looks_octal_is_refused() {
+    assert_refuses("", &["let mode = 0600"], "`0o600`", &["let all = [0, 007, 09, 0o600]", "let part = 0.644"]);
+    Folder::new().start("treatment main(modes: List<Int>) {}", "modes=1,0755").ends("invalid").assert_says("`0o755`");
+}
+
+#[test]
+fn the_verdict_of_tests_that_may_have_failed_is_not_dropped() {
+    let of =
+        |body: &str| refusal(&format!("treatment tests() -> Block<Bool> {{ {body} }}\ntreatment main() {{ tests() }}"));
+    for body in [r#"exec(["test"], check: false).status == 0"#, r#"try { exec(["test"]) }.ok"#] {
+        assert!(of(body).contains("never used"), "{body}");
+        assert_eq!(of(&format!(r#"{body} || fail("no")"#)), "");
+    }
+}
+
+#[test]
+fn a_try_has_no_verdict_before_git_has_answered() {
+    // It takes the connection, and says nothing.
+    let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let source = format!(r#"read_git("http://{}/a.git")"#, server.local_addr().unwrap());
+    let body = format!(
+        r#"let found = try {{ {source} }}; let verdict = exec(["echo", "{{found.ok}}"]); sh("hold later", after: [sh("true")])"#
+    );
+    let folder = Folder::new();
+    let mut run = folder.start_body(&body, "");
+    run.until_held("later", 1);
+    assert!(run.events().of("command_started").iter().all(|event| event["name"] != "verdict/exec"));
+    run.crash();
+}
