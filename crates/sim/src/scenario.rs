@@ -270,7 +270,8 @@ pub fn compile_new(text: &str) -> Result<Program, Diagnostics> {
     offshoot_lang::compile("seed.flow", &|_| Ok(text.into()), &storage::registry(None))
 }
 
-/// Two lints are let pass. Stored runs may save what a `try` gives and never read its `ok`, and that makes another graph.
+/// Some lints are let pass. Stored runs may have any gate or reader. They may also
+/// save what a `try` gives and never read its `ok`, and that makes another graph.
 /// And no generated step really fails on what a caught command takes back.
 pub fn compile(text: &str) -> Result<Program, Failure> {
     const PASSED: [&str; 5] = [

@@ -29,14 +29,14 @@ impl Checker<'_> {
             let used = used && count == block.statements.len();
             result = match statement {
                 Statement::Expr(expr) => {
-                    let (first_own, errors) = (self.draft.nodes.len(), self.diagnostics.len());
+                    let first_own = self.draft.nodes.len();
                     let result = self.stage(expr, Piped::none(used));
                     let only_computes =
                         self.draft.nodes[first_own..].iter().all(|node| only_computes(&node.op, self.registry));
                     // A block whose result nobody wants may still end in one.
                     let follows_let = count > 1 && matches!(block.statements[count - 2], Statement::Let { .. });
                     let is_stray = !used && (follows_let || (2..block.statements.len()).contains(&count));
-                    if is_stray && only_computes && self.diagnostics.len() == errors {
+                    if is_stray && only_computes && self.diagnostics.is_empty() {
                         self.lint_stray_line(expr);
                     }
                     result.and_then(|it| self.no_pool(it, expr.span))

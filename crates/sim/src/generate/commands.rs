@@ -114,9 +114,18 @@ impl Generator {
             (self.caching.0.percent(self.caching.1) && !script.once).then(|| "cache: true".into()),
             script.unchecked.then(|| "check: false".into()),
             (script.failures > 0 && !script.unchecked).then(|| format!("retries: {}", script.failures)),
-            after.map(|block| format!("after: [{block}]")),
+            after.map(|block| format!("after: [{}]", self.gate(&block))),
         ];
         options.into_iter().flatten().collect()
+    }
+
+    /// A new run may wait for what comes from a `try` or an unchecked command only once an `if` has looked at it.
+    pub(super) fn gate(&self, number: &str) -> String {
+        if self.real_commands {
+            format!("if {number} > 0 {{ range(1) | count() }} else {{ 0 }}")
+        } else {
+            number.into()
+        }
     }
 }
 

@@ -148,6 +148,16 @@ impl Generated {
 }
 
 pub fn generate(seed: u64, recipe: &Recipe) -> Generated {
+    let mut generated = draw(seed, recipe);
+    // A real run passes every lint, and whether one allows `check: false` depends on all the readers.
+    let is_doubtful = |errors: offshoot_lang::Diagnostics| errors.to_string().contains("is stopped with its readers");
+    if recipe.real_commands && crate::scenario::compile_new(&generated.text).is_err_and(is_doubtful) {
+        generated.text = generated.text.replace("check: false", "check: [0, 1]");
+    }
+    generated
+}
+
+fn draw(seed: u64, recipe: &Recipe) -> Generated {
     let mut dice = Dice::new(seed, "program");
     // These are drawn apart, so that a recipe without them gives the programs that seeds were recorded with.
     let apart = [

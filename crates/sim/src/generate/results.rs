@@ -86,7 +86,7 @@ impl Generator {
         let input = if self.feeds_followers { r#", stdin: bytes("x")"# } else { "" };
         let (argv, place) = (script.argv() + input, self.place(scope));
         let call = match self.dice.range(0..=9) {
-            0..=4 => format!("(exec({argv}, after: [{awaited}]){place}).stdout"),
+            0..=4 => format!("(exec({argv}, after: [{}]){place}).stdout", self.gate(&awaited)),
             5..=7 => format!("{name}.stdout | take(1) | map(byte => 0) | each(x => (exec({argv}){place}).stdout)"),
             _ => format!("if {awaited} >= 0 {{ (exec({argv}){place}).stdout }} else {{ \"\" | bytes() }}"),
         };

@@ -115,7 +115,8 @@ impl Generator {
         let data = self.read(scope, Kind::Bytes);
         let mut sink = self.sink_call(scope);
         if self.sometimes(Feature::Races, 40) {
-            sink.insert_str(sink.len() - 1, &format!(", after: [{}]", self.read(scope, Kind::Int).name));
+            let awaited = self.read(scope, Kind::Int).name;
+            sink.insert_str(sink.len() - 1, &format!(", after: [{}]", self.gate(&awaited)));
         }
         let call = format!("{} | {sink}{}", data.name, self.place(scope));
         if self.sometimes(Feature::Blocks, 40) {

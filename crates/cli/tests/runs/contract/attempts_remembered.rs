@@ -90,7 +90,7 @@ fn a_test_that_failed_after_a_migration_is_not_given_the_pass_of_its_twin() {
     folder.write("db", "sound");
     let body = r#"let x = "x" | bytes()
         let before = x | sh('''cat; grep sound "HERE/db" ''')
-        let migrate = x | sh('''cat >"HERE/db" ''', after: [before.status < 2 || fail("no")])
+        let migrate = x | sh('''cat >"HERE/db" ''', after: [before])
         let afterwards = x | sh('''cat; grep sound "HERE/db" ''', after: [migrate])"#;
     let first = start(&folder, body, "").ends("failed");
     reuse(&folder, body, &first).ends("failed").assert_says("afterwards");
@@ -272,7 +272,7 @@ fn a_test_whose_failure_was_accepted_is_not_given_the_pass_of_its_twin() {
     let folder = Folder::new();
     let body = r#"let x = "x" | bytes()
         let before = x | sh('''cat; grep fixed "HERE/db" ''', check: false)
-        let migrate = sh('''echo fixed >"HERE/db" ''', after: [before])
+        let migrate = sh('''echo fixed >"HERE/db" ''', after: [before.status < 2 || fail("no")])
         let later = x | sh('''cat; grep fixed "HERE/db" ''', check: false, after: [migrate])
         "{before.status} {later.status}" | bytes() | stdout()"#;
     folder.write("db", "broken");
