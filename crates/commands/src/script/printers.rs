@@ -73,8 +73,9 @@ const OF_GIT: &[&str] =
 /// `command` is a simple command's words as they are written. In doubt it says no.
 pub(super) fn only_prints(command: &[u8]) -> bool {
     let command = String::from_utf8_lossy(command);
-    let mut words = command.split_whitespace().skip_while(|&word| word == "exec");
+    let mut words = command.split_whitespace().skip_while(|&word| matches!(word, "exec" | "command"));
     let name = words.next().unwrap_or_default();
+    let name = name.strip_prefix("/usr/bin/").or_else(|| name.strip_prefix("/bin/")).unwrap_or(name);
     match name {
         "find" => !words.any(|word| ["-exec", "-ok", "-delete", "-f"].iter().any(|action| word.starts_with(action))),
         "sed" => !words.any(|word| word.contains(['w', 'W']) || word.starts_with("-f") || word.starts_with("-i")),

@@ -242,3 +242,8 @@ fn no_assignment_test_or_subshell_hides_a_failed_substitution() {
         ("echo a | while read x; do cat <(exit 3); echo on; done", 3, ""),
     ]);
 }
+
+#[test]
+fn a_stage_that_only_prints_is_known_by_its_system_path_too() {
+    assert_results(&[("/usr/bin/yes | head -1; /bin/cat /dev/zero | head -c 0; command yes | head -1", 0, "y y")]);
+}
