@@ -33,7 +33,7 @@ fn untar(data: Vec<u8>) -> Call {
 
 #[test]
 fn a_row_of_another_width_than_its_heading_needs_ragged() {
-    for text in ["a,b\n1,2\n3\n4,5\n", "a,b\n1,250,\n"] {
+    for text in ["a,b\n1,2\n3\n4,5\n", "a,b\n1,250,\n", "a,b,\nx,y,\n1,250,z\n"] {
         csv(text, false).fails_with("`ragged: true`");
         csv(text, true).run();
     }

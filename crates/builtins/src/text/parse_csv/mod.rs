@@ -56,6 +56,7 @@ pub const PARSE_CSV: Entry = Entry {
                 is_quoted: false,
                 is_ragged: is_lenient(start, 1),
                 has_spare_cell: None,
+                unnamed_columns: 0,
                 has_ended: false,
             },
         )
@@ -86,6 +87,8 @@ struct Parser {
     is_ragged: bool,
     /// Whether rows have an empty cell after the last column, once one has shown it.
     has_spare_cell: Option<bool>,
+    /// How many cells at the end of the heading are empty, as after a closing separator.
+    unnamed_columns: usize,
     has_ended: bool,
 }
 
@@ -179,10 +182,15 @@ impl Parser {
             }
             if let Some((_, count)) = header.as_ref() {
                 check_width(cells.len(), *count, *rows, &mut self.has_spare_cell, self.has_ended)?;
+                let advice = "Is a quote or a cell missing? If the file is meant to be so, add `ragged: true`";
                 if !self.is_ragged && cells.len() != *count {
-                    let advice = "Is a quote or a cell missing? If the file is meant to be so, add `ragged: true`";
                     return Err(format!("it has {} cells, but there are {count} columns. {advice}", cells.len()));
                 }
+                if !self.is_ragged && cells.iter().rev().take(self.unnamed_columns).any(|cell| !cell.is_empty()) {
+                    return Err(format!("it has a cell after the last named column. {advice}"));
+                }
+            } else {
+                self.unnamed_columns = cells.iter().rev().take_while(|cell| cell.is_empty()).count();
             }
             self.columns.take_row(&cells, header, numbers, batch)
         };
@@ -272,7 +280,7 @@ impl Parser {
 }
 
 impl Stage for Parser {
-    type State = (Progress, Bytes, bool, Added<Option<bool>>);
+    type State = (Progress, Bytes, bool, Added<Option<bool>>, Added<usize>);
 
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
         let ((mut batch, enough), mut rest) = (batch_for(data, out), &data[..]);
@@ -299,11 +307,17 @@ impl Stage for Parser {
     }
 
     fn save(&self) -> Option<Self::State> {
-        Some((self.progress.clone(), state::small(&self.raw)?, self.is_quoted, Added(self.has_spare_cell)))
+        Some((
+            self.progress.clone(),
+            state::small(&self.raw)?,
+            self.is_quoted,
+            Added(self.has_spare_cell),
+            Added(self.unnamed_columns),
+        ))
     }
 
-    fn restore(&mut self, (progress, raw, is_quoted, Added(has_spare_cell)): Self::State) {
-        self.has_spare_cell = has_spare_cell;
+    fn restore(&mut self, (progress, raw, is_quoted, Added(has_spare_cell), Added(unnamed_columns)): Self::State) {
+        (self.has_spare_cell, self.unnamed_columns) = (has_spare_cell, unnamed_columns);
         (self.progress, self.raw, self.is_quoted) = (progress, raw.into(), is_quoted);
     }
 
