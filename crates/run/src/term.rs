@@ -12,6 +12,8 @@ use offshoot_s3::{Object, Result, notes, wait};
 use serde::{Deserialize, Serialize};
 
 pub const TAKEN_OVER: &str = "another service took it over, or it was resumed elsewhere";
+/// The keeper of a run that has been resumed by hand.
+const BY_HAND: &str = "by-hand";
 
 /// One stay of a run in the care of one service, or of one replica. No root starts in a term that has an heir.
 /// Stored notes, file names and database columns call it a `turn`.
@@ -132,9 +134,31 @@ pub fn succeed(state: &str, own: Option<&Term>) -> Result<bool> {
     if keeper.as_ref() != own {
         keeper.map(|keeper| keeper.end_by_hand(own)).transpose()?;
         // So the last keeper also knows that what the run has staged is no longer its to discard.
-        own.unwrap_or(&Term { state: state.into(), name: "by-hand".into() }).begin()?;
+        own.unwrap_or(&Term { state: state.into(), name: BY_HAND.into() }).begin()?;
     }
     Ok(true)
+}
+
+/// Call it as a root ends that was started by hand.
+pub fn note_end_by_hand(state: &str, incarnation: u32, outcome: &Outcome) -> Result<()> {
+    by_hand(state, incarnation).end(outcome)
+}
+
+/// Whether the run's last root was started by hand, and isn't known to have ended.
+pub fn is_held_by_hand(state: &str) -> crate::error::Result<bool> {
+    use crate::error::Error;
+    if Term::last(state).map_err(Error::invalid)?.is_none_or(|keeper| keeper.name != BY_HAND) {
+        return Ok(false);
+    }
+    let Some((record, incarnation)) = offshoot_storage::last_root(state.as_ref()).map_err(Error::invalid)? else {
+        return Ok(false);
+    };
+    let success = crate::success::noted(state.as_ref(), &crate::Record::decode(&record)?.id).map_err(Error::invalid)?;
+    Ok(success.is_none() && by_hand(state, incarnation).ending().map_err(Error::invalid)?.is_none())
+}
+
+fn by_hand(state: &str, incarnation: u32) -> Term {
+    Term { state: state.trim_end_matches('/').into(), name: format!("{BY_HAND}-{incarnation}") }
 }
 
 fn keeper_url(state: &str) -> String {

@@ -97,8 +97,14 @@ impl Packing {
     }
 
     fn write(self, out: impl Write) -> io::Result<()> {
-        let mut archive = tar::Builder::new(out);
+        let mut archive = tar::Builder::new(Severable(Some(out)));
         archive.follow_symlinks(false);
+        // The library ends an archive that is dropped, which would make this one look whole.
+        self.append_to(&mut archive).inspect_err(|_| archive.get_mut().0 = None)?;
+        archive.into_inner()?.flush()
+    }
+
+    fn append_to(self, archive: &mut tar::Builder<impl Write>) -> io::Result<()> {
         let mut first_names = HashMap::new();
         for (name, source) in self.files.iter().filter(|(name, _)| self.lists_top || !name.as_os_str().is_empty()) {
             let name = if name.as_os_str().is_empty() { Path::new(".") } else { name };
@@ -107,11 +113,11 @@ impl Packing {
             let first = if is_shared { *first_names.entry(identity).or_insert(name) } else { name };
             let appended = if file.is_symlink() {
                 let target = source.read_link().map_err(about(source))?;
-                append_link(&mut archive, header_of(&file), tar::EntryType::Symlink, name, &target)
+                append_link(archive, header_of(&file), tar::EntryType::Symlink, name, &target)
             } else if first != name {
-                append_link(&mut archive, header_of(&file), tar::EntryType::Link, name, first)
+                append_link(archive, header_of(&file), tar::EntryType::Link, name, first)
             } else {
-                append_own(&mut archive, &file, source, name)
+                append_own(archive, &file, source, name)
             };
             appended.map_err(about(source))?;
             // The library copies to the file's end, whatever size it has put in the header.
@@ -119,8 +125,20 @@ impl Packing {
                 return Err(about(source)(io::Error::other("it changed while it was read")));
             }
         }
-        self.backed_up.map_or(Ok(()), |outputs| append_backed_up(&mut archive, outputs, self.lists_top))?;
-        archive.into_inner()?.flush()
+        self.backed_up.map_or(Ok(()), |outputs| append_backed_up(archive, outputs, self.lists_top))
+    }
+}
+
+/// Takes nothing more once its writer is gone.
+struct Severable<W>(Option<W>);
+
+impl<W: Write> Write for Severable<W> {
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        self.0.as_mut().ok_or(io::ErrorKind::BrokenPipe)?.write(data)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.as_mut().ok_or(io::ErrorKind::BrokenPipe)?.flush()
     }
 }
 

@@ -29,7 +29,9 @@ pub struct RunFolder {
 
 impl RunFolder {
     pub fn in_service(data: &Path, id: &str) -> Self {
-        Self::at(data.join("runs").join(id))
+        // It may be a link to another disk, and a run knows its outputs by their real paths.
+        let runs = data.join("runs");
+        Self::at(runs.canonicalize().unwrap_or(runs).join(id))
     }
 
     /// That of another run of the same service.
@@ -37,7 +39,7 @@ impl RunFolder {
         Self::at(self.path.with_file_name(id))
     }
 
-    fn at(path: PathBuf) -> Self {
+    pub fn at(path: PathBuf) -> Self {
         Self { local_state: path.join("state"), path }
     }
 

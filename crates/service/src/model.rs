@@ -83,6 +83,14 @@ pub struct Decision {
     pub comment: String,
 }
 
+/// A download that is safely stored.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Fetched {
+    /// Its header `Offshoot-Receipt`.
+    pub receipt: String,
+}
+
 /// Entries of the cache.
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -310,6 +318,9 @@ pub struct About {
     /// Whether it has `/v1/uploads/missing`, and takes an `upload_index`.
     #[serde(default)]
     pub reuses_parts: bool,
+    /// Whether a request for logs may have `end=true`.
+    #[serde(default)]
+    pub ends_logs: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

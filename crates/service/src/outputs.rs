@@ -1,27 +1,57 @@
 //! Chooses what a download holds. A run's folder also has its upload, so it is only what the run has written.
 
 use crate::archive::Packing;
-use crate::model::Run;
+use crate::folder::RunFolder;
+use crate::model::{Run, RunStatus};
+use crate::packed_outputs::PackedOutputs;
 use crate::{Error, Result};
 use offshoot_graph::{Location, Release};
 use offshoot_run::Record;
-use offshoot_storage::BackedUpOutputs;
+use offshoot_storage::{BackedUpOutputs, OutputStatus};
 use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
-/// Whether a download would hold anything.
-pub fn has_outputs(run: &Run, folder: &crate::folder::RunFolder) -> Result<bool> {
-    if let Some(outputs) = BackedUpOutputs::read(run.state.as_ref()).map_err(unreadable)? {
-        return Ok(!outputs.items.is_empty());
+/// Where a run's download comes from.
+pub enum Outputs {
+    Packed(PackedOutputs),
+    /// With the count of those that aren't in the run's own folder.
+    Loose(Packing, usize),
+}
+
+impl Outputs {
+    /// It fails unless it knows of them all. It blocks.
+    pub fn find(run: &Run, has_run: bool, folder: &RunFolder) -> Result<Self> {
+        match PackedOutputs::find(run)? {
+            Some(packed) => Ok(Self::Packed(packed)),
+            None => finished_outputs(run, has_run, &folder.work()).map(|(it, elsewhere)| Self::Loose(it, elsewhere)),
+        }
     }
-    Ok(folder.work().exists() && !finished_outputs(run, false, &folder.work())?.0.is_empty())
+
+    pub fn is_empty(&self) -> bool {
+        match self {
+            Self::Packed(packed) => packed.is_empty,
+            Self::Loose(packing, _) => packing.is_empty(),
+        }
+    }
+}
+
+/// Names what a download holds that is chosen after this call. It changes with any further output. It blocks.
+pub fn receipt(run @ Run { state, .. }: &Run) -> Result<String> {
+    let has_begun = offshoot_storage::recorded_run(state.as_ref()).map_err(unreadable)?.is_some();
+    let outputs = has_begun.then(|| offshoot_storage::outputs(state.as_ref())).transpose().map_err(unreadable)?;
+    let shown =
+        outputs.iter().flatten().filter(|it| !it.is_stdout && (it.complete || it.is_partly_shown && is_at_rest(run)));
+    let mut shown = Vec::from_iter(shown.map(|it| (&it.path, it.acknowledged_bytes, it.files, it.complete)));
+    shown.sort_unstable();
+    Ok(blake3::hash(&serde_json::to_vec(&shown).expect("they are plain data")).to_string())
 }
 
 /// Also counts those that aren't in the folder.
 pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packing, usize)> {
     let (state, mut packing, mut elsewhere) = (run.state.as_ref(), Packing::default(), 0);
-    if let Some(outputs) = BackedUpOutputs::read(state).map_err(unreadable)? {
+    let is_at_rest = is_at_rest(run);
+    if let Some(outputs) = BackedUpOutputs::read(state, is_at_rest).map_err(unreadable)? {
         let elsewhere = packing.backed_up.insert(outputs).elsewhere;
         return Ok((packing, elsewhere));
     }
@@ -32,7 +62,9 @@ pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packin
     };
     // The data folder may have been moved since.
     let was_here = record.working_directory.ends_with(Path::new(&run.id).join("work"));
-    let moved = |path: &Path| match path.strip_prefix(&record.working_directory) {
+    let real_directory = record.working_directory.canonicalize().unwrap_or_else(|_| record.working_directory.clone());
+    let moved = |path: &Path| match path.strip_prefix(&record.working_directory).or(path.strip_prefix(&real_directory))
+    {
         Ok(below) if was_here => work.join(below),
         _ => path.to_owned(),
     };
@@ -41,18 +73,38 @@ pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packin
     }
 
     let recorded = offshoot_storage::written_paths(state).map_err(unreadable)?;
-    let written = HashSet::<PathBuf>::from_iter(recorded.iter().map(|path| moved(path)));
+    let mut written = HashSet::<PathBuf>::from_iter(recorded.iter().map(|path| moved(path)));
     let release = record.sources.release();
     // Whether each output is finished, by its real path.
     let mut outputs = HashMap::<PathBuf, bool>::new();
     for output in offshoot_storage::outputs(state).map_err(unreadable)? {
         let is_local = !Location::is_object(output.path.as_bytes());
-        let path = moved(&record.working_directory.join(&output.place)).canonicalize().ok();
+        let path = moved(&record.working_directory.join(&output.place));
+        let path = match path.canonicalize() {
+            Err(error)
+                if is_local
+                    && output.path != "stdout"
+                    && is_below(&path, work)
+                    && (output.complete && output.files > 0 || output.is_partly_shown && is_at_rest) =>
+            {
+                return Err(match error.kind() {
+                    std::io::ErrorKind::NotFound => lacks(&output.place),
+                    _ => unreadable(format!("cannot find `{}`: {error}", output.path)),
+                });
+            }
+            path => path.ok(),
+        };
         // `stdout()` has that name too, which an uploaded file may share.
         let is_file = |path: &PathBuf| {
             output.path != "stdout" || release == Release::V0_1Early || written.iter().any(|it| it.starts_with(path))
         };
         match path.filter(|path| is_local && path.starts_with(work) && is_file(path)) {
+            Some(path) if is_at_rest && output.is_partly_shown => {
+                if output.rolls {
+                    written.extend(OutputStatus::rolled_files(state, &path).map_err(unreadable)?);
+                }
+                outputs.insert(path, true);
+            }
             Some(path) => *outputs.entry(path).or_default() |= output.complete,
             None => elsewhere += usize::from(output.complete && output.path != "stdout"),
         }
@@ -62,10 +114,7 @@ pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packin
     let is_lacking = offshoot_storage::lacking(state).map_err(unreadable)?;
     let mut places = recorded.iter().map(|path| (path, moved(path)));
     if let Some((_, here)) = places.find(|(path, here)| here.starts_with(work) && is_lacking(path, here)) {
-        let name = here.strip_prefix(work).unwrap_or(&here).display();
-        return Err(Error::Conflict(format!(
-            "`{name}` isn't here as the run wrote it: it was written on another machine, or after this folder's backup"
-        )));
+        return Err(lacks(here.strip_prefix(work).unwrap_or(&here)));
     }
     let wanted = HashSet::<&Path>::from_iter(finished.flat_map(|path| path.ancestors()));
     let is_wanted = |path: &Path| match release {
@@ -84,6 +133,11 @@ pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packin
     Ok((packing, elsewhere))
 }
 
+/// What a live run shows as it goes would change while it is packed.
+fn is_at_rest(run: &Run) -> bool {
+    run.status != RunStatus::Running
+}
+
 fn holds_empty_folder(path: &Path) -> bool {
     let Some(entries) =
         (!path.is_symlink() && !offshoot_filetree::is_own(path)).then(|| path.read_dir().ok()).flatten()
@@ -92,6 +146,17 @@ fn holds_empty_folder(path: &Path) -> bool {
     };
     let entries = Vec::from_iter(entries.flatten());
     entries.is_empty() || entries.iter().any(|entry| holds_empty_folder(&entry.path()))
+}
+
+fn is_below(path: &Path, folder: &Path) -> bool {
+    path.strip_prefix(folder).is_ok_and(|below| !below.components().any(|part| part == std::path::Component::ParentDir))
+}
+
+fn lacks(name: &Path) -> Error {
+    Error::Conflict(format!(
+        "`{}` isn't here as the run wrote it: it was written on another machine, or after this folder's backup",
+        name.display()
+    ))
 }
 
 fn unreadable(why: impl Display) -> Error {

@@ -3,7 +3,7 @@
 
 use crate::folder::RunFolder;
 use crate::model::Run;
-use crate::outputs::finished_outputs;
+use crate::outputs::{finished_outputs, receipt};
 use crate::{Error, Result, blocking, random_hex};
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
@@ -19,6 +19,8 @@ pub struct PackedOutputs {
     /// Random, so that a download never mixes two archives.
     name: String,
     parts: u64,
+    /// That of the outputs in it. Release 0.3.0 noted none.
+    receipt: Option<String>,
     pub is_empty: bool,
     /// The finished outputs that aren't in the run's own folder.
     pub elsewhere: usize,
@@ -33,31 +35,42 @@ impl PackedOutputs {
         let write = |name: &str, content| {
             notes::write(&report_url(state, name), content).map_err(Error::cannot("save a run's outputs"))
         };
+        let receipt = receipt(run).ok();
+        // A download then gives the same reason.
+        let leave_behind = |error: &dyn std::fmt::Display| {
+            log!("the outputs of run {} stay on this machine: {error}", run.id);
+            write(INDEX, b"null".into())
+        };
         let (mut packing, elsewhere) = match finished_outputs(run, false, &folder.work()) {
             Ok(found) => found,
-            // A download then gives the same reason.
-            Err(error) => {
-                log!("the outputs of run {} stay on this machine: {error}", run.id);
-                return write(INDEX, b"null".into());
-            }
+            Err(error) => return leave_behind(&error),
         };
         packing.lists_top = true;
-        let mut packed = Self { name: random_hex(8)?, parts: 0, is_empty: packing.is_empty(), elsewhere };
+        let mut packed = Self { name: random_hex(8)?, parts: 0, receipt, is_empty: packing.is_empty(), elsewhere };
         let mut parts = packing.into_parts(()).map_err(Error::cannot("start a thread"))?;
         while let Some(part) = parts.blocking_recv() {
-            write(&packed.part(packed.parts), part.map_err(Error::cannot("pack a run's outputs"))?.into())?;
+            match part {
+                Ok(part) => write(&packed.part(packed.parts), part.into())?,
+                Err(error) => return leave_behind(&error),
+            }
             packed.parts += 1;
         }
         write(INDEX, serde_json::json!(packed).to_string().into())
     }
 
-    /// It blocks.
-    pub fn find(state: &str) -> Result<Option<Self>> {
+    /// `None` too if the run has had more outputs since. It blocks.
+    pub fn find(run @ Run { state, .. }: &Run) -> Result<Option<Self>> {
         if !crate::reports::is_url(state) {
             return Ok(None);
         }
         let index = notes::read(&report_url(state, INDEX)).map_err(Error::cannot("look for the run's outputs"))?;
-        index.map_or(Ok(None), |index| serde_json::from_slice(&index)).map_err(Error::cannot("read the run's outputs"))
+        let packed: Option<Self> = index
+            .map_or(Ok(None), |it| serde_json::from_slice(&it))
+            .map_err(Error::cannot("read the run's outputs"))?;
+        match packed {
+            Some(Self { receipt: Some(then), .. }) if then != receipt(run)? => Ok(None),
+            packed => Ok(packed),
+        }
     }
 
     pub fn into_parts(self, state: String) -> impl Stream<Item = io::Result<Bytes>> {

@@ -44,7 +44,9 @@ pub fn serve(mut options: ServeOptions, registry: Registry, ready: impl FnOnce(&
         return Err(Error::Invalid(format!("roots on hosts can't use a --cache that is a folder here. {advice}")));
     }
     GivenOptions::default().with("listen", options.root_address()).parse()?;
-    until_stopped(async {
+    let started = std::sync::OnceLock::<Arc<Queue>>::new();
+    let close = async { if let Some(queue) = started.get() { queue.close().await } else { Ok(()) } };
+    until_stopped(close, async {
         let listener = Listener::bind(options.listen, options.tls_cert.as_deref().zip(options.tls_key.as_deref()))?;
         let _lock;
         (options.data, _lock) = lock_data(&options.data, "service")?;
@@ -55,6 +57,7 @@ pub fn serve(mut options: ServeOptions, registry: Registry, ready: impl FnOnce(&
         let executable = executable()?;
         let registry = Arc::new(registry);
         let queue = Queue::start(options, registry.clone(), executable.clone()).await?;
+        started.get_or_init(|| queue.clone());
         if queue.options.token_file.is_none() {
             let own = queue.options.data.join(TOKEN_FILE);
             queue.provide_default_tokens().await?;
@@ -70,7 +73,7 @@ pub fn serve(mut options: ServeOptions, registry: Registry, ready: impl FnOnce(&
 
 /// Shows one run until SIGTERM or Ctrl-C. `ready` is given the page's URL, which holds a token made for this view.
 pub fn view(state: &Path, port: u16, registry: Registry, ready: impl FnOnce(&str)) -> Result {
-    until_stopped(async {
+    until_stopped(async { Ok(()) }, async {
         let listener = Listener::bind((Ipv4Addr::LOCALHOST, port).into(), None)?;
         let (mut tokens, token) = (Tokens::default(), new_token()?);
         tokens.grant(Right::Read, &token);
@@ -87,7 +90,7 @@ pub fn view(state: &Path, port: u16, registry: Registry, ready: impl FnOnce(&str
     })
 }
 
-fn until_stopped(work: impl Future<Output = Result>) -> Result {
+fn until_stopped(at_last: impl Future<Output = Result>, work: impl Future<Output = Result>) -> Result {
     offshoot_os::tune_allocator();
     offshoot_os::raise_open_file_limit().map_err(Error::cannot("raise the limit on open files"))?;
     let mut builder = tokio::runtime::Builder::new_multi_thread();
@@ -101,6 +104,7 @@ fn until_stopped(work: impl Future<Output = Result>) -> Result {
             _ = signals.next() => Ok(()),
         }
     });
+    let result = result.and(runtime.block_on(at_last));
     // Winding down would look to the supervisors like failures of their runs. The process's exit ends them cleanly.
     std::mem::forget(runtime);
     result

@@ -22,10 +22,41 @@ pub struct OutputStatus {
     /// How much of `staging` a resumed run needs. It is more only after a root has died in mid-acknowledgement.
     pub needed_bytes: u64,
     pub complete: bool,
+    /// How many files have ended. A stream of bytes is one.
+    pub files: u64,
+    /// It is unfinished, but its sink shows under the final name what is acknowledged, and that is something.
+    pub is_partly_shown: bool,
+    /// Its sink replaces or removes its own files, so they hold less than was acknowledged.
+    pub rolls: bool,
     /// A file may have that name too.
     pub is_stdout: bool,
     /// Where an unfinished output's bytes are.
     pub staging: Option<PathBuf>,
+}
+
+impl OutputStatus {
+    /// The files at or below `place` that a sink which [rolls](Self::rolls) has shown. The journal lists them only once
+    /// it is complete, so their labels tell. If none has one, as on some disks, all count.
+    pub fn rolled_files(state: &Path, place: &Path) -> Result<Vec<PathBuf>, Error> {
+        if Location::is_object(path_bytes(state)) {
+            let copy = Mirror::peek(state, false)?.map_or_else(|| journal::no_run(state), Ok)?;
+            return Self::rolled_files(copy.path(), place);
+        }
+        let run_id = journal::read(state, |_| {})?.0.run_id;
+        let (mut files, mut unseen) = (Vec::new(), vec![place.to_owned()]);
+        while let Some(path) = unseen.pop() {
+            if !path.symlink_metadata().cant("read", &path)?.is_dir() {
+                files.push(path);
+                continue;
+            }
+            for entry in path.read_dir().cant("read", &path)? {
+                unseen.extend(Some(entry.cant("read", &path)?.path()).filter(|it| !offshoot_filetree::is_own(it)));
+            }
+        }
+        let has_label = |path: &PathBuf| matches!(Label::read(run_id, path), Ok(Some(_)));
+        let (labelled, others): (Vec<_>, _) = files.into_iter().partition(has_label);
+        Ok(if labelled.is_empty() { others } else { labelled })
+    }
 }
 
 /// What the run was created with, or `None` if nothing of a run was ever saved. The run may be live.
@@ -177,6 +208,9 @@ fn describe(state: &SinkState, journalled: &SinkState, staging: Option<PathBuf>)
         acknowledged_bytes: state.received.len,
         needed_bytes: journalled.received.len,
         complete: state.complete,
+        files: state.files(),
+        is_partly_shown: matches!(state.kind, Kind::Append | Kind::Rolling(_)) && !state.complete && !state.is_first(),
+        rolls: matches!(state.kind, Kind::Rolling(_)),
         is_stdout: state.kind == Kind::Stdout,
         staging,
     })

@@ -169,5 +169,12 @@ pub fn resume(
         // The first root may have died before its journal had this.
         root.store().note_uploaded_base().map_err(|fault| refused(fault.into()))?;
     }
-    ready.run(root, state, treatments)
+    let incarnation = root.store().incarnation();
+    let outcome = ready.run(root, state, treatments);
+    if term.is_none() && offshoot_run::folder::local(state) != state {
+        // Without this note, a service only keeps the run for longer.
+        let ending = outcome.as_ref().map_or_else(Error::outcome, Outcome::clone);
+        _ = offshoot_run::term::note_end_by_hand(&state.to_string_lossy(), incarnation, &ending);
+    }
+    outcome
 }

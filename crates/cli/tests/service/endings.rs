@@ -185,11 +185,13 @@ fn a_run_whose_own_folder_has_outputs_expires_only_once_they_are_fetched() {
     let service = Service::new(&["--keep-for=1s"]);
     service.write("p.flow", r#"treatment main() { read("in") | write("out") }"#);
     service.write("in", "kept");
-    let id = service.command(&["submit", "p.flow", "--upload=in"], 0).0.trim().to_owned();
+    let id = service.command(&["submit", "p.flow", "--upload=in", "--key=k"], 0).0.trim().to_owned();
     let await_metric =
         |line| crate::support::eventually(line, || service.text("/metrics").contains(line).then_some(()));
     await_metric("offshoot_runs_unfetched 1");
     assert_contains(service.text(&format!("/v1/runs/{id}/outputs")), "kept");
+    assert_contains(service.text("/metrics"), "offshoot_runs_unfetched 1");
+    service.command(&["submit", "p.flow", "--upload=in", "--key=k", "--download=got"], 0);
     await_metric("offshoot_runs_expired_total 1");
     assert!(!service.run_path(&id, "").exists());
 }

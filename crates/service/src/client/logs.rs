@@ -18,19 +18,24 @@ impl Client {
         follows: bool,
         mut show: impl FnMut(LogEntry<'_>) -> io::Result<()>,
     ) -> Result {
-        let query = format!("follow={follows}&name={}", utf8_percent_encode(name, NON_ALPHANUMERIC));
+        let marks_end = self.about().await?.ends_logs;
+        let end = if marks_end { "end=true&" } else { "" };
+        let query = format!("follow={follows}&{end}name={}", utf8_percent_encode(name, NON_ALPHANUMERIC));
         let request = || self.request_with(Method::GET, &["runs", id, "logs"], Some(&query));
         let (mut outage_max, mut breaks) = (FIRST_OUTAGE_MAX, 0);
         // By command and attempt, the bytes in this answer, and the most that any answer has had.
         let mut lengths = HashMap::<_, (usize, usize)>::new();
         loop {
             let (mut response, mut pending) = (self.send(request, outage_max).await?, Vec::new());
+            let mut is_whole = !marks_end;
             let error = loop {
                 match response.chunk().await {
                     Ok(Some(chunk)) => pending.extend(chunk),
-                    Ok(None) => return Ok(()),
-                    Err(error) => break error,
+                    Ok(None) if is_whole => return Ok(()),
+                    Ok(None) => break Error::Failed("the log was cut off on its way from the service".into()),
+                    Err(error) => break explain(error),
                 }
+                is_whole |= pending == b"\n" || pending.ends_with(b"\n\n");
                 let whole = pending.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
                 for line in serde_json::Deserializer::from_slice(pending.drain(..whole).as_slice()).into_iter() {
                     let LogLine { name, attempt, text, hex, .. } = line.map_err(Error::cannot("understand the log"))?;
@@ -38,6 +43,9 @@ impl Client {
                     let (received, shown) = lengths.entry((name.clone(), attempt)).or_default();
                     let new = &text[(*shown - *received).min(text.len())..];
                     (*received, *shown) = (*received + text.len(), *shown + new.len());
+                    if !new.is_empty() {
+                        breaks = 0;
+                    }
                     match show(LogEntry { name: &name, attempt, text: new }) {
                         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),
                         shown => shown.map_err(Error::cannot("print"))?,
@@ -47,7 +55,7 @@ impl Client {
             // A quiet run outlasts the limit on silence.
             breaks += u32::from(!follows || self.run(id).await?.status.is_over());
             if breaks > VAIN_DOWNLOADS_MAX {
-                return Err(explain(error));
+                return Err(error);
             }
             lengths.values_mut().for_each(|(received, _)| *received = 0);
             outage_max = OUTAGE_MAX;

@@ -5,7 +5,7 @@ mod logs;
 mod upload;
 
 use crate::download::Delivery;
-use crate::model::{About, Decision, Problem, Resumption, Run, Submission, TakeOver};
+use crate::model::{About, Decision, Fetched, Problem, Resumption, Run, Submission, TakeOver};
 use crate::{Error, Result, blocking, random_hex};
 use backon::{ExponentialBuilder, Retryable};
 use offshoot_run::approvals::Approval;
@@ -32,9 +32,12 @@ const FIRST_OUTAGE_MAX: Duration = Duration::from_secs(5);
 const OUTAGE_MAX: Duration = Duration::from_secs(600);
 /// A service that can't read an output breaks off at the same place each time.
 const VAIN_DOWNLOADS_MAX: u32 = 10;
+const REPEAT_ADVICE: &str = "It is safe to repeat";
 const KEY_BYTES: usize = 16;
 /// Counts the finished outputs that a download leaves out.
 pub(crate) const ELSEWHERE_HEADER: &str = "offshoot-outputs-elsewhere";
+/// Names the outputs in a download.
+pub(crate) const RECEIPT_HEADER: &str = "offshoot-receipt";
 /// The length that a run's file had when it was asked for.
 pub(crate) const LENGTH_HEADER: &str = "offshoot-file-bytes";
 /// The offset in the run's output at which a file starts.
@@ -123,6 +126,7 @@ impl Client {
             let mut response = self.send(request, OUTAGE_MAX).await?;
             let elsewhere =
                 response.headers().get(ELSEWHERE_HEADER).and_then(|count| count.to_str().ok()?.parse().ok());
+            let receipt = response.headers().get(RECEIPT_HEADER).and_then(|it| it.to_str().ok()).map(String::from);
             let runtime = tokio::runtime::Handle::current();
             let attempt = blocking(move || {
                 let (mut bytes, mut is_cut) = (0, false);
@@ -144,6 +148,11 @@ impl Client {
                 Some(_) if vain_tries < VAIN_DOWNLOADS_MAX => vain_tries += 1,
                 _ => {
                     delivered.map_err(Error::cannot("download the outputs"))?;
+                    if let Some(fetched) = receipt.map(|receipt| Fetched { receipt }) {
+                        // The files are here, and a failure only keeps the run for longer.
+                        let request = || self.request(Method::POST, &["runs", id, "fetched"]).json(&fetched);
+                        _ = self.send(request, FIRST_OUTAGE_MAX).await;
+                    }
                     return Ok(elsewhere.unwrap_or_default());
                 }
             }
@@ -156,14 +165,17 @@ impl Client {
     }
 
     pub async fn resume(&self, id: &str, again: Vec<String>) -> Result<Run> {
-        // Sent twice, the request could let a command run twice more.
-        let patience = if again.is_empty() { FIRST_OUTAGE_MAX } else { Duration::ZERO };
         let resumption = Resumption { again };
-        self.json_from(|| self.request(Method::POST, &["runs", id, "resume"]).json(&resumption), patience).await
+        let request = || self.request(Method::POST, &["runs", id, "resume"]).json(&resumption);
+        match resumption.again.is_empty() {
+            true => self.order(request, REPEAT_ADVICE).await,
+            // Sent twice, the request could let a command run twice more.
+            false => self.json_from(request, Duration::ZERO).await,
+        }
     }
 
     pub async fn cancel(&self, id: &str) -> Result<Run> {
-        self.json_from(|| self.request(Method::POST, &["runs", id, "cancel"]), FIRST_OUTAGE_MAX).await
+        self.order(|| self.request(Method::POST, &["runs", id, "cancel"]), REPEAT_ADVICE).await
     }
 
     pub async fn run(&self, id: &str) -> Result<Run> {
@@ -185,7 +197,7 @@ impl Client {
     }
 
     pub async fn answer(&self, id: &str, decision: &Decision) -> Result<Approval> {
-        self.json_from(|| self.request(Method::POST, &["runs", id, "approvals"]).json(decision), FIRST_OUTAGE_MAX).await
+        self.order(|| self.request(Method::POST, &["runs", id, "approvals"]).json(decision), REPEAT_ADVICE).await
     }
 
     /// How much `stdout` and `stderr` hold from terms that are over. Nothing, while one is under way.
@@ -265,7 +277,23 @@ impl Client {
             let request = self.request(Method::POST, &[path]).header("idempotency-key", &key).json(body);
             umask.iter().fold(request, |request, umask| request.header(UMASK_HEADER, format!("{umask:o}")))
         };
-        self.json_from(request, FIRST_OUTAGE_MAX).await
+        self.order(request, &format!("To get that run and no second one, repeat this with `--key {key}`")).await
+    }
+
+    /// For a request that changes something. Once it may have arrived, it is tried for as long as a run is followed.
+    async fn order<T: DeserializeOwned>(&self, request: impl Fn() -> RequestBuilder, advice: &str) -> Result<T> {
+        let (began, mut is_in_doubt) = (Instant::now(), false);
+        let once = || try_once(request(), async |response: Response| response.bytes().await);
+        let tries = once.retry(PAUSES).when(|(setback, _)| {
+            is_in_doubt |= *setback == Setback::Unanswered;
+            *setback != Setback::Refused && began.elapsed() <= if is_in_doubt { OUTAGE_MAX } else { FIRST_OUTAGE_MAX }
+        });
+        let error = match tries.await.map(|answer| understand(&answer)) {
+            Ok(Ok(answer)) => return Ok(answer),
+            Err((_, error)) if !is_in_doubt => return Err(error),
+            Ok(Err(error)) | Err((_, error)) => error,
+        };
+        Err(Error::Failed(format!("{error}. The service may have carried the request out all the same. {advice}")))
     }
 
     fn request(&self, method: Method, path: &[&str]) -> RequestBuilder {
@@ -285,8 +313,7 @@ impl Client {
         outage_max: Duration,
     ) -> Result<T> {
         let whole = async |response: Response| response.bytes().await;
-        let answer = self.exchange(request, outage_max, whole).await?;
-        serde_json::from_slice(&answer).map_err(Error::cannot("understand the service's answer"))
+        understand(&self.exchange(request, outage_max, whole).await?)
     }
 
     async fn send(&self, request: impl Fn() -> RequestBuilder, outage_max: Duration) -> Result<Response> {
@@ -300,19 +327,43 @@ impl Client {
         read: impl AsyncFn(Response) -> reqwest::Result<T>,
     ) -> Result<T> {
         let began = Instant::now();
-        // An error comes with whether another try could do better.
-        let once = || async {
-            match request().send().await {
-                Ok(response) if response.status().is_success() => {
-                    read(response).await.map_err(|error| (true, explain(error)))
-                }
-                Ok(response) => Err((!response.status().is_client_error(), refusal(response).await)),
-                Err(error) => Err((!error.is_builder(), explain(error))),
-            }
-        };
-        let tries = once.retry(PAUSES).when(|(is_passing, _)| *is_passing && began.elapsed() <= outage_max);
+        let once = || try_once(request(), &read);
+        let tries =
+            once.retry(PAUSES).when(|(setback, _)| *setback != Setback::Refused && began.elapsed() <= outage_max);
         tries.await.map_err(|(_, error)| error)
     }
+}
+
+/// What a try that has failed says of its request.
+#[derive(PartialEq)]
+enum Setback {
+    /// Another would do no better.
+    Refused,
+    NotCarriedOut,
+    /// It may have been carried out.
+    Unanswered,
+}
+
+async fn try_once<T>(
+    request: RequestBuilder,
+    read: impl AsyncFn(Response) -> reqwest::Result<T>,
+) -> Result<T, (Setback, Error)> {
+    let response = request.send().await.map_err(|error| match error {
+        _ if error.is_builder() => (Setback::Refused, explain(error)),
+        _ if error.is_connect() => (Setback::NotCarriedOut, explain(error)),
+        _ => (Setback::Unanswered, explain(error)),
+    })?;
+    let setback = match response.status() {
+        status if status.is_success() => return read(response).await.map_err(|it| (Setback::Unanswered, explain(it))),
+        status if status.is_client_error() => Setback::Refused,
+        StatusCode::INTERNAL_SERVER_ERROR => Setback::NotCarriedOut,
+        _ => Setback::Unanswered,
+    };
+    Err((setback, refusal(response).await))
+}
+
+fn understand<T: DeserializeOwned>(answer: &[u8]) -> Result<T> {
+    serde_json::from_slice(answer).map_err(Error::cannot("understand the service's answer"))
 }
 
 async fn refusal(response: Response) -> Error {

@@ -46,6 +46,7 @@ pub async fn about(State(app): Shared, Extension(holder): Extension<Holder>) -> 
         name,
         team,
         upload_bytes_max,
+        ends_logs: true,
         reuses_parts: true,
     })
 }

@@ -40,6 +40,8 @@ pub struct Selection {
     tail: Option<u64>,
     /// Keep sending until the run ends.
     follow: Option<bool>,
+    /// End a whole answer with an empty line, since a proxy can make a broken one look whole.
+    end: Option<bool>,
 }
 
 /// Get what the run's commands printed
@@ -94,7 +96,9 @@ impl Reading {
                 blocking(move || self.send_new(&folder).map(|()| self).map_err(Error::cannot("send the log"))).await?;
             drop(permit);
             if !follower.wait().await? {
-                _ = self.sender.send(Ok(self.encoder.finish())).await;
+                let mut last = self.encoder.finish();
+                last.extend(self.selection.end.unwrap_or_default().then_some(b'\n'));
+                _ = self.sender.send(Ok(last)).await;
                 return Ok(());
             }
         }

@@ -103,6 +103,7 @@ fn router(app: App) -> Router {
         .route("/v1/runs/{id}/stderr", get(follow::stderr))
         .route("/v1/runs/{id}/logs", get(logs::logs))
         .route("/v1/runs/{id}/outputs", get(transfer::outputs))
+        .route("/v1/runs/{id}/fetched", post(transfer::fetched))
         .route("/v1/uploads", post(transfer::upload))
         .route("/v1/uploads/missing", post(transfer::missing))
         .route("/v1/cache", get(cache::cache_entries))

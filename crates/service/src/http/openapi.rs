@@ -17,6 +17,7 @@ use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
         inspect::about, inspect::list, inspect::run, inspect::status, inspect::program, inspect::graph,
         inspect::metrics,
         follow::events, follow::stdout, follow::stderr, logs::logs, transfer::upload, transfer::missing, transfer::outputs,
+        transfer::fetched,
     )
 )]
 struct Api;

@@ -1,10 +1,9 @@
 //! The requests that carry a run's inputs and outputs.
 
 use super::Shared;
-use crate::client::ELSEWHERE_HEADER;
-use crate::model::{PartIds, Problem, UploadedPart};
-use crate::outputs::finished_outputs;
-use crate::packed_outputs::PackedOutputs;
+use crate::client::{ELSEWHERE_HEADER, RECEIPT_HEADER};
+use crate::model::{Fetched, PartIds, Problem, Run, UploadedPart};
+use crate::outputs::{Outputs, receipt};
 use crate::tokens::Holder;
 use crate::{Error, Result, blocking};
 use axum::body::{Body, Bytes};
@@ -54,7 +53,8 @@ pub struct Listing {
 #[utoipa::path(get, path = "/v1/runs/{id}/outputs", params(("id" = String, Path), Listing),
     responses(
         (status = 200, description = "A tar archive", content_type = "application/x-tar",
-            headers(("Offshoot-Outputs-Elsewhere" = u64, description = "How many finished outputs aren't in it"))),
+            headers(("Offshoot-Outputs-Elsewhere" = u64, description = "How many finished outputs aren't in it"),
+                ("Offshoot-Receipt" = String, description = "For `/fetched`, once they are safely stored"))),
         (status = 409, description = "The run's record can't be read", body = Problem)))]
 pub async fn outputs(
     State(app): Shared,
@@ -68,15 +68,14 @@ pub async fn outputs(
         Ok(queue) => queue.has_run(&id).await?,
         Err(_) => true,
     };
-    let mut unfetched = app.runs.queue().ok().map(|queue| (queue.clone(), run.clone()));
     let state = run.state.clone();
-    let (mut parts, elsewhere) = match blocking(move || PackedOutputs::find(&state)).await? {
-        Some(packed) => {
+    let (receipt, outputs) = blocking(move || Ok((receipt(&run)?, Outputs::find(&run, has_run, &folder)?))).await?;
+    let (parts, elsewhere) = match outputs {
+        Outputs::Packed(packed) => {
             let elsewhere = packed.elsewhere;
-            (packed.into_parts(run.state).inspect(move |_| _ = &permit).boxed(), elsewhere)
+            (packed.into_parts(state).inspect(move |_| _ = &permit).boxed(), elsewhere)
         }
-        None => {
-            let (mut packing, elsewhere) = blocking(move || finished_outputs(&run, has_run, &folder.work())).await?;
+        Outputs::Loose(mut packing, elsewhere) => {
             packing.lists_top = listing.top.unwrap_or(false);
             if let Ok(queue) = app.runs.queue() {
                 queue.check_folder(&id).await?;
@@ -85,14 +84,20 @@ pub async fn outputs(
             (futures::stream::poll_fn(move |context| parts.poll_recv(context)).boxed(), elsewhere)
         }
     };
-    let body = Body::from_stream(futures::stream::poll_fn(move |context| {
-        let part = std::task::ready!(parts.poll_next_unpin(context));
-        if let Some((queue, run)) = unfetched.take_if(|_| !matches!(part, Some(Ok(_))))
-            && part.is_none()
-        {
-            tokio::spawn(async move { queue.note_fetched(run).await });
-        }
-        part.into()
-    }));
-    Ok(([("content-type", "application/x-tar".into()), (ELSEWHERE_HEADER, elsewhere.to_string())], body))
+    let headers = [
+        ("content-type", "application/x-tar".into()),
+        (ELSEWHERE_HEADER, elsewhere.to_string()),
+        (RECEIPT_HEADER, receipt),
+    ];
+    Ok((headers, Body::from_stream(parts)))
+}
+
+/// Say that a download is safely stored
+///
+/// If the run has ended, and has no outputs but those, it may then expire.
+#[utoipa::path(post, path = "/v1/runs/{id}/fetched", params(("id" = String, Path)), request_body = Fetched,
+    responses((status = 200, description = "The run", body = Run)))]
+pub async fn fetched(State(app): Shared, Path(id): Path<String>, Json(fetched): Json<Fetched>) -> Result<Json<Run>> {
+    let receipt = blake3::Hash::from_hex(fetched.receipt).map_err(|_| Error::Invalid("that is no receipt".into()))?;
+    app.runs.queue()?.note_fetched(&id, receipt.to_string()).await.map(Json)
 }

@@ -3,8 +3,7 @@
 use super::database::{Db, from_json, values};
 use super::rows::{self, Row};
 use crate::Result;
-use crate::model::{Run, RunStatus};
-use offshoot_core::Status;
+use crate::model::Run;
 use offshoot_run::term::Term;
 use serde_json::json;
 use std::time::Duration;
@@ -22,27 +21,33 @@ pub struct Limits {
 pub struct Expired {
     pub id: String,
     pub state_url: Option<String>,
-    /// Its last, if its state is in object storage and it hasn't succeeded.
+    /// Its last, if its state is in object storage.
     pub term: Option<Term>,
 }
 
-/// Gives the oldest runs that are past a limit, each with whether it must first be searched for outputs.
-pub fn due(db: &dyn Db, limits: Limits, count_max: u32) -> Result<Vec<(Row, bool)>> {
+/// Gives the oldest runs that are past a limit, but for the first few.
+pub fn due(db: &dyn Db, limits: Limits, count_max: u32, skipped: usize) -> Result<Vec<Row>> {
     let (now, surplus) = (db.now()?, last_surplus_ending(db, limits.runs)?.unwrap_or(0.0));
-    let sql = "SELECT * FROM runs WHERE finished_at <= ?1 AND outputs != 'unfetched' AND outputs = ?2
-        ORDER BY finished_at LIMIT ?3";
-    let mut due = Vec::new();
-    for outputs in ["fetched", "unknown"] {
-        let found = rows::all(db, sql, values![(now - limits.age.as_secs_f64()).max(surplus), outputs, count_max])?;
-        due.extend(found.into_iter().map(|row| (row, outputs == "unknown")));
-    }
+    let count = count_max as usize + skipped;
+    let sql = "SELECT * FROM runs WHERE finished_at <= ?1 AND outputs != 'unfetched' ORDER BY finished_at LIMIT ?2";
+    let mut due = rows::all(db, sql, values![(now - limits.age.as_secs_f64()).max(surplus), count])?;
     if let Some(age) = limits.unfetched_age {
         let sql = "SELECT * FROM runs WHERE finished_at <= ?1 AND outputs = 'unfetched' ORDER BY finished_at LIMIT ?2";
-        due.extend(
-            rows::all(db, sql, values![now - age.as_secs_f64(), count_max])?.into_iter().map(|row| (row, false)),
-        );
+        due.extend(rows::all(db, sql, values![now - age.as_secs_f64(), count])?);
     }
-    Ok(due)
+    due.sort_by(|a, b| a.run.finished_at.unwrap_or_default().total_cmp(&b.run.finished_at.unwrap_or_default()));
+    Ok(due.into_iter().take(count).skip(skipped).collect())
+}
+
+impl Row {
+    pub fn is_kept_until_fetched(&self) -> bool {
+        self.outputs == "unfetched"
+    }
+
+    /// That of the last download which a client has stored. Release 0.3.0 noted only that one was sent.
+    pub fn receipt(&self) -> Option<&str> {
+        self.outputs.strip_prefix("fetched ")
+    }
 }
 
 /// When the latest run ended of those that are too many.
@@ -59,21 +64,20 @@ fn last_surplus_ending(db: &dyn Db, runs_max: u32) -> Result<Option<f64>> {
 }
 
 /// Like the next two, it does nothing to a run that has been resumed since.
-pub fn keep_until_fetched(db: &dyn Db, ended: &Run) -> Result {
-    let sql = "UPDATE runs SET outputs = 'unfetched' WHERE id = ?1 AND finished_at = ?2 AND outputs = 'unknown'";
-    db.execute(sql, values![ended.id, ended.finished_at])
+pub fn keep_until_fetched(db: &dyn Db, Row { run: ended, outputs, .. }: &Row) -> Result {
+    let sql = "UPDATE runs SET outputs = 'unfetched' WHERE id = ?1 AND finished_at = ?2 AND outputs = ?3";
+    db.execute(sql, values![ended.id, ended.finished_at, outputs])
 }
 
-pub fn note_fetched(db: &dyn Db, ended: &Run) -> Result {
-    let sql = "UPDATE runs SET outputs = 'fetched' WHERE id = ?1 AND finished_at = ?2";
-    db.execute(sql, values![ended.id, ended.finished_at])
+pub fn note_fetched(db: &dyn Db, ended: &Run, receipt: &str) -> Result {
+    let sql = "UPDATE runs SET outputs = ?3 WHERE id = ?1 AND finished_at = ?2";
+    db.execute(sql, values![ended.id, ended.finished_at, format!("fetched {receipt}")])
 }
 
 /// Of several replicas that try, the first is given the run's files to remove.
 pub fn forget(db: &dyn Db, replica: &str, row: &Row) -> Result {
     let sql = "DELETE FROM runs WHERE id = ?1 AND finished_at = ?2 RETURNING state_url";
-    let term = row.term_in_store().filter(|_| row.run.status != RunStatus::Ended(Status::Succeeded));
-    let term = term.map(|term| json!(term).to_string());
+    let term = row.term_in_store().map(|term| json!(term).to_string());
     db.column::<Option<String>>(sql, values![row.run.id, row.run.finished_at])?.iter().try_for_each(|state_url| {
         db.execute("INSERT INTO expired VALUES (?1, ?2, ?3, ?4)", values![row.run.id, term, replica, state_url])
     })

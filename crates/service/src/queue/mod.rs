@@ -395,9 +395,19 @@ impl Queue {
         Ok(self.located(self.change(id, resume).await?).run)
     }
 
-    /// Call it once a run's outputs have been sent whole. If it had ended by then, it may now expire.
-    pub async fn note_fetched(&self, run: Run) {
-        _ = self.database.write(move |db| expiry::note_fetched(db, &run)).await.inspect_err(log_failure);
+    /// Call it once a client has stored a download. A run that has ended may expire for as long as that is its receipt.
+    pub async fn note_fetched(&self, id: &str, receipt: String) -> Result<Run> {
+        let run = self.run(id).await?;
+        let (current, run) = blocking(move || Ok((crate::outputs::receipt(&run)?, run))).await?;
+        if current != receipt {
+            return Ok(run);
+        }
+        self.database.write(move |db| expiry::note_fetched(db, &run, &receipt).map(|()| run)).await
+    }
+
+    /// Call it just before the process exits. Nothing is written afterwards.
+    pub async fn close(&self) -> Result {
+        if self.is_shared() { Ok(()) } else { self.database.close().await }
     }
 
     pub async fn run(&self, id: &str) -> Result<Run> {

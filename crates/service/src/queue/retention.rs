@@ -6,6 +6,7 @@ use super::key_notes::KeyNote;
 use super::rows::Row;
 use super::{Queue, log_failure, seal};
 use crate::folder::RunFolder;
+use crate::outputs::{Outputs, receipt};
 use crate::root::Root;
 use crate::{Error, Result, blocking};
 use futures::{StreamExt, stream};
@@ -22,9 +23,10 @@ const BATCH_RUNS_MAX: u32 = 200;
 const RUNS_AT_ONCE_MAX: usize = 8;
 
 pub async fn keep_expiring(queue: Arc<Queue>) {
+    let mut passed_over = 0;
     loop {
-        match expire_some(&queue).await {
-            Ok(0) => {}
+        match expire_some(&queue, &mut passed_over).await {
+            Ok(0) => passed_over = 0,
             Ok(_) => continue,
             Err(error) => log_failure(&error),
         }
@@ -33,13 +35,16 @@ pub async fn keep_expiring(queue: Arc<Queue>) {
 }
 
 /// A run is forgotten before its files go, so that it can't be resumed from half a folder. Gives how many runs it has
-/// dealt with.
-async fn expire_some(queue: &Arc<Queue>) -> Result<usize> {
+/// looked at. Those that are `passed_over` are left for the next round.
+async fn expire_some(queue: &Arc<Queue>, passed_over: &mut usize) -> Result<usize> {
     let options = &queue.options;
     let limits = Limits { age: options.keep_for, runs: options.keep_runs, unfetched_age: options.keep_unfetched_for };
-    let due = queue.database.search(move |db| expiry::due(db, limits, BATCH_RUNS_MAX)).await?;
-    let fates = stream::iter(due).map(|(row, is_unsearched)| fate(queue.clone(), row, is_unsearched));
+    let skipped = *passed_over;
+    let due = queue.database.search(move |db| expiry::due(db, limits, BATCH_RUNS_MAX, skipped)).await?;
+    let due_count = due.len();
+    let fates = stream::iter(due).map(|row| fate(queue.clone(), row));
     let fates = Arc::<[_]>::from_iter(fates.buffered(RUNS_AT_ONCE_MAX).collect::<Vec<_>>().await.into_iter().flatten());
+    *passed_over += due_count - fates.len();
     let settle = |count| {
         let (fates, replica) = (fates.clone(), queue.replica.clone());
         queue.database.write(move |db| fates.iter().take(count).try_for_each(|fate| fate.settle(db, &replica)))
@@ -50,15 +55,21 @@ async fn expire_some(queue: &Arc<Queue>) -> Result<usize> {
     }
 
     let replica = queue.replica.clone();
-    let expired = queue.database.read(move |db| expiry::expired(db, &replica)).await?;
+    let mut expired = queue.database.read(move |db| expiry::expired(db, &replica)).await?;
     for Expired { id, .. } in &expired {
         remove_folder(queue, id).await;
     }
+    // Those that the store refuses mustn't always come first.
+    fastrand::shuffle(&mut expired);
     let removals = stream::iter(expired).map(|expired| remove_from_store(queue.clone(), expired));
     let (mut removals, mut cleared) = (removals.buffer_unordered(RUNS_AT_ONCE_MAX), Vec::new());
-    // After one failure, the store is probably down.
-    while let Some(Ok(id)) = removals.next().await.map(|removed| removed.inspect_err(log_failure)) {
-        cleared.push(id);
+    // After so many failures in a row, the store is probably down.
+    let mut failures = 0;
+    while failures < RUNS_AT_ONCE_MAX
+        && let Some(removed) = removals.next().await
+    {
+        failures = if removed.is_ok() { 0 } else { failures + 1 };
+        cleared.extend(removed.inspect_err(log_failure));
     }
     let count = cleared.len();
     if count > 0 {
@@ -66,7 +77,7 @@ async fn expire_some(queue: &Arc<Queue>) -> Result<usize> {
         queue.database.purge().await;
         queue.metrics.expired.inc_by(own as u64);
     }
-    Ok(count + fates.len())
+    Ok(count + due_count)
 }
 
 enum Fate {
@@ -79,21 +90,20 @@ impl Fate {
     fn settle(&self, db: &dyn Db, replica: &str) -> Result {
         match self {
             Self::Forget(row) => expiry::forget(db, replica, row),
-            Self::KeepUntilFetched(row) => expiry::keep_until_fetched(db, &row.run),
+            Self::KeepUntilFetched(row) => expiry::keep_until_fetched(db, row),
         }
     }
 }
 
 /// `None` if it is to be looked at again.
-async fn fate(queue: Arc<Queue>, row: Row, is_unsearched: bool) -> Option<Fate> {
+async fn fate(queue: Arc<Queue>, row: Row) -> Option<Fate> {
     let has_own_folder = queue.submission(&row.run.id).await.ok()?.is_none_or(|it| it.directory.is_none());
     let (row, folder) = (queue.located(row.clone()), queue.folder(&row.run.id));
     let look = move || {
-        // Someone may have resumed it by hand.
-        if offshoot_engine::is_live(&folder.local_state).unwrap_or(false) {
+        if is_resumed_by_hand(&row, &folder)? {
             return Ok(None);
         }
-        if is_unsearched && has_own_folder && may_have_outputs(&row, &folder)? {
+        if !row.is_kept_until_fetched() && has_own_folder && may_have_unfetched_outputs(&row, &folder)? {
             return Ok(Some(Fate::KeepUntilFetched(row)));
         }
         // Before the row goes, or else a repeat could bring back a run whose files are being removed.
@@ -103,9 +113,19 @@ async fn fate(queue: Arc<Queue>, row: Row, is_unsearched: bool) -> Option<Fate> 
     blocking(look).await.inspect_err(log_failure).ok()?
 }
 
-/// If its record can't be read although the store answers, it may.
-fn may_have_outputs(row: &Row, folder: &RunFolder) -> Result<bool> {
-    crate::outputs::has_outputs(&row.run, folder).or_else(|_| {
+/// A root that is on another machine, or was, counts until it has noted its end.
+fn is_resumed_by_hand(row: &Row, folder: &RunFolder) -> Result<bool> {
+    let is_at_url = row.term_in_store().map(|term| offshoot_run::term::is_held_by_hand(&term.state)).transpose()?;
+    Ok(is_at_url == Some(true) || offshoot_engine::is_live(&folder.local_state).unwrap_or(false))
+}
+
+/// If they aren't known although the store answers, it may.
+fn may_have_unfetched_outputs(row: &Row, folder: &RunFolder) -> Result<bool> {
+    let look = || -> Result<_> {
+        let is_fetched = row.receipt().is_some() && row.receipt() == Some(&receipt(&row.run)?);
+        Ok(!is_fetched && !Outputs::find(&row.run, row.has_run, folder)?.is_empty())
+    };
+    look().or_else(|_| {
         let answer = row.term_in_store().map(|term| Term::last(&term.state)).transpose();
         answer.map(|_| true).map_err(Error::cannot("look for a run's outputs"))
     })

@@ -46,6 +46,8 @@ pub struct Row {
     /// For an approval, since it last ended. So it is owed a `finally`.
     pub has_waited: bool,
     pub known_ending: Option<f64>,
+    /// What [expiry](super::expiry) knows of those in its own folder.
+    pub outputs: String,
 }
 
 impl Row {
@@ -146,6 +148,7 @@ fn read(record: &Record) -> Result<Row> {
         has_home: !record.get::<String>("home")?.is_empty(),
         has_waited: record.flag("has_waited"),
         has_run: record.flag("has_run"),
+        outputs: record.get("outputs")?,
         known_ending: record.get("known_ending")?,
     })
 }

@@ -160,7 +160,7 @@ impl Assignment {
     fn briefing(&self, Site { folder, bulletin, shared_paths, host_scratch, .. }: &Site<'_>) -> Briefing {
         // A state in object storage is named after the run that began it.
         let (prefix, first_id) = self.state.rsplit_once('/').filter(|_| self.term.is_some()).unzip();
-        let own_directory = RunFolder::in_service(Path::new(""), first_id.unwrap_or(&self.id)).work();
+        let own_directory = RunFolder::at(first_id.unwrap_or(&self.id).into()).work();
         Briefing {
             secrets: self.submission.as_ref().map(|submission| submission.secrets.clone()).unwrap_or_default(),
             ended: if let StartMode::WindUp(outcome) = &self.mode { Some(outcome.clone()) } else { None },

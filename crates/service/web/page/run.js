@@ -139,7 +139,10 @@ class RunView {
     /** @type {Status | undefined} */
     const status = await this.ifSaved("status");
     const outputs = status?.outputs ?? [];
-    const unfinished = outputs.filter(({ complete }) => !complete).map(({ path }) => path);
+    /** @type {Run} */
+    const run = await call(this.path, this.signal);
+    const isAtRest = run.status !== "running";
+    const unfinished = outputs.filter((it) => !it.complete && !(isAtRest && it.partly_shown)).map(({ path }) => path);
     const names = [
       ...unfinished.slice(0, LEFT_OUT_NAMES_MAX),
       ...(unfinished.length > LEFT_OUT_NAMES_MAX ? ["…"] : []),

@@ -26,8 +26,8 @@ pub struct BackedUpOutputs {
 }
 
 impl BackedUpOutputs {
-    /// `None` if the run makes no backups. It may be live.
-    pub fn read(state: &Path) -> Result<Option<Self>, Error> {
+    /// `None` if the run makes no backups. It may be live. Outputs that are only partly shown count if it `is_at_rest`.
+    pub fn read(state: &Path, is_at_rest: bool) -> Result<Option<Self>, Error> {
         let copy = Location::is_object(path_bytes(state)).then(|| Mirror::peek(state, false)).transpose()?.flatten();
         let Some(copy) = copy else { return Ok(None) };
         let Some((header, _)) = journal::read_if_begun(copy.path(), |_| {})? else { return Ok(None) };
@@ -35,25 +35,39 @@ impl BackedUpOutputs {
         let (base, mut elsewhere) = (path_from_bytes(&header.base), 0);
         // Whether each output is finished, by its real path.
         let mut outputs = HashMap::<PathBuf, bool>::new();
+        let mut rolling = HashSet::new();
         for output in status::outputs(copy.path())?.into_iter().filter(|output| !output.is_stdout) {
             let is_local = !Location::is_object(output.path.as_bytes());
             let Some(name) = real_name(&index, &output.place, LINKS_MAX).filter(|_| is_local) else {
                 elsewhere += usize::from(output.complete);
                 continue;
             };
+            let is_partly_shown = is_at_rest && output.is_partly_shown;
             if let Some(Item { content: Content::File(file), .. }) = index.items.get(&name)
-                && output.complete
-                && index.len_of(*file) != output.acknowledged_bytes
+                && !output.rolls
+                && let order = index.len_of(*file).cmp(&output.acknowledged_bytes)
+                && (output.complete && order.is_ne() || is_partly_shown && order.is_lt())
             {
                 lacks(&name)?;
             }
-            *outputs.entry(name).or_default() |= output.complete;
+            if is_partly_shown && output.rolls {
+                rolling.insert(name.clone());
+            }
+            *outputs.entry(name).or_default() |= output.complete || is_partly_shown;
         }
         let is_finished = |name: &Path| name.ancestors().find_map(|above| outputs.get(above)) == Some(&true);
         let written = status::written_paths(copy.path())?;
         let finished = written.iter().filter_map(|path| within(&base, path)).filter(|name| is_finished(name));
         finished.clone().find(|name| !index.items.contains_key(*name)).map_or(Ok(()), lacks)?;
-        let wanted = HashSet::<&Path>::from_iter(finished.flat_map(Path::ancestors));
+        // The journal doesn't list these yet, but the backup has no files besides the run's own.
+        let staging_mark = format!(".offshoot-{:016x}", header.run_id);
+        let rolled = index.items.iter().filter(|(name, item)| {
+            matches!(item.content, Content::File(_))
+                && name.ancestors().any(|above| rolling.contains(above))
+                && !name.to_string_lossy().contains(&staging_mark)
+        });
+        let wanted =
+            HashSet::<&Path>::from_iter(finished.chain(rolled.map(|(name, _)| &**name)).flat_map(Path::ancestors));
         let is_wanted = |name: &Path| is_finished(name) && (wanted.contains(name) || outputs.contains_key(name));
 
         let (mut items, mut files, mut extents) = (Vec::new(), HashSet::new(), Vec::new());

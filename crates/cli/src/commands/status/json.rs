@@ -37,14 +37,24 @@ struct Output<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     needed_bytes: Option<u64>,
     complete: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    partly_shown: bool,
     staging: Option<std::borrow::Cow<'a, str>>,
 }
 
 impl<'a> From<&'a OutputStatus> for Output<'a> {
-    fn from(OutputStatus { path, acknowledged_bytes, needed_bytes, complete, staging, .. }: &'a OutputStatus) -> Self {
+    fn from(output: &'a OutputStatus) -> Self {
+        let OutputStatus { path, acknowledged_bytes, needed_bytes, complete, staging, .. } = output;
         let staging = staging.as_ref().map(|staging| staging.to_string_lossy());
         let needed_bytes = Some(*needed_bytes).filter(|needed| needed > acknowledged_bytes);
-        Self { path, acknowledged_bytes: *acknowledged_bytes, needed_bytes, complete: *complete, staging }
+        Self {
+            path,
+            acknowledged_bytes: *acknowledged_bytes,
+            needed_bytes,
+            complete: *complete,
+            partly_shown: output.is_partly_shown,
+            staging,
+        }
     }
 }
 

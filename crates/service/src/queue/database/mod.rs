@@ -104,6 +104,10 @@ trait Session: Db + Send {
     fn commit(&mut self) -> Result;
     /// Removes from the database's files what has been deleted, as far as that can be done.
     fn purge(&self) {}
+    /// Leaves all that is committed in the database's main file.
+    fn close(&self) -> Result {
+        Ok(())
+    }
 }
 
 /// Does its work, and gives what tells its caller once the commit's result is known.
@@ -166,6 +170,19 @@ impl Database {
         job: impl FnOnce(&dyn Db) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         self.heartbeats.run(job).await
+    }
+
+    /// No later write is carried out, or answered.
+    pub async fn close(&self) -> Result {
+        let (sender, reply) = oneshot::channel();
+        let close = |session: &dyn Session, _| {
+            _ = sender.send(session.close());
+            loop {
+                std::thread::park();
+            }
+        };
+        _ = self.writes.0.send(Box::new(|_| Box::new(close))).await;
+        reply.await.map_err(Error::cannot("reach the queue's database"))?
     }
 
     /// Call it once a secret has been deleted.

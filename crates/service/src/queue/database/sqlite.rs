@@ -36,6 +36,8 @@ impl Sqlite {
         connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON")?;
         // Secrets that are removed must not stay in free pages.
         connection.execute_batch("PRAGMA secure_delete = ON")?;
+        // A large job would otherwise need a temporary file, which a full disk refuses.
+        connection.execute_batch("PRAGMA temp_store = MEMORY")?;
         connection.set_prepared_statement_cache_capacity(STATEMENTS_CACHED_MAX);
         connection.pragma_update(None, "wal_autocheckpoint", CHECKPOINT_PAGES)?;
         migrate(&mut connection)?;
@@ -103,6 +105,16 @@ impl Session for Sqlite {
             _ = self.connection.execute_batch("ROLLBACK");
         }
         Ok(committed?)
+    }
+
+    fn close(&self) -> Result {
+        match self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0))? {
+            false => Ok(()),
+            true => Err(Error::Failed(format!(
+                "another program is using the queue's database, so a part of it is still in `{}`",
+                self.log.display()
+            ))),
+        }
     }
 
     fn purge(&self) {

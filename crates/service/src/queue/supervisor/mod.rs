@@ -510,8 +510,20 @@ impl Supervisor {
     async fn park(&self, ending: Option<f64>) {
         let approvals = persist(|| waiting::approvals(self.row.run.state.clone())).await;
         self.save_for_reuse(false).await;
+        self.pack_outputs(RunStatus::Waiting).await;
         let (waits_for, until) = waiting::describe(&approvals);
         self.change(move |db, row| rows::park(db, row, &waits_for, until, ending)).await;
+    }
+
+    /// For a moved run that is about to get this status. Other replicas lack its folder.
+    async fn pack_outputs(&self, status: RunStatus) {
+        let pack = || {
+            let (run, folder) = (crate::model::Run { status, ..self.row.run.clone() }, self.folder.clone());
+            blocking(move || crate::packed_outputs::PackedOutputs::save(&run, &folder, &run.state))
+        };
+        if self.row.has_home {
+            persist(pack).await;
+        }
     }
 
     async fn mourn(&mut self, how: &str, ending: Option<f64>) {
@@ -532,13 +544,7 @@ impl Supervisor {
             _ => (status, message),
         };
         self.save_for_reuse(status == Status::Succeeded).await;
-        if self.row.has_home {
-            let pack = || {
-                let (run, folder) = (self.row.run.clone(), self.folder.clone());
-                blocking(move || crate::packed_outputs::PackedOutputs::save(&run, &folder, &run.state))
-            };
-            persist(pack).await;
-        }
+        self.pack_outputs(RunStatus::Ended(status)).await;
         let queue = self.queue.clone();
         let save = move |db: &dyn Db, row: &Row| {
             let Some(ended) = rows::finish(db, row, status, &message, ending)? else { return Ok(None) };

@@ -296,12 +296,12 @@ async fn a_run_expires_once_and_not_if_it_was_resumed_or_has_unfetched_outputs([
     let test = |db: &dyn Db| {
         let [old, resumed, held, _] = ["old", "resumed", "held", "newest"].map(|id| add_failed(db, id, "").unwrap());
         let due = |unfetched_age| {
-            let due = expiry::due(db, expiry::Limits { age: Duration::from_hours(1), runs: 1, unfetched_age }, 10);
-            ids(due.unwrap().iter().map(|(row, _)| row)).join(" ")
+            let due = expiry::due(db, expiry::Limits { age: Duration::from_hours(1), runs: 1, unfetched_age }, 10, 0);
+            ids(due.unwrap().iter()).join(" ")
         };
         assert_eq!(due(None), "old resumed held");
         rows::resume(db, "resumed", &[], 10)?;
-        expiry::keep_until_fetched(db, &held.run)?;
+        expiry::keep_until_fetched(db, &held)?;
         for replica in ["a", "b"] {
             replicas::heartbeat(db, replica, 1.0, &mut Witness::default())?;
             expiry::forget(db, replica, &old).and_then(|()| expiry::forget(db, replica, &resumed))?;
@@ -311,7 +311,7 @@ async fn a_run_expires_once_and_not_if_it_was_resumed_or_has_unfetched_outputs([
         assert_eq!(expiry::ids_between(db, "a", "z")?, ["held", "newest", "resumed"]);
         assert_eq!(rows::used_parts(db)?.len(), 3);
         assert_eq!((&*due(None), &*due(Some(Duration::ZERO))), ("", "held"));
-        expiry::note_fetched(db, &held.run)?;
+        expiry::note_fetched(db, &held.run, "receipt")?;
         assert_eq!(due(None), "held");
         Ok(())
     };
