@@ -8,7 +8,7 @@ cat > p.flow <<'F'
 treatment main(d: String) { sh('''echo charged >> "$D/ledger"''', env: { D: d }, once: true) }
 F
 submit() { "$OFFSHOOT" submit p.flow d="$W" --key order-17 --wait 2> said || { cat said; exit 99; }; }
-serve backup; stop; serve runs; submit; submit
+serve runs; pg_dump $POSTGRES/runs | psql -Xq $POSTGRES/backup > /dev/null || exit 99; submit; submit
 [ "$(wc -l < ledger)" = 1 ] || { echo "the control failed"; exit 99; }
 stop; serve backup
 "$OFFSHOOT" submit p.flow d="$W/." --key order-17 --wait 2> said

@@ -141,7 +141,7 @@ pub fn succeed(state: &str, own: Option<&Term>) -> Result<bool> {
 
 /// Call it as a root ends that was started by hand.
 pub fn note_end_by_hand(state: &str, incarnation: u32, outcome: &Outcome) -> Result<()> {
-    by_hand(state, incarnation).end(outcome)
+    notes::write(&end_by_hand_url(state, incarnation), serde_json::to_vec(outcome).expect("an outcome is plain data"))
 }
 
 /// Whether the run's last root was started by hand, and isn't known to have ended.
@@ -154,11 +154,11 @@ pub fn is_held_by_hand(state: &str) -> crate::error::Result<bool> {
         return Ok(false);
     };
     let success = crate::success::noted(state.as_ref(), &crate::Record::decode(&record)?.id).map_err(Error::invalid)?;
-    Ok(success.is_none() && by_hand(state, incarnation).ending().map_err(Error::invalid)?.is_none())
+    Ok(success.is_none() && notes::read(&end_by_hand_url(state, incarnation)).map_err(Error::invalid)?.is_none())
 }
 
-fn by_hand(state: &str, incarnation: u32) -> Term {
-    Term { state: state.trim_end_matches('/').into(), name: format!("{BY_HAND}-{incarnation}") }
+fn end_by_hand_url(state: &str, incarnation: u32) -> String {
+    format!("{}/{}/ended-{BY_HAND}-{incarnation}", state.trim_end_matches('/'), offshoot_storage::NOTES_FOLDER)
 }
 
 fn keeper_url(state: &str) -> String {

@@ -25,6 +25,9 @@ pub struct ServeOptions {
     /// Share the queue with other replicas, in this postgres:// database. A queue in --data is moved there
     #[arg(long, value_name = "URL", env = DATABASE_VARIABLE, hide_env_values = true, requires = "state")]
     pub database: Option<String>,
+    /// Let --database take the place of the lost one with this id, which a refused start names
+    #[arg(long, value_name = "ID", requires = "database")]
+    pub replace_database: Option<String>,
     /// A folder that all replicas have at this path, so that runs may use it. It can be given many times
     #[arg(long, value_name = "DIR", requires = "database", value_parser = parse_shared_path)]
     pub shared_path: Vec<PathBuf>,

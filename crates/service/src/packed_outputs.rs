@@ -29,7 +29,8 @@ pub struct PackedOutputs {
 impl PackedOutputs {
     /// Replaces any that `state` has. It blocks.
     pub fn save(run: &Run, folder: &RunFolder, state: &str) -> Result {
-        if !folder.work().exists() {
+        // The folder may be from a backup that is older than the archive.
+        if !folder.work().exists() || Self::find(run)?.is_some_and(|packed| packed.receipt.is_some()) {
             return Ok(());
         }
         let write = |name: &str, content| {

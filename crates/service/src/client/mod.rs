@@ -320,11 +320,11 @@ impl Client {
         self.exchange(request, outage_max, async |response| Ok(response)).await
     }
 
-    async fn exchange<T>(
+    async fn exchange<T, F: Future<Output = reqwest::Result<T>>>(
         &self,
         request: impl Fn() -> RequestBuilder,
         outage_max: Duration,
-        read: impl AsyncFn(Response) -> reqwest::Result<T>,
+        read: impl Fn(Response) -> F,
     ) -> Result<T> {
         let began = Instant::now();
         let once = || try_once(request(), &read);
@@ -344,9 +344,9 @@ enum Setback {
     Unanswered,
 }
 
-async fn try_once<T>(
+async fn try_once<T, F: Future<Output = reqwest::Result<T>>>(
     request: RequestBuilder,
-    read: impl AsyncFn(Response) -> reqwest::Result<T>,
+    read: impl Fn(Response) -> F,
 ) -> Result<T, (Setback, Error)> {
     let response = request.send().await.map_err(|error| match error {
         _ if error.is_builder() => (Setback::Refused, explain(error)),

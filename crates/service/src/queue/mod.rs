@@ -13,12 +13,14 @@ mod lookups;
 mod moving;
 mod new_ids;
 mod opening;
+mod pairing;
 mod reasons;
 mod recent_parts;
 mod replicas;
 mod retention;
 mod root_quota;
 mod rows;
+mod run_notes;
 mod seal;
 mod secrets;
 mod shares;
@@ -52,6 +54,7 @@ use offshoot_graph::Release;
 use offshoot_run::term::{Heir, TAKEN_OVER, Term};
 use offshoot_treatment::Registry;
 use rows::{Cancel, NewRun, Row};
+use run_notes::RunNote;
 use secrets::Keys;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -288,6 +291,7 @@ impl Queue {
         let (new, queued_max) = (self.describe(id.clone(), &request, owner, key, digest)?, self.options.queue);
         let replica = matches!(&*request, Request::Submit(it) if it.supersede).then(|| self.replica.clone());
         drop(request);
+        self.note_parts(&id, &new.parts).await?;
         // The store knows whether a run with its state there has begun.
         let seal = (has_effects && new.state_url.is_none()).then(|| seal::path(&self.options.data, &id));
         // A run that can start at once then takes the replicas' common lock only once.
@@ -302,9 +306,13 @@ impl Queue {
             let cancelled = cancelled.transpose()?.unwrap_or_default();
             let claimed = claimer.map(|queue| queue.claim_or_ask_for_help(db)).transpose()?.unwrap_or_default();
             claimed.iter().try_for_each(|row| db.announce(&row.run.id))?;
-            Ok(((row, is_new), Affected { cancelled, claimed }))
+            let superseded = Vec::from_iter(cancelled.iter().map(|(row, _)| row.run.id.clone()));
+            Ok(((row, is_new, superseded), Affected { cancelled, claimed }))
         };
-        let (row, is_new) = self.change_and_follow_up(&id, insert).await?;
+        let (row, is_new, superseded) = self.change_and_follow_up(&id, insert).await?;
+        for id in superseded {
+            self.note_cancel(&id).await?;
+        }
         self.metrics.accepted.inc_by(is_new.into());
         Ok((self.located(row).run, is_new))
     }
@@ -347,7 +355,11 @@ impl Queue {
     }
 
     pub async fn cancel(self: &Arc<Self>, id: &str) -> Result<Run> {
-        let (queue, may_have_begun) = (self.clone(), self.may_have_begun(self.row(id).await?).await);
+        let row = self.row(id).await?;
+        if !row.run.status.is_over() {
+            self.note_cancel(id).await?;
+        }
+        let (queue, may_have_begun) = (self.clone(), self.may_have_begun(row).await);
         let cancel = move |db: &dyn Db, id: &str| {
             let (row, cancel) = rows::cancel(db, &queue.replica, id, may_have_begun)?;
             if cancel == Cancel::Ended {
@@ -378,6 +390,10 @@ impl Queue {
 
     pub async fn resume(self: &Arc<Self>, id: &str, again: Vec<String>) -> Result<Run> {
         let (run, folder) = (self.run(id).await?, self.folder(id));
+        let was_cancelled = !run.cancelling && self.is_cancel_noted(id).await?;
+        if was_cancelled {
+            self.remove_note(RunNote::Cancel, id).await?;
+        }
         if run.status.is_over() && run.state.starts_with("s3://") {
             // If the store is out of reach, the root still refuses to leave a gap.
             _ = crate::blocking(move || folder.restart_stdout(run.state.as_ref())).await;
@@ -392,7 +408,11 @@ impl Queue {
             }
             Ok(row)
         };
-        Ok(self.located(self.change(id, resume).await?).run)
+        let resumed = self.change(id, resume).await;
+        if was_cancelled && matches!(resumed, Err(Error::Conflict(_) | Error::Busy(_))) {
+            self.note_cancel(id).await?;
+        }
+        Ok(self.located(resumed?).run)
     }
 
     /// Call it once a client has stored a download. A run that has ended may expire for as long as that is its receipt.

@@ -112,10 +112,11 @@ async fn move_files(queue: Arc<Queue>, Moving { row, mut records }: Moving, home
                 belongings.set("secrets", queue.keys.encrypt(&row.run.id, &secrets)?);
             }
         }
-        if term.state != row.run.state {
+        let has_gone_on = has_gone_on(&row, &term)?;
+        if !has_gone_on && term.state != row.run.state {
             move_state(&row, &term)?;
         }
-        if folder.path.exists() {
+        if !has_gone_on && folder.path.exists() {
             crate::reports::import(&folder, &term.state)?;
             PackedOutputs::save(&row.run, &folder, &term.state)?;
             folder.note_term(&term.name)?;
@@ -130,6 +131,19 @@ async fn move_files(queue: Arc<Queue>, Moving { row, mut records }: Moving, home
         Ok(Some(Moving { row, records }))
     });
     moved.await.map_err(Error::cannot(format!("move run {id} to the database")))
+}
+
+/// Whether the bucket knows more of the run than this folder, which is then a backup from before an earlier move.
+fn has_gone_on(row: &Row, term: &Term) -> Result<bool> {
+    let keeper = Term::last(&term.state).map_err(Error::cannot("look for its state in the bucket"))?;
+    match keeper.filter(|keeper| keeper != term) {
+        Some(keeper) if !row.is_earlier(&keeper) => Ok(true),
+        Some(_) if term.state != row.run.state => Err(Error::Invalid(format!(
+            "it has gone on in this data folder since it was moved to `{}`. To keep this folder's, remove that prefix",
+            term.state
+        ))),
+        _ => Ok(false),
+    }
 }
 
 /// Leaves the bucket as if the run had always had its state there.

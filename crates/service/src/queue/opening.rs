@@ -1,11 +1,12 @@
 //! Opens the queue's database, and checks that a replica is set up like the others.
 
 use super::database::{Address, Database, Db, News, values};
+use super::pairing::Pairing;
 use super::secrets::Keys;
 use super::{moving, replicas};
 use crate::changes::Signals;
 use crate::tokens::{TOKEN_FILE, new_token};
-use crate::{Error, Result, ServeOptions};
+use crate::{Error, Result, ServeOptions, blocking};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -27,10 +28,18 @@ pub async fn open(options: &ServeOptions, keys: &Arc<Keys>, changes: Signals<Str
         News::Changed(id) => changes.raise(&id.to_owned()),
         News::Connected => changes.raise_all(),
     };
-    let database = Database::postgres(Address::parse(url)?, hear).await?;
+    let (address, state, replaced) = (Address::parse(url)?, prefix.to_owned(), options.replace_database.clone());
+    let pairing = blocking(move || Pairing::read(&state, replaced.as_deref())).await?;
+    let if_empty = if pairing.takes_empty_database() { Ok(()) } else { Err(Error::Invalid(pairing.refusal())) };
+    let database = Database::postgres(address, if_empty, hear).await?;
     let (file, prefix, keys) = (options.data.join(TOKEN_FILE), prefix.to_owned(), keys.clone());
     let own = std::fs::read_to_string(&file).or_else(|_| new_token().map(|token| token + "\n"))?;
-    database.write(move |db| agree(db, &keys, &prefix, &own)).await?;
+    let admit = move |db: &dyn Db| {
+        let id = pairing.admit(db)?;
+        agree(db, &keys, &prefix, &own).map(|()| (pairing, id))
+    };
+    let (pairing, id) = database.write(admit).await?;
+    blocking(move || pairing.claim(id)).await?;
     let isolates = options.teams.isolation.isolate;
     database.write(move |db| agree_on_isolation(db, isolates)).await?;
     Ok(database)
@@ -92,7 +101,7 @@ pub fn set(db: &dyn Db, name: &str, value: &str) -> Result {
 }
 
 /// Gives a setting this value unless it has one, and gives that.
-fn first(db: &dyn Db, name: &str, value: &str) -> Result<String> {
+pub fn first(db: &dyn Db, name: &str, value: &str) -> Result<String> {
     setting(db, name)?.map_or_else(|| set(db, name, value).map(|()| value.into()), Ok)
 }
 

@@ -4,6 +4,7 @@ use super::database::Db;
 use super::expiry::{self, Expired, Limits};
 use super::key_notes::KeyNote;
 use super::rows::Row;
+use super::run_notes::RunNote;
 use super::{Queue, log_failure, seal};
 use crate::folder::RunFolder;
 use crate::outputs::{Outputs, receipt};
@@ -99,6 +100,7 @@ impl Fate {
 async fn fate(queue: Arc<Queue>, row: Row) -> Option<Fate> {
     let has_own_folder = queue.submission(&row.run.id).await.ok()?.is_none_or(|it| it.directory.is_none());
     let (row, folder) = (queue.located(row.clone()), queue.folder(&row.run.id));
+    let key_note = KeyNote::of(&queue.options, row.key.as_ref());
     let look = move || {
         if is_resumed_by_hand(&row, &folder)? {
             return Ok(None);
@@ -107,10 +109,15 @@ async fn fate(queue: Arc<Queue>, row: Row) -> Option<Fate> {
             return Ok(Some(Fate::KeepUntilFetched(row)));
         }
         // Before the row goes, or else a repeat could bring back a run whose files are being removed.
-        KeyNote::of(&queue.options, row.key.as_ref()).map_or(Ok(()), |note| note.remove(&row.run.id))?;
+        key_note.map_or(Ok(()), |note| note.remove(&row.run.id))?;
         Ok(Some(Fate::Forget(row)))
     };
-    blocking(look).await.inspect_err(log_failure).ok()?
+    let fate = blocking(look).await.inspect_err(log_failure).ok()??;
+    if let Fate::Forget(row) = &fate {
+        // The note of a cancel stays, since a backup may still have the run as queued.
+        queue.remove_note(RunNote::Parts, &row.run.id).await.inspect_err(log_failure).ok()?;
+    }
+    Some(fate)
 }
 
 /// A root that is on another machine, or was, counts until it has noted its end.

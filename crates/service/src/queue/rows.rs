@@ -67,6 +67,10 @@ impl Row {
         self.terms_at(term) > Some(self.terms)
     }
 
+    pub fn is_earlier(&self, term: &Term) -> bool {
+        self.terms_at(term).is_some_and(|terms| terms < self.terms)
+    }
+
     fn terms_at(&self, term: &Term) -> Option<u32> {
         term.name.strip_prefix(&self.run.id)?.split('-').nth(1)?.parse().ok()
     }
@@ -330,6 +334,10 @@ pub fn abandon(db: &dyn Db, row: &Row) -> Result<Option<Row>> {
 
 pub fn take_into_this_release(db: &dyn Db, row: &Row) -> Result<Option<Row>> {
     set_in_term(db, row, "release = ?3", values![VERSION])
+}
+
+pub fn note_cancelling(db: &dyn Db, row: &Row) -> Result<Option<Row>> {
+    set_in_term(db, row, "cancelling = TRUE", &[])
 }
 
 pub fn forget_again(db: &dyn Db, row: &Row) -> Result<Option<Row>> {

@@ -229,6 +229,7 @@ pub async fn keep_sweeping(queue: Arc<Queue>) {
             _ = queue.database.write(recent_parts::forget_old).await;
             let (mut used, queue) = (queue.database.search(rows::used_parts).await?, queue.clone());
             used.extend(queue.database.search(recent_parts::all).await?);
+            used.extend(queue.parts_of_forgotten_runs().await?);
             blocking(move || queue.uploads.remove_old(|id| used.contains(id)).map_err(Error::cannot("remove uploads")))
                 .await
         };

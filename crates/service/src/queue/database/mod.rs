@@ -131,10 +131,14 @@ impl Database {
         Ok(Self { writes: only.clone(), reads: only.clone(), searches: only.clone(), heartbeats: only })
     }
 
-    /// `hear` is told what any replica announces.
-    pub async fn postgres(address: Address, hear: impl Fn(News<'_>) + Send + Sync + 'static) -> Result<Self> {
+    /// `hear` is told what any replica announces. A database without a queue gets one unless `if_empty` is an error.
+    pub async fn postgres(
+        address: Address,
+        if_empty: Result,
+        hear: impl Fn(News<'_>) + Send + Sync + 'static,
+    ) -> Result<Self> {
         use postgres::{Postgres, Purpose};
-        let start = |purpose| Connection::start(Postgres::new(address.clone(), purpose));
+        let start = |purpose| Connection::start(Postgres::new(address.clone(), purpose, if_empty.clone()));
         let database = Self {
             writes: start(Purpose::Writes)?,
             reads: start(Purpose::Reads)?,

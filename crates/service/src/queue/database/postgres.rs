@@ -66,6 +66,8 @@ pub struct Postgres {
     address: Address,
     purpose: Purpose,
     runtime: Handle,
+    /// Whether a database without a queue is to get one.
+    if_empty: Result,
     /// Or why there is none.
     link: RefCell<Result<Link>>,
     /// The server's time once this transaction had the lock, and when that was heard.
@@ -88,9 +90,9 @@ impl Drop for Link {
 
 impl Postgres {
     /// Call it within the runtime. It connects at its first use.
-    pub fn new(address: Address, purpose: Purpose) -> Self {
+    pub fn new(address: Address, purpose: Purpose, if_empty: Result) -> Self {
         let link = Err(unavailable("it isn't connected")).into();
-        Self { address, purpose, runtime: Handle::current(), link, began: Cell::default() }
+        Self { address, purpose, if_empty, runtime: Handle::current(), link, began: Cell::default() }
     }
 
     fn connect(&mut self) -> Result {
@@ -106,7 +108,10 @@ impl Postgres {
             unavailable(&if error.to_string().contains("TLS") { format!("{why}. {TLS_ADVICE}") } else { why })
         })?;
         self.link = Ok(link).into();
-        self.set_up().inspect_err(|error| self.link = Err(error.clone()).into())
+        self.set_up().inspect_err(|error| self.link = Err(error.clone()).into())?;
+        // New tables would clash with those of a backup that is about to be restored.
+        self.if_empty = Err(unavailable("it has lost its tables. Restore its backup"));
+        Ok(())
     }
 
     fn set_up(&self) -> Result {
@@ -148,6 +153,10 @@ impl Postgres {
             return Err(Error::Invalid(
                 "the queue's database can't hold all text: make it with ENCODING 'UTF8'".into(),
             ));
+        }
+        let has_settings = "SELECT TRUE FROM pg_tables WHERE schemaname = 'offshoot' AND tablename = 'settings'";
+        if db.query(has_settings, &[])?.is_empty() || db.query("SELECT TRUE FROM settings LIMIT 1", &[])?.is_empty() {
+            self.if_empty.clone()?;
         }
         // A user who is given the schema needn't have the right to make one.
         if db.query("SELECT TRUE FROM pg_namespace WHERE nspname = 'offshoot'", &[])?.is_empty() {

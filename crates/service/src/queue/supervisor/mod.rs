@@ -176,6 +176,7 @@ impl Supervisor {
         let mut is_bereft = false;
         if self.queue.is_shared() {
             self.leave_to_its_release().await;
+            self.recall_cancel().await;
             if let Some(Outcome { status, message, .. }) = self.inherit().await {
                 return self.finish(status, shortened(message), Some(crate::now())).await;
             }
@@ -195,11 +196,12 @@ impl Supervisor {
                 None => self.start().await,
             };
             if let Err(Error::Invalid(why)) = how {
-                let status = if self.has_root_elsewhere { Status::Failed } else { Status::Invalid };
-                if self.has_root_elsewhere {
-                    self.outwait_commands_for_group().await;
+                if !(self.has_root_elsewhere || self.row.has_run || self.traces().await.has_begun) {
+                    return self.finish(Status::Invalid, why, None).await;
                 }
-                return self.finish(status, why, None).await;
+                // `invalid` would say that nothing ran.
+                let stop = self.examine(Err(Error::Invalid(why.clone()))).await;
+                return self.wind_up(Status::Failed, why, &stop).await;
             }
             let stop = self.examine(how).await;
             self.refresh().await;
@@ -222,6 +224,16 @@ impl Supervisor {
                 Verdict::Retry if stop.cause.is_some() => sleep(RETRY_PAUSE).await,
                 Verdict::Retry => {}
             }
+        }
+    }
+
+    /// The database may be from before a cancel.
+    async fn recall_cancel(&mut self) {
+        let (queue, id) = (self.queue.clone(), self.row.run.id.clone());
+        if !queue.new_ids.has(&id) && self.unless_cancelled(persist(|| queue.is_cancel_noted(&id))).await == Some(true)
+        {
+            self.change(rows::note_cancelling).await;
+            self.refresh().await;
         }
     }
 

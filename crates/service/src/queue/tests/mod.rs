@@ -36,7 +36,7 @@ macro_rules! on_both {
             #[ignore = "needs PostgreSQL's `initdb` and `pg_ctl` on PATH"]
             async fn $test() {
                 let server = super::postgres::Postgres::new(super::ports::reserve());
-                let open = || super::Database::postgres(crate::queue::Address::parse(&server.url()).unwrap(), |_| {});
+                let open = || super::Database::postgres(crate::queue::Address::parse(&server.url()).unwrap(), Ok(()), |_| {});
                 let (one, other) = tokio::try_join!(open(), open()).unwrap();
                 // So that a few runs span several blocks of the index for searches.
                 one.write(|db| db.execute("ALTER TABLE runs ALTER number SET INCREMENT 1000", &[])).await.unwrap();
@@ -143,7 +143,7 @@ async fn any_id_is_announced_unless_its_job_fails() {
             _ = sender.send(id.to_owned());
         }
     };
-    let database = Database::postgres(super::Address::parse(&server.url()).unwrap(), hear).await.unwrap();
+    let database = Database::postgres(super::Address::parse(&server.url()).unwrap(), Ok(()), hear).await.unwrap();
     database.heartbeat(|_| Ok(())).await.unwrap();
     let jobs = [("a1", "SELECT TRUE"), ("b2", "NONSENSE"), ("it's \\", "SELECT TRUE"), ("c3", "SELECT TRUE")];
     join_all(jobs.map(|(id, sql)| database.write(move |db| db.announce(id).and_then(|()| db.execute(sql, &[]))))).await;
