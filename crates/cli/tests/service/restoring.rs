@@ -8,6 +8,9 @@ fn id_in(said: &str) -> &str {
     said.split_once("following run ").unwrap().1.split_whitespace().next().unwrap()
 }
 
+/// A file may be renamed while it copies.
+const BACK_UP: &str = "for _ in 1 2 3 4 5; do rm -rf backup; cp -a .offshoot/service backup && exit; done; false";
+
 #[test]
 fn a_run_that_has_read_its_upload_is_resumed_after_a_restore() {
     let mut service = Service::new(&[]);
@@ -99,7 +102,7 @@ fn restored_to_queued(options: &[&str], restore: &str, kills_root: bool) -> (Ser
     let id =
         service.command(&["submit", "p.flow", &service.gate("a"), "out=a.out", "--lease=2s"], 0).0.trim().to_owned();
     service.kill();
-    service.shell("cp -a .offshoot/service backup");
+    service.shell(BACK_UP);
     service.start(options);
     service.await_starts("a", 1);
     let root = service.root_pid(&id);
@@ -208,7 +211,7 @@ fn a_restored_folder_gives_what_its_run_went_on_to_save_in_the_store() {
                 });
             }
             service.kill();
-            service.shell("cp -a .offshoot/service backup");
+            service.shell(BACK_UP);
             service.start(&[&state]);
             service.release("a");
             service.command(&words, 0);
