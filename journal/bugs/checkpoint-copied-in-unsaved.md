@@ -1,0 +1,16 @@
+# checkpoint-copied-in-unsaved
+
+Status: open
+Part: 1
+
+- **Found by** a model.
+- **How it showed.** A command writes its checkpoint on another file system, as /tmp is in every image, and moves it into
+  place with `mv`. None is ever saved, nothing says so, and the next attempt starts from nothing.
+- **Likely cause.** crates/os/src/supervise/renames.rs:55 watches only `MOVED_TO`.
+- **Elsewhere.** `emit-loses-copied-files`.
+- **Tried.** Nothing yet.
+- **A fix to try.** log a match that was created in place and stays, with the advice to write it in the working folder or
+  `$TMPDIR`.
+- **Mind.** a copy that was killed halfway is closed like a whole one, so saving what is closed in place gives half-written
+  checkpoints. SPOT-4 forbids failing the run for it.
+- **Test.** `checks/open-bugs/tests/checkpoint-copied-in-unsaved`, which is expected to fail.

@@ -1,0 +1,10 @@
+# dead-root-leaves-scratch
+
+Status: open
+Part: 3
+
+- **Found by** a model.
+- **How it showed.** After a root is killed and its run resumed to success, two files stay in the old scratch folder.
+- **Likely cause.** Not traced.
+- **Tried.** Nothing yet.
+- **Test.** None yet.

@@ -1,0 +1,10 @@
+# events-lack-their-end
+
+Status: open
+Part: 3
+
+- **Found by** a model.
+- **How it showed.** After a power loss, a succeeded run's events don't end with `run_finished`. Seen once.
+- **Likely cause.** Not traced.
+- **Tried.** Nothing yet.
+- **Test.** None yet.

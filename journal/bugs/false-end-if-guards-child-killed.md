@@ -1,0 +1,17 @@
+# false-end-if-guards-child-killed
+
+Status: open
+Part: 1
+
+- **Found by** a model.
+- **How it showed.** An engine, its guard and the sweeper are killed together. A program under `timeout` sees a clean end of
+  its half input, and publishes that.
+- **Likely cause.** crates/os/src/supervise/unix/trees.rs:74. Those three hold the pipe's only writing ends, and the kernel
+  kills only the first process group.
+- **Elsewhere.** `pipes` (read).
+- **Tried.** Nothing yet.
+- **A fix to try.** let the kernel end the tree where it can, with the guard as first process of a PID namespace. Without
+  such rights no fix is possible, since any holder can be killed too.
+- **Mind.** in a PID namespace a command's `$$` is no longer the machine's number for it. That breaks pid files, and cases
+  that signal a command by it, such as `sh-substitution-sigterm`.
+- **Test.** `checks/open-bugs/tests/false-end-if-guards-child-killed`, which is expected to fail.

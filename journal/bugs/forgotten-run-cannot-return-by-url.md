@@ -1,0 +1,15 @@
+# forgotten-run-cannot-return-by-url
+
+Status: open
+Part: 3
+
+- **Found by** a model.
+- **How it showed.** After a restore, `submit --resume s3://...` is to bring back a forgotten run that had begun. It fails
+  any run that has a relative path, though the bucket has that folder's backup.
+- **Likely cause.** a taken-over run has no submission, so crates/service/src/root/assignment.rs:144,168 makes it no folder,
+  and crates/run/src/briefing.rs:79 gives no movable directory, though the record says `is_movable`.
+- **Elsewhere.** the same recovery for a lost service with `--state s3://` (docs/service.md, "The machine is gone for good")
+  fails alike. Shown once.
+- **Tried.** Nothing yet.
+- **A fix to try.** make the folder whenever the record is movable, and note the upload's parts under the state.
+- **Test.** `checks/open-bugs/tests/forgotten-run-cannot-return-by-url`, which is expected to fail.

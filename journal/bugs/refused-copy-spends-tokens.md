@@ -1,0 +1,10 @@
+# refused-copy-spends-tokens
+
+Status: open
+Part: 3
+
+- **Found by** a model.
+- **How it showed.** A refused `resume` of a copy keeps the original from thawing its `once` command. Seen once.
+- **Likely cause.** Not traced.
+- **Tried.** Nothing yet.
+- **Test.** None yet.

@@ -1,0 +1,13 @@
+# resume-waits-on-open-pipe
+
+Status: open
+Part: 2
+
+- **Found by** a model.
+- **How it showed.** The `stdin()` of a run had ended and is saved. Its `resume` inherits an open, silent pipe, as under
+  `ssh` or a CI runner, and waits for ever.
+- **Likely cause.** crates/storage/src/sources/intake.rs:38. It waits whatever the first input was.
+- **Elsewhere.** if the first input was a pipe, no fix is possible, since a silent pipe looks like a slow one.
+- **Tried.** Nothing yet.
+- **A fix to try.** note that the saved input was a regular file, and then don't wait for a pipe's first byte.
+- **Test.** `checks/open-bugs/tests/resume-waits-on-open-pipe`, which is expected to fail.

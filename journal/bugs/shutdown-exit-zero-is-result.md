@@ -1,0 +1,16 @@
+# shutdown-exit-zero-is-result
+
+Status: open
+Part: 1
+
+- **Found by** a model.
+- **How it showed.** A shutdown signals a command half a second before its guard and engine. The command exits with 0 on
+  SIGTERM, and its cut output is saved and cached.
+- **Likely cause.** crates/commands/src/guard/server.rs:31. Only a death by SIGTERM is held back for the guard's own signal,
+  and only for 0.3 s.
+- **Elsewhere.** any outside SIGTERM to such a command alone.
+- **Tried.** Nothing yet.
+- **A fix to try.** no whole fix is possible without tracing the command's signals, since its exit looks like any other. It
+  can be narrowed: drop a result that is neither acknowledged nor cached if the guard is signalled soon after, at the cost of
+  a wait.
+- **Test.** `checks/open-bugs/tests/shutdown-exit-zero-is-result`, which is expected to fail.

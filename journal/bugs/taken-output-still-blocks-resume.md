@@ -1,0 +1,13 @@
+# taken-output-still-blocks-resume
+
+Status: open
+Part: 2
+
+- **Found by** a model.
+- **How it showed.** A reader takes away a file of an unpacked archive once it has appeared, and the root is killed before it
+  has made a hard link to that file. No `resume` gets on.
+- **Likely cause.** crates/storage/src/sinks/tree.rs. The link is made from the file's final name.
+- **Elsewhere.** (from the journal, not tried) any taken file after a power loss.
+- **Tried.** Nothing yet.
+- **A fix to try.** make the link in the staging area, before its file gets its name.
+- **Test.** `checks/open-bugs/tests/taken-output-still-blocks-resume`, which is expected to fail.

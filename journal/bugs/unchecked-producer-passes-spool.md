@@ -1,0 +1,11 @@
+# unchecked-producer-passes-spool
+
+Status: open
+Part: 3
+
+- **Found by** a model.
+- **How it showed.** A `check: false` producer larger than `--spool` ends as `over_limit` where a checked one succeeds. Seen
+  twice.
+- **Likely cause.** Not traced.
+- **Tried.** Nothing yet.
+- **Test.** None yet.

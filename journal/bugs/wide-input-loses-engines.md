@@ -1,0 +1,11 @@
+# wide-input-loses-engines
+
+Status: open
+Part: 2
+
+- **Found by** a model.
+- **How it showed.** Two runs of 5,000 engines collapsed for a reason that wasn't traced. Try the most that one machine
+  holds.
+- **Likely cause.** Not traced.
+- **Tried.** Nothing yet.
+- **Test.** None yet.

@@ -1,0 +1,10 @@
+# worker-passes-disk
+
+Status: open
+Part: 3
+
+- **Found by** a model.
+- **How it showed.** A worker's last item writes 30 MB under `disk: 10MiB`, with exit 0. Seen 3 of 3 times.
+- **Likely cause.** Not traced.
+- **Tried.** Nothing yet.
+- **Test.** None yet.
