@@ -20,3 +20,10 @@ A model that hadn't written the changes read each, and judged it.
 gives and never read its `ok`. Every other lint refuses a program there again, as all did in `7c2986b`, and the programs
 for real commands must pass that one too. Adding `if t.ok {}` to the rest would have changed what every seed and story runs,
 and left untested a graph that stored runs still have.
+
+## Older cases that 0.4.0 breaks on purpose
+
+Each passed with only this change.
+
+- `backlog-starves-other-team`, `key-shared-across-teams` and `neighbour-fills-disk-ends-run` need `--teams-trust-each-other`.
+- `give-back-overlaps-frozen-engine` needs `> /dev/null` on its background loop, which otherwise holds a `stdout` that is read.
