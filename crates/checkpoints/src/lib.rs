@@ -5,7 +5,6 @@
 //! whole checkpoint or none.
 
 mod kept;
-mod moment;
 mod packing;
 mod protocol;
 mod session;

@@ -17,7 +17,7 @@ const PIECE_OVERHEAD_BYTES: usize = size_of::<Piece>();
 pub const OWNER_BITS: u32 = 0o700;
 
 pub fn everything() -> Glob {
-    Glob::everything()
+    Glob::kept(["**"]).expect("it is a glob")
 }
 
 struct Packer<'a> {

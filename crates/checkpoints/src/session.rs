@@ -96,7 +96,6 @@ impl Session {
         let earlier = self.saved.take().map_or_else(|| self.ask(Request::Open).map(|_| Manifest::default()), Ok)?;
         self.await_turn()?;
         let mut upload = Upload { session: self, known: earlier.packs().collect(), waiting: vec![], sent: vec![] };
-        snapshot.moment.bring_back(&snapshot.folder)?;
         pack(&snapshot.folder, work, &mut |pack| upload.add(pack))?;
         let (files, mut printed) = (upload.finish()?, earlier.printed);
         snapshot.verify()?;

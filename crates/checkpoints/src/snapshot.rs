@@ -1,7 +1,6 @@
 //! Links a checkpoint outside the working folder, so that the command may remove or replace it while it is being saved.
 
 use crate::Kept;
-use crate::moment::Moment;
 use crate::packing::{OWNER_BITS, everything};
 use offshoot_filetree::{Glob, remove_tree};
 use offshoot_os::{PathHandle, file_identity, file_mode, path_bytes, path_from_bytes, set_file_mode};
@@ -20,19 +19,21 @@ pub struct Snapshot {
     pub(crate) folder: PathBuf,
     pub path: PathBuf,
     version: blake3::Hash,
-    pub(crate) moment: Moment,
 }
 
 impl Snapshot {
     /// `path` is in `work`, and `folder` is a new one on the same disk.
     pub fn take(work: &Path, path: PathBuf, folder: PathBuf) -> io::Result<Self> {
-        let snapshot = Self { version: version_of(&work.join(&path))?, moment: Moment::default(), folder, path };
+        let snapshot = Self { version: version_of(&work.join(&path))?, folder, path };
         let (path, original) = (&snapshot.path, work.join(&snapshot.path));
         offshoot_os::create_private_dir(&snapshot.folder)?;
         if snapshot.link(work, path)?.is_symlink() {
             return Err(io::Error::other("it is a link. Rename the file or folder itself"));
         }
-        if snapshot.link_below(work, path)? {
+        if snapshot.folder.join(path).is_dir() {
+            for found in everything().walk(&original, None) {
+                snapshot.link(work, &path.join(path_from_bytes(&found?.path)))?;
+            }
             std::thread::sleep(SECOND_LOOK_AFTER);
             snapshot.check(&original)?;
         }
@@ -40,43 +41,8 @@ impl Snapshot {
         Ok(snapshot)
     }
 
-    /// Says whether it is a folder.
-    fn link_below(&self, work: &Path, path: &Path) -> io::Result<bool> {
-        let is_folder = self.folder.join(path).symlink_metadata()?.is_dir();
-        for found in is_folder.then(|| everything().walk(work.join(path), None)).into_iter().flatten() {
-            self.link(work, &path.join(path_from_bytes(&found?.path)))?;
-        }
-        Ok(is_folder)
-    }
-
-    /// Adds matches that were renamed into place before this one, unless the command is removing them.
-    pub fn add_earlier(&self, work: &Path, paths: &[PathBuf]) -> io::Result<()> {
-        let (mut versions, mut has_folder) = (Vec::new(), false);
-        for path in paths {
-            let linked = version_of(&work.join(path)).and_then(|version| {
-                self.link(work, path)?;
-                has_folder |= self.link_below(work, path)?;
-                Ok(version)
-            });
-            versions.push(match linked {
-                Err(error) if error.kind() == ErrorKind::NotFound => None,
-                linked => Some(linked?),
-            });
-        }
-        if has_folder {
-            std::thread::sleep(SECOND_LOOK_AFTER);
-        }
-        for (path, version) in paths.iter().zip(versions) {
-            if version.is_none() || version_of(&work.join(path)).ok() != version {
-                remove_tree(&self.folder.join(path))?;
-            }
-            await_renames(&work.join(path));
-        }
-        Ok(())
-    }
-
-    /// Adds the kept files as they are, last of all. Says whether other checkpoints are among them, which may be later ones.
-    pub fn add_kept(&mut self, work: &Path, kept: &Kept, checkpoints: &Glob) -> io::Result<bool> {
+    /// Adds the kept files as they are. Says whether other checkpoints are among them, which may be later ones.
+    pub fn add_kept(&self, work: &Path, kept: &Kept, checkpoints: &Glob) -> io::Result<bool> {
         // The command works on. If the first walk misses a file that is moved or used up, the second finds what became of it.
         let add = || self.add_matches(work, &kept.glob, checkpoints);
         let has_others = add()? | add()?;
@@ -86,7 +52,6 @@ impl Snapshot {
                 linked => _ = linked?,
             }
         }
-        self.moment = Moment::of(&self.folder, |path| checkpoint_of(path, checkpoints).is_none())?;
         Ok(has_others)
     }
 
@@ -100,7 +65,8 @@ impl Snapshot {
                     return io::Result::Ok(());
                 }
                 self.link(work, &path)?;
-                if let Some(other) = checkpoint_of(&path, checkpoints) {
+                let mut way = path.ancestors().filter(|it| !it.as_os_str().is_empty());
+                if let Some(other) = way.find(|it| checkpoints.matches(path_bytes(it))) {
                     has_others = true;
                     await_renames(&work.join(other));
                 }
@@ -116,8 +82,7 @@ impl Snapshot {
 
     /// Fails if the command has written to the checkpoint since.
     pub(crate) fn verify(&self) -> io::Result<()> {
-        self.check(&self.folder.join(&self.path))?;
-        self.moment.check(&self.folder)
+        self.check(&self.folder.join(&self.path))
     }
 
     fn check(&self, path: &Path) -> io::Result<()> {
@@ -160,10 +125,6 @@ impl Snapshot {
         }
         link.symlink_metadata()
     }
-}
-
-fn checkpoint_of<'a>(path: &'a Path, checkpoints: &Glob) -> Option<&'a Path> {
-    path.ancestors().find(|it| !it.as_os_str().is_empty() && checkpoints.matches(path_bytes(it)))
 }
 
 /// A listing waits for a rename that is under way in its folder. So one that came before `path` was linked has been reported.

@@ -286,9 +286,6 @@ impl Engine {
         }
         self.execution.placement_mut().expire_leases();
         self.execution.placement_mut().doubt_silent_children();
-        if self.coordinator.is_some() && self.execution.has_saved_more() {
-            self.coordinator().prolong_saving();
-        }
         self.coordinator.iter_mut().for_each(|coordinator| coordinator.tick());
         self.route();
         self.execution.tick();

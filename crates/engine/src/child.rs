@@ -25,8 +25,6 @@ use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-const OCCUPIED: &str = "occupied";
-
 const JOBS_WAIT_MAX: Duration = Duration::from_secs(1);
 const JOBS_POLL_PERIOD: Duration = Duration::from_millis(5);
 
@@ -60,17 +58,11 @@ pub fn run_child(ticket: &Ticket, treatments: Treatments<'_>) -> io::Result<Opti
 
 /// An engine that is started twice on one machine must leave the first one's folder alone.
 fn occupy(scratch: &Path) -> io::Result<File> {
-    let file = File::create(scratch.join(OCCUPIED))?;
+    let file = File::create(scratch.join("occupied"))?;
     match file.try_lock() {
         Err(TryLockError::WouldBlock) => Err(io::Error::other("it is running already")),
         _ => Ok(file),
     }
-}
-
-/// Whether an engine that lives has this scratch folder.
-pub(crate) fn is_occupied(scratch: &Path) -> bool {
-    let is_locked = |file: File| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
-    File::open(scratch.join(OCCUPIED)).is_ok_and(is_locked)
 }
 
 /// What outlasts each engine that this process is.

@@ -114,7 +114,7 @@ impl Coordinator {
         if engines.is_empty() || self.is_winding_up() || !matches!(self.stage, Stage::Main { .. }) {
             return self.end_now(outcome);
         }
-        self.failure = Some((self.with_failed_steps(outcome), self.saving_deadline()));
+        self.failure = Some((self.with_failed_steps(outcome), self.now + self.settings.grace + WINDING_UP_MAX));
         self.saving = Some(Saving { engines, lingers_until: None, was_cancelled: false, is_interrupted: false });
         let at_work = self.members.values().filter(|member| member.parent.is_some()).map(|member| member.peer);
         Vec::from_iter(at_work).into_iter().for_each(|to| self.tell(to, FromRoot::SaveLastOutput));
@@ -122,16 +122,6 @@ impl Coordinator {
         self.spend_all_tokens();
         self.direct(Directive::SaveLastOutput);
         self.direct(Directive::WindUp);
-    }
-
-    fn saving_deadline(&self) -> Time {
-        self.now + self.settings.grace + WINDING_UP_MAX
-    }
-
-    /// That output is waited for as long as it keeps coming. It has an end, since its commands end with their grace.
-    pub fn prolong_saving(&mut self) {
-        let deadline = self.saving_deadline();
-        self.failure.iter_mut().for_each(|(_, until)| *until = deadline);
     }
 
     pub(super) fn on_last_output_saved(&mut self, engine: EngineId, had_live_command: bool) {

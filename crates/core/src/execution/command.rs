@@ -2,7 +2,6 @@
 
 mod basis;
 mod losses;
-mod repeating;
 mod thawing;
 
 use super::evaluator::Evaluator;
@@ -293,7 +292,6 @@ impl Execution {
         let is_ready = matches!(run.stage, Stage::AwaitingInput) && !run.is_paused(self.now);
         if is_ready
             && !self.is_held(id)
-            && !self.follows_unsaved_output(id)
             && (has_input || run.piped.is_empty() || self.is_live(id) || run.thawing.matched().is_some())
             && self.await_turn(id)
             && !self.spend_token(id)
@@ -969,9 +967,6 @@ impl Execution {
         self.report_milestone(id, if is_accepted { Milestone::Delivered } else { Milestone::Failed });
         let (code, message) = match outcome {
             CommandOutcome::Accepted(code) => {
-                if let Some(out) = self.output_that_differs(id) {
-                    return self.diverge(out);
-                }
                 self.report_failures(id, 0);
                 let (run, last) = (self.command(id), Value::Int(code));
                 let status = if run.steps.is_empty() {

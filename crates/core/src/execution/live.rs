@@ -47,16 +47,6 @@ impl Execution {
         for (_, saved) in cut.iter().filter(|(of, _)| is_command && *of == path) {
             node.outs.iter().zip(&saved.outs).for_each(|(&out, pos)| self.streams.retain_only_from(out, pos.offset));
         }
-        if is_command && !self.command(id).has_started() {
-            self.wake(id);
-        }
-    }
-
-    /// Whether a lost process gave output that the root has yet to accept. The next would be told that it is saved.
-    pub(super) fn follows_unsaved_output(&self, id: NodeId) -> bool {
-        let node = &self.nodes[id];
-        node.step().restarts()
-            && node.checkpoints.last().is_some_and(|last| last.progress() > self.accepted_progress(id))
     }
 
     /// What the attempt that starts now follows.

@@ -7,12 +7,6 @@ use crate::wire::{FromRoot, ToRoot};
 use crate::{Action, EngineId, Outcome, Status, Time};
 
 impl Execution {
-    pub(super) fn diverge(&mut self, stream: crate::streams::StreamId) {
-        let message = "it is meant to be repeatable, but gave different data when it ran again";
-        let name = self.suspect(stream).unwrap_or_else(|| self.stream_name(stream));
-        self.fail(Outcome::of(&name, Status::Diverged, message));
-    }
-
     pub fn begin_turn(&mut self, now: Time) {
         self.now = now;
         self.streams.set_time(now);
@@ -178,7 +172,11 @@ impl Execution {
             },
             Settled(stream, from) => self.on_settled(stream, from),
             SourceNeeded(stream) => self.revive_source(stream),
-            Diverged(stream) => self.diverge(stream),
+            Diverged(stream) => {
+                let message = "it is meant to be repeatable, but gave different data when it ran again";
+                let name = self.suspect(stream).unwrap_or_else(|| self.stream_name(stream));
+                self.fail(Outcome::of(&name, Status::Diverged, message));
+            }
             Overflowed(stream) => self.fail_for_overflow(stream),
             NoRoomForTurns(stream) => {
                 let message = format!(

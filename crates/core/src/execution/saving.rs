@@ -11,8 +11,6 @@ pub(super) struct Saving {
     commands: Vec<NodeId>,
     had_live_command: bool,
     is_reported: bool,
-    /// As of the last look.
-    stored_bytes: u64,
 }
 
 impl Execution {
@@ -32,22 +30,7 @@ impl Execution {
         self.stop_commands_but(&running);
         running.into_iter().for_each(|id| self.interrupt(id));
         let had_live_command = commands.iter().any(|&id| self.is_live(id));
-        self.saving =
-            Some(Saving { commands, had_live_command, is_reported: false, stored_bytes: self.stored_bytes() });
-    }
-
-    /// How far the stores of such output have read.
-    fn stored_bytes(&self) -> u64 {
-        let stores = self.nodes.values().filter(|node| Hidden::of(&node.step().node.op) == Some(Hidden::Store));
-        stores.filter(|node| !node.plan.is_copier).map(|node| self.streams.pos(node.inputs()[0]).offset).sum()
-    }
-
-    /// Whether the last output has moved since this was last asked.
-    pub fn has_saved_more(&mut self) -> bool {
-        let Some(before) = self.saving.as_ref().map(|saving| saving.stored_bytes) else { return false };
-        let stored_bytes = self.stored_bytes();
-        self.saving.iter_mut().for_each(|saving| saving.stored_bytes = stored_bytes);
-        stored_bytes != before
+        self.saving = Some(Saving { commands, had_live_command, is_reported: false });
     }
 
     /// Whether the node gives, stores or passes on such output.

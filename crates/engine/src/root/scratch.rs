@@ -8,8 +8,6 @@ pub struct Scratch {
     pub folder: PathBuf,
     /// Where each engine makes a folder for its commands, unless that is in its own folder.
     pub commands: Option<PathBuf>,
-    /// The folders of earlier roots' engines, whose commands may run until their leases end.
-    inherited: Vec<PathBuf>,
 }
 
 impl Scratch {
@@ -21,8 +19,7 @@ impl Scratch {
         let folder = chosen.map_or_else(|| state.join(offshoot_run::folder::SCRATCH), Path::to_owned);
         let folder = std::path::absolute(&folder).unwrap_or(folder);
         offshoot_os::note_scratch(&folder);
-        let scratch =
-            Self { inherited: entries(&folder), folder, commands: chosen.is_none().then(offshoot_os::disk_temp_dir) };
+        let scratch = Self { folder, commands: chosen.is_none().then(offshoot_os::disk_temp_dir) };
         if scratch.folder.exists() {
             scratch.remove();
         }
@@ -34,21 +31,12 @@ impl Scratch {
         self.commands.clone().unwrap_or_else(|| self.folder.parent().unwrap_or(&self.folder).into())
     }
 
-    /// An earlier root's engine that still lives removes its own folder.
     pub fn remove(&self) {
-        let is_in_use = |entry: &PathBuf| self.inherited.contains(entry) && crate::child::is_occupied(entry);
-        let (in_use, unused): (Vec<_>, Vec<_>) = entries(&self.folder).into_iter().partition(is_in_use);
-        unused.iter().chain(&self.commands).for_each(|parent| clear_abandoned(parent));
+        let engines = self.folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+        engines.chain(self.commands.clone()).for_each(|parent| clear_abandoned(&parent));
         offshoot_os::supervise::remove_abandoned_cgroups();
-        let folders = if in_use.is_empty() { vec![self.folder.clone()] } else { unused };
-        for folder in folders.iter().filter(|folder| !folder.is_file()) {
-            if let Err(error) = remove_tree(folder) {
-                crate::warn(format!("can't remove `{}`: {error}", folder.display()));
-            }
+        if let Err(error) = remove_tree(&self.folder) {
+            crate::warn(format!("can't remove `{}`: {error}", self.folder.display()));
         }
     }
-}
-
-fn entries(folder: &Path) -> Vec<PathBuf> {
-    folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path()).collect()
 }

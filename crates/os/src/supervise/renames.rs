@@ -15,8 +15,6 @@ pub enum Change {
     },
     /// A file was removed, or renamed.
     Left { path: PathBuf, rename: Option<u32> },
-    /// A folder was renamed.
-    FolderLeft { path: PathBuf, rename: u32 },
     /// One or more writes to the pipe with this number.
     Written(i32),
 }
@@ -99,8 +97,6 @@ mod system {
                 } else if !is_folder {
                     let rename = event.events().contains(ReadFlags::MOVED_FROM).then_some(rename);
                     changes.push(Change::Left { path, rename });
-                } else if event.events().contains(ReadFlags::MOVED_FROM) {
-                    changes.push(Change::FolderLeft { path, rename });
                 }
             }
             Ok(changes)

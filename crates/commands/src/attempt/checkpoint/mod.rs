@@ -1,6 +1,5 @@
 //! Carries out `checkpoint`: brings the last one back before the command starts, and saves each that it makes.
 
-mod recent;
 mod renames;
 mod transcript;
 
@@ -16,7 +15,6 @@ use crate::runner::lock;
 use offshoot_checkpoints::{Found, Kept, Line, Session, Snapshot};
 use offshoot_filetree::Glob;
 use offshoot_graph::{Basis, CommandOutcome};
-use recent::Recent;
 use renames::{Rename, Renames};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -62,7 +60,6 @@ pub struct Saver {
     session: Arc<Mutex<Session>>,
     transcripts: [Arc<Transcript>; 2],
     renames: Renames,
-    restored: Recent,
     kept: Kept,
     work: PathBuf,
 }
@@ -80,31 +77,15 @@ impl Saver {
             glob: Glob::kept_by_any(kept).map_err(CommandOutcome::Failed)?,
             outline: folder.aside().join("outline"),
         };
-        let (transcripts, is_restored) = restore(attempt, folder, kept.clone(), session.clone()).await?;
+        let transcripts = restore(attempt, folder, kept.clone(), session.clone()).await?;
         _ = attempt.checkpointing.transcripts.set(transcripts.clone());
-        let (work, glob) = (folder.work(), patterns.glob.clone());
-        let watch = move || {
-            let watch = make_and_watch(&work, &folders)?;
-            folders.iter().try_for_each(|folder| watch.add_departures(&work.join(folder)))?;
-            io::Result::Ok((
-                watch,
-                if is_restored { Recent::restored(&work, &folders, &glob)? } else { Recent::default() },
-            ))
-        };
-        let (watch, restored) = attempt.resources.on_disk(watch).await.map_err(not_set_up)?;
+        let work = folder.work();
+        let watch = attempt.resources.on_disk(move || make_and_watch(&work, &folders)).await.map_err(not_set_up)?;
         if !cfg!(target_os = "linux") {
             attempt.say("[checkpoint: only engines on Linux save any]").await;
         }
         let renames = Renames::new(watch, patterns.glob, transcripts.clone());
-        Ok(Some(Box::new(Self {
-            attempt: attempt.clone(),
-            session,
-            transcripts,
-            renames,
-            restored,
-            kept,
-            work: folder.work(),
-        })))
+        Ok(Some(Box::new(Self { attempt: attempt.clone(), session, transcripts, renames, kept, work: folder.work() })))
     }
 
     /// `has_succeeded` is set once the command's processes are gone. After any other end, its last checkpoint is saved first.
@@ -152,14 +133,12 @@ impl Saver {
             _ = self.attempt.checkpointing.is_launched.wait() => {}
             _ = has_ended.wait() => return Ok(()),
         }
-        let (mut listener, mut recent, mut next) = (self.renames.listen(), self.restored.clone(), None);
+        let (mut listener, mut renames) = (self.renames.listen(), Vec::new());
         for number in 0_u64.. {
-            while next.is_none() {
+            while renames.is_empty() {
                 let had_ended = has_ended.initialized();
-                for rename in listener.take(had_ended)? {
-                    next = recent.note(rename, next.as_ref()).or(next);
-                }
-                match next.is_none() {
+                renames = listener.take(had_ended)?;
+                match renames.is_empty() {
                     true if had_ended => return Ok(()),
                     true => tokio::select! {
                         stirred = listener.stirred() => stirred?,
@@ -168,31 +147,28 @@ impl Saver {
                     false => {}
                 }
             }
-            let newest = next.take().expect("there is one");
-            let (path, earlier) = (newest.path.clone(), recent.besides(&newest.path));
+            let Rename { path, printed } = renames.pop().expect("there is one");
             let mut linking =
-                std::pin::pin!(self.link(newest.clone(), earlier.clone(), aside.join(format!("checkpoint-{number}"))));
+                std::pin::pin!(self.link(path.clone(), printed, aside.join(format!("checkpoint-{number}"))));
             let mut is_replaced = false;
+            renames.clear();
             let linked = loop {
                 let linked = tokio::select! {
                     linked = &mut linking => Some(linked),
                     stirred = listener.stirred() => stirred.map(|()| None)?,
                 };
-                for later in listener.take(false)? {
-                    is_replaced |= later.path == path || earlier.contains(&later.path);
-                    next = recent.note(later, next.as_ref().or(Some(&newest))).or(next);
-                }
+                let mut later = listener.take(false)?;
+                is_replaced |= later.iter().any(|later| later.path == path);
+                renames = later.pop().map_or(renames, |last| vec![last]);
                 if let Some(linked) = linked {
                     break linked;
                 }
             };
-            // Earlier ones have only changed their names.
-            next = next.or(is_replaced.then_some(newest));
             let unneeded = match linked {
                 // A later one may have been linked in its place.
-                Ok(linked) if is_replaced || linked.has_others && next.is_some() => Some(linked),
+                Ok(linked) if is_replaced || linked.has_others && !renames.is_empty() => Some(linked),
                 Ok(linked) => taken.send_replace(Some(linked)),
-                Err(_) if next.is_some() => None,
+                Err(_) if !renames.is_empty() => None,
                 Err(error) => self.report(&path, &error, has_ended).await,
             };
             on_thread(move || drop(unneeded)).await;
@@ -200,18 +176,12 @@ impl Saver {
         Ok(())
     }
 
-    async fn link(
-        &self,
-        Rename { path, printed, .. }: Rename,
-        earlier: Vec<PathBuf>,
-        folder: PathBuf,
-    ) -> io::Result<Arc<Taken>> {
+    async fn link(&self, path: PathBuf, printed: Option<[u64; 2]>, folder: PathBuf) -> io::Result<Arc<Taken>> {
         let unclear = "it printed both just before and just after the rename, and the two can't be told apart";
         let printed = printed.ok_or_else(|| io::Error::other(unclear))?;
         let (work, kept, checkpoints) = (self.work.clone(), self.kept.clone(), self.renames.glob.clone());
         let take = move || {
-            let mut snapshot = Snapshot::take(&work, path, folder)?;
-            snapshot.add_earlier(&work, &earlier)?;
+            let snapshot = Snapshot::take(&work, path, folder)?;
             snapshot.add_kept(&work, &kept, &checkpoints).map(|has_others| Taken { snapshot, printed, has_others })
         };
         let taken = on_thread(take).await?;
@@ -303,7 +273,7 @@ async fn restore(
     folder: &Folder,
     kept: Kept,
     session: Arc<Mutex<Session>>,
-) -> Step<([Arc<Transcript>; 2], bool)> {
+) -> Step<[Arc<Transcript>; 2]> {
     let (work, root) = (folder.work(), folder.root.clone());
     let restore = move || {
         kept.note_inputs(&work)?;
@@ -314,7 +284,7 @@ async fn restore(
     let (found, [stdout, stderr]) =
         on_thread(restore).await.map_err(|error| trouble("its checkpoint could not be put in place", error))?;
     drop(turn);
-    let (mut lengths, is_restored) = ([0; 2], matches!(found, Found::Checkpoint { .. }));
+    let mut lengths = [0; 2];
     match found {
         _ if attempt.abandoned.initialized() => return Err(KILLED),
         Found::Nothing => {}
@@ -324,5 +294,5 @@ async fn restore(
             attempt.say(&format!("[checkpoint: it carries on from `{}`]", path.display())).await;
         }
     }
-    Ok(([Transcript::new(stdout, lengths[0]), Transcript::new(stderr, lengths[1])].map(Arc::new), is_restored))
+    Ok([Transcript::new(stdout, lengths[0]), Transcript::new(stderr, lengths[1])].map(Arc::new))
 }

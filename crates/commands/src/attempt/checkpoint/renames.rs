@@ -17,11 +17,9 @@ use std::sync::Arc;
 /// A command that never stops printing mustn't hold up the attempt's other work.
 const LOOKS_AT_ONCE_MAX: usize = 8;
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Debug, PartialEq)]
 pub struct Rename {
     pub path: PathBuf,
-    /// Its name before, if that was in a watched folder.
-    pub from: Option<PathBuf>,
     pub printed: Option<[u64; 2]>,
 }
 
@@ -37,11 +35,6 @@ pub struct Listener<'a> {
     is_behind: bool,
     /// The last checkpoint and the count just after it, if its place is unknown and no write has been reported since.
     unplaced: Option<Rename>,
-    /// Whether all writes are reported among the next changes. Those from before a pipe was watched aren't.
-    hears_all_writes: bool,
-    are_pipes_watched: bool,
-    /// The old name in the latest rename, which is reported just before the new one.
-    departure: Option<(u32, PathBuf)>,
 }
 
 #[derive(Clone, Copy)]
@@ -65,19 +58,7 @@ impl Renames {
             bytes: transcript.inherited,
             is_stale: true,
         };
-        let counts = self.transcripts.each_ref().map(count);
-        let are_pipes_watched =
-            [0, 1].iter().all(|&at| counts[at].pipe.is_some() || self.transcripts[at].pipe.get().is_none());
-        let hears_all_writes = are_pipes_watched && self.printed() == counts.map(|count| count.bytes);
-        Listener {
-            renames: self,
-            counts,
-            is_behind: false,
-            unplaced: None,
-            hears_all_writes,
-            are_pipes_watched,
-            departure: None,
-        }
+        Listener { renames: self, counts: self.transcripts.each_ref().map(count), is_behind: false, unplaced: None }
     }
 
     fn printed(&self) -> [u64; 2] {
@@ -103,7 +84,6 @@ impl Listener<'_> {
         let mut renames = Vec::<Rename>::new();
         for _ in 0..LOOKS_AT_ONCE_MAX {
             let (before, mut changes) = (self.renames.printed(), self.renames.watch.take_changes()?);
-            let has_all_writes = std::mem::replace(&mut self.hears_all_writes, self.are_pipes_watched);
             self.is_behind = !changes.is_empty();
             if changes.is_empty() {
                 self.counts = [0, 1].map(|at| Count { bytes: before[at], is_stale: false, ..self.counts[at] });
@@ -111,27 +91,11 @@ impl Listener<'_> {
                 break;
             }
             let (after, glob) = (self.renames.printed(), &self.renames.glob);
-            let mut old_names = Vec::new();
-            changes.retain(|change| match change {
-                Change::Renamed { path, rename, .. } if glob.matches(path_bytes(path)) => {
-                    old_names.push(self.departure.take_if(|(left, _)| left == rename).map(|(_, path)| path));
-                    true
-                }
-                Change::Left { path, rename: Some(rename) } | Change::FolderLeft { path, rename } => {
-                    self.departure = Some((*rename, path.clone()));
-                    false
-                }
-                _ => matches!(change, Change::Written(_)),
-            });
-            let placed = place(&mut self.counts, &changes, after).into_iter().zip(old_names);
-            renames.extend(placed.map(|(rename, from)| Rename { from, ..rename }));
+            changes.retain(|it| !matches!(it, Change::Renamed { path, .. } if !glob.matches(path_bytes(path))));
+            renames.extend(place(&mut self.counts, &changes, after));
             if let Some(change) = changes.last() {
                 let last = renames.last().filter(|it| it.printed.is_none() && matches!(change, Change::Renamed { .. }));
-                // One that had a checkpoint's name before may have an earlier place.
-                let last = last.filter(|it| {
-                    has_all_writes && !it.from.as_ref().is_some_and(|from| glob.matches(path_bytes(from)))
-                });
-                self.unplaced = last.map(|it| Rename { printed: Some(after), ..it.clone() });
+                self.unplaced = last.map(|it| Rename { path: it.path.clone(), printed: Some(after) });
             }
         }
         Ok(renames)
@@ -150,7 +114,7 @@ fn place(counts: &mut [Count; 2], changes: &[Change], printed: [u64; 2]) -> Vec<
                 counts[output].bytes == printed[output] || !counts[output].is_stale && last_writes[output] > Some(at)
             };
             let printed = (is_exact(0) && is_exact(1)).then(|| counts.map(|count| count.bytes));
-            renames.push(Rename { path: path.clone(), from: None, printed });
+            renames.push(Rename { path: path.clone(), printed });
         }
     }
     renames
