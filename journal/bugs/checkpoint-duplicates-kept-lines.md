@@ -1,15 +1,16 @@
 # checkpoint-duplicates-kept-lines
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** A kept file is saved as it is when the checkpoint is sent, and not as it was at the rename. Lines that
-  were appended seconds later come back, and are saved twice, with exit 0.
-- **Likely cause.** kept files are hard links (crates/checkpoints/src/snapshot.rs:116), which are read only as they are
-  packed (packing.rs:48). `verify` looks only at the checkpoint itself.
-- **Elsewhere.** a kept file that is rewritten in place, such as a database, comes back in a later or torn state.
-- **Tried.** `c03b062a` passed the case, and was undone. With it, `mv new ckpt/next; mv ckpt/next ckpt/latest` repeated output, a kept file that is rewritten after each checkpoint let none be saved, and `a_folder_comes_back_with_its_links_as_links` failed once, apparently since an early checkpoint was passed over.
-- **A fix to try.** note each kept file's length and time when it is linked. Pack only that length of one that has grown, and
-  pass the checkpoint over if one has changed otherwise. Clone where the disk can.
-- **Test.** `checks/open-bugs/tests/checkpoint-duplicates-kept-lines`, which is expected to fail.
+- **Found by:** a model.
+- **How it showed:** A kept file is saved as it is when the checkpoint is sent, and not as it was at the rename. Lines that were
+  appended seconds later come back, and are saved twice, with exit 0.
+- **Cause:** Kept files were hard links, which were read only as they were sent.
+- **Fix:** Kept files that are small, or were written lately, are copied when the rename is heard of, the busiest first. The
+  others are held open, and checked as they are sent. With no room for a copy, a growing file is saved at its length then. An
+  engine that is over half a second late passes the checkpoint over if a kept file has been written since.
+- **Test:** `a_kept_file_comes_back_as_it_was_and_gets_no_second_name`,
+  `what_has_changed_before_a_late_engine_looks_is_passed_over` (crates/checkpoints/tests/round_trip.rs).
+  `a_kept_file_that_is_rewritten_all_the_time_lets_checkpoints_be_saved` (crates/cli/tests/runs/attempts/checkpoints.rs).
+- **Cost:** Those copies at each checkpoint, in up to a quarter of the scratch disk's spare room. Speed not measured. The
+  command doesn't wait, so a line appended between the rename and the copy is still saved, as the manual says.

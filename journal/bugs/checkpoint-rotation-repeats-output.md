@@ -1,18 +1,13 @@
 # checkpoint-rotation-repeats-output
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** `mv ckpt/latest ckpt/previous` counts as a new checkpoint, with all that has been printed since. After a
+- **Found by:** a model.
+- **How it showed:** `mv ckpt/latest ckpt/previous` counts as a new checkpoint, with all that has been printed since. After a
   loss, the old step comes back with the later step's output, which is then saved twice, with exit 0.
-- **Likely cause.** any `MOVED_TO` in the folder is a new checkpoint (crates/os/src/supervise/renames.rs:55,
-  crates/commands/src/attempt/checkpoint/renames.rs:94), even of the file that is already saved. It replaces the good
-  manifest.
-- **Elsewhere.** `mv ckpt/3 ckpt/3.deleting` before `rm -r`, and `mv ckpt/3 ckpt/best`.
-- **Tried.** `c03b062a` passed the case, and was undone. With it, `mv new ckpt/next; mv ckpt/next ckpt/latest` repeated output, a kept file that is rewritten after each checkpoint let none be saved, and `a_folder_comes_back_with_its_links_as_links` failed once, apparently since an early checkpoint was passed over.
-- **A fix to try.** watch `MOVED_FROM` too, and ignore the rename of what was already a checkpoint, or keep its first place
-  in the output.
-- **Mind.** the tests in crates/cli/tests/runs/attempts/checkpoints.rs offer a passed-over checkpoint again with `mv ckpt/3
-  new; mv new ckpt/3`. That is sound, since nothing has been printed since its first rename, and must still be saved.
-- **Test.** `checks/open-bugs/tests/checkpoint-rotation-repeats-output`, which is expected to fail.
+- **Cause:** Any rename to a match was a new checkpoint, even that of another match.
+- **Fix:** The engine follows each match from name to name. After a second name the matches are saved again, with the output and
+  the kept files of the newest one's first rename. If the system drops some reports, it lists the matches and listens on.
+- **Test:** `a_second_name_keeps_the_first_place_in_the_output`, `a_checkpoint_comes_back_under_its_second_name`
+  (crates/cli/tests/runs/attempts/checkpoints.rs).
+- **Cost:** Removals from the matches' folders are reported to the engine too.

@@ -1,15 +1,11 @@
 # checkpoint-saves-unmasked-stderr
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** A command with `checkpoint` prints its secret to a `stderr` that is read. The log and the reader get
-  ***, but the run's state gets the secret in clear.
-- **Likely cause.** the transcript is written straight from the pipe
-  (crates/commands/src/attempt/checkpoint/transcript.rs:52), before the mask (attempt/output.rs:117).
-- **Elsewhere.** none seen. Tapes record what has been masked.
-- **Tried.** Nothing yet.
-- **A fix to try.** mask `stderr` before it is packed. Bytes that the mask still holds back at the rename can make that
-  checkpoint's place unknown.
-- **Test.** `checks/open-bugs/tests/checkpoint-saves-unmasked-stderr`, which is expected to fail.
+- **Found by:** a model.
+- **How it showed:** A command with `checkpoint` prints its secret to a `stderr` that is read. The log and the reader get ***,
+  but the run's state gets the secret in clear.
+- **Cause:** The transcript was saved as it came from the pipe.
+- **Fix:** That of `stderr` goes through the mask before it is sent.
+- **Test:** `a_secret_in_stderr_is_saved_masked` (crates/cli/tests/runs/attempts/checkpoints.rs).
+- **Cost:** A second copy of `stderr` on the scratch disk, for a command with secrets.

@@ -1,7 +1,7 @@
 //! The files that `keep` matches. They go with each checkpoint, so that a later attempt gives what one unbroken attempt would.
 
 use offshoot_filetree::Glob;
-use offshoot_os::path_from_bytes;
+use offshoot_os::{path_bytes, path_from_bytes};
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 #[derive(Clone)]
 pub struct Kept {
     pub glob: Glob,
+    /// That of `checkpoint`.
+    pub checkpoints: Glob,
     /// A new folder. It gets an empty copy of each folder that the kept inputs are in.
     pub outline: PathBuf,
 }
@@ -25,6 +27,11 @@ impl Kept {
             }
             fs::create_dir_all(folder)
         })
+    }
+
+    /// Whether it is a match that takes the place of an input. One with kept inputs in it may have been saved only in part.
+    pub(crate) fn is_whole_match(&self, path: &Path) -> bool {
+        self.checkpoints.matches(path_bytes(path)) && !self.outline.join(path).exists()
     }
 
     /// Removes the kept inputs that the attempt which made the snapshot `saved` had removed or moved.

@@ -5,12 +5,18 @@
 //! whole checkpoint or none.
 
 mod kept;
+mod matches;
+mod original;
 mod packing;
 mod protocol;
 mod session;
 mod snapshot;
+mod tree;
 
 pub use kept::Kept;
+pub use matches::Match;
+pub use original::Interruption;
 pub use protocol::{Digest, Line, Manifest, Reply, Request};
 pub use session::{Found, Session};
-pub use snapshot::Snapshot;
+pub use snapshot::{KeptFiles, Order, Snapshot};
+pub use tree::Site;

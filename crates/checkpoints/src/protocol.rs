@@ -39,6 +39,8 @@ pub enum Request {
     Commit(Manifest),
     /// The command has succeeded, so its checkpoint is needed only if its result is lost.
     Retire,
+    /// Gives a checkpoint up, and removes the packs that the manifest lacks. It ends the turn.
+    Discard,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -50,7 +52,10 @@ pub enum Reply {
     /// It has no turn.
     Busy,
     Done,
+    /// The state has no room for the pack.
+    Full,
 }
 
 /// Asks about a step, for the attempt with this random number. It waits for as long as its last argument agrees.
+/// The error is `TimedOut` if the root gave no answer, and `Unsupported` if it keeps no checkpoints.
 pub type Line = dyn Fn(StepId, u64, Request, &(dyn Fn() -> bool + Sync)) -> io::Result<Reply> + Send + Sync;

@@ -1,6 +1,7 @@
 //! One attempt's dealings with the root: it brings the last checkpoint back, and saves each new one.
 
 use crate::packing::{PACK_BYTES, move_into, pack, unpack};
+use crate::snapshot::Whereabouts;
 use crate::{Digest, Kept, Line, Manifest, Reply, Request, Snapshot};
 use bytes::Bytes;
 use offshoot_filetree::{TreeWriter, remove_tree};
@@ -11,15 +12,17 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const PACKS_AT_ONCE: usize = 4;
 /// The lists of one checkpoint's packs then take about 40 MiB.
-const PACKS_MAX: usize = 256 << 10;
+pub(crate) const PACKS_MAX: usize = 256 << 10;
 const TURN_ASKED_EVERY: Duration = Duration::from_millis(100);
 /// A checkpoint may stand for hours of work, so one failed request doesn't give it up.
 const TRIES_MAX: u32 = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// How long a root that answers may fail to read a checkpoint. One that is silent is waited for.
+const FETCH_FAILING_MAX: Duration = Duration::from_secs(60);
 
 pub struct Session {
     line: Arc<Line>,
@@ -50,12 +53,20 @@ impl Session {
     /// `aside` is a new folder on the disk of `work`, which changes only once all has been fetched and checked.
     pub fn restore(&mut self, work: &Path, aside: &Path, kept: &Kept, transcripts: [&File; 2]) -> io::Result<Found> {
         let found = match self.fetch(aside, transcripts) {
-            Ok(Found::Checkpoint { path, printed }) => kept
-                .remove_spent_inputs(work, aside)
-                .and_then(|()| move_into(aside, work, &work.join(&path)))
-                .map(|()| Found::Checkpoint { path, printed }),
-            // Another machine may have room for it.
-            Err(error) if !offshoot_os::is_disk_full(&error) => Ok(Found::Unusable { why: error.to_string() }),
+            Ok(Found::Checkpoint { path, printed }) => {
+                let is_whole = |it: &Path| it.strip_prefix(work).is_ok_and(|it| it == path || kept.is_whole_match(it));
+                let moved = kept.remove_spent_inputs(work, aside).and_then(|()| move_into(aside, work, &is_whole));
+                moved.map(|()| Found::Checkpoint { path, printed })
+            }
+            // No other failure says anything of the checkpoint.
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    ErrorKind::InvalidData | ErrorKind::InvalidInput | ErrorKind::Unsupported
+                ) =>
+            {
+                Ok(Found::Unusable { why: error.to_string() })
+            }
             other => other,
         };
         _ = remove_tree(aside);
@@ -63,11 +74,16 @@ impl Session {
     }
 
     fn fetch(&mut self, folder: &Path, transcripts: [&File; 2]) -> io::Result<Found> {
-        let opened = self.ask(Request::Open)?;
+        let opened = self.ask_patiently(Request::Open)?;
         self.saved = Some(Manifest::default());
         let manifest = match opened {
             Reply::Manifest(manifest) if manifest.basis == self.basis.digest => manifest,
-            Reply::Manifest(_) => return Err(io::Error::other("what it rests on has been made anew, or has changed")),
+            Reply::Manifest(_) => {
+                return Err(io::Error::new(
+                    ErrorKind::InvalidData,
+                    "what it rests on has been made anew, or has changed",
+                ));
+            }
             Reply::Missing => return Ok(Found::Nothing),
             _ => return Err(damaged()),
         };
@@ -83,7 +99,7 @@ impl Session {
     }
 
     fn download(&self, packs: &[Digest], mut take: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
-        let get = |&digest: &Digest| match self.ask(Request::Get(digest))? {
+        let get = |&digest: &Digest| match self.ask_patiently(Request::Get(digest))? {
             Reply::Pack(pack) if blake3::hash(&pack) == digest => Ok(pack),
             _ => Err(damaged()),
         };
@@ -94,11 +110,32 @@ impl Session {
     /// `InvalidInput`. `work` is the working folder as the command sees it.
     pub fn save(&mut self, snapshot: &Snapshot, work: &Path, transcripts: [(&File, u64); 2]) -> io::Result<()> {
         let earlier = self.saved.take().map_or_else(|| self.ask(Request::Open).map(|_| Manifest::default()), Ok)?;
+        match self.send(&earlier, snapshot, work, transcripts) {
+            Err(error) if error.kind() == ErrorKind::InvalidInput => {
+                self.saved = self.ask(Request::Discard).ok().map(|_| earlier).filter(|it| !it.files.is_empty());
+                Err(error)
+            }
+            sent => sent.map(|manifest| self.saved = Some(manifest)),
+        }
+    }
+
+    fn send(
+        &self,
+        earlier: &Manifest,
+        snapshot: &Snapshot,
+        work: &Path,
+        transcripts: [(&File, u64); 2],
+    ) -> io::Result<Manifest> {
         self.await_turn()?;
         let mut upload = Upload { session: self, known: earlier.packs().collect(), waiting: vec![], sent: vec![] };
-        pack(&snapshot.folder, work, &mut |pack| upload.add(pack))?;
-        let (files, mut printed) = (upload.finish()?, earlier.printed);
-        snapshot.verify()?;
+        let mut send_tree = |tree| pack(tree, work, &mut |pack| upload.add(pack)).and_then(|()| upload.finish());
+        let mut kept_files = snapshot.kept.lock();
+        let kept = match &*kept_files {
+            Whereabouts::Here(tree) => send_tree(tree)?,
+            Whereabouts::Saved(packs) => packs.clone(),
+        };
+        let (files, mut printed) = ([kept.clone(), send_tree(&snapshot.matches)?].concat(), earlier.printed.clone());
+        snapshot.matches.glance()?;
         for (packs, (file, length)) in printed.iter_mut().zip(transcripts) {
             packs.pop();
             for start in (packs.len() as u64 * PACK_BYTES..length).step_by(PACK_BYTES as usize) {
@@ -108,16 +145,30 @@ impl Session {
             }
             packs.extend(upload.finish()?);
         }
-        let manifest = Manifest { basis: self.basis.digest, path: path_bytes(&snapshot.path).to_vec(), files, printed };
+        let manifest =
+            Manifest { basis: self.basis.digest, path: path_bytes(snapshot.path()).to_vec(), files, printed };
         self.ask(Request::Commit(manifest.clone()))?;
-        self.saved = Some(manifest);
-        Ok(())
+        *kept_files = Whereabouts::Saved(kept);
+        Ok(manifest)
     }
 
     /// For a command that has succeeded. It doesn't wait for the answer.
     pub fn retire(&self) {
         if self.saved != Some(Manifest::default()) {
             _ = (self.line)(self.basis.step, self.attempt, Request::Retire, &|| false);
+        }
+    }
+
+    fn ask_patiently(&self, request: Request) -> io::Result<Reply> {
+        let mut since = Instant::now();
+        loop {
+            match self.ask(request.clone()) {
+                Err(error) if error.kind() == ErrorKind::Unsupported || !(self.is_wanted)() => return Err(error),
+                Err(error) if error.kind() == ErrorKind::TimedOut => since = Instant::now(),
+                Err(_) if since.elapsed() < FETCH_FAILING_MAX => {}
+                reply => return reply,
+            }
+            std::thread::sleep(RETRY_PAUSE);
         }
     }
 
@@ -128,6 +179,9 @@ impl Session {
                 Ok(Reply::Busy) => {
                     std::thread::sleep(TURN_ASKED_EVERY);
                     self.await_turn()?;
+                }
+                Ok(Reply::Full) => {
+                    return Err(io::Error::new(ErrorKind::InvalidInput, "the disk of the run's state is nearly full"));
                 }
                 Err(_) if failures + 1 < TRIES_MAX && (self.is_wanted)() => {
                     failures += 1;

@@ -1,154 +1,130 @@
-//! Links a checkpoint outside the working folder, so that the command may remove or replace it while it is being saved.
+//! A checkpoint and the kept files as they were at its rename, so that the command may work on while they are being saved.
 
-use crate::Kept;
-use crate::packing::{OWNER_BITS, everything};
-use offshoot_filetree::{Glob, remove_tree};
-use offshoot_os::{PathHandle, file_identity, file_mode, path_bytes, path_from_bytes, set_file_mode};
-use std::fs::{self, Metadata};
-use std::io::{self, ErrorKind};
+use crate::matches::{Chosen, MATCHES_MAX, await_renames, is_gone, written_ns};
+use crate::original::changed;
+use crate::tree::{Nature, Site, Tree};
+use crate::{Digest, Kept, Match};
+use offshoot_filetree::Glob;
+use offshoot_os::{path_bytes, path_from_bytes};
+use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-/// A folder is looked at again after this long, so that a removal that was under way shows.
-const SECOND_LOOK_AFTER: Duration = Duration::from_millis(50);
-/// How many kept files may go while they are being linked.
+const SECOND_NS: i64 = 1_000_000_000;
+/// A snapshot that is begun later than this after its rename is given up if a kept file has been written since.
+const LATE_NS: i64 = SECOND_NS / 2;
+/// The kept files that were written within this of the rename are taken before all others.
+const BUSY_NS: i64 = 10 * SECOND_NS;
+/// A large one that has rested for this long, and since the checkpoint before, isn't copied.
+const REST_NS: i64 = 600 * SECOND_NS;
+/// How many kept files may go while they are being taken.
 const MISSES_MAX: u32 = 1000;
 
-/// Dropping it removes the links.
 pub struct Snapshot {
-    pub(crate) folder: PathBuf,
-    pub path: PathBuf,
-    version: blake3::Hash,
+    /// Of its matches, newest first.
+    pub paths: Vec<PathBuf>,
+    pub(crate) matches: Tree,
+    pub kept: Arc<KeptFiles>,
+    /// Whether a checkpoint that was made while it was being taken may have left a mark on it.
+    pub may_be_mixed: bool,
+}
+
+/// They serve again if a match gets another name.
+pub struct KeptFiles {
+    whereabouts: Mutex<Whereabouts>,
+    /// Whether matches are among them, which may be later checkpoints.
+    has_matches: bool,
+}
+
+pub(crate) enum Whereabouts {
+    Here(Box<Tree>),
+    /// As these packs.
+    Saved(Vec<Digest>),
+}
+
+impl KeptFiles {
+    pub(crate) fn lock(&self) -> MutexGuard<'_, Whereabouts> {
+        self.whereabouts.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Copies the large ones that may change. Call it once, soon after they were taken.
+    pub fn finish(&self) -> io::Result<()> {
+        if let Whereabouts::Here(tree) = &mut *self.lock() { tree.finish() } else { Ok(()) }
+    }
+}
+
+/// What a snapshot is to have. Times are the disk's, in nanoseconds.
+pub struct Order {
+    /// Oldest first.
+    pub matches: Vec<Match>,
+    /// Those of the newest's first rename, if it has had one.
+    pub kept: Option<Arc<KeptFiles>>,
+    /// When the checkpoint before was made, or the command started.
+    pub previous_ns: i64,
+    pub now_ns: i64,
 }
 
 impl Snapshot {
-    /// `path` is in `work`, and `folder` is a new one on the same disk.
-    pub fn take(work: &Path, path: PathBuf, folder: PathBuf) -> io::Result<Self> {
-        let snapshot = Self { version: version_of(&work.join(&path))?, folder, path };
-        let (path, original) = (&snapshot.path, work.join(&snapshot.path));
-        offshoot_os::create_private_dir(&snapshot.folder)?;
-        if snapshot.link(work, path)?.is_symlink() {
-            return Err(io::Error::other("it is a link. Rename the file or folder itself"));
-        }
-        if snapshot.folder.join(path).is_dir() {
-            for found in everything().walk(&original, None) {
-                snapshot.link(work, &path.join(path_from_bytes(&found?.path)))?;
-            }
-            std::thread::sleep(SECOND_LOOK_AFTER);
-            snapshot.check(&original)?;
-        }
-        await_renames(&original);
-        Ok(snapshot)
-    }
-
-    /// Adds the kept files as they are. Says whether other checkpoints are among them, which may be later ones.
-    pub fn add_kept(&self, work: &Path, kept: &Kept, checkpoints: &Glob) -> io::Result<bool> {
-        // The command works on. If the first walk misses a file that is moved or used up, the second finds what became of it.
-        let add = || self.add_matches(work, &kept.glob, checkpoints);
-        let has_others = add()? | add()?;
-        for found in everything().walk(&kept.outline, None) {
-            match self.link(work, &path_from_bytes(&found?.path)) {
-                Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {}
-                linked => _ = linked?,
-            }
-        }
-        Ok(has_others)
-    }
-
-    fn add_matches(&self, work: &Path, kept: &Glob, checkpoints: &Glob) -> io::Result<bool> {
-        let (mut last, mut misses, mut has_others) = (None, 0, false);
-        loop {
-            let mut walk = kept.walk(work, last.as_deref());
-            let walked = walk.try_for_each(|found| {
-                let path = path_from_bytes(last.insert(found?.path));
-                if path.starts_with(&self.path) {
-                    return io::Result::Ok(());
+    /// `seen_work` is the working folder as the command sees it.
+    pub fn take(site: &Site, seen_work: &Path, kept: &Kept, order: Order) -> io::Result<Self> {
+        let chosen = Chosen::among(&site.work, &order.matches)?;
+        let (matches, kept) = std::thread::scope(|scope| {
+            // Neither can wait for the other, since the command works on.
+            let matches = std::thread::Builder::new().spawn_scoped(scope, || chosen.take(site, seen_work))?;
+            let kept = match &order.kept {
+                // Among more matches, another name can change which are the last few, and which only kept.
+                Some(earlier)
+                    if !earlier.has_matches
+                        || order.matches.iter().filter(|it| !it.has_left).count() <= MATCHES_MAX =>
+                {
+                    Ok(earlier.clone())
                 }
-                self.link(work, &path)?;
-                let mut way = path.ancestors().filter(|it| !it.as_os_str().is_empty());
-                if let Some(other) = way.find(|it| checkpoints.matches(path_bytes(it))) {
-                    has_others = true;
-                    await_renames(&work.join(other));
-                }
-                Ok(())
-            });
-            match walked {
-                // The command has just removed it.
-                Err(error) if error.kind() == ErrorKind::NotFound && misses < MISSES_MAX => misses += 1,
-                walked => return walked.map(|()| has_others),
+                _ => take_kept(site, kept, &chosen, &order),
+            };
+            io::Result::Ok((matches.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?, kept?))
+        })?;
+        let may_be_mixed = chosen.lacks_any || matches.1 || kept.has_matches;
+        Ok(Self { paths: chosen.paths().cloned().collect(), matches: matches.0, kept, may_be_mixed })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.paths[0]
+    }
+}
+
+fn take_kept(site: &Site, kept: &Kept, chosen: &Chosen, order: &Order) -> io::Result<Arc<KeptFiles>> {
+    let (mut tree, mut has_matches, mut misses) = (Tree::new(site)?, false, 0);
+    let (late_ns, rested_ns) = (chosen.renamed_ns + LATE_NS, order.previous_ns.min(chosen.renamed_ns - REST_NS));
+    // If the first whole walk misses a file that is moved or used up, the second finds what became of it.
+    for written_ns_min in [chosen.renamed_ns - BUSY_NS, i64::MIN, i64::MIN] {
+        let mut last = None;
+        while let Err(error) = kept.glob.walk(&site.work, last.as_deref()).try_for_each(|found| {
+            let found = site.interruption.check().and(found)?;
+            let (path, written_ns) = (path_from_bytes(last.insert(found.path)), written_ns(&found.metadata));
+            if written_ns < written_ns_min || chosen.paths().any(|it| path.starts_with(it)) {
+                return Ok(());
+            } else if order.now_ns > late_ns && written_ns > chosen.renamed_ns && !found.metadata.is_dir() {
+                return Err(changed(&path));
+            }
+            tree.add(&path, if written_ns < rested_ns { Nature::Resting } else { Nature::Restless })?;
+            let mut way = path.ancestors().filter(|it| !it.as_os_str().is_empty());
+            if let Some(other) = way.find(|it| kept.checkpoints.matches(path_bytes(it))) {
+                has_matches = true;
+                await_renames(&site.work.join(other));
+            }
+            Ok(())
+        }) {
+            misses += 1;
+            if !is_gone(&error) || misses > MISSES_MAX {
+                return Err(error);
             }
         }
     }
-
-    /// Fails if the command has written to the checkpoint since.
-    pub(crate) fn verify(&self) -> io::Result<()> {
-        self.check(&self.folder.join(&self.path))
-    }
-
-    fn check(&self, path: &Path) -> io::Result<()> {
-        let changed = || io::Error::new(ErrorKind::InvalidInput, "it was changed after it was renamed into place");
-        if version_of(path)? == self.version { Ok(()) } else { Err(changed()) }
-    }
-
-    fn link(&self, work: &Path, path: &Path) -> io::Result<Metadata> {
-        let mut opened = Vec::new();
-        let linked = self.link_through(work, path, &mut opened);
-        opened.iter().rev().try_for_each(|(folder, mode)| set_file_mode(folder, *mode)).and(linked)
-    }
-
-    /// Each folder is opened in the one before it, so the command can't put a link in the way. `opened` gets those that
-    /// had to be made writable, with their own modes.
-    fn link_through(&self, work: &Path, path: &Path, opened: &mut Vec<(PathBuf, u32)>) -> io::Result<Metadata> {
-        let (mut handle, mut link) = (PathHandle::open(work)?, self.folder.clone());
-        for name in path {
-            if !handle.metadata()?.is_dir() {
-                return Err(ErrorKind::NotADirectory.into());
-            }
-            let entry = handle.entry(name)?;
-            link.push(name);
-            let (metadata, made) = (entry.metadata()?, link.symlink_metadata().ok());
-            let is_made = metadata.is_dir() && made.as_ref().is_some_and(Metadata::is_dir);
-            if made.is_some() && !is_made {
-                remove_tree(&link)?;
-            }
-            let mode = file_mode(&metadata);
-            if !metadata.is_dir() {
-                handle.hard_link_entry(name, &link)?;
-            } else if !is_made {
-                fs::create_dir(&link).and_then(|()| set_file_mode(&link, mode))?;
-            }
-            if metadata.is_dir() && mode & OWNER_BITS != OWNER_BITS {
-                set_file_mode(&link, mode | OWNER_BITS)?;
-                opened.push((link.clone(), mode));
-            }
-            handle = entry;
+    for found in Glob::everything().walk(&kept.outline, None) {
+        let path = path_from_bytes(&found?.path).to_path_buf();
+        if !chosen.paths().any(|it| path.starts_with(it)) {
+            tree.add(&path, Nature::Restless).or_else(|error| if is_gone(&error) { Ok(()) } else { Err(error) })?;
         }
-        link.symlink_metadata()
     }
-}
-
-/// A listing waits for a rename that is under way in its folder. So one that came before `path` was linked has been reported.
-fn await_renames(path: &Path) {
-    path.parent().into_iter().flat_map(fs::read_dir).flatten().next();
-}
-
-impl Drop for Snapshot {
-    fn drop(&mut self) {
-        _ = remove_tree(&self.folder);
-    }
-}
-
-/// Of a file, or of all in a folder. Times of change say nothing, since each new link moves them.
-fn version_of(path: &Path) -> io::Result<blake3::Hash> {
-    let (mut hasher, top) = (blake3::Hasher::new(), path.symlink_metadata()?);
-    let mut add = |path: &[u8], metadata: &Metadata| {
-        let file = Some(file_identity(metadata)).filter(|_| !metadata.is_dir());
-        let version = (path, file.map(|it| (it.inode, it.size, it.modified_ns)));
-        hasher.update(&postcard::to_stdvec(&version).expect("it is plain data"));
-    };
-    add(&[], &top);
-    if top.is_dir() {
-        everything().walk(path, None).try_for_each(|found| found.map(|it| add(&it.path, &it.metadata)))?;
-    }
-    Ok(hasher.finalize())
+    Ok(Arc::new(KeptFiles { whereabouts: Whereabouts::Here(tree.into()).into(), has_matches }))
 }

@@ -126,7 +126,9 @@ fn ask_once(
     });
     let answer = looks.flatten().next();
     driver.askers().waiting.lock().remove(&number);
-    answer.unwrap_or_else(|| Err("the root gave no answer in time".into())).map_err(io::Error::other)
+    answer
+        .ok_or_else(|| io::Error::new(ErrorKind::TimedOut, "the root gave no answer in time"))?
+        .map_err(io::Error::other)
 }
 
 fn send(driver: &Driver, to: Peer, message: Message, room: Option<OwnedSemaphorePermit>) {

@@ -38,7 +38,7 @@ impl LongestHoles {
 
 /// If the file has any hole, its runs of zeros. They depend on the content alone, as a replay needs: what the system
 /// calls a hole changes with what it has cached.
-pub(crate) fn find(file: &File, length: u64) -> io::Result<Vec<Hole>> {
+pub fn find(file: &File, length: u64) -> io::Result<Vec<Hole>> {
     if next_data(file, 0, length) == (0..length) {
         return Ok(Vec::new());
     }

@@ -20,7 +20,7 @@ pub use clashes::one_name;
 pub use confine::{check_link_target, check_relative, real_place};
 pub use folders::{Folders, ModeRule, if_settable, saved_folder_mode};
 pub use glob::{Glob, braced_folder, refuse_braces};
-pub use holes::{LongestHoles, locate, write_sparse};
+pub use holes::{LongestHoles, find as find_holes, locate, write_sparse};
 pub use own::{is_own, mark_own, mark_service_data};
 pub use reader::{Body, Entry, Seen, Sighting, TreeReader};
 pub use remove::remove_tree;

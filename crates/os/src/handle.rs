@@ -30,6 +30,15 @@ impl PathHandle {
         Ok(rustix::fs::linkat(&self.0, name, rustix::fs::CWD, link, rustix::fs::AtFlags::empty())?)
     }
 
+    /// For a file.
+    pub fn open_to_read(&self) -> io::Result<std::fs::File> {
+        std::fs::File::open(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&self.0)))
+    }
+
+    pub fn link_target(&self) -> io::Result<std::path::PathBuf> {
+        Ok(crate::path_from_bytes(rustix::fs::readlinkat(&self.0, "", Vec::new())?.as_bytes()).to_path_buf())
+    }
+
     fn open_at(folder: impl std::os::fd::AsFd, name: &OsStr) -> io::Result<Self> {
         use rustix::fs::{Mode, OFlags, openat};
         Ok(Self(openat(folder, name, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?.into()))
@@ -55,5 +64,13 @@ impl PathHandle {
 
     pub fn hard_link_entry(&self, name: &OsStr, link: &Path) -> io::Result<()> {
         std::fs::hard_link(self.0.join(name), link)
+    }
+
+    pub fn open_to_read(&self) -> io::Result<std::fs::File> {
+        std::fs::File::open(&self.0)
+    }
+
+    pub fn link_target(&self) -> io::Result<std::path::PathBuf> {
+        self.0.read_link()
     }
 }

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::time::Duration;
 
 /// About what a command can fill, and free again, between two looks.
-const RESERVE_BYTES: u64 = 1 << 30;
+pub(super) const RESERVE_BYTES: u64 = 1 << 30;
 const RESERVE_INODES: u64 = 32 << 10;
 /// What engines' own file systems leave of a host's disk, for spools, images and commands that ask for no `disk`.
 const SPARED_BYTES: u64 = 4 << 30;

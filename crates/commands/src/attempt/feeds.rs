@@ -46,7 +46,9 @@ impl Feeds {
         if std::mem::take(&mut self.is_confirmation_owed) {
             attempt.emit(CommandEvent::Fed { input: self.input });
         }
-        if self.replayed < self.aside.len() && !attempt.abandoned.initialized() {
+        // One that is being stopped may need more of its input to come to a checkpoint.
+        let is_unwanted = attempt.abandoned.initialized() && attempt.spec.checkpoint.is_empty();
+        if self.replayed < self.aside.len() && !is_unwanted {
             let length = self.aside.read(&attempt.resources, self.replayed, LENGTH_BYTES).await?;
             let length = u64::from_le_bytes(length[..].try_into().expect("it was written whole")) as usize;
             let encoded = self.aside.read(&attempt.resources, self.replayed + LENGTH_BYTES, length).await?;
@@ -54,7 +56,7 @@ impl Feeds {
             let damaged = |error| trouble("the input that it set aside is damaged", std::io::Error::other(error));
             return postcard::from_bytes(&encoded).map(Feed::Pieces).map_err(damaged);
         }
-        if self.aside.len() > 0 && attempt.abandoned.initialized() {
+        if self.aside.len() > 0 && is_unwanted {
             return Err(KILLED);
         }
         (self.aside, self.replayed) = Default::default();

@@ -172,6 +172,7 @@ async fn try_launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
         Err(error) if is_shortage(&error) => return Ok(Err(error)),
         Err(error) => return Err(trouble("its pipes could not be made", error)),
     };
+    attempt.checkpointing.watch(&outputs, spec.read);
     let process = Arc::new(attempt.guard.launch(launch, ends));
     let started = process.started().await?.inspect(|&pid| attempt.meter().follow(pid));
     started.iter().for_each(|_| attempt.checkpointing.follow(&mut outputs, spec.read));

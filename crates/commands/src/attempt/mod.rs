@@ -360,7 +360,7 @@ impl Attempt {
         };
         let save = async {
             if let Some(saver) = &saver {
-                Box::pin(saver.run(folder, &has_succeeded)).await;
+                Box::pin(saver.run(&has_succeeded)).await;
             }
         };
         let ((result, tasks, was_cut_short), emitted, ()) = tokio::join!(run, emit, save);

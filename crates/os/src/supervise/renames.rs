@@ -15,6 +15,8 @@ pub enum Change {
     },
     /// A file was removed, or renamed.
     Left { path: PathBuf, rename: Option<u32> },
+    /// The same for a folder.
+    FolderLeft { path: PathBuf, rename: Option<u32> },
     /// One or more writes to the pipe with this number.
     Written(i32),
 }
@@ -73,6 +75,11 @@ mod system {
             self.queue.readable().await.map(|mut readiness| readiness.clear_ready())
         }
 
+        /// Whether [`Self::take_changes`] failed only since some changes were dropped. Later ones are reported.
+        pub fn has_overflowed(error: &io::Error) -> bool {
+            Errno::from_io_error(error) == Some(Errno::NOBUFS)
+        }
+
         /// It doesn't wait, and fails once renames may go unreported.
         pub fn take_changes(&self) -> io::Result<Vec<Change>> {
             let (mut buffer, mut changes) = ([MaybeUninit::uninit(); 4096], Vec::new());
@@ -94,9 +101,13 @@ mod system {
                 let (is_folder, rename) = (event.events().contains(ReadFlags::ISDIR), event.cookie());
                 if event.events().contains(ReadFlags::MOVED_TO) {
                     changes.push(Change::Renamed { path, is_folder, rename });
-                } else if !is_folder {
+                } else {
                     let rename = event.events().contains(ReadFlags::MOVED_FROM).then_some(rename);
-                    changes.push(Change::Left { path, rename });
+                    changes.push(if is_folder {
+                        Change::FolderLeft { path, rename }
+                    } else {
+                        Change::Left { path, rename }
+                    });
                 }
             }
             Ok(changes)
@@ -129,6 +140,10 @@ mod system {
 
         pub async fn readable(&self) -> io::Result<()> {
             std::future::pending().await
+        }
+
+        pub fn has_overflowed(_error: &io::Error) -> bool {
+            false
         }
 
         pub fn take_changes(&self) -> io::Result<Vec<Change>> {

@@ -49,7 +49,9 @@ fn the_loss_of_its_engine_repeats_no_step_and_no_output_lacks_or_repeats_any() {
         job.stdout | write("out"); job.stderr | write("err"); job.files | write_files("kept")"#;
     let mut run = start(&folder, "s", body, 1);
     run.until_held("never", 1);
-    wait_until("only a manifest and a pack for each port were left", || saved_files(&folder).len() == 4);
+    wait_until("only a manifest and a pack for each port and the matches were left", || {
+        saved_files(&folder).len() == 5
+    });
     let engine = run.engine_at(1);
     run.lose(&engine);
     assert!(run.succeeds().stderr.contains("carries on from `ckpt/3`"));
@@ -75,6 +77,123 @@ fn kept_files_have_the_earlier_checkpoints_and_modes_and_lack_the_inputs_that_we
     );
     assert_eq!(folder.start_body(&body, "").succeeds().text(), "700\n500\n");
     assert_eq!(folder.files("kept"), ["ckpt/1", "ckpt/2", "done/1", "todo/2"]);
+}
+
+/// `SAVE` makes the checkpoint of step `$n`, and `LOAD` prints that number. A busy engine may pass a checkpoint over, so the
+/// first attempt to come to step 2 fails there, and so does each that has to start from the beginning again.
+fn carries_on_with(save: &str, load: &str) {
+    let folder = Folder::new();
+    let script = r#"touch status; n=$(LOAD || echo 0); start=$n
+        while ((n++ < 3)); do echo $n; sleep 0.3; SAVE; sleep 0.3; [ $start$n != 02 ]; done"#;
+    let script = script.replace("SAVE", save).replace("LOAD", load);
+    let body = format!(
+        r#"let job = sh('''{script}''', checkpoint: ["ckpt/*"], keep: ["status"], retries: 20)
+        job.files | write_files("kept"); job.stdout | stdout()"#
+    );
+    assert_eq!(folder.start_body(&body, "").succeeds().text(), "1\n2\n3\n");
+}
+
+#[test]
+fn a_checkpoint_comes_back_under_its_second_name() {
+    for pause in ["0", "0.7"] {
+        let save = format!("echo $n > new; mv new ckpt/next; sleep {pause}; mv ckpt/next ckpt/latest");
+        carries_on_with(&save, "cat ckpt/latest");
+    }
+}
+
+#[test]
+fn a_second_name_keeps_the_first_place_in_the_output() {
+    let save = "echo $n > new; mv new ckpt/latest; sleep 0.3; [ $start$n != 02 ] || echo lost; sleep 0.3; mv ckpt/latest ckpt/old";
+    carries_on_with(save, "cat ckpt/latest || cat ckpt/old");
+}
+
+#[test]
+fn a_pointer_comes_back_with_what_it_names() {
+    let data = "mkdir new; echo $n > new/n; rm -rf ckpt/$n; mv new ckpt/$n";
+    carries_on_with(&format!("{data}; echo $n > new; mv new ckpt/latest"), "cat ckpt/$(cat ckpt/latest)/n");
+    for target in ["$n", "$PWD/ckpt/$n"] {
+        carries_on_with(&format!("{data}; ln -s {target} new; mv -T new ckpt/latest"), "cat ckpt/latest/n");
+    }
+}
+
+#[test]
+fn a_kept_file_that_is_rewritten_all_the_time_lets_checkpoints_be_saved() {
+    let folder = Folder::new();
+    let script = r#"until [ -e "$LC_TEST_FOLDER/saved.released" ]; do
+            : > new; mv new state; for n in {1..5000}; do echo $n > status; done
+        done"#;
+    let body = format!(r#"sh('''{script}''', checkpoint: ["state"], keep: ["status"]).files | write_files("kept")"#);
+    let run = folder.start_body(&body, "");
+    wait_until("one was saved", || run.stderr().contains("saved `state`"));
+    folder.release("saved");
+    run.succeeds();
+}
+
+#[test]
+fn what_follows_a_checkpoint_at_the_very_start_is_given_once() {
+    let folder = Folder::new();
+    let script = r#"if [ ! -e state ]; then echo first; : > new; mv new state; fi
+        echo second; [ -e "$LC_TEST_FOLDER/tried$N" ] || { : > "$LC_TEST_FOLDER/tried$N"; exit 1; }"#;
+    let body = format!(
+        r#"range(200) | each(n => exec(["sh", "-c", '''{script}'''], env: {{ N: n }}, checkpoint: ["state"], retries: 1),
+            width: 20) | stdout()"#
+    );
+    assert_eq!(folder.start_body(&body, "").succeeds().text(), "first\nsecond\n".repeat(200));
+}
+
+#[test]
+fn kept_files_come_back_although_nothing_reads_them() {
+    let script = "if [ ! -e state ]; then echo kept > settings; : > new; mv new state; exit 1; fi; cat settings";
+    let body = format!(r#"sh('''{script}''', checkpoint: ["state"], keep: ["settings"], retries: 1) | stdout()"#);
+    assert_eq!(Folder::new().start_body(&body, "").succeeds().text(), "kept\n");
+}
+
+#[test]
+fn a_secret_in_stderr_is_saved_masked() {
+    let folder = Folder::new();
+    folder.write("key", "sesame-4f9a1c77");
+    let script = r#"if [ ! -e state ]; then echo "with $KEY" >&2; : > new; mv new state; exit 1; fi; echo done >&2"#;
+    let call = format!(r#"sh('''{script}''', checkpoint: ["state"], env: {{ KEY: key }})"#);
+    let program = format!(r#"treatment main(key: Secret) {{ {call}.stderr | write("err") }}"#);
+    let mut run = folder.start_in("s", &program, "key=file:key");
+    wait_until("it failed", || run.has_ended());
+    assert!(saved_files(&folder).iter().all(|it| !String::from_utf8_lossy(&folder.read(it)).contains("sesame")));
+    folder.resume("s", "").succeeds();
+    assert_eq!(folder.text("err"), "with ***\ndone\n");
+}
+
+#[test]
+fn a_drained_command_can_read_the_rest_of_its_input() {
+    let folder = Folder::new();
+    let script = r#"if [ $(tally start) != 1 ]; then cat state; exit; fi
+        trap 'wc -c > new; mv new state; exit 143' TERM; hold never < /dev/null || :"#;
+    let body =
+        format!(r#"sh('''{script}''', stdin: random_bytes(20MiB, 1), checkpoint: ["state"]) on engine() | stdout()"#);
+    let mut run = folder.start_body(&body, "--grace 60s");
+    run.until_held("never", 1);
+    let engine = run.engine_at(1);
+    folder.signal(engine.pid, processes::Signal::TERM);
+    assert_eq!(run.succeeds().text().trim(), (20 << 20).to_string());
+}
+
+#[test]
+fn one_that_follows_the_signal_of_a_shutdown_is_passed_over() {
+    // Its parent is its guard.
+    let script = r#"if [ $(tally start) != 1 ]; then cat state || echo afresh; exit; fi
+        trap '' TERM; kill -TERM $PPID; echo cut > new; mv new state; exit 1"#;
+    let body = format!(r#"sh('''{script}''', checkpoint: ["state"], retries: 1) on engine() | stdout()"#);
+    assert_eq!(Folder::new().start_body(&body, "").succeeds().text(), "afresh\n");
+}
+
+#[test]
+fn what_only_a_snapshot_has_takes_none_of_its_disk() {
+    let folder = Folder::new();
+    let script = "head -c 15M /dev/urandom > a; : > new; mv new state; hold saved; rm a; head -c 15M /dev/urandom > b";
+    let call = format!(r#"sh('''{script}''', checkpoint: ["state"], keep_optional: ["a"])"#);
+    let run = folder.start_body(&format!(r#"({call}.files on engine(disk: 20MiB)) | write_files("kept")"#), "");
+    wait_until("it was saved", || run.stderr().contains("saved `state`"));
+    folder.release("saved");
+    run.succeeds();
 }
 
 fn outlives_the_root(state: &str) {

@@ -1,29 +1,40 @@
 //! Carries out `checkpoint`: brings the last one back before the command starts, and saves each that it makes.
 
+mod recent;
 mod renames;
+mod taking;
 mod transcript;
 
 pub use transcript::Transcript;
 
+use super::disk::RESERVE_BYTES;
 use super::emit::{Patterns, make_and_watch};
 use super::feeds::{has_room, set_aside};
 use super::folder::Folder;
 use super::output::Output;
 use super::{Attempt, Feeds, KILLED, Step, failure, trouble};
+use crate::mask::Mask;
 use crate::resources::on_thread;
 use crate::runner::lock;
-use offshoot_checkpoints::{Found, Kept, Line, Session, Snapshot};
+use offshoot_checkpoints::{Found, Kept, Line, Session, Site, Snapshot};
 use offshoot_filetree::Glob;
 use offshoot_graph::{Basis, CommandOutcome};
-use renames::{Rename, Renames};
+use recent::{Origin, Recent};
+use renames::Renames;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
-use tokio::sync::{SetOnce, watch};
+use taking::{Taker, list_matches};
+use tokio::sync::{SetOnce, mpsc, watch};
+use transcript::Masked;
 
 const ROOM_LOOK_EVERY: Duration = Duration::from_secs(1);
+const REPORTS_WAITING_MAX: usize = 16;
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
+/// Renames that come closer together than this are likely to belong together, so a save waits for the last, up to a limit.
+const QUIET: Duration = Duration::from_millis(200);
+const QUIET_AWAITED_MAX: Duration = Duration::from_secs(1);
 /// How long after its grace a stopped command's checkpoint may still take.
 const GRACE_SLACK: Duration = Duration::from_secs(1);
 
@@ -31,16 +42,25 @@ const GRACE_SLACK: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Checkpointing {
     pub basis: SetOnce<Basis>,
-    /// Of `stdout` and `stderr`. That of an output which isn't read stays empty.
-    transcripts: SetOnce<[Arc<Transcript>; 2]>,
+    renames: SetOnce<Weak<Renames>>,
     is_launched: SetOnce<()>,
     /// Nothing more is to be saved.
     is_over: SetOnce<()>,
 }
 
 impl Checkpointing {
+    /// Call it before the launch.
+    pub fn watch(&self, outputs: &[Output], read: [bool; 3]) {
+        let Some(renames) = self.renames.get().and_then(Weak::upgrade) else { return };
+        for output in outputs.iter().filter(|output| read[output.name as usize]) {
+            renames.watch_pipe(output.name as usize, &output.pipe);
+        }
+    }
+
+    /// The transcript of an output that isn't read stays empty.
     pub fn follow(&self, outputs: &mut [Output], read: [bool; 3]) {
-        for (output, transcript) in outputs.iter_mut().zip(self.transcripts.get().into_iter().flatten()) {
+        let renames = self.renames.get().and_then(Weak::upgrade);
+        for (output, transcript) in outputs.iter_mut().zip(renames.iter().flat_map(|it| &it.transcripts)) {
             output.transcript = read[output.name as usize].then(|| transcript.following(&output.pipe));
         }
         _ = self.is_launched.set(());
@@ -51,17 +71,24 @@ impl Checkpointing {
 struct Taken {
     snapshot: Snapshot,
     printed: [u64; 2],
-    /// Whether `keep` has added other checkpoints to it.
-    has_others: bool,
 }
 
 pub struct Saver {
     attempt: Arc<Attempt>,
     session: Arc<Mutex<Session>>,
-    transcripts: [Arc<Transcript>; 2],
-    renames: Renames,
+    /// If the command has secrets.
+    masked_stderr: Option<Arc<Mutex<Masked>>>,
+    renames: Arc<Renames>,
+    /// Those that matches are in.
+    folders: Vec<PathBuf>,
+    /// The matches from before the launch, until listening begins.
+    found: Mutex<Option<Recent>>,
     kept: Kept,
-    work: PathBuf,
+    site: Site,
+    /// How often the guard had been signalled before the launch.
+    stop_signals: u32,
+    /// The newest that is yet to be saved.
+    waiting: Mutex<Option<Arc<Taken>>>,
 }
 
 impl Saver {
@@ -72,25 +99,52 @@ impl Saver {
         let patterns = Patterns::new(&attempt.spec.checkpoint).map_err(CommandOutcome::Failed)?;
         let folders = patterns.fixed_folders("`checkpoint` needs. List each folder").map_err(not_set_up)?;
         let session = Arc::new(Mutex::new(new_session(attempt, basis)));
-        let kept = [&attempt.spec.keep, &attempt.spec.keep_optional].into_iter().filter(|_| attempt.spec.read[2]);
         let kept = Kept {
-            glob: Glob::kept_by_any(kept).map_err(CommandOutcome::Failed)?,
+            glob: Glob::kept_by_any([&attempt.spec.keep, &attempt.spec.keep_optional])
+                .map_err(CommandOutcome::Failed)?,
+            checkpoints: patterns.glob.clone(),
             outline: folder.aside().join("outline"),
         };
-        let transcripts = restore(attempt, folder, kept.clone(), session.clone()).await?;
-        _ = attempt.checkpointing.transcripts.set(transcripts.clone());
-        let work = folder.work();
-        let watch = attempt.resources.on_disk(move || make_and_watch(&work, &folders)).await.map_err(not_set_up)?;
+        let site = choose_site(attempt, folder).await.map_err(not_set_up)?;
+        let (transcripts, origin) = restore(attempt, folder, site.clone(), kept.clone(), session.clone()).await?;
+        let mask = (!attempt.spec.secrets.is_empty()).then(|| Mask::new(attempt.secrets.clone()));
+        let (Site { work, scratch, .. }, watched, glob) = (site.clone(), folders.clone(), patterns.glob.clone());
+        let watch = move || {
+            let watch = make_and_watch(&work, &watched)?;
+            watched.iter().try_for_each(|folder| watch.add_departures(&work.join(folder)))?;
+            let masked = mask.map(|mask| tempfile::tempfile_in(scratch).map(|file| Masked::new(file, mask)));
+            io::Result::Ok((watch, list_matches(&work, &watched, &glob)?, masked.transpose()?))
+        };
+        let (watch, (found, now_ns), masked) = attempt.resources.on_disk(watch).await.map_err(not_set_up)?;
         if !cfg!(target_os = "linux") {
             attempt.say("[checkpoint: only engines on Linux save any]").await;
         }
-        let renames = Renames::new(watch, patterns.glob, transcripts.clone());
-        Ok(Some(Box::new(Self { attempt: attempt.clone(), session, transcripts, renames, kept, work: folder.work() })))
+        let renames = Arc::new(Renames::new(watch, patterns.glob, transcripts));
+        _ = attempt.checkpointing.renames.set(Arc::downgrade(&renames));
+        Ok(Some(Box::new(Self {
+            stop_signals: attempt.guard.stop_signals().await?,
+            attempt: attempt.clone(),
+            session,
+            masked_stderr: masked.map(|masked| Arc::new(masked.into())),
+            renames,
+            folders,
+            found: Some(Recent::new(found, origin, now_ns)).into(),
+            kept,
+            site,
+            waiting: Mutex::default(),
+        })))
     }
 
     /// `has_succeeded` is set once the command's processes are gone. After any other end, its last checkpoint is saved first.
-    pub async fn run(&self, folder: &Folder, has_succeeded: &SetOnce<bool>) {
-        let (attempt, (taken, newest)) = (&self.attempt, watch::channel(None));
+    pub async fn run(&self, has_succeeded: &SetOnce<bool>) {
+        let (attempt, (taken, newest)) = (&self.attempt, watch::channel(()));
+        // The listener mustn't wait for the log.
+        let (passed_over, mut to_report) = mpsc::channel::<(PathBuf, _)>(REPORTS_WAITING_MAX);
+        let report = async {
+            while let Some((path, error)) = to_report.recv().await {
+                self.report(&path, &error, has_succeeded).await;
+            }
+        };
         let is_done = async || *has_succeeded.wait().await && !attempt.abandoned.initialized();
         let limit = async {
             let grace = async {
@@ -105,7 +159,7 @@ impl Saver {
             std::future::pending().await
         };
         let listen = async {
-            if let Err(error) = self.listen(folder.aside(), has_succeeded, taken).await
+            if let Err(error) = self.listen(has_succeeded, taken, passed_over).await
                 // It may only be tidying up.
                 && !tokio::time::timeout(RETRY_PAUSE, is_done()).await.unwrap_or(false)
             {
@@ -113,7 +167,7 @@ impl Saver {
             }
         };
         tokio::select! {
-            _ = async { tokio::join!(listen, self.save_each(newest, has_succeeded)) } => {}
+            _ = async { tokio::join!(listen, report, self.save_each(newest, has_succeeded)) } => {}
             () = limit => {}
         }
         if is_done().await {
@@ -124,114 +178,100 @@ impl Saver {
 
     async fn listen(
         &self,
-        aside: &Path,
         has_ended: &SetOnce<bool>,
-        taken: watch::Sender<Option<Arc<Taken>>>,
+        has_taken: watch::Sender<()>,
+        passed_over: mpsc::Sender<(PathBuf, io::Error)>,
     ) -> io::Result<()> {
         tokio::select! {
             biased;
             _ = self.attempt.checkpointing.is_launched.wait() => {}
             _ = has_ended.wait() => return Ok(()),
         }
-        let (mut listener, mut renames) = (self.renames.listen(), Vec::new());
-        for number in 0_u64.. {
-            while renames.is_empty() {
-                let had_ended = has_ended.initialized();
-                renames = listener.take(had_ended)?;
-                match renames.is_empty() {
-                    true if had_ended => return Ok(()),
-                    true => tokio::select! {
-                        stirred = listener.stirred() => stirred?,
-                        _ = has_ended.wait() => {}
-                    },
-                    false => {}
+        let mut taker = Taker::new(self, lock(&self.found).take().expect("it listens once"));
+        while let Some((path, taken)) = taker.next(has_ended).await? {
+            match taken {
+                Ok(taken) => {
+                    let unneeded = lock(&self.waiting).replace(taken.into());
+                    has_taken.send_replace(());
+                    taker.remove(unneeded).await?;
                 }
+                Err(error) => _ = passed_over.try_send((path, error)),
             }
-            let Rename { path, printed } = renames.pop().expect("there is one");
-            let mut linking =
-                std::pin::pin!(self.link(path.clone(), printed, aside.join(format!("checkpoint-{number}"))));
-            let mut is_replaced = false;
-            renames.clear();
-            let linked = loop {
-                let linked = tokio::select! {
-                    linked = &mut linking => Some(linked),
-                    stirred = listener.stirred() => stirred.map(|()| None)?,
-                };
-                let mut later = listener.take(false)?;
-                is_replaced |= later.iter().any(|later| later.path == path);
-                renames = later.pop().map_or(renames, |last| vec![last]);
-                if let Some(linked) = linked {
-                    break linked;
-                }
-            };
-            let unneeded = match linked {
-                // A later one may have been linked in its place.
-                Ok(linked) if is_replaced || linked.has_others && !renames.is_empty() => Some(linked),
-                Ok(linked) => taken.send_replace(Some(linked)),
-                Err(_) if !renames.is_empty() => None,
-                Err(error) => self.report(&path, &error, has_ended).await,
-            };
-            on_thread(move || drop(unneeded)).await;
         }
         Ok(())
     }
 
-    async fn link(&self, path: PathBuf, printed: Option<[u64; 2]>, folder: PathBuf) -> io::Result<Arc<Taken>> {
-        let unclear = "it printed both just before and just after the rename, and the two can't be told apart";
-        let printed = printed.ok_or_else(|| io::Error::other(unclear))?;
-        let (work, kept, checkpoints) = (self.work.clone(), self.kept.clone(), self.renames.glob.clone());
-        let take = move || {
-            let snapshot = Snapshot::take(&work, path, folder)?;
-            snapshot.add_kept(&work, &kept, &checkpoints).map(|has_others| Taken { snapshot, printed, has_others })
-        };
-        let taken = on_thread(take).await?;
-        // A shell may rename what a child left when the kernel killed it.
-        Box::pin(self.attempt.account.check()).await.map_err(|_| io::Error::other("its attempt is void"))?;
-        Ok(Arc::new(taken))
+    /// A shell may rename what a child left when the kernel killed it, or when a shutdown's signal cut it short.
+    async fn vet(&self) -> io::Result<()> {
+        self.attempt.account.check().await.map_err(|_| io::Error::other("its attempt is void"))?;
+        match self.attempt.guard.stop_signals().await == Ok(self.stop_signals) {
+            true => Ok(()),
+            false => Err(io::Error::other("a shutdown may have cut it short")),
+        }
     }
 
     /// Those that are made while one is being saved are passed over, but for the last.
-    async fn save_each(&self, mut newest: watch::Receiver<Option<Arc<Taken>>>, has_ended: &SetOnce<bool>) {
-        let mut is_retry = false;
-        while is_retry || newest.changed().await.is_ok() {
-            let taken = newest.borrow_and_update().clone().expect("it changes only to one");
-            let (path, saved) = (taken.snapshot.path.clone(), self.save(taken).await);
-            match &saved {
-                Ok(()) => self.attempt.say(&format!("[checkpoint: saved `{}`]", path.display())).await,
-                Err(_) if is_retry => {}
-                Err(error) => drop(self.report(&path, error, has_ended).await),
-            }
-            is_retry = saved.is_err_and(|error| error.kind() != ErrorKind::InvalidInput)
-                && tokio::time::timeout(RETRY_PAUSE, newest.clone().changed()).await.is_err();
+    async fn save_each(&self, mut news: watch::Receiver<()>, has_ended: &SetOnce<bool>) {
+        while news.changed().await.is_ok() {
+            let quiet = async { while let Ok(Ok(())) = tokio::time::timeout(QUIET, news.changed()).await {} };
+            _ = tokio::time::timeout(QUIET_AWAITED_MAX, quiet).await;
+            news.mark_unchanged();
+            let Some(taken) = lock(&self.waiting).take() else { continue };
+            self.save_until_outdated(&taken, &news, has_ended).await;
+            on_thread(move || drop(taken)).await;
         }
-        on_thread(move || drop(newest)).await;
+    }
+
+    async fn save_until_outdated(&self, taken: &Arc<Taken>, news: &watch::Receiver<()>, has_ended: &SetOnce<bool>) {
+        let (attempt, path) = (&self.attempt, taken.snapshot.path());
+        for failures in 0_u64.. {
+            let Err(error) = self.save(taken.clone()).await else {
+                return attempt.say(&format!("[checkpoint: saved `{}`]", path.display())).await;
+            };
+            if failures == 0 {
+                self.report(path, &error, has_ended).await;
+            }
+            // Only a stopped command has a grace to bound the tries.
+            let has_had_enough = failures > 0 && has_ended.initialized() && !attempt.is_unwanted.initialized();
+            if has_had_enough || error.kind() == ErrorKind::InvalidInput {
+                return;
+            }
+            let mut news = news.clone();
+            tokio::select! {
+                Ok(()) = news.changed() => return,
+                _ = attempt.checkpointing.is_over.wait() => return,
+                _ = attempt.killed.wait() => return,
+                () = tokio::time::sleep(RETRY_PAUSE) => {}
+            }
+        }
     }
 
     async fn save(&self, taken: Arc<Taken>) -> io::Result<()> {
-        let (session, [stdout, stderr]) = (self.session.clone(), self.transcripts.clone());
+        let (session, [stdout, stderr]) = (self.session.clone(), self.renames.transcripts.clone());
         let _turn = tokio::select! {
             turn = async {
-                tokio::try_join!(stdout.reach(taken.printed[0]), stderr.reach(taken.printed[1]))?;
+                let reached = tokio::try_join!(stdout.reach(taken.printed[0]), stderr.reach(taken.printed[1]));
+                reached.map_err(|error| io::Error::new(ErrorKind::InvalidInput, error))?;
                 io::Result::Ok(self.attempt.resources.checkpoint_saves.acquire().await)
             } => turn?,
             _ = self.attempt.checkpointing.is_over.wait() => return Err(io::Error::other("--grace ended first")),
         };
-        let work = self.attempt.as_seen(self.work.clone());
+        let (work, masked) = (self.attempt.as_seen(self.site.work.clone()), self.masked_stderr.clone());
         let save = move || {
-            lock(&session).save(
-                &taken.snapshot,
-                &work,
-                [(&stdout.file, taken.printed[0]), (&stderr.file, taken.printed[1])],
-            )
+            let mut masked = masked.as_deref().map(lock);
+            let stderr = match &mut masked {
+                Some(masked) => masked.up_to(&stderr, taken.printed[1])?,
+                None => (&stderr.file, taken.printed[1]),
+            };
+            lock(&session).save(&taken.snapshot, &work, [(&stdout.file, taken.printed[0]), stderr])
         };
         on_thread(save).await
     }
 
-    async fn report(&self, path: &Path, error: &io::Error, has_succeeded: &SetOnce<bool>) -> Option<Arc<Taken>> {
+    async fn report(&self, path: &Path, error: &io::Error, has_succeeded: &SetOnce<bool>) {
         if has_succeeded.get() != Some(&true) || self.attempt.abandoned.initialized() {
             self.attempt.say(&format!("[checkpoint: `{}` isn't saved: {error}]", path.display())).await;
         }
-        None
     }
 }
 
@@ -253,11 +293,21 @@ pub async fn await_basis(attempt: &Attempt, feeds: &mut [Feeds]) -> Step<Option<
     }
 }
 
+/// Snapshots and transcripts are kept out of the command's folder and its own file system, so they take none of its `disk`.
+async fn choose_site(attempt: &Attempt, folder: &Folder) -> io::Result<Site> {
+    let (resources, guard) = (attempt.resources.clone(), attempt.guard.clone());
+    let scratch = match attempt.resources.own_disk.get().and_then(|disk| disk.parent()) {
+        Some(outside) => outside.to_owned(),
+        None => attempt.resources.on_disk(move || resources.workplace(&guard)).await?,
+    };
+    Ok(Site { work: folder.work(), scratch, reserve_bytes: RESERVE_BYTES, interruption: Default::default() })
+}
+
 fn new_session(attempt: &Arc<Attempt>, basis: Basis) -> Session {
     let (resources, attempt) = (attempt.resources.clone(), attempt.clone());
     // It is looked up each time, since an attempt that has lain dormant has a new root.
     let line: Arc<Line> = Arc::new(move |step, number, request, is_wanted| {
-        let line = lock(&resources.checkpoint_line).clone().ok_or(ErrorKind::NotConnected)?;
+        let line = lock(&resources.checkpoint_line).clone().ok_or(ErrorKind::Unsupported)?;
         line(step, number, request, is_wanted)
     });
     let is_wanted = move || {
@@ -271,28 +321,32 @@ fn new_session(attempt: &Arc<Attempt>, basis: Basis) -> Session {
 async fn restore(
     attempt: &Attempt,
     folder: &Folder,
+    Site { work, scratch, .. }: Site,
     kept: Kept,
     session: Arc<Mutex<Session>>,
-) -> Step<[Arc<Transcript>; 2]> {
-    let (work, root) = (folder.work(), folder.root.clone());
+) -> Step<([Arc<Transcript>; 2], Origin)> {
+    let root = folder.root.clone();
     let restore = move || {
         kept.note_inputs(&work)?;
-        let files = [tempfile::tempfile_in(&root)?, tempfile::tempfile_in(&root)?];
+        let files = [tempfile::tempfile_in(&scratch)?, tempfile::tempfile_in(&scratch)?];
         Ok((lock(&session).restore(&work, &root.join("restored"), &kept, files.each_ref())?, files))
     };
     let turn = attempt.resources.checkpoint_restores.acquire().await;
-    let (found, [stdout, stderr]) =
-        on_thread(restore).await.map_err(|error| trouble("its checkpoint could not be put in place", error))?;
+    let restored = on_thread(restore).await;
     drop(turn);
-    let mut lengths = [0; 2];
+    if attempt.abandoned.initialized() {
+        return Err(KILLED);
+    }
+    let (found, [stdout, stderr]) =
+        restored.map_err(|error| trouble("its checkpoint could not be put in place", error))?;
+    let (mut lengths, mut origin) = ([0; 2], Origin::Input);
     match found {
-        _ if attempt.abandoned.initialized() => return Err(KILLED),
         Found::Nothing => {}
         Found::Unusable { why } => attempt.say(&format!("[checkpoint: it starts without its last one: {why}]")).await,
         Found::Checkpoint { path, printed } => {
-            lengths = printed;
+            (lengths, origin) = (printed, Origin::Found);
             attempt.say(&format!("[checkpoint: it carries on from `{}`]", path.display())).await;
         }
     }
-    Ok([Transcript::new(stdout, lengths[0]), Transcript::new(stderr, lengths[1])].map(Arc::new))
+    Ok(([Transcript::new(stdout, lengths[0]), Transcript::new(stderr, lengths[1])].map(Arc::new), origin))
 }

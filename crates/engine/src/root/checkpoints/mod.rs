@@ -57,6 +57,11 @@ impl Checkpoints {
     pub fn answer(&self, id: StepId, attempt: u64, request: Request) -> io::Result<Reply> {
         let (is_cleared, folder) = (self.is_cleared.read(), &folder_of(id));
         let step = self.steps.lock().entry(id).or_default().clone();
+        if matches!(request, Request::Put(..) | Request::Commit(_) | Request::Discard) && step.read().attempt.is_none()
+        {
+            // It opened the step at an earlier root.
+            step.write().attempt.get_or_insert(attempt);
+        }
         let require = |step: &Step| match step.attempt == Some(attempt) && !*is_cleared {
             true => Ok(()),
             false => Err(io::Error::other("another attempt has taken its place")),
@@ -75,12 +80,20 @@ impl Checkpoints {
             }
             Request::Put(pack, content) => {
                 let step = step.read();
-                require(&step).and_then(|()| self.place.write(folder, &name_of(&pack), content))?;
+                match require(&step).and_then(|()| self.place.write(folder, &name_of(&pack), content)) {
+                    Err(error) if error.kind() == io::ErrorKind::StorageFull => return Ok(Reply::Full),
+                    written => written?,
+                }
             }
             Request::Commit(manifest) => {
                 self.turns.lock().end(attempt);
                 let step = step.write();
                 require(&step).and_then(|()| self.commit(folder, &manifest))?;
+            }
+            Request::Discard => {
+                self.turns.lock().end(attempt);
+                let step = step.write();
+                require(&step).and_then(|()| self.discard(folder))?;
             }
             Request::Retire => {
                 self.turns.lock().end(attempt);
@@ -103,6 +116,15 @@ impl Checkpoints {
         self.place.write(folder, MANIFEST, [blake3::hash(&encoded).as_bytes(), &encoded[..]].concat().into())?;
         self.place.sync(folder)?;
         self.place.remove(folder, is_needed.iter().filter(|(_, is_needed)| !**is_needed).map(|(it, _)| name_of(it)))
+    }
+
+    fn discard(&self, folder: &str) -> io::Result<()> {
+        let mut unneeded = std::collections::HashSet::new();
+        self.place.list(folder, |name, _| unneeded.extend(blake3::Hash::from_hex(name).map(Digest::from)))?;
+        if let Some(Reply::Manifest(manifest)) = self.place.read(folder, MANIFEST)?.map(|sealed| unseal(&sealed)) {
+            manifest.packs().for_each(|pack| _ = unneeded.remove(&pack));
+        }
+        self.place.remove(folder, unneeded.iter().map(name_of))
     }
 
     fn retire(&self, id: StepId, attempt: u64) -> io::Result<()> {

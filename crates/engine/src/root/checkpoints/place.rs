@@ -48,7 +48,7 @@ impl Place {
         };
         offshoot_os::create_private_dir(&folder)?;
         if offshoot_os::free_disk_bytes(&folder)? < FREE_BYTES_MIN {
-            return Err(io::Error::other("the disk of the run's state is nearly full"));
+            return Err(io::Error::new(ErrorKind::StorageFull, "the disk of the run's state is nearly full"));
         }
         let mut file = tempfile::NamedTempFile::new_in(&folder)?;
         file.write_all(&content)?;
