@@ -108,6 +108,16 @@ impl Chosen {
         Ok(Self { looks, renamed_ns, lacks_any })
     }
 
+    /// Whether the newest is a folder whose last change may be a removal from it, and not its rename. Its parent has changed
+    /// since, and so can't tell.
+    pub fn may_be_cut(&self, placed_ns: i64) -> bool {
+        let look = &self.looks[0].1;
+        let top = file_identity(&look.top);
+        look.top.is_dir()
+            && top.modified_ns == top.changed_ns
+            && (look.file_written_ns + 1..placed_ns).contains(&top.changed_ns)
+    }
+
     pub fn paths(&self) -> impl Iterator<Item = &PathBuf> {
         self.looks.iter().map(|(path, _)| path)
     }

@@ -68,6 +68,10 @@ impl Snapshot {
     /// `seen_work` is the working folder as the command sees it.
     pub fn take(site: &Site, seen_work: &Path, kept: &Kept, order: Order) -> io::Result<Self> {
         let chosen = Chosen::among(&site.work, &order.matches)?;
+        let is_late = order.kept.is_none() && order.now_ns > chosen.renamed_ns + LATE_NS;
+        if let Some(newest) = order.matches.last().filter(|it| is_late && chosen.may_be_cut(it.placed_ns)) {
+            return Err(changed(&newest.path));
+        }
         let (matches, kept) = std::thread::scope(|scope| {
             // Neither can wait for the other, since the command works on.
             let matches = std::thread::Builder::new().spawn_scoped(scope, || chosen.take(site, seen_work))?;

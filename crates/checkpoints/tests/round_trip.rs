@@ -151,6 +151,10 @@ fn what_has_changed_before_a_late_engine_looks_is_passed_over() {
     assert!(attempt.take(late()).is_err());
     ["kept/log", "ckpt/1/a"].into_iter().for_each(|name| fs::remove_file(attempt.path(name)).unwrap());
     assert!(attempt.take(late()).is_err());
+    let mut after_other_changes = late();
+    after_other_changes.matches[0].placed_ns = attempt.now_ns() + 1;
+    after_other_changes.now_ns = attempt.now_ns() + 4_000_000_000;
+    assert!(attempt.take(after_other_changes).is_err());
 }
 
 #[test]

@@ -108,6 +108,14 @@ fn a_second_name_keeps_the_first_place_in_the_output() {
 }
 
 #[test]
+fn a_checkpoint_may_exchange_names_with_the_one_before() {
+    let exchange =
+        r#"python3 -c 'import ctypes; exit(ctypes.CDLL(None).renameat2(-100, b"ckpt/spare", -100, b"ckpt/now", 2))'"#;
+    let save = format!("echo $n > ckpt/spare; {exchange} || mv ckpt/spare ckpt/now");
+    carries_on_with(&save, "cat ckpt/now");
+}
+
+#[test]
 fn a_pointer_comes_back_with_what_it_names() {
     let data = "mkdir new; echo $n > new/n; rm -rf ckpt/$n; mv new ckpt/$n";
     carries_on_with(&format!("{data}; echo $n > new; mv new ckpt/latest"), "cat ckpt/$(cat ckpt/latest)/n");

@@ -3,7 +3,7 @@
 
 use super::renames::{Heard, Rename};
 use offshoot_checkpoints::Match;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// Beyond this many, the oldest are forgotten.
 const KNOWN_MAX: usize = 4096;
@@ -28,11 +28,21 @@ struct Newest {
     has_printed_since: bool,
 }
 
+/// A rename of one match to another. An exchange of their names is reported as that, and then as its reverse.
+struct Move {
+    from: PathBuf,
+    to: PathBuf,
+    replaced: Option<Match>,
+}
+
 pub struct Recent {
     /// Oldest first.
     known: Vec<Known>,
     /// Of the last of those, if its first rename was heard.
     newest: Option<Newest>,
+    /// The name that the latest rename took away.
+    left: Option<(u32, PathBuf)>,
+    last_move: Option<Move>,
     /// It moves whenever the newest is another.
     pub serial: u64,
     /// When the one before the newest was in place, and the newest.
@@ -42,7 +52,15 @@ pub struct Recent {
 
 impl Recent {
     pub fn new(found: Vec<Match>, origin: Origin, now_ns: i64) -> Self {
-        let mut recent = Self { known: Vec::new(), newest: None, serial: 0, placed_ns: [now_ns; 2], is_due: false };
+        let mut recent = Self {
+            known: Vec::new(),
+            newest: None,
+            left: None,
+            last_move: None,
+            serial: 0,
+            placed_ns: [now_ns; 2],
+            is_due: false,
+        };
         recent.start_again(found, origin);
         recent
     }
@@ -63,14 +81,34 @@ impl Recent {
         self.known.retain(|known| known.departure != Some(rename.id));
     }
 
+    /// The name that this has taken away, if it undoes the rename before. If that is still there, the two were an exchange.
+    pub fn reversed_by(&self, rename: &Rename) -> Option<PathBuf> {
+        let (last, (id, left)) = self.last_move.as_ref().zip(self.left.as_ref())?;
+        (*id == rename.id && *left == last.to && rename.path == last.from).then(|| left.clone())
+    }
+
+    /// Call it instead of noting the second rename.
+    pub fn note_exchange(&mut self) {
+        let Some(Move { from, to, replaced }) = self.last_move.take() else { return };
+        self.note_departure(&to, None);
+        if let Some(replaced) = replaced {
+            let known = Known { it: Match { path: from, ..replaced }, origin: Origin::Found, departure: None };
+            self.known.insert(self.known.len().saturating_sub(1), known);
+        }
+    }
+
     /// `placed_ns` gives a time by which a path had been renamed.
     pub fn note(&mut self, heard: Heard, placed_ns: impl FnOnce(&Path) -> i64) {
+        if let Heard::Renamed(Rename { path, id, .. }) = &heard {
+            let replaced = self.known.iter().rfind(|known| known.it.path == *path).map(|known| known.it.clone());
+            let left = self.left.take().filter(|(rename, _)| rename == id);
+            self.last_move = left.map(|(_, from)| Move { from, to: path.clone(), replaced });
+        }
         match heard {
             Heard::Left { path, rename: None } => self.forget(&path),
-            Heard::Left { path, rename } => {
-                if let Some(known) = self.known.iter_mut().rfind(|known| known.it.path == path) {
-                    (known.departure, known.it.has_left) = (rename, true);
-                }
+            Heard::Left { path, rename: Some(id) } => {
+                self.note_departure(&path, Some(id));
+                self.left = Some((id, path));
             }
             Heard::Renamed(rename) if self.source_of(&rename).is_some() => self.rename_again(rename),
             Heard::Renamed(Rename { path, printed, .. }) => {
@@ -90,6 +128,12 @@ impl Recent {
         let newest = self.newest.as_ref().filter(|_| std::mem::take(&mut self.is_due))?;
         let own = self.known.iter().filter(|known| known.origin != Origin::Input);
         Some((own.map(|known| known.it.clone()).collect(), newest.printed))
+    }
+
+    fn note_departure(&mut self, path: &Path, rename: Option<u32>) {
+        if let Some(known) = self.known.iter_mut().rfind(|known| known.it.path == path) {
+            (known.departure, known.it.has_left) = (rename, rename.is_some());
+        }
     }
 
     fn source_of(&self, rename: &Rename) -> Option<usize> {

@@ -173,6 +173,12 @@ impl<'a> Taker<'a> {
         for heard in all {
             if let Heard::Renamed(rename) = &heard {
                 self.unreplaced.remove(&rename.path);
+                if let Some(other) = self.recent.reversed_by(rename).map(|it| work.join(it))
+                    && on_thread(move || other.symlink_metadata().is_ok()).await
+                {
+                    self.recent.note_exchange();
+                    continue;
+                }
                 if let Some((source, work)) = self.recent.unproven_source(rename).map(|it| (it, work.clone()))
                     && on_thread(move || source.is_rewritten(&work)).await
                 {
