@@ -85,9 +85,12 @@ def stdout_is_whole(job: Job) -> Iterator[str]:
 
 
 def outputs_are_whole(job: Job) -> Iterator[str]:
-    right = job.right_outputs()
+    """Only a run that didn't succeed may lack any, or give the start of what it appended."""
     copies = [(view.outputs, view.ending.status == "succeeded") for view in job.views]
     for number, (got, must_be_whole) in enumerate([(job.downloaded, job.exit_code == 0), *copies]):
+        right = job.right_outputs()
+        if not must_be_whole and (shown := got.get("out/growing")):
+            right["out/growing"] = right["out/growing"][: len(shown)]
         if wrong := [name for name in (got | right if must_be_whole else got) if got.get(name) != right.get(name)]:
             yield f"copy {number} has {sorted(got)}, and is wrong in {wrong}"
 

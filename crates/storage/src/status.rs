@@ -201,16 +201,19 @@ fn shown(sink: &OpenSink, run_id: u64, base: &Path, staging: Option<&Path>) -> S
 }
 
 fn describe(state: &SinkState, journalled: &SinkState, staging: Option<PathBuf>) -> Option<OutputStatus> {
-    let path = state.shown_path()?;
+    let (path, rolls) = (state.shown_path()?, matches!(state.kind, Kind::Rolling(_)));
+    // A rolling sink shows only whole files, and may end with none.
+    let files = if rolls { state.boundaries / 2 } else { state.files() };
+    let has_shown = if rolls { files > 0 } else { state.kind == Kind::Append && !state.is_first() };
     Some(OutputStatus {
         path,
         place: path_from_bytes(&state.path),
         acknowledged_bytes: state.received.len,
         needed_bytes: journalled.received.len,
         complete: state.complete,
-        files: state.files(),
-        is_partly_shown: matches!(state.kind, Kind::Append | Kind::Rolling(_)) && !state.complete && !state.is_first(),
-        rolls: matches!(state.kind, Kind::Rolling(_)),
+        files,
+        is_partly_shown: has_shown && !state.complete,
+        rolls,
         is_stdout: state.kind == Kind::Stdout,
         staging,
     })

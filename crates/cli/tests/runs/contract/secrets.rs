@@ -91,7 +91,9 @@ fn a_secret_is_hidden_when_it_is_encoded_and_in_a_later_commands_log() {
     folder.write("word", "it's/Xq7Zr0wXk3");
     let ended = folder.start(program, "word=file:word").succeeds();
     for log in [folder.ask(&format!("logs {}", ended.state)), ended.stderr] {
-        assert!(["test -n '***'", "dXNlcjp***", "later ***"].iter().all(|line| log.contains(line)), "{log}");
+        // A line that is slow to end is shown in parts.
+        assert!(["test -n '***'", "dXNlcjp***", "later "].iter().all(|line| log.contains(line)), "{log}");
+        assert!(log.matches("***").count() == 3 && !log.contains("Xq7"), "{log}");
     }
 }
 
