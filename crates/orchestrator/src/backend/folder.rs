@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const LOCK_FILE: &str = "engine.lock";
 const RECORD_FILE: &str = "engine.json";
@@ -17,6 +17,7 @@ const RECORD_VERSION: u32 = 1;
 const RECORD_BYTES_MAX: u64 = 1 << 20;
 /// A younger folder may belong to an engine that is about to start.
 const ABANDONED_AGE_MIN: Duration = Duration::from_secs(60);
+const ENDING_POLL_PERIOD: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Record {
@@ -76,17 +77,21 @@ pub(crate) fn hold(folder: &Path) -> io::Result<()> {
 }
 
 /// The engine counts as supervised until the result is dropped.
-pub(super) fn record(folder: &Path, owner: &str, pid: u32, needs: Needs, devices: Vec<String>) -> io::Result<File> {
-    let mut file = File::create_new(folder.join(RECORD_FILE))?;
+pub(super) fn supervise(folder: &Path) -> io::Result<File> {
+    let file = File::create_new(folder.join(RECORD_FILE))?;
     file.lock()?;
-    file.write_all(&serde_json::to_vec(&Record {
-        version: RECORD_VERSION,
-        owner: owner.into(),
-        pid,
-        needs,
-        devices,
-    })?)?;
     Ok(file)
+}
+
+pub(super) fn record(
+    mut supervised: &File,
+    owner: &str,
+    pid: u32,
+    needs: Needs,
+    devices: Vec<String>,
+) -> io::Result<()> {
+    let record = Record { version: RECORD_VERSION, owner: owner.into(), pid, needs, devices };
+    supervised.write_all(&serde_json::to_vec(&record)?)
 }
 
 pub(super) fn orphans(scratch: &Path, owner: &str) -> Vec<Orphan> {
@@ -103,8 +108,14 @@ pub(super) fn orphans(scratch: &Path, owner: &str) -> Vec<Orphan> {
 pub(super) fn sweep(scratch: &Path) {
     for (_, folder) in folders(scratch) {
         let old = |lock: &File| Some(lock.metadata().ok()?.modified().ok()?.elapsed().ok()? >= ABANDONED_AGE_MIN);
-        // A record is written only once the engine has started.
-        let unsupervised = open_plain(&folder.join(RECORD_FILE)).is_some_and(|record| record.try_lock().is_ok());
+        let record = folder.join(RECORD_FILE);
+        let unsupervised = open_plain(&record).is_some_and(|record| record.try_lock().is_ok());
+        // An engine that was never recorded got no ticket, so it is about to end.
+        let is_ending = || unsupervised && record.metadata().is_ok_and(|it| it.len() == 0) && is_occupied(&folder);
+        let start = Instant::now();
+        while is_ending() && start.elapsed() < ABANDONED_AGE_MIN {
+            std::thread::sleep(ENDING_POLL_PERIOD);
+        }
         let abandoned = |lock: File| (unsupervised || old(&lock) == Some(true)) && lock.try_lock().is_ok();
         if open_plain(&folder.join(LOCK_FILE)).is_some_and(abandoned) && !is_occupied(&folder) {
             _ = offshoot_filetree::remove_tree(&folder);
@@ -141,6 +152,26 @@ mod tests {
         Key { session: Session(1), engine }.to_string()
     }
 
+    fn recorded(folder: &Path, owner: &str) -> File {
+        let supervised = supervise(folder).unwrap();
+        record(&supervised, owner, 0, Needs::default(), Vec::new()).unwrap();
+        supervised
+    }
+
+    #[test]
+    fn sweeps_the_folder_of_an_engine_whose_supervisor_died_while_starting_it() {
+        let scratch = tempfile::tempdir().unwrap();
+        let folder = scratch.path().join(name(1));
+        let engine = create(&folder).unwrap();
+        drop(supervise(&folder).unwrap());
+        std::thread::spawn(move || {
+            std::thread::sleep(ENDING_POLL_PERIOD);
+            drop(engine);
+        });
+        sweep(scratch.path());
+        assert!(!folder.exists());
+    }
+
     #[test]
     fn sweeps_only_old_unlocked_engine_folders() {
         let scratch = tempfile::tempdir().unwrap();
@@ -167,7 +198,7 @@ mod tests {
         let folders = [(1, false, false), (2, true, false), (3, false, true)].map(|(engine, alive, supervised)| {
             let folder = scratch.path().join(name(engine));
             let lock = create(&folder).unwrap();
-            let record = record(&folder, "us", 0, Needs::default(), Vec::new()).unwrap();
+            let record = recorded(&folder, "us");
             (folder, alive.then_some(lock), supervised.then_some(record))
         });
         sweep(scratch.path());
@@ -181,7 +212,7 @@ mod tests {
         let _locks = cases.map(|(engine, alive, supervised, owner)| {
             let folder = scratch.path().join(name(engine));
             let lock = create(&folder).unwrap();
-            let record = record(&folder, owner, 0, Needs::default(), Vec::new()).unwrap();
+            let record = recorded(&folder, owner);
             (alive.then_some(lock), supervised.then_some(record))
         });
         assert_eq!(orphans(scratch.path(), "us").iter().map(|orphan| orphan.key.engine).collect::<Vec<_>>(), [1]);

@@ -265,6 +265,7 @@ impl Shared {
             |path: &Path, error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
         let folder = self.folder(key);
         let lock = folder::create(&folder).map_err(|error| about(&folder, error))?;
+        let supervised = self.owner.as_ref().and_then(|_| folder::supervise(&folder).ok());
         let own = offshoot_os::follow_program(std::env::current_exe()?);
         let program = self.releases.other(&version).unwrap_or(own);
         let words: Vec<OsString> = match &self.command[..] {
@@ -284,9 +285,9 @@ impl Shared {
         offshoot_os::own_process_group(&mut command);
         let child = tokio::process::Command::from(command).spawn().map_err(|error| about(words[0].as_ref(), error))?;
         // Without its record the engine runs just as well, but can't be taken over.
-        let record =
-            |(owner, pid): (&String, u32)| folder::record(&folder, owner, pid, needs, devices.unwrap_or_default()).ok();
-        let supervised = self.owner.as_ref().zip(child.id()).and_then(record);
+        if let (Some(supervised), Some(owner), Some(pid)) = (&supervised, &self.owner, child.id()) {
+            _ = folder::record(supervised, owner, pid, needs, devices.unwrap_or_default());
+        }
         Ok((child, supervised))
     }
 }
