@@ -1,13 +1,12 @@
 # continued-result-drops-first-line
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** If a block's result is split over two lines, as `paid` and then `-refund` or as two strings, the first
-  line is dropped, with exit 0.
-- **Likely cause.** check/control.rs lints only an unused line that looks like a continuation. Here the continuation is the
-  result, and the line above is unused. (From reading the code.)
-- **Tried.** Nothing yet.
-- **A fix to try.** Also refuse a possible continuation that follows a statement which only computes. (Not tried.)
-- **Test.** `checks/open-bugs/tests/continued-result-drops-first-line`, which is expected to fail.
+- **Found by:** a model.
+- **How it showed:** If a block's result is split over two lines, as `paid` and then `-refund` or as two strings, the first line
+  is dropped, with exit 0.
+- **Cause:** Only an unused continuation was refused, and not an unused line above one.
+- **Fix:** A statement that only computes is refused if the next starts as a continuation would, unless it may be a check. A
+  number is refused before a line that starts with `-` even then.
+- **Test:** `the_first_line_of_a_result_is_not_dropped` (crates/cli/tests/runs/meanings/gates.rs).
+- **Cost:** A new refusal, which spares stored runs.

@@ -1,12 +1,14 @@
 # each-into-head-never-ends
 
-Status: open
-Part: 2
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** An `each` of endless `check: false` commands that is piped into a command such as `head` is accepted and
+- **Found by:** a model.
+- **How it showed:** An `each` of endless `check: false` commands that is piped into a command such as `head` is accepted and
   never ends.
-- **Likely cause.** emit/stopping.rs gives `Never` if only `joined.is_stopped` holds, with no lint. (From reading the code.)
-- **Tried.** Nothing yet.
-- **A fix to try.** Refuse it as with `take`, or let the started reader stop the items. (Not tried.)
-- **Test.** `checks/open-bugs/tests/each-into-head-never-ends`, which is expected to fail.
+- **Cause:** The fix of [each-skips-unchecked-items](each-skips-unchecked-items.md) let such items run to their ends, with no
+  refusal.
+- **Fix:** The program is refused, as it is with `take`. Nothing tells whether the command will stop early, or whether the items
+  end.
+- **Test:** `an_unchecked_command_that_might_be_stopped_unread_is_refused` (crates/cli/tests/runs/meanings/gates.rs).
+- **Cost:** It is also refused before a command that reads all, such as `sort`. A stored run is spared, and runs every item to
+  its end.

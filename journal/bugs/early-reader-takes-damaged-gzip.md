@@ -1,17 +1,14 @@
 # early-reader-takes-damaged-gzip
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** One bit of a .tar.gz is wrong, inside its first file. A program that takes only that file saves it
-  damaged, with exit 0, since nobody reads as far as the checksum.
-- **Likely cause.** (from the manual) gzip's checksum is at the member's end, and a built-in is stopped when its readers
-  stop.
-- **Elsewhere.** not tried: `unzstd`, and `first()`.
-- **Tried.** Nothing yet.
-- **A fix to try.** have `gunzip` finish the member of which it has given a part, before that is acknowledged. A look at the
-  first lines of a huge file would then read all of it, so give it an option to skip that.
-- **Mind.** a member of `stdin()`, of `live` output or of an unchecked command may never end, and the manual teaches `take`
-  to stop an endless input. Read on only where the source is known to end.
-- **Test.** `checks/open-bugs/tests/early-reader-takes-damaged-gzip`, which is expected to fail.
+- **Found by:** a model.
+- **How it showed:** One bit of a .tar.gz is wrong, inside its first file. A program that takes only that file saves it damaged,
+  with exit 0, since nobody reads as far as the checksum.
+- **Cause:** The checksum comes last, and a built-in stops with its readers.
+- **Fix:** Where `take`, `first` or `zip` could stop `gunzip` or `unzstd`, and the input is known to end, the compiler adds a
+  reader of all of it (crates/lang/src/emit/checksums.rs). `peek: true` leaves that out. An input that may never end has no
+  checksum to wait for.
+- **Test:** `a_reader_that_stops_early_does_not_miss_a_wrong_checksum` (crates/cli/tests/runs/meanings/archives.rs).
+- **Cost:** All of the input is read, and twice inside an `each` that may be stopped. As with a reader of everything, an output
+  may appear before the run fails.

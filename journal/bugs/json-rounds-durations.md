@@ -1,10 +1,10 @@
 # json-rounds-durations
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** Long `Duration`s change by nanoseconds through `to_json` and `parse_json`. Seen once.
-- **Likely cause.** Not traced.
-- **Tried.** Nothing yet.
-- **Test.** None yet.
+- **Found by:** a model.
+- **How it showed:** Long `Duration`s change by nanoseconds through `to_json` and `parse_json`.
+- **Cause:** They passed through a double, which holds nanoseconds for some weeks only.
+- **Fix:** `parse_json` and `parse_csv` read the digits, and `to_json` writes all of them.
+- **Test:** `a_long_duration_keeps_its_nanoseconds` (crates/cli/tests/runs/meanings/data.rs).
+- **Cost:** None.

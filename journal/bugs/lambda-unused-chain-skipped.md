@@ -1,13 +1,11 @@
 # lambda-unused-chain-skipped
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** In a lambda, a `let` that would fail is skipped if only another unused `let` reads it, and the run exits
+- **Found by:** a model.
+- **How it showed:** In a lambda, a `let` that would fail is skipped if only another unused `let` reads it, and the run exits
   with 0.
-- **Likely cause.** `with_checks` in check/drafts.rs counts uses by dead definitions, and a dead one that cannot fail is not
-  computed. (From reading the code.)
-- **Tried.** Nothing yet.
-- **A fix to try.** Count as used only what the result and the statements reach. (Not tried.)
-- **Test.** `checks/open-bugs/tests/lambda-unused-chain-skipped`, which is expected to fail.
+- **Cause:** An unused `let` was computed only if its own expression could fail.
+- **Fix:** It is also computed if a `let` that it reads could.
+- **Test:** `a_let_that_only_an_unused_one_reads_is_computed_in_a_lambda` (crates/cli/tests/runs/meanings/gates.rs).
+- **Cost:** None.

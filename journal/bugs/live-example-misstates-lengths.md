@@ -1,13 +1,11 @@
 # live-example-misstates-lengths
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** If a feed's picture stops while its sound goes on, examples/live.flow cuts no more segments, and then
-  lists one of 9 s as 2 s. Run it from the project's root.
-- **Likely cause.** examples/live.flow:19 cuts only at a key frame, and line 46 states 2 s for all.
-- **Elsewhere.** a feed's last segment is listed as 2 s even if it has one frame.
-- **Tried.** Nothing yet.
-- **A fix to try.** have the ingest repeat the last picture, or give the playlist each segment's real length.
-- **Test.** `checks/open-bugs/tests/live-example-misstates-lengths`, which is expected to fail.
+- **Found by:** a model.
+- **How it showed:** If a feed's picture stops while its sound goes on, examples/live.flow cuts no more segments, and then lists
+  one of 9 s as 2 s.
+- **Cause:** The ingest cuts only at key frames, and a picture that has ended has none.
+- **Fix:** It measures each segment, and cuts one that isn't of 2 s anew, with its last picture repeated.
+- **Test:** `every_segment_has_two_seconds_although_the_picture_ends_first` (crates/cli/tests/runs/examples/live.rs).
+- **Cost:** One call of `ffprobe` for each segment.

@@ -1,13 +1,11 @@
 # playlist-filter-names-missing-segment
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** A `filter` between `playlist` and its sink drops a segment. The program is accepted, and publishes a
+- **Found by:** a model.
+- **How it showed:** A `filter` between `playlist` and its sink drops a segment. The program is accepted, and publishes a
   playlist that names the missing segment, with exit 0.
-- **Likely cause.** not traced. Neither `check` nor the sink compares a playlist with the files that came.
-- **Elsewhere.** not tried: `skip` and `take`.
-- **Tried.** Nothing yet.
-- **A fix to try.** have `check` refuse a step that can drop files there. It is the program's own mistake, so this is minor.
-- **Test.** `checks/open-bugs/tests/playlist-filter-names-missing-segment`, which is expected to fail.
+- **Cause:** Nothing looked at the steps between a `playlist` and its sink.
+- **Fix:** A step there that may drop or reorder files is refused (crates/lang/src/emit/playlists.rs).
+- **Test:** `a_playlist_is_not_parted_from_its_segments` (crates/cli/tests/runs/meanings/gates.rs).
+- **Cost:** A new refusal, which spares stored runs.

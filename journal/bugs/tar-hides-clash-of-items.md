@@ -1,15 +1,13 @@
 # tar-hides-clash-of-items
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** Two items give different files at one path. A command and `write_files` refuse that, but `tar()` takes
+- **Found by:** a model.
+- **How it showed:** Two items give different files at one path. A command and `write_files` refuse that, but `tar()` takes
   both, so whoever unpacks the archive gets only the last. Here the failed shard's report is lost, and the run exits with 0.
-- **Likely cause.** items are noted only where `Need::is_laid_out` holds (crates/lang/src/emit/file_forms.rs:89). `tar`
-  doesn't ask for that, and checks no paths.
-- **Elsewhere.** `tar() | write("o.tar")` saves two members with one name, of which `tar x` leaves the last. `write_files`
-  refuses the same stream.
-- **Tried.** Nothing yet.
-- **A fix to try.** note items for `tar` too, and fail it on differing files at one path from two of them.
-- **Test.** `checks/open-bugs/tests/tar-hides-clash-of-items`, which is expected to fail.
+- **Cause:** Items were noted only in files that reach a command, and `tar` checked no paths.
+- **Fix:** They are noted for `tar` too, which remembers each path with its item and a hash. [A form is
+  left](endless-tar-forgets-paths.md).
+- **Test:** `tar_refuses_files_that_could_not_all_be_unpacked` (crates/cli/tests/runs/meanings/archives.rs).
+- **Cost:** Items' files are hashed. Unless its files are from one listing, `tar` has no checkpoint after about 1,000 paths, and
+  ends as `over_limit` at about a million with the default memory. Speed not measured.

@@ -1,9 +1,12 @@
 //! A list of patterns, and how far each has matched on the way down a tree.
 
+mod readings;
+
 use crate::confine::parts;
 use crate::listing::Wanted;
 use crate::own::is_own_name;
 use crate::{Walk, shown, wildcard};
+use readings::TwoReadings;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -29,6 +32,7 @@ pub struct Glob {
     starts: Vec<usize>,
     /// Where the steps of each list after the first begin. An exclusion holds only in its own list.
     later_lists: Vec<usize>,
+    two_readings: Vec<TwoReadings>,
     /// Whether no link is ever followed. Otherwise a linked folder is entered as a shell would.
     pub(crate) confined: bool,
     pub(crate) links_to: Arc<[PathBuf]>,
@@ -178,6 +182,7 @@ impl Glob {
         let is_source = matches!(purpose, Purpose::Source(_));
         let keeps_folders = matches!(purpose, Purpose::Kept);
         let (mut steps, mut starts, confined) = (Vec::new(), Vec::new(), !is_source);
+        let mut two_readings = Vec::new();
         for &Pattern { text, excluding, ref parts } in &patterns {
             let stays_inside = |parts: &&[&[u8]]| !parts.iter().any(|part| matches!(*part, b"" | b".."));
             let from_above = excluding.then(|| rests_below(parts, &names));
@@ -192,7 +197,9 @@ impl Glob {
             }
             let has_two_readings = excluding && parts != below;
             let as_written = Some(&parts[..]).filter(|parts| has_two_readings && stays_inside(parts));
+            let (whole, mut readings) = (&parts[..], [Vec::new(), Vec::new()]);
             for parts in [below].into_iter().chain(as_written).chain(from_above) {
+                readings[usize::from(parts != whole)].push(steps.len());
                 starts.push(steps.len());
                 steps.extend(parts.iter().map(|&part| match part {
                     b"**" => Step::AnyDepth { excluding },
@@ -203,6 +210,10 @@ impl Glob {
                 let tree = keeps_folders
                     || parts.last().is_none_or(|&last| last == b"**" || wildcard::literal(last).is_some());
                 steps.push(if excluding { Step::Exclude } else { Step::Include { tree } });
+            }
+            // One that starts with `**` means the same from anywhere.
+            if readings.iter().all(|starts| !starts.is_empty()) && whole[0] != b"**" {
+                two_readings.push(TwoReadings { text: text[1..].into(), starts: readings });
             }
         }
         steps.push(Step::Include { tree: true });
@@ -216,6 +227,7 @@ impl Glob {
             steps: steps.into(),
             starts,
             later_lists: Vec::new(),
+            two_readings,
             confined,
             links_to: Arc::default(),
             hides_own: true,

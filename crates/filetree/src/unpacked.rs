@@ -3,12 +3,9 @@
 use offshoot_graph::FileHeader;
 use std::collections::BTreeMap;
 
-/// They take about 8 MiB.
-const FILES_MAX: usize = 256 << 10;
-
-/// By a hash of the path. `None` where a file from elsewhere has taken the place.
+/// By a hash of the path.
 #[derive(Default)]
-pub struct Unpacked(BTreeMap<u64, Option<u64>>);
+pub struct Unpacked(BTreeMap<u64, u64>);
 
 pub fn path_hash(path: &[u8]) -> u64 {
     u64::from_le_bytes(*blake3::hash(path).as_bytes().first_chunk().expect("a hash has 32 bytes"))
@@ -16,17 +13,32 @@ pub fn path_hash(path: &[u8]) -> u64 {
 
 impl Unpacked {
     pub fn note(&mut self, file: &FileHeader) {
-        let archive = file.notes.archive();
-        if archive.is_some() && self.0.len() < FILES_MAX {
+        if let Some(archive) = file.notes.archive() {
             self.0.insert(path_hash(&file.path), archive);
         } else if !self.0.is_empty() {
-            self.0.entry(path_hash(&file.path)).and_modify(|known| *known = archive);
+            self.0.remove(&path_hash(&file.path));
         }
     }
 
-    /// Whether the file at `first` is the one that this link names, as far as is known.
+    /// Whether the file at `first` is the one that this link names.
     pub fn may_name(&self, link: &FileHeader, first: &[u8]) -> bool {
-        let Some(archive) = link.notes.archive() else { return true };
-        self.0.get(&path_hash(first)).map_or(self.0.len() >= FILES_MAX, |&known| known == Some(archive))
+        link.notes.archive().is_none_or(|archive| self.0.get(&path_hash(first)) == Some(&archive))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_names_no_other_archives_file_however_many_came_before() {
+        let file = |path: String, archive| {
+            let mut header = FileHeader::plain(bytes::Bytes::from(path));
+            header.notes.origin = offshoot_graph::FileNotes::origin_of_archive(&[archive]);
+            header
+        };
+        let mut unpacked = Unpacked::default();
+        (0..=300_000).for_each(|name| unpacked.note(&file(name.to_string(), 0)));
+        assert_eq!([0, 1].map(|archive| unpacked.may_name(&file("link".into(), archive), b"300000")), [true, false]);
     }
 }

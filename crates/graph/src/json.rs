@@ -33,25 +33,34 @@ pub fn read<'a>(
     typed: Option<&dyn Typed>,
 ) -> Result<View<'a>, Error> {
     let has_rounded = Cell::new(false);
-    let parse = |text: &'a [u8], checks_digits| {
+    let parse = |text: &'a [u8], pass| {
         let (footprint, mut json) = (&Cell::new(0), serde_json::Deserializer::from_slice(text));
-        let wanted = Wanted { ty, arena, footprint, bytes_max, typed, has_rounded: &has_rounded, checks_digits };
+        let wanted = Wanted { ty, arena, footprint, bytes_max, typed, has_rounded: &has_rounded, pass };
         let parsed = wanted.deserialize(&mut json);
         if footprint.get() > bytes_max {
             return Err(Error::TooLarge);
         }
         parsed.and_then(|value| json.end().map(|()| value)).map_err(Error::Bad)
     };
-    let (mut text, mut parsed) = (text, parse(text, false));
+    let (mut checked, mut parsed) = (text, parse(text, Pass::Plain));
     if let Err(Error::Bad(_)) = parsed
         && let Some(mended) = without_lone_surrogates(text, arena)
     {
-        (text, parsed) = (mended, parse(mended, false));
+        (checked, parsed) = (mended, parse(mended, Pass::Plain).and_then(|_| parse(text, Pass::Halves)));
     }
     if parsed.is_ok() && has_rounded.get() {
-        parse(text, true)?;
+        parse(checked, Pass::Digits)?;
     }
     parsed
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Pass {
+    Plain,
+    /// Keeps each half of a UTF-16 pair as its three bytes. It doesn't check strings, so it follows a plain one.
+    Halves,
+    /// Looks at the digits of each `Int`, and its result means nothing.
+    Digits,
 }
 
 /// JSON allows half of a UTF-16 pair, as a logger leaves when it cuts a text. Each becomes U+FFFD. `None` if it has none.
@@ -97,8 +106,7 @@ struct Wanted<'t, 'a> {
     typed: Option<&'t dyn Typed>,
     /// Whether an `Int` has been made from a double.
     has_rounded: &'t Cell<bool>,
-    /// If so, a second reading looks at the digits of each `Int`, and its result means nothing.
-    checks_digits: bool,
+    pass: Pass,
 }
 
 impl<'t, 'a> Wanted<'t, 'a> {
@@ -152,20 +160,29 @@ impl<'a> DeserializeSeed<'a> for Wanted<'_, 'a> {
 
     fn deserialize<D: Deserializer<'a>>(self, json: D) -> Result<View<'a>, D::Error> {
         match self.ty {
-            Type::Int if self.checks_digits => match <&serde_json::value::RawValue>::deserialize(json)?.get() {
+            Type::Int if self.pass == Pass::Digits => match <&serde_json::value::RawValue>::deserialize(json)?.get() {
                 // What a person has typed in quotes, such as `"1.5GB"`, is read from its digits anyway.
                 text if self.typed.is_some() && text.starts_with('"') || !has_fraction(text.trim_matches('"')) => {
                     Ok(View::Int(0))
                 }
                 text => Err(D::Error::invalid_value(Unexpected::Other(&format!("number `{text:.200}`")), &self)),
             },
-            Type::Int | Type::Duration if self.typed.is_some() => json.deserialize_any(self),
+            Type::Int if self.typed.is_some() => json.deserialize_any(self),
             Type::Bool => bool::deserialize(json).map(View::Bool),
             Type::Int => json.deserialize_i64(self),
             Type::Byte => u8::deserialize(json).map(|byte| View::Int(byte.into())),
             // Adding zero turns `-0.0` into `0.0`, so that equal values have equal bytes.
             Type::Float => f64::deserialize(json).map(|number| View::Float(number + 0.0)),
-            Type::Duration => json.deserialize_f64(self),
+            Type::Duration => {
+                let text = <&serde_json::value::RawValue>::deserialize(json)?.get();
+                let otherwise = || match &mut serde_json::Deserializer::from_str(text) {
+                    json if self.typed.is_some() => json.deserialize_any(self),
+                    json => json.deserialize_f64(self),
+                };
+                let read = exact_seconds(text).map(View::Duration).map_or_else(otherwise, Ok);
+                read.map_err(|error| D::Error::custom(reason(&error)))
+            }
+            Type::String if self.pass == Pass::Halves => json.deserialize_bytes(self),
             Type::String => json.deserialize_str(self),
             Type::Option(_) => json.deserialize_option(self),
             Type::List(_) => json.deserialize_seq(self),
@@ -223,6 +240,10 @@ impl<'a> Visitor<'a> for Wanted<'_, 'a> {
 
     fn visit_str<E: DeError>(self, text: &str) -> Result<View<'a>, E> {
         self.visit_borrowed_str(self.arena.alloc_str(text))
+    }
+
+    fn visit_bytes<E: DeError>(self, text: &[u8]) -> Result<View<'a>, E> {
+        self.charge(text.len()).map(|()| View::String(self.arena.alloc_slice_copy(text)))
     }
 
     fn visit_none<E: DeError>(self) -> Result<View<'a>, E> {
@@ -323,6 +344,20 @@ impl<'a> Visitor<'a> for Pair<'_, 'a> {
 /// The whole number that this is, if any. From 2^53 on, digits may already have been lost.
 pub fn exact_whole(number: f64) -> Option<i64> {
     (number.fract() == 0.0 && number.abs() < (1u64 << f64::MANTISSA_DIGITS) as f64).then_some(number as i64)
+}
+
+/// A decimal number of seconds to the nearest nanosecond, which a double can't hold beyond some weeks.
+pub fn exact_seconds(number: &str) -> Option<Duration> {
+    const NANOS: u128 = 1_000_000_000;
+    let (digits, exponent) = number.split_once(['e', 'E']).unwrap_or((number, "0"));
+    let (whole, decimals) = digits.split_once(['.', ',']).unwrap_or((digits, ""));
+    let whole = whole.trim_start_matches('+');
+    // Down to tenths of a nanosecond.
+    let places = usize::try_from(i64::from(exponent.parse::<i8>().ok()?) + whole.len() as i64 + 10).ok()?;
+    let mut digits = whole.chars().chain(decimals.chars()).chain(std::iter::repeat('0')).take(places);
+    let tenths = digits.try_fold(0u128, |sum, digit| sum.checked_mul(10)?.checked_add(digit.to_digit(10)?.into()))?;
+    let nanos = tenths.checked_add(5)? / 10;
+    Some(Duration::new((nanos / NANOS).try_into().ok()?, (nanos % NANOS) as u32))
 }
 
 /// Whether a decimal number has a fraction, however small. A double may have rounded it away.

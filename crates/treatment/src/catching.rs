@@ -59,7 +59,14 @@ impl Treatment for Catching {
         if let Self::Running(treatment) = self { treatment.shed(scratch) } else { Ok(()) }
     }
 
+    fn take_failure(&mut self, level: u16, out: &mut Output) -> bool {
+        if let Self::Running(treatment) = self { treatment.take_failure(level, out) } else { false }
+    }
+
     fn failing(&self) -> Option<Failing> {
-        if let Self::Failed(message) = self { Some(Failing::Own(message.clone())) } else { None }
+        match self {
+            Self::Running(treatment) => treatment.failing(),
+            Self::Failed(message) => Some(Failing::Own(message.clone())),
+        }
     }
 }

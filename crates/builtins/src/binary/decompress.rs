@@ -10,9 +10,10 @@ use std::path::Path;
 use zstd::zstd_safe::{DCtx, DParameter, InBuffer, OutBuffer, get_error_name};
 
 pub const UNZSTD: Entry = Entry {
-    signature: "unzstd(data: Stream<Byte>) -> Stream<Byte>",
+    signature: "unzstd(data: Stream<Byte>, peek: Bool = false) -> Stream<Byte>",
     doc: "Decompresses Zstandard, with any number of frames. Input that is empty, damaged or cut short fails the run. A\n\
-          frame's window may take up to half of `--memory`, which by default is the 128 MiB of `zstd --long`.",
+          frame's window may take up to half of `--memory`, which by default is the 128 MiB of `zstd --long`. `peek` is as\n\
+          for [`gunzip`](#gunzip).",
     cost: Cost::Heavy,
     fails: Fails::OnInput,
     takes: Takes::Declared,
@@ -21,9 +22,10 @@ pub const UNZSTD: Entry = Entry {
 };
 
 pub const GUNZIP: Entry = Entry {
-    signature: "gunzip(data: Stream<Byte>) -> Stream<Byte>",
+    signature: "gunzip(data: Stream<Byte>, peek: Bool = false) -> Stream<Byte>",
     doc: "Decompresses gzip, with any number of members, and zeros after them. Input that is empty, damaged or cut short\n\
-          fails the run.",
+          fails the run. The checksum comes last, so it [reads on](language.md#when-readers-stop-early) even if its readers stop\n\
+          early. With `peek` it stops with them, and what they got is unchecked.",
     cost: Cost::Heavy,
     fails: Fails::OnInput,
     takes: Takes::Declared,

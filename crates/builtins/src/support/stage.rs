@@ -3,7 +3,7 @@
 use super::{Started, state};
 use bytes::Bytes;
 use offshoot_graph::{FileHeader, Piece};
-use offshoot_treatment::{Fault, Input, Memory, Output, Skim, Start, Treatment, Want};
+use offshoot_treatment::{Failing, Fault, Input, Memory, Output, Skim, Start, Treatment, Want};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::path::Path;
@@ -32,6 +32,11 @@ pub trait Stage: Send + 'static {
     /// The input has ended.
     fn finish(&mut self, _out: &mut Output) -> Result<(), Fault> {
         Ok(())
+    }
+
+    /// It has failed, or its input has. Says whether it has made a backlog of what came before, to give first.
+    fn salvage(&mut self) -> bool {
+        false
     }
 
     /// Whether it has output left over. Until it doesn't, it is only asked to `flush`.
@@ -83,7 +88,7 @@ pub trait Stage: Send + 'static {
 }
 
 pub fn drive<S: Stage>(start: &Start<'_>, stage: S) -> Started {
-    let mut driver = Box::new(Driver { stage, unread: Bytes::new(), ended: false });
+    let mut driver = Box::new(Driver { stage, unread: Bytes::new(), ended: false, fault: None, caught: None });
     if let Some((unread, state)) = state::decode(start)? {
         driver.unread = unread;
         driver.stage.restore(state);
@@ -98,11 +103,33 @@ struct Driver<S> {
     /// What the stage has yet to take of the last piece.
     unread: Bytes,
     ended: bool,
+    /// Its own failure, and the level of its input's. Either waits behind the backlog.
+    fault: Option<Fault>,
+    caught: Option<u16>,
+}
+
+impl<S: Stage> Driver<S> {
+    fn hand_on(&mut self, input: Input, out: &mut Output) -> Result<(), Fault> {
+        match input {
+            Input::Piece(Piece::Data(data)) => {
+                self.unread = data;
+                self.stage.feed(&mut self.unread, out)
+            }
+            Input::Piece(Piece::FileStart(header)) => self.stage.start_file(FileHeader::decode(&header), out),
+            Input::Piece(Piece::FileEnd) => self.stage.end_file(out),
+            Input::End => {
+                self.ended = true;
+                self.stage.finish(out)
+            }
+            Input::Room if self.stage.has_backlog() => self.stage.flush(out),
+            Input::Room => self.fault.take().map_or_else(|| self.stage.feed(&mut self.unread, out), Err),
+        }
+    }
 }
 
 impl<S: Stage> Treatment for Driver<S> {
     fn wants(&self) -> Want {
-        if self.stage.has_backlog() {
+        if self.stage.has_backlog() || self.fault.is_some() {
             Want::Room
         } else if self.ended || self.stage.is_satisfied() {
             Want::Nothing
@@ -114,19 +141,9 @@ impl<S: Stage> Treatment for Driver<S> {
     }
 
     fn step(&mut self, input: Input, out: &mut Output) -> Result<(), Fault> {
-        match input {
-            Input::Piece(Piece::Data(data)) => {
-                self.unread = data;
-                self.stage.feed(&mut self.unread, out)?;
-            }
-            Input::Piece(Piece::FileStart(header)) => self.stage.start_file(FileHeader::decode(&header), out)?,
-            Input::Piece(Piece::FileEnd) => self.stage.end_file(out)?,
-            Input::End => {
-                self.ended = true;
-                self.stage.finish(out)?;
-            }
-            Input::Room if self.stage.has_backlog() => self.stage.flush(out)?,
-            Input::Room => self.stage.feed(&mut self.unread, out)?,
+        match self.hand_on(input, out) {
+            Err(fault @ Fault::Failed(_)) if self.stage.salvage() => self.fault = Some(fault),
+            outcome => outcome?,
         }
         if out.pieces.is_empty() && self.stage.has_backlog() {
             self.stage.flush(out)?;
@@ -146,6 +163,16 @@ impl<S: Stage> Treatment for Driver<S> {
         self.stage.shed(scratch)
     }
 
+    fn take_failure(&mut self, level: u16, _: &mut Output) -> bool {
+        self.caught = self.stage.salvage().then_some(level);
+        self.ended |= self.caught.is_some();
+        self.caught.is_some()
+    }
+
+    fn failing(&self) -> Option<Failing> {
+        self.caught.filter(|_| !self.stage.has_backlog()).map(|level| Failing::Caught { level })
+    }
+
     fn saves_between_items(&self) -> bool {
         !S::MAY_HOLD_MUCH
     }
@@ -159,7 +186,7 @@ impl<S: Stage> Treatment for Driver<S> {
     }
 
     fn save(&self) -> Option<Vec<u8>> {
-        if self.ended || self.stage.has_backlog() {
+        if self.ended || self.stage.has_backlog() || self.fault.is_some() {
             return None;
         }
         state::encode(&(state::small(&self.unread)?, self.stage.save()?))

@@ -1,5 +1,6 @@
 //! Built-ins that go between bytes, strings and records.
 
+mod json_values;
 mod lines;
 mod parse_csv;
 mod parse_json;

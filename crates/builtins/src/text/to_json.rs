@@ -1,12 +1,11 @@
 //! Writes JSON Lines.
 
+use super::json_values::write_value;
 use crate::Entry;
 use crate::support::{Encoding, Pile, Stage, batch_for, drive, emit, emit_and_fail, item_type, over_headers, room};
 use bytes::{Buf, Bytes};
-use offshoot_graph::json::is_object_key;
-use offshoot_graph::{Arena, Type, View};
+use offshoot_graph::{Arena, Type};
 use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Takes};
-use serde::ser::{Error, Serialize, Serializer};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -59,11 +58,11 @@ impl Writer {
     /// Adds a short line to `batch`. A long one follows it, as the backlog.
     fn write_line(&mut self, items: &mut &[u8], arena: &Arena, batch: &mut Vec<u8>) -> Result<(), Fault> {
         let (left_before, line_start) = (items.len(), batch.len());
-        let item = Typed(&self.ty, self.from.take(items, arena));
+        let item = self.from.take(items, arena);
         let written = if left_before - items.len() < LONG_LINE_BYTES {
-            serde_json::to_writer(&mut *batch, &item).map(|()| batch.push(b'\n'))
+            write_value(batch, &self.ty, item).map(|()| batch.push(b'\n'))
         } else {
-            serde_json::to_writer(&mut self.lines, &item).map(|()| self.lines.pile.end().push(b'\n'))
+            write_value(&mut self.lines, &self.ty, item).map(|()| self.lines.pile.end().push(b'\n'))
         };
         self.index = self.index.saturating_add(1);
         written.map_err(|error| {
@@ -117,36 +116,5 @@ impl Stage for Writer {
 
     fn restore(&mut self, index: u64) {
         self.index = index;
-    }
-}
-
-struct Typed<'a>(&'a Type, View<'a>);
-
-impl Serialize for Typed<'_> {
-    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
-        let Self(ty, value) = *self;
-        match (ty, value) {
-            (_, View::Bool(value)) => out.serialize_bool(value),
-            (_, View::Int(value)) => out.serialize_i64(value),
-            (_, View::Float(value)) => out.serialize_f64(value),
-            (_, View::Duration(value)) => out.serialize_f64(value.as_secs_f64()),
-            (_, View::String(text)) => {
-                out.serialize_str(str::from_utf8(text).map_err(|_| S::Error::custom("a string isn't UTF-8"))?)
-            }
-            (Type::List(item), _) => out.collect_seq(value.items().map(|value| Typed(item, value))),
-            (Type::Option(inner), _) => value.items().get(0).map(|value| Typed(inner, value)).serialize(out),
-            (Type::Record(fields), _) => {
-                out.collect_map(fields.iter().zip(value.items()).map(|((name, ty), value)| (name, Typed(ty, value))))
-            }
-            (Type::Map(key_type, value_type), _) => {
-                let entries = value.items().map(View::items);
-                let entries = entries.map(|entry| (Typed(key_type, entry.field(0)), Typed(value_type, entry.field(1))));
-                if is_object_key(key_type) { out.collect_map(entries) } else { out.collect_seq(entries) }
-            }
-            // A file's header, whose fields are all simple, so that their types are never looked at.
-            _ => out.collect_map(
-                ["executable", "kind", "mode", "path"].into_iter().zip(value.items().map(|field| Typed(ty, field))),
-            ),
-        }
     }
 }

@@ -146,7 +146,11 @@ impl Checker<'_> {
             let waits = Operand::Value(Ty::Int, Expr::Const(Value::Int(1)));
             checked.operands.extend(matches!(name, "write" | "append").then_some(waits));
         }
-        self.emit_call(call, callee, checked, piped.place)
+        let result = self.emit_call(call, callee, checked, piped.place)?;
+        if matches!(callee, Callee::Builtin) && name == "playlist" {
+            self.playlists.extend(result.symbol().map(|files| (files, call.span)));
+        }
+        Some(result)
     }
 
     fn require_graph(&mut self, call: &ast::Call) -> Option<()> {

@@ -217,7 +217,7 @@ impl Checker<'_> {
             let operand = self.expr(item)?;
             let operand = self.compute_unread(operand);
             if is_gate {
-                self.gates.note(&operand, item.span);
+                self.gates.note(&operand, item.span, after.span);
             }
             let (values, _) = operand.clone().split();
             if values.is_empty() {

@@ -7,7 +7,7 @@ use super::operand::Operand;
 use super::types::Ty;
 use super::{Checker, Context};
 use crate::diagnostics::{Diagnostic, Span};
-use crate::emit::{Draft, Owner, only_computes, walk};
+use crate::emit::{Draft, Owner, walk};
 use crate::syntax::ast::{self, ExprKind, Statement};
 use offshoot_graph::{Expr, Op, Place};
 
@@ -29,15 +29,17 @@ impl Checker<'_> {
             let used = used && count == block.statements.len();
             result = match statement {
                 Statement::Expr(expr) => {
-                    let first_own = self.draft.nodes.len();
+                    let (first_node, first_symbol) = (self.draft.nodes.len(), self.builder.next_symbol());
                     let result = self.stage(expr, Piped::none(used));
-                    let only_computes =
-                        self.draft.nodes[first_own..].iter().all(|node| only_computes(&node.op, self.registry));
-                    // A block whose result nobody wants may still end in one.
-                    let follows_let = count > 1 && matches!(block.statements[count - 2], Statement::Let { .. });
-                    let is_stray = !used && (follows_let || (2..block.statements.len()).contains(&count));
-                    if is_stray && only_computes && self.diagnostics.is_empty() {
-                        self.lint_stray_line(expr);
+                    if let Some(computation) = self.computation(result.as_ref(), first_node, first_symbol) {
+                        // A block whose result nobody wants may still end in one.
+                        let follows_let = count > 1 && matches!(block.statements[count - 2], Statement::Let { .. });
+                        if !used && (follows_let || (2..block.statements.len()).contains(&count)) {
+                            self.lint_stray_line(expr, &computation);
+                        }
+                        if let Some(Statement::Expr(next)) = block.statements.get(count) {
+                            self.lint_cut_off_line(expr, computation, next);
+                        }
                     }
                     result.and_then(|it| self.no_pool(it, expr.span))
                 }

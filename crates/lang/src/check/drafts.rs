@@ -160,11 +160,19 @@ impl Checker<'_> {
             draft.values.iter().map(|(symbol, value)| (*symbol, value)).chain(blocks).collect();
         let (mut reached, mut parts) = (HashSet::new(), Vec::new());
         note_always_reached(&result, &mut reached);
+        let is_lambda = self.context.pure.is_some();
+        let checks_unused = is_lambda && self.diagnostics.is_laid_out_since(Release::V0_4);
+        let mut fallible = HashSet::new();
+        for (&symbol, definition) in &definitions {
+            let reads_fallible = || walk::variables(definition).iter().any(|read| fallible.contains(read));
+            if definition.can_fail() || checks_unused && reads_fallible() {
+                fallible.insert(symbol);
+            }
+        }
         let used: HashSet<_> = definitions.values().copied().chain([&result]).flat_map(walk::variables).collect();
         for (symbol, definition) in definitions.into_iter().rev() {
-            let is_mere_check = !used.contains(&symbol) && self.diagnostics.is_laid_out_since(Release::V0_4);
-            let is_due = self.context.pure.is_none() || self.statements.contains(&symbol) || is_mere_check;
-            if is_due && definition.can_fail() && reached.insert(symbol) {
+            let is_due = !is_lambda || self.statements.contains(&symbol) || checks_unused && !used.contains(&symbol);
+            if is_due && fallible.contains(&symbol) && reached.insert(symbol) {
                 parts.push(Expr::Var(symbol));
             }
             if reached.contains(&symbol) {

@@ -55,9 +55,7 @@ impl Checker<'_> {
         {
             self.named_blocks.extend(self.builder.blocks_in(value));
         }
-        if !is_used {
-            self.lint_statement(expr, &operand);
-        }
+        self.note_verdict(expr, &operand, is_used);
         // The parts that a call gives have been computed by it. Any part of a bundle that is written out may go unread.
         let may_go_unread =
             matches!(expr.kind, ExprKind::Bundle(_)) || (matches!(operand, Operand::Value(..)) && !is_used);

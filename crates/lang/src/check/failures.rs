@@ -51,7 +51,7 @@ impl Checker<'_> {
         if matches!(like.ty(), Ty::Bundle(parts) if parts.iter().any(|(_, ty)| ty.holds_files())) {
             return self.fail(Diagnostic::at(body.span, "a `try` can give a stream of files, but not one `File`"));
         }
-        self.tries.extend(walk::bodies(&scope.op).into_iter().map(|graph| (graph, body.span)));
+        walk::bodies(&scope.op).into_iter().for_each(|graph| self.note_try(graph, body));
         let result = self.outputs(&mut scope.outputs, like);
         let stream = self.emit(scope, &Ty::stream(Ty::from(&Failure::ty())));
         let [result, stream] = [result, stream].map(|inside| inside.map_leaves(&mut |leaf| self.recover(leaf)));

@@ -2,17 +2,17 @@
 
 use super::Checker;
 use super::assertions::{Ground, grounds_of};
-use super::lints::{DROPPED, DROPPED_HELP};
+use super::dropped::DROPPED;
 use super::operand::Operand;
 use super::types::Ty;
 use crate::diagnostics::Span;
 use crate::emit::{Derivations, Outcome, Symbol, Wiring, blocks_cover_streams, walk};
 use crate::limits::WORK_MAX;
 use offshoot_graph::Expr;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-/// So many symbols are followed for one unit of [`WORK_MAX`].
-const SYMBOLS_PER_WORK: usize = 8;
+/// So many ways are followed for one unit of [`WORK_MAX`].
+const STEPS_PER_WORK: usize = 16;
 
 const ON_A_PASS: &str =
     "to act only on a pass, write `if tests.ok { ... }`; to act either way, wait for `tests.failures`";
@@ -20,6 +20,10 @@ const FALSE: [&str; 2] =
     ["`after` waits for a `Bool` or a `try` whatever it holds, so this would go ahead on `false` too", ON_A_PASS];
 const CAUGHT: [&str; 2] =
     ["`after` waits for what a `try` gives, so this would go ahead after a failure too", ON_A_PASS];
+const SAVED: [&str; 2] = [
+    "`after` waits for a sink that saves what a `try` gives, so this would go ahead after a failure too",
+    "to act only on a pass, write `if tests.ok { ... }`; to act either way, add `tests.failures` to the list",
+];
 const UNCHECKED: [&str; 2] = [
     "`after` waits for a command with `check: false`, so this would go ahead after a failure too",
     "to act only on a pass, write `if tests.status == 0 { ... }`; to act either way, list the statuses, as in \
@@ -33,6 +37,8 @@ const STREAMS: [&str; 2] = [
 /// One item of an `after`.
 struct Gate {
     span: Span,
+    /// That of the whole `after`.
+    list: Span,
     blocks: Vec<Symbol>,
     streams: Vec<Symbol>,
     /// What must hold if none of its `Bool`s is ever to be `false`.
@@ -66,7 +72,7 @@ fn symbols_of(operand: &Operand) -> (Vec<Symbol>, Vec<Symbol>) {
 }
 
 impl Gates {
-    pub fn note(&mut self, gate: &Operand, span: Span) {
+    pub fn note(&mut self, gate: &Operand, span: Span, list: Span) {
         let ((blocks, streams), mut grounds) = (symbols_of(gate), Vec::new());
         gate.clone().map_leaves(&mut |leaf| {
             if matches!(&leaf, Operand::Value(ty, _) if holds_verdicts(ty)) {
@@ -74,7 +80,7 @@ impl Gates {
             }
             leaf
         });
-        self.all.push(Gate { span, blocks, streams, grounds, condition: self.condition });
+        self.all.push(Gate { span, list, blocks, streams, grounds, condition: self.condition });
     }
 
     /// For the result of a `try`, or else of a command with `check: false`.
@@ -122,17 +128,26 @@ impl Checker<'_> {
         let derivations = Derivations::new(&wiring, self.registry);
         for outcome in &gates.outcomes {
             let spread = derivations.spread(outcome, &wiring);
-            for gate in spread.blind.iter().filter_map(|symbol| waiting.get(symbol)).flatten() {
-                if !gates.conditions_of(gate).any(|symbol| spread.telling.contains(symbol)) {
-                    mistakes.entry(gate.span).or_insert(if outcome.is_caught { CAUGHT } else { UNCHECKED });
-                }
+            let gates_of = |symbol| waiting.get(symbol).into_iter().flatten().map(move |gate| (symbol, gate));
+            let heeding = spread.telling.difference(&spread.blind_or_saved).flat_map(gates_of);
+            let heeding = BTreeSet::from_iter(heeding.map(|(_, gate)| gate.list));
+            for (symbol, gate) in spread.blind_or_saved.iter().flat_map(gates_of) {
+                let is_saved = !spread.blind.contains(symbol);
+                let mistake = match outcome.is_caught {
+                    _ if is_saved && heeding.contains(&gate.list) => continue,
+                    _ if gates.conditions_of(gate).any(|symbol| spread.telling.contains(symbol)) => continue,
+                    true if gate.blocks.iter().any(|block| spread.blind.contains(block)) => CAUGHT,
+                    true => SAVED,
+                    false => UNCHECKED,
+                };
+                mistakes.entry(gate.span).or_insert(mistake);
             }
             for (&verdict, &span) in spread.blind.iter().filter_map(|symbol| gates.dropped.get_key_value(symbol)) {
                 if !self.assertions.all_hold(vec![Ground::Symbol(verdict)]) {
-                    mistakes.insert(span, [DROPPED, DROPPED_HELP]);
+                    mistakes.insert(span, DROPPED);
                 }
             }
-            work += (spread.telling.len() + spread.blind.len()) / SYMBOLS_PER_WORK;
+            work += spread.steps / STEPS_PER_WORK;
             if work > WORK_MAX || mistakes.len() > crate::limits::ERRORS_MAX {
                 break;
             }

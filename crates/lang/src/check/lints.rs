@@ -1,79 +1,17 @@
 //! Refuses what has a meaning, but would let a failed check or lost data pass in silence. A stored run is spared.
 
 use super::Checker;
-use super::operand::Operand;
 use super::types::Ty;
 use crate::diagnostics::{Diagnostic, Span};
-use crate::emit::{Owner, Stopping, Wiring, find_stopping, is_sink, racing_tries, runs_once, unheeded_tries};
-use crate::syntax::ast::{self, ExprKind, Operator};
-use offshoot_graph::{BinaryOp, Expr, Function, Node, Op};
-use offshoot_treatment::Hidden;
-
-/// Whether it only asks something. `passed && deploy()` does more.
-fn is_question(expr: &ast::Expr) -> bool {
-    use BinaryOp::{And, Equal, Greater, GreaterOrEqual, Less, LessOrEqual, NotEqual, Or};
-    match &expr.kind {
-        ExprKind::Parenthesized(last) | ExprKind::Binary(Operator::Plain(And | Or), _, last) => is_question(last),
-        ExprKind::Binary(Operator::Plain(Equal | NotEqual | Less | LessOrEqual | Greater | GreaterOrEqual), ..)
-        | ExprKind::Not(_) => true,
-        _ => false,
-    }
-}
-
-/// Whether it starts as the rest of an expression would.
-fn may_be_continuation(expr: &ast::Expr) -> bool {
-    match &expr.kind {
-        ExprKind::Binary(Operator::Plain(BinaryOp::And | BinaryOp::Or) | Operator::OrElse, ..) => false,
-        ExprKind::Parenthesized(first) | ExprKind::Binary(_, first, _) => may_be_continuation(first),
-        ExprKind::Literal(_) | ExprKind::Interpolate(_) | ExprKind::Negate(_) | ExprKind::List(_) => true,
-        _ => false,
-    }
-}
-
-pub const DROPPED: &str = "this statement's value is never used, so `false` would fail nothing";
-pub const DROPPED_HELP: &str = "to check it, add `|| fail(\"why\")`";
+use crate::emit::{
+    Stopping, Wiring, find_stopping, parted_playlists, racing_tries, runs_once, unawaited_approval, unheeded_tries,
+};
+use offshoot_graph::Op;
 
 impl Checker<'_> {
     pub fn lint(&mut self, is_mistake: bool, span: Span, title: &str, help: &str) {
         if is_mistake && self.diagnostics.wants_lints() {
             self.report(Diagnostic::at(span, title).help(help));
-        }
-    }
-
-    /// For a statement that follows another, and only computes a value that is dropped.
-    pub fn lint_stray_line(&mut self, statement: &ast::Expr) {
-        self.lint(
-            may_be_continuation(statement),
-            statement.span,
-            "this line is a statement of its own, and its value is never used",
-            "to go on from the line above, end that with an operator, such as `+` or `-`",
-        );
-    }
-
-    /// For an expression whose result is dropped.
-    pub fn lint_statement(&mut self, statement: &ast::Expr, result: &Operand) {
-        let is_passed_on =
-            matches!(statement.kind, ExprKind::Parenthesized(_) | ExprKind::Pipe(..) | ExprKind::Block(_));
-        let is_test =
-            matches!(result, Operand::Value(Ty::Bool, Expr::Call(function, _)) if *function != Function::Unwrap);
-        self.lint(!is_passed_on && (is_test || is_question(statement)), statement.span, DROPPED, DROPPED_HELP);
-        if let (ExprKind::Call(_), Operand::Value(Ty::Bool, Expr::Var(verdict))) = (&statement.kind, result)
-            && let Some(Node { op: Op::Scope { body, .. }, outputs, .. }) = self.draft.nodes.last()
-            && outputs.contains(verdict)
-            && self.builder.owner(*body) == Owner::Treatment
-        {
-            self.dropped_verdicts.push((*body, statement.span));
-            self.gates.note_dropped(*verdict, statement.span);
-        }
-    }
-
-    /// Once every graph is closed. A treatment that does something may be called for that alone.
-    pub fn lint_dropped_verdicts(&mut self) {
-        for (body, span) in std::mem::take(&mut self.dropped_verdicts) {
-            let acts = |op: &Op| {
-                matches!(op, Op::Command(_)) || is_sink(op, self.registry) || Hidden::of(op) == Some(Hidden::Fail)
-            };
-            self.lint(!self.builder.reaches(body, acts), span, DROPPED, DROPPED_HELP);
         }
     }
 
@@ -88,7 +26,7 @@ impl Checker<'_> {
         let mut mistakes = std::collections::BTreeMap::new();
         for (id, at, stopping, span) in Vec::from_iter(found) {
             if let Op::Command(command) = &mut self.builder.graphs[id as usize].0.nodes[at].op {
-                command.is_stoppable = stopping != Stopping::Never;
+                command.is_stoppable = !matches!(stopping, Stopping::Never | Stopping::BeforeCommand);
             }
             mistakes.extend(span.filter(|_| stopping > Stopping::ByReaders).map(|span| (span, stopping)));
         }
@@ -99,6 +37,12 @@ impl Checker<'_> {
                     "to run every item, read the `status`, or list the statuses, as in `check: [0, 1]`; to stop with the \
                      reader, give the `each` `stop_early: true`",
                 ),
+                Stopping::BeforeCommand => (
+                    "a command with `check: false` is stopped with its readers, and the command that reads this one's `each` may \
+                     stop early",
+                    "to run every item, read the `status`, or list the statuses, as in `check: [0, 1]`; to stop early, give \
+                     the `each` `stop_early: true`, and put a `take` behind it",
+                ),
                 _ => (
                     "a command with `check: false` is stopped with its readers, and this one's may never start",
                     "to run it to its end, read its `status`, or list the statuses, as in `check: [0, 1]`; to run it only \
@@ -106,6 +50,35 @@ impl Checker<'_> {
                 ),
             };
             self.lint(true, span, title, help);
+        }
+    }
+
+    /// Once every graph is closed.
+    pub fn lint_approvals(&mut self) {
+        if !self.approvals.is_empty()
+            && let Some(answer) = unawaited_approval(&Wiring::new(&self.builder))
+        {
+            self.lint(
+                true,
+                self.approvals[&answer],
+                "a command would start before this answer, which comes late in an input that may never end",
+                "give that command the approval in its `after`, or `live: true` if it is meant to start at once",
+            );
+        }
+    }
+
+    /// Once every graph is closed.
+    pub fn lint_playlists(&mut self) {
+        if self.playlists.is_empty() {
+            return;
+        }
+        for files in parted_playlists(&Wiring::new(&self.builder), self.playlists.keys().copied()) {
+            self.lint(
+                true,
+                self.playlists[&files],
+                "a step between this `playlist` and `write_files` may drop or reorder the files that it names",
+                "move that step in front of the `playlist`",
+            );
         }
     }
 

@@ -12,6 +12,7 @@ mod constants;
 mod control;
 mod declarations;
 mod drafts;
+mod dropped;
 mod each;
 mod expressions;
 mod failures;
@@ -91,8 +92,11 @@ struct Checker<'a> {
     gates: gates::Gates,
     /// The place of each command with `check: false`, by the first of its symbols, with the end of those.
     unchecked: std::collections::BTreeMap<crate::emit::Symbol, (crate::emit::Symbol, Span)>,
-    /// The body and the place of each call of a treatment whose `Bool` is dropped.
-    dropped_verdicts: Vec<(GraphId, Span)>,
+    dropped: dropped::Dropped,
+    /// The place of each `approval`, by its answer.
+    approvals: std::collections::BTreeMap<crate::emit::Symbol, Span>,
+    /// The place of each `playlist`, by its result.
+    playlists: std::collections::BTreeMap<crate::emit::Symbol, Span>,
     /// The values of statements in lambdas.
     statements: std::collections::HashSet<crate::emit::Symbol>,
     /// The variables that pools are known by.
@@ -127,7 +131,9 @@ pub fn check(
         named_blocks: Vec::new(),
         searches: Vec::new(),
         tries: Default::default(),
-        dropped_verdicts: Vec::new(),
+        dropped: Default::default(),
+        approvals: Default::default(),
+        playlists: Default::default(),
         statements: Default::default(),
         assertions: Default::default(),
         gates: Default::default(),
@@ -144,9 +150,11 @@ pub fn check(
     let (main, parameters) = checker.main(path)?;
     let finally = checker.finally(&parameters)?;
     if checker.diagnostics.is_empty() {
+        checker.lint_dropped_values();
         checker.lint_gates();
         checker.lint_tries();
-        checker.lint_dropped_verdicts();
+        checker.lint_approvals();
+        checker.lint_playlists();
         checker.settle_stopping();
     }
     if !checker.diagnostics.is_empty() {

@@ -1,6 +1,6 @@
 //! Ties commands to the approvals before and behind them.
 
-use super::wiring::{Wiring, awaited, reach, reads};
+use super::wiring::{Wiring, awaited, may_not_end, reach, reads};
 use super::{Builder, Symbol, walk};
 use offshoot_graph::{CommandOption, Expr, Graph, GraphId, Node, Op, OptionKind, Shape, Type, Value, WireId};
 use offshoot_treatment::Hidden;
@@ -26,7 +26,7 @@ pub fn bind_to_approvals(builder: &mut Builder) {
         return;
     }
     let wiring = Wiring::new(builder);
-    let (approved, held) = (approved_commands(&wiring), held_inputs(&wiring));
+    let (approved, held) = (approved_commands(&wiring), held_inputs(&wiring, &answers(&wiring)).0);
     for (id, at) in approved {
         if let Op::Command(command) = &mut builder.graphs[id as usize].0.nodes[at].op {
             command.options.remove(&CommandOption::Repeatable);
@@ -79,8 +79,8 @@ enum Hold {
 /// By a node's place, and then by its input.
 type Holds = HashMap<usize, Vec<(usize, Hold)>>;
 
-/// The piped inputs that depend on an answer. A command would start before they have come.
-fn held_inputs(wiring: &Wiring) -> HashMap<GraphId, Holds> {
+/// The piped inputs that depend on these answers, and whether holding them keeps every command from starting too soon.
+fn held_inputs(wiring: &Wiring, answers: &[Symbol]) -> (HashMap<GraphId, Holds>, bool) {
     let (mut later, mut flows) = (HashMap::<Symbol, Vec<Symbol>>::new(), HashMap::<Symbol, Vec<Symbol>>::new());
     let mut add = |earlier: Vec<Symbol>, symbol: Symbol, is_plain: bool| {
         for from in earlier {
@@ -110,7 +110,7 @@ fn held_inputs(wiring: &Wiring) -> HashMap<GraphId, Holds> {
         let starts = starts.into_iter().filter(|&it| passes(it));
         reach(starts, |from| ways.get(from).into_iter().flatten().copied().filter(|&it| passes(it)))
     };
-    let answered: HashSet<_> = follow(outputs(&|node| is_approval(&node.op)), &later, &|_| true);
+    let answered: HashSet<_> = follow(answers.into(), &later, &|_| true);
     let is_answered = |symbol: &Symbol| answered.contains(symbol);
     // These give some of their output before they have had all that it is made of.
     let joins = |node: &Node| match &node.op {
@@ -122,23 +122,35 @@ fn held_inputs(wiring: &Wiring) -> HashMap<GraphId, Holds> {
         op => is_live(op) && node.inputs.iter().any(is_answered),
     };
     let partly = follow(outputs(&joins), &flows, &|_| true);
-    let may_not_end = |node: &Node| match &node.op {
-        Op::Command(command) => command.has(CommandOption::Live) || command.is_stoppable && command.may_be_unchecked(),
-        op => matches!(op, Op::Builtin { name, .. } if name == "stdin"),
-    };
-    let endless = follow(outputs(&may_not_end), &later, &|it| wiring.is_stream(it));
+    let endless = follow(outputs(&|node| may_not_end(&node.op)), &later, &|it| wiring.is_stream(it));
 
-    let mut held = HashMap::<GraphId, Holds>::new();
+    let (mut held, mut early) = (HashMap::<GraphId, Holds>::new(), Vec::new());
     for (id, at, node) in wiring.nodes().filter(|(.., node)| !is_live(&node.op)) {
         let Op::Command(command) = &node.op else { continue };
         for (input, (option, symbol)) in command.inputs().into_iter().zip(&node.inputs).enumerate() {
             if option.row().kind != OptionKind::FileStream && is_answered(symbol) {
                 let hold = if partly.contains(symbol) && !endless.contains(symbol) { Hold::End } else { Hold::Start };
                 held.entry(id).or_default().entry(at).or_default().push((input, hold));
+                early.extend((partly.contains(symbol) && endless.contains(symbol)).then_some((id, node)));
             }
         }
     }
-    held
+    let if_unheld = |&(id, node): &(GraphId, &Node)| (!awaited(node).iter().any(is_answered)).then_some(id);
+    let around =
+        reach(early.iter().filter_map(if_unheld), |&id| wiring.users[id as usize].iter().filter_map(if_unheld));
+    (held, around.into_iter().all(|id| !wiring.users[id as usize].is_empty()))
+}
+
+/// An answer that a command would start before, since it comes late in an input that may never end.
+pub fn unawaited_approval(wiring: &Wiring) -> Option<Symbol> {
+    let answers = answers(wiring);
+    let is_awaited = |answers: &[Symbol]| held_inputs(wiring, answers).1;
+    let may_be_late = wiring.nodes().any(|(.., node)| may_not_end(&node.op));
+    answers.into_iter().filter(|_| may_be_late).find(|&answer| !is_awaited(&[answer]))
+}
+
+fn answers(wiring: &Wiring) -> Vec<Symbol> {
+    wiring.nodes().filter(|(.., node)| is_approval(&node.op)).map(|(.., node)| node.outputs[0]).collect()
 }
 
 /// Has each of these commands wait for a count of its input.

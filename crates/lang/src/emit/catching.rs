@@ -2,7 +2,7 @@
 
 use super::survey::{FILES, Survey};
 use super::{Owner, is_sink, numbered, walk};
-use offshoot_graph::{Expr, Failure, Graph, GraphId, Node, Op, Shape, Type, Value, WireId};
+use offshoot_graph::{Expr, Failure, Graph, GraphId, Node, Op, Release, Shape, Type, Value, WireId};
 use offshoot_treatment::{Fails, Hidden};
 use std::collections::BTreeSet;
 
@@ -131,13 +131,36 @@ impl Catcher {
             self.awaited.push(result);
             return self.graph.nodes.push(node);
         }
-        let whole = self.whole_files(files, survey);
+        let ungated = self.salvage_before_gate(files, survey);
+        let whole = if ungated.is_some() { files } else { self.whole_files(files, survey) };
         let (salvaged, saved) = (self.through(Hidden::Salvage.op(), Vec::new(), whole), self.wire_like(result));
         (node.inputs[0], node.outputs[0]) = (salvaged, saved);
         self.graph.nodes.push(node);
-        let ending = self.through(plain("skip"), vec![Expr::Const(Value::Int(i64::MAX))], files);
+        let mut ending = self.without_items(files);
+        if let Some(ungated) = ungated {
+            let endings = vec![self.without_items(ungated), ending];
+            ending = self.wire(FILES);
+            self.graph.nodes.push(step(plain("concat"), endings, vec![ending]));
+        }
         self.graph.nodes.push(step(Hidden::Unless.op(), vec![saved, ending], vec![result]));
         self.awaited.extend([saved, ending]);
+    }
+
+    fn without_items(&mut self, stream: WireId) -> WireId {
+        self.through(plain("skip"), vec![Expr::Const(Value::Int(i64::MAX))], stream)
+    }
+
+    /// The step for a sink's `after` takes back all at any failure, so it mustn't see that of the files themselves.
+    /// Gives them as they came, if there is such a step.
+    fn salvage_before_gate(&mut self, gated: WireId, survey: &Survey) -> Option<WireId> {
+        let is_gate = |node: &Node| Hidden::of(&node.op) == Some(Hidden::Until) && node.outputs == [gated];
+        let at = self.graph.nodes.iter().rposition(is_gate).filter(|_| survey.release >= Release::V0_4)?;
+        let mut gate = self.graph.nodes.remove(at);
+        let files = gate.inputs[0];
+        let whole = self.whole_files(files, survey);
+        gate.inputs[0] = self.through(Hidden::Salvage.op(), Vec::new(), whole);
+        self.graph.nodes.push(gate);
+        Some(files)
     }
 
     fn whole_files(&mut self, wire: WireId, survey: &Survey) -> WireId {

@@ -1,12 +1,12 @@
 //! Works out, from the steps that read a stream of files, what the steps that make it must put in it.
 //!
-//! A maker is told its [`FileForm`]. An `each` whose files reach a command's `files` notes the item in each of them, so
-//! that the command can tell a clash between items from an overlay.
+//! A maker is told its [`FileForm`]. An `each` whose files reach a command's `files` or `tar` notes the item in each of
+//! them, so that those can tell a clash between items from an overlay.
 
 use super::local_paths::LocalPaths;
 use super::walk;
 use offshoot_graph::{
-    Command, CommandOption, Expr, FileForm, Graph, GraphId, Node, Op, Program, Shape, Type, Value, WireId,
+    Command, CommandOption, Expr, FileForm, Graph, GraphId, Node, Op, Program, Release, Shape, Type, Value, WireId,
 };
 use offshoot_treatment::Hidden;
 use std::collections::BTreeSet;
@@ -31,6 +31,7 @@ const FORWARDERS: [Hidden; 9] = [
 struct Need {
     form: FileForm,
     is_laid_out: bool,
+    is_packed: bool,
     times: Times,
     modes: Modes,
     /// Whether they reach `write_files` or `tar`, whose work may outlast a failure.
@@ -56,7 +57,7 @@ enum Times {
 
 impl Need {
     fn of(form: FileForm) -> Self {
-        Self { form, is_laid_out: false, times: Times::Unseen, modes: Modes::Unused, is_saved: false }
+        Self { form, is_laid_out: false, is_packed: false, times: Times::Unseen, modes: Modes::Unused, is_saved: false }
     }
 
     /// The same before a step that may part the files.
@@ -69,6 +70,7 @@ impl Need {
         Self {
             form: self.form.max(other.form),
             is_laid_out: self.is_laid_out || other.is_laid_out,
+            is_packed: self.is_packed || other.is_packed,
             times: self.times.max(other.times),
             modes: self.modes.max(other.modes),
             is_saved: self.is_saved || other.is_saved,
@@ -80,13 +82,19 @@ impl Need {
 type Needs = Vec<Vec<Need>>;
 
 /// `entries` are the graphs that a run starts, each with its number of arguments.
-pub fn choose(graphs: &mut [Graph], entries: &[(GraphId, usize)]) {
+pub fn choose(graphs: &mut [Graph], entries: &[(GraphId, usize)], release: Release) {
+    let checks_archives = release >= Release::V0_4;
+    if checks_archives {
+        super::packed_paths::choose(graphs);
+    }
     let (needs, mut noted) = (settle(graphs, entries, &[]), BTreeSet::new());
     for (graph, needs) in graphs.iter_mut().zip(needs) {
         for Node { op, outputs, .. } in &mut graph.nodes {
             for (output, need) in outputs.iter().map(|&wire| needs[wire as usize]).enumerate() {
                 match op {
-                    Op::Each { body, .. } if need.is_laid_out => _ = noted.insert((*body, output)),
+                    Op::Each { body, .. } if need.is_laid_out || need.is_packed && checks_archives => {
+                        _ = noted.insert((*body, output))
+                    }
                     // Its readers must start again with it, or get a mixture.
                     Op::Command(command) if need.is_laid_out || shows_times(command, need.times) => {
                         command.options.remove(&CommandOption::Repeatable);
@@ -154,10 +162,12 @@ fn settle(graphs: &mut [Graph], entries: &[(GraphId, usize)], arguments: &[Value
             let form = node.outputs.iter().map(|&wire| needs[wire as usize].form).max();
             if is_one_of(node, &["untar"]) {
                 let Need { modes, is_saved, .. } = needs[node.outputs[0] as usize];
+                let is_caught = node.outputs.len() > 1;
                 // Only the first is the program's own.
                 node.args.truncate(1);
-                node.args
-                    .extend([modes == Modes::AppliedAfterParting, is_saved].map(|it| Expr::Const(Value::Bool(it))));
+                node.args.extend(
+                    [modes == Modes::AppliedAfterParting, is_saved, is_caught].map(|it| Expr::Const(Value::Bool(it))),
+                );
             }
             tell(node, form.unwrap_or(FileForm::Tree));
         }
@@ -227,7 +237,13 @@ fn own_need(node: &Node, is_local: impl Fn(&Expr) -> bool) -> Option<Need> {
         _ => return None,
     };
     let modes = if is_one_of(node, &["tar", "write_files"]) { Modes::Applied } else { Modes::Unused };
-    Some(Need { times, modes, is_saved: modes == Modes::Applied, ..Need::of(form) })
+    Some(Need {
+        times,
+        modes,
+        is_packed: is_one_of(node, &["tar"]),
+        is_saved: modes == Modes::Applied,
+        ..Need::of(form)
+    })
 }
 
 /// Passes needs upstream in one graph, and into and out of its bodies. Says whether any grew.

@@ -1,7 +1,7 @@
 //! The passes over a whole program, once every graph is closed.
 
 use super::verify::{Rules, verify};
-use super::{Owner, file_forms, file_sizes, guards, numbered, plain_bodies, walk};
+use super::{Owner, checksums, file_forms, file_sizes, guards, numbered, plain_bodies, walk};
 use offshoot_graph::{Graph, GraphId, Node, Op, Release};
 use offshoot_treatment::{Hidden, Registry};
 use std::collections::{HashMap, HashSet};
@@ -22,6 +22,9 @@ pub fn finish(
     check(graphs, entries, false, "checking types")?;
     let mut graphs = guards::apply(graphs, &Vec::from_iter(entries.iter().map(|(id, _)| *id)), registry, release);
     let entries: Vec<_> = (0..).zip(entries.iter().map(|(_, args)| *args)).collect();
+    if release >= Release::V0_4 {
+        checksums::read_on(&mut graphs);
+    }
     check(&graphs, &entries, true, "guarding against failures")?;
     plain_bodies::simplify(&mut graphs);
     (0..graphs.len()).for_each(|id| drop_unread_outputs(&mut graphs, id));
@@ -30,7 +33,7 @@ pub fn finish(
     graphs.iter_mut().for_each(|(graph, _)| label_trials(graph));
     let (mut graphs, owners): (Vec<_>, Vec<_>) = graphs.into_iter().unzip();
     file_sizes::provide(&mut graphs, registry);
-    file_forms::choose(&mut graphs, &entries);
+    file_forms::choose(&mut graphs, &entries, release);
     let graphs: Vec<_> = graphs.into_iter().zip(owners).collect();
     check(&graphs, &entries, true, "choosing the forms of files")?;
     Ok(graphs.into_iter().map(|(graph, _)| graph).collect())

@@ -6,7 +6,9 @@
 
 mod approvals;
 mod catching;
+mod checksums;
 mod coverage;
+mod crossings;
 mod file_forms;
 mod file_sizes;
 mod finish;
@@ -14,7 +16,9 @@ mod guards;
 mod local_paths;
 mod locators;
 mod outcomes;
+mod packed_paths;
 mod plain_bodies;
+mod playlists;
 mod provisional;
 mod stopping;
 mod survey;
@@ -23,7 +27,7 @@ mod verify;
 pub mod walk;
 mod wiring;
 
-pub use approvals::bind_to_approvals;
+pub use approvals::{bind_to_approvals, unawaited_approval};
 pub use coverage::blocks_cover_streams;
 pub use file_forms::{fit_to_arguments, known_entries};
 pub use finish::finish;
@@ -31,10 +35,11 @@ pub use guards::{is_sink, runs_once};
 pub use locators::KnownTexts;
 use offshoot_graph::{Expr, Graph, GraphId, Node, Op, Shape, WireId};
 pub use outcomes::{Derivations, Outcome, only_computes};
+pub use playlists::parted_playlists;
 pub use provisional::racing_tries;
 use std::collections::{BTreeSet, HashMap, HashSet};
 pub use stopping::{Stopping, find_stopping};
-pub use unheeded::unheeded_tries;
+pub use unheeded::{tries_with_unread_values, unheeded_tries};
 pub use wiring::Wiring;
 
 /// A variable or a wire. In a draft's expressions, `Expr::Var` holds one: a variable, or the wire of a block.

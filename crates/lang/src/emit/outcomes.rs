@@ -1,7 +1,8 @@
 //! Follows the results that arrive however a step went: those of a `try`, and of a command with `check: false`.
 
-use super::wiring::{Wiring, reach, stops_reading};
-use super::{Symbol, walk};
+use super::crossings::{Crossing, reach_by_calls};
+use super::wiring::{Wiring, stops_reading};
+use super::{Symbol, is_sink, walk};
 use offshoot_graph::{BinaryOp, Expr, Function, Op};
 use offshoot_treatment::{Hidden, Registry, Role};
 use std::collections::{HashMap, HashSet};
@@ -22,13 +23,15 @@ enum Way {
     Begun,
     /// As a `try`'s `failures`, by which a program says that it means either way.
     Listed,
+    /// As the result of a sink, which saves whatever came.
+    Saved,
     /// By a branch of an `if` over these.
     Chosen(Vec<Symbol>),
 }
 
 #[derive(Default)]
 pub struct Derivations {
-    made_of: HashMap<Symbol, Vec<(Symbol, Way)>>,
+    made_of: HashMap<Symbol, Vec<(Symbol, Way, Crossing)>>,
     /// For each `try`'s `failures`, the stream that it lists.
     listed: HashMap<Symbol, Symbol>,
 }
@@ -38,6 +41,10 @@ pub struct Spread {
     pub telling: HashSet<Symbol>,
     /// What arrives after a failure too, though the program hasn't looked.
     pub blind: HashSet<Symbol>,
+    /// The same, with what sinks give once they have saved it.
+    pub blind_or_saved: HashSet<Symbol>,
+    /// How many ways were followed to find these.
+    pub steps: usize,
 }
 
 fn unwraps(expr: &Expr) -> bool {
@@ -50,70 +57,79 @@ pub fn only_computes(op: &Op, registry: &Registry) -> bool {
 }
 
 impl Derivations {
-    /// The results of commands and sinks speak only for themselves.
+    /// The results of commands speak only for themselves.
     pub fn new(wiring: &Wiring, registry: &Registry) -> Self {
         let lists = wiring.nodes().filter(|(.., node)| node.label == "try" && node.inputs.len() == 1);
         let listed = lists.filter_map(|(.., node)| Some((*node.outputs.first()?, node.inputs[0]))).collect();
         let mut all = Self { listed, ..Self::default() };
-        wiring.values().for_each(|(symbol, expr)| all.add_expr(expr, *symbol, &Way::Plain));
-        for (.., node) in wiring.nodes() {
-            wiring.passed_in(node).iter().for_each(|(given, port)| all.add_expr(given, *port, &Way::Plain));
+        wiring.values().for_each(|(symbol, expr)| all.add_expr(expr, *symbol, &Way::Plain, Crossing::Within));
+        for (id, at, node) in wiring.nodes() {
+            let [into, out_of] = Crossing::of(&wiring.builder.graphs, (id, at), node);
+            wiring.passed_in(node).iter().for_each(|(given, port)| all.add_expr(given, *port, &Way::Plain, into));
             for (port, &output) in node.outputs.iter().enumerate() {
                 let way = match &node.op {
                     Op::If { condition, .. } => Way::Chosen(walk::variables(condition)),
                     _ if all.listed.contains_key(&output) => Way::Listed,
+                    op if is_sink(op, registry) => Way::Saved,
                     op if stops_reading(op) => Way::Begun,
                     Op::Builtin { lambdas, .. } if lambdas.iter().any(unwraps) => Way::Unwrapped,
                     _ => Way::Plain,
                 };
-                wiring.passed_out(node, port).into_iter().for_each(|inner| all.add(inner, output, &way));
-                if only_computes(&node.op, registry) {
-                    node.inputs.iter().for_each(|&input| all.add(input, output, &way));
-                    node.args.iter().for_each(|arg| all.add_expr(arg, output, &way));
+                wiring.passed_out(node, port).into_iter().for_each(|inner| all.add(inner, output, &way, out_of));
+                if only_computes(&node.op, registry) || is_sink(&node.op, registry) {
+                    node.inputs.iter().for_each(|&input| all.add(input, output, &way, Crossing::Within));
+                    node.args.iter().for_each(|arg| all.add_expr(arg, output, &way, Crossing::Within));
                 }
             }
         }
         all
     }
 
-    fn add(&mut self, from: Symbol, to: Symbol, way: &Way) {
-        self.made_of.entry(from).or_default().push((to, way.clone()));
+    fn add(&mut self, from: Symbol, to: Symbol, way: &Way, crossing: Crossing) {
+        self.made_of.entry(from).or_default().push((to, way.clone(), crossing));
     }
 
-    fn add_expr(&mut self, expr: &Expr, to: Symbol, way: &Way) {
+    fn add_expr(&mut self, expr: &Expr, to: Symbol, way: &Way, crossing: Crossing) {
         match expr {
-            Expr::Var(from) => self.add(*from, to, way),
+            Expr::Var(from) => self.add(*from, to, way, crossing),
             // A `try`'s `ok`.
             Expr::Binary(BinaryOp::Equal, count, _)
                 if let Expr::Call(Function::Len, list) = &**count
                     && let [Expr::Var(list)] = list[..]
                     && let Some(&failures) = self.listed.get(&list) =>
             {
-                self.add(failures, to, way)
+                self.add(failures, to, way, crossing)
             }
-            Expr::Call(Function::Unwrap, option) => self.add_expr(&option[0], to, &Way::Unwrapped),
-            _ => expr.children().into_iter().for_each(|child| self.add_expr(child, to, way)),
+            Expr::Call(Function::Unwrap, option) => self.add_expr(&option[0], to, &Way::Unwrapped, crossing),
+            _ => expr.children().into_iter().for_each(|child| self.add_expr(child, to, way, crossing)),
         }
     }
 
     pub fn spread(&self, outcome: &Outcome, wiring: &Wiring) -> Spread {
-        let follow = |starts: &[Symbol], passes: &dyn Fn(&Way) -> bool| {
-            reach(starts.iter().copied(), |from| {
-                self.made_of.get(from).into_iter().flatten().filter(|(_, way)| passes(way)).map(|(to, _)| *to)
+        let mut steps = 0;
+        let mut follow = |starts: &[Symbol], passes: &dyn Fn(&Way) -> bool| {
+            reach_by_calls(starts.iter().copied(), |from| {
+                let ways = self.made_of.get(&from).map_or(&[][..], Vec::as_slice);
+                steps += ways.len();
+                ways.iter().filter(|(_, way, _)| passes(way)).map(|&(to, _, crossing)| (to, crossing))
             })
         };
         let (streams, blocks): (Vec<_>, Vec<_>) = outcome.results.iter().partition(|&&it| wiring.is_stream(it));
         let blocks = Vec::from_iter(blocks.into_iter().map(|it| self.listed.get(&it).copied().unwrap_or(it)));
-        let telling = follow(&blocks, &|_| true);
+        let telling = follow(&blocks, &|way| !matches!(way, Way::Saved));
         let passes = |way: &Way, is_stream: bool| match way {
-            Way::Plain => true,
+            Way::Plain | Way::Saved => true,
             Way::Unwrapped => is_stream || !outcome.is_caught,
             Way::Begun => !is_stream,
             Way::Listed => false,
             Way::Chosen(condition) => !condition.iter().any(|it| telling.contains(it)),
         };
-        let mut blind = follow(&blocks, &|way| passes(way, false));
-        blind.extend(follow(&streams, &|way| passes(way, true)));
-        Spread { telling, blind }
+        let [blind, blind_or_saved] = [false, true].map(|passes_sinks| {
+            let is_open = |way: &Way| passes_sinks || !matches!(way, Way::Saved);
+            let mut blind = follow(&blocks, &|way| is_open(way) && passes(way, false));
+            blind.extend(follow(&streams, &|way| is_open(way) && passes(way, true)));
+            blind
+        });
+        Spread { telling, blind, blind_or_saved, steps }
     }
 }

@@ -57,6 +57,8 @@ pub enum Stopping {
     Doubtful,
     /// By a reader of an `each` that is meant to run all of its items.
     WithOtherItems,
+    /// The same, by a command, which may as well read all of it.
+    BeforeCommand,
 }
 
 /// A command's streams and its status, seen from a graph around it.
@@ -204,6 +206,7 @@ impl Fates<'_> {
         let whole = || views.iter().filter(|view| view.is_whole());
         match whole().any(|view| view.streams.is_stopped) {
             _ if whole().any(|view| view.joined.is_cut) => Stopping::WithOtherItems,
+            false if whole().any(|view| view.joined.is_stopped) => Stopping::BeforeCommand,
             false => Stopping::Never,
             true if whole().any(|view| view.joined.is_stopped) => Stopping::WithOtherItems,
             true if whole().any(|view| view.streams.unread_with.is_some()) => Stopping::Doubtful,

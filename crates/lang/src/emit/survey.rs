@@ -1,7 +1,7 @@
 //! What can fail in a program's graphs, and where a failure can get to, before any of them is copied.
 
 use super::{Owner, is_sink, walk};
-use offshoot_graph::{Expr, Graph, GraphId, Node, Op, Release, Shape, Type, WireId};
+use offshoot_graph::{CommandOption, Expr, Graph, GraphId, Node, Op, Release, Shape, Type, WireId};
 use offshoot_treatment::{Fails, Hidden, Registry};
 use std::collections::HashSet;
 
@@ -12,7 +12,7 @@ const STEPS_FOLLOWED_MAX: u32 = 64;
 pub struct Survey<'a> {
     pub originals: &'a [(Graph, Owner)],
     pub registry: &'a Registry,
-    release: Release,
+    pub release: Release,
     /// By graph and wire: the node that makes it, and which of its outputs it is.
     producers: Vec<Vec<Option<(&'a Node, usize)>>>,
     /// By graph: the wires that a node reads or that it gives.
@@ -171,8 +171,11 @@ impl<'a> Survey<'a> {
     fn tears(&self, id: GraphId, wire: WireId, steps_left: &mut u32) -> bool {
         let Some((node, port)) = self.follow(id, wire, steps_left) else { return true };
         match &node.op {
-            // These take back all that they gave. But the planner may put a plain copy in the place of an `_until`.
-            Op::Command(_) => false,
+            // Any other command takes back all that it gave.
+            Op::Command(command) => {
+                command.has(CommandOption::Live) && !node.inputs.is_empty() && self.release >= Release::V0_4
+            }
+            // So does this, but the planner may put a plain copy in its place.
             op if Hidden::of(op) == Some(Hidden::Until) => self.tears(id, node.inputs[0], steps_left),
             Op::Builtin { .. } => node
                 .inputs

@@ -13,13 +13,30 @@ const SAVED: Fate = 2;
 /// Its value or its items are used, and not only waited for or counted.
 const READ: Fate = 4;
 
-/// Gives their bodies. A treatment's wire has the fates that it has in any of its calls.
-pub fn unheeded_tries(builder: &Builder, registry: &Registry) -> Vec<GraphId> {
+/// By graph and wire. A treatment's wire has the fates that it has in any of its calls.
+fn find_fates(builder: &Builder, registry: &Registry) -> Vec<Vec<Fate>> {
     let mut fates: Vec<_> = builder.graphs.iter().map(|(graph, _)| vec![0; graph.wires.len()]).collect();
     let ids = 0..builder.graphs.len();
     let mut sweep = |has_grown, id| spread(builder, registry, id, &mut fates) | has_grown;
     while ids.clone().chain(ids.clone().rev()).fold(false, &mut sweep) {}
+    fates
+}
+
+/// The bodies of those whose first result nothing reads.
+pub fn tries_with_unread_values(builder: &Builder, registry: &Registry) -> Vec<GraphId> {
     let mut found = Vec::new();
+    for ((graph, _), fates) in builder.graphs.iter().zip(find_fates(builder, registry)) {
+        for node in &graph.nodes {
+            let tries = walk::bodies(&node.op).into_iter().filter(|&body| builder.owner(body) == Owner::Try);
+            found.extend(tries.filter(|_| fates[node.outputs[0] as usize] & HEEDED == 0));
+        }
+    }
+    found
+}
+
+/// Gives their bodies.
+pub fn unheeded_tries(builder: &Builder, registry: &Registry) -> Vec<GraphId> {
+    let (fates, mut found) = (find_fates(builder, registry), Vec::new());
     for ((graph, _), fates) in builder.graphs.iter().zip(&fates) {
         for node in &graph.nodes {
             if let (Op::Scope { body, .. }, Some((&failures, results))) = (&node.op, node.outputs.split_last())

@@ -1,12 +1,20 @@
 //! The closed graphs as they were drafted, so that a symbol can be followed through the whole program.
 
 use super::{Builder, Draft, Ports, Symbol, walk};
-use offshoot_graph::{Expr, GraphId, Node, Op, Shape};
+use offshoot_graph::{CommandOption, Expr, GraphId, Node, Op, Shape};
 use std::collections::{HashMap, HashSet};
 
 /// The only built-ins that may finish before their input has ended.
 pub fn stops_reading(op: &Op) -> bool {
     matches!(op, Op::Builtin { name, .. } if matches!(&**name, "take" | "first" | "zip"))
+}
+
+/// Whether its output may go on for as long as it is read.
+pub fn may_not_end(op: &Op) -> bool {
+    match op {
+        Op::Command(command) => command.has(CommandOption::Live) || command.is_stoppable && command.may_be_unchecked(),
+        op => matches!(op, Op::Builtin { name, .. } if name == "stdin"),
+    }
 }
 
 #[derive(Default)]

@@ -129,6 +129,7 @@ fn list(
         base,
         glob,
         names: BTreeMap::new(),
+        left_out: BTreeMap::new(),
         origin: key_of(&step),
         is_literal: pattern.is_literal(),
         takes_folders: text.rsplit('/').next().is_some_and(|last| last == "**" || !last.contains(['*', '?', '['])),
@@ -174,6 +175,8 @@ pub struct ObjectListing {
     glob: Glob,
     /// Whether there is anything at these paths, whose names are spelt as a wildcard is.
     names: BTreeMap<Vec<u8>, bool>,
+    /// For [`Glob::check_readings`].
+    left_out: BTreeMap<[usize; 2], Vec<u8>>,
     origin: u64,
     is_literal: bool,
     /// Whether the glob takes whole trees, and so their empty folders.
@@ -220,6 +223,7 @@ impl ObjectListing {
             let Listed::Object { object, etag, len } = listed? else { continue };
             let path = object.key().strip_prefix(&self.base.prefix()).unwrap_or_default();
             path.clone_into(&mut self.last_listed);
+            self.glob.check_readings(path.as_bytes(), &mut self.left_out).or_else(fail)?;
             let is_wanted = path.as_bytes() > &self.after[..]
                 && (self.takes(path, false).await? || len == 0 && self.takes(path, true).await?);
             if !is_wanted || self.records.is_record(&object).await? {

@@ -54,6 +54,7 @@ impl LocalGlob {
         let links_to =
             args.get(3).into_iter().flat_map(Value::as_slice).map(|it| linked_folder(root, &base, it.as_bytes()));
         let glob = pattern.to_glob()?.with_links_to(links_to.collect::<Result<_>>()?);
+        glob.check_readings_in(&base).or_else(crate::error::fail)?;
         let only = pattern.is_literal().then(|| root.locate(args[0].as_bytes()));
         Ok(Self { pattern, glob, given_base: given, base, only })
     }

@@ -2,6 +2,7 @@
 
 mod bare_links;
 mod blocks;
+mod clashes;
 
 use super::paths::{PATH_BYTES_MAX, refuse};
 use super::{BLOCK_BYTES, USUAL_FOLDER_MODE, padding};
@@ -10,6 +11,7 @@ use crate::support::state::{Added, HELD_BYTES_MAX};
 use crate::support::{Limit, Pile, Stage, drive, room};
 use bare_links::BareLinks;
 use bytes::Bytes;
+use clashes::Clashes;
 use offshoot_graph::{FileHeader, FileKind, FileTime, Value};
 use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Takes};
 use serde::{Deserialize, Serialize};
@@ -19,6 +21,8 @@ use std::path::{Path, PathBuf};
 /// A link to a later file than these becomes a copy. It is fixed, since the output must not depend on memory.
 const LINKED_FILES_MAX: usize = 128 << 10;
 const LINKED_FILE_BYTES: usize = 64;
+/// How many times the limit for one value the list of paths may take.
+const PATH_LIST_VALUES_MAX: usize = 4;
 
 pub const TAR: Entry = Entry {
     signature: "tar(files: Stream<File>, times: Bool = false) -> Stream<Byte>",
@@ -26,7 +30,8 @@ pub const TAR: Entry = Entry {
           are fixed, and so are times unless `times` is set, so the bytes are the same on every run. A folder that holds\n\
           something gets an entry only with `times`, or if its mode isn't 755. A file whose size isn't known ahead, as from\n\
           `file`, waits on the engine's disk until it is complete. A hard link from `untar` that comes before its file\n\
-          goes at the end, and the run fails if that file never comes.",
+          goes at the end, and the run fails if that file never comes. So it does for a file below another, and for\n\
+          differing files at one path from two items of an `each`.",
     cost: Cost::Blocking,
     fails: Fails::OnInput,
     takes: Takes::Declared,
@@ -34,8 +39,23 @@ pub const TAR: Entry = Entry {
     start: |start| {
         let (keeps_times, scratch) = (start.args.first() == Some(&Value::Bool(true)), start.scratch.into());
         let (limit, state) = (Limit::of(start), State::default());
-        let more = More::default();
-        drive(start, Tar { keeps_times, scratch, limit, state, more, held: None, outgoing: VecDeque::new() })
+        let (more, clashes, compared) = Default::default();
+        let paths_max = start.args.get(1).map(|it| usize::try_from(it.as_int()).unwrap_or(usize::MAX));
+        drive(
+            start,
+            Tar {
+                keeps_times,
+                scratch,
+                limit,
+                state,
+                more,
+                paths_max,
+                clashes,
+                compared,
+                held: None,
+                outgoing: VecDeque::new(),
+            },
+        )
     },
 };
 
@@ -45,6 +65,11 @@ struct Tar {
     limit: Limit,
     state: State,
     more: More,
+    /// How many paths the compiler has it remember. A run of an earlier release checks none.
+    paths_max: Option<usize>,
+    clashes: Clashes,
+    /// The current file and a hash of it so far, if an item gave it.
+    compared: Option<(FileHeader, blake3::Hasher)>,
     held: Option<Held>,
     /// What has yet to be emitted of the last entry.
     outgoing: VecDeque<Pile>,
@@ -84,6 +109,21 @@ fn short(hash: blake3::Hash) -> Hash {
 }
 
 impl Tar {
+    fn start_comparing(&mut self, file: &FileHeader) -> Result<(), Fault> {
+        let Some(paths_max) = self.paths_max else { return Ok(()) };
+        self.limit
+            .check(self.clashes.bytes() / PATH_LIST_VALUES_MAX, "a quarter of the list of the archive's paths")?;
+        self.clashes.start(file, paths_max)?;
+        if file.notes.items.is_empty() {
+            return self.clashes.end(file, 0, paths_max);
+        }
+        let outline = (file.kind.name(), file.mode, &file.layout.target, &file.layout.holes);
+        let mut content = blake3::Hasher::new();
+        content.update(&postcard::to_stdvec(&outline).unwrap_or_default());
+        self.compared = Some((file.clone(), content));
+        Ok(())
+    }
+
     /// Queues `head`, `body`, and the padding after them.
     fn send(&mut self, head: Vec<u8>, mut body: Pile) {
         let zeros = padding(body.len() as u64);
@@ -146,11 +186,12 @@ impl Tar {
 }
 
 impl Stage for Tar {
-    type State = (Added<State>, Added<(More, BTreeMap<u64, u64>)>);
+    type State = (Added<State>, Added<(More, BTreeMap<u64, u64>)>, Added<Clashes>);
 
     const TAKES_BODIES: bool = true;
 
     fn start_file(&mut self, file: FileHeader, out: &mut Output) -> Result<(), Fault> {
+        self.start_comparing(&file)?;
         if !self.state.bare_links.admit(&file, self.limit)? {
             return Ok(());
         }
@@ -178,6 +219,7 @@ impl Stage for Tar {
 
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
         let data = std::mem::take(data);
+        self.compared.iter_mut().for_each(|(_, content)| _ = content.update(&data));
         if let Some(Held { body, content, .. }) = &mut self.held {
             content.iter_mut().for_each(|content| _ = content.update(&data));
             body.add_to_body(&data, &self.scratch)?;
@@ -190,6 +232,9 @@ impl Stage for Tar {
     }
 
     fn end_file(&mut self, out: &mut Output) -> Result<(), Fault> {
+        if let Some(((file, content), paths_max)) = self.compared.take().zip(self.paths_max) {
+            self.clashes.end(&file, u128::from_le_bytes(short(content.finalize())) as u64, paths_max)?;
+        }
         match self.state.passing.take() {
             Some((size, 0)) => out.data(vec![0; padding(size)]),
             Some(_) => return Err(refuse(&self.state.last, "was cut short")),
@@ -199,6 +244,7 @@ impl Stage for Tar {
     }
 
     fn finish(&mut self, _: &mut Output) -> Result<(), Fault> {
+        self.clashes.finish()?;
         let mut end = Pile::default();
         for link in self.state.bare_links.finish(self.limit)? {
             end.add_to_body(&self.head(&link, link.layout.same_as.as_deref(), 0), &self.scratch)?;
@@ -224,7 +270,9 @@ impl Stage for Tar {
 
     fn memory(&self, input_bytes: usize) -> Memory {
         let held = self.held.iter().map(|held| held.body.memory(input_bytes));
-        let links = Memory::held(self.state.bare_links.bytes() + self.more.linked.len() * LINKED_FILE_BYTES);
+        let links = Memory::held(
+            self.clashes.bytes() + self.state.bare_links.bytes() + self.more.linked.len() * LINKED_FILE_BYTES,
+        );
         held.chain(self.outgoing.iter().map(|part| part.memory(0))).fold(links, |all, one| all + one)
     }
 
@@ -234,14 +282,16 @@ impl Stage for Tar {
     }
 
     fn save(&self) -> Option<Self::State> {
-        let is_small =
-            self.state.bare_links.fits_in_a_state() && self.more.linked.len() * LINKED_FILE_BYTES <= HELD_BYTES_MAX;
+        let is_small = self.state.bare_links.fits_in_a_state()
+            && self.more.linked.len() * LINKED_FILE_BYTES <= HELD_BYTES_MAX
+            && self.clashes.bytes() <= HELD_BYTES_MAX;
         let more = || (self.more.clone(), self.state.bare_links.archives.clone());
-        (self.held.is_none() && is_small).then(|| (Added(self.state.clone()), Added(more())))
+        (self.held.is_none() && self.compared.is_none() && is_small)
+            .then(|| (Added(self.state.clone()), Added(more()), Added(self.clashes.clone())))
     }
 
-    fn restore(&mut self, (Added(state), Added((more, archives))): Self::State) {
-        (self.state, self.more) = (state, more);
+    fn restore(&mut self, (Added(state), Added((more, archives)), Added(clashes)): Self::State) {
+        (self.state, self.more, self.clashes) = (state, more, clashes);
         self.state.bare_links.archives = archives;
     }
 }

@@ -1,7 +1,7 @@
 //! The folders that an archive has listed on the way to its latest entry.
 
 use crate::files::USUAL_FOLDER_MODE;
-use offshoot_graph::{FileHeader, FileTime};
+use offshoot_graph::{FileHeader, FileKind, FileTime};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -146,12 +146,10 @@ impl ListedFolders {
 
     /// Gives a header what is known of the folders above it.
     pub fn describe(&self, header: &mut FileHeader) {
-        let (modes, times) = (&mut header.layout.folder_modes, &mut header.notes.folder_times);
-        for (depth, slash) in memchr::memchr_iter(b'/', &header.path).enumerate() {
-            if let Some(folder) = self.by_path.get(&header.path[..slash]) {
-                modes.resize(modes.len().max(depth + 1), None);
-                times.resize(times.len().max(depth + 1), None);
-                (modes[depth], times[depth]) = (Some(folder.mode), folder.time);
+        let path = header.path.clone();
+        for (depth, slash) in memchr::memchr_iter(b'/', &path).enumerate() {
+            if let Some(folder) = self.by_path.get(&path[..slash]) {
+                describe_folder(header, depth, folder.mode, folder.time);
             }
         }
     }
@@ -164,6 +162,45 @@ impl ListedFolders {
     pub fn bytes(&self) -> usize {
         self.bytes
     }
+}
+
+/// The mode and time of each listed folder that no file of its own has followed. Those may come much later, as they do
+/// in an archive that lists all folders first.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct FilelessFolders(BTreeMap<[u8; 8], (u32, Option<FileTime>)>);
+
+impl FilelessFolders {
+    pub fn add(&mut self, folder: &[u8], mode: u32, time: Option<FileTime>) {
+        self.0.insert(short_hash(folder), (mode, time));
+    }
+
+    /// Gives a header those that it lacks.
+    pub fn describe(&mut self, header: &mut FileHeader) {
+        if self.0.is_empty() {
+            return;
+        }
+        let lacking = folders_without_modes(header);
+        if lacking.is_empty()
+            && header.kind != FileKind::Folder
+            && let Some(slash) = memchr::memrchr(b'/', &header.path)
+        {
+            self.0.remove(&short_hash(&header.path[..slash]));
+        }
+        for (depth, folder) in lacking {
+            self.0.get(&folder).into_iter().for_each(|&(mode, time)| describe_folder(header, depth, mode, time));
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.len() * 2 * HASHED_FOLDER_BYTES
+    }
+}
+
+fn describe_folder(header: &mut FileHeader, depth: usize, mode: u32, time: Option<FileTime>) {
+    let (modes, times) = (&mut header.layout.folder_modes, &mut header.notes.folder_times);
+    modes.resize(modes.len().max(depth + 1), None);
+    times.resize(times.len().max(depth + 1), None);
+    (modes[depth], times[depth]) = (Some(mode), time);
 }
 
 /// The folders that entries have been given in before the archive listed them, as one from `find -depth` does.

@@ -15,9 +15,11 @@ use crate::support::state::Added;
 use crate::support::{Limit, Stage, detached, drive, is_lenient, state, zeros};
 use attributes::{Details, Extras, Names};
 use bytes::Bytes;
-use folders::{ListedFolders, OpenFolders, PrivateFolders, UnlistedFolders, WaitingFolders, is_inside, is_private};
+use folders::{
+    FilelessFolders, ListedFolders, OpenFolders, PrivateFolders, UnlistedFolders, WaitingFolders, is_inside, is_private,
+};
 use offshoot_graph::file::MODE_BITS;
-use offshoot_graph::{FileHeader, FileKind, FileNotes, FileTime, Piece, Value};
+use offshoot_graph::{FileForm, FileHeader, FileKind, FileNotes, FileTime, Piece, Release, Value};
 use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Start, Takes};
 use serde::{Deserialize, Serialize};
 use sparse::{Pending, Run};
@@ -50,12 +52,17 @@ pub const UNTAR: Entry = Entry {
         let unlisted = (start.args.get(1) == Some(&Value::Bool(true))).then(UnlistedFolders::default);
         let withheld =
             (unlisted.is_some() && start.args.get(2) == Some(&Value::Bool(true))).then(|| Withheld::new(start.scratch));
+        // What a stored run has acknowledged must come again as it was.
+        let is_new_run = start.release >= Release::V0_4;
         drive(
             start,
             Untar {
                 limit: Limit::of(start),
                 origin,
                 is_joined: is_lenient(start, 0),
+                is_caught: is_new_run && start.args.get(3) == Some(&Value::Bool(true)),
+                may_be_parted: FileForm::of_arguments(start.args) != FileForm::Tree,
+                fileless: is_new_run.then(FilelessFolders::default),
                 at,
                 more,
                 waiting,
@@ -74,6 +81,9 @@ struct Untar {
     limit: Limit,
     origin: u64,
     is_joined: bool,
+    is_caught: bool,
+    may_be_parted: bool,
+    fileless: Option<FilelessFolders>,
     at: Place,
     more: More,
     waiting: WaitingFolders,
@@ -286,6 +296,8 @@ impl Untar {
                 self.give_folder(path, folder.mode, folder.time, out);
             }
             self.recent.listed = ListedFolders::default();
+            self.fileless.iter_mut().for_each(|folders| *folders = FilelessFolders::default());
+            self.versions.end_archive();
             self.more.global_time = None;
             return Ok(());
         }
@@ -351,10 +363,11 @@ impl Untar {
             // An incremental archive lists a folder's names as its body.
             self.at.padding_left = if kind == b'D' { (size as usize).saturating_add(padding(size)) } else { 0 };
             let is_incremental = kind == b'D' || extras.is_incremental;
-            self.limit.check(self.waiting.bytes() + self.recent.listed.bytes(), "the list of the archive's folders")?;
+            self.limit.check(self.folders_bytes(), "the list of the archive's folders")?;
             if is_incremental && !path.is_empty() {
                 self.recent.listed.add(&path, mode, file.notes.time);
             } else if !path.is_empty() {
+                self.fileless.iter_mut().for_each(|folders| folders.add(&path, mode, file.notes.time));
                 self.more.folders.open(path.clone(), file.mode, file.notes.time);
                 (self.at.folder, self.waiting.is_depth_first) = (Some((path, file.mode)), is_like_our_own(header));
             }
@@ -442,6 +455,7 @@ impl Untar {
     fn start_entry(&mut self, mut header: FileHeader, body_bytes: u64, out: &mut Output) {
         self.more.folders.describe(&mut header);
         self.recent.listed.describe(&mut header);
+        self.fileless.iter_mut().for_each(|folders| folders.describe(&mut header));
         if let Some(unlisted) = &mut self.unlisted {
             self.private.describe(&mut header);
             if unlisted.note(&header) {
@@ -455,7 +469,8 @@ impl Untar {
         }
         (header.notes.body_bytes, header.notes.origin) = (Some(body_bytes), self.origin);
         if header.kind != FileKind::Folder {
-            header.notes.origin = FileNotes::origin_of_archive(&[self.origin, self.versions.number(&header)]);
+            header.notes.origin =
+                FileNotes::origin_of_archive(&[self.origin, self.versions.number(&header, self.may_be_parted)]);
         }
         out.piece(header.to_piece());
     }
@@ -482,13 +497,16 @@ impl Untar {
         out.piece(Piece::FileEnd);
     }
 
+    fn folders_bytes(&self) -> usize {
+        self.waiting.bytes() + self.recent.listed.bytes() + self.fileless.as_ref().map_or(0, FilelessFolders::bytes)
+    }
+
     fn held_bytes(&self) -> usize {
         let runs = self.more.details.map.len() + self.more.sparse.map.len() + self.more.runs.len();
         self.at.held.len()
             + self.at.links_bytes
             + runs * size_of::<Run>()
-            + self.waiting.bytes()
-            + self.recent.listed.bytes()
+            + self.folders_bytes()
             + self.recent.targets_bytes
             + self.unlisted.as_ref().map_or(0, UnlistedFolders::bytes)
             + self.private.bytes()
@@ -503,6 +521,7 @@ impl Stage for Untar {
         Added<Versions>,
         Added<Recent>,
         Added<(UnlistedFolders, PrivateFolders)>,
+        Added<(FilelessFolders, u64)>,
     );
     const MAY_HOLD_MUCH: bool = true;
 
@@ -510,10 +529,14 @@ impl Stage for Untar {
         let chunk_bytes = data.len();
         while !data.is_empty() && !self.has_backlog() {
             let first = out.pieces.len();
-            self.advance(data, chunk_bytes, out)?;
-            self.withhold(first, out)?;
+            let advanced = self.advance(data, chunk_bytes, out);
+            self.withhold(first, out).and(advanced)?;
         }
         Ok(())
+    }
+
+    fn salvage(&mut self) -> bool {
+        self.is_caught && self.withheld.as_mut().is_some_and(Withheld::salvage)
     }
 
     fn has_backlog(&self) -> bool {
@@ -551,8 +574,9 @@ impl Stage for Untar {
     }
 
     fn save(&self) -> Option<Self::State> {
-        let is_small =
-            self.held_bytes() <= state::HELD_BYTES_MAX && self.withheld.as_ref().is_none_or(|it| it.pile.is_empty());
+        let is_small = self.held_bytes() <= state::HELD_BYTES_MAX
+            && self.versions.fits_in_a_state()
+            && self.withheld.as_ref().is_none_or(|it| it.pile.is_empty());
         is_small.then(|| {
             (
                 self.at.clone(),
@@ -561,15 +585,19 @@ impl Stage for Untar {
                 Added(self.versions.clone()),
                 Added(self.recent.clone()),
                 Added((self.unlisted.clone().unwrap_or_default(), self.private.clone())),
+                Added((self.fileless.clone().unwrap_or_default(), self.versions.first)),
             )
         })
     }
 
     fn restore(&mut self, state: Self::State) {
-        let (at, Added(more), Added(waiting), Added(versions), Added(recent), Added((unlisted, private))) = state;
+        let (at, Added(more), Added(waiting), Added(versions), Added(recent), Added((unlisted, private)), last) = state;
+        let Added((fileless, first_version)) = last;
+        self.fileless = self.fileless.take().and(Some(fileless));
         self.private = private;
         self.unlisted = self.unlisted.take().and(Some(unlisted));
         (self.at, self.more, self.waiting, self.versions, self.recent) = (at, more, waiting, versions, recent);
+        self.versions.first = first_version;
     }
 
     fn is_sound(&self, _: &Start<'_>) -> bool {

@@ -10,41 +10,78 @@ use std::collections::BTreeMap;
 
 const FILTER_WORDS: u64 = 4096;
 const BITS_A_PATH: u32 = 4;
-/// Versions of further paths count as one. It is fixed, since every attempt must give the same numbers.
-const LISTED_MAX: usize = 2048;
+/// So many fit in a saved state. These limits are fixed, since every attempt must give the same numbers.
+const SAVED_MAX: usize = 2048;
+const LISTED_MAX: usize = 256 << 10;
 const ENTRY_BYTES: usize = 24;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Versions {
     /// The words that aren't 0.
     filter: BTreeMap<u16, u64>,
-    /// By a hash of the path. Any other has version 0.
+    /// By a hash of the path. Any other has version `first`.
     latest: BTreeMap<u64, u64>,
     numbered: u64,
+    /// It is saved apart.
+    #[serde(skip)]
+    pub first: u64,
 }
 
 impl Versions {
-    /// The version of the archive's next entry. A hard link has that of the file that it names.
-    pub fn number(&mut self, entry: &FileHeader) -> u64 {
+    /// The version of the archive's next entry. A hard link has that of the file that it names, or else one that no file
+    /// has. Unless entries `may_be_parted`, their order binds a link anyway, so those in doubt count as one.
+    pub fn number(&mut self, entry: &FileHeader, may_be_parted: bool) -> u64 {
         let key = path_hash(&entry.path);
         let word = self.filter.entry((key % FILTER_WORDS) as u16).or_default();
         let bits = (1..=BITS_A_PATH).fold(0, |bits, nth| bits | 1 << (key.rotate_left(6 * nth) % 64));
         let may_be_repeat = std::mem::replace(word, *word | bits) & bits == bits;
         self.numbered += 1;
+        let has_room = self.latest.len() < if may_be_parted { LISTED_MAX } else { SAVED_MAX };
+        let unlisted = if may_be_parted && !has_room { self.numbered } else { self.first };
         let version = match &entry.layout.same_as {
-            Some(first) => self.latest.get(&path_hash(first)).copied().unwrap_or(0),
-            None if may_be_repeat && (self.latest.len() < LISTED_MAX || self.latest.contains_key(&key)) => {
-                self.numbered
-            }
-            None => 0,
+            Some(first) => self.latest.get(&path_hash(first)).copied().unwrap_or(unlisted),
+            None if may_be_repeat && (has_room || self.latest.contains_key(&key)) => self.numbered,
+            None => unlisted,
         };
-        if self.latest.contains_key(&key) || version != 0 && self.latest.len() < LISTED_MAX {
+        if self.latest.contains_key(&key) || version != self.first && has_room {
             self.latest.insert(key, version);
         }
         version
     }
 
+    /// Lets an endless series of archives have states between them.
+    pub fn end_archive(&mut self) {
+        if !self.fits_in_a_state() {
+            self.numbered += 1;
+            *self = Self { numbered: self.numbered, first: self.numbered, ..Self::default() };
+        }
+    }
+
+    pub fn fits_in_a_state(&self) -> bool {
+        self.latest.len() <= SAVED_MAX
+    }
+
     pub fn bytes(&self) -> usize {
         (self.filter.len() + self.latest.len()) * ENTRY_BYTES
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_never_has_the_version_of_a_later_file_however_long_the_archive() {
+        for (others, is_bound) in [(100_000, true), (2 * LISTED_MAX, false)] {
+            let mut versions = Versions::default();
+            let mut number = |path: &str, same_as: Option<&'static str>| {
+                let mut header = FileHeader::plain(bytes::Bytes::from(path.to_owned()));
+                header.layout.same_as = same_as.map(Into::into);
+                versions.number(&header, true)
+            };
+            (0..others).for_each(|other| _ = number(&other.to_string(), None));
+            let [old, link, new] = [number("a", None), number("b", Some("a")), number("a", None)];
+            assert_eq!((link == old, link == new), (is_bound, false));
+        }
     }
 }

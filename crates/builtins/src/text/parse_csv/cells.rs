@@ -134,7 +134,8 @@ fn put_cell(cell: &[u8], ty: &Type, numbers: &mut Numbers, out: &mut Vec<u8>) ->
         Type::Byte => View::Int(numbers.whole(word()).ok().filter(|it| (0..256).contains(it)).ok_or("from 0 to 255")?),
         Type::Float => View::Float(numbers.float(word())?),
         Type::Duration => {
-            View::Duration(Duration::try_from_secs_f64(numbers.float(word())?).map_err(|_| "a number of seconds")?)
+            let rough = Duration::try_from_secs_f64(numbers.float(word())?).map_err(|_| "a number of seconds")?;
+            View::Duration(offshoot_graph::json::exact_seconds(word()).unwrap_or(rough))
         }
         Type::Bool => View::Bool(word().to_ascii_lowercase().parse().map_err(|_| "true or false")?),
         _ => View::String(cell),

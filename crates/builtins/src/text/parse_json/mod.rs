@@ -22,8 +22,8 @@ pub const PARSE_JSON: Entry = Entry {
           `parse_json<{ n: Int }>()` reads `[{\"n\": 1}, {\"n\": 2}]` as two. CRLF and a byte order mark are accepted. Fields\n\
           that `T` lacks are passed over, whatever their size, and even if they hold `NaN` or text that isn't UTF-8. An\n\
           `Option` may be `null` or absent, and a `Duration` is a number of seconds. A `Map` is an object, or a list of\n\
-          `[key, value]` if its keys aren't text or whole numbers. Half of a UTF-16 pair, such as `\\ud83d`, is read as U+FFFD.\n\
-          Anything else fails the run, and the message gives the line.",
+          `[key, value]` if its keys aren't text or whole numbers. Half of a UTF-16 pair, such as `\\ud83d`, is kept as three\n\
+          bytes that aren't UTF-8, and `to_json` writes it back. Anything else fails the run, and the message gives the line.",
     cost: Cost::Heavy,
     fails: Fails::OnInput,
     takes: Takes::Declared,
@@ -52,7 +52,7 @@ impl Parser {
     /// Takes some of `data`, up to the end of a value.
     fn take(&mut self, data: &mut &[u8], arena: &Arena, batch: &mut Vec<u8>) -> Result<(), Fault> {
         if self.scanner.is_before_line()
-            && let Some(end) = memchr::memchr(b'\n', data).filter(|&end| end <= self.limit.0)
+            && let Some(end) = memchr::memchr2(b'\n', 0, data).filter(|&end| end <= self.limit.0 && data[end] != 0)
             && let Ok(value) = json::read(&data[..end], &self.ty, arena, self.limit.0, None)
         {
             self.scanner.pass_line();

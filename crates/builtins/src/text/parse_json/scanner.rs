@@ -215,6 +215,10 @@ impl Scanner {
                 }
             }
         }
+        // A crash may leave zeros in place of whole values.
+        if let Some(at) = memchr::memchr(0, &data[..length]) {
+            return Err((Place { column: self.place.column + at as u64 + 1, ..self.place }, "it has a zero byte"));
+        }
         if is_name && (!self.name.is_empty() || self.token == Token::Text) {
             self.name.extend(data[..length].iter().take(NAME_BYTES_MAX.saturating_sub(self.name.len())));
             if self.token == Token::None {

@@ -38,3 +38,14 @@ fn the_channel_plays_whole_after_an_encoder_the_ingest_and_the_root_are_lost() {
     assert_eq!(times.len(), SEGMENTS * 50);
     assert!(times.windows(2).all(|pair| pair[1] - pair[0] == 3600), "{times:?}");
 }
+
+#[test]
+#[ignore = "needs ffmpeg"]
+fn every_segment_has_two_seconds_although_the_picture_ends_first() {
+    let folder = Folder::new();
+    let feed = [("-re ", ""), ("1280x720", "160x90:d=3"), ("sine[", "sine=d=7["), ("540", "54"), ("360", "36")];
+    let program = feed.iter().fold(example("live"), |text, (old, new)| text.replace(old, new));
+    folder.start(&program, "out=out").succeeds();
+    let frames = "ffprobe -v error -select_streams v -show_entries packet=pts -of default=nw=1 $segment | wc -l";
+    assert_eq!(shell(&folder, &format!("for segment in out/54p/*.ts; do {frames}; done")), "50\n".repeat(4));
+}

@@ -202,3 +202,72 @@ fn files_that_come_long_after_their_folder_get_its_mode() {
     folder.start_body(r#"read("in") | untar() | filter(f => f.kind == "file") | write_files("out")"#, "").succeeds();
     assert_eq!(shell(&folder, "stat -c %a out/d/keys").trim(), "700");
 }
+
+#[test]
+fn folders_that_are_all_listed_first_keep_their_times() {
+    let folder = made_by(
+        "mkdir -p t/{a,b}/deep/er; touch t/{a,b}/deep/{,er/}key; find t -type d | xargs touch -d @1000
+         { find t -type d; find t -type f; } | tar cf in.tar --no-recursion -T -",
+    );
+    for (step, out) in [("", "all"), (r#"| filter(f => f.kind == "file")"#, "some")] {
+        folder.start_body(&format!(r#"read("in.tar") | untar() {step} | write_files("{out}")"#), "").succeeds();
+        assert_eq!(shell(&folder, &format!("find {out}/t -type d | xargs stat -c %Y")), "1000\n".repeat(7));
+    }
+}
+
+#[test]
+fn a_try_gives_the_files_that_waited_for_the_end_of_a_broken_archive() {
+    let folder = made_by(
+        "mkdir logs; for day in 1 2 3 4; do head -c 300000 /dev/urandom > logs/$day; done
+         tar c logs/* | head -c 1000000 > cut; tar cz logs/* | head -c 1000000 > cut.gz",
+    );
+    for source in [r#"read("cut")"#, r#"read("cut.gz") | gunzip()"#] {
+        for rest in
+            [r#"}; t.value | take(9) | write_files("out")"#, r#"| take(9) | write_files("out", after: [ready]) }"#]
+        {
+            let body = format!(
+                r#"let ready = exec(["true"]); let t = try {{ {source} | untar() {rest}; t.ok | to_json() | stdout()"#
+            );
+            assert_eq!(folder.start_body(&body, "").succeeds().text(), "false\n");
+            assert_eq!(
+                shell(&folder, "ls out/logs; stat -c %a out/logs; cmp {,out/}logs/3; rm -r out"),
+                "1\n2\n3\n700\n"
+            );
+        }
+    }
+}
+
+#[test]
+fn tar_refuses_files_that_could_not_all_be_unpacked() {
+    let folder = made_by("");
+    let start = |files: &str| folder.start_body(&format!("{files} | tar() | stdout()"), "");
+    for names in [r#""x", "x/y""#, r#""x", "z", "x/y/z""#, r#""x/y", "x""#] {
+        let files = format!(r#"items([{names}]) | each(name => bytes("") | file(name))"#);
+        start(&files).ends("failed").assert_says("both a file and a folder");
+    }
+    start(r#"range(2) | each(n => bytes("{n}") | file("report"))"#).ends("failed").assert_says("items 0 and 1");
+    start(r#"range(2) | each(n => concat(bytes("{n}") | file("a"), bytes("same") | file("a")))"#).succeeds();
+}
+
+#[test]
+fn a_reader_that_stops_early_does_not_miss_a_wrong_checksum() {
+    let folder = made_by(
+        "seq 3000000 | gzip -1 > sound; cp sound damaged
+         printf 0000 | dd of=damaged bs=1 seek=$(($(stat -c %s sound) - 8)) conv=notrunc",
+    );
+    for lines in [
+        r#"read("NAME") | gunzip(PEEK) | lines()"#,
+        r#"read_files("NAME") | each(f => f.data | gunzip(PEEK) | lines())"#,
+    ] {
+        let start = |name, peek| {
+            let lines = lines.replace("NAME", name).replace("PEEK", peek);
+            folder.start_body(&format!("{lines} | take(1) | unlines() | stdout()"), "")
+        };
+        start("damaged", "").ends("failed").assert_says("damaged");
+        for (name, peek) in [("sound", ""), ("damaged", "peek: true"), ("damaged", "peek: (range(1) | count()) > 0")] {
+            assert_eq!(start(name, peek).succeeds().text(), "1\n");
+        }
+    }
+    let endless = r#"sh("yes | gzip", check: false) | gunzip() | take(1) | stdout()"#;
+    assert_eq!(folder.start_body(endless, "").succeeds().text(), "y");
+}

@@ -87,11 +87,30 @@ fn a_fraction_that_a_double_loses_is_no_whole_number() {
 }
 
 #[test]
-fn half_of_a_utf_16_pair_is_read_as_the_replacement_character() {
+fn half_of_a_utf_16_pair_is_kept() {
     assert_reads(
         "parse_json<String>()",
-        &[(r#""\ude00\ud83d\ude00 \\ud83d \ud83d""#, "\"\u{fffd}😀 \\\\ud83d \u{fffd}\"")],
+        &[
+            (r#""\ude00\ud83d\ude00 \\ud83d \ud83d""#, r#""\ude00😀 \\ud83d \ud83d""#),
+            ("\"\\ud83d\t\"", "control character"),
+        ],
     );
+    let names = r#"{"\udce8":["\udbff\n"],"\udce9":[]}"#;
+    assert_reads("parse_json<Map<String, List<String>>>()", &[(names, names)]);
+}
+
+#[test]
+fn a_long_duration_keeps_its_nanoseconds() {
+    let times = "[0.0,1e-9,1.5,12960000.0,12960000.000000001,9007199254740993.999999999]";
+    assert_reads("parse_json<List<Duration>>()", &[(times, times), ("[15e-1, 2]", "[1.5,2.0]"), ("[-1]", "negative")]);
+    assert_reads("parse_csv<{ a: Duration }>()", &[("a\n12960000.000000001", r#"{"a":12960000.000000001}"#)]);
+}
+
+#[test]
+fn zeros_in_a_field_that_is_passed_over_hide_no_records() {
+    for field in ["\"b\": \"x\0\0y\"", "\"b\": 1\0\0", "\"b\0\0\": 1", "\"b\": [\0\0]"] {
+        assert_reads("parse_json<{ a: Int }>()", &[(&format!("{{{field}, \"a\": 1}}\n"), "zero byte")]);
+    }
 }
 
 #[test]

@@ -88,7 +88,6 @@ fn a_reader_that_never_starts_stops_no_unchecked_command() {
         r#"if false { tests | write("log") }"#,
         r#"let packed = tests | gzip(); if false { packed | write("log") }"#,
         "ignore(tests)",
-        r#"range(1) | each(n => TESTS) | sh("head -1")"#,
         r#"range(0) | each(n => exec(["true"], files: tests.files))"#,
     ] {
         // It prints so much that it can't end before its engine has had a say.
@@ -97,10 +96,7 @@ fn a_reader_that_never_starts_stops_no_unchecked_command() {
             r#"sh('''head -c 99000000 /dev/zero | tr "\0" "\n"; touch "{}"''', check: false)"#,
             folder.path("done").display()
         );
-        let body = match reader.contains("TESTS") {
-            true => reader.replace("TESTS", &tests),
-            false => format!("let tests = {tests}; {reader}"),
-        };
+        let body = format!("let tests = {tests}; {reader}");
         folder
             .start(&format!("treatment ignore(log: Stream<Byte>) {{}}\ntreatment main() {{ {body} }}"), "")
             .succeeds();
@@ -127,6 +123,8 @@ fn an_unchecked_command_that_might_be_stopped_unread_is_refused() {
         [each(", stop_early: true", "take(1)"), each("", "stdout()")],
     );
     assert_refuses("", &[&refused[0], &refused[1]], "`stop_early: true`", &[&accepted[0], &accepted[1]]);
+    let (refused, accepted) = (each("", r#"sh("head")"#), each(", stop_early: true", r#"take(9) | sh("head")"#));
+    assert_refuses("", &[&refused], "`stop_early: true`", &[&accepted]);
 }
 
 #[test]
@@ -173,4 +171,80 @@ fn a_try_has_no_verdict_before_git_has_answered() {
     run.until_held("later", 1);
     assert!(run.events().of("command_started").iter().all(|event| event["name"] != "verdict/exec"));
     run.crash();
+}
+
+#[test]
+fn each_call_of_a_treatment_is_a_gate_of_its_own() {
+    let of = |check: bool| {
+        refusal(&format!(
+            r#"treatment size(data: Stream<Byte>, depth: Int) -> Block<Int> {{
+                if depth > 0 {{ data | size(depth - 1) }} else {{ data | count() }}
+            }}
+            treatment main() {{
+                exec(["lint"], check: false) | size(1) | to_json() | stdout()
+                exec(["deploy"], after: [exec(["test"], check: {check}) | size(1)])
+            }}"#
+        ))
+    };
+    assert_eq!(of(true), "");
+    assert!(of(false).contains("after a failure too"));
+}
+
+#[test]
+fn saving_the_log_of_failed_tests_opens_no_gate() {
+    let accepted = ["log, tests.failures", "unwrap(tests.status), log"];
+    let before = r#"let tests = try { exec(["test"]) }; let log = tests | write("log"); if tests.ok {}"#;
+    assert_gates(before, &["log", r#"tests.files | write_files("out")"#], "after a failure too", &accepted);
+    assert_gates("", &[r#"exec(["test"], check: false) | write("log")"#], "after a failure too", &[]);
+}
+
+#[test]
+fn the_first_line_of_a_result_is_not_dropped() {
+    let refused = [
+        "let n = { len(text)\n-len(text) }",
+        "let n = { to_int(text)\n-1 }",
+        "let n = { range(3) | count()\n-1 > 0 && flag }",
+        "let q = { \"{[1][len(text)]} and \"\n\"{text}\" }",
+        "text\n\"b\" | bytes() | stdout()",
+    ];
+    let accepted = ["let q = { to_int(text)\n\"fine\" }", "let n = { bytes(text) | write(text)\n-1 }"];
+    assert_refuses("", &refused, "a statement of its own", &accepted);
+}
+
+#[test]
+fn a_try_drops_no_comparison() {
+    let of = |body: &str, part: &str| format!("let t = try {{ {body} }}; t.{part} | to_json() | stdout()");
+    for body in [r#"text == "a""#, r#"if flag { starts_with(text, "a") } else { true }"#] {
+        assert_refuses("", &[&of(body, "ok")], "never used", &[&of(body, "value"), &of(r#"flag || fail("no")"#, "ok")]);
+    }
+}
+
+#[test]
+fn a_let_that_only_an_unused_one_reads_is_computed_in_a_lambda() {
+    for (unused, status) in [("a > 0", "failed"), ("n < 1 && a > 0", "succeeded")] {
+        let lambda = format!("n => {{ let a = [1][n]; let b = {unused}; n }}");
+        Folder::new().start_body(&format!("range(2) | map({lambda}) | to_json() | stdout()"), "").ends(status);
+    }
+}
+
+#[test]
+fn a_command_that_would_start_before_its_answer_is_refused() {
+    let before = r#"let answer = approval("go"); let input = concat(stdin(), answer | bytes())"#;
+    let refused =
+        [r#"input | exec(["deploy"])"#, r#"input | exec(["deploy"], after: [approval("other")]) on engine()"#];
+    let accepted = [
+        r#"input | exec(["deploy"], after: [answer]) on engine()"#,
+        r#"input | exec(["deploy"], live: true)"#,
+        r#"if answer != "" { input | exec(["deploy"]) }"#,
+    ];
+    assert_refuses(before, &refused, "before this answer", &accepted);
+}
+
+#[test]
+fn a_playlist_is_not_parted_from_its_segments() {
+    let before = r#"let all = read_files("*") | playlist("list", 3, w => join(w.paths, " "))"#;
+    let of = |step: &str| format!(r#"all | {step} | write_files("out", retain: 6)"#);
+    for step in [r#"filter(f => f.path != "1.ts")"#, "skip(1)", "each(f => f)", "sort_by(f => f.path) on engine()"] {
+        assert_refuses(before, &[&of(step)], "in front of the `playlist`", &[&of(r#"under("a") | take(9)"#)]);
+    }
 }

@@ -271,3 +271,17 @@ fn a_try_catches_a_place_that_is_malformed() {
         );
     }
 }
+
+#[test]
+fn an_exclusion_that_could_mean_two_files_fails() {
+    let folder = made_by("mkdir -p site/{,site/}static; touch site/{,site/}{local.py,static/a} site/only");
+    let without = |exclusion: &str| format!(r#"read_files("site/**", exclude: ["{exclusion}"])"#);
+    for exclusion in ["site/local.py", "site/static"] {
+        let ended = folder.start_body(&format!("{} | tar() | stdout()", without(exclusion)), "").ends("failed");
+        ended.assert_says(&format!("write `site/{exclusion}`"));
+    }
+    let of = |exclusion| paths(&folder, &without(exclusion));
+    assert_eq!(of("site/site/local.py"), "local.py only site/static/a static/a");
+    assert_eq!(of("local.py"), "only site/local.py site/static/a static/a");
+    assert_eq!(of("site/**/*.py"), "only site/static/a static/a");
+}

@@ -39,7 +39,7 @@ enum Source {
         inode: u64,
         unended_line: Vec<u8>,
     },
-    Renamed(RenameWatch, Arrivals),
+    Renamed(RenameWatch, Box<Arrivals>),
 }
 
 impl Declarations {
@@ -54,7 +54,7 @@ impl Declarations {
                 let folders = patterns.fixed_folders(NEEDS_FOLDER)?;
                 let watch = make_and_watch(&work, &folders)?;
                 folders.iter().try_for_each(|folder| watch.add_departures(&work.join(folder)))?;
-                Source::Renamed(watch, Arrivals::new(patterns.glob.clone(), &work)?)
+                Source::Renamed(watch, Arrivals::new(patterns.glob.clone(), &work)?.into())
             }
         };
         Ok(Self { source, patterns, work, seen_at })

@@ -37,6 +37,7 @@ impl Checker<'_> {
 
         let ask = Node { blocks, ..node("ask", Hidden::Approval.op(), args, Vec::new()) };
         let answer = self.emit(ask, &Ty::stream(Ty::Byte)).symbol()?;
+        self.approvals.insert(answer, call.span);
         Some(self.emit(node("approval", Hidden::Verdict.op(), Vec::new(), vec![answer]), &Ty::String))
     }
 }
