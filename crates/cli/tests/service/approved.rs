@@ -88,3 +88,14 @@ fn a_run_keeps_its_root_while_that_holds_a_failure() {
     }
     assert_eq!(service.read("log"), "\n\n");
 }
+
+#[test]
+fn an_answer_that_the_queue_was_never_told_of_wakes_its_run() {
+    let mut service = Service::new(&[]);
+    let id = submit(&service, "log", r#"exec(["true"], after: [approval("go")])"#);
+    await_waiting(&service, &id);
+    service.kill();
+    service.command(&["submit", "--approve", service.run_path(&id, "state").to_str().unwrap()], 0);
+    service.start(&[]);
+    service.expect(&id, "succeeded");
+}

@@ -54,6 +54,13 @@ fn is_question(expr: &ast::Expr) -> bool {
     }
 }
 
+/// As `matches` does for a bad pattern. A `try` may be there to find that out.
+fn may_fail_itself(result: &Operand) -> bool {
+    let Operand::Value(_, Expr::Call(function, args)) = result else { return false };
+    let sure = args.iter().map(|arg| if arg.can_fail() { Expr::Var(0) } else { arg.clone() });
+    Expr::Call(*function, sure.collect()).can_fail()
+}
+
 /// Whether it starts as the rest of an expression would.
 fn may_be_continuation(expr: &ast::Expr) -> bool {
     match &expr.kind {
@@ -125,7 +132,9 @@ impl Checker<'_> {
     pub fn note_verdict(&mut self, expr: &ast::Expr, result: &Operand, is_used: bool) {
         match self.verdict(expr, result) {
             Some(verdict) if !is_used => self.drop_verdict(verdict, expr.span),
-            Some(verdict) if self.context.caught => _ = self.dropped.caught.insert(expr.span, verdict),
+            Some(verdict) if self.context.caught && !may_fail_itself(result) => {
+                _ = self.dropped.caught.insert(expr.span, verdict)
+            }
             _ => {}
         }
     }

@@ -5,12 +5,14 @@
 
 use super::database::{Db, values};
 use super::{Queue, log_failure};
+use crate::model::RunStatus;
 use crate::{Error, Result, blocking};
 use offshoot_run::approvals::{Approval, Approvals, Verdict};
 use std::sync::Arc;
 use std::time::Duration;
 
 const WAKE_PERIOD: Duration = Duration::from_secs(1);
+const ANSWERS_PERIOD: Duration = Duration::from_secs(60);
 const IS_DUE: &str = "status = 'waiting' AND wake_at <= ?1";
 
 pub fn wake(db: &dyn Db, id: &str) -> Result {
@@ -28,6 +30,28 @@ fn wake_due(db: &dyn Db) -> Result {
 }
 
 pub async fn keep_waking(queue: Arc<Queue>) {
+    tokio::join!(wake_on_time(&queue), wake_on_untold_answers(&queue));
+}
+
+/// A service may have stopped between saving an answer and telling the queue, and one can be saved without a service.
+async fn wake_on_untold_answers(queue: &Arc<Queue>) {
+    let sql = "SELECT id FROM runs WHERE status = 'waiting'";
+    loop {
+        for id in queue.database.read(|db| db.column::<String>(sql, values![])).await.unwrap_or_default() {
+            if let Ok(run) = queue.run(&id).await
+                && let Some(waits_for) = run.waits_for.filter(|_| run.status == RunStatus::Waiting)
+                && approvals(run.state)
+                    .await
+                    .is_ok_and(|all| all.iter().any(|it| it.answer.is_some()) && describe(&all).0 != waits_for)
+            {
+                _ = queue.change(&id, wake).await.inspect_err(log_failure);
+            }
+        }
+        tokio::time::sleep(ANSWERS_PERIOD).await;
+    }
+}
+
+async fn wake_on_time(queue: &Arc<Queue>) {
     let look =
         |db: &dyn Db| db.column::<String>(&format!("SELECT id FROM runs WHERE {IS_DUE} LIMIT 1"), values![db.now()?]);
     loop {

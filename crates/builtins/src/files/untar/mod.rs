@@ -63,6 +63,7 @@ pub const UNTAR: Entry = Entry {
                 is_caught: is_new_run && start.args.get(3) == Some(&Value::Bool(true)),
                 may_be_parted: FileForm::of_arguments(start.args) != FileForm::Tree,
                 fileless: is_new_run.then(FilelessFolders::default),
+                awaits_entry: false,
                 at,
                 more,
                 waiting,
@@ -84,6 +85,8 @@ struct Untar {
     is_caught: bool,
     may_be_parted: bool,
     fileless: Option<FilelessFolders>,
+    /// Whether the last header was an extension for the next.
+    awaits_entry: bool,
     at: Place,
     more: More,
     waiting: WaitingFolders,
@@ -290,6 +293,10 @@ impl Untar {
 
     fn read_header(&mut self, header: &Header, out: &mut Output) -> Result<(), Fault> {
         let follows_zeros = std::mem::replace(&mut self.at.at_end, header.as_bytes() == &[0; BLOCK_BYTES]);
+        if self.at.at_end && self.awaits_entry {
+            self.at.at_end = false;
+            return Err(damaged("there are zeros in place of an entry whose name or attributes have come"));
+        }
         if self.at.at_end {
             self.move_to(b"", out);
             for (path, folder) in self.recent.listed.empty() {
@@ -308,6 +315,7 @@ impl Untar {
             return Err(damaged("an entry follows a block of zeros. If it is several archives, add `joined: true`"));
         }
         let kind = header.as_old().linkflag[0];
+        self.awaits_entry = matches!(kind, b'L' | b'K' | b'x' | b'X');
         // A volume's label leaves its numbers blank.
         let size = if header.as_old().size == [0; 12] { 0 } else { header.entry_size().map_err(damaged)? };
         match kind {
@@ -521,7 +529,7 @@ impl Stage for Untar {
         Added<Versions>,
         Added<Recent>,
         Added<(UnlistedFolders, PrivateFolders)>,
-        Added<(FilelessFolders, u64)>,
+        Added<(FilelessFolders, u64, bool)>,
     );
     const MAY_HOLD_MUCH: bool = true;
 
@@ -585,14 +593,15 @@ impl Stage for Untar {
                 Added(self.versions.clone()),
                 Added(self.recent.clone()),
                 Added((self.unlisted.clone().unwrap_or_default(), self.private.clone())),
-                Added((self.fileless.clone().unwrap_or_default(), self.versions.first)),
+                Added((self.fileless.clone().unwrap_or_default(), self.versions.first, self.awaits_entry)),
             )
         })
     }
 
     fn restore(&mut self, state: Self::State) {
         let (at, Added(more), Added(waiting), Added(versions), Added(recent), Added((unlisted, private)), last) = state;
-        let Added((fileless, first_version)) = last;
+        let Added((fileless, first_version, awaits_entry)) = last;
+        self.awaits_entry = awaits_entry;
         self.fileless = self.fileless.take().and(Some(fileless));
         self.private = private;
         self.unlisted = self.unlisted.take().and(Some(unlisted));

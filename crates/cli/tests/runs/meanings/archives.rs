@@ -271,3 +271,10 @@ fn a_reader_that_stops_early_does_not_miss_a_wrong_checksum() {
     let endless = r#"sh("yes | gzip", check: false) | gunzip() | take(1) | stdout()"#;
     assert_eq!(folder.start_body(endless, "").succeeds().text(), "y");
 }
+
+#[test]
+fn zeros_right_after_an_entrys_attributes_are_not_the_end() {
+    let folder =
+        made_by("echo 1 > a; echo 2 > b; tar cf sound -H pax a b; head -c 3072 sound > in; truncate -r sound in");
+    folder.start_body(r#"read("in") | untar() | write_files("out")"#, "").ends("failed").assert_says("zeros in place");
+}
