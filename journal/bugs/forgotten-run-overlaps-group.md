@@ -1,17 +1,14 @@
 # forgotten-run-overlaps-group
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** A restored database has forgotten a group's running deployment, whose root then dies. The next run
-  starts as soon as that root doesn't answer, while its engine still has its lease. The two overlap, and the older version is
-  written last.
-- **Likely cause.** crates/service/src/queue/supervisor/group.rs:37 waits only while the last run's root answers. One
-  unanswered call ends the wait, and nothing waits for the lease.
-- **Elsewhere.** a paused root isn't fenced, so it can carry on when it wakes. The forgotten run's `finally` isn't run.
-  `restore-reverses-group` has another cause.
-- **Tried.** Nothing yet.
-- **A fix to try.** if the group's note names a run with no ending in the bucket, end its term, and wait for its lease and
-  grace.
-- **Test.** `checks/open-bugs/tests/forgotten-run-overlaps-group`, which is expected to fail.
+- **Found by:** a model.
+- **How it showed:** A restored database has forgotten a group's running deployment, whose root then dies. The next run starts
+  as soon as that root doesn't answer, while its engine still has its lease. The two overlap, and the older version is written
+  last.
+- **Cause:** The next run waited only while the last one's root answered.
+- **Fix:** If neither the database nor the bucket has that run's ending, the next waits until the root has been silent for
+  three quarters of a lease, fences it, and waits for its lease and grace.
+- **Test:** `a_forgotten_run_whose_root_is_paused_has_stopped_for_good_before_its_group_goes_on`
+  (crates/cli/tests/service/forgotten.rs).
+- **Cost:** One more read of the bucket at each start in a group.

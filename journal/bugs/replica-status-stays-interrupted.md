@@ -1,17 +1,11 @@
 # replica-status-stays-interrupted
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** A replica's machine is lost just as a run succeeds. The service then has the run as `succeeded`, but its
+- **Found by:** a model.
+- **How it showed:** A replica's machine is lost just as a run succeeds. The service then has the run as `succeeded`, but its
   status says `interrupted` for good.
-- **Likely cause.** crates/cli/src/commands/status/reported.rs:10-24 goes by the notice of the last root in the journal. That
-  root died before it left `Ended`. The next finds that the run has succeeded, and ends without becoming the last root.
-- **Elsewhere.** a cancel came as a root succeeded, just after its replica had restarted. The events had `succeeded` and then
-  `cancelled`, and the client was told `cancelled`. A resume said "the run has already succeeded", and `/status` then still
-  said `cancelled`.
-- **Tried.** Nothing yet.
-- **A fix to try.** report `succeeded` whenever the journal has the success, and have a root that only winds up look for that
-  first.
-- **Test.** `checks/open-bugs/tests/replica-status-stays-interrupted`, which is expected to fail.
+- **Cause:** `status` went by the last root's notice alone, which is left after the note of its success.
+- **Fix:** It looks for that note before it says `interrupted`.
+- **Test:** `the_note_of_a_success_counts_only_if_it_is_the_last_roots` (crates/cli/tests/service/forgotten.rs).
+- **Cost:** None.

@@ -1,15 +1,14 @@
 # restore-reverses-group
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** A restored database forgets two deployments of one group, of which the older had begun. Their jobs bring
+- **Found by:** a model.
+- **How it showed:** A restored database forgets two deployments of one group, of which the older had begun. Their jobs bring
   them back by their keys, the newer one first. The older then carries on after the newer, and deploys the old version over
   the new.
-- **Likely cause.** crates/service/src/queue/supervisor/group.rs:31 orders runs by `submitted_at`. A run that its key brings
-  back gets a new one (crates/service/src/queue/rows.rs:259), so it counts as the group's newest.
-- **Elsewhere.** with `--supersede`, the older run would cancel the newer as it comes back.
-- **Tried.** Nothing yet.
-- **A fix to try.** keep the first time of acceptance in the key's note in the bucket, and give it back with the id.
-- **Test.** `checks/open-bugs/tests/restore-reverses-group`, which is expected to fail.
+- **Cause:** A run that its key brought back counted as its group's newest.
+- **Fix:** Its time of acceptance is noted in the bucket before it is confirmed. It comes back with that, and is cancelled if
+  a later run is ahead of it.
+- **Test:** `a_run_that_its_key_brings_back_neither_follows_nor_supersedes_a_later_one`
+  (crates/cli/tests/service/forgotten.rs).
+- **Cost:** One more write to the bucket for each run in a group.

@@ -1,15 +1,12 @@
 # restored-queue-deploys-old-run
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** The data folder is backed up while a group's run is queued. That run and a newer one both deploy. After
-  a restore, the older one runs again, and puts its version over the newer.
-- **Likely cause.** (read) crates/service/src/queue/supervisor/group.rs:27 keeps a group's latest run outside the database
-  only where the state is shared. A copy that is recognised holds back only `once` and `live` commands.
-- **Elsewhere.** `restore-reverses-group`. Not tried: a run with no group, and a `resume` by hand.
-- **Tried.** Nothing yet.
-- **A fix to try.** in a recognised copy, hold each grouped run from before it until someone resumes it. A snapshot's
-  rollback leaves no trace, so that can't be mended without a witness outside the folder.
-- **Test.** `checks/open-bugs/tests/restored-queue-deploys-old-run`, which is expected to fail.
+- **Found by:** a model.
+- **How it showed:** The data folder is backed up while a group's run is queued. That run and a newer one both deploy. After a
+  restore, the older one runs again, and puts its version over the newer.
+- **Cause:** A copy that was recognised held back only `once` and `live` commands.
+- **Fix:** In such a copy, a group's run from before it fails by name instead of getting a root, until somebody resumes it.
+  The rollback of a disk's snapshot leaves no trace in the folder, so only replicas can tell that.
+- **Test:** `a_groups_run_that_is_queued_in_a_backup_goes_on_only_once_it_is_resumed` (crates/cli/tests/service/restoring.rs).
+- **Cost:** Those runs must also be resumed after a data folder is copied to a new disk.

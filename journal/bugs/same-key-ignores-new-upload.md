@@ -1,17 +1,14 @@
 # same-key-ignores-new-upload
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** `submit --key` with changed sources gives the earlier run, and `--download` then fetches the old build,
+- **Found by:** a model.
+- **How it showed:** `submit --key` with changed sources gives the earlier run, and `--download` then fetches the old build,
   with exit 0.
-- **Likely cause.** `Submission::digest` (crates/service/src/model.rs) leaves out the upload.
-- **Elsewhere.** changed secrets, in the same function.
-- **Tried.** Nothing yet.
-- **A fix to try.** compare the upload's content, without times and without that run's own downloaded outputs.
-  key-refuses-same-command must still pass.
-- **Mind.** this undoes the fix of `key-refuses-same-command`, and a retry from a fresh checkout must still get its run
-  (`forgotten-run-fails-on-fresh-checkout`). With `--upload .`, `.git` differs between checkouts, so leave it out of the
-  comparison too.
-- **Test.** `checks/open-bugs/tests/same-key-ignores-new-upload`, which is expected to fail.
+- **Cause:** A request's digest left out the upload.
+- **Fix:** A repeat's upload is compared by names, bytes and `u+x`, without `.git` and that run's own downloaded outputs. The
+  key's note has it too, for a run that the database has forgotten. Secrets aren't compared, since a job's retry often has a
+  renewed token.
+- **Test:** `a_key_takes_a_fresh_checkout_and_its_own_downloads_but_no_other_sources` (crates/cli/tests/service/repeats.rs).
+- **Cost:** The client hashes its upload once more, on another thread. A repeat that differs makes the service read both
+  uploads. Not measured.

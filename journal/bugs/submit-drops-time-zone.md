@@ -1,10 +1,10 @@
 # submit-drops-time-zone
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** Commands get the caller's `TZ` under `run`, but the service's under `submit`, so dates differ.
-- **Likely cause.** Not traced.
-- **Tried.** Nothing yet.
-- **Test.** `checks/open-bugs/tests/submit-drops-time-zone`, which is expected to fail.
+- **Found by:** a model.
+- **How it showed:** Commands get the caller's `TZ` under `run`, but the service's under `submit`, so dates differ.
+- **Cause:** A submission had the submitter's umask, but not the locale.
+- **Fix:** It has both, and the run's first root records them.
+- **Test:** `checks/cases/submit-drops-time-zone`.
+- **Cost:** Commands no longer get the service's `TZ` and `LANG`.

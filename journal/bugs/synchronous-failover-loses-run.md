@@ -1,16 +1,13 @@
 # synchronous-failover-loses-run
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** With synchronous replication, which the manual advises against this loss, a fail-over still loses an
+- **Found by:** a model.
+- **How it showed:** With synchronous replication, which the manual advises against this loss, a fail-over still loses an
   accepted run.
-- **Likely cause.** crates/service/src/queue/mod.rs:262-263 answers a repeated key, here the client's own hidden one, from a
-  plain read. After a restart PostgreSQL shows commits that no standby has.
-- **Elsewhere.** a repeated cancel or resume that finds its row already changed. A cancelled wait for the standby gives only
-  a warning, which database/postgres.rs:131-135 drops.
-- **Tried.** Nothing yet.
-- **A fix to try.** answer a repeat only after a commit that writes something, which waits for the standby. Take that warning
-  for an unknown outcome.
-- **Test.** `checks/open-bugs/tests/synchronous-failover-loses-run`, which is expected to fail.
+- **Cause:** A repeat was answered from a read, which can show a commit that no standby has. The warning of a cancelled wait
+  was dropped.
+- **Fix:** A repeated submission, a cancel and a resume are answered only after a commit that writes something. That warning
+  counts as an unknown outcome.
+- **Test:** `nothing_is_confirmed_that_no_standby_has` (crates/cli/tests/service/forgotten.rs).
+- **Cost:** A repeat takes the writers' lock.

@@ -48,8 +48,8 @@ pub use locks::{NameLock, try_lock_advisory, try_lock_apart, unlock_advisory, un
 pub use machine::{boot_id, disk_temp_dir, host_name, is_own_file, own_process_group, total_memory_bytes};
 pub use memory::{ResidentSize, map_code_sparingly, peak_rss_bytes, release_code_pages};
 pub use names::{
-    HOME_VARIABLES, Locale, TEMPORARY_VARIABLES, is_of_locale, os_str_bytes, os_string_from_bytes, own_locale,
-    path_bytes, path_from_bytes,
+    HOME_VARIABLES, Locale, TEMPORARY_VARIABLES, is_in_locale, is_of_locale, os_str_bytes, os_string_from_bytes,
+    own_locale, path_bytes, path_from_bytes,
 };
 pub use predecessor::{has_vigil_ended, keep_vigil, lock_after_predecessor, outwait};
 pub use process::{kill_process, raise_open_file_limit, reserve_descriptors, sign, signer, terminate_process};

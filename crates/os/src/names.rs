@@ -34,7 +34,12 @@ pub type Locale = std::collections::BTreeMap<String, String>;
 /// This process's.
 pub fn own_locale() -> Locale {
     let all = std::env::vars_os().filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
-    all.filter(|(name, _)| name.starts_with("LC_") || ["TZ", "LANG", "LANGUAGE"].contains(&name.as_str())).collect()
+    all.filter(|(name, _)| is_in_locale(name)).collect()
+}
+
+/// Whether a [`Locale`] may have this variable.
+pub fn is_in_locale(variable: &str) -> bool {
+    variable.starts_with("LC_") || ["TZ", "LANG", "LANGUAGE"].contains(&variable)
 }
 
 /// Terminals and `ssh` pass other things in names that start with `LC_`, which differ from one login to the next.

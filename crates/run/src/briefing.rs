@@ -16,8 +16,9 @@ pub struct Briefing {
     pub arguments: Vec<String>,
     /// The release that accepted a new run.
     pub edition: Option<Release>,
-    /// That of a new run's submitter.
+    /// Those of a new run's submitter.
     pub umask: Option<u32>,
+    pub locale: Option<offshoot_os::Locale>,
     /// A new run was accepted before the service's data was copied, so it may have begun in the original.
     pub may_have_begun: bool,
     /// Unless it may have, this is to go once its state is made, so that a restore of the queue shows.

@@ -9,6 +9,7 @@ use offshoot_storage::{BackedUpOutputs, Content};
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, BufWriter, Read, Write};
 use std::path::{Component, Path, PathBuf};
+use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 use std::{fs, thread};
 use tokio::runtime::Handle;
@@ -21,6 +22,9 @@ const SPLIT_PARTS_AHEAD: usize = 8;
 const STALL_TIME_MAX: Duration = Duration::from_secs(600);
 /// Beyond this many paths, a whole disk is synced. That also waits for other programs' writes.
 const SYNCS_MAX: usize = 256;
+/// The comments of an entry that is an output by itself, and of one that `append` has made without `replace: true`.
+pub(crate) const OUTPUT_COMMENT: &[u8] = b"offshoot: output";
+pub(crate) const SPARING_COMMENT: &[u8] = b"offshoot: append";
 
 /// The files of an archive, by their names in it.
 #[derive(Default)]
@@ -29,8 +33,12 @@ pub struct Packing {
     /// They come in place of `files`.
     pub(crate) backed_up: Option<BackedUpOutputs>,
     pub bytes: u64,
-    /// Whether a folder with no name is an entry too, as `.`.
+    /// The names of a run's outputs, each with whether it spares a file that holds anything.
+    pub(crate) tops: HashMap<PathBuf, bool>,
+    /// Whether those have comments that say so, and a folder with no name is an entry too, as `.`.
     pub(crate) lists_top: bool,
+    /// It is given the archive too.
+    pub(crate) witness: Option<SyncSender<Bytes>>,
 }
 
 impl Packing {
@@ -48,6 +56,37 @@ impl Packing {
             false => path.file_name().or(source.file_name()).unwrap_or_default().into(),
         };
         self.add(&source, name, &|path| !offshoot_filetree::is_own(path))
+    }
+
+    /// A link to a folder, which won't lead there once all is unpacked. An absolute one that leaves the working
+    /// directory is taken to name a place on the service's machine.
+    pub fn stranded_link(&self, working_directory: &Path) -> Option<&Path> {
+        let is_stranded = |name: &Path, source: &Path| {
+            let (target, real) = (source.read_link().ok()?, source.canonicalize().ok().filter(|real| real.is_dir())?);
+            if target.is_absolute() {
+                return Some(real.starts_with(working_directory));
+            }
+            Some(self.source_at(&name.with_file_name(target)).and_then(|it| it.canonicalize().ok()) != Some(real))
+        };
+        self.files.iter().find(|(name, source)| is_stranded(name, source) == Some(true)).map(|(name, _)| &**name)
+    }
+
+    /// What a path in the archive stands for.
+    fn source_at(&self, path: &Path) -> Option<PathBuf> {
+        let (mut name, mut parts) = (PathBuf::new(), path.components());
+        while let Some(part) = parts.next() {
+            match part {
+                Component::Normal(part) => name.push(part),
+                Component::ParentDir if !name.pop() => return None,
+                _ => {}
+            }
+            if let Some(link) = self.files.get(&name).filter(|source| source.is_symlink()) {
+                return Some(link.join(parts.as_path()));
+            }
+        }
+        // A folder above what was given has the same path here.
+        let is_above = || self.files.range(name.clone()..).next().is_some_and(|(below, _)| below.starts_with(&name));
+        self.files.get(&name).cloned().or_else(|| is_above().then(|| Path::new(".").join(&name)))
     }
 
     /// Adds a file, or a folder with all in it that `is_wanted`. Links are not followed.
@@ -96,7 +135,8 @@ impl Packing {
         Ok(parts)
     }
 
-    fn write(self, out: impl Write) -> io::Result<()> {
+    fn write(mut self, out: impl Write) -> io::Result<()> {
+        let out = Witnessed { out, witness: self.witness.take() };
         let mut archive = tar::Builder::new(Severable(Some(out)));
         archive.follow_symlinks(false);
         // The library ends an archive that is dropped, which would make this one look whole.
@@ -107,6 +147,7 @@ impl Packing {
     fn append_to(self, archive: &mut tar::Builder<impl Write>) -> io::Result<()> {
         let mut first_names = HashMap::new();
         for (name, source) in self.files.iter().filter(|(name, _)| self.lists_top || !name.as_os_str().is_empty()) {
+            append_comment(archive, self.tops.get(name).filter(|_| self.lists_top && source.is_file()))?;
             let name = if name.as_os_str().is_empty() { Path::new(".") } else { name };
             let file = source.symlink_metadata().map_err(about(source))?;
             let (identity, is_shared) = (version_of(&file), file.is_file() && name_count(&file) > 1);
@@ -125,7 +166,25 @@ impl Packing {
                 return Err(about(source)(io::Error::other("it changed while it was read")));
             }
         }
-        self.backed_up.map_or(Ok(()), |outputs| append_backed_up(archive, outputs, self.lists_top))
+        self.backed_up.map_or(Ok(()), |outputs| append_backed_up(archive, outputs, &self.tops, self.lists_top))
+    }
+}
+
+struct Witnessed<W> {
+    out: W,
+    witness: Option<SyncSender<Bytes>>,
+}
+
+impl<W: Write> Write for Witnessed<W> {
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        let length = self.out.write(data)?;
+        // One that has gone says why itself.
+        self.witness.take_if(|witness| witness.send(Bytes::copy_from_slice(&data[..length])).is_err());
+        Ok(length)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.out.flush()
     }
 }
 
@@ -145,6 +204,7 @@ impl<W: Write> Write for Severable<W> {
 fn append_backed_up(
     archive: &mut tar::Builder<impl Write>,
     outputs: BackedUpOutputs,
+    tops: &HashMap<PathBuf, bool>,
     lists_top: bool,
 ) -> io::Result<()> {
     let parts = outputs.bodies.map(|bytes| bytes.map_err(io::Error::other));
@@ -152,6 +212,7 @@ fn append_backed_up(
         (Joined { parts, current: Bytes::new(), may_end: Default::default() }, HashMap::new());
     for (name, item, len) in outputs.items.iter().filter(|(name, ..)| lists_top || !name.as_os_str().is_empty()) {
         let name = if name.as_os_str().is_empty() { Path::new(".") } else { name };
+        append_comment(archive, tops.get(name).filter(|_| lists_top && matches!(item.content, Content::File(_))))?;
         let mut header = tar::Header::new_gnu();
         header.set_mode(item.mode);
         header.set_mtime(item.modified_ns.div_euclid(1_000_000_000).cast_unsigned());
@@ -174,6 +235,17 @@ fn append_backed_up(
         .map_err(about(name))?;
     }
     Ok(())
+}
+
+fn append_comment(archive: &mut tar::Builder<impl Write>, spares: Option<&bool>) -> io::Result<()> {
+    let comment = spares.map(|spares| if *spares { SPARING_COMMENT } else { OUTPUT_COMMENT });
+    comment.map_or(Ok(()), |comment| archive.append_pax_extensions([("comment", comment)]))
+}
+
+/// Empty if it has none.
+pub(crate) fn comment_of(entry: &mut tar::Entry<impl Read>) -> io::Result<Vec<u8>> {
+    let mut extensions = entry.pax_extensions()?.into_iter().flatten().flatten();
+    Ok(extensions.find(|it| it.key_bytes() == b"comment").map_or(Vec::new(), |it| it.value_bytes().into()))
 }
 
 fn header_of(file: &fs::Metadata) -> tar::Header {
@@ -280,30 +352,60 @@ impl<I: Iterator<Item = io::Result<Bytes>>> Read for Joined<I> {
     }
 }
 
-/// Nothing is written outside the folder, or through a link that leaves it.
+/// Returns once all is on disk. Nothing is written outside the folder, or through a link that leaves it.
 pub(crate) fn unpack(parts: impl Iterator<Item = io::Result<Bytes>>, folder: &Path) -> io::Result<()> {
     fs::create_dir_all(folder)?;
+    let (folder, disk) = (&folder.canonicalize()?, offshoot_os::DiskWatch::begin(folder));
+    // Only the descriptor that has written a file is sure to hear that a write has failed.
+    let (mut unsynced, mut count) = (Vec::<fs::File>::new(), 0);
+    let sync = |files: &mut Vec<fs::File>| files.drain(..).try_for_each(|file| file.sync_all());
     read(parts, |archive| {
         // Only the service's user can enter a run's folder, so a setuid file gives nobody a new right.
         archive.set_preserve_permissions(true);
         let mut folders = Vec::new();
         for entry in archive.entries()? {
-            let entry = entry?;
-            if entry.header().entry_type().is_dir() { folders.push(entry) } else { unpack_entry(entry, folder)? }
+            match entry? {
+                entry if entry.header().entry_type().is_dir() => folders.push(entry),
+                entry => unsynced.extend(unpack_entry(entry, folder)?),
+            }
+            count += 1;
+            if unsynced.len() > SYNCS_MAX {
+                if disk.is_some() { unsynced.clear() } else { sync(&mut unsynced)? }
+            }
         }
         // Innermost first, since a folder may be read-only, and its time changes with what is made in it.
         folders.sort_by(|a, b| b.path_bytes().cmp(&a.path_bytes()));
-        folders.into_iter().try_for_each(|entry| unpack_entry(entry, folder))
-    })
+        folders.into_iter().try_for_each(|entry| unpack_entry(entry, folder).map(drop))
+    })?;
+    match disk.filter(|_| count > SYNCS_MAX) {
+        Some(disk) => disk.sync(),
+        None => sync(&mut unsynced).and_then(|()| sync_folders(folder)),
+    }
 }
 
-fn unpack_entry(mut entry: tar::Entry<impl Read>, folder: &Path) -> io::Result<()> {
-    let name = PathBuf::from_iter(entry.path()?.components().filter(|part| matches!(part, Component::Normal(_))));
-    if entry.unpack_in(folder)? && !entry.header().entry_type().is_hard_link() {
-        // The library avoids the time 0. Some file systems have no times to set.
-        _ = time_of(entry.header()).map(|time| offshoot_os::set_modified(&folder.join(name), time));
+/// `folder` is canonical. Gives a plain file, still open.
+fn unpack_entry(mut entry: tar::Entry<impl Read>, folder: &Path) -> io::Result<Option<fs::File>> {
+    let (name, kind) = (entry.path()?.into_owned(), entry.header().entry_type());
+    let path = folder.join(PathBuf::from_iter(name.components().filter(|part| matches!(part, Component::Normal(_)))));
+    if path == folder || name.components().any(|part| part == Component::ParentDir) {
+        return Ok(None);
     }
-    Ok(())
+    if kind.is_hard_link() {
+        return entry.unpack_in(folder).map(|_| None);
+    }
+    make_within(folder, path.parent().unwrap_or(folder)).map_err(about(&name))?;
+    let unpacked = entry.unpack(&path)?;
+    // The library avoids the time 0. Some file systems have no times to set.
+    _ = time_of(entry.header()).map(|time| offshoot_os::set_modified(&path, time));
+    Ok(if let tar::Unpacked::File(file) = unpacked { Some(file) } else { None })
+}
+
+fn make_within(top: &Path, folder: &Path) -> io::Result<()> {
+    let existing = folder.ancestors().find(|above| above.symlink_metadata().is_ok()).unwrap_or(top);
+    if !existing.canonicalize()?.starts_with(top) {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "a link leads it outside of the run's folder"));
+    }
+    if existing == folder { Ok(()) } else { fs::create_dir_all(folder) }
 }
 
 pub(crate) fn time_of(header: &tar::Header) -> Option<FileTime> {
@@ -325,17 +427,14 @@ pub(crate) fn read<I: Iterator<Item = io::Result<Bytes>>>(
     io::copy(&mut Joined { may_end: true, ..archive.into_inner() }, &mut io::sink()).map(drop)
 }
 
-/// Makes all that is in a folder durable. `disk` has been watched since before that was written.
-pub(crate) fn sync_tree(folder: &Path, disk: Option<offshoot_os::DiskWatch>) -> io::Result<()> {
-    let mut tree = Packing::default();
-    tree.add(folder, PathBuf::new(), &|_| true)?;
-    if let Some(disk) = disk.filter(|_| tree.files.len() > SYNCS_MAX) {
-        return disk.sync();
+fn sync_folders(folder: &Path) -> io::Result<()> {
+    for entry in folder.read_dir()? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            sync_folders(&entry.path())?;
+        }
     }
-    tree.files.values().filter(|path| !path.is_symlink()).try_for_each(|path| match path.is_dir() {
-        true => offshoot_os::sync_dir(path),
-        false => fs::File::options().write(cfg!(windows)).read(true).open(path)?.sync_all(),
-    })
+    offshoot_os::sync_dir(folder)
 }
 
 pub(crate) fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {

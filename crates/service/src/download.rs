@@ -1,9 +1,9 @@
 //! Puts a run's fetched outputs in the submitter's folder, by the rules of `write_files`: each appears whole, none is
 //! more open than the umask or the file that it replaces, and nothing is written through a link inside an output.
 //!
-//! The folders above an output aren't in the archive. They and the output's own may be links of the submitter's.
+//! The folders above an output aren't in the archive. They and the output's own path may be links of the submitter's.
 
-use crate::archive::{self, about};
+use crate::archive::{self, SPARING_COMMENT, about};
 use bytes::Bytes;
 use offshoot_filetree::{Folders, check_relative, real_place, remove_tree, saved_folder_mode};
 use offshoot_graph::{FileHeader, FileKind};
@@ -16,6 +16,8 @@ use std::path::{Path, PathBuf};
 /// With two random numbers, it makes a name that globs and uploads pass over.
 const STAGING_PREFIX: &str = ".download-offshoot-";
 const LOCK: &str = "lock";
+/// As on Linux.
+const LINKS_MAX: usize = 40;
 const OWNER_BITS: u32 = 0o700;
 const EXECUTE_BITS: u32 = 0o111;
 const READ_BITS: u32 = 0o444;
@@ -43,7 +45,8 @@ impl Delivery {
         let mut times = Vec::new();
         archive::read(parts, |archive| {
             for entry in archive.entries()? {
-                let entry = entry?;
+                let mut entry = entry?;
+                let comment = archive::comment_of(&mut entry)?;
                 let name = entry.path_bytes();
                 let name = name.strip_suffix(b"/").unwrap_or(&name).to_vec();
                 if name == b"." {
@@ -54,6 +57,8 @@ impl Delivery {
                 let (path, is_folder) =
                     (self.folder.join(path_from_bytes(&name)), entry.header().entry_type().is_dir());
                 tree.take_if(|(top, _)| !name.starts_with(top));
+                let is_plain = entry.header().entry_type().is_file() || entry.header().entry_type().is_gnu_sparse();
+                let is_output = is_plain && (tree.is_none() || !comment.is_empty());
                 match &mut tree {
                     Some((top, folders)) => {
                         let kind = if is_folder { FileKind::Folder } else { FileKind::File };
@@ -70,7 +75,8 @@ impl Delivery {
                     }),
                     None => self.make_way(path.parent().unwrap_or(&self.folder)),
                 }
-                .and_then(|()| if is_folder { Ok(()) } else { self.place(entry, &path) })
+                .and_then(|()| if is_output { self.through_links(&path) } else { Ok(path.clone()) })
+                .and_then(|path| if is_folder { Ok(()) } else { self.place(entry, &path, comment == SPARING_COMMENT) })
                 .map_err(about(&path))?;
                 self.unsynced.extend(
                     path.ancestors().skip(1).take_while(|above| above.starts_with(&self.folder)).map(Path::to_owned),
@@ -96,6 +102,23 @@ impl Delivery {
         }
     }
 
+    /// Where `write` would put a file with this path.
+    fn through_links(&mut self, path: &Path) -> io::Result<PathBuf> {
+        let mut place = path.to_owned();
+        for _ in 0..LINKS_MAX {
+            let folder = place.parent().unwrap_or(&self.folder);
+            if link_at(&place).is_some_and(|link| !self.links.contains(&link)) {
+                place = folder.join(place.read_link()?);
+            } else if place.symlink_metadata().is_ok_and(|old| !old.is_file() && !old.is_symlink()) {
+                return Err(io::Error::other("it is a folder, a socket, a pipe or a device"));
+            } else {
+                self.unsynced.insert(folder.into());
+                return self.check_way(folder).map(|()| place);
+            }
+        }
+        Err(io::Error::other("it leads through too many links"))
+    }
+
     /// The file that a hard link is another name of.
     fn first_name(&self, name: &[u8]) -> io::Result<PathBuf> {
         check_relative(name).map_err(io::Error::other)?;
@@ -104,7 +127,7 @@ impl Delivery {
         self.check_way(folder).and_then(|()| real_place(folder, path_bytes(name.as_ref())))
     }
 
-    fn place(&mut self, mut entry: tar::Entry<impl Read>, path: &Path) -> io::Result<()> {
+    fn place(&mut self, mut entry: tar::Entry<impl Read>, path: &Path, spares_old: bool) -> io::Result<()> {
         let folder = path.parent().unwrap_or(&self.folder);
         if self.swept.insert(folder.into()) {
             remove_abandoned(folder);
@@ -121,6 +144,9 @@ impl Delivery {
             } else {
                 entry.unpack(&staged).map(Some)
             }?;
+            if spares_old {
+                check_only_grows(path, &staged)?;
+            }
             _ = archive::time_of(entry.header()).map(|time| offshoot_os::set_modified(&staged, time));
             narrow(&staged, path)?;
             if let Some(tar::Unpacked::File(file)) = unpacked {
@@ -131,6 +157,19 @@ impl Delivery {
         self.links.extend(link_at(path).filter(|_| placed.is_ok()));
         placed.and(remove_tree(&private))
     }
+}
+
+/// An earlier download may have brought the start of the file.
+fn check_only_grows(path: &Path, staged: &Path) -> io::Result<()> {
+    let Some(old) = path.symlink_metadata().ok().filter(|old| old.is_file() && old.len() > 0) else { return Ok(()) };
+    let start =
+        |path| io::Result::Ok(blake3::Hasher::new().update_reader(fs::File::open(path)?.take(old.len()))?.finalize());
+    if start(path)? == start(staged)? {
+        return Ok(());
+    }
+    Err(io::Error::other(
+        "`append` starts an empty file, but this one holds other bytes. Move it away, or give `replace: true` to replace it",
+    ))
 }
 
 /// Removes the half files of downloads that were killed.

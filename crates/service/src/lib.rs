@@ -10,6 +10,7 @@ extern crate offshoot_orchestrator;
 mod archive;
 mod changes;
 mod client;
+mod contents;
 mod download;
 mod engines;
 mod error;

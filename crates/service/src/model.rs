@@ -57,7 +57,22 @@ pub struct Submission {
     #[serde(default, skip_serializing_if = "is_default")]
     #[schema(read_only)]
     pub service_url: Option<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub origin: Origin,
 }
+
+/// What a submitter's machine adds to a submission.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct Origin {
+    /// The commands' `TZ`, `LANG`, `LANGUAGE` and `LC_*`. By default, the service's.
+    pub locale: Option<BTreeMap<String, String>>,
+    /// A hash of what the upload holds. It tells a repeat once the earlier upload has expired.
+    pub upload_digest: Option<String>,
+}
+
+/// An origin is stored as this option, since replicas of 0.3.0 can read no submission with a further field.
+const ORIGIN_OPTION: &str = "(origin)";
 
 /// How a new run differs from the one whose submission it repeats.
 #[derive(Default, Deserialize, ToSchema)]
@@ -132,7 +147,7 @@ impl Submission {
     }
 
     /// Tells a repeat from another use of its key. An upload differs with its files' times, and with what an earlier
-    /// download has added.
+    /// download has added, so it is compared by itself.
     pub(crate) fn digest(&self) -> String {
         let request = Self {
             secrets: BTreeMap::new(),
@@ -140,13 +155,34 @@ impl Submission {
             upload_index: Vec::new(),
             umask: None,
             service_url: None,
+            origin: Origin::default(),
             ..self.clone()
         };
         blake3::hash(&serde_json::to_vec(&request).expect("a submission is plain data")).to_string()
     }
 
-    pub(crate) fn without_secret_values(&self) -> Self {
-        Self { secrets: self.secrets.keys().map(|place| (place.clone(), String::new())).collect(), ..self.clone() }
+    pub(crate) fn upload_alone(&self) -> Self {
+        let origin = Origin { locale: None, ..self.origin.clone() };
+        Self { upload: self.upload.clone(), upload_index: self.upload_index.clone(), origin, ..Self::default() }
+    }
+
+    /// In JSON, without the secrets' values.
+    pub(crate) fn to_stored(&self) -> String {
+        let mut stored = Self { origin: Origin::default(), ..self.clone() };
+        stored.secrets.values_mut().for_each(String::clear);
+        if !is_default(&self.origin) {
+            stored.options.insert(ORIGIN_OPTION.into(), serde_json::json!(self.origin).to_string());
+        }
+        serde_json::to_string(&stored).expect("a submission is plain data")
+    }
+
+    pub(crate) fn from_stored(json: &str) -> crate::Result<Self> {
+        let read = || -> serde_json::Result<_> {
+            let mut stored: Self = serde_json::from_str(json)?;
+            let origin = stored.options.remove(ORIGIN_OPTION).map(|json| serde_json::from_str(&json)).transpose()?;
+            Ok(Self { origin: origin.unwrap_or_default(), ..stored })
+        };
+        read().map_err(crate::Error::cannot("read the queue's database"))
     }
 
     pub(crate) fn given_options(&self) -> crate::Result<GivenOptions> {
@@ -295,6 +331,9 @@ pub struct LogLine {
     /// The exact bytes, in hex, if any were replaced.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hex: Option<String>,
+    /// With `end=true`, its place in the run's log. It is the same in every answer, and grows within an attempt.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub offset: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -5,6 +5,9 @@ use crate::folder::RunFolder;
 use crate::model::{Run, RunStatus};
 use crate::packed_outputs::PackedOutputs;
 use crate::{Error, Result};
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::BoxStream;
 use offshoot_graph::{Location, Release};
 use offshoot_run::Record;
 use offshoot_storage::{BackedUpOutputs, OutputStatus};
@@ -28,6 +31,21 @@ impl Outputs {
         }
     }
 
+    /// Their archive, which keeps `permit` until it ends.
+    pub fn into_parts(
+        self,
+        state: String,
+        permit: impl Send + 'static,
+    ) -> Result<BoxStream<'static, std::io::Result<Bytes>>> {
+        Ok(match self {
+            Self::Packed(packed) => packed.into_parts(state).inspect(move |_| _ = &permit).boxed(),
+            Self::Loose(packing, _) => {
+                let mut parts = packing.into_parts(permit).map_err(Error::cannot("start a thread"))?;
+                futures::stream::poll_fn(move |context| parts.poll_recv(context)).boxed()
+            }
+        })
+    }
+
     pub fn is_empty(&self) -> bool {
         match self {
             Self::Packed(packed) => packed.is_empty,
@@ -47,11 +65,22 @@ pub fn receipt(run @ Run { state, .. }: &Run) -> Result<String> {
     Ok(blake3::hash(&serde_json::to_vec(&shown).expect("they are plain data")).to_string())
 }
 
+/// Whether the run has written through `..` into what is removed with it. No download has that. It blocks.
+pub fn has_any_beside_own_folder(Run { id, state, .. }: &Run) -> Result<bool> {
+    if offshoot_storage::recorded_run(state.as_ref()).map_err(unreadable)?.is_none() {
+        return Ok(false);
+    }
+    let is_beside =
+        |path: &PathBuf| path.iter().skip_while(|part| *part != &**id).nth(1).is_some_and(|it| it != "work");
+    Ok(offshoot_storage::written_paths(state.as_ref()).map_err(unreadable)?.iter().any(is_beside))
+}
+
 /// Also counts those that aren't in the folder.
 pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packing, usize)> {
     let (state, mut packing, mut elsewhere) = (run.state.as_ref(), Packing::default(), 0);
     let is_at_rest = is_at_rest(run);
-    if let Some(outputs) = BackedUpOutputs::read(state, is_at_rest).map_err(unreadable)? {
+    if let Some(mut outputs) = BackedUpOutputs::read(state, is_at_rest).map_err(unreadable)? {
+        packing.tops = std::mem::take(&mut outputs.tops);
         let elsewhere = packing.backed_up.insert(outputs).elsewhere;
         return Ok((packing, elsewhere));
     }
@@ -74,6 +103,7 @@ pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packin
 
     let recorded = offshoot_storage::written_paths(state).map_err(unreadable)?;
     let mut written = HashSet::<PathBuf>::from_iter(recorded.iter().map(|path| moved(path)));
+    let sparing = OutputStatus::sparing_places(state).map_err(unreadable)?;
     let release = record.sources.release();
     // Whether each output is finished, by its real path.
     let mut outputs = HashMap::<PathBuf, bool>::new();
@@ -98,7 +128,10 @@ pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packin
         let is_file = |path: &PathBuf| {
             output.path != "stdout" || release == Release::V0_1Early || written.iter().any(|it| it.starts_with(path))
         };
-        match path.filter(|path| is_local && path.starts_with(work) && is_file(path)) {
+        let path = path.filter(|path| is_local && path.starts_with(work) && is_file(path));
+        let name = path.as_ref().and_then(|path| path.strip_prefix(work).ok());
+        packing.tops.extend(name.map(|name| (name.into(), sparing.contains(&output.place))));
+        match path {
             Some(path) if is_at_rest && output.is_partly_shown => {
                 if output.rolls {
                     written.extend(OutputStatus::rolled_files(state, &path).map_err(unreadable)?);
@@ -111,10 +144,11 @@ pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packin
     }
     let is_finished = |path: &Path| path.ancestors().find_map(|above| outputs.get(above)) == Some(&true);
     let finished = written.iter().filter(|path| is_finished(path));
-    let is_lacking = offshoot_storage::lacking(state).map_err(unreadable)?;
-    let mut places = recorded.iter().map(|path| (path, moved(path)));
-    if let Some((_, here)) = places.find(|(path, here)| here.starts_with(work) && is_lacking(path, here)) {
-        return Err(lacks(here.strip_prefix(work).unwrap_or(&here)));
+    let places = recorded.iter().map(|path| (&**path, moved(path))).filter(|(_, here)| here.starts_with(work));
+    let is_in_store = crate::reports::is_url(&run.state);
+    let places = Vec::from_iter(places.filter(|(_, here)| is_in_store || is_finished(here)));
+    if let Some(here) = offshoot_storage::first_lacking(state, &places).map_err(unreadable)? {
+        return Err(lacks(here.strip_prefix(work).unwrap_or(here)));
     }
     let wanted = HashSet::<&Path>::from_iter(finished.flat_map(|path| path.ancestors()));
     let is_wanted = |path: &Path| match release {

@@ -17,7 +17,7 @@ pub async fn save_soon(folder: RunFolder, state: String, has_succeeded_at_last: 
 }
 
 /// They expire with the run's reports. A run with secrets has removed its notes if it has succeeded.
-fn save_notes(folder: &RunFolder, state: &str, has_succeeded_at_last: bool) -> io::Result<()> {
+pub fn save_notes(folder: &RunFolder, state: &str, has_succeeded_at_last: bool) -> io::Result<()> {
     let url = report_url(state, NOTES);
     match folder.local_state.join(NOTES).read_dir() {
         Ok(files) => files.flatten().try_for_each(|file| {

@@ -258,7 +258,10 @@ pub fn check_nothing_is_stranded(root: &Root) -> Result<()> {
 /// Fails if a file that the run wrote has gone with its disk.
 pub fn check_written_are_not_lost(root: &Root, lost: &LostDisks) -> Result<()> {
     visit(root, |entry| match entry {
-        Entry::Written(paths) => paths.iter().try_for_each(|(path, _)| lost.check(root, &path)),
+        Entry::Written(paths) => paths.iter().try_for_each(|(path, written)| {
+            let has_label = || matches!(Label::read(root.run_id, &path), Ok(Some(_)));
+            lost.check(root, &path, |file| written.is_version(file) || has_label())
+        }),
         _ => Ok(()),
     })
 }

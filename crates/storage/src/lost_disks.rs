@@ -8,6 +8,7 @@ use crate::error::{Result, fail};
 use crate::journal::Summary;
 use crate::root::Root;
 use offshoot_os::{file_identity, path_bytes, path_from_bytes};
+use std::fs::Metadata;
 use std::path::{Path, PathBuf};
 
 /// Call it once outputs have appeared on a disk.
@@ -42,29 +43,37 @@ impl LostDisks {
         let begun = || summary.sinks.values().filter(|sink| !sink.published.is_first());
         let mut lost = Self { gone: None, devices: Vec::new() };
         for area in root.areas.known() {
+            // Release 0.3.0 noted no landmarks, and removed an area once it was empty.
+            let may_be_elsewhere = root.folder.is_mirrored() && !is_backed_up(root, &area);
+            let is_in_use = || begun().any(|sink| path_from_bytes(&sink.staging).starts_with(&area));
             if let Some(device) = device_of(&area) {
                 lost.devices.push(device);
-            } else if is_landmark(root, &area)? || begun().any(|sink| path_from_bytes(&sink.staging).starts_with(&area))
-            {
+            } else if may_be_elsewhere || is_landmark(root, &area)? || is_in_use() {
                 lost.gone = Some(area);
             }
         }
         Ok(lost)
     }
 
-    /// For a path at which the run has put a file.
-    pub fn check(&self, root: &Root, path: &Path) -> Result<()> {
-        let is_missing = || path.is_absolute() && !is_backed_up(root, path) && path.symlink_metadata().is_err();
+    /// For a path at which the run has put a file. `is_that` tells it from one that another machine has at that path.
+    pub fn check(&self, root: &Root, path: &Path, is_that: impl Fn(&Metadata) -> bool) -> Result<()> {
+        let is_missing =
+            || path.is_absolute() && !is_backed_up(root, path) && !path.symlink_metadata().is_ok_and(|it| is_that(&it));
         let has_area = || path.ancestors().find_map(device_of).is_some_and(|device| self.devices.contains(&device));
-        match &self.gone {
-            Some(area) if is_missing() && !has_area() => fail(format!(
-                "the run has saved `{}`, which isn't here, and nor is its staging area. Resume it where its outputs are, \
-                 or start a new run. If they were taken away and only the rest is wanted, make the folder `{}`",
-                path.display(),
-                area.display()
-            )),
-            _ => Ok(()),
+        if !((self.gone.is_some() || root.folder.is_mirrored()) && is_missing() && !has_area()) {
+            return Ok(());
         }
+        let remedy = match &self.gone {
+            Some(area) => format!("the folder `{}`", area.display()),
+            // An `append` may have had no area, and notes its file while that is empty.
+            None if path.exists() => return Ok(()),
+            None => "an empty file there".into(),
+        };
+        fail(format!(
+            "the run has saved `{}`, which isn't here, and nor is its staging area. Resume it where its outputs are, or \
+             start a new run. If they were taken away and only the rest is wanted, make {remedy}",
+            path.display()
+        ))
     }
 }
 

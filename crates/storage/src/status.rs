@@ -1,5 +1,6 @@
 //! What a run has saved, read from its state folder.
 
+use crate::encoding::key_of;
 use crate::error::{Context, Error};
 use crate::journal::{self, Entry, OpenSink};
 use crate::prefix::{Checkpoints, Prefix};
@@ -34,7 +35,37 @@ pub struct OutputStatus {
     pub staging: Option<PathBuf>,
 }
 
+/// Names the fact that an `append` has `replace: true`.
+pub fn replacing(sink: u64) -> u64 {
+    key_of(&("replaces", sink))
+}
+
 impl OutputStatus {
+    /// The places of the `append`s that may not replace a file which holds anything.
+    pub fn sparing_places(state: &Path) -> Result<BTreeSet<PathBuf>, Error> {
+        if Location::is_object(path_bytes(state)) {
+            return Self::sparing_places(
+                Mirror::peek(state, false)?.map_or_else(|| journal::no_run(state), Ok)?.path(),
+            );
+        }
+        let place = |it: &SinkState| (it.kind == Kind::Append).then(|| (replacing(it.id), path_from_bytes(&it.path)));
+        let mut places = HashMap::new();
+        let (_, summary) = journal::read(state, |entry| {
+            if let Entry::Settled(sink) = entry {
+                places.extend(place(sink));
+            }
+        })?;
+        places.extend(summary.sinks.values().filter_map(|sink| place(&sink.acknowledged)));
+        if !places.is_empty() {
+            journal::read(state, |entry| {
+                if let Entry::Source { key, .. } = entry {
+                    places.remove(key);
+                }
+            })?;
+        }
+        Ok(places.into_values().collect())
+    }
+
     /// The files at or below `place` that a sink which [rolls](Self::rolls) has shown. The journal lists them only once
     /// it is complete, so their labels tell. If none has one, as on some disks, all count.
     pub fn rolled_files(state: &Path, place: &Path) -> Result<Vec<PathBuf>, Error> {
@@ -102,36 +133,37 @@ pub fn written_paths(dir: &Path) -> Result<Vec<PathBuf>, Error> {
     Ok(written.into_iter().collect())
 }
 
-/// Whether what a run has written at a path is lacking `here`. With its state in object storage, a root on another machine
-/// may have written it, or this folder may have come from a backup.
-pub fn lacking(dir: &Path) -> Result<impl Fn(&Path, &Path) -> bool + use<>, Error> {
+/// The first of these that lacks what the run has written. Each is a written path, and where that is here. This folder may
+/// have come from a backup and, with a state in object storage, a root on another machine may have written the file.
+pub fn first_lacking<'a>(dir: &Path, places: &'a [(&Path, PathBuf)]) -> Result<Option<&'a Path>, Error> {
     let copy = Location::is_object(path_bytes(dir)).then(|| Mirror::peek(dir, false)).transpose()?.flatten();
-    let (mut files, mut appended) = (HashMap::new(), HashMap::new());
+    let (mut files, mut contents) = (HashMap::new(), HashMap::new());
     // An `append` notes its file while that is empty. What it holds counts only once it is finished.
     let content = |state: &SinkState| {
         let content = if state.complete { state.received } else { Prefix::default() };
-        (state.kind == Kind::Append).then_some((state.id, content))
+        matches!(state.kind, Kind::Append | Kind::File).then_some((state.id, (state.kind, content)))
     };
-    let note = |entry: &Entry| match entry {
+    let (header, summary) = journal::read(copy.as_ref().map_or(dir, |copy| copy.path()), |entry| match entry {
         Entry::Written(paths) => files.extend(paths.iter()),
-        Entry::Settled(state) => appended.extend(content(state)),
+        Entry::Settled(state) => contents.extend(content(state)),
         _ => {}
-    };
-    let run_id = copy.map(|copy| journal::read(copy.path(), note)).transpose()?.map(|(header, summary)| {
-        appended.extend(summary.sinks.values().filter_map(|sink| content(&sink.published)));
-        header.run_id
-    });
-    Ok(move |path: &Path, here: &Path| {
-        let Some((run_id, written)) = run_id.zip(files.get(path)) else { return false };
-        // A backup may keep a file's label or its exact time, and a file system may have no labels.
-        let has_label = || matches!(Label::read(run_id, here), Ok(Some(_)));
-        let is_whole = |file: Metadata| match appended.get(&written.owner) {
+    })?;
+    contents.extend(summary.sinks.values().filter_map(|sink| content(&sink.published)));
+    // A backup may keep a file's label or its exact time, and a file system may have no labels.
+    let has_label = |here: &Path| matches!(Label::read(header.run_id, here), Ok(Some(_)));
+    // A plain copy of a data folder keeps neither.
+    let needs_proof = copy.is_some() || places.iter().any(|(_, here)| has_label(here));
+    let is_lacking = |path: &Path, here: &Path| {
+        let Some(written) = files.get(path) else { return false };
+        let is_whole = |file: Metadata| match contents.get(&written.owner) {
             _ if !file.is_file() => true,
-            Some(content) => file.len() >= content.len && (has_label() || starts_with(here, *content)),
-            None => written.is_version(&file) || has_label(),
+            Some((Kind::File, _)) | None if written.is_version(&file) => true,
+            Some((_, content)) => file.len() >= content.len && (has_label(here) || starts_with(here, *content)),
+            None => !needs_proof || has_label(here),
         };
         !here.symlink_metadata().is_ok_and(is_whole)
-    })
+    };
+    Ok(places.iter().find(|(path, here)| is_lacking(path, here)).map(|(_, here)| &**here))
 }
 
 fn starts_with(path: &Path, wanted: Prefix) -> bool {
@@ -204,7 +236,8 @@ fn describe(state: &SinkState, journalled: &SinkState, staging: Option<PathBuf>)
     let (path, rolls) = (state.shown_path()?, matches!(state.kind, Kind::Rolling(_)));
     // A rolling sink shows only whole files, and may end with none.
     let files = if rolls { state.boundaries / 2 } else { state.files() };
-    let has_shown = if rolls { files > 0 } else { state.kind == Kind::Append && !state.is_first() };
+    let has_shown =
+        if rolls || state.kind == Kind::Tree { files > 0 } else { state.kind == Kind::Append && !state.is_first() };
     Some(OutputStatus {
         path,
         place: path_from_bytes(&state.path),

@@ -64,7 +64,7 @@ fn prepare(args: &Args, options: Options, id: String, state: &Path, treatments: 
         .map_err(|error| Error::invalid(format!("cannot find the working directory: {error}")))?;
     let arguments = briefing.as_ref().map_or(&args.arguments, |briefing| &briefing.arguments).clone();
     let umask = briefing.as_ref().and_then(|briefing| briefing.umask).or_else(offshoot_os::own_umask);
-    let locale = Some(offshoot_os::own_locale());
+    let locale = Some(briefing.as_ref().and_then(|it| it.locale.clone()).unwrap_or_else(offshoot_os::own_locale));
     let sent_secrets = briefing.iter().flat_map(|briefing| briefing.secrets.keys().cloned()).collect();
     let movable = briefing.as_ref().and_then(offshoot_run::Briefing::movable_directory);
     movable.into_iter().for_each(offshoot_storage::move_own_folder);

@@ -10,7 +10,7 @@ use clap::{ArgMatches, Command};
 use offshoot_core::Status;
 use offshoot_os::Patient;
 use offshoot_run::{Options, Sources, secrets};
-use offshoot_service::model::{Run, RunStatus, Submission};
+use offshoot_service::model::{Origin, Run, RunStatus, Submission};
 use offshoot_service::{Client, Packing, RunFile};
 use std::collections::BTreeMap;
 use std::io;
@@ -97,6 +97,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     let mut packing = Packing::default();
     let packed = args.upload.iter().try_for_each(|path| packing.add_given(path));
     packed.map_err(|error| Error::invalid(format!("cannot upload {error}")))?;
+    submission.iter().try_for_each(|submission| check_links(submission, &packing))?;
     let made = args.download.iter().try_for_each(std::fs::create_dir_all);
     made.map_err(|error| Error::invalid(format!("cannot make the folder for --download: {error}")))?;
     args.service.with_client(async |client| {
@@ -144,6 +145,18 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
             crate::print(id + "\n")
         }
     })
+}
+
+/// A glob would find nothing behind a link that dangles. Without `links_to`, it may not read there in any case.
+fn check_links(submission: &Submission, packing: &Packing) -> Result {
+    let follows_links = submission.files.values().any(|text| text.contains("links_to"));
+    let here = std::env::current_dir().map_err(Error::failed_to("find the working directory"))?;
+    let Some(link) = follows_links.then(|| packing.stranded_link(&here)).flatten() else { return Ok(()) };
+    Err(Error::invalid(format!(
+        "the link `{}` would lead nowhere at the service, so `links_to` would miss its files. Make it relative and \
+         --upload its folder too, or leave it out",
+        link.display()
+    )))
 }
 
 /// Like `resume`, it leaves out what was `printed` on each stream before the run was resumed.
@@ -215,6 +228,7 @@ fn submission(path: &str, args: &Args, treatments: Treatments<'_>) -> Result<Sub
         group: args.group.clone(),
         supersede: args.supersede,
         reuse: args.reuse.clone(),
+        origin: Origin { locale: Some(offshoot_os::own_locale()), upload_digest: None },
         ..Submission::default()
     })
 }

@@ -147,3 +147,24 @@ fn the_servers_certificate_is_checked() {
         await_database(&shared.replica(&[]));
     });
 }
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_writer_that_falls_silent_within_a_statement_loses_the_lock() {
+    with_shared(|shared| {
+        let replica = shared.replica(&["--concurrency=0"]);
+        let framed = |kind: &str, body: &[u8]| [kind.as_bytes(), &(body.len() as u32 + 4).to_be_bytes(), body].concat();
+        let messages = [
+            framed("", b"\0\x03\0\0user\0test\0database\0postgres\0\0"),
+            framed("Q", b"BEGIN; SELECT pg_advisory_xact_lock(8027216031693893492)\0"),
+            framed("P", b"\0SELECT 'cut'\0\0\0"),
+        ];
+        let mut silent = std::net::TcpStream::connect(("127.0.0.1", shared.database.port)).unwrap();
+        std::io::Write::write_all(&mut silent, &messages.concat()).unwrap();
+        let holder = "SELECT pid FROM pg_stat_activity WHERE query = 'SELECT ''cut'''";
+        eventually("the lock", || (!shared.database.sql(holder).is_empty()).then_some(()));
+        let body = submission(&replica, "a", false);
+        let submit = || replica.request(Method::POST, "/v1/runs").json(&body).send().ok()?.error_for_status().ok();
+        eventually("a submission", submit);
+    });
+}

@@ -234,3 +234,20 @@ fn an_answer_that_a_proxy_ends_early_is_not_taken_for_the_whole() {
         assert_eq!(service.shell("cat got/a got/b; rm -r got"), "12");
     }
 }
+
+#[test]
+fn an_appended_file_replaces_only_its_own_start_unless_it_may_replace_anything() {
+    let service = Service::new(&[]);
+    for (old, replaces, code, after) in
+        [("history", false, 1, "history"), ("to", false, 0, "today"), ("history", true, 0, "today")]
+    {
+        let sinks = format!(
+            r#"bytes("today") | append("d/ledger", replace: {replaces})
+            bytes("x") | file("x") | write_files("d")"#
+        );
+        service.write("p.flow", &format!("treatment main() {{ {sinks} }}"));
+        service.shell(&format!("mkdir -p d; printf {old} > real; ln -sf ../real d/ledger"));
+        service.command(&["submit", "p.flow", "--download", "."], code);
+        assert_eq!(service.read("real"), after);
+    }
+}

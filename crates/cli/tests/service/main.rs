@@ -11,6 +11,7 @@ mod downloads;
 mod endings;
 mod endless;
 mod faults;
+mod forgotten;
 mod groups;
 mod interruptions;
 mod machine;

@@ -87,3 +87,19 @@ fn following_a_resumed_run_prints_only_what_is_new() {
     let (printed, said) = service.command(&["submit", "--resume", id, "--wait"], 0);
     assert_eq!((&*printed, said.contains("error")), ("two", false), "{said}");
 }
+
+#[test]
+fn a_key_takes_a_fresh_checkout_and_its_own_downloads_but_no_other_sources() {
+    let service = Service::new(&[]);
+    service.write("p.flow", r#"treatment main() { read("in/code") | write("in/app") }"#);
+    let submit_after = |script, code| {
+        service.shell(script);
+        service.command(&["submit", "p.flow", "--key=k", "--upload=in", "--download=."], code).1
+    };
+    submit_after("mkdir -p in/.git; echo one > in/code; echo stale > in/app", 0);
+    submit_after("touch -d tomorrow in/code in/.git/index", 0);
+    assert_contains(submit_after("echo two > in/code", 2), "another upload");
+    assert_contains(submit_after("echo one > in/code; echo edited > in/app", 2), "another upload");
+    submit_after("rm .offshoot/service/uploads/*; echo stale > in/app", 0);
+    assert_contains(submit_after("echo two > in/code", 2), "another upload");
+}

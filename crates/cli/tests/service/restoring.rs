@@ -319,3 +319,34 @@ fn a_cancel_is_not_confirmed_for_a_run_that_has_gone_on_elsewhere() {
         assert_contains(String::from_utf8_lossy(&said.stderr), "took it over");
     });
 }
+
+#[test]
+fn a_groups_run_that_is_queued_in_a_backup_goes_on_only_once_it_is_resumed() {
+    for restore in ["rm -r .offshoot", "(cd .offshoot/service; rm -rf runs/* queue.db?*)"] {
+        let mut service = Service::new(&["--concurrency=0"]);
+        service.write("p.flow", r#"treatment main() { bytes("v1") | stdout() }"#);
+        let id = service.command(&["submit", "p.flow", "--group=site"], 0).0.trim().to_owned();
+        let restore = format!("{restore}; cp -a backup/. .offshoot");
+        for (script, status) in [("cp -a .offshoot backup", "succeeded"), (&restore, "failed")] {
+            service.kill();
+            service.shell(script);
+            service.start(&[]);
+            service.expect(&id, status);
+        }
+        assert_eq!(service.command(&["submit", "--resume", &id, "--wait"], 0).0, "v1");
+    }
+}
+
+#[test]
+fn a_download_fails_if_a_backup_has_the_uploaded_file_in_an_outputs_place() {
+    for sink in [r#"write("d/app")"#, r#"file("app") | write_files("d")"#] {
+        let service = Service::new(&[]);
+        service
+            .write("p.flow", &format!("treatment main() {{ bytes(\"new\") | {sink}\n bytes(\"x\") | write(\"x\") }}"));
+        service.write("d/app", "earlier");
+        let words = ["submit", "p.flow", "--key=k", "--upload=d", "--download=got"];
+        let output = service.run_path(id_in(&service.command(&words, 0).1), "work/d/app");
+        std::fs::remove_file(&output).and_then(|()| std::fs::write(&output, "earlier")).unwrap();
+        assert_contains(service.command(&words, 1).1, "isn't here as the run wrote it");
+    }
+}

@@ -338,7 +338,8 @@ impl Live {
             super::conclusion::replace_records(&root.store, &outcome);
         }
         if outcome.status == Status::Succeeded
-            && let Err(error) = offshoot_run::success::note(&root.place, &run_id, &outcome)
+            && let Err(error) =
+                offshoot_run::success::note(&root.place, &run_id, Some(root.store.incarnation()), &outcome)
         {
             crate::warn(format!("cannot tell other machines that the run has succeeded: {error}"));
         }

@@ -205,7 +205,7 @@ impl Successor {
         if term.map_or(Ok(false), Term::has_heir).map_err(unreadable)? {
             return Err(invalid(term::TAKEN_OVER.into()));
         }
-        if let Some(success) = offshoot_run::success::noted(&state, &run_id).map_err(unreadable)? {
+        if let Some(success) = offshoot_run::success::noted(&state, &run_id).map_err(|it| invalid(it.to_string()))? {
             return Err(success);
         }
         // It is first asked once nothing else can refuse this root, since it ends the term of the run's last keeper.
@@ -248,7 +248,7 @@ impl Successor {
         if let Some(success) = success {
             // The last root may have died before the earlier records had left the bucket.
             conclusion::replace_records(&store, &success);
-            offshoot_run::success::note(&state, &run_id, &success).map_err(unreadable)?;
+            offshoot_run::success::note(&state, &run_id, Some(store.incarnation()), &success).map_err(unreadable)?;
             return Err(success);
         }
         // The first note may have expired while this process stood still.

@@ -17,6 +17,7 @@ use crate::tls::RUNS_NAME;
 use crate::transport::{Reader, SILENCE_MAX, Writer, pause_before_reconnecting, within};
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -64,9 +65,11 @@ pub struct RootClient {
     token: String,
     /// Where hosts reach the replica.
     address: IpAddr,
-    /// Roots wait for it in order, so that only the first asks a full fleet again.
-    line: Mutex<Line>,
+    /// Roots that suit the same hosts wait in order, so that only the first asks again. By release and isolation.
+    lines: Mutex<HashMap<(String, bool), SharedLine>>,
 }
+
+type SharedLine = Arc<Mutex<Line>>;
 
 #[derive(Default)]
 struct Line {
@@ -77,7 +80,7 @@ struct Line {
 
 impl RootClient {
     pub fn new(url: &str, token: String, address: IpAddr) -> io::Result<Self> {
-        Ok(Self { dialer: Dialer::new(url, &token, RUNS_NAME)?, token, address, line: Mutex::default() })
+        Ok(Self { dialer: Dialer::new(url, &token, RUNS_NAME)?, token, address, lines: Mutex::default() })
     }
 
     /// Waits for a place, and gives its host's name. Until the tether is used, nothing starts there.
@@ -92,7 +95,8 @@ impl RootClient {
     }
 
     async fn find_place(&self, version: &str, is_isolated: bool) -> (String, Invitation) {
-        let (Line { connection, obstacle }, mut failures) = (&mut *self.line.lock().await, 0);
+        let line = self.lines.lock().await.entry((version.into(), is_isolated)).or_default().clone();
+        let (Line { connection, obstacle }, mut failures) = (&mut *line.lock().await, 0);
         loop {
             let reason = match within(ANSWER_TIME_MAX, self.ask(connection, version, is_isolated)).await {
                 Ok((RootReply::Placed { host }, invitation)) => return (host, invitation),

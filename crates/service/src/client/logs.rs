@@ -23,8 +23,8 @@ impl Client {
         let query = format!("follow={follows}&{end}name={}", utf8_percent_encode(name, NON_ALPHANUMERIC));
         let request = || self.request_with(Method::GET, &["runs", id, "logs"], Some(&query));
         let (mut outage_max, mut breaks) = (FIRST_OUTAGE_MAX, 0);
-        // By command and attempt, the bytes in this answer, and the most that any answer has had.
-        let mut lengths = HashMap::<_, (usize, usize)>::new();
+        // By command and attempt, the entries in this answer, and the place of the last that was shown.
+        let mut places = HashMap::<_, (u64, Option<u64>)>::new();
         loop {
             let (mut response, mut pending) = (self.send(request, outage_max).await?, Vec::new());
             let mut is_whole = !marks_end;
@@ -38,15 +38,18 @@ impl Client {
                 is_whole |= pending == b"\n" || pending.ends_with(b"\n\n");
                 let whole = pending.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
                 for line in serde_json::Deserializer::from_slice(pending.drain(..whole).as_slice()).into_iter() {
-                    let LogLine { name, attempt, text, hex, .. } = line.map_err(Error::cannot("understand the log"))?;
+                    let LogLine { name, attempt, text, hex, offset, .. } =
+                        line.map_err(Error::cannot("understand the log"))?;
                     let text = hex.as_deref().and_then(from_hex).unwrap_or(text.into());
-                    let (received, shown) = lengths.entry((name.clone(), attempt)).or_default();
-                    let new = &text[(*shown - *received).min(text.len())..];
-                    (*received, *shown) = (*received + text.len(), *shown + new.len());
-                    if !new.is_empty() {
-                        breaks = 0;
+                    let (received, shown) = places.entry((name.clone(), attempt)).or_default();
+                    *received += 1;
+                    // Earlier releases give no offsets.
+                    let place = offset.or(Some(*received));
+                    if place <= *shown || text.is_empty() {
+                        continue;
                     }
-                    match show(LogEntry { name: &name, attempt, text: new }) {
+                    (*shown, breaks) = (place, 0);
+                    match show(LogEntry { name: &name, attempt, text: &text }) {
                         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),
                         shown => shown.map_err(Error::cannot("print"))?,
                     }
@@ -57,7 +60,7 @@ impl Client {
             if breaks > VAIN_DOWNLOADS_MAX {
                 return Err(error);
             }
-            lengths.values_mut().for_each(|(received, _)| *received = 0);
+            places.values_mut().for_each(|(received, _)| *received = 0);
             outage_max = OUTAGE_MAX;
             tokio::time::sleep(RETRY_PAUSE_MAX.mul_f64(fastrand::f64())).await;
         }

@@ -5,10 +5,11 @@ mod logs;
 mod upload;
 
 use crate::download::Delivery;
-use crate::model::{About, Decision, Fetched, Problem, Resumption, Run, Submission, TakeOver};
+use crate::model::{About, Decision, Fetched, Origin, Problem, Resumption, Run, Submission, TakeOver};
 use crate::{Error, Result, blocking, random_hex};
 use backon::{ExponentialBuilder, Retryable};
 use offshoot_run::approvals::Approval;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use std::io::Write;
@@ -46,6 +47,8 @@ pub(crate) const START_HEADER: &str = "offshoot-first-offset";
 pub(crate) const PRINTED_HEADER: &str = "offshoot-printed-bytes";
 /// A submission's `umask`, in octal. Earlier releases would refuse the field.
 pub(crate) const UMASK_HEADER: &str = "offshoot-umask";
+/// The same for its `origin`, in JSON with percent signs as in a URL.
+pub(crate) const ORIGIN_HEADER: &str = "offshoot-origin";
 
 /// A file that a run's roots write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,7 +114,8 @@ impl Client {
 
     /// Without a key it makes one, so that its own retries give one run.
     pub async fn submit(&self, submission: &Submission, key: Option<String>) -> Result<Run> {
-        self.create("runs", submission, key).await
+        self.create("runs", &Submission { origin: Origin::default(), ..submission.clone() }, &submission.origin, key)
+            .await
     }
 
     pub async fn about(&self) -> Result<About> {
@@ -161,7 +165,7 @@ impl Client {
     }
 
     pub async fn take_over(&self, state: String, key: Option<String>) -> Result<Run> {
-        self.create("take-overs", &TakeOver { state }, key).await
+        self.create("take-overs", &TakeOver { state }, &Origin::default(), key).await
     }
 
     pub async fn resume(&self, id: &str, again: Vec<String>) -> Result<Run> {
@@ -270,11 +274,22 @@ impl Client {
         length.ok_or_else(|| Error::Failed(format!("the service's answer lacks the header `{LENGTH_HEADER}`")))
     }
 
-    async fn create(&self, path: &str, body: &impl serde::Serialize, key: Option<String>) -> Result<Run> {
+    async fn create(
+        &self,
+        path: &str,
+        body: &impl serde::Serialize,
+        origin: &Origin,
+        key: Option<String>,
+    ) -> Result<Run> {
         let key = key.map_or_else(|| random_hex(KEY_BYTES), Ok)?;
+        let origin = utf8_percent_encode(&serde_json::json!(origin).to_string(), NON_ALPHANUMERIC).to_string();
         let umask = offshoot_os::own_umask();
         let request = || {
-            let request = self.request(Method::POST, &[path]).header("idempotency-key", &key).json(body);
+            let request = self
+                .request(Method::POST, &[path])
+                .header("idempotency-key", &key)
+                .header(ORIGIN_HEADER, &origin)
+                .json(body);
             umask.iter().fold(request, |request, umask| request.header(UMASK_HEADER, format!("{umask:o}")))
         };
         self.order(request, &format!("To get that run and no second one, repeat this with `--key {key}`")).await

@@ -2,21 +2,32 @@
 
 use super::{Client, FIRST_OUTAGE_MAX, OUTAGE_MAX};
 use crate::archive::Packing;
+use crate::contents::Contents;
 use crate::model::{About, PartIds, Submission, UploadedPart};
 use crate::splitting::Part;
-use crate::{Error, Result};
+use crate::{Error, Result, blocking};
 use futures::{StreamExt, TryStreamExt, stream};
 use reqwest::Method;
 use std::collections::BTreeMap;
 
 /// The service is asked about this much at a time.
 const BATCH_BYTES: usize = 8 << 20;
+const UNHASHED_PIECES_MAX: usize = 256;
 const PARTS_AT_ONCE_MAX: usize = 4;
 /// A smaller upload has only a part or two, however it is cut.
 const SPLIT_BYTES_MIN: u64 = 1 << 20;
 
 impl Client {
-    pub async fn upload(&self, packing: Packing, submission: &mut Submission) -> Result {
+    pub async fn upload(&self, mut packing: Packing, submission: &mut Submission) -> Result {
+        let (witness, pieces) = std::sync::mpsc::sync_channel(UNHASHED_PIECES_MAX);
+        packing.witness = Some(witness);
+        let digest =
+            blocking(move || Ok(Contents::read(pieces.into_iter().map(Ok)).map_err(Error::cannot("upload"))?.digest()));
+        let (digest, sent) = tokio::join!(digest, self.send_parts(packing, submission));
+        sent.and(digest).map(|digest| submission.origin.upload_digest = Some(digest))
+    }
+
+    async fn send_parts(&self, packing: Packing, submission: &mut Submission) -> Result {
         let About { upload_bytes_max, reuses_parts, .. } = self.about().await?;
         if packing.bytes > upload_bytes_max {
             return Err(Error::upload_over(packing.bytes, upload_bytes_max));

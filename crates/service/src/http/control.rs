@@ -1,7 +1,7 @@
 //! The requests that change something.
 
 use super::{App, Shared};
-use crate::client::UMASK_HEADER;
+use crate::client::{ORIGIN_HEADER, UMASK_HEADER};
 use crate::model::{Problem, Rerun, Resumption, Run, Submission, TakeOver};
 use crate::queue::{Key, Owner, Request};
 use crate::tokens::Holder;
@@ -36,6 +36,16 @@ pub async fn submit(
         let umask = given.to_str().ok().and_then(|digits| u32::from_str_radix(digits, 8).ok());
         submission.umask =
             Some(umask.ok_or_else(|| Error::Invalid(format!("`{UMASK_HEADER}` takes an octal number")))?);
+    }
+    if let Some(given) = headers.get(ORIGIN_HEADER) {
+        let origin = serde_json::from_slice(&Vec::from_iter(percent_encoding::percent_decode(given.as_bytes())));
+        submission.origin = origin.map_err(|error| Error::Invalid(format!("`{ORIGIN_HEADER}` is wrong: {error}")))?;
+    }
+    let is_wrong = |(name, value): &(&String, &String)| {
+        !offshoot_os::is_in_locale(name) || name.contains(['=', '\0']) || value.contains('\0')
+    };
+    if let Some((name, _)) = submission.origin.locale.iter().flatten().find(is_wrong) {
+        return Err(Error::Invalid(format!("`{name}` can't be given like that as a part of a locale")));
     }
     submission.umask = submission.umask.map(|umask| umask & 0o077);
     submission.service_url = service_url(&app.runs.queue()?.options, &headers);

@@ -40,7 +40,7 @@ pub struct Selection {
     tail: Option<u64>,
     /// Keep sending until the run ends.
     follow: Option<bool>,
-    /// End a whole answer with an empty line, since a proxy can make a broken one look whole.
+    /// End a whole answer with an empty line, since a proxy can make a broken one look whole. Also give offsets.
     end: Option<bool>,
 }
 
@@ -59,6 +59,7 @@ pub async fn logs(
         reader: None,
         copy: None,
         is_local: false,
+        dropped_bytes: 0,
         encoder: Encoder::default(),
         sender: sender.clone(),
     };
@@ -79,6 +80,8 @@ struct Reading {
     reader: Option<LogReader>,
     /// What has been fetched of a log that is in the store.
     copy: Option<File>,
+    /// How much of its start that lacks.
+    dropped_bytes: u64,
     is_local: bool,
     encoder: Encoder,
     sender: mpsc::Sender<Result<Vec<u8>>>,
@@ -134,6 +137,9 @@ impl Reading {
             if self.copy.is_none() && self.reader.is_some() {
                 return Err(Error::Failed("the log has moved to the store".into()));
             }
+            if self.copy.is_none() {
+                self.dropped_bytes = source.start + source.offset - chunk.len() as u64;
+            }
             let copy = self.copy.take();
             let add = move || -> io::Result<File> {
                 let copy = copy.map_or_else(|| tempfile::tempfile_in(offshoot_os::disk_temp_dir()), Ok)?;
@@ -159,14 +165,14 @@ impl Reading {
 
     fn send_new(&mut self, folder: &RunFolder) -> io::Result<()> {
         self.open(folder)?;
-        let Self { selection, reader: Some(reader), encoder, sender, .. } = self else { return Ok(()) };
+        let Self { selection, reader: Some(reader), encoder, sender, dropped_bytes, .. } = self else { return Ok(()) };
         let send = |encoder: &mut Encoder| {
             let sent = sender.send_timeout(Ok(std::mem::take(&mut encoder.lines)), STALL_TIME_MAX);
             Handle::current().block_on(sent).map_err(|_| io::Error::other("the client has stopped reading"))
         };
-        reader.read_new_timed(|entry, time| {
+        reader.read_new_timed(|entry, time, offset| {
             if selection.attempt.is_none_or(|attempt| attempt == entry.attempt) {
-                encoder.add(entry, time);
+                encoder.add(entry, time, selection.end.unwrap_or_default().then_some(*dropped_bytes + offset));
             }
             if encoder.lines.len() < CHUNK_BYTES_MAX { Ok(()) } else { send(encoder) }
         })?;
@@ -178,31 +184,33 @@ impl Reading {
 #[derive(Default)]
 struct Encoder {
     lines: Vec<u8>,
-    /// The first bytes of a character, by command and attempt.
-    unfinished: HashMap<(String, u32), Vec<u8>>,
+    /// The first bytes of a character, and an offset within their entry, by command and attempt.
+    unfinished: HashMap<(String, u32), (Vec<u8>, Option<u64>)>,
 }
 
 impl Encoder {
-    fn add(&mut self, LogEntry { name, attempt, text }: LogEntry<'_>, time: Option<u32>) {
+    fn add(&mut self, LogEntry { name, attempt, text }: LogEntry<'_>, time: Option<u32>, offset: Option<u64>) {
         let key = (name.to_owned(), attempt);
-        let mut bytes = self.unfinished.remove(&key).unwrap_or_default();
+        let mut bytes = self.unfinished.remove(&key).unwrap_or_default().0;
         bytes.extend_from_slice(text);
         let tail = bytes.utf8_chunks().last().map_or(&[][..], |chunk| chunk.invalid());
         if str::from_utf8(tail).is_err_and(|error| error.error_len().is_none()) {
-            self.unfinished.insert(key.clone(), bytes.split_off(bytes.len() - tail.len()));
+            self.unfinished.insert(key.clone(), (bytes.split_off(bytes.len() - tail.len()), offset.map(|it| it + 1)));
         }
-        self.write(key, &bytes, time);
+        self.write(key, &bytes, time, offset);
     }
 
-    fn write(&mut self, (name, attempt): (String, u32), bytes: &[u8], time: Option<u32>) {
+    fn write(&mut self, (name, attempt): (String, u32), bytes: &[u8], time: Option<u32>, offset: Option<u64>) {
         let hex = str::from_utf8(bytes).is_err().then(|| crate::hex(bytes));
-        let line = LogLine { name, attempt, time, text: String::from_utf8_lossy(bytes).into(), hex };
+        let line = LogLine { name, attempt, time, text: String::from_utf8_lossy(bytes).into(), hex, offset };
         serde_json::to_writer(&mut self.lines, &line).expect("a line is plain data");
         self.lines.push(b'\n');
     }
 
     fn finish(mut self) -> Vec<u8> {
-        std::mem::take(&mut self.unfinished).into_iter().for_each(|(key, bytes)| self.write(key, &bytes, None));
+        std::mem::take(&mut self.unfinished)
+            .into_iter()
+            .for_each(|(key, (bytes, offset))| self.write(key, &bytes, None, offset));
         self.lines
     }
 }
@@ -215,7 +223,7 @@ mod tests {
     fn a_character_that_is_split_between_entries_stays_whole() {
         let mut encoder = Encoder::default();
         for (name, text) in [("a", &b"caf\xc3"[..]), ("b", b"\xff"), ("a", b"\xa9 \xe2\x82")] {
-            encoder.add(LogEntry { name, attempt: 1, text }, None);
+            encoder.add(LogEntry { name, attempt: 1, text }, None, None);
         }
         let lines = encoder.finish();
         let lines = serde_json::Deserializer::from_slice(&lines).into_iter::<LogLine>().map(Result::unwrap);

@@ -16,7 +16,7 @@ pub struct Source {
     pub state: String,
     report: Report,
     /// Of the next byte.
-    offset: u64,
+    pub offset: u64,
     /// `None` while it reads a file.
     series: Option<SeriesReader>,
     /// Where in the run's output it starts.

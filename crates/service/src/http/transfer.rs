@@ -10,7 +10,6 @@ use axum::body::{Body, Bytes};
 use axum::extract::{Path, Query, State};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
-use futures::StreamExt;
 
 /// Send a part of an upload
 ///
@@ -69,21 +68,18 @@ pub async fn outputs(
         Err(_) => true,
     };
     let state = run.state.clone();
-    let (receipt, outputs) = blocking(move || Ok((receipt(&run)?, Outputs::find(&run, has_run, &folder)?))).await?;
-    let (parts, elsewhere) = match outputs {
-        Outputs::Packed(packed) => {
-            let elsewhere = packed.elsewhere;
-            (packed.into_parts(state).inspect(move |_| _ = &permit).boxed(), elsewhere)
-        }
-        Outputs::Loose(mut packing, elsewhere) => {
+    let (receipt, mut outputs) = blocking(move || Ok((receipt(&run)?, Outputs::find(&run, has_run, &folder)?))).await?;
+    let elsewhere = match &mut outputs {
+        Outputs::Packed(packed) => packed.elsewhere,
+        Outputs::Loose(packing, elsewhere) => {
             packing.lists_top = listing.top.unwrap_or(false);
-            if let Ok(queue) = app.runs.queue() {
-                queue.check_folder(&id).await?;
-            }
-            let mut parts = packing.into_parts(permit).map_err(Error::cannot("start a thread"))?;
-            (futures::stream::poll_fn(move |context| parts.poll_recv(context)).boxed(), elsewhere)
+            *elsewhere
         }
     };
+    if let Ok(queue) = app.runs.queue() {
+        queue.check_folder(&id).await?;
+    }
+    let parts = outputs.into_parts(state, permit)?;
     let headers = [
         ("content-type", "application/x-tar".into()),
         (ELSEWHERE_HEADER, elsewhere.to_string()),

@@ -34,6 +34,25 @@ pub fn cancel_older(db: &dyn Db, replica: &str, row: &Row) -> Result<Vec<(Row, C
     open.iter().map(|id| db.announce(id).and_then(|()| rows::cancel(db, replica, id, true))).collect()
 }
 
+/// Those of its group that a run has cancelled.
+pub fn cancelled_by(db: &dyn Db, run: &Run) -> Result<Vec<Row>> {
+    let sql = "SELECT * FROM runs WHERE status = 'running' AND cancelling AND superseded_by = ?1 UNION ALL
+        SELECT * FROM runs WHERE finished_at >= ?2 AND outputs != 'unfetched' AND superseded_by = ?1";
+    rows::all(db, sql, values![run.id, run.submitted_at])
+}
+
+/// Cancels a run that has come back after a restore, if a later one of its group is now ahead of it.
+pub fn cancel_if_overtaken(db: &dyn Db, replica: &str, Row { run, number, .. }: &Row) -> Result<Option<(Row, Cancel)>> {
+    let sql = format!(
+        "SELECT id FROM runs WHERE {IS_OLDER} AND submitted_at > ?4 AND (turns > 0 OR finished_at IS NULL) LIMIT 1"
+    );
+    let Some(later) = db.column::<String>(&sql, values![run.team, run.group, number, run.submitted_at])?.pop() else {
+        return Ok(None);
+    };
+    db.execute("UPDATE runs SET superseded_by = ?2 WHERE id = ?1", values![run.id, later])?;
+    rows::cancel(db, replica, &run.id, true).map(Some)
+}
+
 pub fn check_not_superseded(run: &Run) -> Result {
     let Some((later, group)) = run.superseded_by.as_ref().zip(run.group.as_ref()) else { return Ok(()) };
     Err(Error::Conflict(format!(

@@ -16,6 +16,7 @@ mod opening;
 mod pairing;
 mod reasons;
 mod recent_parts;
+mod repeats;
 mod replicas;
 mod retention;
 mod root_quota;
@@ -54,7 +55,7 @@ use offshoot_graph::Release;
 use offshoot_run::term::{Heir, TAKEN_OVER, Term};
 use offshoot_treatment::Registry;
 use rows::{Cancel, NewRun, Row};
-use run_notes::RunNote;
+use run_notes::{RunNote, Stage};
 use secrets::Keys;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -115,6 +116,10 @@ pub enum Request {
 }
 
 impl Request {
+    fn upload(&self) -> Option<Submission> {
+        if let Self::Submit(submission) = self { Some(submission.upload_alone()) } else { None }
+    }
+
     fn digest(&self) -> String {
         match self {
             Self::Submit(submission) => submission.digest(),
@@ -169,6 +174,7 @@ impl Queue {
         }
         if queue.is_shared() {
             replicas::join(&queue).await?;
+            tokio::spawn(run_notes::keep_recalling_cancels(queue.clone()));
             tokio::spawn(retention::keep_sweeping_folders(queue.clone()));
         }
         let adoption = Arc::new(queue.adopting.clone().write_owned().await);
@@ -270,7 +276,7 @@ impl Queue {
             move |db: &dyn Db| rows::repeat(db, key.as_ref(), &digest)
         };
         if let Some(row) = self.database.read(repeat).await? {
-            return Ok((self.located(row).run, false));
+            return Ok((self.answer_repeat(row, request.upload()).await?, false));
         }
         if let Request::Submit(submission) = &request {
             self.check_reuse(submission, &owner.team).await?;
@@ -287,13 +293,19 @@ impl Queue {
             }
         })
         .await?;
-        let id = self.choose_id(key.as_ref(), &digest, &owner.team).await?;
-        let (new, queued_max) = (self.describe(id.clone(), &request, owner, key, digest)?, self.options.queue);
-        let replica = matches!(&*request, Request::Submit(it) if it.supersede).then(|| self.replica.clone());
+        let upload = request.upload();
+        let (id, is_fresh) = self.choose_id(key.as_ref(), &digest, &owner.team, upload.clone()).await?;
+        let (mut new, queued_max) = (self.describe(id.clone(), &request, owner, key, digest)?, self.options.queue);
+        if new.group.is_some() && !is_fresh {
+            new.first_submitted_at = self.noted_place(&id).await?;
+        }
+        let (replica, is_back) = (self.replica.clone(), new.first_submitted_at.is_some());
+        let supersedes = matches!(&*request, Request::Submit(it) if it.supersede);
         drop(request);
         self.note_parts(&id, &new.parts).await?;
         // The store knows whether a run with its state there has begun.
-        let seal = (has_effects && new.state_url.is_none()).then(|| seal::path(&self.options.data, &id));
+        let seal = ((has_effects || new.group.is_some()) && new.state_url.is_none())
+            .then(|| seal::path(&self.options.data, &id));
         // A run that can start at once then takes the replicas' common lock only once.
         let may_start = self.is_shared() && !self.has_backlog.load(Ordering::Relaxed) && !self.room.is_full().await;
         let claimer = may_start.then(|| self.clone());
@@ -302,30 +314,71 @@ impl Queue {
             if let Some(seal) = seal.filter(|_| is_new) {
                 seal::make(&seal).map_err(Error::cannot_write("seal the run"))?;
             }
-            let cancelled = replica.filter(|_| is_new).map(|replica| groups::cancel_older(db, &replica, &row));
-            let cancelled = cancelled.transpose()?.unwrap_or_default();
+            let overtaken = (is_new && is_back).then(|| groups::cancel_if_overtaken(db, &replica, &row)).transpose()?;
+            let cancelled = match overtaken.flatten() {
+                None if is_new && supersedes => groups::cancel_older(db, &replica, &row)?,
+                overtaken => Vec::from_iter(overtaken),
+            };
             let claimed = claimer.map(|queue| queue.claim_or_ask_for_help(db)).transpose()?.unwrap_or_default();
             claimed.iter().try_for_each(|row| db.announce(&row.run.id))?;
-            let superseded = Vec::from_iter(cancelled.iter().map(|(row, _)| row.run.id.clone()));
+            let superseded = Vec::from_iter(cancelled.iter().map(|(row, _)| row.clone()));
             Ok(((row, is_new, superseded), Affected { cancelled, claimed }))
         };
         let (row, is_new, superseded) = self.change_and_follow_up(&id, insert).await?;
-        for id in superseded {
-            self.note_cancel(&id).await?;
+        for row in superseded {
+            self.note_cancel(&row).await?;
         }
-        self.metrics.accepted.inc_by(is_new.into());
-        Ok((self.located(row).run, is_new))
+        if !is_new {
+            return Ok((self.answer_repeat(row, upload).await?, false));
+        }
+        self.metrics.accepted.inc();
+        self.note_place(&row.run).await?;
+        Ok((self.located(row).run, true))
     }
 
-    /// A new one, unless the key is that of a run which the database has forgotten.
-    async fn choose_id(&self, key: Option<&Key>, digest: &str, team: &str) -> Result<String> {
-        let id = random_hex(ID_BYTES)?;
-        self.new_ids.add(&id);
-        let Some(note) = KeyNote::of(&self.options, key) else { return Ok(id) };
-        let (digest, team, queued_max) = (digest.to_owned(), team.to_owned(), self.options.queue);
+    /// The earlier request may have failed before all that confirms a run was done.
+    async fn answer_repeat(self: &Arc<Self>, row: Row, upload: Option<Submission>) -> Result<Run> {
+        let Row { run, edition, .. } = self.located(row);
+        if let Some((earlier, new)) = self.submission(&run.id).await?.zip(upload) {
+            self.check_same_upload(run.clone(), edition, earlier, new).await?;
+        }
+        if self.is_shared() {
+            // A read can show a commit that no standby has.
+            let id = run.id.clone();
+            let row = self.database.write(move |db| db.confirm_reads().and_then(|()| rows::get(db, &id))).await?;
+            if run.group.is_some() {
+                for superseded in self.database.search(move |db| groups::cancelled_by(db, &row.run)).await? {
+                    self.note_cancel(&superseded).await?;
+                }
+            }
+            self.note_place(&run).await?;
+        }
+        Ok(run)
+    }
+
+    /// A new one, unless the key is that of a run which the database has forgotten. Says whether it is new.
+    async fn choose_id(
+        self: &Arc<Self>,
+        key: Option<&Key>,
+        digest: &str,
+        team: &str,
+        upload: Option<Submission>,
+    ) -> Result<(String, bool)> {
+        let fresh = random_hex(ID_BYTES)?;
+        self.new_ids.add(&fresh);
+        let Some(note) = KeyNote::of(&self.options, key) else { return Ok((fresh, true)) };
+        let (digest, asker, queued_max) = (digest.to_owned(), team.to_owned(), self.options.queue);
         // So that a full queue leaves no note.
-        self.database.read(move |db| shares::check_room(db, &team, queued_max)).await?;
-        blocking(move || note.propose(id, &digest)).await
+        self.database.read(move |db| shares::check_room(db, &asker, queued_max)).await?;
+        let (proposed, noted) = (fresh.clone(), upload.clone());
+        let (id, earlier) = blocking(move || note.propose(proposed, &digest, noted)).await?;
+        if let Some((earlier, new)) = earlier.zip(upload) {
+            let state = format!("{}/{id}", self.options.shared_state().unwrap_or_default());
+            let run = Run { id: id.clone(), team: team.into(), state, ..Run::default() };
+            self.check_same_upload(run, Release::CURRENT, earlier, new).await?;
+        }
+        let is_fresh = id == fresh;
+        Ok((id, is_fresh))
     }
 
     fn describe(
@@ -346,21 +399,36 @@ impl Queue {
             Request::Submit(submission) => (
                 submission.name.as_ref().unwrap_or(&submission.program).clone(),
                 self.options.state.as_ref().map(|prefix| format!("{prefix}/{id}")),
-                Some(serde_json::to_string(&submission.without_secret_values()).expect("a submission is plain data")),
+                Some(submission.to_stored()),
             ),
             Request::TakeOver(TakeOver { state }) => (state.clone(), Some(state.trim_end_matches('/').into()), None),
         };
         let secrets = self.keys.encrypt_secrets(&id, &secrets)?;
-        Ok(NewRun { id, key, digest, name, owner, state_url, submission, secrets, parts, priority, group })
+        Ok(NewRun {
+            id,
+            key,
+            digest,
+            name,
+            owner,
+            state_url,
+            submission,
+            secrets,
+            parts,
+            priority,
+            group,
+            first_submitted_at: None,
+        })
     }
 
     pub async fn cancel(self: &Arc<Self>, id: &str) -> Result<Run> {
         let row = self.row(id).await?;
         if !row.run.status.is_over() {
-            self.note_cancel(id).await?;
+            self.note_cancel(&row).await?;
         }
+        let noted = Stage::of(&row);
         let (queue, may_have_begun) = (self.clone(), self.may_have_begun(row).await);
         let cancel = move |db: &dyn Db, id: &str| {
+            db.confirm_reads()?;
             let (row, cancel) = rows::cancel(db, &queue.replica, id, may_have_begun)?;
             if cancel == Cancel::Ended {
                 queue.note_ending(db, &row)?;
@@ -369,6 +437,9 @@ impl Queue {
         };
         let row = self.change_and_follow_up(id, cancel).await?;
         let is_cancelled = row.run.cancelling || row.run.status == RunStatus::Ended(Status::Cancelled);
+        if is_cancelled && Stage::of(&row) != noted {
+            self.note_cancel(&row).await?;
+        }
         if row.run.message.as_deref() == Some(TAKEN_OVER) || is_cancelled && has_left(&row).await {
             return Err(Error::Conflict(TAKEN_OVER.into()));
         }
@@ -389,8 +460,9 @@ impl Queue {
     }
 
     pub async fn resume(self: &Arc<Self>, id: &str, again: Vec<String>) -> Result<Run> {
-        let (run, folder) = (self.run(id).await?, self.folder(id));
-        let was_cancelled = !run.cancelling && self.is_cancel_noted(id).await?;
+        let row = self.row(id).await?;
+        let (run, folder) = (row.run.clone(), self.folder(id));
+        let was_cancelled = !run.cancelling && self.is_cancel_noted(&row).await?;
         if was_cancelled {
             self.remove_note(RunNote::Cancel, id).await?;
         }
@@ -400,6 +472,7 @@ impl Queue {
         }
         let queue = self.clone();
         let resume = move |db: &dyn Db, id: &str| {
+            db.confirm_reads()?;
             let was_over = rows::get(db, id)?.run.status.is_over();
             let row = rows::resume(db, id, &again, queue.options.queue)?;
             if was_over {
@@ -410,7 +483,7 @@ impl Queue {
         };
         let resumed = self.change(id, resume).await;
         if was_cancelled && matches!(resumed, Err(Error::Conflict(_) | Error::Busy(_))) {
-            self.note_cancel(id).await?;
+            self.note_cancel(&row).await?;
         }
         Ok(self.located(resumed?).run)
     }
@@ -445,14 +518,14 @@ impl Queue {
         Ok(self.row(id).await?.has_run)
     }
 
-    /// Fails if a run with local state has succeeded and its folder doesn't say so, as after a backup of a live service.
+    /// Fails if a run has succeeded and its state doesn't say so, as after the restore of an earlier backup.
     pub async fn check_folder(&self, id: &str) -> Result {
         let (row, folder) = (self.row(id).await?, self.folder(id));
+        let term = row.term_in_store();
         if row.run.status != RunStatus::Ended(Status::Succeeded)
-            || row.term_in_store().is_some()
             // An earlier release may have saved no ending there.
-            || row.edition < Release::V0_2
-            || blocking(move || Ok(folder.ending())).await?.is_some_and(|it| it.outcome.status == Status::Succeeded)
+            || row.edition < if term.is_some() { Release::V0_3 } else { Release::V0_2 }
+            || blocking(move || shows_success(term.as_ref(), &folder)).await?
         {
             return Ok(());
         }
@@ -513,6 +586,13 @@ impl Queue {
 
     async fn row(&self, id: &str) -> Result<Row> {
         Ok(self.located(self.lookups.row(&self.database, id).await?))
+    }
+
+    async fn row_if_any(&self, id: &str) -> Result<Option<Row>> {
+        match self.row(id).await {
+            Err(Error::NotFound) => Ok(None),
+            row => row.map(Some),
+        }
     }
 
     /// Whether a run that has never been started, as far as its row knows, may yet have a state in object storage.
@@ -582,6 +662,16 @@ impl Queue {
         self.webhook.iter().for_each(|webhook| webhook.news.notify_one());
         self.metrics.finished.get_or_create(&[("status", status.name().into())]).inc();
     }
+}
+
+/// `term` is the run's last, if its state is in object storage. It blocks.
+fn shows_success(term: Option<&Term>, folder: &RunFolder) -> Result<bool> {
+    let Some(term) = term else { return Ok(folder.ending().is_some_and(|it| it.outcome.status == Status::Succeeded)) };
+    const ACTION: &str = "look for the run's ending";
+    if term.ending().map_err(Error::cannot(ACTION))?.is_some_and(|it| it.status == Status::Succeeded) {
+        return Ok(true);
+    }
+    offshoot_run::success::find(term.state.as_ref()).map(|success| success.is_some()).map_err(Error::cannot(ACTION))
 }
 
 /// An error says nothing about the run.

@@ -5,8 +5,8 @@
 
 use super::database::{Database, Db, Record, from_json, values};
 use super::rows::{self, Row};
-use super::{Queue, admission, opening};
-use crate::model::RunStatus;
+use super::{Queue, admission, opening, seal};
+use crate::model::{RunStatus, Submission};
 use crate::packed_outputs::PackedOutputs;
 use crate::root::Root;
 use crate::{Error, Result, blocking};
@@ -96,9 +96,8 @@ fn read(db: &dyn Db, after: i64) -> Result<Vec<Moving>> {
 /// `None` if the run is in the new database already, where it may have gone on.
 async fn move_files(queue: Arc<Queue>, Moving { row, mut records }: Moving, home: String) -> Result<Option<Moving>> {
     let id = row.run.id.clone();
-    match queue.row(&id).await {
-        Err(Error::NotFound) => {}
-        found => return found.map(|_| None),
+    if queue.row_if_any(&id).await?.is_some() {
+        return Ok(None);
     }
     let moved = blocking(move || {
         let (row, [run, submission, belongings]) = (queue.located(row), &mut records);
@@ -118,13 +117,32 @@ async fn move_files(queue: Arc<Queue>, Moving { row, mut records }: Moving, home
         }
         if !has_gone_on && folder.path.exists() {
             crate::reports::import(&folder, &term.state)?;
+            crate::reuse::save_notes(&folder, &term.state, false)
+                .map_err(Error::cannot("copy its finished commands"))?;
             PackedOutputs::save(&row.run, &folder, &term.state)?;
             folder.note_term(&term.name)?;
         }
         // What a run has staged is on this machine too.
-        let submission = submission.first().map(|it| from_json(&it.get::<String>("json")?)).transpose()?;
+        let submission =
+            submission.first().map(|it| Submission::from_stored(&it.get::<String>("json")?)).transpose()?;
+        // Only this folder shows that it is a copy.
+        let needs_care = |it: &Submission| {
+            let has_effects =
+                || admission::compile(it, row.edition, &queue.registry).is_ok_and(|it| admission::has_effects(&it));
+            queue.is_copied_since(&row.run.id, row.run.submitted_at) && (it.group.is_some() || has_effects())
+        };
+        let is_suspect = row.run.status != RunStatus::Ended(Status::Succeeded)
+            && !has_gone_on
+            && term.state != row.run.state
+            && submission.as_ref().is_some_and(needs_care);
+        let seal = seal::path(&queue.options.data, &row.run.id);
+        if is_suspect && !seal.exists() {
+            seal::make(&seal).map_err(Error::cannot_write("seal the run"))?;
+        }
         let stays = row.run.status != RunStatus::Ended(Status::Succeeded)
-            && (row.terms > 0 || submission.is_some_and(|it| admission::needs_this_machine(&it, row.edition, &queue)));
+            && (row.terms > 0
+                || is_suspect
+                || submission.is_some_and(|it| admission::needs_this_machine(&it, row.edition, &queue)));
         run[0].set("home", if stays { home } else { String::new() });
         run[0].set("state_url", term.state);
         run[0].set("replica", Value::Null);
@@ -167,7 +185,7 @@ fn move_state(row: &Row, term: &Term) -> Result {
         term.begin()?;
         let Some(ending) = &ending else { return Ok(()) };
         if ending.outcome.status == Status::Succeeded {
-            offshoot_run::success::note(url, &record.id, &ending.outcome)?;
+            offshoot_run::success::note(url, &record.id, None, &ending.outcome)?;
         }
         // Releases before 0.2.0 called a shutdown a cancel.
         let is_shutdown = ending.outcome.status == Status::Cancelled && !row.run.cancelling;

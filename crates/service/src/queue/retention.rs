@@ -7,7 +7,7 @@ use super::rows::Row;
 use super::run_notes::RunNote;
 use super::{Queue, log_failure, seal};
 use crate::folder::RunFolder;
-use crate::outputs::{Outputs, receipt};
+use crate::outputs::{Outputs, has_any_beside_own_folder, receipt};
 use crate::root::Root;
 use crate::{Error, Result, blocking};
 use futures::{StreamExt, stream};
@@ -115,7 +115,9 @@ async fn fate(queue: Arc<Queue>, row: Row) -> Option<Fate> {
     let fate = blocking(look).await.inspect_err(log_failure).ok()??;
     if let Fate::Forget(row) = &fate {
         // The note of a cancel stays, since a backup may still have the run as queued.
-        queue.remove_note(RunNote::Parts, &row.run.id).await.inspect_err(log_failure).ok()?;
+        for note in [RunNote::Parts].into_iter().chain(row.run.group.is_some().then_some(RunNote::Place)) {
+            queue.remove_note(note, &row.run.id).await.inspect_err(log_failure).ok()?;
+        }
     }
     Some(fate)
 }
@@ -130,7 +132,8 @@ fn is_resumed_by_hand(row: &Row, folder: &RunFolder) -> Result<bool> {
 fn may_have_unfetched_outputs(row: &Row, folder: &RunFolder) -> Result<bool> {
     let look = || -> Result<_> {
         let is_fetched = row.receipt().is_some() && row.receipt() == Some(&receipt(&row.run)?);
-        Ok(!is_fetched && !Outputs::find(&row.run, row.has_run, folder)?.is_empty())
+        Ok(!is_fetched && !Outputs::find(&row.run, row.has_run, folder)?.is_empty()
+            || folder.path.exists() && has_any_beside_own_folder(&row.run)?)
     };
     look().or_else(|_| {
         let answer = row.term_in_store().map(|term| Term::last(&term.state)).transpose();

@@ -91,6 +91,8 @@ pub struct NewRun {
     pub parts: Vec<String>,
     pub priority: i32,
     pub group: Option<String>,
+    /// For a run of a group that the database has forgotten.
+    pub first_submitted_at: Option<f64>,
 }
 
 /// An idempotency key, as it is stored.
@@ -184,7 +186,7 @@ pub fn get_each(db: &dyn Db, ids: &[&str]) -> Vec<Result<Row>> {
 /// Without its secrets.
 pub fn submission(db: &dyn Db, id: &str) -> Result<Option<Submission>> {
     let json = db.column::<String>("SELECT json FROM submissions WHERE id = ?1", values![id])?.pop();
-    json.as_deref().map(from_json).transpose()
+    json.as_deref().map(Submission::from_stored).transpose()
 }
 
 /// Encrypted. A run that has succeeded has none.
@@ -196,7 +198,7 @@ pub fn secrets(db: &dyn Db, id: &str) -> Result<String> {
 pub fn submission_and_secrets(db: &dyn Db, id: &str) -> Result<(Option<Submission>, String)> {
     let sql = "SELECT (SELECT json FROM submissions WHERE id = ?1), (SELECT secrets FROM belongings WHERE id = ?1)";
     let (json, secrets): (Option<String>, Option<String>) = db.tuples(sql, values![id])?.remove(0);
-    Ok((json.as_deref().map(from_json).transpose()?, secrets.unwrap_or_default()))
+    Ok((json.as_deref().map(Submission::from_stored).transpose()?, secrets.unwrap_or_default()))
 }
 
 /// Says whether there were secrets among them.
@@ -253,7 +255,20 @@ pub fn repeat(db: &dyn Db, key: Option<&Key>, digest: &str) -> Result<Option<Row
 
 /// Also says whether the run is new.
 pub fn insert(db: &dyn Db, new: NewRun, queued_max: u32) -> Result<(Row, bool)> {
-    let NewRun { id, key, digest, name, owner, state_url, submission, secrets, parts, priority, group } = new;
+    let NewRun {
+        id,
+        key,
+        digest,
+        name,
+        owner,
+        state_url,
+        submission,
+        secrets,
+        parts,
+        priority,
+        group,
+        first_submitted_at,
+    } = new;
     if let Some(earlier) = repeat(db, key.as_ref(), &digest)? {
         return Ok((earlier, false));
     }
@@ -264,12 +279,15 @@ pub fn insert(db: &dyn Db, new: NewRun, queued_max: u32) -> Result<(Row, bool)> 
     }
     let sql =
         "INSERT INTO runs (id, idempotency_key, digest, name, state_url, submitted_at, queued_at, owner, team, edition,
-        priority, group_name, release) VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6, ?7, ?8, ?9, ?10, ?11, ?12) RETURNING *";
+        priority, group_name, release) VALUES (?1, ?2, ?3, ?4, ?5, ?13, ?6, ?7, ?8, ?9, ?10, ?11, ?12) RETURNING *";
     let (key, now, edition) = (key.map(|Key(key)| key), db.now()?, Release::CURRENT);
+    let first = first_submitted_at.unwrap_or(now);
     let row = one(
         db,
         sql,
-        values![id, key, digest, name, state_url, now, owner.name, owner.team, edition, priority, group, VERSION],
+        values![
+            id, key, digest, name, state_url, now, owner.name, owner.team, edition, priority, group, VERSION, first
+        ],
     )?;
     if !secrets.is_empty() || !parts.is_empty() {
         db.execute("INSERT INTO belongings VALUES (?1, ?2, ?3)", values![id, secrets, json!(parts).to_string()])?;
@@ -332,6 +350,16 @@ pub fn abandon(db: &dyn Db, row: &Row) -> Result<Option<Row>> {
     set_in_term(db, row, "replica = NULL, turn = ''", &[])
 }
 
+/// The same for a row from a backup, which learns that its run has left the queue again since.
+pub fn catch_up_with(db: &dyn Db, row: &Row, keeper: &Term) -> Result<Option<Row>> {
+    set_in_term(
+        db,
+        row,
+        "replica = NULL, turn = '', turns = ?3, first_turn = ?4",
+        values![row.terms_at(keeper), keeper.name],
+    )
+}
+
 pub fn take_into_this_release(db: &dyn Db, row: &Row) -> Result<Option<Row>> {
     set_in_term(db, row, "release = ?3", values![VERSION])
 }
@@ -392,10 +420,14 @@ pub fn cancel(db: &dyn Db, replica: &str, id: &str, may_have_begun: bool) -> Res
         RunStatus::Queued | RunStatus::Waiting
             if may_have_begun || row.has_waited || row.terms == 0 && submission(db, id)?.is_none() =>
         {
-            let sql = "UPDATE runs SET status = 'running', cancelling = TRUE, started_at = ?1, replica = ?2,
+            let sql = "UPDATE runs SET status = 'running', cancelling = TRUE, started_at = ?1,
+                replica = CASE instr(?2, home) WHEN 1 THEN ?2 END,
                 turns = turns + 1, turn = ?3, first_turn = ?3, waits_for = NULL WHERE id = ?4 RETURNING *";
             let term = format!("{id}-{}-{}", row.terms + 1, random_hex(TERM_BYTES)?);
-            (one(db, sql, values![db.now()?, replica, term, id])?, Cancel::Dequeued)
+            let row = one(db, sql, values![db.now()?, replica, term, id])?;
+            // The replica that has its folder takes it as an orphan.
+            let is_elsewhere = row.has_home && if_in_care_of(db, replica, id)?.is_none();
+            (row, if is_elsewhere { Cancel::Noted } else { Cancel::Dequeued })
         }
         RunStatus::Queued => {
             let sql =

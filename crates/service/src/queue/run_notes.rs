@@ -1,19 +1,58 @@
 //! What replicas note of a run in their bucket before they confirm it, since a restored database may lack it. Without
 //! replicas there are no such notes.
 
-use super::Queue;
-use super::database::from_json;
-use crate::model::RunStatus;
+use super::database::{Db, from_json};
+use super::rows::{self, Row};
+use super::{Queue, persist};
+use crate::model::{Run, RunStatus};
 use crate::{Error, Result, blocking};
 use offshoot_core::Status;
 use offshoot_s3::notes;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 #[derive(Clone, Copy)]
 pub enum RunNote {
-    /// It has been cancelled, and not resumed since.
+    /// It has been cancelled, at the [`Stage`] that this holds.
     Cancel,
     /// The names of its upload's parts, in JSON.
     Parts,
+    /// When it was accepted, in JSON. That is its place in its group.
+    Place,
+}
+
+/// How far a run has got. A resume may leave the note of a cancel in place, as one by release 0.3.0 does.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct Stage {
+    queued_at: u64,
+    known_ending: Option<u64>,
+}
+
+impl Stage {
+    pub fn of(row: &Row) -> Self {
+        let microseconds = |seconds: f64| (seconds * 1e6).round() as u64;
+        Self { queued_at: microseconds(row.run.queued_at), known_ending: row.known_ending.map(microseconds) }
+    }
+
+    fn is_passed_by(&self, row: &Row) -> bool {
+        let now = Self::of(row);
+        // A run that waits is also queued by an answer, but none begins to wait while it is being cancelled.
+        if row.has_waited { now.known_ending > self.known_ending } else { now.queued_at > self.queued_at }
+    }
+}
+
+/// A run that waits has no supervisor to find its cancel. The database may have been restored whenever it is reached anew.
+pub async fn keep_recalling_cancels(queue: Arc<Queue>) {
+    let mut connections = queue.changes.listen(String::new());
+    loop {
+        let waiting = |db: &dyn Db| rows::all(db, "SELECT * FROM runs WHERE status = 'waiting'", &[]);
+        for row in persist(|| queue.database.read(waiting)).await {
+            if persist(|| queue.is_cancel_noted(&row)).await {
+                persist(|| queue.change(&row.run.id, super::waiting::wake)).await;
+            }
+        }
+        connections.next().await;
+    }
 }
 
 impl Queue {
@@ -27,17 +66,34 @@ impl Queue {
         let url = match note {
             RunNote::Cancel => format!("{prefix}/.offshoot/cancels/{id}"),
             RunNote::Parts => format!("{prefix}/.offshoot/parts/{id}"),
+            RunNote::Place => format!("{prefix}/.offshoot/places/{id}"),
         };
         let unavailable = |error| Error::Unavailable(format!("cannot use the note of a run: {error}"));
         blocking(move || call(url.trim_end_matches('/')).map_err(unavailable)).await
     }
 
-    pub(super) async fn note_cancel(&self, id: &str) -> Result {
-        self.with_note(RunNote::Cancel, id, |url| notes::write(url, b"yes".into())).await
+    pub(super) async fn note_cancel(&self, row: &Row) -> Result {
+        let json = serde_json::to_vec(&Stage::of(row)).expect("a stage is plain data");
+        self.with_note(RunNote::Cancel, &row.run.id, |url| notes::write(url, json)).await
     }
 
-    pub(super) async fn is_cancel_noted(&self, id: &str) -> Result<bool> {
-        Ok(self.with_note(RunNote::Cancel, id, notes::read).await?.is_some())
+    /// Whether it has been cancelled, and not resumed since.
+    pub(super) async fn is_cancel_noted(&self, row: &Row) -> Result<bool> {
+        let note = self.with_note(RunNote::Cancel, &row.run.id, notes::read).await?;
+        Ok(note.is_some_and(|json| !serde_json::from_slice(&json).is_ok_and(|stage: Stage| stage.is_passed_by(row))))
+    }
+
+    pub(super) async fn note_place(&self, run: &Run) -> Result {
+        if run.group.is_none() {
+            return Ok(());
+        }
+        let time = run.submitted_at.to_string();
+        self.with_note(RunNote::Place, &run.id, |url| notes::write(url, time.into())).await
+    }
+
+    pub(super) async fn noted_place(&self, id: &str) -> Result<Option<f64>> {
+        let note = self.with_note(RunNote::Place, id, notes::read).await?;
+        note.map(|time| from_json(&String::from_utf8_lossy(&time))).transpose()
     }
 
     pub(super) async fn note_parts(&self, id: &str, parts: &[String]) -> Result {

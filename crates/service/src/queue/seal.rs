@@ -1,4 +1,4 @@
-//! Tells a queued run from its copy in a backup, which may be older than the run's `once` commands.
+//! Tells a queued run from its copy in a backup, which may be older than its `once` commands, or its group's next run.
 //!
 //! Such a run has a file that holds its own inode and time of birth, until a root has made the run's state. A restore
 //! after that makes the file anew, even if it leaves the others of the data folder in place. Without the file, or a time

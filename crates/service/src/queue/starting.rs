@@ -57,16 +57,23 @@ impl Queue {
             host_scratch: None,
             bulletin: self.is_shared().then(|| replicas::bulletin_path(self)),
             shared_paths: &self.options.shared_path,
-            may_have_begun: assignment.term.is_none()
-                && (is_copied_since(self, submitted_at) || submitted_at < self.opened_at && seal::is_a_copy(&seal)),
+            // A store knows that itself, unless the run was moved there.
+            may_have_begun: (assignment.term.is_none() || seal.exists())
+                && self.is_copied_since(&assignment.id, submitted_at),
             queue_seal: seal.exists().then_some(seal),
         })
     }
-}
 
-/// Whether the data folder was made after this Unix time. No copy can keep the time at which its lock was born.
-fn is_copied_since(queue: &Queue, seconds: f64) -> bool {
-    let born = queue.options.data.join("lock").metadata().and_then(|lock| lock.created()).ok();
-    born.and_then(|born| born.duration_since(std::time::UNIX_EPOCH).ok())
-        .is_some_and(|born| born.as_secs_f64() > seconds)
+    /// Whether the data folder, or a run's part of it, is a copy from after this Unix time. No copy can keep the time at
+    /// which a file was born. It blocks.
+    pub(super) fn is_copied_since(&self, id: &str, seconds: f64) -> bool {
+        let is_younger = |file: &Path| {
+            let born = file.metadata().and_then(|file| file.created()).ok();
+            born.and_then(|born| born.duration_since(std::time::UNIX_EPOCH).ok())
+                .is_some_and(|born| born.as_secs_f64() > seconds)
+        };
+        let seal = seal::path(&self.options.data, id);
+        is_younger(&self.options.data.join("lock"))
+            || seconds < self.opened_at && seal::is_a_copy(&seal) && is_younger(&seal)
+    }
 }

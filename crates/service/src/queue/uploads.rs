@@ -36,6 +36,13 @@ pub fn names<'a>(team: &str, ids: impl IntoIterator<Item = &'a String>) -> Resul
     ids.into_iter().map(name).collect::<Result<_, _>>().map_err(|_| Error::Invalid(UNKNOWN.into()))
 }
 
+/// Earlier releases named parts by their hashes alone.
+fn stored_names(edition: Release, team: &str, ids: &[String]) -> Result<Vec<String>> {
+    if edition < Release::V0_3 { Ok(ids.into()) } else { names(team, ids) }
+}
+
+type Parts<'a> = Box<dyn Iterator<Item = io::Result<Bytes>> + 'a>;
+
 pub struct Uploads {
     folder: PathBuf,
     /// With this, the folder has only what came before the service had replicas.
@@ -108,20 +115,12 @@ impl Uploads {
 
     /// The folder appears whole and durably, since a resumed run relies on it.
     pub fn unpack(&self, edition: Release, team: &str, submission: &Submission, folder: &Path) -> Result {
-        // Earlier releases named parts by their hashes alone.
-        let stored = |ids: &Vec<_>| if edition < Release::V0_3 { Ok(ids.clone()) } else { names(team, ids) };
+        let stored = |ids| stored_names(edition, team, ids);
         let (bodies, index) = (stored(&submission.upload)?, stored(&submission.upload_index)?);
         let fresh = folder.with_extension("new");
         _ = offshoot_filetree::remove_tree(&fresh);
         let unpack = || -> io::Result<()> {
-            let disk = fresh.ancestors().find(|above| above.exists()).and_then(offshoot_os::DiskWatch::begin);
-            if index.is_empty() {
-                archive::unpack(self.read_all(&bodies), &fresh)?;
-            } else {
-                let [index, bodies] = [&index, &bodies].map(|names| Joined::to_their_end(self.read_all(names)));
-                archive::unpack(splitting::join(index, bodies, self.bytes_max)?, &fresh)?;
-            }
-            archive::sync_tree(&fresh, disk).and_then(|()| fs::rename(&fresh, folder))
+            archive::unpack(self.joined(&index, &bodies)?, &fresh).and_then(|()| fs::rename(&fresh, folder))
         };
         unpack().map_err(|error| {
             _ = offshoot_filetree::remove_tree(&fresh);
@@ -139,9 +138,27 @@ impl Uploads {
         })
     }
 
-    fn read_all(&self, names: &[String]) -> impl Iterator<Item = io::Result<Bytes>> {
-        let parts = names.chunks(FETCHES_AT_ONCE_MAX).flat_map(|names| self.read(names));
-        names.iter().zip(parts).map(|(name, part)| self.verify(name, part?))
+    /// That of a submission with no upload is empty.
+    pub fn archive(&self, edition: Release, team: &str, submission: &Submission) -> io::Result<Parts<'_>> {
+        if submission.parts().next().is_none() {
+            return Ok(Box::new(std::iter::once(tar::Builder::new(Vec::new()).into_inner().map(Bytes::from))));
+        }
+        let stored = |ids| stored_names(edition, team, ids).map_err(io::Error::other);
+        self.joined(&stored(&submission.upload_index)?, &stored(&submission.upload)?)
+    }
+
+    fn joined(&self, index: &[String], bodies: &[String]) -> io::Result<Parts<'_>> {
+        if index.is_empty() {
+            return Ok(self.read_all(bodies));
+        }
+        let [index, bodies] = [index, bodies].map(|names| Joined::to_their_end(self.read_all(names)));
+        Ok(Box::new(splitting::join(index, bodies, self.bytes_max)?))
+    }
+
+    fn read_all(&self, names: &[String]) -> Parts<'_> {
+        let batches = Vec::from_iter(names.chunks(FETCHES_AT_ONCE_MAX).map(<[_]>::to_vec));
+        let parts = batches.into_iter().flat_map(|names| self.read(&names).into_iter().zip(names));
+        Box::new(parts.map(|(part, name)| self.verify(&name, part?)))
     }
 
     fn read(&self, names: &[String]) -> Vec<io::Result<Bytes>> {

@@ -106,7 +106,7 @@ impl Assignment {
                 command.current_dir(directory).args(["run", "--state", &self.state]);
                 command.args(submission.given_options()?.words()).args(self.options_for_first_root(submission, folder));
                 (briefing.arguments, briefing.edition) = (submission.arguments(), Some(self.edition));
-                briefing.umask = submission.umask;
+                (briefing.umask, briefing.locale) = (submission.umask, submission.origin.locale.clone());
                 (briefing.may_have_begun, briefing.queue_seal) = (site.may_have_begun, site.queue_seal.clone());
                 self.add_service_options(&mut command, site).arg(program)
             }

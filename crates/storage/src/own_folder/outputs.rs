@@ -19,6 +19,8 @@ const LINKS_MAX: usize = 40;
 pub struct BackedUpOutputs {
     /// By their paths in the run's own folder, sorted, each with its length.
     pub items: Vec<(PathBuf, Item, u64)>,
+    /// The paths of the outputs themselves, each with whether it spares a file that holds anything.
+    pub tops: HashMap<PathBuf, bool>,
     /// How many finished outputs aren't in that folder.
     pub elsewhere: usize,
     /// The bytes of the files among `items`, one after another. A file that has several names comes under its first.
@@ -35,13 +37,15 @@ impl BackedUpOutputs {
         let (base, mut elsewhere) = (path_from_bytes(&header.base), 0);
         // Whether each output is finished, by its real path.
         let mut outputs = HashMap::<PathBuf, bool>::new();
-        let mut rolling = HashSet::new();
+        let (mut rolling, mut tops) = (HashSet::new(), HashMap::new());
+        let sparing = status::OutputStatus::sparing_places(copy.path())?;
         for output in status::outputs(copy.path())?.into_iter().filter(|output| !output.is_stdout) {
             let is_local = !Location::is_object(output.path.as_bytes());
             let Some(name) = real_name(&index, &output.place, LINKS_MAX).filter(|_| is_local) else {
                 elsewhere += usize::from(output.complete);
                 continue;
             };
+            tops.insert(name.clone(), sparing.contains(&output.place));
             let is_partly_shown = is_at_rest && output.is_partly_shown;
             if let Some(Item { content: Content::File(file), .. }) = index.items.get(&name)
                 && !output.rolls
@@ -78,7 +82,7 @@ impl BackedUpOutputs {
         }
         let mut packs = PackReader::new(packs_of(state)?, extents.into());
         let bodies = Box::new(std::iter::from_fn(move || packs.read().map_err(Error::from).transpose()));
-        Ok(Some(Self { items, elsewhere, bodies }))
+        Ok(Some(Self { items, tops, elsewhere, bodies }))
     }
 }
 

@@ -61,7 +61,9 @@ pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Tre
         let waits_for_others = matches!(kind, Kind::File | Kind::Append) && start.args.last() == Some(&Value::Int(1));
         writer.bid = sink.take_over(root, writer.generation, &writer.state, waits_for_others)?;
         writer.behind = sink.rewind(root, &writer.state)?;
-        if kind == Kind::Append && !replaces {
+        if kind == Kind::Append && replaces {
+            root.identities.lock().first_seen(&root.journal, crate::status::replacing(writer.state.id), 0)?;
+        } else if kind == Kind::Append {
             sink.spare_old_file(root)?;
         }
         if !waits_for_others {

@@ -36,6 +36,10 @@ fn a_run_is_resumed_without_outputs_that_were_taken_but_not_without_their_disk()
             Engine::resume_at(url.as_ref()).unwrap().0.store.finish(false).unwrap();
             fs::remove_dir_all(&base).and_then(|()| fs::create_dir(&base)).unwrap();
             let refusal = Engine::resume_at(url.as_ref()).map(drop).unwrap_err().to_string();
+            let old = base.path().join(if sink == "write_files" { "out/it/a" } else { "out/it" });
+            fs::create_dir_all(old.parent().unwrap()).and_then(|()| fs::write(&old, "last night's")).unwrap();
+            assert!(Engine::resume_at(url.as_ref()).is_err(), "{sink}");
+            fs::remove_file(old).unwrap();
             fs::create_dir_all(refusal.split_once("make the folder `").unwrap().1.trim_end_matches('`')).unwrap();
             Engine::resume_at(url.as_ref()).unwrap();
         }

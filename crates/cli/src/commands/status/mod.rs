@@ -76,6 +76,11 @@ pub fn run(args: Args) -> Result {
         _ if is_live => Phase::Silent("it is ending".into()),
         _ => reported.take().map_or(Phase::Interrupted, reported::phase),
     };
+    let phase = match phase {
+        // A root may die between the note of its success and its last words.
+        Phase::Interrupted => offshoot_run::success::find(state).ok().flatten().map_or(phase, Phase::Ended),
+        _ => phase,
+    };
     let cache = cache::Lookups::read(events.as_deref().unwrap_or(&offshoot_engine::Root::events_path(state)));
     let mut outputs = offshoot_storage::outputs(state).map_err(Error::invalid)?;
     if matches!(&phase, Phase::Ended(outcome) if outcome.status == Status::Succeeded) {

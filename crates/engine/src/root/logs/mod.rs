@@ -71,7 +71,7 @@ mod tests {
         let (writer, before) = (LogWriter::open(state.path(), u64::MAX, false).unwrap().timed(), now());
         writer.run(queue, Vec::new(), |_, _| (), |_| ()).now_or_never().unwrap().unwrap();
         let mut seen = Vec::new();
-        let visit = |entry: LogEntry, time: Option<u32>| {
+        let visit = |entry: LogEntry, time: Option<u32>, _| {
             seen.push((entry.attempt, time.map(|time| (before..=now()).contains(&time))));
             Ok(())
         };

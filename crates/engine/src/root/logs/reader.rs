@@ -61,13 +61,13 @@ impl LogReader {
     /// Visits what has been logged since the last call: the commands in the order in which they first printed, and
     /// each one's attempts in turn.
     pub fn read_new(&mut self, mut visit: impl FnMut(Entry<'_>) -> io::Result<()>) -> io::Result<()> {
-        self.read_new_timed(|entry, _| visit(entry))
+        self.read_new_timed(|entry, _, _| visit(entry))
     }
 
-    /// The same, with the Unix time at which the root got each, if the log has it.
+    /// The same, with the Unix time at which the root got each, if the log has it, and with its offset.
     pub fn read_new_timed(
         &mut self,
-        mut visit: impl FnMut(Entry<'_>, Option<u32>) -> io::Result<()>,
+        mut visit: impl FnMut(Entry<'_>, Option<u32>, u64) -> io::Result<()>,
     ) -> io::Result<()> {
         self.records.forget_buffer()?;
         self.skip_dropped();
@@ -75,7 +75,7 @@ impl LogReader {
             let window = self.next_window()?;
             for &(_, _, offset, time) in &window {
                 if let Some((entry, _)) = self.records.at(offset)? {
-                    visit(entry, (time > 0).then_some(time))?;
+                    visit(entry, (time > 0).then_some(time), offset)?;
                 }
             }
             if window.len() < WINDOW_RECORDS_MAX {

@@ -37,6 +37,10 @@ pub trait Db {
     fn ended_runs_with(&self, text: &str, statuses: &[String], condition: &str) -> Option<(String, Value)>;
     /// Tells every replica that a run has changed, once the transaction commits.
     fn announce(&self, id: &str) -> Result;
+    /// Makes this transaction's commit wait until all that it has read is as safe as a change would be.
+    fn confirm_reads(&self) -> Result {
+        Ok(())
+    }
 }
 
 impl dyn Db + '_ {
@@ -138,7 +142,9 @@ impl Database {
         hear: impl Fn(News<'_>) + Send + Sync + 'static,
     ) -> Result<Self> {
         use postgres::{Postgres, Purpose};
-        let start = |purpose| Connection::start(Postgres::new(address.clone(), purpose, if_empty.clone()));
+        let primary = postgres::Primary::default();
+        let start =
+            |purpose| Connection::start(Postgres::new(address.clone(), purpose, if_empty.clone(), primary.clone()));
         let database = Self {
             writes: start(Purpose::Writes)?,
             reads: start(Purpose::Reads)?,

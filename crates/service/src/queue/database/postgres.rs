@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
-use tokio_postgres::error::SqlState;
+use tokio_postgres::error::{DbError, Severity, SqlState};
 use tokio_postgres::types::{IsNull, ToSql, Type, to_sql_checked};
 use tokio_postgres::{AsyncMessage, Client, Connection, NoTls, Row, Socket, Statement};
 
@@ -24,8 +24,21 @@ const BEGIN: &str = "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT pg_advisory_xa
 /// server wouldn't wait for is no commit.
 const SESSION: &str = "SET search_path = offshoot; SET idle_in_transaction_session_timeout = '3s'; SET jit = off;
     SELECT set_config('synchronous_commit', 'on', FALSE) WHERE current_setting('synchronous_commit') = 'off'";
+/// That timeout doesn't run in the middle of a statement, so a writer that has given up waiting ends such a holder.
+const END_SILENT_HOLDER: &str = "SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid)
+    WHERE locktype = 'advisory' AND granted AND (classid::BIGINT << 32 | objid::BIGINT) = 8027216031693893492
+    AND datname = current_database() AND usename = current_user AND wait_event IN ('ClientRead', 'ClientWrite')
+    AND state_change < clock_timestamp() - INTERVAL '3s'";
+/// Tells one start of a server from any other.
+const SERVER: &str = "SELECT concat(date_part('epoch', pg_postmaster_start_time()), ' ', current_setting('port'))";
+/// The server's time, unless a dump is only partly restored. That makes the keys after all rows, and foreign keys last.
+const TIME_IF_WHOLE: &str = "SELECT date_part('epoch', clock_timestamp()) FROM pg_constraint
+    WHERE connamespace = to_regnamespace('offshoot') AND conname IN ('belongings_id_fkey', 'submissions_id_fkey',
+        'runs_pkey', 'expired_pkey', 'notices_pkey', 'recent_parts_pkey', 'replicas_pkey', 'settings_pkey')
+    HAVING count(*) = 8";
 /// An id from a request may be anything. One of letters and digits, up to this length, is safe in a script.
 const PLAIN_ID_BYTES_MAX: usize = 64;
+const NOT_WHOLE: &str = "it has lost its tables or their keys. Restore its backup, or wait until that is done";
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
 /// A search can fetch this many runs in a few milliseconds.
 const FEW_MATCHES_MAX: u32 = if cfg!(test) { 5 } else { 500 };
@@ -41,6 +54,9 @@ pub enum News<'a> {
 }
 
 type Hear = Arc<dyn Fn(News<'_>) + Send + Sync>;
+
+/// The server that the latest of a replica's connections found to take writes.
+pub type Primary = Arc<parking_lot::Mutex<String>>;
 
 #[derive(Clone)]
 pub enum Purpose {
@@ -66,6 +82,9 @@ pub struct Postgres {
     address: Address,
     purpose: Purpose,
     runtime: Handle,
+    /// Its own. One that no longer takes writes goes on answering reads, with old rows.
+    server: String,
+    primary: Primary,
     /// Whether a database without a queue is to get one.
     if_empty: Result,
     /// Or why there is none.
@@ -90,9 +109,18 @@ impl Drop for Link {
 
 impl Postgres {
     /// Call it within the runtime. It connects at its first use.
-    pub fn new(address: Address, purpose: Purpose, if_empty: Result) -> Self {
+    pub fn new(address: Address, purpose: Purpose, if_empty: Result, primary: Primary) -> Self {
         let link = Err(unavailable("it isn't connected")).into();
-        Self { address, purpose, if_empty, runtime: Handle::current(), link, began: Cell::default() }
+        Self {
+            address,
+            purpose,
+            if_empty,
+            server: String::new(),
+            primary,
+            runtime: Handle::current(),
+            link,
+            began: Cell::default(),
+        }
     }
 
     fn connect(&mut self) -> Result {
@@ -108,7 +136,9 @@ impl Postgres {
             unavailable(&if error.to_string().contains("TLS") { format!("{why}. {TLS_ADVICE}") } else { why })
         })?;
         self.link = Ok(link).into();
-        self.set_up().inspect_err(|error| self.link = Err(error.clone()).into())?;
+        let server = self.set_up().and_then(|()| (self as &dyn Db).column(SERVER, &[]));
+        self.server = server.inspect_err(|error| self.link = Err(error.clone()).into())?.remove(0);
+        self.primary.lock().clone_from(&self.server);
         // New tables would clash with those of a backup that is about to be restored.
         self.if_empty = Err(unavailable("it has lost its tables. Restore its backup"));
         Ok(())
@@ -116,8 +146,11 @@ impl Postgres {
 
     fn set_up(&self) -> Result {
         self.script(&format!("SET statement_timeout = {}; {SESSION}", self.purpose.patience().as_millis()))?;
+        if !matches!(self.purpose, Purpose::Writes) {
+            self.time_if_whole()?;
+        }
         match &self.purpose {
-            Purpose::Writes => self.migrate(),
+            Purpose::Writes => self.script(END_SILENT_HOLDER).and_then(|()| self.migrate()),
             Purpose::Heartbeats(hear) => self.script("LISTEN offshoot").map(|()| hear(News::Connected)),
             // The best plan depends on what is looked for.
             Purpose::Searches => {
@@ -127,6 +160,14 @@ impl Postgres {
         }
     }
 
+    fn time_if_whole(&self) -> Result<f64> {
+        (self as &dyn Db).column(TIME_IF_WHOLE, &[])?.pop().ok_or_else(|| {
+            // So the other connections are made anew too.
+            self.primary.lock().clear();
+            unavailable(NOT_WHOLE)
+        })
+    }
+
     fn drive<S: AsyncRead + AsyncWrite + Unpin + Send + 'static>(
         &self,
         (client, mut connection): (Client, Connection<Socket, S>),
@@ -134,8 +175,13 @@ impl Postgres {
         let purpose = self.purpose.clone();
         let driver = tokio::spawn(async move {
             while let Some(Ok(message)) = std::future::poll_fn(|context| connection.poll_message(context)).await {
-                if let (AsyncMessage::Notification(note), Purpose::Heartbeats(hear)) = (message, &purpose) {
-                    hear(News::Changed(note.payload()));
+                match (message, &purpose) {
+                    (AsyncMessage::Notification(note), Purpose::Heartbeats(hear)) => {
+                        hear(News::Changed(note.payload()))
+                    }
+                    // The server has stopped waiting for its standby, and is about to call the commit a success.
+                    (AsyncMessage::Notice(warning), _) if is_of_lacking_standby(&warning) => break,
+                    _ => {}
                 }
             }
         });
@@ -157,6 +203,8 @@ impl Postgres {
         let has_settings = "SELECT TRUE FROM pg_tables WHERE schemaname = 'offshoot' AND tablename = 'settings'";
         if db.query(has_settings, &[])?.is_empty() || db.query("SELECT TRUE FROM settings LIMIT 1", &[])?.is_empty() {
             self.if_empty.clone()?;
+        } else if db.query("SELECT TRUE WHERE to_regclass('settings_pkey') IS NOT NULL", &[])?.is_empty() {
+            return Err(unavailable(NOT_WHOLE));
         }
         // A user who is given the schema needn't have the right to make one.
         if db.query("SELECT TRUE FROM pg_namespace WHERE nspname = 'offshoot'", &[])?.is_empty() {
@@ -262,6 +310,11 @@ impl Db for Postgres {
         text.split(|it| !is_indexed(it)).any(|word| word.chars().count() >= 3).then(|| (sql, text.into()))
     }
 
+    fn confirm_reads(&self) -> Result {
+        // Only a commit that has changed something waits for a standby.
+        self.defer_if_writing("UPDATE settings SET value = value WHERE name = 'version'")
+    }
+
     fn announce(&self, id: &str) -> Result {
         let is_plain = id.len() <= PLAIN_ID_BYTES_MAX && id.bytes().all(|byte| byte.is_ascii_alphanumeric());
         if is_plain && matches!(self.purpose, Purpose::Writes) {
@@ -273,14 +326,16 @@ impl Db for Postgres {
 
 impl Session for Postgres {
     fn begin(&mut self) -> Result {
-        if !self.link.get_mut().as_ref().is_ok_and(|link| !link.client.is_closed()) {
+        if self.server != *self.primary.lock()
+            || !self.link.get_mut().as_ref().is_ok_and(|link| !link.client.is_closed())
+        {
             self.connect()?;
         }
-        if matches!(self.purpose, Purpose::Writes) {
-            self.began.set(None);
+        // Reads are too many for a further round trip, so they rely on the heartbeat's check.
+        if !matches!(self.purpose, Purpose::Reads) {
             self.defer_if_writing(BEGIN)?;
-            let time = self.now().inspect_err(|error| self.link = Err(error.clone()).into())?;
-            self.began.set(Some((time, Instant::now())));
+            let time = self.time_if_whole().inspect_err(|error| self.link = Err(error.clone()).into())?;
+            self.began.set(matches!(self.purpose, Purpose::Writes).then(|| (time, Instant::now())));
         }
         Ok(())
     }
@@ -322,6 +377,11 @@ pub fn cause(error: &tokio_postgres::Error) -> String {
     // The server's details may repeat a statement's values.
     let source = || std::error::Error::source(error).map_or_else(|| error.to_string(), ToString::to_string);
     error.as_db_error().map_or_else(source, |error| error.message().into())
+}
+
+/// Its words depend on the server's language, and it has no code of its own.
+fn is_of_lacking_standby(notice: &DbError) -> bool {
+    notice.parsed_severity() == Some(Severity::Warning) && notice.file().is_some_and(|file| file.ends_with("syncrep.c"))
 }
 
 fn unavailable(why: &str) -> Error {

@@ -1,17 +1,24 @@
 //! Keeps a [group's order](crate::queue::groups) where the database can't.
 //!
 //! A restored database may have forgotten a later run. So replicas note in their bucket which run of a group started last.
+//! Without replicas, a data folder that is known to be a copy starts none of its groups' earlier runs unasked.
 
 use super::Supervisor;
-use crate::queue::{groups, persist};
+use super::inheritance::in_store;
+use crate::queue::{Queue, groups, persist};
 use crate::{Error, Result, blocking, reports};
 use offshoot_core::Request;
+use offshoot_run::term::Term;
 use offshoot_s3::notes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+/// In the folder of a run that has been held back in a copy, so that only a resume can have queued it again.
+const HELD: &str = "held";
 const ASK_PERIOD: Duration = Duration::from_millis(500);
+pub(super) const MAY_BE_OVERTAKEN: &str = "the data folder is a copy, so a later run of its group may have run since, and this \
+    one could undo that. Resume it if none has";
 
 #[derive(Serialize, Deserialize)]
 struct Latest {
@@ -21,7 +28,7 @@ struct Latest {
 }
 
 impl Supervisor {
-    /// Returns once the group's last run has no root that answers, or this one is being cancelled.
+    /// Returns once the group's last run has no root and no commands, or this one is being cancelled.
     pub(super) async fn take_turn_in_group(&mut self) {
         let (queue, run) = (self.queue.clone(), self.row.run.clone());
         let Some((prefix, group)) = queue.options.shared_state().zip(run.group) else { return };
@@ -33,18 +40,31 @@ impl Supervisor {
                 self.change(move |db, row| groups::yield_to(db, row, &id)).await;
                 self.refresh().await;
             }
-            let outlast = async {
-                while reports::ask_root(queue.folder(&id), state.clone(), Request::Status).await.is_some() {
-                    sleep(ASK_PERIOD).await;
-                }
-            };
-            self.unless_cancelled(outlast).await;
+            self.unless_cancelled(outlast(&queue, &id, &state)).await;
         }
         if !self.row.run.cancelling {
             let own = Latest { id: run.id, state: run.state, submitted_at: run.submitted_at };
             let json = serde_json::to_vec(&own).expect("a note is plain data");
             with_note(&url, move |url| notes::write(url, json)).await;
         }
+    }
+
+    /// Whether it was queued before the data folder was copied, so that the original may have gone on without it.
+    pub(super) async fn may_be_overtaken(&self) -> bool {
+        let (queue, run) = (self.queue.clone(), self.row.run.clone());
+        if run.group.is_none() || run.cancelling || queue.is_shared() && !self.row.has_home {
+            return false;
+        }
+        // An answer or a time-out also queues a run, and says nothing of its group.
+        let asked_at =
+            if self.row.has_waited && !self.folder.path.join(HELD).exists() { run.submitted_at } else { run.queued_at };
+        let mark = self.folder.path.join(HELD);
+        let look = move || {
+            let is_copied = queue.is_copied_since(&run.id, asked_at);
+            _ = is_copied.then(|| std::fs::write(mark, ""));
+            Ok(is_copied)
+        };
+        blocking(look).await.unwrap_or(true)
     }
 
     /// For a run that ends without a root that has seen its commands stop.
@@ -55,6 +75,58 @@ impl Supervisor {
             sleep(options().map_or(Duration::ZERO, |options| options.lease + options.grace)).await;
         }
     }
+}
+
+/// Waits until another run has stopped for certain. No supervisor sees to that if the database has forgotten its last term.
+async fn outlast(queue: &Queue, id: &str, state: &str) {
+    let ask = || reports::ask_root(queue.folder(id), state.into(), Request::Status);
+    while ask().await.is_some() {
+        sleep(ASK_PERIOD).await;
+    }
+    if !is_left_running(queue, id, state).await {
+        return;
+    }
+    let Some((lease, grace)) = on_state(state, lease_and_grace).await else { return };
+    let mut heard = Instant::now();
+    while heard.elapsed() < lease * 3 / 4 {
+        sleep(ASK_PERIOD).await;
+        if ask().await.is_some() {
+            heard = Instant::now();
+        }
+    }
+    if is_left_running(queue, id, state).await {
+        on_state(state, fence).await;
+        sleep(lease + grace).await;
+    }
+}
+
+async fn is_left_running(queue: &Queue, id: &str, state: &str) -> bool {
+    let Some(keeper) = with_note(state, Term::last).await else { return false };
+    let row = persist(|| queue.row_if_any(id)).await;
+    !row.is_some_and(|row| row.run.status.is_over() && !row.is_later(&keeper))
+        && keeper.name.starts_with(id)
+        && in_store("look for a run's ending", &keeper, Term::ending).await.is_none()
+}
+
+fn lease_and_grace(state: &str) -> Result<Option<(Duration, Duration)>> {
+    let Some(record) = offshoot_run::Record::read(state.as_ref())? else { return Ok(None) };
+    let options = record.latest_options(state.as_ref())?.parse()?;
+    Ok(Some((options.lease, options.grace)))
+}
+
+/// A root that was only paused then stops as it wakes.
+fn fence(state: &str) -> Result {
+    const ACTION: &str = "stop the last run of a group";
+    offshoot_run::take_overs::announce(state).map_err(Error::cannot(ACTION))?;
+    offshoot_storage::Store::fence(state.as_ref()).map_err(Error::cannot(ACTION))
+}
+
+async fn on_state<T: Send + 'static>(state: &str, call: fn(&str) -> Result<T>) -> T {
+    persist(|| {
+        let state = state.to_owned();
+        blocking(move || call(&state))
+    })
+    .await
 }
 
 async fn with_note<T: Send + 'static>(

@@ -4,7 +4,7 @@
 //! its replica fell silent. So the run's state alone says whether the run has begun or ended.
 
 use super::Supervisor;
-use crate::queue::{holds_run, persist, replicas};
+use crate::queue::{holds_run, persist, replicas, rows};
 use crate::{Error, Result, blocking};
 use offshoot_core::{Outcome, Reply, Request, Status, Wait};
 use offshoot_engine::Endpoint;
@@ -30,10 +30,15 @@ impl Supervisor {
             return None;
         }
         let mut keeper = self.keeper().await;
+        let is_take_over = self.row.term != self.row.first_term;
+        if let Some(keeper) = keeper.clone().filter(|keeper| is_take_over && self.row.is_later(keeper)) {
+            // That term has ended the row's as a stranger would. The next look at the row ends this supervisor.
+            self.change(move |db, row| rows::catch_up_with(db, row, &keeper)).await;
+            self.refresh().await;
+        }
         if let Some(ending) = self.outlast(keeper.as_ref(), claimed).await {
             return Some(ending);
         }
-        let is_take_over = self.row.term != self.row.first_term;
         if is_take_over {
             if !self.succeed_earlier_terms(&own).await {
                 return Some(Outcome::new(Status::Failed, TAKEN_OVER));

@@ -193,6 +193,10 @@ impl Supervisor {
                 // The database is older than the run's folder, as after it was restored.
                 None if self.is_first && self.folder.path.exists() => self.adopt(None).await,
                 None if self.folder.has_had_root() && self.find_root().await.is_some() => self.adopt(None).await,
+                None if self.may_be_overtaken().await => {
+                    let stop = self.examine(Ok(NEVER_STARTED.into())).await;
+                    return self.wind_up(Status::Failed, group::MAY_BE_OVERTAKEN.into(), &stop).await;
+                }
                 None => self.start().await,
             };
             if let Err(Error::Invalid(why)) = how {
@@ -229,8 +233,9 @@ impl Supervisor {
 
     /// The database may be from before a cancel.
     async fn recall_cancel(&mut self) {
-        let (queue, id) = (self.queue.clone(), self.row.run.id.clone());
-        if !queue.new_ids.has(&id) && self.unless_cancelled(persist(|| queue.is_cancel_noted(&id))).await == Some(true)
+        let (queue, row) = (self.queue.clone(), self.row.clone());
+        if !queue.new_ids.has(&row.run.id)
+            && self.unless_cancelled(persist(|| queue.is_cancel_noted(&row))).await == Some(true)
         {
             self.change(rows::note_cancelling).await;
             self.refresh().await;
@@ -239,13 +244,7 @@ impl Supervisor {
 
     /// Never returns once the term has ended.
     async fn refresh(&mut self) {
-        let look = || async {
-            match self.queue.row(&self.row.run.id).await {
-                Err(Error::NotFound) => Ok(None),
-                row => row.map(Some),
-            }
-        };
-        match persist(look).await {
+        match persist(|| self.queue.row_if_any(&self.row.run.id)).await {
             Some(row) if row.term == self.row.term && row.run.status == RunStatus::Running => self.row = row,
             _ => {
                 self.dismissal.notify_one();
@@ -557,6 +556,14 @@ impl Supervisor {
         };
         self.save_for_reuse(status == Status::Succeeded).await;
         self.pack_outputs(RunStatus::Ended(status)).await;
+        if let Some(term) = self.row.term_in_store().filter(|_| status == Status::Succeeded) {
+            // A download needs this proof, which a root may have failed to leave.
+            let success = Outcome::new(status, &*message);
+            let note = move |term: &Term| {
+                term.ending()?.filter(|it| it.status == status).map_or_else(|| term.end(&success), |_| Ok(()))
+            };
+            in_store("note the run's success", &term, note).await;
+        }
         let queue = self.queue.clone();
         let save = move |db: &dyn Db, row: &Row| {
             let Some(ended) = rows::finish(db, row, status, &message, ending)? else { return Ok(None) };

@@ -75,9 +75,14 @@ impl Postgres {
     }
 
     /// As the server's user, beside its data folder.
-    pub fn run(&self, program: &str, words: &[&str]) {
+    pub fn run(&self, program: &str, words: &[&str]) -> String {
         let output = self.command(program).args(words).output().expect("PostgreSQL's programs are on PATH");
         assert!(output.status.success(), "{output:?}\n{:?}", fs::read_to_string(self.folder.path().join("log")));
+        String::from_utf8_lossy(&output.stdout).into()
+    }
+
+    pub fn sql(&self, statement: &str) -> String {
+        self.run("psql", &["-XAtq", "-c", statement, &self.url()])
     }
 
     fn command(&self, program: &str) -> Command {

@@ -66,9 +66,9 @@ pub fn check_on_resume(root: &Root, sink: &OpenSink, lost: &LostDisks) -> Result
         let place = outlet.place(record)?;
         match outlet.look(root, record)? {
             Some(sight) => sight.check_is_no_rivals(root, published.id, &place),
-            None => {
-                lost.check(root, &place).and(crate::remote::endpoints::check_missing(root, &place.to_string_lossy()))
-            }
+            None => lost
+                .check(root, &place, |_| true)
+                .and(crate::remote::endpoints::check_missing(root, &place.to_string_lossy())),
         }
     })
 }

@@ -1,1 +1,0 @@
-../../../helpers/replica-2.sh

@@ -1,0 +1,199 @@
+//! Runs of which the bucket knows more, or less, than the replicas' database.
+
+use crate::object_storage::settings;
+use crate::replicas::{Shared, begin, with_shared};
+use crate::shared_state::lose;
+use crate::support::{CLEANING, Service, assert_contains, eventually};
+
+fn forget_runs(shared: &Shared, replica: &mut Service) {
+    replica.kill();
+    shared.database.sql("DELETE FROM offshoot.runs");
+    shared.start(replica, &[]);
+}
+
+/// Gives the answer to a request for an object. `options` are those of `curl`.
+fn ask_store(place: &Service, path: &str, options: &str) -> String {
+    let variables = String::from_iter(settings().iter().map(|(name, value)| format!("{name}={value}; ")));
+    let signing = "--aws-sigv4 aws:amz:us-east-1:s3 -u $AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY \
+        -H x-amz-content-sha256:UNSIGNED-PAYLOAD";
+    place.shell(&format!("{variables} curl -sf --noproxy '*' {signing} {options} $AWS_ENDPOINT_URL/test/{path}"))
+}
+
+/// For a run whose root lives.
+fn note_of_success(shared: &Shared, place: &Service, id: &str) -> String {
+    let state = format!("s3://test/{}/{id}", shared.prefix);
+    eventually("the record", || place.offshoot(&["status", &state]).output().ok().filter(|it| it.status.success()));
+    let record = place.shell(&format!("cat .offshoot/service/runs/{id}/state/offshoot-state-*/journal*"));
+    let run_id = record.split_once(r#""id":""#).unwrap().1.split_once('"').unwrap().0;
+    format!("{}/{id}/.offshoot/success-{run_id}.json", shared.prefix)
+}
+
+fn deploy(replica: &Service, name: &str, options: &[&str]) -> String {
+    replica.write("p.flow", &CLEANING.replacen("gate })", "gate }) on engine()", 1));
+    let words = ["submit", "p.flow", &replica.gate(name), "out=out", "--group=site", "--key", name, "--grace=1s"];
+    replica.command(&[&words, options].concat(), 0).0.trim().into()
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_forgotten_run_whose_root_is_paused_has_stopped_for_good_before_its_group_goes_on() {
+    with_shared(|shared| {
+        let mut replica = shared.replica(&[]);
+        replica.write("old.hold", "");
+        let old = deploy(&replica, "old", &[]);
+        replica.await_starts("old", 1);
+        let root = replica.root_pid(&old);
+        forget_runs(&shared, &mut replica);
+        replica.freeze(root);
+        let new = deploy(&replica, "new", &[]);
+        replica.expect(&new, "succeeded");
+        replica.release("old");
+        replica.shell(&format!("kill -CONT {root}"));
+        replica.await_root_end(&old);
+        replica.shell("[ ! old.ticks -nt new.starts ]");
+        assert_eq!(replica.starts("old"), 1);
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_run_that_its_key_brings_back_neither_follows_nor_supersedes_a_later_one() {
+    with_shared(|shared| {
+        let mut replica = shared.replica(&["--concurrency=0"]);
+        let old = deploy(&replica, "old", &["--supersede"]);
+        let new = deploy(&replica, "new", &[]);
+        forget_runs(&shared, &mut replica);
+        replica.write("new.hold", "");
+        assert_eq!(deploy(&replica, "new", &[]), new);
+        assert_eq!(deploy(&replica, "old", &["--supersede"]), old);
+        replica.release("new");
+        replica.expect(&new, "succeeded");
+        assert_eq!(replica.expect(&old, "cancelled")["superseded_by"], new);
+        assert_eq!(replica.starts("old"), 0);
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn the_key_of_a_forgotten_run_is_refused_for_other_sources() {
+    with_shared(|shared| {
+        let mut replica = shared.replica(&[]);
+        replica.write("p.flow", r#"treatment main() { read("code") | append("app") }"#);
+        let words = ["submit", "p.flow", "--key=k", "--upload=code", "--download=got"];
+        replica.write("code", "old");
+        replica.command(&words, 0);
+        forget_runs(&shared, &mut replica);
+        replica.write("code", "new");
+        assert_contains(replica.command(&words, 2).1, "another upload");
+        replica.write("code", "old");
+        replica.write("got/app", "history");
+        assert_contains(replica.command(&words, 1).1, "holds other bytes");
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn the_note_of_a_success_counts_only_if_it_is_the_last_roots() {
+    with_shared(|shared| {
+        let mut replica = shared.replica(&[]);
+        let model = begin(&replica, "model", false);
+        let note = note_of_success(&shared, &replica, &model);
+        replica.release("model");
+        replica.expect(&model, "succeeded");
+        ask_store(&replica, &note, "-o of-first-root");
+
+        for (name, roots, status) in [("last", 1, "succeeded"), ("replaced", 2, "interrupted")] {
+            let id = begin(&replica, name, false);
+            let note = note_of_success(&shared, &replica, &id);
+            if roots == 2 {
+                offshoot_os::kill_process(replica.root_pid(&id)).unwrap();
+                replica.await_starts(name, 2);
+            }
+            lose(&mut replica, &id);
+            let state = format!("s3://test/{}/{id}", shared.prefix);
+            ask_store(&replica, &note, "-T of-first-root");
+            assert_contains(replica.command(&["status", &state, "--json"], 0).0, status);
+            replica.release(name);
+            shared.start(&mut replica, &[]);
+            replica.expect(&id, "succeeded");
+            assert_eq!(replica.path(&format!("{name}.cleaned")).exists(), roots == 2);
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn nothing_is_confirmed_that_no_standby_has() {
+    with_shared(|shared| {
+        let replica = shared.replica(&["--concurrency=0"]);
+        let (database, body) = (&shared.database, crate::replicas::submission(&replica, "a", false));
+        let post = |path: &str| replica.request(reqwest::Method::POST, path).header("idempotency-key", "k");
+        let end_waits = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+        let check_unconfirmed = |request: reqwest::blocking::RequestBuilder| {
+            let asking = std::thread::spawn(|| request.send().unwrap().status());
+            eventually("the answer", || Some(database.sql(end_waits)).filter(|_| asking.is_finished()));
+            assert_eq!(asking.join().unwrap(), 503);
+        };
+        let id = crate::support::answer(post("/v1/runs").json(&body), 201)["id"].as_str().unwrap().to_owned();
+        replica.order(&id, "cancel", 200);
+        replica.expect(&id, "cancelled");
+        for request in [post("/v1/runs").json(&body), post(&format!("/v1/runs/{id}/cancel"))] {
+            database.sql("ALTER SYSTEM SET synchronous_standby_names = '*'");
+            database.sql("SELECT pg_reload_conf()");
+            eventually("a heartbeat to wait", || (!database.sql(end_waits).is_empty()).then_some(()));
+            check_unconfirmed(request);
+            database.sql("ALTER SYSTEM RESET synchronous_standby_names");
+            database.sql("SELECT pg_reload_conf()");
+            eventually("a commit", || post("/v1/runs").json(&body).send().ok()?.error_for_status().ok());
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_repeat_notes_the_cancels_of_its_first_try_and_such_a_note_yields_to_a_later_resume() {
+    with_shared(|shared| {
+        for (group, queued_at, status) in [("a", "queued_at", "cancelled"), ("b", "finished_at", "succeeded")] {
+            let mut replica = shared.replica(&["--concurrency=0"]);
+            replica.write("p.flow", r#"treatment main() { bytes("x") | stdout() }"#);
+            let submit = |key| {
+                let words = ["submit", "p.flow", "--supersede", "--group", group, &format!("--key={group}{key}")];
+                replica.command(&words, 0).0.trim().to_owned()
+            };
+            let [old, new] = [1, 2].map(submit);
+            replica.expect(&old, "cancelled");
+            let note = format!("{}/.offshoot/cancels/{old}", shared.prefix);
+            ask_store(&replica, &note, "-X DELETE");
+            submit(2);
+            replica.kill();
+            shared.database.sql(&format!(
+                "DELETE FROM offshoot.runs WHERE id = '{new}';
+                UPDATE offshoot.runs SET status = 'queued', queued_at = {queued_at}, finished_at = NULL WHERE id = '{old}'"
+            ));
+            shared.start(&mut replica, &[]);
+            replica.expect(&old, status);
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_cancelled_run_that_waits_in_a_backup_ends_once_that_is_wholly_restored() {
+    with_shared(|shared| {
+        let (replica, url) = (shared.replica(&[]), &shared.url);
+        replica.write("p.flow", r#"treatment main() { exec(["true"], after: [approval("production")]) }"#);
+        let id = replica.command(&["submit", "p.flow"], 0).0.trim().to_owned();
+        let look = || replica.request(reqwest::Method::GET, &format!("/v1/runs/{id}")).send().unwrap().text().unwrap();
+        let await_word = |word: &str| eventually(word, || look().contains(word).then_some(()));
+        await_word(r#""waiting""#);
+        shared.database.run("pg_dump", &["-Fc", "-f", "dump", url]);
+        replica.order(&id, "cancel", 200);
+        replica.expect(&id, "cancelled");
+        // With the writers' lock, it can't deadlock with one.
+        shared.database.sql("SELECT pg_advisory_xact_lock(8027216031693893492); DROP SCHEMA offshoot CASCADE");
+        shared.database.run("pg_restore", &["--section=pre-data", "--section=data", "-d", url, "dump"]);
+        await_word("wait until that is done");
+        shared.database.run("pg_restore", &["--section=post-data", "-d", url, "dump"]);
+        await_word(r#""cancelled""#);
+    });
+}

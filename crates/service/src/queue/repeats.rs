@@ -1,0 +1,60 @@
+//! Tells a repeated submission from one that has the same key and other sources.
+
+use super::Queue;
+use crate::contents::Contents;
+use crate::model::{Run, Submission};
+use crate::outputs::Outputs;
+use crate::{Error, Result, blocking};
+use futures::StreamExt;
+use offshoot_graph::Release;
+use std::io;
+use std::sync::Arc;
+use tokio::runtime::Handle;
+
+impl Queue {
+    /// An upload may differ from the `earlier` one, which `run` has, only by that run's own downloaded outputs. A request
+    /// with no upload only asks for the run.
+    pub(super) async fn check_same_upload(
+        self: &Arc<Self>,
+        run: Run,
+        edition: Release,
+        earlier: Submission,
+        new: Submission,
+    ) -> Result {
+        let digest = earlier.origin.upload_digest.clone();
+        if new.parts().next().is_none()
+            || earlier.parts().eq(new.parts())
+            || digest.is_some() && digest == new.origin.upload_digest
+        {
+            return Ok(());
+        }
+        let queue = self.clone();
+        blocking(move || {
+            let read =
+                |edition, submission| queue.uploads.archive(edition, &run.team, submission).and_then(Contents::read);
+            let failed = |error: io::Error| match error.kind() {
+                io::ErrorKind::NotConnected => Error::Unavailable(format!("cannot fetch the upload: {error}")),
+                _ => Error::Invalid(format!("cannot compare the upload with that of run {}: {error}", run.id)),
+            };
+            let mut contents = read(Release::CURRENT, &new).map_err(failed)?;
+            let downloaded = contents.remove_downloaded(&queue.contents_of_outputs(&run)?);
+            let digest = match read(edition, &earlier) {
+                // The parts of a run that has succeeded expire before it does.
+                Err(error) if error.kind() == io::ErrorKind::NotFound && digest.is_some() => digest,
+                earlier => Some(earlier.map_err(failed)?.without(&downloaded).digest()),
+            };
+            if digest == Some(contents.digest()) {
+                return Ok(());
+            }
+            Err(Error::Conflict(format!("this idempotency key was used for another upload: run {}", run.id)))
+        })
+        .await
+    }
+
+    fn contents_of_outputs(&self, run: &Run) -> Result<Contents> {
+        let mut parts = Outputs::find(run, false, &self.folder(&run.id))?.into_parts(run.state.clone(), ())?;
+        let runtime = Handle::current();
+        Contents::read(std::iter::from_fn(|| runtime.block_on(parts.next())))
+            .map_err(Error::cannot("read the run's outputs"))
+    }
+}
