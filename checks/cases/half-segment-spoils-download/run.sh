@@ -12,8 +12,8 @@ treatment main(dir: String, start: String, stop: String) {
 P
 try() {  # DIR SECONDS_UNTIL_THE_FILE_ENDS
     rm -f app stop; echo old > source; local key=$SRANDOM
-    submit() { timeout 60 "$OFFSHOOT" submit p.flow dir="$1" start="$2" stop="$W/stop" --upload source --key $key "${@:3}" 2> said; }
-    id=$(submit "$@") || { cat said; exit 99; }
+    submit() { timeout 60 "$OFFSHOOT" submit p.flow dir="$1" start="$2" stop="$W/stop" --key $key "${@:3}" 2> said; }
+    id=$(submit "$@" --upload source) || { cat said; exit 99; }
     until_ "[ -e .offshoot/service/runs/$id/work/app ]"
     [ "$2" != 0 ] || until_ "[ -e .offshoot/service/runs/$id/work/$1/0.ts ]"
     until_ "\"\$OFFSHOOT\" status --json .offshoot/service/runs/$id/state | grep -E 'acknowledged_bytes\": *[1-9][0-9]'"
