@@ -7,7 +7,7 @@ use offshoot_graph::{Basis, CommandSpec};
 impl Execution {
     /// Of all but its inputs, for a command that has its secrets and its image.
     pub(super) fn begin_basis(&self, id: NodeId, spec: &CommandSpec) -> Option<Box<[u8; 32]>> {
-        let given = || (spec.keyed(), spec.read, &spec.checkpoint, self.node_path(id), self.body_stamp(id));
+        let given = || (basic_options(spec), spec.read, &spec.checkpoint, self.node_path(id), self.body_stamp(id));
         (!spec.checkpoint.is_empty()).then(|| Box::new(digest(&given())))
     }
 
@@ -21,6 +21,24 @@ impl Execution {
     }
 }
 
+/// Their digest is stored with each checkpoint, so an option that became part of the cache's key after 0.3.0 stays out.
+fn basic_options(spec: &CommandSpec) -> CommandSpec {
+    let (reports, cache_folders, dependency_folders) = Default::default();
+    CommandSpec { reports, cache_folders, dependency_folders, ..spec.keyed() }
+}
+
 fn digest(value: &impl serde::Serialize) -> [u8; 32] {
     blake3::hash(&postcard::to_stdvec(value).expect("it is plain data")).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn options_have_the_digest_that_released_checkpoints_were_saved_with() {
+        let [reports, cache_folders, dependency_folders] = ["a", "b", "c"].map(|glob| vec![glob.into()]);
+        let spec = CommandSpec { reports, cache_folders, dependency_folders, ..CommandSpec::default() };
+        assert_eq!(digest(&basic_options(&spec))[..4], [141, 92, 37, 141]);
+    }
 }
