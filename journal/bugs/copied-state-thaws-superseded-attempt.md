@@ -1,14 +1,12 @@
 # copied-state-thaws-superseded-attempt
 
-Status: open
-Part: 1
+Status: fixed
 
 - **Found by** a model.
 - **How it showed.** A state is backed up after its root died. The original is resumed, and runs the command again, since its
   engine is paused. The orchestrator restarts. The backup is then resumed, and thaws that superseded attempt.
-- **Likely cause.** crates/engine/src/root/live.rs:80 asks whether the state is a copy only for `once`, `live`, a pipe or
-  `--reuse`. So crates/core/src/coordinator/dormancy.rs:111 keeps the tokens.
-- **Elsewhere.** none seen.
-- **Tried.** Nothing yet.
-- **A fix to try.** also ask if the journal has tokens, and replace the seal when one is spent.
-- **Test.** `checks/open-bugs/tests/copied-state-thaws-superseded-attempt`, which is expected to fail.
+- **Cause.** A root asked whether its state was a copy only for `once`, `live`, a pipe or `--reuse`.
+- **Fix.** Each `resume` with `--orchestrator`, or under a service, asks. The state is sealed when a root first has a
+  protected command, and again whenever a frozen one is thawed, replaced or given up.
+- **Test.** `checks/cases/copied-state-thaws-superseded-attempt`.
+- **Cost.** A seal takes a few syncs, or requests to a bucket. Speed not measured.

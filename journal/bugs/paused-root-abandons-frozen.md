@@ -1,16 +1,14 @@
 # paused-root-abandons-frozen
 
-Status: open
-Part: 2
+Status: fixed
 
 - **Found by** a model.
 - **How it showed.** After a root has stood still for over a lease, it promotes a fresh engine in place of its own dormant
   child. A frozen `once` command is lost, and the run fails, with default settings.
-- **Likely cause.** the woken root takes the child's old requests as fresh, then finds it silent, since it is dormant, and
-  calls an understudy (crates/core/src/placement/silence.rs:60). When that lease ends, `promote` (understudies.rs) uses the
-  understudy without asking for the runner. An understudy can only fail a `once` command that has started.
-- **Elsewhere.** pools (`cover_member`), and a link between a parent and its child that is cut for just over a lease.
-- **Tried.** Nothing yet.
-- **A fix to try.** when the lost engine has tokens, ask for its runner first and keep the understudy as the fall-back. Wait
-  the full time if a command there may not start again.
-- **Test.** `checks/open-bugs/tests/paused-root-abandons-frozen`, which is expected to fail.
+- **Cause.** The dormant child was silent, so it got an understudy, which was promoted without a request for the frozen
+  attempt.
+- **Fix.** A lost hand-off with a protected command asks for its runner instead, if it has a `once` or `live` command or its
+  owner has just stood still.
+- **Test.** `no_understudy_takes_the_place_of_a_frozen_once_command` (crates/sim/tests/stories/dormancy.rs).
+- **Cost.** If that engine is truly gone, and its orchestrator does not know, the run waits for it as it does with no
+  understudy.

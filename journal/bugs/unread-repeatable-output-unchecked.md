@@ -1,15 +1,14 @@
 # unread-repeatable-output-unchecked
 
-Status: open
-Part: 1
+Status: fixed
 
 - **Found by** a model.
 - **How it showed.** A `repeatable` build is tested by a step that is only `after:` it. The run fails later, a tool changes,
   and `resume` builds again.
-- **Likely cause.** only readers' positions have digests (crates/core/src/streams/repair.rs:39-65). Nothing is compared with
-  the finished attempt's own output, though others have acted on its status.
-- **Elsewhere.** `approved-build-not-deployed` meets this through an approval. Its fix, in the checker, wouldn't mend a plain
-  `resume`.
-- **Tried.** `4f948c64` passed the case, and was undone, since nobody had tried to break it and CI failed with that group of fixes. It may call a run diverged for output that nobody reads.
-- **A fix to try.** record each output's digest with a `repeatable` command's status, and compare a later attempt with it.
-- **Test.** `checks/open-bugs/tests/unread-repeatable-output-unchecked`, which is expected to fail.
+- **Cause.** Only readers compared two attempts, and only as far as they had read.
+- **Fix.** A `repeatable` command's last checkpoint goes up the tree ahead of its status, and is committed before the command
+  runs again. The run ends as `diverged` if the new attempt ends otherwise, and so does each later `resume`. Its log isn't
+  compared.
+- **Test.** `checks/cases/unread-repeatable-output-unchecked`, and
+  `a_once_command_reads_remade_output_only_after_it_has_been_compared` (crates/sim/tests/stories/repeating.rs).
+- **Cost.** One more record in the journal for each such command whose output is not tiny. Speed not measured.

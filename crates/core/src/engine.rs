@@ -286,7 +286,10 @@ impl Engine {
         }
         self.execution.placement_mut().expire_leases();
         self.execution.placement_mut().doubt_silent_children();
-        self.coordinator.iter_mut().for_each(|coordinator| coordinator.tick());
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.follow_saving(self.execution.look_at_stores());
+            coordinator.tick();
+        }
         self.route();
         self.execution.tick();
     }

@@ -52,6 +52,11 @@ impl Ticket {
         Ok(())
     }
 
+    /// Whether an engine or its guard still has this scratch folder.
+    pub fn is_scratch_held(scratch: &std::path::Path) -> bool {
+        crate::backend::folder::is_occupied(scratch)
+    }
+
     /// Names a file to read the ticket from, where an engine can't be given a standard input.
     pub const FILE_VARIABLE: &str = "OFFSHOOT_TICKET_FILE";
     /// How many milliseconds an engine's machine has left, once the engine gets SIGTERM.

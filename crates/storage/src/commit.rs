@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 /// Work on this many whole files is worth a thread.
 const SHARE_SINKS_MIN: usize = 8;
 
-pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]]) -> Result<()> {
+pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]], is_salvage: bool) -> Result<()> {
     let mut newest = BTreeMap::<u64, SinkState>::new();
     for ack in acks {
         let state: SinkState = decode(ack)?;
@@ -56,7 +56,10 @@ pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]]) -> Result<()> {
     footprint::check_if_suspicious(root)?;
     root.claims.lock().take_late_clash()?;
     back_up(root, acks.iter())?;
-    root.journal.append(&Entry::Commit { record, acks: acks.clone() })?;
+    root.journal.append(&match is_salvage {
+        false => Entry::Commit { record, acks: acks.clone() },
+        true => Entry::Salvaged { record, acks: acks.clone() },
+    })?;
     if acks.iter().any(|state| state.kind == Kind::Uploads) {
         root.journal.append(&Entry::Completing)?;
     }

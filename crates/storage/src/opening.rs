@@ -201,16 +201,17 @@ impl Recalled {
         root.journal.append(&Entry::Incarnation(root.incarnation))?;
         root.journal.sync()?;
         // Each is held back until the next, since it may have been revoked.
-        let mut last = None::<Vec<u8>>;
+        let (mut last, mut salvaged) = (None::<Vec<u8>>, Vec::new());
         journal::read(&root.folder.path, |entry| match entry {
             Entry::Commit { record: [], .. } => {}
             Entry::Record(record) | Entry::Commit { record, .. } => {
-                last.replace(record.to_vec()).inspect(|record| take_record(record));
+                last.replace(record.to_vec()).into_iter().chain(salvaged.drain(..)).for_each(|it| take_record(&it));
             }
+            Entry::Salvaged { record, .. } => salvaged.push(record.to_vec()),
             Entry::Revoked => last = None,
             _ => {}
         })?;
-        last.inspect(|record| take_record(record));
+        last.iter().chain(&salvaged).for_each(|record| take_record(record));
         Ok((Arc::new(Store::with(Some(root))), run))
     }
 }

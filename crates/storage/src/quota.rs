@@ -41,7 +41,7 @@ struct State {
     followers: HashMap<u64, (u64, Instant)>,
     /// Whether `stdin` is being saved.
     has_stdin: bool,
-    /// Whether the run is ending. Readers have stopped then, and output that isn't stored is lost.
+    /// Whether the run or a `live` command is ending. Readers may have stopped, and output that isn't stored is lost.
     is_ending: bool,
     /// What is left of the bytes by which stored output has passed the limit. Only the sinks can work that off.
     excess: u64,
@@ -94,8 +94,8 @@ impl Quota {
         state.excess = (state.excess + bytes).min(state.counted_bytes().saturating_sub(state.bytes_max));
     }
 
-    pub fn note_ending(&self) {
-        self.state.lock().is_ending = true;
+    pub fn set_ending(&self, is_ending: bool) {
+        self.state.lock().is_ending = is_ending;
         self.freed.notify_all();
     }
 

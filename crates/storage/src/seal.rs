@@ -1,5 +1,5 @@
-//! Tells a run's own state from a copy of it, which may be older than the last `once` command that the run started, or
-//! than the last bytes that it printed to a pipe.
+//! Tells a run's own state from a copy of it, which may be older than the last `once` command that the run started, than
+//! the successor of a frozen command, or than the last bytes that it printed to a pipe.
 //!
 //! The state holds an empty file, its *seal*, and the journal says when and where that was made. No copy can keep those.
 //! Each start of a `once` command, and of a spell of printing, makes a new seal and removes the last, so a restore over the
@@ -54,6 +54,12 @@ impl Store {
         let root = self.root()?;
         *root.seal.lock() = Some(MISSING);
         root.journal.append(&Entry::Sealed(MISSING))
+    }
+
+    /// Gives a state that is no copy its first seal, or a new one.
+    pub fn seal(&self) -> Result<()> {
+        let root = self.root()?;
+        Sealer::new(root).replace(&mut root.seal.lock())
     }
 
     /// Call it before a `once` command starts.

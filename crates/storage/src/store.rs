@@ -168,9 +168,18 @@ impl Store {
     /// Acknowledges the saved states of sinks together with a record: after a crash, all of them count or none.
     /// A state at or below what is acknowledged changes nothing.
     pub fn commit(&self, record: &[u8], acks: &[&[u8]]) -> Result<(), Fault> {
+        self.acknowledge(record, acks, false)
+    }
+
+    /// The same for stored streams, after a commit has failed that the next root may have to take back.
+    pub fn salvage(&self, record: &[u8], acks: &[&[u8]]) -> Result<(), Fault> {
+        self.acknowledge(record, acks, true)
+    }
+
+    fn acknowledge(&self, record: &[u8], acks: &[&[u8]], is_salvage: bool) -> Result<(), Fault> {
         let root = self.root()?;
         let record = if root.keeps_records { record } else { &[] };
-        let committed = root.folder.quota.while_freeing(|| commit::commit(root, record, acks));
+        let committed = root.folder.quota.while_freeing(|| commit::commit(root, record, acks, is_salvage));
         if committed.is_err() && root.folder.is_mirrored() && !offshoot_s3::limits::has_met_outage() {
             // A later root may have published what this one staged. Only a write to the record can rule that out.
             root.journal.append(&Entry::Incarnation(root.incarnation)).and_then(|()| root.journal.sync())?;
@@ -188,9 +197,9 @@ impl Store {
         self.root().iter().for_each(|root| root.folder.quota.set_allowance(bytes));
     }
 
-    /// From now on, the output of commands is stored whatever the quota.
-    pub fn save_last_output(&self) {
-        self.root().iter().for_each(|root| root.folder.quota.note_ending());
+    /// While that `is_due`, the output of commands is stored whatever the quota.
+    pub fn save_last_output(&self, is_due: bool) {
+        self.root().iter().for_each(|root| root.folder.quota.set_ending(is_due));
     }
 
     /// Makes a record durable, and then drops what each source has before a saved state. `stdin` has no key.

@@ -39,6 +39,8 @@ pub(super) struct Dormancy {
     finished: BTreeMap<u64, EngineId>,
     /// By the commit that spends them.
     spending: BTreeMap<u64, Vec<Known>>,
+    /// Whether this root has had the state sealed.
+    is_sealed: bool,
 }
 
 impl Dormancy {
@@ -89,6 +91,12 @@ impl Dormancy {
         self.runners.values().flat_map(|runner| runner.tokens.values()).any(|(token, _)| token.place == place)
     }
 
+    /// Whether the command would lie dormant if this subgraph around it left its engine.
+    pub fn outlives(&self, command: &Path, subgraph: &Path) -> bool {
+        let (place, length) = (without_keys(command), without_keys(subgraph).len());
+        self.tokens().any(|token| token.place == place && token.hand_off_length > length)
+    }
+
     fn retire_runner(&mut self, runner: RunnerId) {
         self.retired.extend(self.runners.remove(&runner).into_iter().flat_map(|runner| runner.tokens.into_values()));
     }
@@ -125,9 +133,19 @@ impl Coordinator {
         if !self.allows_thaws() {
             return self.dormancy.retired.push((token, knowers));
         }
+        if !self.dormancy.is_sealed {
+            self.seal();
+        }
         self.journal(JournalOrder::Append { record: encode([Entry::Token(token.clone())]) });
         self.dormancy.unsynced.insert(token.id, None);
         self.dormancy.add(self.now, token, knowers);
+    }
+
+    fn seal(&mut self) {
+        self.dormancy.is_sealed = true;
+        if !self.settings.is_state_a_copy {
+            self.journal(JournalOrder::Seal);
+        }
     }
 
     /// Says whether it was unspent.
@@ -142,6 +160,7 @@ impl Coordinator {
         if !self.dormancy.has_tokens(token.runner) && self.is_away(token.runner) {
             self.discard_runner(token.runner);
         }
+        self.seal();
         self.journal_durably(vec![Entry::Spent(token)], Vec::new(), from, FromRoot::Spent { id, may_thaw });
         may_thaw
     }
@@ -152,6 +171,9 @@ impl Coordinator {
     }
 
     fn discard_runner(&mut self, runner: RunnerId) {
+        if self.dormancy.has_tokens(runner) {
+            self.seal();
+        }
         self.dormancy.retire_runner(runner);
         self.order_dormancy(DormancyOrder::Discard { runner });
     }

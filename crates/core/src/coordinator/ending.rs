@@ -5,6 +5,7 @@
 
 use super::{Coordinator, Directive};
 use crate::checkpoints::{Path, Territory};
+use crate::execution::Storing;
 use crate::plan::{Contents, PlanId, Step};
 use crate::wire::FromRoot;
 use crate::{Action, EngineId, JournalOrder, Outcome, Status, Time};
@@ -25,12 +26,15 @@ const FINALLY_PLAN: PlanId = 1;
 const FINALLY_STEP: u64 = u32::MAX as u64;
 
 /// `main` is ending, and what its `once` and `live` commands have given is being saved.
+#[derive(Default)]
 pub(super) struct Saving {
     /// Those that have yet to say that it is.
     engines: BTreeSet<EngineId>,
     pub lingers_until: Option<Time>,
     was_cancelled: bool,
     is_interrupted: bool,
+    /// Whether the run has reached its `--timeout`.
+    is_overdue: bool,
 }
 
 pub(super) enum Stage {
@@ -114,14 +118,31 @@ impl Coordinator {
         if engines.is_empty() || self.is_winding_up() || !matches!(self.stage, Stage::Main { .. }) {
             return self.end_now(outcome);
         }
-        self.failure = Some((self.with_failed_steps(outcome), self.now + self.settings.grace + WINDING_UP_MAX));
-        self.saving = Some(Saving { engines, lingers_until: None, was_cancelled: false, is_interrupted: false });
+        self.failure = Some((self.with_failed_steps(outcome), self.saving_deadline()));
+        self.saving = Some(Saving { engines, ..Saving::default() });
         let at_work = self.members.values().filter(|member| member.parent.is_some()).map(|member| member.peer);
         Vec::from_iter(at_work).into_iter().for_each(|to| self.tell(to, FromRoot::SaveLastOutput));
-        self.journal(JournalOrder::SaveLastOutput);
+        self.review_quota();
         self.spend_all_tokens();
         self.direct(Directive::SaveLastOutput);
         self.direct(Directive::WindUp);
+    }
+
+    fn saving_deadline(&self) -> Time {
+        self.now + self.settings.grace + WINDING_UP_MAX
+    }
+
+    /// That output is waited for as long as it keeps coming. It has an end, since its commands end with their grace.
+    /// Until `--timeout`, so is a store that has yet to answer, and a silent engine, which answers or is lost.
+    pub fn follow_saving(&mut self, storing: Storing) {
+        let Some(saving) = &self.saving else { return };
+        let is_held_up = storing == Storing::Writing
+            || self.once.last_commit.is_some()
+            || saving.engines.iter().any(|it| self.members.get(it).is_some_and(|member| member.is_silent));
+        if storing == Storing::Advanced || (is_held_up && !saving.is_overdue) {
+            let deadline = self.saving_deadline();
+            self.failure.iter_mut().for_each(|(_, until)| *until = deadline);
+        }
     }
 
     pub(super) fn on_last_output_saved(&mut self, engine: EngineId, had_live_command: bool) {
@@ -209,6 +230,7 @@ impl Coordinator {
 
     pub fn on_journalled(&mut self, id: u64, result: Result<(), Fault>) {
         let is_conclusion = matches!(self.stage, Stage::Stopping { concluding, .. } if concluding == Some(id));
+        self.once.last_commit.take_if(|last| *last == id);
         // No later root needs the records of `finally`, so it carries on without a journal that has failed.
         if result.is_ok() || matches!(self.stage, Stage::Finally(_)) {
             self.on_saved(id);
@@ -355,7 +377,10 @@ impl Coordinator {
         }
         if self.deadline.take_if(|&mut deadline| deadline <= self.now).is_some() {
             let option = if let Stage::Finally(_) = self.stage { "--finally-timeout" } else { "--timeout" };
-            self.save_and_end(Outcome::new(Status::OverLimit, format!("the run reached its {option}")));
+            if self.saving.is_none() {
+                self.save_and_end(Outcome::new(Status::OverLimit, format!("the run reached its {option}")));
+            }
+            self.saving.iter_mut().for_each(|saving| saving.is_overdue = true);
         }
     }
 }

@@ -101,6 +101,7 @@ impl Coordinator {
         if !record.is_empty() {
             self.journal(JournalOrder::Append { record });
         }
+        self.once.number_namesakes();
         Ok(checkpoints)
     }
 
@@ -237,12 +238,17 @@ impl Coordinator {
         if is_progress {
             (self.ledger.restarts, self.ledger.progressed_at) = (0, self.now);
         }
+        let is_irreplaceable = commit.cut.iter().any(|(path, _)| self.once.is_running(path));
         commit.cut.iter().filter(|(_, checkpoint)| checkpoint.done).for_each(|(path, _)| self.on_stored(path));
         let sinks = commit.cut.iter().filter(|(_, checkpoint)| checkpoint.sink.is_some());
         let acks = sinks.map(|(path, it)| Ack { state: it.state.clone(), sink: without_keys(path) }).collect();
-        let entries = commit.updates().map(Entry::Update).collect();
+        let record = encode(commit.updates().map(Entry::Update));
         self.note_settled(newly_settled);
-        self.journal_durably(entries, acks, origin, FromRoot::Committed { id, accepted: true });
+        let id = self.on_receipt(origin, FromRoot::Committed { id, accepted: true });
+        self.journal(JournalOrder::Commit { id, record, acks });
+        if is_irreplaceable {
+            self.once.last_commit = Some(id);
+        }
         self.trim(execution);
     }
 

@@ -319,6 +319,7 @@ impl Coordinator {
             ToRoot::Attach { id, piece } => self.on_attachment(from, id, piece),
             ToRoot::Mask { id, text } => self.tell(from, FromRoot::Masked { id, text: (self.mask)(text) }),
             ToRoot::Saved { had_live_command } => self.on_last_output_saved(from.id, had_live_command),
+            ToRoot::LiveStopped { path, is_saved } => self.on_live_stopped(from.id, path, is_saved),
             ToRoot::Stopping { sent } => self.on_stopping(from, sent),
             ToRoot::CommandsStopped => self.on_gone(from.id),
             ToRoot::SinksAbandoned { path, first } => self.direct(Directive::AbandonSinks { path, first }),

@@ -9,12 +9,21 @@ use crate::{EngineId, JournalOrder, Outcome, Peer, Record, Status, TokenId};
 
 use std::collections::{BTreeMap, BTreeSet};
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// For commands that can't start again to end.
+    Waiting,
+    /// Those that can are being stopped, and their last output saved.
+    Stopping,
+    Granted,
+}
+
 struct Freeze {
     owner: Peer,
     id: u64,
     path: Path,
-    granted: bool,
-    /// Claims that came while it was granted.
+    phase: Phase,
+    /// Claims that came once it no longer waited.
     held: Vec<(Peer, u64)>,
 }
 
@@ -23,10 +32,16 @@ pub(super) struct OnceCommands {
     pub started_before: Claims,
     /// The names of those whose outputs were never stored, as far as the journal has them.
     pub unfinished: BTreeMap<Path, String>,
+    /// For those of them that shared a name as this incarnation began, that name with a number.
+    numbered: BTreeMap<Path, String>,
     /// Those that this incarnation has let start.
     started_here: Claims,
     /// Those of this incarnation whose outputs aren't stored yet, with their engines.
     running: BTreeMap<Path, EngineId>,
+    /// Those among them that have `restart`, and whose process is lost or being stopped.
+    stopping: BTreeSet<Path>,
+    /// The latest commit of any one's output, until the journal has answered.
+    pub last_commit: Option<u64>,
     freezes: Vec<Freeze>,
     /// Claims that wait until it is known whether a command that was cut off will thaw.
     put_off: Vec<(Peer, u64)>,
@@ -35,8 +50,8 @@ pub(super) struct OnceCommands {
 impl OnceCommands {
     pub fn new(checkpoints: &CheckpointStore) -> Self {
         let (started_before, started_here) = (checkpoints.new_claims(), checkpoints.new_claims());
-        let (unfinished, running, freezes, put_off) = Default::default();
-        Self { started_before, unfinished, started_here, running, freezes, put_off }
+        let (unfinished, numbered, running, stopping, last_commit, freezes, put_off) = Default::default();
+        Self { started_before, unfinished, numbered, started_here, running, stopping, last_commit, freezes, put_off }
     }
 
     /// The claims of all that have been let start.
@@ -47,6 +62,24 @@ impl OnceCommands {
     /// Those that may have output which isn't stored yet.
     pub fn engines(&self) -> BTreeSet<EngineId> {
         self.running.values().copied().collect()
+    }
+
+    /// Items may have one label, and `--again` for one's command must not let another's start.
+    pub fn number_namesakes(&mut self) {
+        let mut paths = BTreeMap::<&String, Vec<&Path>>::new();
+        self.unfinished.iter().for_each(|(path, name)| paths.entry(name).or_default().push(path));
+        for (name, paths) in paths.into_iter().filter(|(_, paths)| paths.len() > 1) {
+            self.numbered.extend((1..).zip(paths).map(|(number, path)| (path.clone(), format!("{name}@{number}"))));
+        }
+    }
+
+    /// The unfinished ones, by the names that `--again` takes.
+    fn named(&self) -> impl Iterator<Item = (&Path, &String)> {
+        self.unfinished.iter().map(|(path, name)| (path, self.numbered.get(path).unwrap_or(name)))
+    }
+
+    pub fn is_running(&self, path: &Path) -> bool {
+        self.running.contains_key(path)
     }
 
     pub fn forget_retired(&mut self, update: &Update) {
@@ -69,9 +102,9 @@ fn advice<'a>(name: &str, others: impl Iterator<Item = &'a String>) -> String {
 }
 
 impl Coordinator {
-    pub(super) fn on_claim(&mut self, from: Peer, id: u64, path: Path, name: &str, thaws: Option<TokenId>) {
+    pub(super) fn on_claim(&mut self, from: Peer, id: u64, path: Path, own_name: &str, thaws: Option<TokenId>) {
         if let Some(freeze) =
-            self.once.freezes.iter_mut().find(|freeze| freeze.granted && path.starts_with(&freeze.path))
+            self.once.freezes.iter_mut().find(|freeze| freeze.phase != Phase::Waiting && path.starts_with(&freeze.path))
         {
             return freeze.held.push((from, id));
         }
@@ -83,11 +116,13 @@ impl Coordinator {
         }
         if self.restarts(&path) {
             self.note_running(path, from.id);
+            self.review_quota();
             // What it has been told is saved must be durable before it starts.
             return self.journal_durably(Vec::new(), Vec::new(), from, FromRoot::Claimed { id });
         }
         const CUT_OFF: &str = "has started before, and no success of it was saved";
         let (once, is_allowed) = (&self.once, |name: &str| self.is_allowed_again(name));
+        let name = once.numbered.get(&path).map_or(own_name, String::as_str);
         let refusal = if once.started_here.contains(&path) {
             Some((name, "had started when it was lost"))
         } else if once.started_before.contains(&path) && !is_allowed(name) {
@@ -96,7 +131,7 @@ impl Coordinator {
             Some((name, "may have started unrecorded, since the run's state is a copy or was restored"))
         } else {
             // The refusal of that one would stop this one half-way.
-            let cut_off = || once.unfinished.iter().filter(|it| !once.started_here.contains(it.0) && !is_allowed(it.1));
+            let cut_off = || once.named().filter(|it| !once.started_here.contains(it.0) && !is_allowed(it.1));
             let lost = cut_off().find(|(other, _)| !self.dormancy.has_token_at(other));
             if lost.is_none() && cut_off().next().is_some() {
                 return self.once.put_off.push((from, id));
@@ -105,22 +140,24 @@ impl Coordinator {
         };
         if let Some((name, why)) = refusal {
             // Naming one at a time would start each only to stop it at the next.
-            let others = self.once.unfinished.values().filter(|other| *other != name);
+            let others = once.named().map(|(_, other)| other).filter(|other| *other != name);
             // Earlier releases journalled no names.
-            let is_nameless = !once.unfinished.values().any(|known| known == name);
+            let is_nameless = !once.named().any(|(_, known)| known == name);
             let others = others.chain(self.settings.again.iter().filter(|_| is_nameless));
             // A copy doesn't know which have started, so any of them may be next.
             let all = if self.settings.is_state_a_copy { self.names_around_once(0) } else { Vec::new() };
             let shown = all.iter().find(|outer| is_within(name, outer)).map_or(name, String::as_str);
             let others = others.filter(|other| !all.iter().any(|outer| is_within(other, outer)));
             let others = others.chain(all.iter().filter(|outer| *outer != shown));
+            let numbered = once.numbered.iter().find(|(_, it)| *it == name);
+            let step = numbered.and_then(|(path, _)| once.unfinished.get(path)).map_or(name, String::as_str);
             let message = format!("this command {why}, and it may run only once. {}", advice(shown, others));
-            return self.end_run(Outcome::of(name, Status::Failed, &message));
+            return self.end_run(Outcome::of(step, Status::Failed, &message));
         }
         self.note_running(path.clone(), from.id);
-        self.once.unfinished.insert(path.clone(), name.into());
+        self.once.unfinished.insert(path.clone(), own_name.into());
         self.journal_durably(
-            vec![Entry::Claim(path.clone()), Entry::Unfinished(path, Some(name.into()))],
+            vec![Entry::Claim(path.clone()), Entry::Unfinished(path, Some(own_name.into()))],
             Vec::new(),
             from,
             FromRoot::Claimed { id },
@@ -135,7 +172,7 @@ impl Coordinator {
     pub(super) fn irreplaceable_commands(&self) -> impl Iterator<Item = &Path> {
         let is_refused =
             |(path, name): &(&Path, &String)| !self.is_allowed_again(name) || self.once.started_here.contains(path);
-        self.once.unfinished.iter().filter(is_refused).map(|(path, _)| path)
+        self.once.named().filter(is_refused).map(|(path, _)| path)
     }
 
     fn restarts(&self, path: &Path) -> bool {
@@ -146,7 +183,8 @@ impl Coordinator {
         if !self.restarts(&path) {
             self.once.started_here.insert(path.clone());
         }
-        self.once.running.insert(path, engine);
+        self.once.running.insert(path.clone(), engine);
+        self.end_stopping(&path);
         self.broker.pin(engine);
     }
 
@@ -177,22 +215,70 @@ impl Coordinator {
             }
             self.once.unfinished.remove(path);
             self.journal(JournalOrder::Append { record: encode([Entry::Unfinished(path.clone(), None)]) });
+            self.end_stopping(path);
+        }
+    }
 
-            self.grant_freezes();
+    pub(super) fn on_live_stopped(&mut self, engine: EngineId, path: Path, is_saved: bool) {
+        if self.once.running.get(&path) != Some(&engine) || !self.restarts(&path) {
+            return;
+        }
+        if !is_saved {
+            self.once.stopping.insert(path);
+            self.review_quota();
+        } else if self.once.stopping.contains(&path) {
+            self.once.running.remove(&path);
+            self.end_stopping(&path);
+        }
+    }
+
+    /// The engine has left the roster, so no move waits for its last output.
+    pub(super) fn forget_live_commands_on(&mut self, engine: EngineId) {
+        let stopping = self.once.stopping.clone();
+        stopping.into_iter().for_each(|path| self.on_live_stopped(engine, path, true));
+    }
+
+    fn end_stopping(&mut self, path: &Path) {
+        if self.once.stopping.remove(path) {
+            self.review_quota();
+        }
+        self.grant_freezes();
+    }
+
+    pub(super) fn review_quota(&mut self) {
+        self.journal(JournalOrder::SaveLastOutput(self.saving.is_some() || !self.once.stopping.is_empty()));
+    }
+
+    /// Leaves out those on engines further down that will lie dormant instead.
+    fn stop_live_commands_in(&mut self, subgraph: &Path) {
+        let inside = self.once.running.iter().filter(|(path, _)| path.starts_with(subgraph));
+        let stopped = inside.filter(|(path, _)| !self.dormancy.outlives(path, subgraph));
+        let stopped = stopped.filter_map(|(path, engine)| Some((path.clone(), self.members.get(engine)?.peer)));
+        for (path, to) in Vec::from_iter(stopped) {
+            self.once.stopping.insert(path.clone());
+            self.review_quota();
+            // By way of the journal, so that it doesn't overtake the answer to the command's claim.
+            self.journal_durably(Vec::new(), Vec::new(), to, FromRoot::StopLive(path));
         }
     }
 
     pub(super) fn on_freeze(&mut self, owner: Peer, id: u64, path: Path) {
-        self.once.freezes.push(Freeze { owner, id, path, granted: false, held: Vec::new() });
+        self.once.freezes.push(Freeze { owner, id, path, phase: Phase::Waiting, held: Vec::new() });
         self.grant_freezes();
     }
 
     fn grant_freezes(&mut self) {
         let (mut freezes, mut grants) = (std::mem::take(&mut self.once.freezes), Vec::new());
-        for freeze in freezes.iter_mut().filter(|freeze| !freeze.granted) {
+        for freeze in freezes.iter_mut().filter(|freeze| freeze.phase != Phase::Granted) {
             let is_in_the_way = |path: &Path| path.starts_with(&freeze.path) && !self.restarts(path);
-            freeze.granted = !self.once.running.keys().any(is_in_the_way);
-            grants.extend(freeze.granted.then_some((freeze.owner, freeze.id)));
+            if freeze.phase == Phase::Waiting && !self.once.running.keys().any(is_in_the_way) {
+                freeze.phase = Phase::Stopping;
+                self.stop_live_commands_in(&freeze.path);
+            }
+            if freeze.phase == Phase::Stopping && !self.once.stopping.iter().any(|it| it.starts_with(&freeze.path)) {
+                freeze.phase = Phase::Granted;
+                grants.push((freeze.owner, freeze.id));
+            }
         }
         self.once.freezes = freezes;
         grants.into_iter().for_each(|(owner, id)| self.tell(owner, FromRoot::Frozen { id }));

@@ -420,6 +420,7 @@ impl Coordinator {
         wants.into_iter().for_each(|want| self.on_unwant(engine, want));
         self.direct(Directive::StopKeeping(engine));
         self.unfreeze(|owner, _| owner == engine);
+        self.forget_live_commands_on(engine);
         if lost.is_none() {
             self.dormancy.retire_engine(engine);
         }

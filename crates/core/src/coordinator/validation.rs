@@ -56,6 +56,7 @@ impl Coordinator {
             | ToRoot::MendLog { .. }
             | ToRoot::Mask { .. }
             | ToRoot::Saved { .. }
+            | ToRoot::LiveStopped { .. }
             | ToRoot::Leaving
             | ToRoot::Lapsed
             | ToRoot::Stopping { .. }

@@ -65,6 +65,10 @@ pub(crate) struct BuiltinRun {
 }
 
 impl BuiltinRun {
+    pub(super) fn has_job(&self) -> bool {
+        self.job.is_some()
+    }
+
     /// The input without which it can't go on.
     pub(super) fn awaited_input(&self) -> Option<usize> {
         if let Want::Input(port) = self.treatment.as_ref()?.wants() { Some(port) } else { None }

@@ -2,6 +2,7 @@
 
 mod basis;
 mod losses;
+mod repeating;
 mod thawing;
 
 use super::evaluator::Evaluator;
@@ -97,7 +98,7 @@ pub(crate) struct CommandRun {
     last_logged: Vec<u8>,
     /// Whether that is with the root, which alone knows all of the run's secrets.
     is_masking: bool,
-    /// Whether it has been signalled because the run is ending.
+    /// Whether it has been signalled because the run is ending, or its subgraph is moving.
     is_interrupted: bool,
     /// Since when it has waited for neither input nor a reader, if it does neither.
     pub(super) working_since: Option<Time>,
@@ -292,6 +293,7 @@ impl Execution {
         let is_ready = matches!(run.stage, Stage::AwaitingInput) && !run.is_paused(self.now);
         if is_ready
             && !self.is_held(id)
+            && !self.follows_unsaved_output(id)
             && (has_input || run.piped.is_empty() || self.is_live(id) || run.thawing.matched().is_some())
             && self.await_turn(id)
             && !self.spend_token(id)
@@ -367,6 +369,7 @@ impl Execution {
             let start = |port: usize| node.checkpoints.last().map_or(Pos::START, |checkpoint| checkpoint.outs[port]);
             node.outs.iter().enumerate().for_each(|(port, &out)| self.streams.roll_back(out, start(port)));
         }
+        self.withhold_if_repeated(id);
         self.seek_inputs(id);
         self.skip_shared(id);
         // When an item is lost the command starts again. Earlier items may be only on engines that are lost too.
@@ -911,7 +914,7 @@ impl Execution {
                     self.note_end(id, &outcome);
                 }
                 self.leave_share(id, outcome == CommandOutcome::Lost);
-                if outcome == CommandOutcome::Lost && self.command(id).is_interrupted {
+                if outcome == CommandOutcome::Lost && self.command(id).is_interrupted && self.saving.is_some() {
                     return;
                 }
                 use CommandOutcome::{Accepted, Failed, Rejected, TimedOut};
@@ -967,6 +970,9 @@ impl Execution {
         self.report_milestone(id, if is_accepted { Milestone::Delivered } else { Milestone::Failed });
         let (code, message) = match outcome {
             CommandOutcome::Accepted(code) => {
+                if let Some(out) = self.output_that_differs(id) {
+                    return self.diverge(out);
+                }
                 self.report_failures(id, 0);
                 let (run, last) = (self.command(id), Value::Int(code));
                 let status = if run.steps.is_empty() {
@@ -974,9 +980,11 @@ impl Execution {
                 } else {
                     Value::List(run.statuses.drain(..).chain([last]).collect())
                 };
-                return self.give_last(id, CommandOutput::Status, &status);
+                self.give_last(id, CommandOutput::Status, &status);
+                return self.record_finished_attempt(id);
             }
             CommandOutcome::Lost if self.nodes[id].step().restarts() => {
+                self.note_process_lost(id);
                 return self.go_back(id, Going::ToRollBack, |_| true);
             }
             // The root refuses, and names it. Going back first would contradict what a live one has had acknowledged.

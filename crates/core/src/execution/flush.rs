@@ -107,6 +107,13 @@ impl Execution {
         self.report_redone();
     }
 
+    pub(super) fn flush_at_once(&mut self, id: NodeId) {
+        self.flush_node(id);
+        if !self.keeps_checkpoints(self.top_of(id)) {
+            self.pass_updates(self.top_of(id), false);
+        }
+    }
+
     /// Sends on what is queued for an outermost frame.
     pub(super) fn pass_updates(&mut self, top: FrameId, urgent: bool) {
         let Some(updates) = self.flush.updates.remove(&top).filter(|updates| !updates.is_empty()) else { return };

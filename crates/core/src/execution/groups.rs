@@ -131,6 +131,19 @@ impl Execution {
         self.group_of(id).is_some_and(|(frame, group)| self.frames[frame].groups[group].committing.is_some())
     }
 
+    /// The progress of the node's checkpoint in the last cut that the root is known to have accepted.
+    pub(super) fn accepted_progress(&self, id: NodeId) -> u64 {
+        let Some((frame, number)) = self.group_of(id) else { return 0 };
+        let (node, state) = (&self.nodes[id], &self.frames[frame].groups[number]);
+        let at = node.plan.groups[number].members.binary_search(&(node.index as u32)).expect("it is a member");
+        // An engine's own store has a cut as soon as that is sent.
+        let accepted = match state.committed.is_empty() && state.committing.is_none() {
+            true => self.checkpoints.committed(&self.node_path(id)),
+            false => state.accepted.get(at).cloned().flatten(),
+        };
+        accepted.map_or(0, |it| it.progress())
+    }
+
     pub(super) fn note_aligned(&mut self, id: NodeId) {
         if let Some((frame, group)) = self.group_of(id) {
             self.frames[frame].groups[group].dirty = true;

@@ -39,6 +39,7 @@ mod provenance;
 mod queueing;
 mod recovery;
 mod remembering;
+mod restarting;
 mod retries;
 mod revoking;
 mod routing;
@@ -59,6 +60,8 @@ mod values;
 mod winding_up;
 
 pub(crate) use trimming::Trimming;
+
+pub(crate) use saving::Storing;
 
 use crate::budget::Budget;
 use crate::checkpoints::{CheckpointStore, Path, Token, Tokens, Update};
@@ -181,6 +184,8 @@ pub(crate) struct Execution {
     /// Root only: when `main` failed, after which only copies go on.
     winding_up_since: Option<Time>,
     saving: Option<saving::Saving>,
+    /// The `live` commands that are between two attempts, until the root has all that the first gave.
+    restarting: std::collections::BTreeMap<crate::checkpoints::Path, NodeId>,
     /// As in [`Setup`].
     nonce: u64,
 
@@ -248,6 +253,7 @@ impl Execution {
             has_worked: false,
             winding_up_since: None,
             saving: None,
+            restarting: Default::default(),
             nonce: setup.nonce,
             main: FrameId::default(),
             staged: BTreeMap::new(),

@@ -199,6 +199,7 @@ impl Execution {
         // It runs again for one reader, and others that have yet to ask shouldn't cost a third run.
         if matches!(node.step().node.op, Op::Command(_)) {
             node.outs.iter().for_each(|&out| self.streams.keep_whole(out));
+            self.keep_finished_attempt(id);
         }
         self.go_back(id, Going::ToReplay, |checkpoint| checkpoint.outs[port].offset <= offset);
     }

@@ -7,6 +7,12 @@ use crate::wire::{FromRoot, ToRoot};
 use crate::{Action, EngineId, Outcome, Status, Time};
 
 impl Execution {
+    pub(super) fn diverge(&mut self, stream: crate::streams::StreamId) {
+        let message = "it is meant to be repeatable, but gave different data when it ran again";
+        let name = self.suspect(stream).unwrap_or_else(|| self.stream_name(stream));
+        self.fail(Outcome::of(&name, Status::Diverged, message));
+    }
+
     pub fn begin_turn(&mut self, now: Time) {
         self.now = now;
         self.streams.set_time(now);
@@ -76,7 +82,7 @@ impl Execution {
         } else if self.flush.is_urgent() {
             self.flush_checkpoints();
         } else {
-            return self.report_if_saved() || self.serve_waiters();
+            return self.report_if_saved() || self.report_stopped_live_command() || self.serve_waiters();
         }
         true
     }
@@ -155,6 +161,7 @@ impl Execution {
             | Diverged(stream)
             | Overflowed(stream)
             | NoRoomForTurns(stream)
+            | NoRoomToCompare(stream)
             | RemadeTooOften(stream, _)
                 if !self.streams.contains(stream) => {}
             Asked(stream, _) if !self.streams.contains(stream) => {}
@@ -172,16 +179,20 @@ impl Execution {
             },
             Settled(stream, from) => self.on_settled(stream, from),
             SourceNeeded(stream) => self.revive_source(stream),
-            Diverged(stream) => {
-                let message = "it is meant to be repeatable, but gave different data when it ran again";
-                let name = self.suspect(stream).unwrap_or_else(|| self.stream_name(stream));
-                self.fail(Outcome::of(&name, Status::Diverged, message));
-            }
+            Diverged(stream) => self.diverge(stream),
             Overflowed(stream) => self.fail_for_overflow(stream),
             NoRoomForTurns(stream) => {
                 let message = format!(
                     "there is no engine for its reader while it runs, and the spool ({} bytes) can't hold its output until \
                      there is: raise --spool, or give the run more engines",
+                    self.streams.spool_quota()
+                );
+                self.fail(Outcome::of(&self.stream_name(stream), Status::OverLimit, &message));
+            }
+            NoRoomToCompare(stream) => {
+                let message = format!(
+                    "it ran again, and the spool ({} bytes) can't hold its output until that has been compared with what it \
+                     gave before: raise --spool",
                     self.streams.spool_quota()
                 );
                 self.fail(Outcome::of(&self.stream_name(stream), Status::OverLimit, &message));
@@ -235,6 +246,7 @@ impl Execution {
             FromRoot::Secrets { id, values } => self.on_secrets(id, values),
             FromRoot::Committed { id, accepted } => self.on_committed(id, accepted),
             FromRoot::Masked { id, text } => self.on_masked(id, &text),
+            FromRoot::StopLive(path) => self.stop_live_command(path),
             FromRoot::SaveLastOutput => self.begin_saving(),
             FromRoot::Report { query } => {
                 let (buffered_bytes, spooled_bytes) = self.streams.held_bytes();

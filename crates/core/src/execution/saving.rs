@@ -1,6 +1,7 @@
 //! What a `once` or `live` command has given can't be made again. So before a run ends, each engine stops all its other
 //! work, signals those commands, and carries their output to the root's store until that is acknowledged.
 
+use super::node::Node;
 use super::{Execution, NodeId, State};
 use crate::plan::Contents;
 use crate::wire::ToRoot;
@@ -11,6 +12,17 @@ pub(super) struct Saving {
     commands: Vec<NodeId>,
     had_live_command: bool,
     is_reported: bool,
+    /// As of the last look.
+    stored_bytes: u64,
+}
+
+/// What the stores of such output have done since they were last looked at.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Storing {
+    Nothing,
+    /// One waits for its disk or bucket.
+    Writing,
+    Advanced,
 }
 
 impl Execution {
@@ -30,7 +42,29 @@ impl Execution {
         self.stop_commands_but(&running);
         running.into_iter().for_each(|id| self.interrupt(id));
         let had_live_command = commands.iter().any(|&id| self.is_live(id));
-        self.saving = Some(Saving { commands, had_live_command, is_reported: false });
+        self.saving =
+            Some(Saving { commands, had_live_command, is_reported: false, stored_bytes: self.stored_bytes() });
+    }
+
+    fn stores(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.values().filter(|it| !it.plan.is_copier && Hidden::of(&it.step().node.op) == Some(Hidden::Store))
+    }
+
+    fn stored_bytes(&self) -> u64 {
+        self.stores().fold(0, |sum, store| self.streams.pos(store.inputs()[0]).offset.wrapping_add(sum))
+    }
+
+    pub fn look_at_stores(&mut self) -> Storing {
+        let Some(before) = self.saving.as_ref().map(|saving| saving.stored_bytes) else { return Storing::Nothing };
+        let stored_bytes = self.stored_bytes();
+        self.saving.iter_mut().for_each(|saving| saving.stored_bytes = stored_bytes);
+        if stored_bytes != before {
+            Storing::Advanced
+        } else if self.stores().any(|store| matches!(&store.state, State::Builtin(run) if run.has_job())) {
+            Storing::Writing
+        } else {
+            Storing::Nothing
+        }
     }
 
     /// Whether the node gives, stores or passes on such output.

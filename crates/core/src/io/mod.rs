@@ -284,8 +284,10 @@ pub enum JournalOrder {
     Patience(Time),
     /// Earlier roots have settled this much output, which doesn't count against the state folder's quota.
     Allowance(u64),
-    /// The run is ending, and what its `once` and `live` commands still give is stored whatever the quota.
-    SaveLastOutput,
+    /// Whether a `once` or `live` command is being stopped, so that what it still gives is stored whatever the quota.
+    SaveLastOutput(bool),
+    /// Copies of the state that were made before now must be known for such, since they have tokens.
+    Seal,
     /// Replaces every earlier record.
     Compact { records: Vec<Record> },
     /// `finally` is about to start. Answer only if the run is still this root's. If it has `succeeded`, first do all

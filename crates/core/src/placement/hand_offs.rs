@@ -389,7 +389,7 @@ impl Placement {
             if self.hand_offs[id].may_return {
                 self.end_attempt(id);
                 self.events.push_back(Event::Returned(id));
-            } else if !self.promote(id) {
+            } else if self.prefers_runner(id) || !self.promote(id) {
                 self.await_runner(id);
                 self.replace_delegate(id);
             }

@@ -46,6 +46,14 @@ impl Placement {
         }
     }
 
+    /// Whether a lost hand-off waits for its runner even if it has an understudy. That could only fail a `once` command.
+    /// And after this engine has stood still, a child's silence means that it lies dormant.
+    pub(super) fn prefers_runner(&self, id: HandOffId) -> bool {
+        let subgraph = &self.hand_offs[id].subgraph;
+        let has_stood_still = self.has_lapsed_since(self.now.saturating_sub(self.lease_length * PATIENCE_LEASES));
+        subgraph.dormant.is_some() && (subgraph.runs_once || has_stood_still)
+    }
+
     /// For a hand-off that is new or has been lost, just before it looks for a delegate.
     pub(super) fn await_runner(&mut self, id: HandOffId) {
         let hand_off = &mut self.hand_offs[id];

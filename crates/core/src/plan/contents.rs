@@ -93,6 +93,7 @@ pub(super) struct Inventory<'a> {
     registry: &'a Registry,
     single: bool,
     graphs: Vec<Contents>,
+    program: Contents,
     /// For each output of each of the program's own graphs.
     causes: [Vec<Vec<Causes>>; Hazard::ALL.len()],
 }
@@ -100,7 +101,13 @@ pub(super) struct Inventory<'a> {
 impl<'a> Inventory<'a> {
     pub fn new(graphs: &[Graph], registry: &'a Registry, single: bool) -> Self {
         let causes = Hazard::ALL.map(|_| graphs.iter().map(|graph| vec![0; graph.outputs.len()]).collect());
-        let mut inventory = Self { registry, single, graphs: vec![Contents::default(); graphs.len()], causes };
+        let mut inventory = Self {
+            registry,
+            single,
+            graphs: vec![Contents::default(); graphs.len()],
+            program: Contents::default(),
+            causes,
+        };
         let mut callers = vec![Vec::new(); graphs.len()];
         for (caller, graph) in graphs.iter().enumerate() {
             graph.nodes.iter().flat_map(|node| bodies(&node.op)).for_each(|body| callers[body as usize].push(caller));
@@ -113,6 +120,7 @@ impl<'a> Inventory<'a> {
             let contents = ops.fold(Contents::default(), |all, one| all.with(one, true));
             let contents = contents.with(Contents::REREADS, setbacks::rereads_an_input(&graphs[id], &inventory));
             let contents = contents.with(Contents::CAN_FAIL, registry.can_fail_in(&graphs[id]));
+            inventory.program = inventory.program.with(contents, true);
             let mut has_changed = std::mem::replace(&mut inventory.graphs[id], contents) != contents;
             for (at, hazard) in Hazard::ALL.into_iter().enumerate() {
                 let is_fallible = |node: &Node| inventory.is_fallible(node, graphs[id].first_input(node));
@@ -192,6 +200,10 @@ impl<'a> Inventory<'a> {
             let applies = is_stream || hazard != Hazard::Fallible;
             all.with(hazard.risk(), applies && (is_source || causes & ITSELF != 0))
         })
+    }
+
+    pub fn program_has(&self, kinds: Contents) -> bool {
+        self.program.has(kinds)
     }
 
     pub fn of(&self, op: &Op) -> Contents {

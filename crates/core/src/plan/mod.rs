@@ -71,6 +71,8 @@ pub(crate) struct Wire {
     pub costly: bool,
     /// Whether an `each` with commands reads it, so that their work can't be settled before it is.
     pub is_dealt_out: bool,
+    /// Whether a `once` or `live` command may act on what comes of it.
+    pub feeds_once: bool,
     /// Whether to keep what has been read, because it is costly and its reader may be lost.
     pub retained: bool,
     /// Whether it needn't be retained if it comes fast. Its one reader would start from the beginning anyway, and its producer

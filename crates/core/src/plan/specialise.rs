@@ -118,6 +118,7 @@ impl Planner<'_> {
         let draft = self.draft(id, context);
         let demands = self.demands(&draft, context);
         let Graph { values, wires, inputs, outputs, nodes } = draft.graph;
+        let has_once = self.inventory.program_has(Contents::ONCE);
         let wire = |(shape, demand): (Shape, &Demand)| {
             let (read, direct) = (demand.readers > 0, matches!(shape, Shape::Stream(_)));
             let shape = Arc::new(shape);
@@ -129,6 +130,7 @@ impl Planner<'_> {
                 itemised: false,
                 costly: false,
                 is_dealt_out: demand.is_dealt_out,
+                feeds_once: demand.feeds_once && has_once,
                 retained: false,
                 may_be_fleeting: false,
                 is_reread: demand.setback.is_reread(),

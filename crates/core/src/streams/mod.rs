@@ -89,6 +89,8 @@ pub(crate) enum Event {
     Overflowed(StreamId),
     /// Its producer and its reader have one engine between them, and the spool can't hold it meanwhile.
     NoRoomForTurns(StreamId),
+    /// It is withheld, and the spool can't hold it.
+    NoRoomToCompare(StreamId),
     /// Data that differs each time has been made again this many times, and a reader lacks some of it once more.
     RemadeTooOften(StreamId, u32),
     /// Some chunks that were only on other engines have been read, or copied here.
@@ -395,7 +397,7 @@ impl Streams {
 
     pub fn end_stamped(&mut self, id: StreamId, end: End, stamp: Stamp) {
         let stream = &mut self.streams[id];
-        (stream.head, stream.presumed) = (stream.head.ending(end, stamp), false);
+        (stream.head, stream.presumed, stream.is_withheld) = (stream.head.ending(end, stamp), false, false);
         stream.produced = stream.produced.max(stream.head.rank());
         self.touch(id);
     }
@@ -465,6 +467,7 @@ impl Streams {
             (Waiting::No, _) => false,
             (Waiting::Disk | Waiting::Chunk, _) => true,
             (Waiting::Data, Mode::Stopped) => stream.last().ended(),
+            (Waiting::Data, _) if stream.is_withheld => false,
             (Waiting::Data, _) => reader.pos != stream.head || stream.head.ended() || stream.has_barrier_for(reader),
         };
         if has_news {

@@ -284,6 +284,9 @@ impl Streams {
         if pos.ended() {
             return Next::End;
         }
+        if stream.is_withheld {
+            return self.wait(id, bytes_max > 0);
+        }
         if stream.has_barrier_for(reader) {
             reader.barrier = pos.offset;
             return Next::Barrier;

@@ -14,6 +14,9 @@ impl Streams {
     /// Says where the stream's data now comes from.
     pub fn set_source(&mut self, id: StreamId, source: Source) {
         self.close_channel(id);
+        if self.streams[id].is_withheld {
+            self.truncate(id, crate::checkpoints::Pos::START);
+        }
         if let Source::Ended { ending, settled } = &source {
             self.adopt_ending(id, ending.clone());
             self.settle_up_to(id, if *settled { u64::MAX } else { 0 });
@@ -60,6 +63,11 @@ impl Streams {
     /// From now on nothing is let go for having been read.
     pub fn keep_whole(&mut self, id: StreamId) {
         self.streams[id].retained = true;
+    }
+
+    /// Its readers get nothing until it has ended, so the spool must hold all of it.
+    pub fn withhold(&mut self, id: StreamId) {
+        self.streams[id].is_withheld = !self.streams[id].head.ended();
     }
 
     /// Keeps the stream for a reader that gives its place to an earlier step. If the spool has already failed it in that,

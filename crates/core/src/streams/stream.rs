@@ -50,6 +50,9 @@ pub(super) struct Stream {
     pub head: Pos,
     /// Whether `head` is only what a reader claims, until the producer on another engine confirms it.
     pub presumed: bool,
+    /// Whether its readers wait for its end, since it is being made again and may differ.
+    #[serde(skip)]
+    pub is_withheld: bool,
     /// Its positions are bare: they get their stamps from `marks` as they are given out.
     #[serde(skip)]
     pub buffer: Buffer,
@@ -242,6 +245,7 @@ impl Stream {
             readers: Vec::new(),
             head: Pos::START,
             presumed: false,
+            is_withheld: false,
             buffer: Buffer::default(),
             marks: Marks::default(),
             barriers: VecDeque::new(),

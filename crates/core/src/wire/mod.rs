@@ -617,6 +617,11 @@ pub(crate) enum ToRoot {
     Saved {
         had_live_command: bool,
     },
+    /// A `live` command with `restart` has no process. Once all that it gave `is_saved`, this answers [`FromRoot::StopLive`].
+    LiveStopped {
+        path: Path,
+        is_saved: bool,
+    },
     /// Asks leave to thaw the token's attempt, or to start another in its place.
     Spend {
         id: u64,
@@ -751,6 +756,8 @@ pub(crate) enum FromRoot {
     },
     /// The run is ending. Stop all work, but save what `once` and `live` commands have given.
     SaveLastOutput,
+    /// Signal this `live` command, which is about to move, and have all that it gives stored.
+    StopLive(Path),
     /// The command's input may need its engine's place, so claim it again when all of that has come.
     ClaimLater {
         id: u64,

@@ -18,6 +18,7 @@ struct Group {
     record: Vec<u8>,
     acks: Vec<Ack>,
     has_claim: bool,
+    seals: bool,
     has_plain_records: bool,
     is_revocable: bool,
 }
@@ -34,7 +35,7 @@ pub async fn write(
     before_commit: impl Fn() -> Result<(), Fault>,
 ) {
     let (mut health, mut next): (Result<(), Fault>, _) = (Ok(()), None);
-    let (mut has_claimed, mut saves_on) = (false, false);
+    let (mut has_claimed, mut saves_on, mut may_be_revoked) = (false, false, false);
     while let Some(order) = if next.is_some() { next.take() } else { orders.next().await } {
         let (mut group, mut salvaged) = (Group::default(), None);
         health = match order {
@@ -51,10 +52,13 @@ pub async fn write(
                 store.set_allowance(bytes);
                 continue;
             }
-            JournalOrder::SaveLastOutput => {
-                store.save_last_output();
+            JournalOrder::SaveLastOutput(is_due) => {
+                store.save_last_output(is_due);
+                // The claim of a command with `restart` has no record, and comes with this order instead.
+                has_claimed = true;
                 continue;
             }
+            JournalOrder::Seal => health.and_then(|()| store.seal()),
             JournalOrder::Conclude { id, succeeded } => {
                 conclude(id, succeeded.then(|| health.clone()));
                 continue;
@@ -65,17 +69,25 @@ pub async fn write(
                 group.acks.iter().for_each(|ack| store.note_sink(&ack.sink));
                 let is_revocable = group.is_revocable;
                 if health.is_ok() {
-                    let ready = if group.has_claim { store.outdate_copies() } else { Ok(()) };
+                    let ready = match (group.seals, group.has_claim) {
+                        (true, _) => store.seal(),
+                        (false, true) => store.outdate_copies(),
+                        (false, false) => Ok(()),
+                    };
                     let covers_work = !acks.is_empty() || !offshoot_core::is_lease(&group.record);
                     let ready = ready.and_then(|()| if covers_work { before_commit() } else { Ok(()) });
                     let result = ready.and_then(|()| store.commit(&group.record, &acks));
                     store.when_printed(|_| super::reporting::note_growth());
                     has_claimed |= group.has_claim;
-                    saves_on = result.is_err() && has_claimed && !is_revocable;
+                    (saves_on, may_be_revoked) = (result.is_err(), is_revocable);
                     result
                 } else {
-                    let is_safe = saves_on && !group.has_claim && !is_revocable;
-                    salvaged = is_safe.then(|| store.commit(&group.record, &acks));
+                    let is_safe = saves_on && has_claimed && !group.has_claim && !is_revocable;
+                    let is_stored = acks.iter().all(|ack| Store::is_stored_stream(ack));
+                    salvaged = match may_be_revoked {
+                        false => is_safe.then(|| store.commit(&group.record, &acks)),
+                        true => (is_safe && is_stored).then(|| store.salvage(&group.record, &acks)),
+                    };
                     health
                 }
             }
@@ -124,6 +136,7 @@ impl Group {
                     self.record.extend(record);
                     self.acks.extend(acks);
                 }
+                JournalOrder::Seal => self.seals = true,
                 other => return Some(other),
             }
             if self.ids.len() == GROUP_COMMITS_MAX || self.record.len() >= GROUP_RECORD_BYTES_MAX {

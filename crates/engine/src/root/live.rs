@@ -80,6 +80,8 @@ impl Live {
         if has_command_with(&program, &[CommandOption::Once, CommandOption::Live])
             || offshoot_storage::PipeReader::of(&program, None).exists
             || launch.cache.reuses.is_some()
+            // An earlier root may have left frozen commands.
+            || (incarnation > 1 && !matches!(launch.orchestrator, Orchestrator::Local(_)))
         {
             let is_a_copy = offshoot_s3::limits::within(settings.timeout, || root.store.is_a_copy());
             settings.is_state_a_copy = is_a_copy.map_err(|fault| Outcome::from(fault).message)?;
@@ -342,6 +344,9 @@ impl Live {
                 offshoot_run::success::note(&root.place, &run_id, Some(root.store.incarnation()), &outcome)
         {
             crate::warn(format!("cannot tell other machines that the run has succeeded: {error}"));
+        }
+        if matches!(outcome.status, Status::Succeeded | Status::Cancelled) {
+            scratch.end_earlier_engines();
         }
         scratch.remove();
         // A root that is only out of touch leaves the run interrupted, so that a service resumes it.

@@ -48,7 +48,7 @@ fn is_locked(file: &File) -> bool {
 }
 
 /// An engine of 0.3.0 that a script has redirected has only its signature.
-pub(super) fn is_occupied(folder: &Path) -> bool {
+pub(crate) fn is_occupied(folder: &Path) -> bool {
     open_plain(&folder.join(LOCK_FILE)).is_some_and(|lock| is_locked(&lock))
         || offshoot_os::signer(&folder.join(crate::Ticket::SIGNATURE_FILE)).is_some()
 }

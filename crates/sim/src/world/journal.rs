@@ -67,7 +67,10 @@ impl World<'_> {
         while let Some(order) = journal.orders.pop_front_if(|order| goes_on(&commit, order)) {
             match order {
                 JournalOrder::Append { record } => journal.records.push(record),
-                JournalOrder::Patience(_) | JournalOrder::Allowance(_) | JournalOrder::SaveLastOutput => {}
+                JournalOrder::Patience(_)
+                | JournalOrder::Allowance(_)
+                | JournalOrder::SaveLastOutput(_)
+                | JournalOrder::Seal => {}
                 JournalOrder::Trim { record, .. } => {
                     journal.records.push(record);
                     journal.synced = journal.records.len();

@@ -411,3 +411,33 @@ fn a_thaw_does_not_wait_out_the_lease_of_an_earlier_root() {
         assert!((run.now() - resumed_at).as_secs() < 1);
     });
 }
+
+#[test]
+fn a_reader_thaws_only_if_the_repeatable_command_that_feeds_it_does() {
+    for (place, starts) in [("", 2), ("on engine()", 1)] {
+        let rows = r#"exec(["rows", "prelude=100", "works_ms=40000"], repeatable: true)"#;
+        let body = format!(r#"{rows} {place} | xor(1) | exec(["load", "differs_from=0"]) on engine() | write("out")"#);
+        story(&body).with_dormancy().tell(|run| {
+            work(run, &["rows", "load"], 10);
+            run.kill(run.root());
+            run.finish();
+            assert_eq!(["rows", "load"].map(|it| run.starts(it)), [starts; 2]);
+        });
+    }
+}
+
+#[test]
+fn no_understudy_takes_the_place_of_a_frozen_once_command() {
+    let job = r#"exec(["job", "once=1", "works_ms=40000"], once: true)"#;
+    for place in ["engine()", "pool(size: 2)"] {
+        story(&format!(r#"range(1) | each(n => {job} on {place}) | write("out")"#)).with_dormancy().tell(|run| {
+            work(run, &["job"], 10);
+            let (root, engine) = (run.root(), run.place_of("job").unwrap());
+            run.hold_messages(engine, root);
+            run.until(|run| run.engines_lost() == 1);
+            run.release_messages(engine, root);
+            run.finish();
+            assert_eq!((run.starts("job"), run.outcomes().len()), (1, 1));
+        });
+    }
+}

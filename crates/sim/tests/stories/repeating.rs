@@ -137,3 +137,28 @@ fn a_scope_that_runs_again_for_one_output_leaves_its_acknowledged_command_alone(
         assert_eq!(run.starts("build"), 1);
     });
 }
+
+#[test]
+fn a_once_command_reads_remade_output_only_after_it_has_been_compared() {
+    for place in ["", "on engine()"] {
+        story(&format!(
+            r#"
+            let build = exec(["liar", "prelude=3000", "differs_from=10", "same_length=1"], repeatable: true) {place}
+            let test = exec(["test"], after: [build])
+            let gate = exec(["gate"], after: [test])
+            build | exec(["deploy", "once=1"], after: [gate], once: true)
+            "#
+        ))
+        .tell(|run| {
+            run.keep_running("gate");
+            run.until(|run| run.starts("gate") == 1);
+            run.wait_ms(20_000);
+
+            run.kill(run.root());
+            run.let_exit("gate");
+            run.await_ending(Status::Diverged);
+
+            assert_eq!(run.starts("deploy"), 0);
+        });
+    }
+}

@@ -4,7 +4,7 @@ use crate::footprint::{self, Paths};
 use crate::seal::Seal;
 use crate::sinks::{Piping, PrintedFile, SinkState};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Serialize, Deserialize)]
 pub enum Entry<'a> {
@@ -108,6 +108,11 @@ pub enum Entry<'a> {
         sink: u64,
         path: &'a [u8],
     },
+    /// A commit of stored streams after one that failed. [`Entry::Revoked`] takes that one back, and leaves this.
+    Salvaged {
+        record: &'a [u8],
+        acks: Vec<SinkState>,
+    },
 }
 
 impl Entry<'_> {
@@ -156,6 +161,8 @@ pub struct Summary {
     pub incarnation: u32,
     /// Whether [`Entry::Completing`] follows the last commit that has a record.
     pub is_completing: bool,
+    /// The sinks of each [`Entry::Salvaged`] since that commit.
+    salvaged: BTreeSet<u64>,
     pub has_succeeded: bool,
     pub printed: u64,
     pub piping: Option<Piping>,
@@ -197,6 +204,11 @@ impl Summary {
             }
             Entry::Commit { record, acks } => {
                 self.is_completing &= record.is_empty();
+                self.salvaged.retain(|_| record.is_empty());
+                acks.iter().for_each(|ack| self.sink(ack).acknowledged = ack.clone());
+            }
+            Entry::Salvaged { acks, .. } => {
+                self.salvaged.extend(acks.iter().map(|ack| ack.id));
                 acks.iter().for_each(|ack| self.sink(ack).acknowledged = ack.clone());
             }
             Entry::Completing => self.is_completing = true,
@@ -212,7 +224,10 @@ impl Summary {
             Entry::Sealed(seal) => self.seal = Some(*seal),
             Entry::Printed(offset) => self.printed = *offset,
             Entry::Piped(offset, piping) => (self.printed, self.piping) = (self.printed.max(*offset), Some(*piping)),
-            Entry::Revoked => self.sinks.values_mut().for_each(|sink| sink.acknowledged = sink.published.clone()),
+            Entry::Revoked => {
+                let revoked = self.sinks.iter_mut().filter(|(id, _)| !self.salvaged.contains(id));
+                revoked.for_each(|(_, sink)| sink.acknowledged = sink.published.clone());
+            }
             Entry::Record(_)
             | Entry::Removed { .. }
             | Entry::Replaced { .. }

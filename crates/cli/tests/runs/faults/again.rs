@@ -91,3 +91,18 @@ fn a_run_whose_set_up_finally_may_have_undone_is_told_how_to_start_again() {
     let line = format!("'{}' {advice}", env!("CARGO_BIN_EXE_offshoot"));
     assert!(folder.command("bash").args(["-c", &line]).output().unwrap().status.success(), "{line}");
 }
+
+#[test]
+fn once_commands_that_share_a_name_are_let_run_again_one_by_one() {
+    let folder = Folder::new();
+    let body = r#"let paid = range(2) | each(n => sh("hold pay", once: true).status, label: n => "acme", width: 2)"#;
+    let mut run = folder.start_body(body, "");
+    run.until_held("pay", 2);
+    let (state, _) = run.crash();
+    folder.release("pay");
+    for given in ["paid[acme]/sh", "paid[acme]/sh@1"] {
+        folder.resume(&state, &format!("--again {given}")).ends("failed").assert_says("--again 'paid[acme]/sh@2'");
+    }
+    assert_eq!(folder.tally("pay"), 2);
+    folder.resume(&state, "--again paid[acme]/sh@1 --again paid[acme]/sh@2").succeeds();
+}

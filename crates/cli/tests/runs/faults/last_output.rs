@@ -110,3 +110,30 @@ fn a_cancel_saves_what_a_live_command_printed_ahead_of_a_slow_reader_with_a_smal
         assert_eq!(folder.read("out").len(), 42_000_000);
     }
 }
+
+#[test]
+fn last_output_is_awaited_while_its_engine_stands_still_within_its_lease() {
+    for is_signalled_twice in [false, true] {
+        let folder = Folder::new();
+        let body = format!("let seen = {CAMERA} on engine()\nseen | append(\"out\")");
+        let mut run = folder.start_body(&body, "--lease 30s");
+        run.until_held("camera-on", 1);
+        let engine = run.engine_at(1).pid;
+        folder.signal(engine, Signal::STOP);
+        folder.signal(run.pid(), Signal::TERM);
+        // Beyond the grace and five seconds.
+        std::thread::sleep(std::time::Duration::from_secs(11));
+        assert!(!run.has_ended());
+        if is_signalled_twice {
+            folder.signal(run.pid(), Signal::TERM);
+            run.until("the run ended", |events| !events.of("run_finished").is_empty());
+            assert!(run.events().of("engine_lost").is_empty());
+            continue;
+        }
+        folder.signal(engine, Signal::CONT);
+        let state = run.ends("cancelled").state;
+        folder.write("over", "");
+        folder.resume(&state, "--again seen").succeeds();
+        assert_eq!(folder.text("out"), "first\nlast\n");
+    }
+}

@@ -85,3 +85,41 @@ fn no_output_is_called_lost_if_a_live_command_had_ended_when_its_input_failed() 
         assert_eq!(folder.text("feed"), "whole\n");
     }
 }
+
+#[test]
+fn a_move_saves_what_it_prints_as_it_is_stopped_though_its_readers_stand_still() {
+    let folder = Folder::new();
+    let body = r#"
+        let camera = sh('''
+            echo $OFFSHOOT_SAVED_STDOUT >> "$LC_TEST_FOLDER/told"
+            [ $(tally take) = 1 ] || { release reader; exit; }
+            trap 'head -c 40000000 /dev/zero; exit 1' TERM
+            head -c 2000000 /dev/zero; hold camera & wait
+        ''', live: true, restart: true) on engine()
+        camera | chunks(1000000) | each(piece => piece.data | sh("hold reader; cat")) | append("out")"#;
+    let mut run = folder.start_in("state", &format!("treatment main() {{ {body} }}"), "--spool 16MiB --grace 60s");
+    ["camera", "reader"].into_iter().for_each(|name| run.until_held(name, 1));
+    folder.ask("hand-off state camera/sh");
+    run.succeeds();
+    assert_eq!((folder.text("told"), folder.read("out").len()), ("0\n42000000\n".into(), 42_000_000));
+}
+
+#[test]
+fn what_it_is_told_after_losing_its_process_is_saved_though_its_readers_stand_still() {
+    let folder = Folder::new();
+    let body = r#"
+        let camera = sh('''
+            echo $OFFSHOOT_SAVED_STDOUT >> "$LC_TEST_FOLDER/told"
+            [ $(tally take) != 1 ] || { timeout 3 cat /dev/zero || kill -9 $$; }
+            hold camera
+        ''', live: true, restart: true) on engine()
+        camera | chunks(1000000) | each(piece => piece.data | sh("hold reader; cat")) | append("out")"#;
+    let mut run = folder.start_body(body, "--spool 16MiB");
+    run.until_held("camera", 1);
+    let engine = run.engine("camera/sh", 1);
+    run.lose(&engine);
+    run.until_held("camera", 2);
+    ["camera", "reader"].into_iter().for_each(|name| folder.release(name));
+    run.succeeds();
+    assert_eq!(folder.text("told"), format!("0\n{0}\n{0}\n", folder.read("out").len()));
+}

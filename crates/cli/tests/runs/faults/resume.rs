@@ -214,3 +214,22 @@ fn a_root_killed_as_its_output_appears_does_not_make_it_again() {
         assert_eq!((folder.files("out"), inode(), folder.tally("build")), (vec!["file".into()], before, 1));
     }
 }
+
+#[test]
+fn a_repeatable_command_that_runs_again_is_compared_by_its_output_and_not_by_its_log() {
+    let folder = Folder::new();
+    let body = r#"
+        let build = sh('''date +%N >&2; seq $(cat "$LC_TEST_FOLDER/tool") 9000000''', repeatable: true) on engine()
+        let test = build | sh("cat > /dev/null", once: true)
+        let gate = sh('''test -e "$LC_TEST_FOLDER/go"''', after: [test])
+        build | sh("tally deploy; cat > /dev/null", after: [gate], once: true)"#;
+    folder.write("tool", "1");
+    let state = folder.start_body(body, "").ends("failed").state;
+    folder.write("tool", "2");
+    folder.write("go", "");
+    (0..2).for_each(|_| _ = folder.resume(&state, "").ends("diverged"));
+    assert_eq!(folder.tally("deploy"), 0);
+    folder.write("tool", "1");
+    folder.resume(&state, "--memory 64MiB --spool 16MiB").ends("over_limit").assert_says("compared");
+    folder.resume(&state, "--spool 1GiB").succeeds();
+}

@@ -1,7 +1,7 @@
 //! Lets a command be the dormant attempt that an earlier engine left, or else makes sure that that one never thaws.
 
 use super::{Execution, NodeId, STREAMS, Stage};
-use crate::checkpoints::{Cut, Pos, Token, without_keys};
+use crate::checkpoints::{Cut, Pos, Stamp, Token, without_keys};
 use crate::execution::{Parent, State};
 use crate::plan::Contents;
 use crate::wire::ToRoot;
@@ -94,9 +94,22 @@ impl Execution {
     /// For what has just been taken from the input, and is about to be fed.
     pub(super) fn stamp_feed(&mut self, id: NodeId, input: usize) {
         if self.command(id).thawing.is_recorded {
-            let stamp = InputStamp(self.streams.pos(self.nodes[id].inputs()[input]));
-            self.order(id, CommandOrder::Tape(TapeOrder::Stamp { input, stamp }));
+            let mut pos = self.streams.pos(self.nodes[id].inputs()[input]);
+            if self.goes_by_provenance(id, input) {
+                let attempts = Stamp::of(&pos.provenance.partial());
+                (pos.mark, pos.stamp) = (attempts, attempts);
+            }
+            self.order(id, CommandOrder::Tape(TapeOrder::Stamp { input, stamp: InputStamp(pos) }));
         }
+    }
+
+    /// A `repeatable` command has no stamp, but another attempt at it may undo what its reader has done. A `once` or `live`
+    /// reader can't start again for that, and the provenance of `live` output changes with each root.
+    fn goes_by_provenance(&self, id: NodeId, input: usize) -> bool {
+        let node = &self.nodes[id];
+        let wire = &node.plan.wires[node.step().node.inputs[input] as usize];
+        let is_live = wire.risks.has(Contents::ENDLESS) && !wire.risks.has(Contents::STDIN);
+        !wire.nondeterministic && !is_live && !node.step().contents.has(Contents::ONCE)
     }
 
     pub fn on_tape_news(&mut self, news: TapeNews) {

@@ -1,0 +1,56 @@
+//! Compares a `repeatable` command that runs again with its finished attempt. Readers check only what they have read,
+//! but steps that went by its status rest on all that it gave. New output reaches a `once` or `live` command only
+//! after it has been compared.
+
+use super::STREAMS;
+use crate::checkpoints::{End, Pos, Update};
+use crate::execution::{Execution, NodeId};
+use crate::streams::StreamId;
+use offshoot_graph::CommandOutput;
+
+impl Execution {
+    /// Passes a command's last checkpoint up ahead of its status and its ends. A hand-off that finished would drop it.
+    pub(super) fn record_finished_attempt(&mut self, id: NodeId) {
+        let node = &self.nodes[id];
+        let may_be_remade = |output| self.streams.whole(node.outs[output as usize]).is_none();
+        if node.done && !node.step().nondeterministic && STREAMS.into_iter().any(may_be_remade) {
+            self.flush_at_once(id);
+        }
+    }
+
+    /// Commits the last checkpoint of a command that is about to run again, so that it outlasts this engine and root.
+    pub(in crate::execution) fn keep_finished_attempt(&mut self, id: NodeId) {
+        let (node, path) = (&self.nodes[id], self.node_path(id));
+        if node.step().nondeterministic {
+            return;
+        }
+        let finished = node.checkpoints.iter().cloned().chain(self.checkpoints.checkpoints(&path)).find(|it| it.done);
+        if let Some(checkpoint) = finished.filter(|it| it.outs[CommandOutput::Status as usize].offset > 0) {
+            self.take_updates(node.frame, [Update::Committed { path, checkpoint }], true);
+        }
+    }
+
+    /// The command's streams, each with the end that its finished attempt gave it.
+    fn earlier_ends(&self, id: NodeId) -> Vec<(StreamId, Pos)> {
+        let node = &self.nodes[id];
+        let finished = (!node.step().nondeterministic).then(|| self.checkpoints.committed(&self.node_path(id)));
+        let Some(finished) = finished.flatten() else { return Vec::new() };
+        let ends = STREAMS.into_iter().map(|output| (node.outs[output as usize], finished.outs[output as usize]));
+        ends.filter(|(_, earlier)| earlier.end == End::Full).collect()
+    }
+
+    pub(super) fn withhold_if_repeated(&mut self, id: NodeId) {
+        for (out, _) in self.earlier_ends(id) {
+            let node = &self.nodes[id];
+            if node.plan.wires[node.step().node.outputs[node.port_of(out)] as usize].feeds_once {
+                self.streams.withhold(out);
+            }
+        }
+    }
+
+    /// For an attempt that has given all of its output.
+    pub(super) fn output_that_differs(&self, id: NodeId) -> Option<StreamId> {
+        let differs = |head: Pos, earlier| !head.ended() && head.with_end(End::Full) != earlier;
+        self.earlier_ends(id).into_iter().find(|&(out, end)| differs(self.streams.head(out), end)).map(|(out, _)| out)
+    }
+}
