@@ -1,14 +1,11 @@
 # frozen-orphan-holds-locks
 
-Status: open
-Part: 2
+Status: fixed
 
 - **Found by** a model.
 - **How it showed.** A run's root is killed, so its command is frozen with a lock. `cancel` leaves it so, unless the program
   has a `finally`. The next run can't get the lock for two minutes.
-- **Likely cause.** (read) crates/cli/src/commands/cancel.rs:75 winds up only a run that has a `finally`.
-- **Elsewhere.** ports and GPUs (not tried).
-- **Tried.** Nothing yet.
-- **A fix to try.** wind up every interrupted run. Don't kill each command that holds a lock: `cargo` and most databases do,
-  and would lose their dormancy.
-- **Test.** `checks/open-bugs/tests/frozen-orphan-holds-locks`, which is expected to fail.
+- **Cause.** `cancel` wound up only a run with a `finally`.
+- **Fix.** It also winds up one with `--orchestrator`, which gives up its dormant engines.
+- **Test.** `checks/cases/frozen-orphan-holds-locks`.
+- **Cost.** Such a `cancel` needs what `resume` does, such as the orchestrator's token.

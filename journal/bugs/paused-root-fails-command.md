@@ -10,4 +10,4 @@ Status: fixed
 - **Fix.** The root notes when it finds its last beat a whole lease old, and doesn't count the loss of an attempt from before then.
   Having the guard name the cause was rejected: it needs a new outcome in every place that handles a loss.
 - **Test.** `pauses_of_the_root_never_use_up_the_losses_of_its_command`, in `crates/cli/tests/runs/attempts/forced_ends.rs`.
-- **Cost.** As in 0.2.0, a command that itself stalls its root for a lease each time starts again without bound.
+- **Cost.** Such losses need [a bound of their own](command-stalls-root-for-ever.md).

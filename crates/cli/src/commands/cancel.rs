@@ -56,7 +56,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     }
 }
 
-/// Runs the `finally` that a dead root owes.
+/// Runs the `finally` that a dead root owes, and gives up its frozen commands.
 fn wind_up(state: &Path, treatments: Treatments<'_>) -> Result {
     if Ending::last(state).is_some_and(|ending| ending.cause.is_some()) {
         return Err(Error::failed(
@@ -72,11 +72,17 @@ fn wind_up(state: &Path, treatments: Treatments<'_>) -> Result {
     }
     let has_finally =
         || Ok::<_, Error>(Record::require(state)?.sources.compile(&treatments.detached())?.finally.is_some());
-    if !offshoot_run::is_interrupted(state) || !has_finally()? {
+    // A local orchestrator dies with its root, and so keeps no engine dormant.
+    let may_have_frozen_commands =
+        || Ok::<_, Error>(Record::require(state)?.latest_options(state)?.parse()?.orchestrator != "local");
+    if !offshoot_run::is_interrupted(state) || !(has_finally()? || may_have_frozen_commands()?) {
         say!("the run is not running, so there is nothing to cancel");
         return Ok(());
     }
-    say!("the run's root has died. Its `finally` starts after one lease, when its engines have stopped");
+    match has_finally()? {
+        true => say!("the run's root has died. Its `finally` starts after one lease, when its engines have stopped"),
+        false => say!("the run's root has died. Any commands that it left frozen are given up"),
+    }
     let cancelled = Outcome::new(Status::Cancelled, "the run was cancelled");
     let Outcome { message, .. } =
         resume::resume(state, Default::default(), Vec::new(), None, None, Some(cancelled.clone()), treatments)?;

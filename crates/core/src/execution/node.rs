@@ -62,6 +62,8 @@ pub(super) struct Node {
     pub failures: i64,
     /// How often this engine has lost that. A kill counts for more.
     pub losses: u8,
+    /// How many attempts in a row the root has lost early by standing still.
+    pub lapses: u8,
     /// Once it has finished, what failed in it.
     pub uncaught: Uncaught,
     pub done: bool,
@@ -142,6 +144,7 @@ impl Execution {
             dirty: false,
             failures: 0,
             losses: 0,
+            lapses: 0,
             uncaught: Uncaught::default(),
             done: false,
             done_at: self.now,

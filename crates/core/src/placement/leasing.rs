@@ -56,6 +56,11 @@ impl Placement {
         self.lapsed_at >= Some(time)
     }
 
+    /// The same, for a pause that also began after that time. The guard refuses every start just after one.
+    pub fn has_lapsed_wholly_since(&self, time: Time) -> bool {
+        self.has_lapsed_since(time + self.lease_length / 2)
+    }
+
     /// `busy` says whether this engine has itself made progress since the last beat.
     pub fn beat(&mut self, busy: bool) {
         self.next_beat = self.now + self.beat_interval();

@@ -11,7 +11,7 @@ mod tape;
 use crate::{CommandOrder, Input, TapeNews, TapeOrder, Time, TokenId};
 use offshoot_fleet::RunnerId;
 use offshoot_graph::{CommandEvent, CommandSpec, Piece};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tape::Tape;
 
 pub use offshoot_fleet::DORMANCY_MAX;
@@ -94,6 +94,10 @@ pub struct Recorder {
     tapes: BTreeMap<u64, Tape>,
     /// The attempts of earlier cores that the present one has taken up, by its own numbers.
     adopted: BTreeMap<u64, u64>,
+    /// Frozen attempts that have been given up, and may hold their locks and ports until they are gone.
+    dying: BTreeSet<u64>,
+    /// The attempts that are ready, which the core hears only then.
+    ready: BTreeSet<u64>,
     taped_bytes: u64,
     log_bytes: u64,
     /// No tape needs a tick before this.
@@ -103,7 +107,7 @@ pub struct Recorder {
 
 impl Recorder {
     pub fn new(runner: RunnerId, limits: TapeLimits) -> Self {
-        let (tapes, adopted, actions) = Default::default();
+        let (tapes, adopted, dying, ready, actions) = Default::default();
         let due = Time::MAX;
         Self {
             runner,
@@ -113,6 +117,8 @@ impl Recorder {
             next: None,
             tapes,
             adopted,
+            dying,
+            ready,
             taped_bytes: 0,
             log_bytes: 0,
             due,
@@ -191,6 +197,23 @@ impl Recorder {
 
     /// Takes the runner's event, with or without a core.
     pub fn on_event(&mut self, now: Time, attempt: u64, event: CommandEvent) {
+        match event {
+            CommandEvent::Ready if !self.dying.is_empty() => {
+                self.ready.insert(attempt);
+                return;
+            }
+            CommandEvent::Finished(_) => _ = (self.dying.remove(&attempt), self.ready.remove(&attempt)),
+            _ => {}
+        }
+        self.pass_event(now, attempt, event);
+        while self.dying.is_empty()
+            && let Some(ready) = self.ready.pop_first()
+        {
+            self.pass_event(now, ready, CommandEvent::Ready);
+        }
+    }
+
+    fn pass_event(&mut self, now: Time, attempt: u64, event: CommandEvent) {
         if let Some(tape) = self.tapes.get(&attempt) {
             let TapeLimits { allowance_bytes, bytes_a_second, bytes_max, .. } = self.limits;
             let earned = allowance_bytes.saturating_add((tape.age(now).as_secs_f64() * bytes_a_second as f64) as u64);
@@ -250,6 +273,7 @@ impl Recorder {
             self.adopted.remove(&id);
         }
         if tape.is_over() {
+            self.dying.extend((id.is_none() && !tape.has_finished()).then_some(attempt));
             self.tapes.remove(&attempt);
         }
     }
@@ -257,4 +281,46 @@ impl Recorder {
 
 fn tell(news: TapeNews, out: &mut Actions) {
     out.push_back(RecorderAction::Input(Input::Tape(news)));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use offshoot_graph::CommandOutcome;
+
+    #[test]
+    fn an_attempt_is_ready_only_once_the_frozen_one_that_it_replaces_is_gone() {
+        let limits = TapeLimits {
+            offer_after: Time::ZERO,
+            allowance_bytes: 1,
+            bytes_a_second: 1,
+            bytes_max: 1,
+            log_bytes_max: 1,
+            result_time: DORMANCY_MAX,
+            dormancy: DORMANCY_MAX,
+        };
+        let (mut recorder, now) = (Recorder::new(1, limits), Time::ZERO);
+        let spawn = |recorder: &mut Recorder, basis, token: Option<TokenId>| {
+            recorder.on_order(now, 1, CommandOrder::Tape(TapeOrder::Begin { basis, token, live_from: None }));
+            recorder.on_order(
+                now,
+                1,
+                CommandOrder::Spawn(CommandSpec { held: token.is_some(), ..Default::default() }.into()),
+            );
+        };
+        let says_ready = |recorder: &mut Recorder| {
+            let mut actions = std::iter::from_fn(|| recorder.poll_action());
+            actions.any(|it| matches!(it, RecorderAction::Input(Input::Command { event: CommandEvent::Ready, .. })))
+        };
+        spawn(&mut recorder, [1; 32], None);
+        recorder.tick(now);
+        recorder.on_orphaned(now);
+        assert!(recorder.has_tokens());
+
+        spawn(&mut recorder, [2; 32], Some(TokenId { runner: 1, number: 1 }));
+        recorder.on_event(now, NUMBERS_A_CORE + 1, CommandEvent::Ready);
+        assert!(!says_ready(&mut recorder));
+        recorder.on_event(now, 1, CommandEvent::Finished(CommandOutcome::Lost));
+        assert!(says_ready(&mut recorder));
+    }
 }

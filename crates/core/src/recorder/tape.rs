@@ -193,6 +193,10 @@ impl Tape {
         self.stage = Stage::Over;
     }
 
+    pub fn has_finished(&self) -> bool {
+        self.outcome.is_some()
+    }
+
     /// No failure is kept for a later core: it may have been counted, and `resume` tries it again anyway.
     fn has_failed(&self) -> bool {
         self.outcome.as_ref().is_some_and(|outcome| !matches!(outcome, CommandOutcome::Accepted(_)))

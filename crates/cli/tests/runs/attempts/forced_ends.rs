@@ -243,3 +243,18 @@ fn pauses_of_the_root_never_use_up_the_losses_of_its_command() {
     run.succeeds();
     assert_eq!(folder.text("out"), "whole\n");
 }
+
+#[test]
+fn a_command_under_which_the_root_always_stands_still_fails_the_run() {
+    let folder = Folder::new();
+    folder.write("pids", "");
+    let running = || folder.text("pids").lines().flat_map(str::parse).find(|&pid| folder.is_alive(pid));
+    let mut run = folder.start_body(r#"sh('''echo $$ >> "$LC_TEST_FOLDER/pids"; hold work''')"#, "--lease 500ms");
+    for _ in 0..50 {
+        wait_until("the command ran or the run ended", || running().is_some() || run.has_ended());
+        let Some(command) = running().filter(|_| folder.try_signal(run.pid(), Signal::STOP)) else { continue };
+        wait_until("its guard had killed it", || !folder.is_alive(command));
+        folder.try_signal(run.pid(), Signal::CONT);
+    }
+    run.ends("failed").assert_says("stood still");
+}

@@ -8,6 +8,10 @@ use offshoot_graph::CommandOutcome;
 const LOSSES_MAX: u8 = 20;
 /// A SIGKILL that hit this command alone is more evidence against it.
 const LOSSES_A_KILL: u8 = 4;
+/// A pause of the root is seldom the command's doing.
+const LAPSES_MAX: u8 = 40;
+const STALLS_ROOT: &str = "the root has stood still for a whole lease in each of its attempts. It may be making that \
+    machine swap: put it `on engine()`, or raise --lease";
 
 impl Execution {
     /// Gives any other outcome back as it is.
@@ -24,6 +28,9 @@ impl Execution {
                 "its engine has lost it too often. It, or something else on that machine, may be killing the guard \
                  that started it, as `kill -9 $PPID` does, or removing the engine's files",
             ),
+            CommandOutcome::Lost if !is_interrupted && self.placement.has_lapsed_wholly_since(created_at) => {
+                return self.count_lapse(id, created_at);
+            }
             _ => return outcome,
         };
         self.count_work(id, false);
@@ -33,5 +40,11 @@ impl Execution {
         }
         node.losses = node.losses.saturating_add(losses);
         if node.losses < LOSSES_MAX { CommandOutcome::Lost } else { CommandOutcome::Trouble(why.into()) }
+    }
+
+    fn count_lapse(&mut self, id: NodeId, created_at: crate::Time) -> CommandOutcome {
+        let node = &mut self.nodes[id];
+        node.lapses = if self.now - created_at < crate::STEADY_TIME { node.lapses.saturating_add(1) } else { 0 };
+        if node.lapses < LAPSES_MAX { CommandOutcome::Lost } else { CommandOutcome::Trouble(STALLS_ROOT.into()) }
     }
 }
