@@ -6,7 +6,7 @@ mkdir -p "$logs"
 job_names=()
 
 # Usage: job NAME "EARLIER_JOB ..." COMMAND [ARGUMENT ...]
-# The command starts once those jobs have passed. If one of them fails, so does this.
+# The command starts once those jobs have passed. If one of them fails, so does this. A `~JOB` need only have ended.
 job() {
     local name=$1 earlier=$2
     shift 2
@@ -27,7 +27,8 @@ job() {
 }
 
 await() {
-    until [ -e "$logs/$1.passed" ]; do
+    local name=${1#'~'}
+    until [ -e "$logs/$name.passed" ] || [[ $1 != "$name" && -e $logs/$name.failed ]]; do
         [ ! -e "$logs/$1.failed" ] || { echo "Not started, since $1 failed."; return 1; }
         sleep 0.5
     done

@@ -5,3 +5,16 @@
 With 60 copies at once, at a load of 300, it failed 15 times in 56. Each time `offshoot drain` said "the run has no engine 1": the
 frozen engine's lease of 5 s had run out before that command reached the root. No two attempts overlapped. So the race is in the
 test's set-up, which now starts over if it was too late. Its lease and its assertions are unchanged.
+
+## `checks/history`, seed 26
+
+CI failed once in this check, and its message was cut off. It then passed 600 runs. When the machine was slow, so that a fork took
+24 ms, seed 26 failed every time, with old code too: its set-up is a whole run of 224 ticks, and had only the 20 s that a `status`
+gets. It was still making progress. The faultless runs before and after a trial now have the 90 s of any root. Whether this was the
+failure in CI isn't known.
+
+## Jobs that starve each other
+
+With all jobs at once, the load on 32 cores passed 180, and `writes_and_syncs_slower_than_the_lease_lose_no_engine`, whose lease is
+3 s, failed once. It wasn't traced further. The tests, the heavy tests and the fault campaigns now take turns. Each is as parallel
+within itself as before.

@@ -38,12 +38,12 @@ class Observer:
         # A history that is carried on already names files, which must be missed if they are gone.
         self._versions = {sample.path: (0, 0, 0) for sample in history.samples if sample.promised is None}
 
-    def client(self, *arguments: str) -> tuple[int | None, str]:
+    def client(self, *arguments: str, seconds_max: float = CLIENT_SECONDS_MAX) -> tuple[int | None, str]:
         """Runs a subcommand, and gives its exit code, or None if it hung, and its output."""
         command = [self.binary, *arguments]
         try:
             done = subprocess.run(
-                command, stdin=subprocess.DEVNULL, capture_output=True, timeout=CLIENT_SECONDS_MAX, check=False
+                command, stdin=subprocess.DEVNULL, capture_output=True, timeout=seconds_max, check=False
             )
         except subprocess.TimeoutExpired:
             return None, ""

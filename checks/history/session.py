@@ -192,7 +192,8 @@ class Session:
     def _run_aside(self, out: str, parameters: list[str]) -> int | None:
         """Runs the program without faults, with other outputs and the same cache."""
         program = [f"out={out}" if word == "out=out" else word for word in self._program]
-        return self.observer.client("run", *program, *parameters, *self._supply(0), f"--events={out}.events")[0]
+        arguments = [*program, *parameters, *self._supply(0), f"--events={out}.events"]
+        return self.observer.client("run", *arguments, seconds_max=ROOT_SECONDS_MAX)[0]
 
     def _launch(self, arguments: list[str], starved: bool) -> None:
         deadline = STARVED_DEADLINE_SECONDS if starved else ROOT_SECONDS_MAX
