@@ -41,7 +41,13 @@ _CHANGED_AFTER = {
         "an `each` with `after`": [r"\bafter: \w+ =>"],
         "a command with an input inside a `try`, beside `stdin()` or `live`": [r"\btry \{", r"\bstdin\(|\blive:"],
     },
-    "25e31cf": {},
+    "25e31cf": {
+        "exclusions beside both `keep` and `keep_optional`": ["!", r"\bkeep:", r"\bkeep_optional:"],
+        "`steps` with an input": [r"\| steps\("],
+        "a script's `wait` for several programs": [r"(\n *|[;&] )wait\b(?! \$!)"],
+        "a script's reader that may stop early": [r" \| (while )?(head|cmp|read|grep -\w*[qm])\b(?!\()"],
+        "a script's substitution whose failure was ignored": [r"<\(|[ =]>\(|=[^\n]*\$\([^()]*\)[\" ]*[^\" ;&|)}#\n']"],
+    },
 }
 
 

@@ -1,12 +1,11 @@
 # sh-killed-job-leaves-sleep
 
-Status: open
-Part: 3
+Status: fixed
 
 - **Found by** a model.
 - **How it showed.** A script that stops its heartbeat loop or watchdog with `kill $!` fails if its stdout is read, since the
   `sleep` of that job is left.
-- **Likely cause.** Awaited::Printers (2571e84d) awaits the orphaned sleep, which holds stdout.
-- **Tried.** Nothing yet.
-- **A fix to try.** Do not await a sleep whose parent is gone, or name this idiom in the upgrade step.
-- **Test.** `checks/open-bugs/tests/sh-killed-job-leaves-sleep`, which is expected to fail.
+- **Cause.** The orphaned `sleep` held `stdout`, so it was awaited as a job.
+- **Fix.** A `sleep` with no parent or child left is no job, since nothing follows it.
+- **Test.** `the_sleep_of_a_killed_job_is_not_waited_for`, in `crates/commands`.
+- **Cost.** None.

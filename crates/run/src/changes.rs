@@ -7,7 +7,7 @@ use crate::error::{Error, Result};
 use crate::{Options, Record};
 use offshoot_graph::CommandOption::{self, Cache, CacheFolders, Emit, Keep, KeepOptional, Live, Once};
 use offshoot_graph::Release::{self, V0_1, V0_2};
-use offshoot_graph::{Command, Expr, Graph, NeedsExpr, Node, Op, Program, Shape, Type};
+use offshoot_graph::{Command, Expr, Graph, NeedsExpr, Node, Op, Program, Shape, Type, Value};
 use offshoot_treatment::Hidden;
 
 struct Change {
@@ -108,6 +108,33 @@ const CHANGES: &[Change] = &[
         what: "an engine's `memory` or `disk`",
         is_used: |run| run.asks_for("memory", |needs| &needs.memory) || run.asks_for("disk", |needs| &needs.disk),
     },
+    Change {
+        since: Release::V0_4,
+        what: "exclusions beside both `keep` and `keep_optional`",
+        is_used: |run| run.mentions(&["!"]) && run.commands().any(|it| it.has(Keep) && it.has(KeepOptional)),
+    },
+    Change {
+        since: Release::V0_4,
+        what: "`steps` with an input",
+        is_used: |run| run.commands().any(|it| it.steps.len() > 1 && it.has(CommandOption::Stdin)),
+    },
+    Change {
+        since: Release::V0_4,
+        what: "a script's `wait` for several programs",
+        is_used: |run| run.has_script(may_wait_for_several),
+    },
+    Change {
+        since: Release::V0_4,
+        what: "a script's reader that may stop early",
+        is_used: |run| run.has_script(may_stop_reading),
+    },
+    Change {
+        since: Release::V0_4,
+        what: "a script's substitution whose failure was ignored",
+        is_used: |run| {
+            run.has_script(|it| it.contains("<(") || it.contains(">(") || it.lines().any(may_assign_before_more))
+        },
+    },
 ];
 
 impl Record {
@@ -149,6 +176,17 @@ impl Usage<'_> {
         self.nodes().filter_map(|node| if let Op::Command(command) = &node.op { Some(&**command) } else { None })
     }
 
+    fn has_script(&self, is_wanted: fn(&str) -> bool) -> bool {
+        fn is_in(expr: &Expr, is_wanted: fn(&str) -> bool) -> bool {
+            match expr {
+                Expr::Const(Value::String(text)) => is_wanted(&String::from_utf8_lossy(text)),
+                Expr::Const(Value::List(items)) => items.iter().any(|it| is_in(&Expr::Const(it.clone()), is_wanted)),
+                _ => expr.children().into_iter().any(|it| is_in(it, is_wanted)),
+            }
+        }
+        self.commands().any(|it| !it.scripts.is_empty() && is_in(&it.argv, is_wanted))
+    }
+
     fn has_op(&self, is_wanted: impl Fn(&Op) -> bool) -> bool {
         self.nodes().any(|node| is_wanted(&node.op))
     }
@@ -180,6 +218,34 @@ impl Usage<'_> {
 
 fn is_call(op: &Op, builtins: &[&str]) -> bool {
     matches!(op, Op::Builtin { name, .. } if builtins.contains(&name.as_str()))
+}
+
+fn has_word(script: &str, word: &str) -> bool {
+    script.split(|letter: char| !letter.is_alphanumeric() && !"_-".contains(letter)).any(|it| it == word)
+}
+
+fn may_wait_for_several(script: &str) -> bool {
+    let starts_pipeline = |command: &str| command.contains(" | ") && command.replace("&&", "").contains(" &");
+    has_word(&script.replace("wait $!", ""), "wait")
+        || has_word(script, "wait") && script.split('\n').any(starts_pipeline)
+}
+
+fn may_stop_reading(script: &str) -> bool {
+    let stops = |stage: &str| {
+        ["head", "cmp", "read", "exit"].iter().any(|word| has_word(stage, word))
+            || has_word(stage, "grep") && stage.split(' ').any(|it| it.starts_with('-') && it.contains(['q', 'm']))
+            || has_word(stage, "sed") && stage.contains('q')
+    };
+    script.replace("||", "\n").split('|').skip(1).filter_map(|rest| rest.trim_start().lines().next()).any(stops)
+}
+
+/// As `v=$(a)$(b)` and `V=$(a) make` do.
+fn may_assign_before_more(line: &str) -> bool {
+    let Some((_, value)) = line.split_once('=') else { return false };
+    let goes_on = |rest: &str| rest.trim_start_matches(['"', ' ']).starts_with(|it| !";&|)}#".contains(it));
+    let value = value.replace("$((", "");
+    value.matches("$(").count() + value.matches('`').count() / 2 > 1
+        || value.split_once("$(").and_then(|(_, rest)| rest.split_once(')')).is_some_and(|(_, rest)| goes_on(rest))
 }
 
 fn reads_files(graph: &Graph) -> bool {

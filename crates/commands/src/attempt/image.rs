@@ -39,7 +39,7 @@ impl Attempt {
             return Ok(());
         }
         let start = || Box::pin(self.new_container(folder));
-        folder.container.get_or_try_init(start).await.map(drop)
+        folder.container.get_or_try_init(start).await.map(|it| self.note_additions(Some(it)))
     }
 
     async fn new_container(&self, folder: &Folder) -> Step<Arc<Container>> {

@@ -3,7 +3,7 @@
 use super::diagnosis::Program;
 use super::emit;
 use super::folder::Folder;
-use super::input::Input;
+use super::input::{Input, Unread};
 use super::output::Output;
 use super::services::{PROBE, SERVICE};
 use super::timeout::Timer;
@@ -163,7 +163,7 @@ async fn try_launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
     folder.mounts.get().inspect(|mounts| timer.watch_reads(mounts.reads()));
     let mount_device = folder.mounts.get().and_then(|mounts| mounts.served.duplicate_device());
     let launch = Launch { has_mount_device: mount_device.is_some(), ..describe(attempt, step, argv, folder) };
-    let pipes = Pipes::new(spec, step, named, &mut timer).and_then(|mut pipes| {
+    let pipes = Pipes::new(attempt, step, named, &mut timer).and_then(|mut pipes| {
         pipes.ends.extend(mount_device.transpose()?);
         Ok(pipes)
     });
@@ -187,13 +187,10 @@ struct Pipes {
 }
 
 impl Pipes {
-    fn new(
-        spec: &CommandSpec,
-        step: usize,
-        named: Vec<(NamedPipe, PipeWriter)>,
-        timer: &mut Timer,
-    ) -> io::Result<Self> {
-        let (stdin, stdin_end) = (spec.stdin && step == spec.fed_step()).then(PipeWriter::new).transpose()?.unzip();
+    fn new(attempt: &Attempt, step: usize, named: Vec<(NamedPipe, PipeWriter)>, timer: &mut Timer) -> io::Result<Self> {
+        let spec = &attempt.spec;
+        let (stdin, stdin_end) = attempt.gives_stdin_to(step).then(PipeWriter::new).transpose()?.unzip();
+        let mut unread = stdin_end.as_ref().filter(|_| step < spec.later_steps.len()).map(Unread::new).transpose()?;
         let mut pipes = Self { inputs: Vec::new(), outputs: Vec::new(), ends: Vec::from_iter(stdin_end) };
         for (name, logged) in [(CommandOutput::Stdout, spec.log || !spec.read[0]), (CommandOutput::Stderr, true)] {
             let (pipe, end) = PipeReader::new()?;
@@ -211,7 +208,7 @@ impl Pipes {
                 timer.watch_input(&pipe);
             }
             pipes.ends.push(pipe.duplicate()?);
-            pipes.inputs.push(Input { writer: pipes.inputs.len(), pipe, name });
+            pipes.inputs.push(Input { writer: pipes.inputs.len(), pipe, name, unread: unread.take() });
         }
         Ok(pipes)
     }
@@ -261,7 +258,7 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
         false => argv[0].clone(),
     };
     let (arguments, env) = (argv[1..].to_vec(), opening.into_iter().chain(env).collect());
-    let has_stdin = attempt.spec.stdin && step == attempt.spec.fed_step();
+    let has_stdin = attempt.gives_stdin_to(step);
     let mount_namespace = folder.mounts.get().and_then(|mounts| mounts.served.namespace()).map(String::from);
     let folder = path_bytes(&folder.work()).to_vec();
     let spec = &attempt.spec;

@@ -3,16 +3,13 @@
 use super::Attempt;
 use super::folder::Folder;
 use super::given::Given;
+use crate::container::{Additions, Container, HOPS_MAX, resolve};
 use offshoot_filetree::Glob;
 use offshoot_graph::FileHeader;
 use offshoot_os::{path_bytes, path_from_bytes};
 use std::io;
 use std::path::{Component, Path, PathBuf};
-
-/// As many as Linux follows.
-const HOPS_MAX: usize = 40;
-/// Each container has one of its own.
-const CONTAINERS_TEMPORARY: &str = "/tmp";
+use std::sync::Arc;
 
 /// A folder from which files are collected.
 #[derive(Clone)]
@@ -25,6 +22,10 @@ pub struct Site {
 }
 
 impl Attempt {
+    pub(super) fn note_additions(&self, container: Option<&Arc<Container>>) {
+        *crate::runner::lock(&self.additions) = container.map(|it| it.additions.clone());
+    }
+
     pub(super) fn site(&self, folder: &Folder) -> Site {
         Site { work: folder.work(), seen_at: self.as_seen(folder.work()), around: folder.root.clone() }
     }
@@ -35,18 +36,24 @@ pub struct LinkCheck {
     /// All that choose files to give.
     globs: [Glob; 2],
     given: Given,
-    has_container: bool,
+    /// If it has a container.
+    additions: Option<Arc<Additions>>,
 }
 
 impl LinkCheck {
     pub fn new(attempt: &Attempt, site: &Site, globs: [Glob; 2]) -> Box<Self> {
-        Box::new(Self { site: site.clone(), globs, given: attempt.given(), has_container: attempt.has_container() })
+        Box::new(Self {
+            site: site.clone(),
+            globs,
+            given: attempt.given(),
+            additions: crate::runner::lock(&attempt.additions).clone(),
+        })
     }
 
     /// It blocks.
     pub fn check(&self, link: &FileHeader) -> io::Result<()> {
         let (path, target) = (path_from_bytes(&link.path), path_from_bytes(&link.layout.target));
-        if !self.is_lost(&path.with_file_name("").join(&target), HOPS_MAX) {
+        if !self.is_lost(&path.with_file_name("").join(&target), HOPS_MAX) || self.is_of_root_tree(&path, &target) {
             return Ok(());
         }
         Err(io::Error::other(format!(
@@ -57,6 +64,13 @@ impl LinkCheck {
         )))
     }
 
+    /// In a tree that is to be some system's root, an absolute link means that tree's file.
+    fn is_of_root_tree(&self, link: &Path, target: &Path) -> bool {
+        let mut roots = link.ancestors().skip(1).map(|folder| [self.site.work.join(folder)]);
+        target.is_absolute()
+            && roots.any(|root| [Path::new("etc"), target].iter().all(|it| resolve(&root, it).is_some()))
+    }
+
     /// `way` is absolute, or starts from the working folder. One that leads nowhere even now loses nothing.
     fn is_lost(&self, way: &Path, hops_left: usize) -> bool {
         let Site { work, seen_at, around } = &self.site;
@@ -64,7 +78,7 @@ impl LinkCheck {
             let roots = [seen_at.parent().map(PathBuf::from), around.canonicalize().ok()];
             return match roots.iter().flatten().find_map(|root| way.strip_prefix(root).ok()) {
                 Some(rest) => self.is_lost_from_above(rest, hops_left),
-                None => self.has_container && way.parent().is_some_and(|it| it.starts_with(CONTAINERS_TEMPORARY)),
+                None => self.additions.as_ref().is_some_and(|it| it.include(way)),
             };
         }
         let (mut at, mut parts) = (PathBuf::new(), way.components());

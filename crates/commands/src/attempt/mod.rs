@@ -133,6 +133,11 @@ pub struct Attempt {
     began: OnceLock<SystemTime>,
     exposed: OnceLock<SystemTime>,
     given: OnceLock<given::Given>,
+    /// Those of its container, or of its worker's.
+    additions: std::sync::Mutex<Option<Arc<crate::container::Additions>>>,
+    /// Its whole `stdin`, while that passes from a step which has read none of it to the next.
+    unread_stdin: std::sync::Mutex<Option<Box<Feeds>>>,
+    last_words: disk::LastWords,
     /// How often the guard had been signalled before its start, if a later signal voids its output.
     stop_signals: OnceLock<u32>,
     /// Why some of its output was dropped.
@@ -237,6 +242,9 @@ impl Attempt {
             sound_times: Default::default(),
             stop_signals: OnceLock::new(),
             given: OnceLock::new(),
+            additions: Default::default(),
+            unread_stdin: Default::default(),
+            last_words: Default::default(),
             muted: SetOnce::new(),
             failed_step: OnceLock::new(),
             began: OnceLock::new(),
@@ -385,8 +393,8 @@ impl Attempt {
         let moved = steps::drain(tasks).await;
         match result.and_then(|status| moved.map(|()| status)) {
             Ok(_) if was_cut_short => Err(KILLED),
-            Ok(status) => Ok(status),
-            failed => self.blame_disk(folder, failed).await,
+            Ok(status) if !self.last_words.tell_of_full_disk() => Ok(status),
+            doubtful => self.blame_disk(folder, doubtful).await,
         }
     }
 
@@ -444,6 +452,7 @@ impl Attempt {
     }
 
     fn log(&self, text: Bytes) {
+        self.last_words.add(&text);
         if text.is_empty() { self.log_is_free.notify_one() } else { self.emit(CommandEvent::Log(text)) }
     }
 

@@ -14,6 +14,8 @@ pub struct Rivals {
     ports: Vec<u16>,
     /// What listened before it started.
     earlier: Vec<Listener>,
+    /// The processes of its command's earlier services, which its `ready` may well ask.
+    siblings: Vec<u32>,
 }
 
 fn words(text: &[u8]) -> impl Iterator<Item = &[u8]> {
@@ -21,7 +23,7 @@ fn words(text: &[u8]) -> impl Iterator<Item = &[u8]> {
 }
 
 impl Rivals {
-    pub fn before_start(service: &Service, env: &[(String, Bytes)]) -> Self {
+    pub fn before_start(service: &Service, env: &[(String, Bytes)], siblings: Vec<u32>) -> Self {
         let own = || service.ready.argv.iter().flat_map(|text| words(text));
         let named = env.iter().filter(|(name, _)| own().any(|word| word == name.as_bytes()));
         let all = own().chain(named.flat_map(|(_, value)| words(value)));
@@ -29,7 +31,7 @@ impl Rivals {
         let ports = Vec::from_iter(numbers.filter(|&port: &u16| port >= PORT_MIN));
         let programs = postcard::to_stdvec(&(&service.run.argv, &service.ready.argv)).expect("plain data");
         let kind = u64::from_le_bytes(*blake3::hash(&programs).as_bytes().first_chunk().expect("a hash has 32 bytes"));
-        Self { kind, earlier: if ports.is_empty() { Vec::new() } else { listeners() }, ports }
+        Self { kind, earlier: if ports.is_empty() { Vec::new() } else { listeners() }, ports, siblings }
     }
 
     /// Why a pass of `ready` would prove nothing now: the service listens nowhere, and another does where it is expected to.
@@ -38,7 +40,9 @@ impl Rivals {
         if all.iter().any(|it| own.contains(&it.socket)) {
             return None;
         }
-        let is_named = |listener: &Listener| listener.port.is_some_and(|port| self.ports.contains(&port));
+        let of_siblings = Vec::from_iter(self.siblings.iter().flat_map(|&sibling| sockets_of(sibling)));
+        let is_named =
+            |it: &Listener| it.port.is_some_and(|port| self.ports.contains(&port)) && !of_siblings.contains(&it.socket);
         let of_service = |(kind, other)| {
             let sockets = if other == pid { Vec::new() } else { sockets_of(other) };
             all.iter().find(|it| sockets.contains(&it.socket) && (kind == self.kind || is_named(it)))

@@ -47,12 +47,14 @@ struct Signals {
 
 impl Services {
     pub async fn start(&mut self, attempt: &Arc<Attempt>, folder: &Folder) -> Step<()> {
+        let mut started = Vec::new();
         for service in &attempt.spec.services {
-            let (own, env) = (service.clone(), attempt.spec.env.clone());
-            let rivals = Arc::new(attempt.resources.on_disk(move || Rivals::before_start(&own, &env)).await);
+            let (own, env, siblings) = (service.clone(), attempt.spec.env.clone(), started.clone());
+            let rivals = Arc::new(attempt.resources.on_disk(move || Rivals::before_start(&own, &env, siblings)).await);
             let (signals, launched) =
                 (Arc::<Signals>::default(), start(attempt, folder, service, Author::Service).await?);
             let pid = launched.pid;
+            started.push(pid);
             let watch = tokio::spawn(watch(attempt.clone(), service.name.clone(), launched, signals.clone()));
             self.0.push((signals.clone(), watch));
             let sign = ServiceSign::put_up(rivals.kind, pid);

@@ -74,8 +74,8 @@ impl Attempt {
                 }
                 if matches!(failure, Some((failed, _)) if failed + 1 == step) {
                     self.tell_findings(None);
-                    // The run may end for another reason while the later steps run. A sandbox could still change its folder.
-                    if !self.spec.reports.is_empty() && !self.is_sandboxed() {
+                    // The run may end for another reason while the later steps run.
+                    if !self.spec.reports.is_empty() {
                         self.tell_findings(Box::pin(self.send_reports(folder.work(), false)).await);
                     }
                 }
@@ -112,6 +112,9 @@ impl Attempt {
             // One that could not be started has had no verdict.
             failure.iter().for_each(|(_, outcome)| self.cut_off_if_unwanted(step, &Err(outcome.clone())));
         }
+        if let Some(feeds) = crate::runner::lock(&self.unread_stdin).take().filter(|it| !it.is_all_aside) {
+            self.emit(CommandEvent::Closed { input: feeds.input });
+        }
         if self.muted.initialized() {
             self.abandoned.set(()).ok();
         }
@@ -139,8 +142,9 @@ impl Attempt {
             Err(super::KILLED) if self.abandoned.initialized() => return Ok(0),
             launched => launched?,
         };
-        for (input, feeds) in inputs.into_iter().zip(feeds) {
-            tasks.spawn(input.run(self.clone(), process.clone(), feeds));
+        let unread = crate::runner::lock(&self.unread_stdin).take().map(|feeds| *feeds);
+        for (input, feeds) in inputs.into_iter().zip(feeds.into_iter().chain(unread)) {
+            tasks.spawn(input.run(self.clone(), step, process.clone(), feeds));
         }
         for (mut output, reads) in outputs.into_iter().zip(reads) {
             output.logged |= self.muted.initialized();

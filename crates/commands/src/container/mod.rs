@@ -1,10 +1,12 @@
 //! An attempt's container, which its steps, services and probes share. What they write outside the attempt's folder ends
 //! with it.
 
+mod additions;
 pub mod cdi;
 mod keeper;
 mod own_program;
 
+pub use additions::{Additions, HOPS_MAX, resolve};
 pub use keeper::keeper_main;
 
 use crate::resources::{Resources, on_thread};
@@ -12,7 +14,7 @@ use crate::runner::lock;
 use keeper::Plan;
 use offshoot_images::{Store, Unpacked};
 use offshoot_os::path_bytes;
-use offshoot_os::supervise::{SandboxHandle, is_shortage, may_still_send};
+use offshoot_os::supervise::{SandboxHandle, UPPER_FOLDER, is_shortage, may_still_send, widen_send_buffers};
 use std::collections::HashMap;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -70,6 +72,7 @@ pub struct Container {
     sandbox: Option<(SandboxHandle, u32)>,
     /// A folder that its commands don't see. It stays for as long as this does, even if the keeper is killed.
     pub scratch: PathBuf,
+    pub additions: Arc<Additions>,
     _scratch_use: oneshot::Sender<()>,
     _keeper_input: ChildStdin,
 }
@@ -111,7 +114,10 @@ impl Container {
             opened => opened.map(|handle| (handle, started)),
         };
         let sandbox = plan.exposed.map(open).transpose()?;
-        Ok(Self { keeper, image, gpus: plan.gpus, sandbox, scratch, _scratch_use, _keeper_input: input })
+        let layers = image.iter().flat_map(|image| image.layers()).map(PathBuf::from);
+        let stack = Vec::from_iter([scratch.join(UPPER_FOLDER)].into_iter().chain(layers));
+        let additions = Arc::new(on_thread(move || Additions::from_now(stack)).await);
+        Ok(Self { keeper, image, gpus: plan.gpus, sandbox, scratch, additions, _scratch_use, _keeper_input: input })
     }
 
     pub fn stands(&self) -> bool {
@@ -124,11 +130,13 @@ impl Container {
     }
 
     /// Call it when its commands are gone. The carrier ends each connection once it has passed on all that the sandbox held for
-    /// it. Gives whether that happened in time.
+    /// it. The machine's kernel is made to take that at once, and sends it on as for any ended program, so no receiver is
+    /// waited for. Gives whether that happened in time.
     pub async fn finish_sending(&self) -> bool {
         let Some((_, carrier)) = self.sandbox else { return true };
         let sent = async {
             while on_thread(move || may_still_send(carrier)).await {
+                _ = on_thread(move || widen_send_buffers(carrier)).await;
                 tokio::time::sleep(SENDING_POLL).await;
             }
         };

@@ -91,6 +91,7 @@ impl WritingJobs {
         });
         let pipes = self.pipes_to_outputs(survivors);
         let is_awaited = |job: &&Survivor| match self.kind {
+            Awaited::Printers | Awaited::Session if is_lone_sleep(job, survivors) => false,
             // One that runs may be moving its descriptors while they are listed.
             Awaited::Printers if job.is_running && has_grace_left && !pipes.is_empty() => job.is_in_session,
             Awaited::Printers => job.is_in_session && job.writes.iter().any(|pipe| pipes.contains(pipe)),
@@ -105,7 +106,8 @@ impl WritingJobs {
     /// A kept file that changes while only daemons are left is their work.
     fn watch_daemons(&mut self, survivors: &[Survivor], has_grace_left: bool) -> Option<Verdict> {
         let lists = || self.kept.iter().chain([&self.emitted]);
-        let are_alone = !survivors.is_empty() && survivors.iter().all(|it| !it.is_in_session && it.reads.is_empty());
+        let others = || survivors.iter().filter(|it| !is_lone_sleep(it, survivors));
+        let are_alone = others().count() > 0 && others().all(|it| !it.is_in_session && it.reads.is_empty());
         if self.has_looked || !are_alone || lists().all(Vec::is_empty) {
             return None;
         }
@@ -128,6 +130,11 @@ impl WritingJobs {
         let mut matches = inside.filter(|path| globs.iter().any(|glob| glob.matches(path_bytes(path))));
         matches.find(|path| self.work.join(path).exists()).map(PathBuf::from)
     }
+}
+
+/// What a killed heartbeat or watchdog leaves. It writes nothing, and no parent goes on after it.
+fn is_lone_sleep(process: &Survivor, all: &[Survivor]) -> bool {
+    process.name == "sleep" && all.iter().all(|it| it.pid != process.parent && it.parent != process.pid)
 }
 
 fn with_ancestors<'a>(process: &'a Survivor, all: &'a [Survivor]) -> impl Iterator<Item = &'a Survivor> {

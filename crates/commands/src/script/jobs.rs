@@ -4,8 +4,7 @@
 //! that started the job and the job's number there. And a bare `wait` gives no status at all, so a function takes its place.
 
 /// Follows each `&`.
-pub(super) const ENROL: &str =
-    " { _sh_jobs[$!]=${BASHPID-}.${_sh_count-0} _sh_stopped[$!]= _sh_count=$((${_sh_count-0} + 1)); } 2>&-; ";
+pub(super) const ENROL: &str = " { _sh_jobs[$!]=${BASHPID-}.${_sh_count-0} _sh_count=$((${_sh_count-0} + 1)); } 2>&-; ";
 
 pub(super) const NOTE_FAILURE: &str = "[[ $_sh_status = 0 || ! -o pipefail || ! ${_sh_note-} ]] || { \
     IFS=' ' builtin read -r _ _ _ _sh_shell _ </proc/self/stat \
@@ -16,43 +15,100 @@ pub(super) const NOTE_FAILURE: &str = "[[ $_sh_status = 0 || ! -o pipefail || ! 
 pub(super) const WAIT: &str = r#"wait() { { builtin local - _sh_job _sh_last=0 _sh_first=0 _sh_file _sh_named=$#; builtin set +x; } 2>&-;
     if [[ ${1-} = -n && :${2-} != :-* ]] && ((BASH_VERSINFO * 100 + BASH_VERSINFO[1] > 500)); then
         builtin wait -p _sh_job "$@" || _sh_last=$?; [[ ${_sh_job-} ]] && builtin unset "_sh_jobs[$_sh_job]"; builtin return $_sh_last;
-    elif [[ ${1-} = -* || $* = *%* ]]; then
-        builtin wait "$@" || _sh_last=$?;
-        for _sh_job in "${!_sh_jobs[@]}"; do
-            builtin kill -0 "$_sh_job" 2>&- || builtin wait "$_sh_job" 2>&- || (($? != _sh_last)) || builtin unset "_sh_jobs[$_sh_job]";
-        done; builtin return $_sh_last;
+    elif [[ ${1-} = -* ]]; then
+        _sh_wait "$@"; builtin return $_sh_last;
     fi;
     ((_sh_named)) || builtin set -- "${!_sh_jobs[@]}";
+    [[ $* != *%* ]] || builtin local _sh_list="$(builtin jobs -l)";
+    [[ $* != *%* ]] || for _sh_job; do
+        builtin shift; builtin set -- "$@" "$([[ $_sh_job = %* ]] && _sh_job_of "$_sh_job" || builtin echo "$_sh_job")";
+    done;
     for _sh_job; do
-        [[ $_sh_job = [1-9]* && $_sh_job != *[!0-9]* ]] || { builtin wait "$_sh_job"; builtin return; };
+        [[ $_sh_job = [1-9]* && $_sh_job != *[!0-9]* ]] || { _sh_wait "$_sh_job"; ((_sh_first)) || _sh_first=$_sh_last; continue; };
         ((_sh_named)) || [[ ${_sh_jobs[_sh_job]-} = "${BASHPID-}".* ]] || continue;
         _sh_last=0 _sh_file=$_sh_note.${_sh_jobs[_sh_job]-}; builtin wait "$_sh_job" || _sh_last=$?;
         if ((_sh_last > 126)) && builtin kill -0 "$_sh_job" 2>&-; then
             ((_sh_last > 127 || _sh_named)) && builtin return $_sh_last; continue;
         fi;
         ((_sh_last)) || [[ ! -e $_sh_file ]] || IFS= builtin read -r _sh_last <"$_sh_file" || _sh_last=1;
-        ((_sh_first)) || [[ ${_sh_stopped[_sh_job]-} || ${_sh_signalled-} = *:$_sh_last:* ]] || _sh_first=$_sh_last;
+        ((_sh_first)) || [[ -e $_sh_file.excused || -e $_sh_file.excused$_sh_last ]] || _sh_first=$_sh_last;
         builtin unset "_sh_jobs[$_sh_job]";
     done;
     ((_sh_named)) || { _sh_last=0; builtin wait || _sh_last=$?; };
     builtin return $((_sh_last ? _sh_last : _sh_first)); };
+    _sh_wait() { builtin local _sh_job; _sh_last=0; builtin wait "$@" || _sh_last=$?;
+    for _sh_job in "${!_sh_jobs[@]}"; do
+        builtin kill -0 "$_sh_job" 2>&- || builtin wait "$_sh_job" 2>&- || (($? != _sh_last)) || builtin unset "_sh_jobs[$_sh_job]";
+    done; };
 "#;
 
-/// Programs such as `pkill` stop jobs unseen. So a script that may run one is forgiven a job's death by these signals.
-pub(super) const SIGNALLED: &str = "_sh_signalled=:129:130:137:143:; ";
-
-/// Notes the jobs that the script signals.
-pub(super) const KILL: &str = r#"{ _sh_before=$?; builtin declare -F kill >/dev/null ||
-    kill() { { builtin local - _sh_job _sh_target; builtin set +x; } 2>&-;
-    [[ ${1-} = -[0lL] || ${1-}${2-} = -[sn]0 ]] || for _sh_target; do
-        if [[ $_sh_target = [1-9]* && $_sh_target != *[!0-9]* && ${_sh_jobs[_sh_target]-} ]]; then
-            ! builtin kill -0 "$_sh_target" 2>&- || _sh_stopped[_sh_target]=1;
-        elif [[ $_sh_target = [%0-9]* || $_sh_target = -[0-9]* && $_sh_target != "$1" ]]; then
-            for _sh_job in "${!_sh_jobs[@]}"; do ! builtin kill -0 "$_sh_job" 2>&- || _sh_stopped[_sh_job]=1; done;
-        fi;
-    done; builtin kill "$@"; };
-    ((!_sh_before)) || (builtin exit $_sh_before) && ((1)); } 2>&-;
+/// Prints the `$!` of the job that has a `%` name, or that a process is part of. It is for a `$(...)`, and reads
+/// `jobs -l` from `_sh_list`, since bash may forget an ended job whenever it has waited for another process.
+pub(super) const JOB_OF: &str = r#"_sh_job_of() { IFS=$' \n' _sh_pid=$1 _sh_label=;
+    case $1 in
+        %[1-9]*) _sh_label="[${1#%}]";; % | %[%+]) _sh_label=+;; %-) _sh_label=-;; %*) _sh_pid=$(builtin jobs -p "$1");;
+    esac;
+    while [[ $_sh_pid = [%1-9]* && $_sh_pid != $$ ]]; do
+        _sh_found=;
+        while builtin read -r _sh_stage _sh_word _; do
+            [[ $_sh_stage != \[[1-9]*\]* ]] || {
+                [[ $_sh_label && $_sh_stage = *"$_sh_label"* ]] && _sh_found=1 || _sh_found=; _sh_stage=$_sh_word; };
+            [[ $_sh_stage != "$_sh_pid" ]] || _sh_found=1;
+            [[ $_sh_found && $_sh_stage = [1-9]* && $_sh_stage != *[!0-9]* && ${_sh_jobs[_sh_stage]-} ]]
+                && builtin echo $_sh_stage && builtin return;
+        done <<<"$_sh_pid"$'\n'"$_sh_list";
+        builtin read -r _sh_word </proc/$_sh_pid/stat || break;
+        builtin set -- ${_sh_word##*\)}; _sh_pid=$2;
+    done; builtin return 1; } 2>/dev/null;
 "#;
+
+/// Notes what the script's own signals excuse: any status after a request to end, or else only death by that signal. The
+/// notes are files, since a subshell may send it. `_sh_excuse` takes a function that turns words into targets, and the words.
+pub(super) const EXCUSE: &str = r#"_sh_excuse() { IFS=$' \n' _sh_find=$1 _sh_sent=TERM _sh_list=$(builtin jobs -l); builtin shift; builtin set -f;
+    case ${1-} in
+        -[0lL]) builtin return;;
+        -[PGUF] | -[PGUF][!A-Z]*) ;;
+        -[A-Z1-9]* | -term | -kill | -int | -hup | -sig*) _sh_sent=${1#-}; builtin shift;;
+        --signal | -[sn]) [[ $_sh_find$1 = pgrep-? ]] || { _sh_sent=${2-}; builtin shift 2; };;
+    esac;
+    [[ $_sh_sent = [0-9]* ]] || _sh_sent=$(builtin kill -l "$_sh_sent") || builtin return;
+    case $_sh_sent in 0) builtin return;; 2 | 3 | 9 | 15) _sh_sent=;; *) _sh_sent=$((128 + _sh_sent));; esac;
+    for _sh_target in $($_sh_find "$@"); do
+        [[ $_sh_target = 0 || $_sh_target = -$$ ]] && _sh_hit=${!_sh_jobs[*]} || _sh_hit=$(_sh_job_of "${_sh_target#-}");
+        for _sh_job in $_sh_hit; do builtin kill -0 $_sh_job && : >>"$_sh_note.${_sh_jobs[_sh_job]}.excused$_sh_sent"; done;
+    done; } 2>/dev/null;
+    _sh_listed() { builtin printf '%s\n' "$@"; };
+    _sh_called() { for _sh_word; do [[ $_sh_word = -* ]] || pgrep -x -- "${_sh_word::15}" || pidof "$_sh_word"; done; };
+"#;
+
+/// The commands that send signals, each with the body of the function that takes its place.
+const SENDERS: [(&str, &str); 4] = [
+    ("kill", r#": "$(_sh_excuse _sh_listed "$@" || :)"; builtin kill "$@""#),
+    ("pkill", r#": "$(_sh_excuse pgrep "$@" || :)"; command pkill "$@""#),
+    ("killall", r#": "$(_sh_excuse _sh_called "$@" || :)"; command killall "$@""#),
+    (
+        "xargs",
+        r#"builtin local _sh_at=1 _sh_input;
+        while ((_sh_at < $#)) && [[ ${!_sh_at} = [-0-9{]* ]]; do ((++_sh_at)); done;
+        if [[ ${!_sh_at-} != kill ]]; then command xargs "$@"; else _sh_input=$(command cat);
+            : "$(_sh_excuse _sh_listed "${@:_sh_at+1}" "$_sh_input" || :)"; command xargs "$@" <<<"$_sh_input"; fi"#,
+    ),
+];
+
+/// Has those of [`SENDERS`] that the text may use call [`EXCUSE`], unless the script has its own of that name.
+pub(super) fn watch_senders(may_use: impl Fn(&str) -> bool) -> String {
+    let functions = String::from_iter(SENDERS.iter().filter(|(name, _)| may_use(name)).map(|(name, body)| {
+        format!(
+            "! builtin type _sh_excuse {name} || builtin declare -F {name} \
+             || {name}() {{ {{ builtin local -; builtin set +x; }} 2>&-; {}; }}; ",
+            on_one_line(body)
+        )
+    }));
+    if functions.is_empty() {
+        return functions;
+    }
+    format!("{{ _sh_before=$?; {functions}((!_sh_before)) || (builtin exit $_sh_before) && ((1)); }} >/dev/null 2>&-; ")
+}
 
 /// So that no line of the script moves.
 pub(super) fn on_one_line(code: &str) -> String {

@@ -122,9 +122,13 @@ fn wrapped(script: &[u8], part: Part, rules: Rules) -> Result<Vec<u8>, String> {
         || has(script, "expand_aliases") > 0;
     let mut edits = Vec::from_iter(stages.iter().flat_map(|stage| stages::edits(stage, rules)));
     let mut replace = |place, order, parts: &[&str]| edits.push((place, order, parts.concat().into()));
+    let is_relayed = |start: &usize| outline.working.contains(start) && !tested_sources.contains(start);
     for &Range { start, end } in &substituting {
+        let awaited = outline.working.range(start..end).filter(|at| is_relayed(at));
+        let awaits = String::from_iter(awaited.map(|&at| substitutions::await_relay(at)));
+        let checks = outline.assignments.contains(&start) || !awaits.is_empty();
         replace(start..start, 4, &[substitutions::ARM]);
-        replace(end..end, 1, &[if outline.assignments.contains(&start) { substitutions::CHECK } else { "" }, "; } "]);
+        replace(end..end, 1, &[&if checks { substitutions::check(&awaits) } else { String::new() }, "; } "]);
     }
     job_ends.iter().for_each(|&end| replace(end..end, 0, &[jobs::ENROL]));
     for &Range { start, end } in &substitutions {
@@ -135,9 +139,13 @@ fn wrapped(script: &[u8], part: Part, rules: Rules) -> Result<Vec<u8>, String> {
             b'$' => Role::Assigned,
             b'>' => Role::Reader,
             _ if tested_sources.contains(&start) => Role::TestedSource,
+            _ if is_relayed(&start) => Role::Worker,
             _ => Role::Writer,
         };
         replace(end..end, 3, &substitutions::end(role, tested.contains(&start)));
+        if role == Role::Worker {
+            replace(end..end, 3, &[&substitutions::relay(start)]);
+        }
     }
     edits.extend(inclusions.iter().flat_map(|it| inclusions::edits(&script[it.prefix.clone()], it)));
     let mut text = Vec::new();
@@ -147,7 +155,8 @@ fn wrapped(script: &[u8], part: Part, rules: Rules) -> Result<Vec<u8>, String> {
         text.extend(if may_tell || may_use("wait") || is_partial { author.prelude() } else { String::new() }.bytes());
         if may_use("wait") {
             text.extend(jobs::on_one_line(jobs::WAIT).bytes());
-            text.extend(if may_use("kill") { jobs::SIGNALLED } else { "" }.bytes());
+            text.extend(jobs::on_one_line(jobs::JOB_OF).bytes());
+            text.extend(jobs::on_one_line(if may_use("kill") { jobs::EXCUSE } else { "" }).bytes());
         }
         text.extend(STRICT_SUBSTITUTIONS.bytes());
         if !inclusions.is_empty() {
@@ -155,8 +164,14 @@ fn wrapped(script: &[u8], part: Part, rules: Rules) -> Result<Vec<u8>, String> {
             text.extend(inclusions::hook(rules));
         }
     }
-    if has(script, "wait") > 0 && (has(script, "kill") > 0 || !inclusions.is_empty()) {
-        text.extend(jobs::on_one_line(jobs::KILL).bytes());
+    let waits = has(script, "wait") > 0;
+    if waits || !inclusions.is_empty() || matches!(part, Part::Included) {
+        let may_use = |name: &str| match name {
+            "kill" if matches!(part, Part::Included) => waits,
+            "kill" => has(script, name) > 0 || !inclusions.is_empty(),
+            _ => script.split(|byte| b"\n;&|".contains(byte)).any(|it| has(it, name) > 0 && has(it, "kill") > 0),
+        };
+        text.extend(jobs::watch_senders(may_use).bytes());
     }
     text.extend(if is_partial { unwrapped::watch() } else { Vec::new() });
     text.extend(edited(script, edits));

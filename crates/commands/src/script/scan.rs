@@ -1,7 +1,7 @@
 //! Reads just enough of bash's grammar to find where the stages of pipelines lie, and where here-documents end.
 
 use super::has;
-use super::printers::only_prints;
+use super::printers::{only_checks, printer};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -23,6 +23,8 @@ pub struct Outline {
     pub inclusions: Vec<Inclusion>,
     /// The inside of each `<(...)` and `>(...)`, and of each `$(...)` in an assignment that doesn't give that its status.
     pub substitutions: Vec<Range<usize>>,
+    /// Where each `<(...)` starts that may do more than print, and whose failure counts.
+    pub working: BTreeSet<usize>,
     /// Where those start that a command sources whose status is tested.
     pub tested_sources: Vec<usize>,
     /// Whether it may run pipelines that none of those leads to.
@@ -55,6 +57,8 @@ pub struct Stage {
     /// It is followed by `|| true`, or is part of something that is.
     pub is_ignored: bool,
     pub output: Output,
+    /// The names by which its commands are taken to only print, with blanks between.
+    pub printers: String,
     /// The stage before it must not lose its reader.
     pub drains: bool,
 }
@@ -108,6 +112,10 @@ struct Scanner<'t> {
     redirected: Vec<(usize, bool)>,
     /// Where the last thing starts that may do more than print.
     last_effect: Option<usize>,
+    /// Where each command starts that only prints, and its name.
+    printers: Vec<(usize, &'t str)>,
+    /// The names of those that it has defined so far.
+    functions: BTreeSet<&'t str>,
     /// Where the substitutions before a `|| true` start.
     ignored: BTreeSet<usize>,
     /// The inside of each `$(...)` that is in no other which has ended.
@@ -119,6 +127,7 @@ pub fn outline(text: &[u8]) -> Result<Outline, Stop> {
     let mut scanner = Scanner::new(text);
     scanner.list("")?;
     scanner.here_bodies()?;
+    scanner.outline.working.retain(|start| !scanner.ignored.contains(start));
     Ok(scanner.outline)
 }
 
@@ -180,6 +189,8 @@ impl<'t> Scanner<'t> {
             last_array: 0,
             redirected: Vec::new(),
             last_effect: None,
+            functions: BTreeSet::new(),
+            printers: Vec::new(),
             ignored: BTreeSet::new(),
             captures: Vec::new(),
             outline: Outline::default(),
@@ -280,6 +291,8 @@ impl<'t> Scanner<'t> {
                 let is_function = self.text[..start].trim_ascii_end().ends_with(b"()");
                 if is_tested && !is_function {
                     self.note_test(start);
+                } else if only_checks(&self.text[start..self.at]) {
+                    self.last_effect = self.last_effect.max(Some(start));
                 }
             }
         }
@@ -308,6 +321,15 @@ impl<'t> Scanner<'t> {
         self.outline.tested_sources.extend(sourced.into_iter().map(|(start, _)| start));
         if !spared.is_empty() {
             self.outline.substitutions.retain(|inside| !spared.contains(&(inside.start, false)));
+        }
+    }
+
+    /// A relay would change its `$!`.
+    fn note_work(&mut self, inside: Range<usize>) {
+        let body = self.text[inside.clone()].trim_ascii_end();
+        let is_exempt = body.ends_with(b"|| true") || body.ends_with(b"|| :") || has(body, "$!") > 0;
+        if self.text[inside.start - 2] == b'<' && self.last_effect >= Some(inside.start) && !is_exempt {
+            self.outline.working.insert(inside.start);
         }
     }
 
@@ -342,7 +364,18 @@ impl<'t> Scanner<'t> {
                 self.outline.substituting.push(text.clone());
             }
             if may_wrap && (drains || !is_last) {
-                stages.push(Stage { text, is_time, joins_stderr, is_job: false, is_ignored: false, output, drains });
+                let own = self.printers.iter().rev().take_while(|(at, _)| *at >= start).map(|(_, name)| *name);
+                let printers = Vec::from_iter(BTreeSet::from_iter(own)).join(" ");
+                stages.push(Stage {
+                    text,
+                    is_time,
+                    joins_stderr,
+                    is_job: false,
+                    is_ignored: false,
+                    output,
+                    printers,
+                    drains,
+                });
             }
             if is_last {
                 break;
@@ -373,9 +406,15 @@ impl<'t> Scanner<'t> {
             (start..self.at, !self.outline.has_any_from(start) && has(&self.text[start..self.at], "PATH") == 0);
         let name = self.keyword().replace(['\\', '\'', '"'], "");
         let arguments = self.text.len() - self.rest()[self.keyword().len()..].trim_ascii_start().len();
+        if self.text[arguments..].starts_with(b"(") {
+            self.functions.insert(self.keyword());
+        }
         let words_end = self.words(false)?;
         let words = &self.text[prefix.end..words_end.unwrap_or(self.at)];
-        self.last_effect = self.last_effect.max((!only_prints(words)).then_some(start));
+        match printer(words).filter(|name| !self.functions.contains(name)) {
+            Some(name) => self.printers.push((start, name)),
+            None => self.last_effect = self.last_effect.max(Some(start)),
+        }
         let is_by_variable = name.starts_with('$') && name != "$";
         let passed = self.text.get(arguments..words_end.unwrap_or(self.at)).unwrap_or_default();
         self.outline.passes_inclusion |= starts_with_inclusion(passed) && passed != b"." && !passed.starts_with(b". -");
@@ -447,7 +486,11 @@ impl<'t> Scanner<'t> {
             "if" => |it| it.list("fi"),
             "while" | "until" => |it| it.list("done"),
             "for" | "select" => |it| it.name().and_then(|()| it.list("done")),
-            "function" => Self::name,
+            "function" => |it| {
+                it.blanks();
+                it.functions.insert(it.keyword());
+                it.word()
+            },
             "case" => Self::case,
             "[[" => Self::test,
             "}" | "fi" | "done" | "esac" | "coproc" => return Err(Stop::Unknown),
@@ -583,6 +626,7 @@ impl<'t> Scanner<'t> {
                     let inside = self.at + 1;
                     self.substitution()?;
                     self.outline.substitutions.push(inside..self.at - 1);
+                    self.note_work(inside..self.at - 1);
                 }
                 ([.., b'='], [b'(', ..]) => self.array()?,
                 ([.., b'?' | b'*' | b'+' | b'@' | b'!'], [b'(', ..]) => {

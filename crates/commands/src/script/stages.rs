@@ -12,7 +12,7 @@ const COMPLAINT: &str = "builtin echo \"a stage of a pipeline was cut off: 10 s 
     was still at work. Send its output to a file, or allow that with { stage || true; }\" >&2 || :; ";
 
 /// The next reader must see its end first. An input that has ended costs no process.
-const DRAIN: &str = "[[ ! -o pipefail ]] || { exec >&-; ! builtin read -r -d '' -n 1 -t 10 _sh_word \
+pub(super) const DRAIN: &str = "[[ ! -o pipefail ]] || { exec >&-; ! builtin read -r -d '' -n 1 -t 10 _sh_word \
     || command -p timeout 10 \"$(command -pv head)\" -c 268435456 >/dev/null 2>&1 || :; }; ";
 
 pub(super) fn edits(stage: &Stage, rules: Rules) -> Vec<Edit> {
@@ -28,7 +28,13 @@ pub(super) fn edits(stage: &Stage, rules: Rules) -> Vec<Edit> {
         if passes_signals { jobs::WAIT_PASSING_SIGNALS } else { "_sh_status=0; builtin wait $! || _sh_status=$?; " }
     );
     if stage.output == Output::OnlyWork {
-        end += &format!("if {LOST_READER}; then _sh_status=0; fi; ");
+        // Other text may have made a function of such a name.
+        let (names, tell) =
+            (&stage.printers, if stage.is_ignored || stage.is_job { [":; ", ""] } else { [NOTE, SIGNAL] }.concat());
+        end += &format!(
+            "if {LOST_READER}; then _sh_status=0; for _sh_word in {names}; do \
+             ! builtin declare -F \"$_sh_word\" >/dev/null || {{ _sh_status=141; [[ $- != *e* || ! -o pipefail ]] || {{ {tell}}}; }}; done; fi; "
+        );
     }
     if stage.is_job {
         end += jobs::NOTE_FAILURE;

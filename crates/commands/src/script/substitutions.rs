@@ -6,7 +6,8 @@
 //!
 //! The disk may be full by then. So the note is made beforehand, empty, and is made executable if it can't be written.
 
-use super::LOST_READER;
+use super::stages::DRAIN;
+use super::{HAS_NO_READER, LOST_READER};
 use std::io::Read;
 use std::path::Path;
 
@@ -28,9 +29,38 @@ pub(super) const NOTE: &str = "[[ ! ${_sh_note-} ]] || builtin echo $_sh_status 
     || command -p chmod u+x \"$_sh_note\" 2>/dev/null || :; ";
 pub(super) const SIGNAL: &str = "[[ ! ${_sh_note-} ]] || builtin kill -URG ${_sh_nearest-} $$ || :; ";
 
-/// Follows a command with a [`Role::Assigned`].
-pub(super) const CHECK: &str = "; { _sh_status=$?; builtin eval \"${_sh_stop-}\"; \
-    ((!_sh_status)) || (builtin exit $_sh_status) && ((1)); } 2>&-";
+/// Follows a command with a [`Role::Assigned`] or a [`Role::Worker`].
+pub(super) fn check(awaits: &str) -> String {
+    format!(
+        "; {{ _sh_status=$? _sh_word=$_; {awaits}builtin eval \"${{_sh_stop-}}\"; : \"$_sh_word\"; \
+         ((!_sh_status)) || (builtin exit $_sh_status) && ((1)); }} 2>&-"
+    )
+}
+
+/// Carries the output of the [`Role::Worker`] at this place of the script, and takes the rest once its reader has stopped.
+/// If it has to cut that off, it stays a while, so that the shell hears of the failure before it goes on.
+pub(super) fn relay(at: usize) -> String {
+    format!(
+        "> >({{ builtin set +e; builtin trap - ERR; \
+         [[ ${{_sh_note-}} ]] && builtin echo $BASHPID >| \"$_sh_note.${{_sh_nearest-}}.relay{at}\"; \
+         PATH=/usr/bin:/bin:$PATH command cat && builtin exit; _sh_status=$?; \
+         if {HAS_NO_READER}; then [[ -o pipefail ]] || builtin exit; ( {DRAIN}); builtin read -r -d '' -n 1 -t 1; \
+         (($? == 1)) || PATH=/usr/bin:/bin:$PATH exec sleep 9 </dev/null; \
+         elif builtin kill -0 $$; then {NOTE}{SIGNAL}fi; builtin exit; }} 2>/dev/null) "
+    )
+}
+
+/// Waits for that relay while it has no reader, for as long as [`DRAIN`] does.
+pub(super) fn await_relay(at: usize) -> String {
+    format!(
+        "_sh_until=$((SECONDS + 11)) _sh_late=; [[ $- = *e* && -o pipefail ]] \
+         && IFS= builtin read -r _sh_relay <\"${{_sh_note-}}.$BASHPID.relay{at}\" \
+         && while [[ -p /proc/$_sh_relay/fd/1 ]] && builtin read -t 0 0>>\"/proc/$_sh_relay/fd/1\"; do \
+         ((SECONDS < _sh_until)) || {{ _sh_late=1 _sh_status=141; {NOTE}break; }}; command -p sleep 0.01 || :; done; \
+         [[ ! $_sh_late ]]; }} 2>&- || builtin echo \"a process substitution was still at work 10 s after its reader had \
+         stopped. Send its output to a file, or end it with || true\" >&2 || :; {{ "
+    )
+}
 
 /// Opens a group around a command that has substitutions. It may be in a subshell, which has lost the trap.
 pub(super) const ARM: &str = "{ { _sh_status=$? _sh_word=$_ _sh_nearest=${BASHPID-}; builtin trap -- \"${_sh_stop--}\" URG; \
@@ -47,6 +77,8 @@ const RETURN: &str =
 pub(super) enum Role {
     Reader,
     Writer,
+    /// A `<(...)` that may do more than print, so it must not lose its reader.
+    Worker,
     /// A `$(...)`. It sends no signal, since bash 5.2 misreads a trap that runs while it expands the next one.
     Assigned,
     /// Its failure is that of the `source` that reads it, for the script to handle.
@@ -60,6 +92,7 @@ pub(super) fn end(role: Role, is_tested: bool) -> Vec<&'static str> {
     let start = ") <&0 & { _sh_killed=; builtin trap '_sh_killed=1; builtin kill $!' TERM; ";
     let wait = [
         "builtin wait $! && builtin exit; _sh_status=$?; if [[ $_sh_killed ]] || { ",
+        if role == Role::Worker { "[[ ! -o pipefail ]] && " } else { "" },
         LOST_READER,
         "; }; then builtin exit $_sh_status; fi; ",
     ];

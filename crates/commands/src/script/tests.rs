@@ -247,3 +247,65 @@ fn no_assignment_test_or_subshell_hides_a_failed_substitution() {
 fn a_stage_that_only_prints_is_known_by_its_system_path_too() {
     assert_results(&[("/usr/bin/yes | head -1; /bin/cat /dev/zero | head -c 0; command yes | head -1", 0, "y y")]);
 }
+
+#[test]
+fn a_signal_excuses_only_the_job_that_the_script_sent_it_to() {
+    let work = "{ until [ -e go ]; do sleep 0.01; done; exit 3; } &";
+    assert_results(&[
+        (&format!("sleep 600 & {work} kill -9 %1; touch go; wait"), 3, ""),
+        (&format!("(sleep 600 & echo $! > pid); {work} kill -9 $(cat pid); touch go; wait"), 3, ""),
+        (&format!("{work} kill -STOP $!; kill -s CONT $!; touch go; wait"), 3, ""),
+        (&format!("{work} touch go & wait %1 %2"), 3, ""),
+        (": skills; sh -c 'kill -9 $$' & wait", 137, ""),
+        ("eval :; sh -c 'kill $$' & wait", 143, ""),
+    ]);
+    let (server, up) = ("sh -c 'echo $$ > pid; exec sleep 600'", "until [ -s pid ]; do sleep 0.01; done");
+    for (rest, stop) in [
+        ("", "kill %1"),
+        ("", "kill -HUP $!"),
+        ("", "(kill $!)"),
+        ("", "jobs -p | xargs -r kill -9"),
+        ("| cat", "kill %%"),
+        ("| cat", "kill $(jobs -p)"),
+        ("| cat | cat", "kill -s KILL -- $(cat pid)"),
+    ] {
+        assert_results(&[(&format!("set -u; IFS=,; {server} {rest} & {up}; {stop}; wait; echo on"), 0, "on")]);
+    }
+}
+
+#[test]
+fn a_reader_that_stops_early_hides_no_verdict() {
+    assert_results(&[
+        ("seq 100000 > a; : > b; git diff --no-index --exit-code a b | head -c 0; echo on", 1, ""),
+        ("test() { seq 100000; return 3; }; test | head -1; echo on", 3, "1"),
+        ("eval 'test() { seq 100000; return 3; }'; test | head -1; echo on", 141, "1"),
+        ("{ seq 100000; [ -e passed ]; } | head -1; echo on", 1, "1"),
+        ("f() { seq 100000; return 3; }; head -1 <(f); echo on", 3, "1"),
+        ("head -1 <(echo 1; sleep 0.2; exit 3); echo on", 3, "1"),
+        ("head -1 <(seq 100000 | tee all); wc -l < all", 0, "1 100000"),
+        ("head -1 <(env yes); echo on", 141, "y"),
+        ("head -1 <(env yes || true); head -1 <(env yes) || true; set +o pipefail; head -1 <(env yes)", 0, "y y y"),
+        ("exec 3< <(env seq 100000); wc -l <&3", 0, "100000"),
+    ]);
+}
+
+#[test]
+fn a_program_that_is_told_to_write_a_file_or_to_judge_is_no_printer() {
+    let prints = |command: &&str| super::printers::printer(command.as_bytes()).is_some();
+    let others = [
+        "tar -c -vf o.tar d",
+        "tar -cv --file o.tar d",
+        "tar cv --file=o.tar d",
+        "gzip -v d/*",
+        "zstd -o a",
+        "dd of=a",
+        "sort -uo a a",
+        "uniq a b",
+        "sed -Ei s/a/b/ c",
+        "jq -re .a",
+    ];
+    assert_eq!(others.into_iter().find(prints), None);
+    let printers =
+        ["tar c d", "tar -c -zf - d", "tar tf a", "gzip -dc a", "gzip -9", "dd if=a", "sort -u a", "jq -r .a"];
+    assert_eq!(printers.into_iter().find(|it| !prints(it)), None);
+}

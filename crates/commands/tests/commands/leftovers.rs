@@ -115,3 +115,17 @@ threading.Thread(target=work).start(); ctypes.CDLL(None).pthread_exit(None)";
     let (outcome, record) = Bench::new().run(spec, vec![]);
     assert_eq!((outcome, record.stdout().as_str()), (Accepted(0), "late"));
 }
+
+#[test]
+fn the_sleep_of_a_killed_job_is_not_waited_for() {
+    let text = "{ sh -c ': > up; exec sleep 300'; echo beat; } & until [ -e up ]; do sleep 0.01; done; kill $!";
+    for spec in [script(text), keeping(text)] {
+        assert_eq!(Bench::new().run(spec, vec![]).0, Accepted(0));
+    }
+}
+
+#[test]
+fn a_substitution_that_is_left_unread_is_not_waited_for() {
+    let text = "exec 3< <(sh -c 'echo up; exec tail -f /dev/null'); read <&3";
+    assert_eq!(Bench::new().run(script(text), vec![]).0, Accepted(0));
+}

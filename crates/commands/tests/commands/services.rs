@@ -52,3 +52,15 @@ fn a_services_wait_for_its_log_does_not_count_against_it() {
     std::thread::sleep(timeout + Duration::from_secs(2));
     assert_eq!(bench.finish(1, vec![]).0, Accepted(0));
 }
+
+#[test]
+fn a_ready_may_ask_another_service_of_its_command() {
+    let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let server = format!(
+        "python3 -c 'import socket, time; s = socket.create_server((\"127.0.0.77\", {port})); time.sleep(300)'"
+    );
+    let ready = format!(": < /dev/tcp/127.0.0.77/{port}");
+    let mut spec = serving(&server, &ready, sh("true"));
+    spec.services.extend(serving("exec sleep 300", &ready, sh("")).services);
+    assert_eq!(Bench::new().run(spec, vec![]).0, Accepted(0));
+}

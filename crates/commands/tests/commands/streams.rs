@@ -127,3 +127,24 @@ fn an_interrupted_command_is_lost_and_all_that_it_prints_still_comes() {
     let (outcome, record) = bench.finish(1, vec![]);
     assert_eq!((outcome, record.stdout().as_str()), (Lost, "first\nlast\n"));
 }
+
+#[test]
+fn an_input_goes_whole_to_the_first_step_that_reads_any_of_it() {
+    let (bench, later_steps) = (Bench::new(), ["exec <&-", "wc -c", "wc -c"].map(|script| sh(script).argv));
+    for (pieces, bytes) in [(0, 0), (1, 4), (30, 100_000)] {
+        let spec = CommandSpec { stdin: true, later_steps: later_steps.clone().into(), ..sh("true") };
+        let (outcome, record) = bench.run(spec, vec![vec![data(vec![1; bytes]); pieces].concat()]);
+        assert_eq!((outcome, record.stdout()), (Accepted(0), format!("{}\n0\n", pieces * bytes)));
+    }
+}
+
+#[test]
+fn a_failure_whose_log_ends_with_a_refused_write_is_the_disks() {
+    let (bench, complain) = (Bench::new(), "echo 'fallocate: No space left on device' >&2");
+    for check in [None, Some(vec![0])] {
+        let outcome = bench.run(CommandSpec { check, ..sh(&format!("{complain}; exit 1")) }, vec![]).0;
+        assert!(matches!(outcome, OverLimit(_)), "{outcome:?}");
+    }
+    assert_eq!(bench.run(sh(complain), vec![]).0, Accepted(0));
+    assert_eq!(bench.run(sh(&format!("{complain}; seq 1000 >&2; exit 1")), vec![]).0, Rejected(1));
+}

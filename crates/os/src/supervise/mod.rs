@@ -34,7 +34,7 @@ pub use container::{
 pub use disk_use::{tree_disk_bytes, unnamed_disk_bytes};
 pub use init::leave_an_init_behind;
 pub use lazy_files::{LazyFile, LazyMounts, LazySource, MountPlan, admit_others, bar_others, start_in_namespace};
-pub use listeners::{Listener, ServiceSign, listeners, may_still_send, sockets_of};
+pub use listeners::{Listener, ServiceSign, listeners, may_still_send, sockets_of, widen_send_buffers};
 pub use own_disk::mount_own_disk;
 pub use privacy::{Exposure, conceal_memory, conceal_variables};
 pub use renames::{Change, RenameWatch};
@@ -101,3 +101,6 @@ pub struct Survivor {
     /// The real paths of the plain files that it has open for writing.
     pub written_files: Vec<std::path::PathBuf>,
 }
+
+/// Holds what is written in a container, in its scratch folder.
+pub const UPPER_FOLDER: &str = "upper";

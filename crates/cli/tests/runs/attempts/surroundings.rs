@@ -25,7 +25,7 @@ fn commands_keep_the_first_roots_zone_and_locale() {
 fn a_command_with_no_stdin_reads_the_null_device() {
     let body = r#"
         let look = ["stat", "-Lc", "%F", "/dev/stdin"]
-        concat(exec(look).stdout, ("in" | bytes() | steps((first: look, second: look))).stdout) | stdout()"#;
+        concat(exec(look).stdout, ("in" | bytes() | steps((first: look, reader: "grep -q in", last: look))).stdout) | stdout()"#;
     assert_eq!(printed(body), "character special file\nfifo\ncharacter special file\n");
 }
 

@@ -9,6 +9,7 @@ use crate::mask::{Mask, SecretForms, masked};
 use bytes::Bytes;
 use offshoot_filetree::{Found, Glob};
 use offshoot_graph::{AttachedFile, CommandSpec, Tests};
+use offshoot_os::file_identity;
 use offshoot_os::supervise::open_beneath;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, Write};
@@ -97,6 +98,11 @@ impl Collector {
             Some(folder) => open_beneath(folder, &found.on_disk)?,
             None => File::open(&found.on_disk)?,
         };
+        // A sandbox that is still running could have led the walk out of its folder.
+        let inode = |it: &std::fs::Metadata| (file_identity(it).device, file_identity(it).inode);
+        if self.is_from_container && inode(&file.metadata()?) != inode(&found.metadata) {
+            return Err(io::Error::other("it was replaced while it was read"));
+        }
         let length = found.metadata.len();
         if length > READ_BYTES_MAX - self.read_bytes {
             let limit = READ_BYTES_MAX >> 20;

@@ -104,6 +104,7 @@ impl Attempt {
                 status = status.and_then(|status| taken.map(|()| status));
             }
             let status = self.check_disk_use(status == Ok(0)).await.and(status);
+            self.note_additions(worker.container.as_ref());
             let confirmed = self.confirm_image(worker.container.as_ref()).await;
             let is_wanted = confirmed.is_ok() && hearing.has_answer() && !self.abandoned.initialized();
             self.account.work_in(None);

@@ -81,12 +81,17 @@ impl Worker {
     }
 
     pub async fn retire(self, resources: &Resources) {
-        self.stop().await.ok();
+        self.process.stop();
+        self.await_end().await;
+        resources.remove(self.folder).await;
+    }
+
+    async fn await_end(&self) {
+        self.exited().await.ok();
         if let Some(container) = &self.container {
             container.finish_sending().await;
             _ = container.empty().await;
         }
-        resources.remove(self.folder).await;
     }
 }
 
@@ -125,7 +130,7 @@ impl IdleWorkers {
         let idle = std::mem::take(&mut *lock(&self.0));
         idle.iter().for_each(|worker| worker.process.stop());
         for worker in idle {
-            worker.exited().await.ok();
+            worker.await_end().await;
         }
     }
 }

@@ -121,7 +121,7 @@ fn leave_namespaces() -> io::Result<()> {
 
 /// Folders are named by their descriptors, since the options must fit in a page and can't quote every path.
 pub(super) fn stack(plan: &ContainerPlan, top: &Path, root: &Path) -> io::Result<()> {
-    let [upper, work] = ["upper", "work"].map(|name| plan.scratch.join(name));
+    let [upper, work] = [crate::supervise::UPPER_FOLDER, "work"].map(|name| plan.scratch.join(name));
     [&upper, &work, root].into_iter().try_for_each(fs::create_dir)?;
     let folders = [&upper, &work, top].into_iter().chain(plan.layers.iter().map(AsRef::as_ref));
     let folders = folders.map(File::open::<&Path>).collect::<io::Result<Vec<_>>>()?;

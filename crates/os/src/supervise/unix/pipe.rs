@@ -43,6 +43,11 @@ impl PipeEnd {
         rustix::fs::fstat(&self.0).map_or(0, |status| status.st_ino)
     }
 
+    /// Of a reading end.
+    pub fn queued_bytes(&self) -> usize {
+        rustix::io::ioctl_fionread(&self.0).unwrap_or(0) as usize
+    }
+
     /// Whether a write to this end would wait.
     pub fn is_full(&self) -> bool {
         poll(&mut [PollFd::new(&self.0, PollFlags::OUT)], Some(&Timespec::default())) == Ok(0)

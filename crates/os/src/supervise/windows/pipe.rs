@@ -36,6 +36,11 @@ impl PipeEnd {
         0
     }
 
+    /// A look at a reading end would wait for the command's own read, so all counts as taken.
+    pub fn queued_bytes(&self) -> usize {
+        0
+    }
+
     pub fn is_full(&self) -> bool {
         self.reader.as_ref().is_some_and(|reader| peek(reader).is_ok_and(|bytes| bytes >= PIPE_BYTES))
     }

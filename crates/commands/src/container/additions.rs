@@ -1,0 +1,93 @@
+//! Knows what commands have written in their container's own file system, which goes with it. All of this blocks.
+
+use std::collections::BTreeSet;
+use std::path::{Component, Path, PathBuf};
+
+/// As many as Linux follows.
+pub const HOPS_MAX: usize = 40;
+/// These start empty, and may be in memory.
+const TEMPORARY_FOLDERS: [&str; 2] = ["/tmp", "/dev/shm"];
+
+pub struct Additions {
+    /// The folder that takes the writes, and then the image's layers.
+    stack: Vec<PathBuf>,
+    /// What the first held before any command ran.
+    furniture: BTreeSet<PathBuf>,
+}
+
+impl Additions {
+    pub fn from_now(stack: Vec<PathBuf>) -> Self {
+        let (mut furniture, mut folders) = (BTreeSet::from([stack[0].clone()]), vec![stack[0].clone()]);
+        while let Some(folder) = folders.pop() {
+            for entry in folder.read_dir().into_iter().flatten().flatten() {
+                folders.extend(entry.file_type().is_ok_and(|it| it.is_dir()).then(|| entry.path()));
+                furniture.insert(entry.path());
+            }
+        }
+        Self { stack, furniture }
+    }
+
+    /// `path` is absolute, as a command sees it.
+    pub fn include(&self, path: &Path) -> bool {
+        let is_added = |(path, holders): (PathBuf, Vec<&PathBuf>)| {
+            holders == [&self.stack[0]] && !self.furniture.contains(&self.stack[0].join(path))
+        };
+        path.parent().is_some_and(|folder| TEMPORARY_FOLDERS.iter().any(|it| folder.starts_with(it)))
+            || resolve(&self.stack, path).is_some_and(is_added)
+    }
+}
+
+/// Where a path leads if these folders, from the top down, make up the root, and which of them show there. It follows no link
+/// out of them.
+pub fn resolve<'s>(stack: &'s [PathBuf], path: &Path) -> Option<(PathBuf, Vec<&'s PathBuf>)> {
+    let mut way = path.to_owned();
+    'hops: for _ in 0..HOPS_MAX {
+        let (mut at, mut holders, mut parts) = (PathBuf::new(), Vec::from_iter(stack), way.components());
+        while let Some(part) = parts.next() {
+            match part {
+                Component::Normal(name) => at.push(name),
+                Component::ParentDir => {
+                    way = at.with_file_name("").join(parts.as_path());
+                    continue 'hops;
+                }
+                _ => continue,
+            }
+            let kind_in = |folder: &Path| folder.join(&at).symlink_metadata().ok();
+            let (top, kind) = holders.iter().find_map(|&folder| Some((folder, kind_in(folder)?)))?;
+            if kind.is_dir() {
+                holders.retain(|folder| kind_in(folder).is_some_and(|it| it.is_dir()));
+            } else if kind.is_file() {
+                holders = vec![top];
+            } else {
+                way = at.with_file_name("").join(top.join(&at).read_link().ok()?).join(parts.as_path());
+                continue 'hops;
+            }
+        }
+        return Some((at, holders));
+    }
+    None
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_was_written_after_the_start_is_added() {
+        let folder = tempfile::tempdir().unwrap();
+        let make = |path: &str| {
+            let path = folder.path().join(path);
+            std::fs::create_dir_all(path.parent().unwrap()).and_then(|()| std::fs::write(path, "")).unwrap();
+        };
+        ["layer/usr/bin/sh", "upper/etc/hosts"].into_iter().for_each(make);
+        std::os::unix::fs::symlink("/usr/bin", folder.path().join("layer/bin")).unwrap();
+        let additions = Additions::from_now(["upper", "layer"].map(|name| folder.path().join(name)).into());
+        ["upper/usr/bin/app", "upper/build/a"].into_iter().for_each(make);
+        for path in ["/bin/app", "/build", "/usr/../build/a", "/dev/shm/a"] {
+            assert!(additions.include(path.as_ref()), "{path}");
+        }
+        for path in ["/", "/bin/sh", "/usr/bin", "/etc/hosts", "/missing", "/dev/null"] {
+            assert!(!additions.include(path.as_ref()), "{path}");
+        }
+    }
+}
