@@ -168,7 +168,7 @@ fn wrapped(script: &[u8], part: Part, rules: Rules) -> Result<Vec<u8>, String> {
     if waits || !inclusions.is_empty() || matches!(part, Part::Included) {
         let may_use = |name: &str| match name {
             "kill" if matches!(part, Part::Included) => waits,
-            "kill" => has(script, name) > 0 || !inclusions.is_empty(),
+            "kill" => has(script, name) > 0 || waits && !inclusions.is_empty(),
             _ => script.split(|byte| b"\n;&|".contains(byte)).any(|it| has(it, name) > 0 && has(it, "kill") > 0),
         };
         text.extend(jobs::watch_senders(may_use).bytes());
