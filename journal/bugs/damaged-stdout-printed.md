@@ -1,16 +1,13 @@
 # damaged-stdout-printed
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** A run ends with bytes of `stdout` that are acknowledged but not yet printed. Their copy in the state
-  folder is damaged.
-- **Likely cause.** the printer reads segments and checks only their length (crates/storage/src/sinks/printer.rs:309).
-  `Segmented::holds` takes all that is acknowledged as given (staging/segmented.rs:128), though for `stdout` those bytes are
-  yet to be used.
-- **Elsewhere.** see `edited-staging-published`, for a root that lives.
-- **Tried.** Nothing yet.
-- **A fix to try.** journal the CRC with each printed offset, or checksum the segments' blocks, and check what is left before
-  any of it is printed.
-- **Test.** `checks/open-bugs/tests/damaged-stdout-printed`, which is expected to fail.
+- **Found by:** a model.
+- **How it showed:** A run ends with bytes of `stdout` that are acknowledged but not yet printed. Their copy in the state folder
+  is damaged.
+- **Cause:** The printer checked only the length of what it read.
+- **Fix:** It checks the backlog against the acknowledged CRC, and each block again as it prints it. The CRC of removed segments
+  is kept beside the rest.
+- **Test:** `checks/cases/damaged-stdout-printed`.
+- **Cost:** Printed bytes are read twice. Speed not measured. A state of 0.3.0 that has printed over 4 MiB has no CRC to start
+  from, so its backlog can't be checked.

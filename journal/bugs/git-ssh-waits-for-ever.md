@@ -1,14 +1,11 @@
 # git-ssh-waits-for-ever
 
-Status: open
-Part: 2
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** A Git server accepts the connection and then says nothing. Over `http://` the request is given up after
-  two minutes. Over `git://` and `ssh://` it never is. This case takes 135 s.
-- **Likely cause.** (read) crates/storage/src/sources/git/remote.rs:28-29 sets only limits for HTTP.
-- **Elsewhere.** (seen once) GIT-4's two minutes don't hold for web servers either. Over `http://` three tries take 364 s.
-  Over `https://`, silence in the handshake takes 300 s a try.
-- **Tried.** Nothing yet.
-- **A fix to try.** watch `git`'s progress in `Remote::run`, and stop it after two silent minutes, whatever its transport.
-- **Test.** `checks/open-bugs/tests/git-ssh-waits-for-ever`, which is expected to fail.
+- **Found by:** a model.
+- **How it showed:** A Git server accepts the connection and then says nothing. Over `http://` the request is given up after two
+  minutes. Over `git://` and `ssh://` it never is. This case takes 135 s.
+- **Cause:** Only HTTP had a limit on silence.
+- **Fix:** `git` is stopped once none of its processes has read, written or computed for two minutes. That needs Linux.
+- **Test:** `a_tool_that_only_waits_is_ended_with_its_children` (crates/os/src/supervise/tether/silence.rs).
+- **Cost:** A thread for each call of `git`, and a look at `/proc` every five seconds.

@@ -1,10 +1,11 @@
 # replaced-root-removes-saved-record
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model, reading the fix of [s3-removed-state-revives-root](s3-removed-state-revives-root.md).
-- **How it showed.** A replaced root that wakes may remove an object of its `s3://` state that its successor needs (from reading, not yet shown).
-- **Likely cause.** `Mirror::save` removes its new object N whenever N-1 is no longer its own.
-- **A fix to try.** Remove it only if there is no object N+1, where a successor's fence would be.
-- **Test.** None yet.
+- **Found by:** a model, reading the fix of [s3-removed-state-revives-root](s3-removed-state-revives-root.md).
+- **How it showed:** A replaced root that wakes may remove an object of its `s3://` state that its successor needs (from
+  reading, not yet shown).
+- **Cause:** `Mirror::save` removed its new object whenever the one before was no longer its own.
+- **Fix:** It leaves the object if a fence follows it, and its own fence is still in the series.
+- **Test:** `a_replaced_root_leaves_the_record_that_its_successor_has_read` (crates/storage/tests/remote/scripted.rs).
+- **Cost:** Two more requests, for a replaced root only.

@@ -1,13 +1,13 @@
 # store-guards-off-behind-proxy
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** Behind nginx, which replaces the `Server` header by default, a run saves `app` and `app/main.js` on
-  MinIO, and a glob misses the second. Both exit 0. Needs minio and nginx.
-- **Likely cause.** crates/storage/src/remote/unlisted.rs:13 skips every guard for an unknown server.
-- **Elsewhere.** the guards for SeaweedFS's `\`, and for its revived uploads (remote/upload.rs:201).
-- **Tried.** Nothing yet.
-- **A fix to try.** guard on every server but those known not to need it.
-- **Test.** `checks/open-bugs/tests/store-guards-off-behind-proxy`, which is expected to fail.
+- **Found by:** a model.
+- **How it showed:** Behind nginx, which replaces the `Server` header by default, a run saves `app` and `app/main.js` on MinIO,
+  and a glob misses the second. Both exit 0. Needs minio and nginx.
+- **Cause:** Every guard was skipped for an unknown server.
+- **Fix:** A server with an unknown name gets the guards of both MinIO and SeaweedFS. For one with no name, see
+  `store-guards-off-for-nameless-server`.
+- **Test:** `checks/cases/store-guards-off-behind-proxy`.
+- **Cost:** Such a store gets up to two more requests for each object, and one for each folder. It is refused keys that it might
+  have held.

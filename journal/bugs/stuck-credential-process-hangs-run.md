@@ -1,14 +1,12 @@
 # stuck-credential-process-hangs-run
 
-Status: open
-Part: 2
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** A `credential_process` that hangs when it is run again stalls every request for ever, though the keys in
+- **Found by:** a model.
+- **How it showed:** A `credential_process` that hangs when it is run again stalls every request for ever, though the keys in
   hand are good for hours. Needs minio.
-- **Likely cause.** crates/s3/src/renewal.rs:67-73 renews inside a request, under the lock that every request needs, and
-  profile.rs:57 has no time limit.
-- **Elsewhere.** one that is merely slow costs an `s3://` state its lease, or an orchestrator its lead, once a minute.
-- **Tried.** Nothing yet.
-- **A fix to try.** renew in the background while the keys are good, with a time limit.
-- **Test.** `checks/open-bugs/tests/stuck-credential-process-hangs-run`, which is expected to fail.
+- **Cause:** Keys were renewed under the lock that every request needs, with no time limit.
+- **Fix:** While the keys in hand are good, a renewal that takes over half a second goes on in the background. The process gets
+  five minutes.
+- **Test:** `a_command_that_prints_keys_may_hang` (crates/storage/tests/remote/keys.rs).
+- **Cost:** None known.

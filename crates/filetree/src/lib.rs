@@ -21,7 +21,7 @@ pub use confine::{check_link_target, check_relative, real_place};
 pub use folders::{Folders, ModeRule, if_settable, saved_folder_mode};
 pub use glob::{Glob, braced_folder, refuse_braces};
 pub use holes::{LongestHoles, find as find_holes, locate, write_sparse};
-pub use own::{is_own, mark_own, mark_service_data};
+pub use own::{is_own, is_own_name, mark_own, mark_service_data};
 pub use reader::{Body, Entry, Seen, Sighting, TreeReader};
 pub use remove::remove_tree;
 pub use unpacked::path_hash;

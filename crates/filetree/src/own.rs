@@ -71,7 +71,7 @@ pub fn is_own(path: &Path) -> bool {
     is_own_name(name) || kind_of(path).is_some() || path.parent().and_then(kind_of).is_some_and(|kind| kind.has(name))
 }
 
-pub(crate) fn is_own_name(name: &[u8]) -> bool {
+pub fn is_own_name(name: &[u8]) -> bool {
     let has_the_word = name.len() >= NAMES[0].len() && name.windows(8).any(|part| part == b"offshoot");
     has_the_word && NAMES.iter().any(|pattern| wildcard::matches(pattern, name))
 }

@@ -45,8 +45,8 @@ impl Drop for Share {
 }
 
 type Key = Box<[u8]>;
-/// It is asked about a folder's path.
-pub type WasEmpty = Arc<dyn Fn(&[u8]) -> bool + Send + Sync>;
+/// It is asked about a folder's path, and its place on the disk.
+pub type WasEmpty = Arc<dyn Fn(&[u8], &Path) -> bool + Send + Sync>;
 
 /// Yields each match, and ends after the first error.
 pub struct Walk {
@@ -320,7 +320,7 @@ impl Walk {
             let name = offshoot_os::os_str_bytes(&name);
             self.glob.hides(name) && !self.glob.names(&position, name)
         };
-        let was_empty = || self.was_empty.as_ref().is_some_and(|ask| ask(&[&folder.prefix, name].concat()));
+        let was_empty = || self.was_empty.as_ref().is_some_and(|ask| ask(&[&folder.prefix, name].concat(), &on_disk()));
         let is_empty = || {
             fs::read_dir(on_disk()).is_ok_and(|mut entries| entries.all(|entry| entry.is_ok_and(is_passed_over)))
                 || was_empty() && !self.has_match_in(folder, name)

@@ -5,6 +5,7 @@
 
 #[cfg(target_os = "linux")]
 mod cover;
+mod cpu;
 mod digest;
 #[cfg(target_os = "linux")]
 mod layer;

@@ -24,10 +24,11 @@ pub struct Descriptor {
     platform: Option<Platform>,
 }
 
-#[derive(Clone, PartialEq, Deserialize)]
+#[derive(Clone, Deserialize)]
 struct Platform {
     os: String,
     architecture: String,
+    variant: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -50,22 +51,38 @@ impl Platform {
             "aarch64" => "arm64",
             same => same,
         };
-        Self { os: "linux".into(), architecture: architecture.into() }
+        Self { os: "linux".into(), architecture: architecture.into(), variant: None }
+    }
+
+    fn is_own_kind(&self) -> bool {
+        let own = Self::own();
+        self.os == own.os && self.architecture == own.architecture
+    }
+
+    /// `None` if this machine can't run it.
+    fn level(&self) -> Option<usize> {
+        crate::cpu::level_of(self.variant.as_deref().unwrap_or_default()).filter(|_| self.is_own_kind())
     }
 
     fn refusal<'a>(offered: impl IntoIterator<Item = &'a Self>) -> io::Error {
-        let name = |platform: &Self| format!("{}/{}", platform.os, platform.architecture);
+        let name = |platform: &Self| {
+            let variant = platform.variant.as_ref().map(|variant| format!("/{variant}")).unwrap_or_default();
+            format!("{}/{}{variant}", platform.os, platform.architecture)
+        };
         let offered = Vec::from_iter(offered.into_iter().map(name)).join(", ");
         io::Error::other(format!("it is for {offered:.200}, and this machine is {}", name(&Self::own())))
     }
 }
 
 impl Manifest {
-    /// If this is an index, the manifest in it for this machine.
+    /// If this is an index, the manifest in it for this machine. That is the plainest, so that a fleet agrees on it.
     pub fn choice(&self) -> io::Result<Option<Digest>> {
         let Some(all) = &self.manifests else { return Ok(None) };
-        let fitting = all.iter().find(|it| it.platform.as_ref().is_none_or(|platform| *platform == Platform::own()));
-        let fitting = fitting.ok_or_else(|| Platform::refusal(all.iter().flat_map(|it| &it.platform)))?;
+        let fitting =
+            all.iter().filter_map(|it| Some((it.platform.as_ref().map_or(Some(usize::MAX), Platform::level)?, it)));
+        let (_, fitting) = fitting
+            .min_by_key(|(level, _)| *level)
+            .ok_or_else(|| Platform::refusal(all.iter().flat_map(|it| &it.platform)))?;
         Ok(Some(fitting.digest.clone()))
     }
 
@@ -100,7 +117,7 @@ impl Descriptor {
 impl Config {
     /// Fails if the image is for another kind of machine.
     pub fn into_env(self) -> io::Result<Vec<(String, String)>> {
-        if self.platform != Platform::own() {
+        if !self.platform.is_own_kind() {
             return Err(Platform::refusal([&self.platform]));
         }
         let env = self.config.and_then(|settings| settings.env).unwrap_or_default();

@@ -47,7 +47,8 @@ pub struct Session {
     /// It ends with a slash.
     repository: Url,
     login: Login,
-    proof: Mutex<Proof>,
+    /// `None` until the registry has said what it wants.
+    proof: Mutex<Option<Proof>>,
 }
 
 impl Session {
@@ -62,22 +63,41 @@ impl Session {
             repository: repository.parse().map_err(io::Error::other)?,
             login: Login::find(reference.registry())?,
             reference,
-            proof: Mutex::new(Proof::Nothing),
+            proof: Mutex::default(),
         })
     }
 
     /// Gives only an answer that has the content, or a range of it.
     pub async fn get(&self, path: &str, headers: HeaderMap) -> Result<Response, Failure> {
         let url = self.repository.join(path).map_err(|error| Failure::new(false, error.to_string()))?;
-        let proof = self.proof.lock().clone();
+        let proof = self.proof().await?;
         let mut answer = self.send(url.clone(), headers.clone(), &proof).await?;
-        // A server that the registry redirects to has no say in where the login goes.
-        if answer.status() == StatusCode::UNAUTHORIZED && answer.url().origin() == url.origin() {
+        if self.is_challenge(&answer) {
             let proof = self.meet_challenge(answer.headers()).await?;
-            *self.proof.lock() = proof.clone();
+            *self.proof.lock() = Some(proof.clone());
             answer = self.send(url, headers, &proof).await?;
         }
         self.accept(answer).await
+    }
+
+    /// Some registries ask for a login only at `/v2/`, and hide or refuse all else.
+    async fn proof(&self) -> Result<Proof, Failure> {
+        if let Some(known) = self.proof.lock().clone() {
+            return Ok(known);
+        }
+        let entrance = self.repository.join("/v2/").expect("it is a path");
+        let answer = self.send(entrance, HeaderMap::new(), &Proof::Nothing).await?;
+        let proof = match answer.status() {
+            _ if self.is_challenge(&answer) => self.meet_challenge(answer.headers()).await?,
+            status if may_pass(status) => self.accept(answer).await.map(|_| Proof::Nothing)?,
+            _ => Proof::Nothing,
+        };
+        Ok(self.proof.lock().insert(proof).clone())
+    }
+
+    /// A server that the registry redirects to has no say in where the login goes.
+    fn is_challenge(&self, answer: &Response) -> bool {
+        answer.status() == StatusCode::UNAUTHORIZED && answer.url().origin() == self.repository.origin()
     }
 
     /// Reads no further once it has more than `bytes_max`.
@@ -153,6 +173,10 @@ impl Session {
             StatusCode::FORBIDDEN => format!("{registry} refused access: {said:.300}. {}", self.login.advice),
             _ => format!("{registry} answered {status}: {said:.300}"),
         };
-        Err(Failure::new(status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS, why))
+        Err(Failure::new(may_pass(status), why))
     }
+}
+
+fn may_pass(status: StatusCode) -> bool {
+    status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS
 }

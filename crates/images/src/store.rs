@@ -19,11 +19,13 @@ use serde::de::DeserializeOwned;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 const FOLDER_VARIABLE: &str = "OFFSHOOT_IMAGE_STORE";
 const CONFIG_BYTES_MAX: u64 = 4 << 20;
+const NESTED_INDEXES_MAX: usize = 8;
 const PULLS_AT_ONCE: usize = 4;
 const LOCK_LOOK_EVERY: Duration = Duration::from_millis(25);
 const UNUSED_TIME_MAX: Duration = Duration::from_hours(14 * 24);
@@ -36,6 +38,7 @@ pub struct Store {
 pub struct Unpacked {
     layers: Vec<HeldLayer>,
     pub env: Vec<(String, String)>,
+    is_damaged: AtomicBool,
 }
 
 struct HeldLayer {
@@ -55,7 +58,15 @@ impl Unpacked {
 
     /// Whether no layer has been deleted or replaced since it was checked.
     pub fn stands(&self) -> bool {
-        self.layers.iter().all(|layer| seal::of_top(&layer.folder) == Some(layer.top))
+        !self.is_damaged.load(Relaxed) && self.layers.iter().all(|layer| seal::of_top(&layer.folder) == Some(layer.top))
+    }
+
+    /// Looks at every file again. If one has changed, the image no longer stands.
+    pub async fn check_again(&self) -> io::Result<()> {
+        for layer in &self.layers {
+            self.is_damaged.fetch_or(!is_whole(layer.folder.clone()).await?, Relaxed);
+        }
+        Ok(())
     }
 }
 
@@ -109,7 +120,8 @@ impl Store {
         let digest = Digest::try_from(reference.digest().unwrap_or_default().to_owned())?;
         let source = Source { reference, registry: OnceLock::new(), exchange, on_pull };
         let mut manifest = self.manifest(&source, &digest).await?;
-        if let Some(choice) = manifest.choice()? {
+        for _ in 0..NESTED_INDEXES_MAX {
+            let Some(choice) = manifest.choice()? else { break };
             manifest = self.manifest(&source, &choice).await?;
         }
         let (config, layers) = manifest.into_parts()?;
@@ -125,7 +137,7 @@ impl Store {
             let all = self.folder.join("layers");
             tokio::task::spawn_blocking(move || remove_unused(&all)).await?;
         }
-        Ok(Unpacked { layers, env })
+        Ok(Unpacked { layers, env, is_damaged: false.into() })
     }
 
     async fn manifest(&self, source: &Source<'_>, digest: &Digest) -> io::Result<Manifest> {

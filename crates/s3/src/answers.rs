@@ -100,9 +100,7 @@ fn check_whole(document: &str, name: &str) -> Result<(), Trouble> {
         Err(Trouble::Lasting(
             "the server lists only some keys, and doesn't say how to go on: it must support ListObjectsV2".into(),
         ))
-    } else if let Some(at) =
-        ["<Key>/", "<Prefix>/"].iter().find_map(|it| document.find(it)).filter(|_| name == "ListBucketResult")
-    {
+    } else if let Some(at) = document.find("<Key>/").filter(|_| name == "ListBucketResult") {
         // The library would drop the `/`, and take it for another key.
         let key = document[at..].split(['<', '>']).nth(2).unwrap_or_default();
         Err(Trouble::Lasting(format!("the key `{key:.300}` starts with `/`, so it can't be a file's path")))

@@ -31,11 +31,28 @@ pub struct Bucket {
     server: OnceLock<Option<Server>>,
 }
 
-/// The servers that can't list every key. Each is spelled as it names itself.
+/// The servers that may not list every key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Server {
     SeaweedFS,
     MinIO,
+    /// It may be either, behind a proxy.
+    Unknown,
+}
+
+impl Server {
+    /// `None` for one that is known to take any key, or that has no name.
+    fn named(name: &[u8], endpoint: &str) -> Option<Self> {
+        let is = |known: &str| name.starts_with(known.as_bytes());
+        let is_flat =
+            ["AmazonS3", "UploadServer", "Ceph"].into_iter().any(is) || endpoint.ends_with(".r2.cloudflarestorage.com");
+        let known = [Self::SeaweedFS, Self::MinIO].into_iter().find(|server| is(&format!("{server:?}")));
+        (!is_flat && !name.is_empty()).then_some(known.unwrap_or(Self::Unknown))
+    }
+
+    pub fn may_be(self, other: Self) -> bool {
+        self == other || self == Self::Unknown
+    }
 }
 
 /// A request that is made without the library.
@@ -107,8 +124,7 @@ impl Bucket {
 
         let answer = exchange(&signed.into_parts().0, &self.signer, len, body).await.map_err(Error::other)?;
         let name = answer.headers().get(SERVER).map_or(&[][..], |name| name.as_bytes());
-        let is_named = |server: &Server| name.starts_with(format!("{server:?}").as_bytes());
-        self.server.get_or_init(|| [Server::SeaweedFS, Server::MinIO].into_iter().find(is_named));
+        self.server.get_or_init(|| Server::named(name, &self.settings.endpoint));
         let kind = match answer.status() {
             status if status.is_success() => return Ok(answer),
             StatusCode::NOT_FOUND => ErrorKind::Missing,

@@ -101,6 +101,7 @@ impl Object {
             ErrorKind::Missing if message.contains("NoSuchUpload") => {
                 (ErrorKind::UploadLost, "its staged upload has expired or been aborted")
             }
+            ErrorKind::Missing if message.contains("NoSuchBucket") => (ErrorKind::Other, "there is no such bucket"),
             ErrorKind::Missing => (kind, "there is no such object or bucket"),
             _ => (kind, &*message),
         };

@@ -5,9 +5,14 @@ use crate::settings::variable;
 use object_store::aws::AwsCredential;
 use serde::Deserialize;
 use std::collections::BTreeMap;
+use std::io::{self, Read};
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
-use std::time::{Duration, SystemTime};
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant, SystemTime};
+
+/// A person may have to sign on meanwhile.
+const PROCESS_TIME_MAX: Duration = Duration::from_mins(5);
+const PROCESS_POLL: Duration = Duration::from_millis(5);
 
 type Entries = BTreeMap<String, String>;
 
@@ -54,8 +59,9 @@ pub fn fetch_keys(name: &str) -> Result<(AwsCredential, Option<Duration>), Strin
 
 fn run_for_keys(command: &str) -> Result<(AwsCredential, Option<Duration>), String> {
     let [shell, flag] = if cfg!(windows) { ["cmd", "/C"] } else { ["sh", "-c"] };
-    let output = Command::new(shell).args([flag, command]).stdin(Stdio::null()).stderr(Stdio::inherit()).output();
-    let output = output.map_err(|error| format!("can't be started: {error}"))?;
+    let started = Command::new(shell).args([flag, command]).stdin(Stdio::null()).stdout(Stdio::piped()).spawn();
+    let output = output_of(started.map_err(|error| format!("can't be started: {error}"))?);
+    let output = output.map_err(|error| format!("gives no keys: {error}"))?;
     if !output.status.success() {
         return Err(format!("has failed ({})", output.status));
     }
@@ -69,6 +75,19 @@ fn run_for_keys(command: &str) -> Result<(AwsCredential, Option<Duration>), Stri
     ))
 }
 
+fn output_of(mut child: Child) -> io::Result<Output> {
+    let (mut pipe, mut stdout) = (child.stdout.take().expect("it is piped"), Vec::new());
+    let reader = std::thread::Builder::new().spawn(move || pipe.read_to_end(&mut stdout).map(|_| stdout))?;
+    let began = Instant::now();
+    while began.elapsed() < PROCESS_TIME_MAX {
+        if let Some(status) = child.try_wait()?.filter(|_| reader.is_finished()) {
+            return Ok(Output { status, stdout: reader.join().expect("it only reads")?, stderr: Vec::new() });
+        }
+        std::thread::sleep(PROCESS_POLL);
+    }
+    child.kill().and_then(|()| child.wait()).and(Err(io::ErrorKind::TimedOut.into()))
+}
+
 /// The file of keys overrides the file of settings.
 fn read_entries(name: &str) -> Result<Entries, String> {
     let in_config = if name == "default" { name.into() } else { format!("profile {name}") };
@@ -79,7 +98,7 @@ fn read_entries(name: &str) -> Result<Entries, String> {
         let Some(path) = path.or_else(|| Some(std::env::home_dir()?.join(".aws").join(default))) else { continue };
         match std::fs::read(&path) {
             Ok(text) => entries.extend(section_of(&String::from_utf8_lossy(&text), section)),
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => return Err(format!("can't read `{}`: {error}", path.display())),
         }
     }

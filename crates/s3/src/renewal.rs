@@ -1,18 +1,22 @@
 //! Keys that have to be fetched again and again. A failure to do so doesn't cost the keys in hand.
 
 use crate::limits::{self, PAUSES};
+use crate::runtime::Task;
 use backon::Retryable;
 use object_store::CredentialProvider;
 use object_store::aws::{AwsCredential, AwsCredentialProvider};
+use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::sync::Mutex;
+use tokio::sync::{OwnedMutexGuard, oneshot};
 
 /// A profile's keys are fetched again after this long, or once half of the time that they had left has passed.
 const KEYS_AGE_MAX: Duration = Duration::from_secs(60);
 /// The library renews a role's keys when they have this long left, and doesn't say when they expire.
 const LIBRARY_MARGIN: Duration = Duration::from_secs(300);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(10);
+/// While the keys in hand are good, a slower renewal goes on in the background.
+const RENEWAL_WAIT_MAX: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub enum Source {
@@ -21,11 +25,16 @@ pub enum Source {
     Library(AwsCredentialProvider),
 }
 
-pub struct Renewing {
+pub struct Renewing(Arc<Keeper>);
+
+struct Keeper {
     source: Source,
     held: Mutex<Option<Held>>,
+    /// Held by the one renewal that is under way.
+    turn: Arc<tokio::sync::Mutex<()>>,
 }
 
+#[derive(Clone)]
 struct Held {
     keys: Arc<AwsCredential>,
     renew_at: Instant,
@@ -34,7 +43,7 @@ struct Held {
 
 impl Source {
     pub fn renewing(self) -> Arc<Renewing> {
-        Arc::new(Renewing { source: self, held: Mutex::default() })
+        Arc::new(Renewing(Keeper { source: self, held: Mutex::default(), turn: Arc::default() }.into()))
     }
 
     async fn fetch(&self) -> object_store::Result<Held> {
@@ -64,24 +73,42 @@ impl CredentialProvider for Renewing {
     type Credential = AwsCredential;
 
     async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
-        let mut slot = self.held.lock().await;
-        // A source that has never worked is most likely set up wrongly, and isn't waited for.
-        let Some(held) = &mut *slot else { return Ok(slot.insert(self.source.fetch().await?).keys.clone()) };
-        if Instant::now() >= held.renew_at || !held.is_good() {
-            let must_wait =
-                |_: &_| !held.is_good() && !limits::is_ending() && matches!(self.source, Source::Profile(_));
-            match (|| self.source.fetch()).retry(PAUSES).when(must_wait).await {
-                Ok(renewed) => *held = renewed,
-                Err(_) if held.is_good() => held.renew_at = Instant::now() + PAUSE_AFTER_FAILURE,
-                Err(error) => return Err(error),
+        let Some(held) = self.0.good_keys() else { return self.0.renew(self.0.turn.clone().lock_owned().await).await };
+        if Instant::now() >= held.renew_at
+            && let Ok(turn) = self.0.turn.clone().try_lock_owned()
+        {
+            let (keeper, (done, renewed)) = (self.0.clone(), oneshot::channel());
+            Task::detach(async move { done.send(keeper.renew(turn).await) });
+            if let Ok(Ok(keys)) = tokio::time::timeout(RENEWAL_WAIT_MAX, renewed).await {
+                return keys;
             }
         }
-        Ok(held.keys.clone())
+        Ok(held.keys)
+    }
+}
+
+impl Keeper {
+    fn good_keys(&self) -> Option<Held> {
+        self.held.lock().clone().filter(Held::is_good)
+    }
+
+    async fn renew(&self, _turn: OwnedMutexGuard<()>) -> object_store::Result<Arc<AwsCredential>> {
+        if let Some(fresh) = self.good_keys().filter(|held| Instant::now() < held.renew_at) {
+            return Ok(fresh.keys);
+        }
+        // A source that has never worked is most likely set up wrongly, and isn't waited for.
+        let have_expired = || self.held.lock().as_ref().is_some_and(|held| !held.is_good());
+        let must_wait = |_: &_| have_expired() && !limits::is_ending() && matches!(self.source, Source::Profile(_));
+        let held = match (|| self.source.fetch()).retry(PAUSES).when(must_wait).await {
+            Ok(renewed) => renewed,
+            Err(error) => Held { renew_at: Instant::now() + PAUSE_AFTER_FAILURE, ..self.good_keys().ok_or(error)? },
+        };
+        Ok(self.held.lock().insert(held).keys.clone())
     }
 }
 
 impl std::fmt::Debug for Renewing {
     fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
-        self.source.fmt(out)
+        self.0.source.fmt(out)
     }
 }

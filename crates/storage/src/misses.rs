@@ -9,8 +9,9 @@ use crate::encoding::key_of;
 use crate::error::{Result, fail};
 use crate::journal::Entry;
 use crate::root::Root;
-use crate::sources::tree::NotedGlob;
+use crate::sources::tree::{NotedGlob, note_folder};
 use crate::store::Store;
+use crate::syncs::folder_of;
 use crate::table::Table;
 use offshoot_os::{path_bytes, path_from_bytes};
 use parking_lot::Mutex;
@@ -131,6 +132,7 @@ impl Misses {
 impl Addition {
     /// Call it before a sink makes a local path, or the folders above it.
     pub fn note_if_missing(root: &Root, path: &Path, sink: u64) -> Result<()> {
+        note_folder(root, folder_of(path))?;
         let is_missing = |path: &&Path| root.misses.dependence.get().is_some() && path.symlink_metadata().is_err();
         path.ancestors().take_while(is_missing).try_for_each(|path| Self::note(root, path, sink))
     }

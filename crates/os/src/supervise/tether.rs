@@ -2,10 +2,15 @@
 
 use std::io;
 use std::process::{Command, Output};
+use std::time::Duration;
+
+#[cfg(unix)]
+mod silence;
 
 /// Runs a tool to its end, with no terminal to ask at. If this process ends first, so do the tool and its children.
+/// On Linux they also end, with `TimedOut`, once none of them has read, written or computed for `silence_max`.
 #[cfg(unix)]
-pub fn run_tethered(tool: &mut Command) -> io::Result<Output> {
+pub fn run_tethered(tool: &mut Command, silence_max: Duration) -> io::Result<Output> {
     use std::io::Write;
     use std::os::unix::process::CommandExt;
     use std::process::Stdio;
@@ -22,13 +27,13 @@ pub fn run_tethered(tool: &mut Command) -> io::Result<Output> {
         tether.write_all(&line.get_ref()[..line.position() as usize])
     };
     // SAFETY: the closure only makes system calls, and allocates nothing.
-    let output = unsafe { tool.pre_exec(join) }.output();
+    let output = unsafe { tool.pre_exec(join) }.spawn().and_then(|tool| silence::wait_for(tool, silence_max));
     _ = watcher.kill().and_then(|()| watcher.wait());
     output
 }
 
 /// Here the tool may outlast this process.
 #[cfg(windows)]
-pub fn run_tethered(tool: &mut Command) -> io::Result<Output> {
+pub fn run_tethered(tool: &mut Command, _silence_max: Duration) -> io::Result<Output> {
     tool.output()
 }

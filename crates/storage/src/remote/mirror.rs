@@ -91,6 +91,8 @@ pub enum Ownership {
 pub struct Mirror {
     series: Object,
     writer: u64,
+    /// The number of its own fence.
+    fence: u64,
     pub copy: TempDir,
     /// When it fenced an earlier root.
     taken_at: Option<Instant>,
@@ -185,6 +187,7 @@ impl Mirror {
         Ok(Self {
             series,
             writer: offshoot_os::random_id(),
+            fence: 0,
             copy,
             taken_at: None,
             next: 0.into(),
@@ -226,7 +229,7 @@ impl Mirror {
         let mirror = Self::new(series_of(url)?, folder)?;
         let fence = wait(list(&mirror.series))?.pop().map_or(0, |newest| newest.number + 1);
         mirror.next.store(fence + 1, SeqCst);
-        if wait(mirror.put(fence, "", 0, Bytes::new()))? { Ok(mirror) } else { already_a_run(url) }
+        if wait(mirror.put(fence, "", 0, Bytes::new()))? { Ok(Self { fence, ..mirror }) } else { already_a_run(url) }
     }
 
     /// Fences any other root, and then fetches the folder. `may_fence` is asked again after each sign of a new root. So
@@ -266,7 +269,7 @@ impl Mirror {
                 let gaps = (last_saved..newest).filter(is_free).take(FENCES_AT_ONCE_MAX as usize);
                 if wait(try_join_all(gaps.map(put_fence)))?.is_empty() {
                     mirror.next.store(newest + 1, SeqCst);
-                    return Ok(Self { taken_at: Some(Instant::now()), ..mirror });
+                    return Ok(Self { fence: newest, taken_at: Some(Instant::now()), ..mirror });
                 }
             }
             newest = last.unwrap_or(newest);
@@ -315,7 +318,9 @@ impl Mirror {
         }
         self.check_server()?;
         if !wait(self.is_own(number - 1))? {
-            wait(self.object(number)?.remove().map(Ok))?;
+            if !wait(self.is_inherited(number))? {
+                wait(self.object(number)?.remove().map(Ok))?;
+            }
             return self.lost();
         }
         self.next.store(number + 1, SeqCst);
@@ -324,6 +329,13 @@ impl Mirror {
         drop(state);
         self.remove_where(|it| it.number < number && it.offset >= offset && it.file == name);
         Ok(())
+    }
+
+    /// Whether a successor has taken the series over with this object in it. Otherwise it is a stray in another series.
+    async fn is_inherited(&self, number: u64) -> Result<bool> {
+        let next = self.object(number + 1)?.read_start(HEADER_BYTES_MAX).await?;
+        let is_fenced = next.and_then(|start| header_of(&start)).is_some_and(|it| it.name.is_empty());
+        Ok(is_fenced && self.is_own(self.fence).await?)
     }
 
     fn lost(&self) -> Result<()> {

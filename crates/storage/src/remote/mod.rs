@@ -22,6 +22,7 @@ pub mod reach;
 pub mod registrar;
 mod search;
 pub mod series;
+mod stragglers;
 mod unlisted;
 pub mod upload;
 pub mod web;

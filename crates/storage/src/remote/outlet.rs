@@ -5,6 +5,7 @@
 //! A root begins it before it asks whether the run is still its own, and a new root aborts those that it finds.
 
 use super::metadata::{describe, numbered_stamp, place_in_stream, run_of, stamp_of};
+use super::stragglers::Stragglers;
 use super::{Fact, at_once, keeping, unlisted, wait};
 use crate::error::{Error, Result, diverged, fail};
 use crate::footprint::{Paths, note_replaced, replaced};
@@ -38,12 +39,20 @@ pub struct BucketOutlet {
     fenced: Mutex<HashSet<String>>,
     /// Of retained objects that this root has put, by their indexes. Others are read back before they are removed.
     etags: Mutex<HashMap<u64, String>>,
+    stragglers: Stragglers,
 }
 
 impl BucketOutlet {
     pub fn new(url: &ObjectUrl, sink: u64, is_tree: bool) -> Result<Self> {
         let target = if is_tree { Object::at(url)? } else { Object::exactly_at(url)? };
-        Ok(Self { sink, target, is_tree, fenced: Mutex::default(), etags: Mutex::default() })
+        Ok(Self {
+            sink,
+            target,
+            is_tree,
+            fenced: Mutex::default(),
+            etags: Mutex::default(),
+            stragglers: Stragglers::default(),
+        })
     }
 
     fn object(&self, record: &Record) -> Result<Object> {
@@ -95,7 +104,7 @@ impl BucketOutlet {
             let old = wait(async { Ok(object.head_or_reason().await?) })?;
             let gives_way = old.as_ref().map_or(Ok(true), |old| wait(self.gives_way(root, record, &object, old)))?;
             if !gives_way || self.replace(root, record, bodies, &object, old.as_ref())? {
-                return Ok(());
+                return self.stragglers.check_harmless(root, &object);
             }
         }
         fail(format!("can't write `{object}`: something else keeps changing it, or aborting its uploads"))
@@ -115,7 +124,7 @@ impl BucketOutlet {
             Ok(part.map(|(_, data)| data.into()).unwrap_or_default())
         };
         if etag.is_some() && etag == head.etag || Checkpoints::default().holds(record.body, read)? {
-            offshoot_s3::wait(object.remove_if_unchanged(&head))?;
+            self.stragglers.remove(root, &object, &head)?;
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use offshoot_filetree::Glob;
 use offshoot_s3::limits::REQUESTS_MAX;
-use offshoot_s3::{Listed, Object, Result};
+use offshoot_s3::{Error, Listed, Object, Result};
 use std::sync::Arc;
 
 type Found = BoxStream<'static, Result<Listed>>;
@@ -58,6 +58,10 @@ fn search_in(folder: Object, parts: Arc<[String]>, at: usize, by_level: bool) ->
 
 fn walk(folder: &Object) -> Found {
     let descend = |entry| match entry {
+        Listed::Folder(inner) if inner.key().is_empty() => stream::iter([Err(Error::other(format!(
+            "a key in `{inner}` starts with `/`, so it can't be a file's path"
+        )))])
+        .boxed(),
         Listed::Folder(inner) => walk(&inner),
         object => stream::iter([Ok(object)]).boxed(),
     };

@@ -11,24 +11,25 @@ use std::path::Path;
 /// For an object, or the marker of a folder, that is about to appear.
 pub(super) async fn check_key(root: &Root, object: &Object, is_folder: bool) -> Result<()> {
     let Some(server) = object.server().await else { return Ok(()) };
-    let clash = |folder: &Object| {
-        fail(format!(
-            "can't write `{object}`: {server:?} can't have both an object and a folder called `{folder}`. Give one of them \
-             another name"
-        ))
+    let refuse = |culprit: Server, fault: &str| {
+        let doubt = if server == Server::Unknown { "its server doesn't say which store it is, and " } else { "" };
+        fail(format!("can't write `{object}`: {doubt}{culprit:?} {fault}"))
     };
-    if server == Server::SeaweedFS && object.key().contains('\\') {
-        return fail(format!("can't write `{object}`: SeaweedFS would turn its `\\` into a `/`. Give it another name"));
+    let clash = |folder: &Object| {
+        let fault = format!("can't have both an object and a folder called `{folder}`. Give one of them another name");
+        refuse(if server == Server::Unknown { Server::MinIO } else { server }, &fault)
+    };
+    if server.may_be(Server::SeaweedFS) && object.key().contains('\\') {
+        return refuse(Server::SeaweedFS, "would turn its `\\` into a `/`. Give it another name");
     }
-    if server == Server::MinIO && !is_folder && is_a_folder(object).await? {
+    if server.may_be(Server::MinIO) && !is_folder && is_a_folder(object).await? {
         return clash(object);
     }
     let mut folder = if is_folder { object.clone() } else { object.parent() };
     while !folder.key().is_empty() {
-        if server == Server::SeaweedFS && folder.has_name_that_seaweed_hides() {
-            return fail(format!(
-                "can't write `{object}`: SeaweedFS leaves the folder `{folder}` out of its listings. Give it another name"
-            ));
+        if server.may_be(Server::SeaweedFS) && folder.has_name_that_seaweed_hides() {
+            let fault = format!("leaves the folder `{folder}` out of its listings. Give it another name");
+            return refuse(Server::SeaweedFS, &fault);
         }
         if is_an_object(root, server, &folder).await? {
             return clash(&folder);
@@ -57,7 +58,7 @@ async fn is_an_object(root: &Root, server: Server, folder: &Object) -> Result<bo
     }
     claimed?;
     // On SeaweedFS, another program's empty object may stand for the folder.
-    let hides = |head: &Head| server == Server::MinIO || head.len > 0 || stamp_of(&head.metadata).is_some();
+    let hides = |head: &Head| server.may_be(Server::MinIO) || head.len > 0 || stamp_of(&head.metadata).is_some();
     match folder.head().await {
         Err(error) if error.kind == ErrorKind::Denied => Ok(false),
         head => Ok(head?.is_some_and(|head| !head.is_folder && hides(&head))),

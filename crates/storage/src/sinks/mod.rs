@@ -2,6 +2,7 @@
 //! fencing and acknowledged states in [`sink`], and the treatment in [`writer`].
 
 mod append;
+mod backlog;
 mod blanks;
 mod closed;
 mod file;

@@ -4,6 +4,7 @@
 //! if the root died during a write, if the journal may have lost its end, or if the state is a copy. `resume` then asks, and
 //! doesn't guess.
 
+use super::printed_file::least_printed;
 use crate::encoding::key_of;
 use crate::error::{Context, Result, fail};
 use crate::folder::{DATA, open_private};
@@ -154,7 +155,12 @@ pub fn check_offset(root: &Root, summary: &Summary, given: Option<u64>, is_a_cop
         // Earlier releases named only a user's file, and a service's own needs no name.
         None => summary.printed_file.is_some() || std::env::var_os(super::OWN_STDOUT_VARIABLE).is_some(),
     };
-    let most = if is_known && !is_a_copy { least } else { acknowledged };
+    let in_file = match part {
+        Some((sink, _)) if has_data => least_printed(root, sink.id, summary.printed_file, least..acknowledged)?,
+        _ => given.and(summary.printed_file).map(|_| least),
+    };
+    let most = if is_known && !is_a_copy && in_file.is_none() { least } else { acknowledged };
+    let least = in_file.unwrap_or(least);
     match given {
         Some(offset) if (least..=most).contains(&offset) => Ok(()),
         _ if is_a_copy => fail(format!(
@@ -169,6 +175,10 @@ pub fn check_offset(root: &Root, summary: &Summary, given: Option<u64>, is_a_cop
         Some(offset) => {
             fail(format!("--stdout-offset can't be {offset}: the run has printed between {least} and {most} bytes"))
         }
+        None if in_file.is_some() => fail(format!(
+            "the run stopped while it printed to a file that others write too, which has between {least} and {most} bytes \
+             of its `stdout`. Count those, and give that to `resume` as `--stdout-offset BYTES`"
+        )),
         None => fail(format!(
             "the run stopped while it printed to a pipe, which has taken between {least} and {most} bytes. Count what the \
              reader has got from this run in all, and give that to `resume` as `--stdout-offset BYTES`"

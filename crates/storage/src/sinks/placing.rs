@@ -155,13 +155,12 @@ impl Placing<'_> {
             if let Some(fact) = sighting(root, path, old) {
                 root.identities.lock().first_seen(&root.journal, fact, 0)?;
             }
-            if offshoot_os::name_count(old) > 1 {
-                root.relinked.note(&root.journal, old)?;
-            }
-            // An abandoned `append` of this run may have left an empty file.
-            if old.len() > 0 || !matches!(Label::read(root.run_id, path), Ok(Some(_))) {
-                root.areas.keep(path, old).inspect(|kept| syncs.name(kept));
-            }
+            root.relinked.during(&root.journal, path, Some(old), || {
+                // An abandoned `append` of this run may have left an empty file.
+                if old.len() > 0 || !matches!(Label::read(root.run_id, path), Ok(Some(_))) {
+                    root.areas.keep(path, old).inspect(|kept| syncs.name(kept));
+                }
+            })?;
         }
         if !is_direct {
             syncs.name(&ready);
@@ -205,14 +204,20 @@ impl Placing<'_> {
         let _lock = lock_name(self.root, self.path)?;
         loop {
             let old = found(self.path.symlink_metadata()).cant("write", self.path)?;
-            make_way(old.as_ref())?;
-            // `make_way` may have moved it away, and a free name is taken without the lock.
-            let inode = |file: &Metadata| offshoot_os::file_identity(file).inode;
-            let replaces =
-                old.is_some_and(|old| self.path.symlink_metadata().is_ok_and(|now| inode(&now) == inode(&old)));
-            match self.rename_staged(replaces)? {
-                Err(error) if !replaces && error.kind() == ErrorKind::AlreadyExists => {}
-                renamed => return renamed.cant("write", self.path),
+            let try_once = || {
+                make_way(old.as_ref())?;
+                // `make_way` may have moved it away, and a free name is taken without the lock.
+                let inode = |file: &Metadata| offshoot_os::file_identity(file).inode;
+                let replaces = old
+                    .as_ref()
+                    .is_some_and(|old| self.path.symlink_metadata().is_ok_and(|now| inode(&now) == inode(old)));
+                match self.rename_staged(replaces)? {
+                    Err(error) if !replaces && error.kind() == ErrorKind::AlreadyExists => Ok(false),
+                    renamed => renamed.map(|()| true).cant("write", self.path),
+                }
+            };
+            if self.root.relinked.during(&self.root.journal, self.path, old.as_ref(), try_once)?? {
+                return Ok(());
             }
         }
     }

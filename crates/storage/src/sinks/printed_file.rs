@@ -1,11 +1,13 @@
 //! A standard output that is a file, in which a resumed root can see what earlier ones printed beyond its journal's word.
 //!
-//! The journal names the file. The file also has a label of its own, for a state folder that is older than it.
+//! The journal names the file. The file also has a label of its own, for a state folder that is older than it. Both
+//! are renewed whenever other programs' bytes have moved the stream's place in the file.
 
 use crate::claims::STDOUT_PATH;
 use crate::encoding::key_of;
 use crate::error::{Context, Result};
-use crate::prefix::block_length;
+use crate::prefix::{BLOCK_BYTES, block_length};
+use crate::root::Root;
 use crate::staging::Segments;
 use crate::unsaved::save_again;
 use bytes::Buf;
@@ -20,7 +22,7 @@ use std::path::Path;
 const LABEL_KIND: u8 = 2;
 const PAGE_BYTES: u64 = 4096;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct PrintedFile {
     /// A hash of its inode. Its device may have another number after a restart.
     file: u64,
@@ -35,9 +37,22 @@ impl PrintedFile {
         Ok(Self { file: key_of(&identity.inode), shift: identity.size.wrapping_sub(offset) })
     }
 
-    /// Says on the file that a run is about to have printed this much. Not every file can have a label.
-    pub fn label(self, file: &File, run_id: u64, end: u64) {
-        let words = [run_id, self.shift, end].map(u64::to_le_bytes);
+    /// The first place, from this one on, at which standard output has `bytes` as the stream's at `offset`.
+    pub fn search(self, reader: &File, offset: u64, bytes: &[u8]) -> io::Result<Option<Self>> {
+        let (mut from, length) = (offset.wrapping_add(self.shift), BLOCK_BYTES + bytes.len());
+        loop {
+            let held = read_at(reader, from, length)?;
+            let found = memchr::memmem::find(&held, bytes);
+            if found.is_some() || held.len() < length {
+                return Ok(found.map(|at| Self { shift: (from + at as u64).wrapping_sub(offset), ..self }));
+            }
+            from += BLOCK_BYTES as u64;
+        }
+    }
+
+    /// Says on the file that a run has printed all before `block`, which is next. Not every file can have a label.
+    pub fn label(self, file: &File, run_id: u64, block: Range<u64>) {
+        let words = [run_id, self.shift, block.end, block.start].map(u64::to_le_bytes);
         _ = offshoot_os::set_label(file, &[&[LABEL_KIND], words.as_flattened()].concat());
     }
 }
@@ -50,6 +65,8 @@ pub struct Earlier {
     pub end: u64,
     /// How much the run has printed, if the file's label says. Nothing is its own if that is another run's.
     pub labelled: Option<u64>,
+    /// Of the stream, by the run's own label. All before it was printed, and nothing after it.
+    last_write: Range<u64>,
 }
 
 impl Earlier {
@@ -57,15 +74,22 @@ impl Earlier {
     pub fn find(run_id: u64, journalled: Option<PrintedFile>, printed: u64) -> Option<Self> {
         let identity = file_identity(&offshoot_os::file_behind(io::stdout())?.metadata().ok()?);
         let label = fs::canonicalize(STDOUT_PATH).and_then(|path| offshoot_os::label(&path)).ok().flatten();
-        let words = label.as_ref().and_then(|it| it.strip_prefix(&[LABEL_KIND])).filter(|words| words.len() == 24);
-        let label = words.map(|mut words| (words.get_u64_le() == run_id, words.get_u64_le(), words.get_u64_le()));
+        let read = |mut words: &[u8]| {
+            let mut next = || words.try_get_u64_le().ok();
+            let (is_ours, shift, end) = (next()? == run_id, next()?, next()?);
+            // Up to 0.3.0 it had no start.
+            Some((is_ours, shift, next().unwrap_or(0)..end))
+        };
+        let label = label.as_ref().and_then(|it| read(it.strip_prefix(&[LABEL_KIND])?));
+        let labelled = label.as_ref().map(|(is_ours, _, write)| if *is_ours { write.end } else { 0 });
         let file = key_of(&identity.inode);
         // Earlier releases hashed the device too.
         let known = journalled.filter(|it| [file, key_of(&(identity.device, identity.inode))].contains(&it.file));
-        let shift = label.filter(|(is_ours, ..)| *is_ours).map(|(_, shift, _)| shift).or(known.map(|it| it.shift))?;
+        let own = label.filter(|(is_ours, ..)| *is_ours).map(|(_, shift, write)| (shift, write));
+        let (shift, last_write) = own.or(known.map(|it| (it.shift, 0..u64::MAX)))?;
         let end = printed + identity.size.checked_sub(printed.wrapping_add(shift)).filter(|more| *more > 0)?;
-        let labelled = label.map(|(is_ours, _, end)| if is_ours { end } else { 0 });
-        Some(Self { reader: offshoot_os::reopen_stdout().ok()?, place: PrintedFile { file, shift }, end, labelled })
+        let reader = offshoot_os::reopen_stdout().ok()?;
+        Some(Self { reader, place: PrintedFile { file, shift }, end, labelled, last_write })
     }
 
     /// What the file has in the place of up to `length` bytes of the stream.
@@ -77,7 +101,9 @@ impl Earlier {
     /// The offset in `doubtful` up to which the file holds the stream for good. Zeros that a power loss or a failed write
     /// has left in place of the rest are cut off.
     pub fn confirm(&self, doubtful: Range<u64>, segments: &mut Segments) -> Result<u64> {
-        let (mut offset, end, name) = (doubtful.start, self.end.min(doubtful.end), Path::new("stdout"));
+        let (end, name) = (self.end.min(doubtful.end).min(self.last_write.end), Path::new("stdout"));
+        let known = self.last_write.start.min(end).max(doubtful.start);
+        let mut offset = known;
         save_again(Path::new(STDOUT_PATH), offset.wrapping_add(self.place.shift)).cant("write to", name)?;
         while offset < end {
             let length = block_length(offset, end);
@@ -88,12 +114,20 @@ impl Earlier {
                 let is_torn = printed.get(same) == Some(&0) && same < staged.len() && self.end <= doubtful.end;
                 match offshoot_os::file_behind(io::stdout()).filter(|_| is_torn) {
                     Some(file) => cut(&file, offset.wrapping_add(self.place.shift)).cant("write to", name)?,
-                    None => offset = self.own_part_before(offset).max(doubtful.start),
+                    None => offset = self.own_part_before(offset).max(known),
                 }
                 break;
             }
         }
         self.reader.sync_data().cant("sync", name).map(|()| offset)
+    }
+
+    /// Whether the line that follows what is confirmed may have been printed, among other programs' bytes.
+    pub fn may_have(&self, rest: Range<u64>, segments: &mut Segments) -> Result<bool> {
+        let length = rest.end.min(self.last_write.end).saturating_sub(rest.start).min(PAGE_BYTES);
+        let staged = segments.read(rest.start, length as usize)?;
+        let Some(line) = staged.split_inclusive(|byte| *byte == b'\n').next() else { return Ok(false) };
+        Ok(self.place.search(&self.reader, rest.start, line).cant("read", Path::new("stdout"))?.is_some())
     }
 
     /// How much of the stream is the run's own work, if another program's bytes differ from it at `offset`. Some of those
@@ -111,4 +145,13 @@ impl Earlier {
 /// Drops the end of a file that is being printed to.
 pub fn cut(mut file: &File, len: u64) -> io::Result<()> {
     file.set_len(len).and_then(|()| file.seek(SeekFrom::End(0))).map(drop)
+}
+
+/// How much is sure to be printed, if standard output is a file that may or may not have more of `doubtful`.
+pub fn least_printed(root: &Root, sink: u64, file: Option<PrintedFile>, doubtful: Range<u64>) -> Result<Option<u64>> {
+    let is_users = std::env::var_os(super::OWN_STDOUT_VARIABLE).is_none();
+    let Some(earlier) = Earlier::find(root.run_id, file, doubtful.start).filter(|_| is_users) else { return Ok(None) };
+    let mut segments = Segments::new(root, sink);
+    let least = earlier.confirm(doubtful.clone(), &mut segments)?;
+    Ok(earlier.may_have(least..doubtful.end, &mut segments)?.then_some(least))
 }

@@ -1,11 +1,13 @@
 //! The thread that writes acknowledged bytes to standard output, so that a slow reader never holds up the journal.
 
+use super::backlog::Backlog;
 use super::own_stdout::{FILE_WRITE_BYTES_MAX, OWN_STDOUT_VARIABLE, check_no_gap, continue_at, own_series};
 use super::piped::{Marks, Pipe, REST_AFTER};
 use super::printed_file::{Earlier, cut};
 use super::{Kind, PrintedFile, SinkState};
 use crate::error::{Context, Result, diverged, fail};
 use crate::journal::{Entry, Journal, Summary};
+use crate::prefix::Prefix;
 use crate::quota::Quota;
 use crate::remote::series::SeriesWriter;
 use crate::root::Root;
@@ -40,7 +42,7 @@ enum Destination {
     Pipe(Marks),
     Stream(Box<dyn Write + Send>),
     /// The staged copy goes once it is printed, so a file must have it durably by then.
-    File(File),
+    File(File, Option<UsersFile>),
     Series(SeriesWriter),
 }
 
@@ -62,13 +64,13 @@ impl Destination {
                 offshoot_os::file_behind(io::stderr()).map_or(Ok(()), |notices| notices.sync_data())?;
             }
         }
-        Ok(Self::File(file))
+        Ok(Self::File(file, None))
     }
 
     fn write_bytes_max(&self) -> u64 {
         match self {
             Self::Pipe(_) | Self::Stream(_) => WRITE_BYTES_MAX,
-            Self::File(_) | Self::Series(_) => FILE_WRITE_BYTES_MAX,
+            Self::File(..) | Self::Series(_) => FILE_WRITE_BYTES_MAX,
         }
     }
 
@@ -78,11 +80,16 @@ impl Destination {
             Self::Pipe(marks) => return pipe.write(journal, marks, offset, block),
             Self::Stream(stream) => stream.write_all(block).and_then(|()| stream.flush()),
             Self::Series(series) => offshoot_s3::wait(series.write(block)).map_err(io::Error::other),
-            Self::File(file) => {
+            Self::File(file, users) => {
+                let end = offset + block.len() as u64;
+                if let Err(error) = file.write_all(block) {
+                    return Ok(Err(error));
+                }
+                users.as_mut().map_or(Ok(()), |users| users.find_written(journal, end, block))?;
                 // The cache would go on showing what the disk lacks.
                 let take_back =
                     |_: &_| _ = (&*file).stream_position().map(|end| cut(file, end.saturating_sub(block.len() as u64)));
-                (&*file).write_all(block).and_then(|()| file.sync_data().inspect_err(take_back))
+                file.sync_data().inspect_err(take_back)
             }
         };
         Ok(written.map(|()| block.len()))
@@ -112,21 +119,37 @@ impl UsersFile {
                 (false, _) => (self.ahead, self.place) = (None, None),
             }
         }
-        let place = match (self.place, &self.ahead) {
-            (Some(place), _) => place,
-            (None, ahead) => {
-                let new = || PrintedFile::new(&self.file, offset).cant("read", Path::new("stdout"));
-                let place = ahead.as_ref().map_or_else(new, |ahead| Ok(ahead.place))?;
-                journal.append(&Entry::PrintingTo(place))?;
-                journal.sync()?;
-                *self.place.insert(place)
-            }
-        };
-        if known < block.len() {
-            self.ahead = None;
-            place.label(&self.file, self.run_id, offset + block.len() as u64);
+        if let Some(ahead) = self.ahead.as_ref().filter(|_| known == block.len()) {
+            return self.note(journal, ahead.place).map(|()| known);
         }
+        self.ahead = None;
+        let rest = offset + known as u64..offset + block.len() as u64;
+        let place = self.ending_at(rest.start)?;
+        self.note(journal, place)?;
+        // Others may have written during that sync.
+        self.ending_at(rest.start)?.label(&self.file, self.run_id, rest);
         Ok(known)
+    }
+
+    /// Follows the write of the bytes that end at `end`. Another program's may have come just before them.
+    fn find_written(&mut self, journal: &Journal, end: u64, bytes: &[u8]) -> Result<()> {
+        let (last, start) = (self.ending_at(end)?, end - bytes.len() as u64);
+        let Some(expected) = self.place.filter(|place| *place != last && !bytes.is_empty()) else { return Ok(()) };
+        let found = offshoot_os::reopen_stdout().and_then(|reader| expected.search(&reader, start, bytes));
+        let Ok(Some(place)) = found else { return Ok(()) };
+        place.label(&self.file, self.run_id, start..end);
+        self.note(journal, place)
+    }
+
+    fn ending_at(&self, offset: u64) -> Result<PrintedFile> {
+        PrintedFile::new(&self.file, offset).cant("read", Path::new("stdout"))
+    }
+
+    fn note(&mut self, journal: &Journal, place: PrintedFile) -> Result<()> {
+        if self.place.replace(place) == Some(place) {
+            return Ok(());
+        }
+        journal.append(&Entry::PrintingTo(place)).and_then(|()| journal.sync())
     }
 }
 
@@ -144,7 +167,7 @@ struct State {
     /// The sink that is acknowledged, once one is.
     sink: u64,
     output: Option<Box<dyn Write + Send>>,
-    acknowledged: u64,
+    acknowledged: Prefix,
     printed: u64,
     /// The file that the journal says was last printed to, and how much was acknowledged by then.
     journalled: (Option<PrintedFile>, u64),
@@ -171,9 +194,9 @@ impl Printer {
             printed = earlier.confirm(known..sink.received.len, &mut segments)?;
             root.journal.append(&Entry::Printed(printed))?;
         }
-        segments.trim(known..printed);
+        Backlog::new(root, sink.id).skip(known..printed, sink.received)?;
         let mut state = self.state.lock();
-        (state.sink, state.printed, state.acknowledged) = (sink.id, printed, sink.received.len);
+        (state.sink, state.printed, state.acknowledged) = (sink.id, printed, sink.received);
         state.journalled = (file, sink.received.len);
         Ok(())
     }
@@ -192,10 +215,10 @@ impl Printer {
         self.state.lock().fault.clone().map_or(Ok(()), Err)
     }
 
-    pub fn allow(self: &Arc<Self>, root: &Root, sink: u64, acknowledged: u64) -> Result<()> {
+    pub fn allow(self: &Arc<Self>, root: &Root, sink: u64, acknowledged: Prefix) -> Result<()> {
         let mut state = self.state.lock();
         // What `resume` took over waits, so that the engine can still choose where it goes.
-        if acknowledged > state.acknowledged {
+        if acknowledged.len > state.acknowledged.len {
             (state.sink, state.acknowledged) = (sink, acknowledged);
             self.changed.notify_all();
             self.ensure_running(root, &mut state)?;
@@ -208,7 +231,7 @@ impl Printer {
             let mut state = self.state.lock();
             self.ensure_running(root, &mut state)?;
             state.fault.clone().map_or(Ok(()), Err)?;
-            if state.acknowledged - state.printed < BACKLOG_BYTES_MAX {
+            if state.acknowledged.len - state.printed < BACKLOG_BYTES_MAX {
                 return Ok(());
             }
             self.changed.wait_for(&mut state, FENCE_INTERVAL);
@@ -229,7 +252,7 @@ impl Printer {
     /// Follows a change of what is printed, or a fault.
     fn announce(&self, mut state: MutexGuard<State>) {
         self.changed.notify_all();
-        let outcome = if state.printed == state.acknowledged { Some(Ok(())) } else { state.fault.clone().map(Err) };
+        let outcome = if state.printed == state.acknowledged.len { Some(Ok(())) } else { state.fault.clone().map(Err) };
         if let Some(outcome) = outcome {
             let waiters = std::mem::take(&mut state.waiters);
             drop(state);
@@ -246,7 +269,7 @@ impl Printer {
     pub fn drain(self: &Arc<Self>, root: &Root, is_patient: bool) -> Result<()> {
         let mut state = self.state.lock();
         self.ensure_running(root, &mut state)?;
-        while state.printed < state.acknowledged {
+        while state.printed < state.acknowledged.len {
             state.fault.clone().map_or(Ok(()), Err)?;
             if self.changed.wait_for(&mut state, STALL_MAX).timed_out() && !is_patient {
                 break;
@@ -261,25 +284,27 @@ impl Printer {
     }
 
     fn ensure_running(self: &Arc<Self>, root: &Root, state: &mut MutexGuard<State>) -> Result<()> {
-        if state.is_running || state.printed == state.acknowledged {
+        if state.is_running || state.printed == state.acknowledged.len {
             return Ok(());
         }
-        let (printer, journal, segments) = (self.clone(), root.journal.clone(), Segments::new(root, state.sink));
+        let (printer, journal, backlog) = (self.clone(), root.journal.clone(), Backlog::new(root, state.sink));
         let folder = root.folder.clone();
-        let output = match state.output.take() {
+        let mut output = match state.output.take() {
             Some(stream) => Destination::Stream(stream),
             None => Destination::stdout(root, state.printed).cant("write to", Path::new("stdout"))?,
         };
-        let is_users = matches!(output, Destination::File(_)) && std::env::var_os(OWN_STDOUT_VARIABLE).is_none();
-        let users_file = offshoot_os::file_behind(io::stdout()).filter(|_| is_users).map(|file| {
-            let (journalled, acknowledged) = state.journalled;
-            let ahead = (root.incarnation > 1).then(|| Earlier::find(root.run_id, journalled, state.printed)).flatten();
-            let ahead = ahead.filter(|it| it.labelled.is_none_or(|printed| printed > acknowledged));
-            state.printed_before = ahead.as_ref().and_then(|it| Some(it.labelled?.min(it.end))).unwrap_or(0);
-            UsersFile { file, run_id: root.run_id, place: None, ahead }
-        });
+        if let (Destination::File(_, users), None) = (&mut output, std::env::var_os(OWN_STDOUT_VARIABLE)) {
+            *users = offshoot_os::file_behind(io::stdout()).map(|file| {
+                let (journalled, acknowledged) = state.journalled;
+                let ahead =
+                    (root.incarnation > 1).then(|| Earlier::find(root.run_id, journalled, state.printed)).flatten();
+                let ahead = ahead.filter(|it| it.labelled.is_none_or(|printed| printed > acknowledged));
+                state.printed_before = ahead.as_ref().and_then(|it| Some(it.labelled?.min(it.end))).unwrap_or(0);
+                UsersFile { file, run_id: root.run_id, place: None, ahead }
+            });
+        }
         let run = move || {
-            if let Err(fault) = printer.print(&journal, &folder.quota, segments, output, users_file) {
+            if let Err(fault) = printer.print(&journal, &folder.quota, backlog, output) {
                 printer.fail(fault);
             }
         };
@@ -288,31 +313,24 @@ impl Printer {
         Ok(())
     }
 
-    fn print(
-        &self,
-        journal: &Journal,
-        quota: &Quota,
-        mut segments: Segments,
-        mut output: Destination,
-        mut users_file: Option<UsersFile>,
-    ) -> Result<()> {
+    fn print(&self, journal: &Journal, quota: &Quota, mut backlog: Backlog, mut output: Destination) -> Result<()> {
         loop {
             let mut state = self.state.lock();
-            let is_idle = |state: &mut State| state.printed == state.acknowledged && state.fault.is_none();
+            let is_idle = |state: &mut State| state.printed == state.acknowledged.len && state.fault.is_none();
             if self.changed.wait_while_for(&mut state, is_idle, REST_AFTER).timed_out() {
                 MutexGuard::unlocked(&mut state, || self.pipe.rest(journal))?;
             }
             self.changed.wait_while(&mut state, is_idle);
             state.fault.clone().map_or(Ok(()), Err)?;
-            let (from, length) = (state.printed, output.write_bytes_max().min(state.acknowledged - state.printed));
+            let (from, acknowledged) = (state.printed, state.acknowledged);
             drop(state);
-            let block = segments.read(from, length as usize)?;
-            if (block.len() as u64) < length {
-                return fail("acknowledged bytes of `stdout` are missing from the state folder");
-            }
-            let known = users_file.as_mut().map_or(Ok(0), |file| file.prepare(journal, from, &block))?;
+            let block = backlog.read(from..acknowledged.len.min(from + output.write_bytes_max()), acknowledged)?;
+            let known = match &mut output {
+                Destination::File(_, Some(users)) => users.prepare(journal, from, &block)?,
+                _ => 0,
+            };
             let write_some = || loop {
-                match output.write(&self.pipe, journal, from, &block[known..])? {
+                match output.write(&self.pipe, journal, from + known as u64, &block[known..])? {
                     Ok(0) if known < block.len() => self.check()?,
                     written => return Ok::<_, Fault>(written),
                 }
@@ -326,7 +344,7 @@ impl Printer {
             if !matches!(output, Destination::Pipe(_)) {
                 journal.append(&Entry::Printed(from + length))?;
             }
-            segments.trim(from..from + length);
+            backlog.trim(from..from + length);
             let mut state = self.state.lock();
             state.printed = from + length;
             self.announce(state);

@@ -61,7 +61,7 @@ impl Publisher for Stdout {
     }
 
     fn publish(&mut self, root: &Root, _from: &SinkState, to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
-        root.stdout.allow(root, to.id, to.received.len)
+        root.stdout.allow(root, to.id, to.received)
     }
 
     fn discard(&mut self, _root: &Root) {

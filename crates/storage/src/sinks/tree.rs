@@ -11,6 +11,7 @@ use crate::error::{Context, Result, diverged, fail, found};
 use crate::misses::Addition;
 use crate::prefix::Prefix;
 use crate::root::Root;
+use crate::sources::tree::note_folder;
 use crate::staging::{NamingMark, Occupant, Staged, occupant};
 use crate::syncs::{SHARE_ITEMS_MIN, Syncs};
 use bytes::Bytes;
@@ -204,6 +205,7 @@ impl Tree {
         if to.complete && self.manifest.protected() > to.log.len {
             return diverged(self.layout.dir.display());
         }
+        note_folder(root, &self.layout.dir)?;
         Addition::note_if_missing(root, &self.layout.dir, self.layout.sink)?;
         root.make_folder(&self.layout.dir)?;
         let mut last_folder = LastFolder::default();
@@ -347,6 +349,7 @@ impl Publisher for Tree {
 
     fn prepare_again(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
         let (reached, mut last) = (NamingMark::read(&self.layout.staging.join(NAMING_MARK)), LastFolder::default());
+        note_folder(root, &self.layout.dir)?;
         Addition::note_if_missing(root, &self.layout.dir, self.layout.sink)?;
         root.make_folder(&self.layout.dir)?;
         let checked = self.manifest.visit(root, |manifest| {

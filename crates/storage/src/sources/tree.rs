@@ -186,8 +186,9 @@ pub fn list(
     let (key_bytes_max, is_absent) = (filetree::KEY_BYTES_MAX.min(value_bytes_max), source.is_absent());
     let walk = source.walk(position.after.as_deref()).with_memory_bytes(key_bytes_max);
     let asked = store.clone();
-    let walk = walk.remembering(Arc::new(move |path| {
-        asked.root().is_ok_and(|root| root.identities.lock().is_known(empty_key(key, path)) == Ok(true))
+    let walk = walk.remembering(Arc::new(move |path, place| {
+        let Ok(known) = asked.root().map(|root| root.identities.lock()) else { return false };
+        known.is_known(empty_key(key, path)) == Ok(true) || known.get(unfilled_key(place)) == Ok(Some(1))
     }));
     let reader = (!is_absent).then(|| TreeReader::new(walk, form, key));
     let (store, body, first) = (store.clone(), Body::Held(Bytes::new()), position.files);
@@ -215,6 +216,27 @@ pub fn list(
 /// Known for each folder that a glob has given as empty.
 fn empty_key(glob_key: u64, path: &[u8]) -> u64 {
     key_of(&("empty", glob_key, path))
+}
+
+/// Known for each folder that a sink has written in. It is 1 if the folder was there before, and empty.
+fn unfilled_key(folder: &Path) -> u64 {
+    key_of(&("empty before", path_bytes(folder)))
+}
+
+/// Call it before a sink writes in this canonical folder, so that a glob finds a folder empty whichever of them is first.
+pub fn note_folder(root: &Root, path: &Path) -> Result<()> {
+    for folder in path.ancestors() {
+        if root.identities.lock().is_known(unfilled_key(folder))? {
+            break;
+        }
+        let is_own = |entry: fs::DirEntry| filetree::is_own_name(entry.file_name().as_encoded_bytes());
+        let is_empty = folder.read_dir().is_ok_and(|mut entries| entries.all(|entry| entry.is_ok_and(is_own)));
+        root.identities.lock().first_seen(&root.journal, unfilled_key(folder), is_empty.into())?;
+        if folder.exists() {
+            break;
+        }
+    }
+    Ok(())
 }
 
 pub struct LocalListing {

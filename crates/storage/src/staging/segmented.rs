@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// Up to this much is kept after it has been published, outside the quota.
-const SEGMENT_BYTES: u64 = 4 << 20;
+pub const SEGMENT_BYTES: u64 = 4 << 20;
 
 fn segments_path(state_folder: &Path, sink: u64) -> PathBuf {
     state_folder.join(DATA).join(format!("{sink:016x}"))
@@ -214,7 +214,7 @@ impl Segmented {
     pub fn discard(&mut self) {
         let _ = self.truncate(0);
         self.segments.folder.quota.excuse(self.segments.sink, 0);
-        let _ = fs::remove_dir(&self.segments.path);
+        let _ = fs::remove_dir_all(&self.segments.path);
     }
 }
 

@@ -233,9 +233,13 @@ pub fn assert_fails<T>(outcome: Result<T, impl std::fmt::Debug>, words: &str) {
     assert!(format!("{error:?}").contains(words), "{error:?} doesn't say {words:?}");
 }
 
-/// Removes what follows the record that begins at `start`.
+/// Removes what follows the first record from `start` on. Facts that a commit notes may come before it.
 pub fn cut_journal_after_record(state: &Path, start: usize) {
+    const FACT_TAG: u8 = 9;
     let journal = fs::read(state.join("journal")).unwrap();
     let end = start + 24 + u32::from_le_bytes(*journal[start..].first_chunk().unwrap()) as usize;
+    if journal[start + 24] == FACT_TAG {
+        return cut_journal_after_record(state, end);
+    }
     fs::write(state.join("journal"), &journal[..end]).unwrap();
 }

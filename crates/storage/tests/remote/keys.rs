@@ -101,8 +101,19 @@ fn assert_outlasts_a_failure(has_failed: impl Fn() -> bool) {
 #[test]
 #[cfg(target_os = "linux")]
 fn a_command_that_prints_keys_may_fail_once() {
-    let keys = KEYS.replace('\n', "").replace("2999-01-01T00:00:00Z", "'$(date -u -d +6sec +%FT%TZ)'");
-    let command = format!(r#"echo >> "$CALLS"; test $(wc -l < "$CALLS") != 2 && echo '{keys}'"#);
+    assert_outlasts_second_call(6, "false");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_command_that_prints_keys_may_hang() {
+    assert_outlasts_second_call(30, "exec 2> /dev/null sh -c 'while echo; do sleep 1; done'");
+}
+
+#[cfg(target_os = "linux")]
+fn assert_outlasts_second_call(life_s: u32, trouble: &str) {
+    let keys = KEYS.replace('\n', "").replace("2999-01-01T00:00:00Z", &format!("'$(date -u -d +{life_s}sec +%FT%TZ)'"));
+    let command = format!(r#"echo >> "$CALLS"; test $(wc -l < "$CALLS") != 2 || {trouble} && echo '{keys}'"#);
     let settings = [("AWS_PROFILE", "team"), ("AWS_CONFIG_FILE", "FILE"), ("CALLS", "FILE.calls")];
     read_note(&settings, &format!("[profile team]\ncredential_process = {command}\n"), |_| {
         assert_outlasts_a_failure(|| fs::read(std::env::var("CALLS").unwrap()).unwrap().len() > 1);

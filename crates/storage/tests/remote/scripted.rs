@@ -444,3 +444,47 @@ fn a_key_that_starts_with_a_slash_is_refused_by_its_name() {
         assert_fails(Engine::detached().read("read_files", &["s3://test/**"]), "`/a` starts with `/`");
     });
 }
+
+#[test]
+fn a_key_that_starts_with_a_slash_is_nothing_to_a_glob_that_cannot_match_it() {
+    let slash = "<CommonPrefixes><Prefix>/</Prefix></CommonPrefixes>";
+    with_replies([("GET", page([("a.txt", 1)], slash)), ("GET", reply(206, "x"))], || {
+        assert!(!Engine::detached().read("read_files", &["s3://test/*.txt"]).unwrap().is_empty());
+    });
+}
+
+#[test]
+fn a_missing_bucket_is_no_missing_object() {
+    with_replies([("GET", error(404, "NoSuchBucket"))], || assert_fails(notes::read("s3://test/a"), "no such bucket"));
+}
+
+#[test]
+fn a_replaced_root_leaves_the_record_that_its_successor_has_read() {
+    let mut series = std::collections::HashMap::<u64, Vec<u8>>::new();
+    let answer = move |request: &str, body: Vec<u8>| {
+        if request.to_lowercase().contains("delete") {
+            series.clear();
+        }
+        let number = request.split_once("/record/").and_then(|(_, rest)| rest.split(' ').next()?.parse().ok());
+        match (number, request.starts_with("PUT")) {
+            (Some(number), false) if series.contains_key(&number) => reply(206, series[&number].clone()),
+            (Some(number), true) if series.contains_key(&number) => error(412, "PreconditionFailed"),
+            (Some(number), true) => {
+                series.insert(number, body[..body.len().min(256)].into());
+                if String::from_utf8_lossy(&body).contains("second") {
+                    series.insert(number + 1, series[&0].clone());
+                    series.remove(&(number - 1));
+                }
+                reply(200, "")
+            }
+            _ => error(404, "NoSuchKey"),
+        }
+    };
+    with_script(answer, || {
+        let base = tempfile::tempdir().unwrap();
+        let root = Engine::create_at("s3://test/inherited".as_ref(), base.path());
+        root.store.append(b"first", true).unwrap();
+        assert!(root.store.append(b"second", true).is_err());
+        assert!(notes::read(&format!("s3://test/inherited/record/{:020}", 0)).unwrap().is_some());
+    });
+}

@@ -56,13 +56,16 @@ impl Stub {
         Ok(self.is_dated.then(|| file_identity(&found).modified_ns))
     }
 
-    /// To a process that doesn't see the mount, it then has the file's size and can't be opened.
+    /// To a process that doesn't see the mount, it then can't be opened. It has the file's size, if a file here may.
     pub fn close_in(&self, work: &Path) -> io::Result<()> {
         let path = work.join(self.path());
         offshoot_os::supervise::bar_others(&path)?;
         let file = File::options().write(true).open(path)?;
         let time = file.metadata()?.modified()?;
-        file.set_len(self.object.size()).and_then(|()| file.set_modified(time))
+        match file.set_len(self.object.size()) {
+            Err(error) if error.kind() != io::ErrorKind::FileTooLarge => Err(error),
+            _ => file.set_modified(time),
+        }
     }
 }
 

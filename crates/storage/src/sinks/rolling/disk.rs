@@ -139,6 +139,15 @@ impl Outlet for DiskOutlet {
         Ok(path.symlink_metadata().ok().map(|file| self.sight(root, &path, &file)))
     }
 
+    fn has_stranger(&self, root: &Root, record: &Record) -> Result<bool> {
+        let path = self.place(record)?;
+        let is_recent = |file: fs::Metadata| offshoot_os::file_identity(&file).changed_ns >= root.created_ns;
+        Ok(path.symlink_metadata().is_ok_and(is_recent)
+            && Label::run_of(&path).is_err()
+            && !root.areas.has_old_file(&path)
+            && !has_body(&path, &record.header, record.body)?)
+    }
+
     fn note_place(&self, root: &Root) -> Result<()> {
         root.note_first_place(&self.first, &self.target)
     }

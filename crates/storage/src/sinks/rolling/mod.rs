@@ -68,6 +68,11 @@ pub trait Outlet: Send + Sync {
     /// What is at its place now.
     fn look(&self, root: &Root, record: &Record) -> Result<Option<Sight>>;
 
+    /// Whether its place holds another file, from the run's time, that can't say where in the stream it belongs.
+    fn has_stranger(&self, _root: &Root, _record: &Record) -> Result<bool> {
+        Ok(false)
+    }
+
     /// Records where its path leads, for later roots.
     fn note_place(&self, _root: &Root) -> Result<()> {
         Ok(())
@@ -95,6 +100,8 @@ pub struct Rolling {
     playlists: Playlists,
     /// Whether the commit under way gives a file the path of one that it removes.
     reuses_paths: bool,
+    /// The paths of versions at which this root knows that no later one stands.
+    caught_up: HashSet<Bytes>,
 }
 
 /// For the key of each path in a part of the list: twice the offset of its last record, plus 1 for a version.
@@ -150,6 +157,7 @@ impl Rolling {
             paths: None,
             playlists: Playlists::default(),
             reuses_paths: false,
+            caught_up: HashSet::new(),
         })
     }
 
@@ -204,6 +212,28 @@ impl Rolling {
         let earlier = paths.records.get(key)?.filter(|earlier| earlier & is_version == 0);
         paths.records.insert(key, offset * 2 + is_version);
         Ok((record, earlier.map(|earlier| earlier / 2)))
+    }
+
+    /// The original of a copied state may have shown later versions than those in this part of the list.
+    fn check_caught_up(&mut self, root: &Root, next: &Record, mut list: std::ops::Range<u64>) -> Result<()> {
+        let path = &next.header.path;
+        if !next.is_version() || self.caught_up.contains(path) {
+            return Ok(());
+        }
+        let mut is_in_doubt = self.outlet.has_stranger(root, next)? && crate::seal::is_a_copy(root)?;
+        while is_in_doubt && !list.is_empty() {
+            let known = self.read(&mut list.start)?;
+            is_in_doubt = known.header.path != *path || self.outlet.has_stranger(root, &known)?;
+        }
+        if is_in_doubt {
+            return fail(format!(
+                "this state is a copy or a restored backup, and `{}` may be a later version than it knows of. To go back \
+                 all the same, remove that file and resume the run",
+                self.outlet.place(next)?.display()
+            ));
+        }
+        self.caught_up.insert(path.clone());
+        Ok(())
     }
 
     /// The next few records before `end`, with their offsets.
@@ -333,6 +363,7 @@ impl Publisher for Rolling {
             }
             drop(claims);
             root.misses.check_write(&place, self.sink)?;
+            self.check_caught_up(root, &record, Roll::of(from).kept_from..to.log.len)?;
             self.outlet.check(root, &record)?;
             self.reuses_paths |= earlier.is_some_and(|earlier| earlier >= Roll::of(from).kept_from);
             kept_from = record.kept_from;

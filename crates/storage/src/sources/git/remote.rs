@@ -9,8 +9,10 @@ use backon::{BlockingRetryable, ExponentialBuilder};
 use offshoot_graph::Value;
 use offshoot_treatment::Fault;
 use reqwest::Url;
+use std::io::ErrorKind;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 const SCHEMES: [&str; 5] = ["https", "http", "ssh", "git", "file"];
 /// Of the variables that start with `GIT_`, those that say how to reach a server, and not which repository to use.
@@ -33,6 +35,7 @@ const LOGIN_HELPER: &str =
     r#"!f() { printf 'username=%s\npassword=%s\n' "$OFFSHOOT_GIT_USER" "$OFFSHOOT_GIT_PASSWORD"; }; f"#;
 /// The large hosts take a token with any name.
 const TOKEN_USER: &str = "x-access-token";
+const SILENCE_MAX: Duration = Duration::from_secs(120);
 const RETRIES: usize = 2;
 const ERROR_LINES_MAX: usize = 6;
 
@@ -205,8 +208,12 @@ impl Remote {
 
     /// Gives what it prints.
     pub fn run(&self, git: &mut Command) -> Result<Vec<u8>> {
-        let output = offshoot_os::supervise::run_tethered(git)
-            .map_err(|error| Fault::Trouble(format!("`read_git` can't start `git`: {error}")))?;
+        let output = match offshoot_os::supervise::run_tethered(git, SILENCE_MAX) {
+            Err(error) if error.kind() == ErrorKind::TimedOut => {
+                return self.refuse(&format!("nothing has come for {SILENCE_MAX:?}"));
+            }
+            output => output.map_err(|error| Fault::Trouble(format!("`read_git` can't start `git`: {error}")))?,
+        };
         if output.status.success() {
             return Ok(output.stdout);
         }
