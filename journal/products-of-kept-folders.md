@@ -14,4 +14,7 @@
 **The choice.** What a pattern could pick up is withheld, and a version lists the paths that it gave. An attempt that lacks one is
 lost, which the core already handles, and its engine starts the next one empty. A command that can't run again starts empty at once.
 
+The tool's notes of what is withheld are false, so every input is dated now too. Refusing such a version would be sure, but would
+leave no cache to a build with a wildcard or a report. Only a success is lost, since another attempt could hide a failure.
+
 Nothing tells a product with a new name from one that the tool skipped, so both cost a second run. None of this was timed.

@@ -78,7 +78,8 @@ impl Dispatcher {
         locale.extend(patron.umask.map(|umask| (crate::store::UMASK.into(), format!("{umask:o}"))));
         let reuses = settings.reuses.clone();
         let store = Arc::new(Store::new(settings, locale.clone(), patron.host_store, patron.memory_bytes));
-        let around = Around { locale, is_local: store.is_local(), endpoint: store.endpoint.clone() };
+        let variables = crate::notes::hash_of_passed_variables();
+        let around = Around { locale, is_local: store.is_local(), endpoint: store.endpoint.clone(), variables };
         Self(Arc::new(Shared {
             notebook: Notebook::new(patron.state, patron.incarnation, around, reuses, patron.custody).into(),
             store,

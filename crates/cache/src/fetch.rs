@@ -2,6 +2,7 @@
 
 use crate::dispatcher::{Handler, Stopped};
 use crate::entry::{Outputs, Part, Told};
+use crate::notes::hash_of_passed_variables;
 use crate::reuse::Earlier;
 use crate::store::Store;
 use offshoot_core::CommandOrder;
@@ -118,6 +119,9 @@ impl Handler {
         // A command that can't be reused needn't wait for the ends of its inputs.
         if let Err(why) = earlier.results_for(&self.about) {
             return Ok(Err(why));
+        }
+        if shared.store.is_here(&self.about) && earlier.around.variables != hash_of_passed_variables() {
+            return Ok(Err("a variable that is passed on has changed"));
         }
         let inputs = self.digests()?;
         let name = format!("{identity:?}{inputs:?}");

@@ -89,6 +89,9 @@ impl Handler {
         let _part = store.parts.take(store.blobs()?.bytes_held_to_put(len));
         Ok(writer.spend(len, move |writer| {
             let key = store.key(&spec, &about, &digests, (&store.settings.scope, &platform))?;
+            if store.provided(&spec, &about).has_changed {
+                return Ok(());
+            }
             let file = writer.finish(&key.digest(), &finished)?;
             let bytes = file.as_file().metadata()?.len();
             store.blobs()?.put(&key.name(), file)?;

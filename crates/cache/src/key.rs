@@ -21,7 +21,7 @@ pub struct Circumstances<'a> {
     pub is_local: bool,
     /// Of the store that `mounted` objects are in.
     pub endpoint: &'a str,
-    pub provided: crate::machine::Provided,
+    pub provided: offshoot_blobs::Provided,
     pub locale: &'a Locale,
     /// The digest of each input.
     pub inputs: &'a [String],

@@ -16,7 +16,6 @@ mod fetch;
 mod folders;
 mod keep;
 mod key;
-mod machine;
 mod notes;
 mod patience;
 mod reuse;

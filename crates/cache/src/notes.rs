@@ -24,7 +24,7 @@ const NOTE_BYTES_MAX: usize = 16 << 20;
 /// About half of that in notes of starts. Beyond it, only those that take a result back are noted.
 const STARTS_MAX: usize = 100_000;
 /// A new number retires all notes.
-const SEAL_CONTEXT: &str = "offshoot reuse notes 7";
+const SEAL_CONTEXT: &str = "offshoot reuse notes 8";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Attempt {
@@ -43,6 +43,12 @@ pub struct Around {
     pub is_local: bool,
     /// Of `s3://` paths.
     pub endpoint: String,
+    /// As from [`hash_of_passed_variables`].
+    pub variables: u64,
+}
+
+pub fn hash_of_passed_variables() -> u64 {
+    short_hash(offshoot_blobs::passed_variables())
 }
 
 #[derive(Serialize, Deserialize)]
@@ -136,6 +142,9 @@ impl Noted {
     fn add(&mut self, note: Note, place: (u64, u64)) {
         match note {
             Note::Around(around) => {
+                if around.variables != self.around.variables {
+                    self.has_gap |= self.finished.drain().count() > 0;
+                }
                 self.around = Around { is_local: around.is_local || self.around.is_local, ..around }
             }
             Note::Reuses(before) => self.reuses = Some(before),

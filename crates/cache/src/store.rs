@@ -60,7 +60,7 @@ pub struct Store {
     blobs: OnceLock<io::Result<BlobStore>>,
     folder_salt: OnceLock<Digest>,
     pub patience: Patience,
-    machine: crate::machine::Machine,
+    machine: offshoot_blobs::Machine,
     /// Of `s3://` paths.
     pub endpoint: String,
     /// For what hits read ahead.
@@ -143,6 +143,15 @@ impl Store {
         [scope].into_iter().chain(read_only_scopes.iter().filter(move |other| *other != scope))
     }
 
+    /// Whether its command runs on the root's machine.
+    pub fn is_here(&self, request: &CacheRequest) -> bool {
+        self.is_local() || request.needs.is_none()
+    }
+
+    pub fn provided(&self, spec: &CommandSpec, request: &CacheRequest) -> offshoot_blobs::Provided {
+        if self.is_here(request) { self.machine.provides(spec) } else { Default::default() }
+    }
+
     pub fn key(
         &self,
         spec: &CommandSpec,
@@ -150,8 +159,7 @@ impl Store {
         inputs: &[String],
         (scope, platform): (&str, &str),
     ) -> io::Result<Key> {
-        let is_here = self.is_local() || request.needs.is_none();
-        let provided = if is_here { self.machine.provides(spec) } else { Default::default() };
+        let provided = self.provided(spec, request);
         let salt =
             if spec.secrets.is_empty() && provided.variables.is_empty() { Digest::default() } else { self.salt()? };
         Ok(Key::new(

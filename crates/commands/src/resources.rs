@@ -52,8 +52,8 @@ pub struct Resources {
     pub locale: OnceLock<offshoot_os::Locale>,
     /// The turn to have the lists of some `cache_folders` in memory.
     pub folder_lists: Semaphore,
-    /// Those that must run again without their `cache_folders`.
-    pub steps_to_start_empty: std::sync::Mutex<std::collections::HashSet<offshoot_folders::Digest>>,
+    /// Those that must run again without some of their `cache_folders`.
+    pub doubted_steps: std::sync::Mutex<std::collections::HashMap<offshoot_folders::Digest, offshoot_folders::Caution>>,
     /// The turn to have a worker's large item or line in memory.
     pub large_text: Semaphore,
     /// An attempt needs one from before it counts as finished until its folder is gone.
@@ -92,7 +92,7 @@ impl Resources {
             checkpoint_restores: Semaphore::new(1),
             locale,
             folder_lists,
-            steps_to_start_empty: Default::default(),
+            doubted_steps: Default::default(),
             large_text,
             unremoved,
             attaching: Semaphore::new(1),

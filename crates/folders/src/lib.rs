@@ -25,7 +25,7 @@ mod visit;
 mod wish;
 
 pub use blobs::{BLOB_BYTES, STORED_BLOB_BYTES_MAX};
-pub use products::{Ending, Products};
+pub use products::{Caution, Products};
 pub use protocol::{Digest, Head, Line, Opened, Reply, Request, hex};
 pub use slot::{clear_abandoned, drop_copies, step_digits};
 pub use visit::{Host, Visit};

@@ -1,7 +1,8 @@
 //! The files that are taken from a command's folder, which must be those that it would leave if it started empty.
 //!
 //! An untouched file may be up to date or left over, and only the tool knows which. So what a pattern could pick up doesn't
-//! come back. A tool with notes of its own may then not make it again, which shows as a path that its version gave.
+//! come back, and nor does what was left outside the folders. The tool's notes of all that are then false. So every input is
+//! dated now, and a success counts only if it has made each of those files again.
 
 use crate::protocol::Digest;
 use crate::scan::{on_disk, shown};
@@ -20,49 +21,50 @@ pub struct Products {
     kept: Glob,
     reports: Glob,
     checkpoints: Glob,
-    /// The patterns of `keep`, as paths. Every success has such a file, so it is never left over.
+    /// The patterns of `keep`, as paths. A file that one names in full may come back, to be updated.
     required: Vec<Vec<u8>>,
     /// Of the patterns that [`Self::list`] goes by.
     pub(crate) patterns: Digest,
 }
 
-/// How a command has ended.
-#[derive(Clone, Copy)]
-pub enum Ending {
-    Succeeded,
-    Failed { are_files_taken: bool },
+/// How much of a version an attempt does without, since an earlier attempt was doubted.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Caution {
+    RemakeProducts,
+    StartEmpty,
 }
 
-/// A path that the version which a command started from gave.
+/// A file that the run which left a version made, and that a command which starts from it must make too.
 #[derive(Serialize, Deserialize)]
 pub struct Expected {
     path: Bytes,
-    start: Start,
-}
-
-#[derive(PartialEq, Serialize, Deserialize)]
-enum Start {
-    Input,
-    /// With this time.
-    Back(i64),
-    Withheld,
-    OutsideFolders,
+    /// Its time, if it has come back.
+    back: Option<i64>,
 }
 
 impl Expected {
-    pub fn all(given: &Tree, inputs: &Tree, [wanted, whole]: [&Tree; 2]) -> Vec<Self> {
-        let start = |path| match (inputs.get(path), wanted.get(path), whole.get(path)) {
-            (Some(_), ..) => Start::Input,
-            (_, Some(back), _) => Start::Back(back.time),
-            (.., Some(_)) => Start::Withheld,
-            _ => Start::OutsideFolders,
+    /// What has come `back` stands as it is, unless the command `has_changes`.
+    pub fn all(made: &Tree, inputs: &Tree, back: &Tree, has_changes: bool) -> Vec<Self> {
+        let expect = |path: &Bytes| match back.get(path) {
+            Some(entry) if !has_changes || entry.content == Content::Folder => None,
+            entry => Some(Self { path: path.clone(), back: entry.map(|it| it.time) }),
         };
-        given.iter().map(|(path, _)| Self { path: path.clone(), start: start(path) }).collect()
+        made.iter().map(|(path, _)| path).filter(|path| inputs.get(path).is_none()).filter_map(expect).collect()
     }
+}
 
-    pub fn must_be_made(&self) -> bool {
-        matches!(self.start, Start::Withheld | Start::OutsideFolders)
-    }
+/// Why a command that has ended in `root` might have given something else if it had started empty.
+pub fn doubt(root: &Path, expected: &[Expected]) -> Option<(Caution, String)> {
+    expected.iter().find_map(|Expected { path, back }| {
+        let (caution, why) = match on_disk(root, path).symlink_metadata() {
+            Err(_) => (Caution::StartEmpty, "as it did in the run that left them"),
+            Ok(now) if *back == Some(offshoot_os::file_identity(&now).modified_ns) => {
+                (Caution::RemakeProducts, "which may be left over")
+            }
+            Ok(_) => return None,
+        };
+        Some((caution, format!("it didn't make {}, {why}", shown(path))))
+    })
 }
 
 impl Products {
@@ -82,14 +84,14 @@ impl Products {
     }
 
     /// The part of a version's folders that may come back.
-    pub(crate) fn withheld_from(&self, kept: &Tree, inputs: &Tree) -> Tree {
+    pub(crate) fn withheld_from(&self, kept: &Tree, inputs: &Tree, remakes_all: bool) -> Tree {
         let exists = |name: &[u8]| {
             let path = Bytes::from([WORK, name.strip_suffix(b"/").unwrap_or(name)].concat());
             kept.get(&path).or(inputs.get(&path)).is_some()
         };
         let is_product = |path: &[u8], is_folder: bool| {
             let is_in = |glob: &Glob| glob.matches_as(path, is_folder) || glob.matches_among(path, is_folder, exists);
-            let is_required = !is_folder && self.required.iter().any(|it| it == path);
+            let is_required = !remakes_all && !is_folder && self.required.iter().any(|it| it == path);
             is_in(&self.kept) && !is_required || is_in(&self.reports) || is_in(&self.checkpoints)
         };
         let mut ways = BTreeSet::new();
@@ -102,32 +104,41 @@ impl Products {
         kept.iter().rev().filter(stays).map(|(path, entry)| (path.clone(), entry.clone())).collect()
     }
 
-    /// The paths that a command in `root` gives. Their entries say nothing.
-    pub(crate) fn list(&self, root: &Path, entries_max: usize) -> io::Result<Tree> {
+    /// The paths that a command in `root` gives, and of the other files that it has left at a place which `is_lost`, apart from
+    /// its `inputs` and checkpoints. Their entries say nothing.
+    pub(crate) fn list(
+        &self,
+        root: &Path,
+        inputs: &Tree,
+        is_lost: impl Fn(&Bytes) -> bool,
+        entries_max: usize,
+    ) -> io::Result<Tree> {
         let mut paths = BTreeSet::new();
+        let mut add = |path| {
+            paths.insert(path);
+            match paths.len() > entries_max {
+                true => Err(io::Error::other(format!("it leaves over {entries_max} files, which --memory sets"))),
+                false => Ok(()),
+            }
+        };
         for found in [&self.kept, &self.reports].into_iter().flat_map(|glob| glob.walk(on_disk(root, WORK), None)) {
-            paths.insert(Bytes::from([WORK, &found?.path[..]].concat()));
-            if paths.len() > entries_max {
-                return Err(io::Error::other(format!("it keeps over {entries_max} files, which --memory sets")));
+            add(Bytes::from([WORK, &found?.path[..]].concat()))?;
+        }
+        let mut folders = vec![WORK.to_vec()];
+        while let Some(folder) = folders.pop() {
+            for child in on_disk(root, &folder).read_dir()? {
+                let (kind, name) = child.and_then(|it| Ok((it.file_type()?, it.file_name())))?;
+                let path = Bytes::from([&folder[..], offshoot_os::os_str_bytes(&name)].concat());
+                if !is_lost(&path) || self.checkpoints.matches_as(&path[WORK.len()..], kind.is_dir()) {
+                    continue;
+                }
+                if kind.is_dir() {
+                    folders.push([&path[..], b"/"].concat());
+                } else if (kind.is_file() || kind.is_symlink()) && inputs.get(&path).is_none() {
+                    add(path)?;
+                }
             }
         }
         Ok(paths.into_iter().map(|path| (path, Entry { content: Content::Folder, mode: 0, time: 0 })).collect())
-    }
-
-    /// Why a command that has ended in `root` might have given something else if it had started empty.
-    pub(crate) fn doubt(&self, root: &Path, expected: &[Expected], ending: Ending) -> Option<String> {
-        expected.iter().find_map(|Expected { path, start }| {
-            let time = on_disk(root, path).symlink_metadata().map(|it| offshoot_os::file_identity(&it).modified_ns);
-            let lacking = || format!("it didn't make {}, as it did in the run that left them", shown(path));
-            match (ending, time) {
-                (Ending::Succeeded, time) => time.is_err().then(lacking),
-                _ if !self.kept.matches(&path[WORK.len()..]) => None,
-                (Ending::Failed { are_files_taken }, Err(_)) => {
-                    (are_files_taken || *start == Start::Withheld).then(lacking)
-                }
-                (Ending::Failed { are_files_taken }, Ok(time)) => (are_files_taken && *start == Start::Back(time))
-                    .then(|| format!("it failed, and {} is an earlier run's", shown(path))),
-            }
-        })
     }
 }

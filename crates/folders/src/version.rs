@@ -27,7 +27,7 @@ pub struct Version {
     /// Each page has the times that the inputs had when the command started, and comes with its [`timeless`] hash.
     pub inputs: Vec<(Chunk, Digest)>,
     pub kept: Vec<Chunk>,
-    /// The paths that `keep` and `reports` took.
+    /// As from [`crate::Products::list`].
     pub given: Vec<Chunk>,
 }
 

@@ -1,8 +1,8 @@
 //! One attempt at a command in a slot: from taking it, through bringing the folders back and saving them, to leaving.
 
 use crate::blobs::{Carrier, damaged};
-use crate::choice::{self, Choice};
-use crate::products::{Ending, Expected};
+use crate::choice::{self, Choice, REWRITTEN};
+use crate::products::{self, Caution, Expected};
 use crate::protocol::{Digest, Line, Opened, Reply, Request, unexpected};
 use crate::scan::{Hashes, about, on_disk};
 use crate::secrets::Secrets;
@@ -215,7 +215,7 @@ impl Visit {
         let versions = Vec::from_iter(decoded);
         let project = if project.is_empty() { String::new() } else { format!(", in the project `{project}`") };
         Err(io::Error::other(match () {
-            _ if self.wish.starts_empty => "its last attempt may have needed that".into(),
+            _ if self.wish.caution == Some(Caution::StartEmpty) => "its last attempt may have needed that".into(),
             _ if heads.is_empty() => format!("the cache has none of this step at this path{project}"),
             _ if versions.is_empty() => "they were made with a secret that this command isn't given".into(),
             _ => return Ok(versions),
@@ -245,11 +245,17 @@ impl Visit {
         start_empty_for(&objection)?;
         let mut whole = Some(carrier.tree(&version.kept)?).filter(|it| it.is_within(folders)).ok_or_else(damaged)?;
         let earlier = carrier.tree(&Vec::from_iter(version.inputs.iter().map(|(page, _)| *page)))?;
+        let (products, made) = (&self.wish.command.products, carrier.tree(&version.given)?);
+        let lacks_some = |back: Tree| !Expected::all(&made, inputs, &back, false).is_empty();
         // `make` notices none of these.
         let novelty = match () {
+            _ if objection.is_some() => Some("only the dependencies are back"),
             _ if version.maker.command != self.maker.command => Some("the command or `env` changed"),
             _ if !version.maker.is_same_as(&self.maker) => Some("its `stdin` or `pipes` may differ"),
-            _ => has_new_input.then_some("one of them is new"),
+            _ if has_new_input => Some("one of them is new"),
+            _ if self.wish.caution.is_some() => Some("its last attempt may have needed that"),
+            _ => lacks_some(products.withheld_from(&whole, inputs, false))
+                .then_some("not all that it made then comes back"),
         };
         let changed = dating::changed(inputs, novelty.is_none().then_some(&earlier));
         let start = dating::earliest_start(inputs, &changed, [&earlier, &whole], self.slot.clock()?);
@@ -257,9 +263,10 @@ impl Visit {
         let changes = changed.len();
         drop(changed);
 
-        let mut wanted = self.wish.command.products.withheld_from(&whole, inputs);
-        let mut expected = Expected::all(&carrier.tree(&version.given)?, inputs, [&wanted, &whole]);
-        if !self.wish.command.can_run_again && expected.iter().any(Expected::must_be_made) {
+        let mut wanted = products.withheld_from(&whole, inputs, novelty.is_some());
+        let mut expected = Expected::all(&made, inputs, &wanted, changes > 0);
+        drop(made);
+        if !self.wish.command.can_run_again && !expected.is_empty() {
             objection.get_or_insert("it can't run again if it leaves out a file that it is to give".into());
             start_empty_for(&objection)?;
         }
@@ -305,15 +312,15 @@ impl Visit {
         self.slot.keep_hashes(&hashes)
     }
 
-    /// Follows the command's end. Says why it must run again, from empty folders, if it must.
-    pub fn doubt(&self, ending: Ending) -> io::Result<Option<String>> {
+    /// Follows the command's end. Says what another attempt should do without, and why, if this one is in doubt.
+    pub fn doubt(&self) -> io::Result<Option<(Caution, String)>> {
         if !self.expects_products {
             return Ok(None);
         }
         // They are the start of the lists.
         let (expected, _): (Vec<Expected>, _) =
             postcard::take_from_bytes(&fs::read(self.slot.lists())?).map_err(io::Error::other)?;
-        Ok(self.wish.command.products.doubt(&self.root(), &expected, ending))
+        Ok(products::doubt(&self.root(), &expected))
     }
 
     /// Follows the command's success. It says what it did, for the log, if there was anything to do.
@@ -328,13 +335,16 @@ impl Visit {
         let root = self.root();
         // What was built from an input that the command rewrote isn't built from that input.
         for (path, input) in inputs.iter_mut() {
-            if let Content::File { hashes, .. } = &mut input.content
-                && input_hashes.is_touched(&root, path)
-            {
-                *hashes = [Digest::default()].into();
+            if !input_hashes.is_touched(&root, path) {
+                continue;
+            }
+            let now = Hashes::default().scan(&root, std::slice::from_ref(path), 1);
+            let is_same = now.is_ok_and(|now| now.get(path).is_some_and(|now| now.content == input.content));
+            if let Content::File { hashes, .. } = &mut input.content {
+                *hashes = [if is_same { Digest::default() } else { REWRITTEN }].into();
             }
         }
-        let given = self.wish.command.products.list(&root, self.entries_max)?;
+        let given = self.wish.command.products.list(&root, &inputs, |path| self.wish.loses(path), self.entries_max)?;
         drop(input_hashes);
         let kept = self.put_away(self.entries_max.saturating_sub(inputs.len()))?;
         if self.cache.as_ref().is_ok_and(|cache| self.kept_bytes > cache.bytes_max) {

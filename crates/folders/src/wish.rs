@@ -1,6 +1,6 @@
 //! What a command asks for, and all else about it that decides what may come back.
 
-use crate::products::Products;
+use crate::products::{Caution, Products};
 use crate::protocol::Digest;
 use crate::tree::{Content, Entry, Tree, ancestors};
 use bytes::Bytes;
@@ -30,7 +30,7 @@ pub struct Wish {
     pub(crate) command: Command,
     pub(crate) step_name: String,
     /// Set once an attempt that started from a version has been found wanting.
-    pub starts_empty: bool,
+    pub caution: Option<Caution>,
 }
 
 impl Wish {
@@ -63,7 +63,7 @@ impl Wish {
             same_path,
             command,
             step_name,
-            starts_empty: false,
+            caution: None,
         })
     }
 
@@ -73,6 +73,11 @@ impl Wish {
 
     pub(crate) fn dependencies(&self) -> impl Iterator<Item = &Bytes> {
         self.named.iter().filter(|(_, holds_dependencies)| **holds_dependencies).map(|(path, _)| path)
+    }
+
+    /// Whether the folders may hold notes of a file at `path`, which isn't below any of them, and yet lack that file.
+    pub(crate) fn loses(&self, path: &Bytes) -> bool {
+        self.dependencies().count() < self.named.len() && !self.folders.contains(path)
     }
 
     /// What stays of `kept` although one of the `inputs` that it was made with has gone. The innermost named folder decides.

@@ -5,7 +5,8 @@ use super::{Attempt, Feeds, KILLED, Step, trouble};
 use crate::mask::masked;
 use crate::resources::on_thread;
 use crate::runner::lock;
-use offshoot_folders::{Command, Digest, Ending, Host, Products, Reply, Request, Visit, Wish};
+use offshoot_blobs::Machine;
+use offshoot_folders::{Caution, Command, Digest, Host, Products, Reply, Request, Visit, Wish};
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec};
 use std::io;
 use std::path::PathBuf;
@@ -26,17 +27,21 @@ pub struct Lasting {
     visit: Arc<Mutex<Option<Visit>>>,
 }
 
+/// It blocks.
 fn describe(spec: &CommandSpec, locale: &offshoot_os::Locale) -> Result<Command, String> {
     let locale = Vec::from_iter(locale.iter().filter(|(name, _)| offshoot_os::is_of_locale(name)));
     let steps = Vec::from_iter(spec.step_settings.iter().map(|step| (step.is_wanted, step.when, &step.env)));
-    let run = (&spec.argv, &spec.later_steps, &spec.scripts, &spec.env, &spec.services, locale, steps);
+    let provided = Machine::default().provides(spec);
+    let gives_files_of_failure = (spec.salvage || spec.check.is_none()) && spec.read[CommandOutput::Files as usize];
+    let run = (&spec.argv, &spec.later_steps, &spec.scripts, &spec.env, &spec.services, locale, steps, provided);
     let variables = spec.env.iter().chain(spec.step_settings.iter().flat_map(|step| &step.env));
     Ok(Command {
         hash: blake3::hash(&postcard::to_stdvec(&run).expect("plain data")).into(),
         secrets: variables.filter(|(_, value)| !value.is_empty() && spec.secrets.contains(value)).cloned().collect(),
         has_streams: spec.stdin || !spec.pipes.is_empty(),
         emits: !spec.emit.is_empty(),
-        can_run_again: !spec.once && !spec.live,
+        // Another attempt would carry on from this one's checkpoint, or hide its failure.
+        can_run_again: !spec.once && !spec.live && spec.checkpoint.is_empty() && !gives_files_of_failure,
         products: Products::new([&spec.keep, &spec.keep_optional, &spec.reports, &spec.checkpoint])?,
     })
 }
@@ -53,13 +58,15 @@ impl Attempt {
         let (spec, locale) = (&self.spec, self.resources.locale.get_or_init(offshoot_os::own_locale));
         let (name, _item_numbers) = about.0.rsplit_once(" [").unwrap_or((&about.0, ""));
         let folders = [&spec.cache_folders[..], &spec.dependency_folders];
-        let wish = describe(spec, locale).and_then(|command| Wish::new(name.into(), folders, spec.same_path, command));
+        let (own, locale) = (self.clone(), locale.clone());
+        let command = on_thread(move || describe(&own.spec, &locale)).await;
+        let wish = command.and_then(|command| Wish::new(name.into(), folders, spec.same_path, command));
         let mut wish = wish.map_err(CommandOutcome::Failed)?;
         let mut about = postcard::to_stdvec(&(about, offshoot_graph::platform(), wish.folders())).expect("plain data");
         // What one image's tools have built may look up to date to another's.
         about.extend(spec.image.iter().flat_map(|image| image.reference.bytes()));
         let (step, mut has_waited) = (blake3::hash(&about).into(), false);
-        wish.starts_empty = lock(&self.resources.steps_to_start_empty).contains(&step);
+        wish.caution = lock(&self.resources.doubted_steps).get(&step).copied();
         if self.spec.same_path && self.spec.held && !self.spec.once && !self.spec.live {
             self.await_leave_without_path(feeds).await?;
         }
@@ -123,33 +130,34 @@ impl Attempt {
         Ok(())
     }
 
-    /// Follows the end of its processes. The attempt is lost if it might have given something else from empty folders.
+    /// Follows the end of its processes. A success is lost if it might have given something else from empty folders. A
+    /// failure stands, since another attempt could hide it.
     pub(super) async fn check_products(&self, lasting: Option<&Lasting>, result: Step<i64>) -> Step<i64> {
         let Some(lasting) = lasting.filter(|_| !self.spec.cache_folders.is_empty()) else { return result };
-        let are_files_taken = self.wants_outputs(&result) && self.spec.read[CommandOutput::Files as usize];
-        let ending = match result {
-            _ if self.is_unwanted.initialized() || self.interrupted.initialized() => return result,
-            _ if self.has_succeeded(&result) => Ending::Succeeded,
-            Ok(_) | Err(CommandOutcome::Rejected(_)) => Ending::Failed { are_files_taken },
-            _ if are_files_taken => Ending::Failed { are_files_taken },
-            _ => return result,
-        };
-        let doubt = self.with_lists(lasting, move |visit| visit.doubt(ending)).await;
-        let Some(why) = doubt.map_err(|error| trouble("its `cache_folders` could not be checked", error))? else {
+        let has_ended_itself = matches!(result, Ok(_) | Err(CommandOutcome::Rejected(_)));
+        if !has_ended_itself || self.is_unwanted.initialized() || self.interrupted.initialized() {
             return result;
-        };
-        if self.spec.once || self.spec.live {
-            return Err(CommandOutcome::Trouble(format!("{why}, from its `cache_folders`")));
         }
-        lock(&self.resources.steps_to_start_empty).insert(lasting.step);
-        self.say(&format!("[cache_folders: it runs again without them, since {why}]")).await;
-        Err(CommandOutcome::Lost)
+        let doubt = self.with_lists(lasting, |visit| visit.doubt()).await;
+        let doubt = doubt.map_err(|error| trouble("its `cache_folders` could not be checked", error))?;
+        let Some((caution, why)) = doubt else { return result };
+        let has_failed = !self.has_succeeded(&result) || self.spec.check.is_none() && result != Ok(0);
+        let stricter = |it: &mut Caution| *it = Caution::StartEmpty;
+        lock(&self.resources.doubted_steps).entry(lasting.step).and_modify(stricter).or_insert(caution);
+        if !has_failed {
+            self.say(&format!("[cache_folders: it runs again, since {why}]")).await;
+            return Err(CommandOutcome::Lost);
+        }
+        if caution == Caution::StartEmpty {
+            self.say(&format!("[cache_folders: {why}. If it failed for lack of that, use --no-cache]")).await;
+        }
+        result
     }
 
     /// It must come before the attempt's last event, so that a retry finds the folder free.
     pub(super) async fn leave_lasting(&self, lasting: Lasting, has_succeeded: bool) {
         if has_succeeded {
-            lock(&self.resources.steps_to_start_empty).remove(&lasting.step);
+            lock(&self.resources.doubted_steps).remove(&lasting.step);
         }
         if has_succeeded
             && !self.spec.cache_folders.is_empty()

@@ -99,8 +99,9 @@ fn only_an_input_that_differs_is_newer_than_the_folders_whatever_the_clocks_say(
 #[test]
 fn cargo_builds_an_older_commit_anew_and_an_unchanged_one_not_at_all() {
     let (folder, tools) = (Folder::new(), Path::new(env!("CARGO")).parent().unwrap().display().to_string());
-    let script = format!("PATH={tools}:$PATH; cargo run --offline 2>said; grep -c Compiling said || true");
+    let script = format!("PATH={tools}:$PATH; cargo run --frozen 2>~/said; grep -c Compiling ~/said || true");
     folder.write("src/Cargo.toml", "[package]\nname = \"app\"\nedition = \"2021\"\n[workspace]\n");
+    folder.write("src/Cargo.lock", "version = 3\n\n[[package]]\nname = \"app\"\nversion = \"0.0.0\"\n");
     folder.write("src/src/main.rs", r#"fn main() { println!("newer") }"#);
     assert_eq!(build(&folder, &script, "").0, "newer\n1");
     write_long_ago(&folder, "src/src/main.rs", r#"fn main() { println!("older") }"#);
@@ -182,11 +183,11 @@ fn nothing_of_a_failed_or_killed_attempt_comes_back() {
 }
 
 #[test]
-fn an_input_inside_a_folder_wins_and_one_that_the_command_rewrote_counts_as_changed() {
+fn an_input_inside_a_folder_wins_and_one_that_the_command_rewrote_for_a_while_counts_as_changed() {
     let folder = sources();
     folder.write("src/target/given", "old");
     let script = "if test -e target/out; then cat target/given target/out; find a b -newer target/out
-        else echo rewritten >a; echo made >target/out; fi";
+        else echo rewritten >a; echo made >target/out; printf first >a; fi";
     build(&folder, script, "");
     folder.write("src/target/given", "new ");
     assert_eq!(build(&folder, script, "").0, "new made\na");
