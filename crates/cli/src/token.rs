@@ -2,9 +2,10 @@
 
 use crate::error::{Error, Result};
 use offshoot_orchestrator::{HOST_TOKEN_VARIABLE, TOKEN_VARIABLE};
-use std::path::Path;
+use offshoot_storage::confinement::destination;
+use std::path::{Path, PathBuf};
 
-/// How long a token's file can be read after it has been replaced.
+/// How long a token's file in a shared folder can be read after it has been replaced.
 const COVER_CHECK_PERIOD: std::time::Duration = std::time::Duration::from_millis(50);
 const STANDARD_INPUT: &str = "-";
 
@@ -31,11 +32,17 @@ fn read(path: &Path) -> std::io::Result<String> {
 }
 
 /// Keeps a token that has been read from the commands that this process leads to, as far as the system allows.
-pub fn hide(file: Option<&Path>) {
+/// Its `scratch` folder may not be there yet.
+pub fn hide(file: Option<&Path>, scratch: Option<&Path>) {
     offshoot_os::keep_to_itself(&[TOKEN_VARIABLE, HOST_TOKEN_VARIABLE]);
     let Some(path) = file.filter(|path| *path != STANDARD_INPUT && path.is_file()).map(Path::to_owned) else { return };
-    if offshoot_os::cover_file(&path).is_err() {
-        return warn_of_readable(&path);
+    match own_folder(&path, scratch) {
+        Some(folder) if offshoot_os::cover_file(&folder).is_ok() => return,
+        _ if offshoot_os::cover_file(&path).is_err() => return warn_of_readable(&path),
+        _ => say!(
+            "if `{}` is replaced, commands here can get the new one for a moment. To stop that, give it a folder of its own",
+            path.display()
+        ),
     }
     std::thread::spawn(move || {
         // A covered file is a device.
@@ -44,6 +51,16 @@ pub fn hide(file: Option<&Path>) {
         }
         warn_of_readable(&path);
     });
+}
+
+/// A file's folder, if it has no other use. Only a folder's cover outlasts the file's replacement.
+fn own_folder(file: &Path, scratch: Option<&Path>) -> Option<PathBuf> {
+    let real = |path: &Path| std::path::absolute(path).map(|path| destination(&path)).ok();
+    let folder = real(std::path::absolute(file).ok()?.parent()?)?;
+    let scratch = scratch.map_or_else(offshoot_os::disk_temp_dir, Path::to_owned);
+    let mut needed = [scratch, ".".into(), std::env::temp_dir()].into_iter().chain(std::env::home_dir());
+    let is_needed = needed.any(|path| real(&path).is_none_or(|path| path.starts_with(&folder)));
+    (!is_needed && !file.is_symlink() && folder.read_dir().ok()?.count() == 1).then_some(folder)
 }
 
 fn warn_of_readable(path: &Path) {

@@ -72,8 +72,8 @@ pub fn keep_to_itself(variables: &[&str]) {
     _ = variables;
 }
 
-/// Makes a file read as empty to this process and all that it starts. It takes root, on Linux. Call it before any
-/// thread starts.
+/// Makes a file or a folder read as empty to this process and all that it starts. It takes root, on Linux. Call it
+/// before any thread starts.
 pub fn cover_file(path: &Path) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     {
@@ -94,7 +94,12 @@ pub fn cover_file(path: &Path) -> io::Result<()> {
 pub fn cover_again(path: &Path) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     {
-        Ok(rustix::mount::mount_bind("/dev/null", path)?)
+        use rustix::mount::{MountFlags, mount, mount_bind};
+        Ok(if path.is_dir() {
+            mount("none", path, "tmpfs", MountFlags::RDONLY, None)
+        } else {
+            mount_bind("/dev/null", path)
+        }?)
     }
     #[cfg(not(target_os = "linux"))]
     {

@@ -53,11 +53,22 @@ impl Attempt {
         }
         if has_secret && self.exposed.get().is_none() {
             let has_files = self.would_fail_run() && (spec.files || spec.shared || spec.mounted.is_some() || step > 0);
-            self.exposed.get_or_init(|| if has_files { now } else { SystemTime::UNIX_EPOCH });
-            if has_files {
-                tokio::time::sleep(CLOCK_TICK).await;
-            }
+            let moment = if has_files { Box::pin(self.last_moment_of_inputs()).await } else { None };
+            self.exposed.get_or_init(|| moment.unwrap_or(SystemTime::UNIX_EPOCH));
         }
+    }
+
+    /// A time by the scratch disk's own clock, which every later change is after. On a coarse disk, some earlier ones are too.
+    async fn last_moment_of_inputs(&self) -> Option<SystemTime> {
+        tokio::time::sleep(CLOCK_TICK).await;
+        let (resources, guard, id) = (self.resources.clone(), self.guard.clone(), offshoot_os::random_id());
+        let read_clock = move || {
+            let probe = resources.workplace(&guard).ok()?.join(format!("clock-{id}"));
+            let metadata = fs::File::create(&probe).and_then(|file| file.metadata());
+            _ = fs::remove_file(probe);
+            time_of_last_change(&metadata.ok()?)?.checked_sub(Duration::from_micros(1))
+        };
+        self.resources.on_disk(read_clock).await
     }
 
     fn would_fail_run(&self) -> bool {

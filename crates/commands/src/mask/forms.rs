@@ -2,8 +2,9 @@
 //!
 //! Tools disagree on which characters to escape, so a form is matched a character at a time, each in any spelling.
 
-use super::fragments::{FRAGMENT_BYTES, Fragments};
+use super::fragments::{FRAGMENT_BYTES, Fragments, secret_words};
 use super::openings::Openings;
+use super::wrapping::Wrapped;
 use base64::Engine;
 use base64::prelude::{BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD};
 use bytes::Bytes;
@@ -31,6 +32,8 @@ pub struct SecretForms {
     forms: Vec<Form>,
     /// For each byte, the forms that can start with it.
     starts: Vec<Vec<usize>>,
+    /// By their first bytes too.
+    wrapped: Vec<Vec<Wrapped>>,
     fragments: Fragments,
     openings: Openings,
 }
@@ -72,7 +75,12 @@ impl SecretForms {
                 openings.add(byte, second);
             }
         }
-        Self { forms, starts, fragments, openings }
+        let mut wrapped = Vec::from_iter(starts.iter().map(|_| Vec::new()));
+        for word in secrets.iter().flat_map(|secret| secret_words(secret)).flat_map(Wrapped::all) {
+            word.add_to(&mut openings);
+            wrapped[usize::from(word.first_byte())].push(word);
+        }
+        Self { forms, starts, wrapped, fragments, openings }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -84,12 +92,14 @@ impl SecretForms {
         self.openings.plain_length(text)
     }
 
-    pub(super) fn find_at_start(&self, text: &[u8]) -> Found {
+    /// `before` gives the last bytes before `text`.
+    pub(super) fn find_at_start(&self, before: impl Fn() -> Vec<u8>, text: &[u8]) -> Found {
         let mut found = match self.fragments.fit(text) {
             true if text.len() >= FRAGMENT_BYTES => Found { length: FRAGMENT_BYTES, ..Found::default() },
             may_be_fragment => Found { may_be_fragment, ..Found::default() },
         };
         self.starts[usize::from(text[0])].iter().for_each(|&index| self.forms[index].find(text, &mut found));
+        self.wrapped[usize::from(text[0])].iter().for_each(|word| word.find(&before, text, &mut found));
         found
     }
 }
@@ -190,7 +200,7 @@ fn add_strings(json: Value, strings: &mut Vec<Vec<u8>>) {
 }
 
 /// The letters that depend on `value` alone, wherever it stands in what was encoded, as in `user:password`.
-fn in_base64(value: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+pub(super) fn in_base64(value: &[u8]) -> impl Iterator<Item = Vec<u8>> {
     (0..3).flat_map(move |before: usize| {
         let placed = [&[0; 2][..before], value].concat();
         let own = (before * 8).div_ceil(6)..placed.len() * 8 / 6;
@@ -215,7 +225,7 @@ fn nothing_starts_in_text_that_is_passed_over() {
         let forms = SecretForms::new(&[secret.into()]);
         for rest in (0..log.len()).map(|at| &log[at..]).filter(|rest| forms.plain_length(rest) > 0) {
             for start in [rest, &rest[..2]] {
-                let Found { length, is_open, may_be_fragment } = forms.find_at_start(start);
+                let Found { length, is_open, may_be_fragment } = forms.find_at_start(Vec::new, start);
                 assert_eq!((length, is_open, may_be_fragment), (0, false, false), "{start:?}");
             }
             passed_over += 1;

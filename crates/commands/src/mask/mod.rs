@@ -1,16 +1,20 @@
 //! Hides secrets in what a command prints, however that is cut into pieces.
 
+mod archive;
 mod forms;
 mod fragments;
 mod merged;
 mod openings;
+mod wrapping;
 
+pub use archive::ArchiveMask;
 pub use forms::SecretForms;
 pub use merged::MergedMask;
 
 use bytes::Bytes;
 use forms::PART_BYTES_MIN;
 use std::sync::Arc;
+use wrapping::LOOK_BACK_BYTES;
 
 const MASK: &[u8] = b"***";
 
@@ -19,7 +23,9 @@ pub struct Mask {
     forms: Arc<SecretForms>,
     /// The last bytes, from the first that may yet turn out to start a secret.
     open: Vec<u8>,
-    /// How many of those have been given out already, and how many are known to be secret.
+    /// A few of the bytes before them.
+    earlier: Vec<u8>,
+    /// How many of `open` have been given out already, and how many are known to be secret.
     given: usize,
     secret: usize,
     /// Whether the last byte given out was hidden.
@@ -30,16 +36,13 @@ pub struct Mask {
 
 impl Mask {
     pub fn new(forms: Arc<SecretForms>) -> Self {
-        Self { forms, open: Vec::new(), given: 0, secret: 0, hiding: false, keeps_length: false, has_hidden: false }
+        let (open, earlier) = Default::default();
+        Self { forms, open, earlier, given: 0, secret: 0, hiding: false, keeps_length: false, has_hidden: false }
     }
 
     /// Gives a `*` for each hidden byte, as an archive needs.
-    pub fn keeping_length(forms: Arc<SecretForms>) -> Self {
+    fn keeping_length(forms: Arc<SecretForms>) -> Self {
         Self { keeps_length: true, ..Self::new(forms) }
-    }
-
-    pub fn has_hidden(&self) -> bool {
-        self.has_hidden
     }
 
     /// Gives what can be shown so far.
@@ -67,10 +70,16 @@ impl Mask {
         self.is_open() && {
             let text = [&self.open, data].concat();
             (0..self.open.len()).any(|at| {
-                let found = self.forms.find_at_start(&text[at..]);
+                let found = self.forms.find_at_start(|| self.before(at), &text[at..]);
                 found.is_open || found.may_be_fragment || at + found.length > self.open.len()
             })
         }
+    }
+
+    /// The last bytes before a place in `open`.
+    fn before(&self, at: usize) -> Vec<u8> {
+        let earlier = &self.earlier[self.earlier.len().saturating_sub(LOOK_BACK_BYTES.saturating_sub(at))..];
+        [earlier, &self.open[at.saturating_sub(LOOK_BACK_BYTES)..at]].concat()
     }
 
     fn give(&mut self, flushing: bool) -> Bytes {
@@ -84,7 +93,7 @@ impl Mask {
                 (self.given, self.hiding) = (at, false);
                 continue;
             }
-            let found = self.forms.find_at_start(&self.open[at..]);
+            let found = self.forms.find_at_start(|| self.before(at), &self.open[at..]);
             if found.is_open || found.may_be_fragment {
                 first_open.get_or_insert((at, secret_end.saturating_sub(at)));
                 if !flushing {
@@ -107,6 +116,7 @@ impl Mask {
             at += 1;
         }
         let (settled, secret) = first_open.unwrap_or((self.open.len(), 0));
+        self.earlier = self.before(settled);
         (self.open, self.given, self.secret) = (self.open[settled..].to_vec(), self.given - settled, secret);
         shown.into()
     }
@@ -116,6 +126,13 @@ impl Mask {
 pub fn masked(text: Bytes, forms: &Arc<SecretForms>) -> Vec<u8> {
     let mut mask = Mask::new(forms.clone());
     [mask.pass(text), mask.flush()].concat()
+}
+
+/// The same for a name. It wasn't cut short, so it may end like the start of a secret.
+pub fn masked_name(name: &str, forms: &Arc<SecretForms>) -> String {
+    // No secret has a zero byte.
+    let shown = masked(format!("{name}\0").into(), forms);
+    String::from_utf8_lossy(shown.strip_suffix(b"\0").unwrap_or(&shown)).into()
 }
 
 #[cfg(test)]
@@ -215,6 +232,28 @@ mod tests {
             shown(&secrets, "https://host/a Zq81mWx0\x1b[1mPd73LkRt5 Wx0P"),
             "https://host/a ***\x1b[1m*** Wx0P"
         );
+    }
+
+    #[test]
+    fn a_short_secret_is_hidden_across_line_ends_indentation_and_colours() {
+        const SECRET: &str = "q7Zr0wXk3";
+        for (start, rest) in (1..SECRET.len()).map(|cut| SECRET.split_at(cut)) {
+            assert_eq!(shown(&[SECRET], &format!("<{start}\x1b[01;31m\x1b[K{rest}>")), "<***>");
+            for gap in ["\n", "\r\n\t  ", "\x1b[0m\n \x1b[1m"] {
+                let lead = if start.len() < PART_BYTES_MIN { format!("{start}{gap}") } else { String::new() };
+                assert_eq!(shown(&[SECRET], &format!("<{start}{gap}{rest}>")), format!("<{lead}***>"));
+            }
+        }
+        assert_eq!(shown(&[SECRET, "open sesame"], "q7\nZr0\nwXk\n3 open\nsesame."), "q7\n*** ***.");
+        assert_eq!(shown(&[SECRET], "x\nr0wXk3 q7Zr\nother q7Zr\n"), "x\nr0wXk3 q7Zr\nother q7Zr\n");
+        let mut mask = Mask::new(Arc::new(SecretForms::new(&[SECRET.into()])));
+        assert_eq!(mask.pass("a line that ends in q\n".into()), "a line that ends in q\n");
+    }
+
+    #[test]
+    fn the_base64_of_a_secret_is_hidden_without_its_start() {
+        const SECRET: &str = "Zq81mWx0Pd73LkRt5n4Jd8sLc2bq7Zr0wXk3";
+        assert_eq!(shown(&[SECRET], &format!("<{}>", &BASE64_STANDARD.encode(SECRET)[21..])), "<***>");
     }
 
     #[test]

@@ -3,21 +3,23 @@
 use super::database::{Address, Database, Db, News, values};
 use super::pairing::Pairing;
 use super::secrets::Keys;
-use super::{moving, replicas};
+use super::{Queue, moving, replicas, rows};
 use crate::changes::Signals;
+use crate::model::RunStatus;
 use crate::tokens::{TOKEN_FILE, new_token};
 use crate::{Error, Result, ServeOptions, blocking};
-use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// In the data folder.
 const SQLITE_FILE: &str = "queue.db";
-/// A setting that is there once any replica has had `--isolate`.
+/// A setting that is there once the service, or any replica, has had `--isolate`.
 const ISOLATE: &str = "isolate";
+const KEY_LOOK_PERIOD: Duration = Duration::from_secs(1);
 
 pub async fn open(options: &ServeOptions, keys: &Arc<Keys>, changes: Signals<String>) -> Result<Database> {
     let Some((url, prefix)) = options.database.as_deref().zip(options.shared_state()) else {
-        let database = open_sqlite(&options.data, keys.clone()).await?;
+        let database = open_sqlite(options, keys.clone()).await?;
         if database.read(|db| setting(db, moving::MOVED)).await?.is_some() {
             let data = options.data.display();
             return Err(Error::Invalid(format!("the queue in `{data}` has moved to PostgreSQL: give its --database")));
@@ -50,13 +52,15 @@ pub async fn open_earlier(options: &ServeOptions, keys: &Arc<Keys>) -> Result<Op
     if options.database.is_none() || !options.data.join(SQLITE_FILE).exists() {
         return Ok(None);
     }
-    let (database, new) = (open_sqlite(&options.data, keys.clone()).await?, crate::random_hex(super::ID_BYTES)?);
+    let (database, new) = (open_sqlite(options, keys.clone()).await?, crate::random_hex(super::ID_BYTES)?);
     let home = database.write(move |db| first(db, "home", &new)).await?;
     Ok(Some((database, home)))
 }
 
-async fn open_sqlite(data: &Path, keys: Arc<Keys>) -> Result<Database> {
-    let database = Database::sqlite(&data.join(SQLITE_FILE))?;
+async fn open_sqlite(options: &ServeOptions, keys: Arc<Keys>) -> Result<Database> {
+    let database = Database::sqlite(&options.data.join(SQLITE_FILE))?;
+    let isolates = options.teams.isolation.isolate;
+    database.write(move |db| keep_runs_isolated(db, isolates)).await?;
     if database.write(move |db| keys.encrypt_plain(db)).await? {
         database.purge().await;
     }
@@ -77,6 +81,41 @@ fn agree(db: &dyn Db, keys: &Keys, prefix: &str, tokens: &str) -> Result {
             Error::Invalid(format!("the secrets in this --database are encrypted with another key: {advice}"))
         })?;
     set(db, TOKEN_FILE, &keys.encrypt(TOKEN_FILE, &tokens)?)
+}
+
+/// Puts the proof of the key under each new first key, so that replicas still start once the old one is gone.
+pub async fn keep_proving_key(queue: Arc<Queue>) {
+    let mut proven = queue.keys.tokens();
+    loop {
+        tokio::time::sleep(KEY_LOOK_PERIOD).await;
+        let tokens = queue.keys.tokens();
+        let keys = Keys::of(&[&tokens[..], &proven].concat());
+        let prove = move |db: &dyn Db| {
+            let proof = setting(db, TOKEN_FILE)?.and_then(|stored| keys.decrypt(TOKEN_FILE, &stored));
+            proof.map_or(Ok(()), |proof| set(db, TOKEN_FILE, &keys.encrypt(TOKEN_FILE, &proof)?))
+        };
+        if tokens[0] == proven[0] || queue.database.write(prove).await.is_ok() {
+            proven = tokens;
+        }
+    }
+}
+
+/// A run that was accepted with `--isolate` must not go on without it.
+fn keep_runs_isolated(db: &dyn Db, isolates: bool) -> Result {
+    if setting(db, ISOLATE)?.is_some() == isolates || setting(db, moving::MOVED)?.is_some() {
+        return Ok(());
+    } else if isolates {
+        return set(db, ISOLATE, "");
+    }
+    for status in [RunStatus::Queued, RunStatus::Running, RunStatus::Waiting] {
+        if rows::count(db, status)? > 0 {
+            let advice = "Give that option until they have ended or are cancelled";
+            return Err(Error::Invalid(format!(
+                "this service has unfinished runs from when it had `--isolate`. {advice}"
+            )));
+        }
+    }
+    db.execute("DELETE FROM settings WHERE name = ?1", values![ISOLATE])
 }
 
 /// Any replica may start any run, so one that didn't isolate would open every team to the others.

@@ -86,6 +86,7 @@ pub async fn join(queue: &Arc<Queue>) -> Result {
     let (news_of_store, store_answered_at) = watch::channel(Instant::now());
     tokio::spawn(keep_probing_store(queue.clone(), news_of_store));
     tokio::spawn(keep_beating(queue.clone(), witness, store_answered_at));
+    tokio::spawn(super::opening::keep_proving_key(queue.clone()));
     tokio::spawn(keep_reviewing_claims(queue.clone()));
     if queue.options.takes_runs() {
         tokio::spawn(keep_taking_orphans(queue.clone()));

@@ -7,49 +7,71 @@ use aws_lc_rs::aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use offshoot_run::secrets::Sent;
 use offshoot_s3::notes;
+use parking_lot::Mutex;
+use std::path::PathBuf;
 
 /// In the data folder, or for replicas in the bucket.
 const KEY_FILE: &str = "secrets.token";
 const KEY_CONTEXT: &str = "offshoot service secrets 1";
 
 /// The first encrypts, and any decrypts, so that a key can be replaced.
-pub struct Keys(Vec<RandomizedNonceKey>);
+pub struct Keys {
+    /// The `--secrets-key-file`. It is read for each use, so that nothing is encrypted with a key that has left it.
+    file: Option<PathBuf>,
+    /// What that held when it was last sound.
+    in_file: Mutex<Vec<String>>,
+    others: Vec<String>,
+}
 
 impl Keys {
     /// Makes one unless there is one. It blocks.
     pub fn load(options: &ServeOptions) -> Result<Self> {
         let own = options.data.join(KEY_FILE);
-        let mut tokens = match (&options.secrets_key_file, options.shared_state()) {
-            (Some(file), _) => read_tokens(file)?,
+        let (in_file, mut others) = match (&options.secrets_key_file, options.shared_state()) {
+            (Some(file), _) => (read_tokens(file)?, Vec::new()),
             (None, Some(prefix)) => {
-                vec![key_in_store(&format!("{prefix}/{}/{KEY_FILE}", offshoot_storage::NOTES_FOLDER))?]
+                (Vec::new(), vec![key_in_store(&format!("{prefix}/{}/{KEY_FILE}", offshoot_storage::NOTES_FOLDER))?])
             }
-            (None, None) => ensure_token_file(&own).map(|()| Vec::new())?,
+            (None, None) => ensure_token_file(&own).map(|()| Default::default())?,
         };
         // It may have encrypted some before the service had another.
-        if tokens.is_empty() || own.exists() {
-            tokens.extend(read_tokens(&own)?);
+        if in_file.is_empty() && others.is_empty() || own.exists() {
+            others.extend(read_tokens(&own)?);
         }
-        Ok(Self::of(&tokens))
+        // A pipe can be read only once.
+        let file = options.secrets_key_file.clone().filter(|file| file.is_file());
+        Ok(Self { file, in_file: in_file.into(), others })
     }
 
     pub fn of(tokens: &[String]) -> Self {
-        let keys = tokens.iter().map(|token| blake3::derive_key(KEY_CONTEXT, token.as_bytes()));
-        Self(keys.map(|key| RandomizedNonceKey::new(&AES_256_GCM, &key).expect("it has 256 bits")).collect())
+        Self { file: None, in_file: Mutex::default(), others: tokens.into() }
+    }
+
+    /// What the keys are made from at this moment.
+    pub fn tokens(&self) -> Vec<String> {
+        let mut in_file = self.in_file.lock();
+        if let Some(Ok(tokens)) = self.file.as_deref().map(read_tokens) {
+            *in_file = tokens;
+        }
+        [&in_file[..], &self.others].concat()
+    }
+
+    fn current(&self) -> impl Iterator<Item = RandomizedNonceKey> {
+        let keys = self.tokens().into_iter().map(|token| blake3::derive_key(KEY_CONTEXT, token.as_bytes()));
+        keys.map(|key| RandomizedNonceKey::new(&AES_256_GCM, &key).expect("it has 256 bits"))
     }
 
     /// The result can be decrypted only for the same `owner`.
     pub fn encrypt(&self, owner: &str, text: &str) -> Result<String> {
-        let mut bytes = text.as_bytes().to_vec();
-        let nonce =
-            self.0[0].seal_in_place_append_tag(Aad::from(owner), &mut bytes).map_err(Error::cannot("encrypt"))?;
+        let (key, mut bytes) = (self.current().next().expect("there is a key"), text.as_bytes().to_vec());
+        let nonce = key.seal_in_place_append_tag(Aad::from(owner), &mut bytes).map_err(Error::cannot("encrypt"))?;
         Ok(BASE64_STANDARD.encode([&nonce.as_ref()[..], &bytes].concat()))
     }
 
     pub fn decrypt(&self, owner: &str, stored: &str) -> Option<String> {
         let bytes = BASE64_STANDARD.decode(stored).ok()?;
         let (nonce, bytes) = bytes.split_first_chunk::<NONCE_LEN>()?;
-        self.0.iter().find_map(|key| {
+        self.current().find_map(|key| {
             let text = key.open_in_place(Nonce::from(nonce), Aad::from(owner), &mut bytes.to_vec()).ok()?.to_vec();
             String::from_utf8(text).ok()
         })

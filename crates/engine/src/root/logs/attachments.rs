@@ -1,7 +1,7 @@
 //! The files that commands send to the state folder: their test reports, and what the latest failures have left.
 
 use bytes::Bytes;
-use offshoot_commands::{Mask, SecretForms, Surroundings, masked};
+use offshoot_commands::{ArchiveMask, Mask, SecretForms, Surroundings, masked, masked_name};
 use offshoot_graph::{AttachedFile, Attachment};
 use offshoot_run::folder::{FAILED, REPORTS};
 use std::collections::BTreeMap;
@@ -32,21 +32,26 @@ pub struct Attachments {
     state: PathBuf,
     secrets: Arc<SecretForms>,
     /// The latest of each running attempt.
-    reports: BTreeMap<Attempt, Arriving>,
+    reports: BTreeMap<Attempt, Report>,
     failures: BTreeMap<Attempt, Failure>,
 }
 
 /// A file that comes in pieces.
 struct Arriving {
     path: PathBuf,
-    mask: Mask,
     is_compressed: bool,
     received: u64,
+}
+
+struct Report {
+    file: Arriving,
+    mask: Mask,
 }
 
 /// One that is on its way.
 struct Failure {
     archive: Arriving,
+    mask: ArchiveMask,
     folder: tempfile::TempDir,
     is_cut: bool,
     surroundings: Vec<u8>,
@@ -106,6 +111,7 @@ impl Attachments {
             _ = self.save_failure((command.into(), attempt), piece);
             return String::new();
         };
+        let path = &masked_name(path, &self.secrets);
         let file = self.state.join(REPORTS).join(as_path(command)).join(attempt.to_string()).join(as_path(path));
         match self.save_report((command.into(), attempt), &file, piece) {
             Err(error) if fs::remove_file(&file).is_ok() || piece.offset == 0 => {
@@ -126,10 +132,11 @@ impl Attachments {
     }
 
     fn save_report(&mut self, attempt: Attempt, path: &Path, piece: &Attachment) -> io::Result<()> {
-        let begun = self.reports.remove(&attempt).filter(|it| piece.offset > 0 && it.path == path);
+        let begun = self.reports.remove(&attempt).filter(|it| piece.offset > 0 && it.file.path == path);
         self.needs_free(FREE_BYTES_FOR_REPORTS)?;
-        let mut report = begun.map_or_else(|| Arriving::create(path, Mask::new(self.secrets.clone()), false), Ok)?;
-        report.add(piece)?;
+        let begin = || Arriving::create(path, false).map(|file| Report { file, mask: Mask::new(self.secrets.clone()) });
+        let mut report = begun.map_or_else(begin, Ok)?;
+        report.file.add(piece, |data| report.mask.pass(data))?;
         self.reports.insert(attempt, report);
         Ok(())
     }
@@ -142,7 +149,7 @@ impl Attachments {
         if piece.file == AttachedFile::Folders {
             failure.is_cut |= piece.offset >= SMALL_BYTES && self.needs_free(FREE_BYTES_FOR_LARGE_FAILURES).is_err();
             if !failure.is_cut {
-                failure.archive.add(piece)?;
+                failure.archive.add(piece, |data| failure.mask.pass(data))?;
             }
         } else {
             failure.surroundings.extend_from_slice(&piece.data);
@@ -166,15 +173,20 @@ impl Attachments {
         }
         offshoot_os::create_private_dir(&arriving)?;
         let folder = tempfile::tempdir_in(arriving)?;
-        let archive = Arriving::create(&folder.path().join(FOLDERS), Mask::keeping_length(self.secrets.clone()), true)?;
-        Ok(Failure { archive, folder, is_cut: false, surroundings: Vec::new() })
+        let archive = Arriving::create(&folder.path().join(FOLDERS), true)?;
+        Ok(Failure {
+            archive,
+            mask: ArchiveMask::new(self.secrets.clone()),
+            folder,
+            is_cut: false,
+            surroundings: Vec::new(),
+        })
     }
 
     fn finish_failure(&self, command: &str, failure: Failure, mut surroundings: Surroundings) -> io::Result<()> {
-        let Failure { archive, folder, is_cut, .. } = failure;
+        let Failure { mask, folder, is_cut, .. } = failure;
         surroundings.gaps.extend(is_cut.then(|| "the state's disk was short of room".into()));
-        surroundings.gaps.extend(archive.mask.has_hidden().then(|| "a secret in them is overwritten with `*`".into()));
-        drop(archive);
+        surroundings.gaps.extend(mask.has_hidden().then(|| "a secret in them is overwritten with `*`".into()));
         for text in surroundings.env.iter_mut().map(|(name, _)| name).chain([&mut surroundings.program]) {
             *text = String::from_utf8_lossy(&masked(std::mem::take(text).into(), &self.secrets)).into();
         }
@@ -204,17 +216,20 @@ fn create(path: &Path) -> io::Result<fs::File> {
 }
 
 impl Arriving {
-    fn create(path: &Path, mask: Mask, is_compressed: bool) -> io::Result<Self> {
-        create(path).map(|_| Self { path: path.into(), mask, is_compressed, received: 0 })
+    fn create(path: &Path, is_compressed: bool) -> io::Result<Self> {
+        create(path).map(|_| Self { path: path.into(), is_compressed, received: 0 })
     }
 
-    fn add(&mut self, Attachment { offset, data, .. }: &Attachment) -> io::Result<()> {
+    fn add(
+        &mut self,
+        Attachment { offset, data, .. }: &Attachment,
+        mask: impl FnOnce(Bytes) -> Bytes,
+    ) -> io::Result<()> {
         if *offset != self.received {
             return Err(io::Error::other("a part of it was lost"));
         }
         self.received += data.len() as u64;
-        let data = self.mask.pass(data.clone());
-        self.append(&data)
+        self.append(&mask(data.clone()))
     }
 
     fn append(&self, data: &[u8]) -> io::Result<()> {
@@ -226,11 +241,11 @@ impl Arriving {
     }
 }
 
-impl Drop for Arriving {
+impl Drop for Report {
     /// Adds the end that was held back, as it could have been the start of a secret.
     fn drop(&mut self) {
         let rest = self.mask.flush();
-        _ = self.append(&rest);
+        _ = self.file.append(&rest);
     }
 }
 
