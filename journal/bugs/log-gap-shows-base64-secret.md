@@ -1,14 +1,11 @@
 # log-gap-shows-base64-secret
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** A failed command has printed the base64 of a secret that it got as data. The gap in the log of its long
+- **Found by:** a model.
+- **How it showed:** A failed command has printed the base64 of a secret that it got as data. The gap in the log of its long
   `stdout` cuts that, and the rest is shown unmasked.
-- **Likely cause.** crates/commands/src/attempt/tail.rs:80. The root's mask sees only the end, and knows base64 only from its
-  start.
-- **Elsewhere.** (read) any other cut of such lines, as by `tail`.
-- **Tried.** Nothing yet.
-- **A fix to try.** hide fragments of the base64 forms too, as crates/commands/src/mask/fragments.rs does for the plain one.
-- **Test.** `checks/open-bugs/tests/log-gap-shows-base64-secret`, which is expected to fail.
+- **Cause:** Base64 was known only from its start.
+- **Fix:** Any 8 letters in a row of a secret's base64 are hidden, like those of the secret itself.
+- **Test:** `checks/cases/log-gap-shows-base64-secret`.
+- **Cost:** The mask looks closer at more places. Speed not measured.

@@ -1,14 +1,12 @@
 # split-secret-part-shows
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** A tool wraps its lines in the middle of a password of 14 bytes. Both halves are under 8 bytes, so the
-  log shows all of it.
-- **Likely cause.** crates/commands/src/mask/fragments.rs:6.
-- **Elsewhere.** colour codes within a secret, as from `grep --color` (not tried).
-- **Tried.** Nothing yet.
-- **A fix to try.** also match a secret across line ends, indentation and colour codes. For any other text in between, no fix
-  is possible without garbling logs.
-- **Test.** `checks/open-bugs/tests/split-secret-part-shows`, which is expected to fail.
+- **Found by:** a model.
+- **How it showed:** A tool wraps its lines in the middle of a password of 14 bytes. Both halves are under 8 bytes, so the log
+  shows all of it.
+- **Cause:** A part was known only if it had 8 bytes.
+- **Fix:** A secret's words are also matched across line ends, indentation and colour codes. Up to 3 bytes before a line end
+  show, so that ordinary lines aren't held back.
+- **Test:** `checks/cases/split-secret-part-shows`.
+- **Cost:** A line that ends in 4 or more of a secret's first bytes waits for the next. Speed not measured.

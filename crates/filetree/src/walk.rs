@@ -57,6 +57,7 @@ pub struct Walk {
     share: Option<Share>,
     open: Vec<Folder>,
     was_empty: Option<WasEmpty>,
+    stops_at_links_out: bool,
 }
 
 struct Folder {
@@ -112,7 +113,16 @@ impl Walk {
     pub(crate) fn new(glob: Glob, root: PathBuf, after: Vec<u8>) -> Self {
         let open = vec![Folder::new(Vec::new(), root.clone(), glob.start(), true)];
         let share = glob.confined.then(Share::default);
-        Self { glob, root, after, key_bytes_max: KEY_BYTES_MAX, share, open, was_empty: None }
+        Self {
+            glob,
+            root,
+            after,
+            key_bytes_max: KEY_BYTES_MAX,
+            share,
+            open,
+            was_empty: None,
+            stops_at_links_out: false,
+        }
     }
 
     /// Holds fewer names than usual. Large folders are then listed more often.
@@ -123,6 +133,11 @@ impl Walk {
     /// Such a folder still counts as empty while nothing in it matches, as when outputs that are excluded have come.
     pub fn remembering(self, was_empty: WasEmpty) -> Self {
         Self { was_empty: Some(was_empty), ..self }
+    }
+
+    /// If so, it fails at a link that leads out of its folders, and so tells nothing of what is there.
+    pub fn stopping_at_links_out(self, stops_at_links_out: bool) -> Self {
+        Self { stops_at_links_out, ..self }
     }
 
     /// Of the names that it holds, and could list again.
@@ -212,6 +227,10 @@ impl Walk {
         }
         let advance = if is_link { Glob::advance_through_link } else { Glob::advance };
         let (inside, is_named) = (advance(&self.glob, &outer.position, name), self.glob.names(&outer.position, name));
+        if is_forbidden && self.stops_at_links_out && inside.is_some() {
+            let why = "it is a link out of the glob's fixed folders, to a folder that `links_to` doesn't name";
+            return Err(about(&path, io::Error::new(io::ErrorKind::PermissionDenied, why)));
+        }
         Ok(inside.map(|position| Folder { is_forbidden, ..Folder::new(path, on_disk, position, is_named) }))
     }
 

@@ -228,10 +228,7 @@ mod tests {
     fn the_parts_of_a_secret_that_other_text_splits_are_hidden() {
         let secrets = ["k9Xw2-Lp7Qz!r4Tm8Vb", "https://host/in?sig=Zq81mWx0Pd73LkRt5"];
         assert_eq!(shown(&secrets, "<k9Xw2-Lp7 [50%]\nQz!r4Tm8Vb> k9X"), "<*** [50%]\n***> k9X");
-        assert_eq!(
-            shown(&secrets, "https://host/a Zq81mWx0\x1b[1mPd73LkRt5 Wx0P"),
-            "https://host/a ***\x1b[1m*** Wx0P"
-        );
+        assert_eq!(shown(&secrets, "https://host/a Zq81mWx0[50%]Pd73LkRt5 Wx0P"), "https://host/a ***[50%]*** Wx0P");
     }
 
     #[test]

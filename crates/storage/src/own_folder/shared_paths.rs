@@ -1,5 +1,6 @@
 //! Keeps a run that may move between replicas from the paths of one machine.
 
+use crate::confinement::destination;
 use crate::error::Result;
 use offshoot_treatment::Fault;
 use std::path::{Component, Path, PathBuf};
@@ -26,6 +27,29 @@ pub fn objection_to(path: &Path, shared: &[PathBuf]) -> Option<String> {
     })
 }
 
+/// The same for where the links in a shared folder lead.
+fn objection_to_links(path: &Path, shared: &[PathBuf]) -> Option<String> {
+    shared.iter().find(|folder| path.has_root() && path.starts_with(folder))?;
+    let why = objection_to(&destination(path), &Vec::from_iter(shared.iter().map(|folder| destination(folder))))?;
+    Some(format!("`{}` goes through a link. {why}", path.display()))
+}
+
 pub fn check_shared(path: &Path) -> Result<()> {
-    SHARED.get().and_then(|shared| objection_to(path, shared)).map_or(Ok(()), |why| Err(Fault::Trouble(why)))
+    SHARED
+        .get()
+        .and_then(|shared| objection_to(path, shared).or_else(|| objection_to_links(path, shared)))
+        .map_or(Ok(()), |why| Err(Fault::Trouble(why)))
+}
+
+#[cfg(unix)]
+#[test]
+fn a_link_may_lead_only_to_another_shared_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    std::fs::create_dir(at("disk")).unwrap();
+    for (link, target) in [("shared", "disk"), ("disk/out", "../local"), ("disk/across", "../other")] {
+        std::os::unix::fs::symlink(target, at(link)).unwrap();
+    }
+    let is_refused = |path| objection_to_links(&at(path), &[at("shared"), at("other")]).is_some();
+    assert_eq!(["shared/new", "shared/across/new", "shared/out/new"].map(is_refused), [false, false, true]);
 }

@@ -85,7 +85,7 @@ impl LocalGlob {
     }
 
     pub fn walk(&self, after: Option<&[u8]>) -> Walk {
-        self.glob.walk(&self.base, after)
+        self.glob.walk(&self.base, after).stopping_at_links_out(crate::confinement::current().is_some())
     }
 }
 
