@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+/// Has the key to a briefing's secrets. Each has its own, which is on no disk, so a file that is left gives none away.
+const KEY_VARIABLE: &str = "OFFSHOOT_BRIEFING_KEY";
+
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Briefing {
@@ -24,6 +27,8 @@ pub struct Briefing {
     /// Unless it may have, this is to go once its state is made, so that a restore of the queue shows.
     pub queue_seal: Option<PathBuf>,
     pub secrets: secrets::Sent,
+    /// In the file, they are here instead.
+    pub encrypted_secrets: Vec<u8>,
     /// The places of the service's own that the run may have, unless it is isolated.
     pub allowed_secrets: Option<Vec<String>>,
     /// The run is to end like this, and only its `finally` is to run.
@@ -52,7 +57,23 @@ pub struct Briefing {
     pub confinement: Option<offshoot_graph::Confinement>,
 }
 
+/// Encrypts or decrypts, with a key that is used for nothing else.
+fn apply_key(key: &str, bytes: &[u8]) -> Vec<u8> {
+    let mut stream = vec![0; bytes.len()];
+    blake3::Hasher::new_derive_key("offshoot briefing 1").update(key.as_bytes()).finalize_xof().fill(&mut stream);
+    bytes.iter().zip(stream).map(|(byte, other)| byte ^ other).collect()
+}
+
 impl Briefing {
+    /// Only that `root` can then read them. `key` must be random and new.
+    pub fn encrypt_secrets(&mut self, key: &str, root: &mut std::process::Command) {
+        if !self.secrets.is_empty() {
+            let plain = serde_json::json!(std::mem::take(&mut self.secrets)).to_string();
+            self.encrypted_secrets = apply_key(key, plain.as_bytes());
+            root.env(KEY_VARIABLE, key);
+        }
+    }
+
     /// It isn't synced, since each root gets its own.
     pub fn write(&self, path: &Path) -> io::Result<()> {
         let mut file = offshoot_os::private_file_options().write(true).create(true).truncate(true).open(path)?;
@@ -64,7 +85,12 @@ impl Briefing {
         let read = || -> io::Result<Self> {
             let content = fs::read(path)?;
             fs::remove_file(path)?;
-            Ok(serde_json::from_slice(&content)?)
+            let mut briefing: Self = serde_json::from_slice(&content)?;
+            if !briefing.encrypted_secrets.is_empty() {
+                let key = std::env::var(KEY_VARIABLE).map_err(io::Error::other)?;
+                briefing.secrets = serde_json::from_slice(&apply_key(&key, &briefing.encrypted_secrets))?;
+            }
+            Ok(briefing)
         };
         read().map_err(|error| Error::invalid(format!("cannot read `{}`: {error}", path.display())))
     }

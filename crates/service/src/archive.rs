@@ -30,6 +30,8 @@ pub(crate) const SPARING_COMMENT: &[u8] = b"offshoot: append";
 #[derive(Default)]
 pub struct Packing {
     files: BTreeMap<PathBuf, PathBuf>,
+    /// The folders above what was given. They go without their other content, for their modes and times.
+    parents: BTreeMap<PathBuf, PathBuf>,
     /// They come in place of `files`.
     pub(crate) backed_up: Option<BackedUpOutputs>,
     pub bytes: u64,
@@ -51,10 +53,13 @@ impl Packing {
     pub fn add_given(&mut self, path: &Path) -> io::Result<()> {
         let source = path.canonicalize().map_err(about(path))?;
         let parts = path.components().filter(|part| *part != Component::CurDir);
-        let name = match parts.clone().all(|part| matches!(part, Component::Normal(_))) {
+        let name: PathBuf = match parts.clone().all(|part| matches!(part, Component::Normal(_))) {
             true => parts.collect(),
             false => path.file_name().or(source.file_name()).unwrap_or_default().into(),
         };
+        for parent in name.ancestors().skip(1).filter(|parent| !parent.as_os_str().is_empty()) {
+            self.parents.insert(parent.into(), parent.canonicalize().map_err(about(parent))?);
+        }
         self.add(&source, name, &|path| !offshoot_filetree::is_own(path))
     }
 
@@ -144,7 +149,10 @@ impl Packing {
         archive.into_inner()?.flush()
     }
 
-    fn append_to(self, archive: &mut tar::Builder<impl Write>) -> io::Result<()> {
+    fn append_to(mut self, archive: &mut tar::Builder<impl Write>) -> io::Result<()> {
+        for (name, source) in std::mem::take(&mut self.parents) {
+            self.files.entry(name).or_insert(source);
+        }
         let mut first_names = HashMap::new();
         for (name, source) in self.files.iter().filter(|(name, _)| self.lists_top || !name.as_os_str().is_empty()) {
             append_comment(archive, self.tops.get(name).filter(|_| self.lists_top && source.is_file()))?;

@@ -29,6 +29,8 @@ pub struct Holder {
     pub right: Right,
     pub name: String,
     pub team: String,
+    /// Tells apart tokens that have one name.
+    pub hash: blake3::Hash,
 }
 
 /// One line of a file of tokens.
@@ -92,8 +94,8 @@ impl Tokens {
 
 impl From<Listed> for Holder {
     /// A token with no team is one by itself.
-    fn from(Listed { right, name, team, .. }: Listed) -> Self {
-        Self { right, team: team.unwrap_or_else(|| name.clone()), name }
+    fn from(Listed { right, name, team, hash }: Listed) -> Self {
+        Self { right, team: team.unwrap_or_else(|| name.clone()), name, hash }
     }
 }
 
@@ -116,9 +118,13 @@ impl TokenFile {
 impl Line<'_> {
     fn listed(&self, right: Right) -> Listed {
         let hash = blake3::hash(self.token.as_bytes());
-        let name = self.name.map_or_else(|| format!("token-{}", &hash.to_hex()[..8]), String::from);
+        let name = self.name.map_or_else(|| default_name(&hash), String::from);
         Listed { hash, right, name, team: self.team.map(String::from) }
     }
+}
+
+pub fn default_name(hash: &blake3::Hash) -> String {
+    format!("token-{}", &hash.to_hex()[..8])
 }
 
 /// Each line is `TOKEN [NAME [TEAM]]`. A word that starts with `#` begins a comment.

@@ -76,7 +76,8 @@ pub async fn rerun(
     headers: HeaderMap,
     Json(rerun): Json<Rerun>,
 ) -> Accepted {
-    let (queue, owner) = (app.runs.queue()?, Owner { name: holder.name.clone(), team: holder.team.clone() });
+    let (queue, owner) =
+        (app.runs.queue()?, Owner { token: holder.hash, name: holder.name.clone(), team: holder.team.clone() });
     let mut submission = queue.rerun(id, rerun, &owner).await?;
     submission.service_url = service_url(&queue.options, &headers);
     accept(&app, holder, &headers, Request::Submit(submission)).await
@@ -102,7 +103,7 @@ pub async fn take_over(
     accept(&app, holder, &headers, Request::TakeOver(take_over)).await
 }
 
-async fn accept(app: &App, Holder { name, team, .. }: Holder, headers: &HeaderMap, request: Request) -> Accepted {
+async fn accept(app: &App, Holder { name, team, hash, .. }: Holder, headers: &HeaderMap, request: Request) -> Accepted {
     let key = match headers.get("idempotency-key").map(|key| key.to_str()) {
         None => None,
         Some(Ok(key)) if (1..=KEY_BYTES_MAX).contains(&key.len()) => Some(Key::of_team(&team, key)),
@@ -110,7 +111,7 @@ async fn accept(app: &App, Holder { name, team, .. }: Holder, headers: &HeaderMa
     };
     let submission = if let Request::Submit(submission) = &request { Some(submission) } else { None };
     app.runs.queue()?.options.teams.admit(&team, submission)?;
-    let (run, is_new) = app.runs.queue()?.accept(request, Owner { name, team }, key).await?;
+    let (run, is_new) = app.runs.queue()?.accept(request, Owner { token: hash, name, team }, key).await?;
     Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(run)))
 }
 

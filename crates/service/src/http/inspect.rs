@@ -35,7 +35,7 @@ pub struct Paging {
 #[utoipa::path(get, path = "/v1/about", responses((status = 200, description = "The description", body = About)))]
 pub async fn about(State(app): Shared, Extension(holder): Extension<Holder>) -> Json<About> {
     let version = env!("CARGO_PKG_VERSION").into();
-    let (Holder { right, name, team }, queue) = (holder, app.runs.queue().ok());
+    let (Holder { right, name, team, .. }, queue) = (holder, app.runs.queue().ok());
     let upload_bytes_max = queue.map_or(0, |queue| queue.options.upload_max);
     Json(About {
         version,

@@ -42,8 +42,11 @@ impl Queue {
             self.database.read(move |db| Ok((rows::submission(db, &id)?, rows::secrets(db, &id)?))).await?;
         let earlier = earlier.ok_or_else(|| Error::Conflict("another service has this run's submission".into()))?;
         // Other parameters could send a secret anywhere.
-        let mut kept =
-            if run.owner == owner.name { self.keys.decrypt_secrets(&run.id, &kept)? } else { Default::default() };
+        let mut kept = if run.owner == owner.name {
+            self.keys.secrets_sent_by(owner, &run.id, &kept)?
+        } else {
+            Default::default()
+        };
         let parameters = parameters.unwrap_or_else(|| earlier.parameters.clone());
         let is_dropped = |place: &String| {
             earlier.parameters.values().any(|it| it == place) && !parameters.values().any(|it| it == place)

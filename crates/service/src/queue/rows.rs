@@ -116,6 +116,7 @@ impl Key {
 
 #[derive(Clone, Default)]
 pub struct Owner {
+    pub token: blake3::Hash,
     pub name: String,
     pub team: String,
 }

@@ -1,7 +1,7 @@
 //! Encrypts what the database keeps of secrets. The key is never in the database, so a dump of that gives none away.
 
 use super::database::{Db, from_json, values};
-use crate::tokens::{ensure_token_file, new_token, read_tokens};
+use crate::tokens::{default_name, ensure_token_file, new_token, read_tokens};
 use crate::{Error, Result, ServeOptions};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -12,6 +12,8 @@ use std::path::PathBuf;
 
 /// In the data folder, or for replicas in the bucket.
 const KEY_FILE: &str = "secrets.token";
+/// Among a run's stored secrets, the hash of the token that sent them. No place has such a name.
+const SENDER: &str = "sender";
 const KEY_CONTEXT: &str = "offshoot service secrets 1";
 
 /// The first encrypts, and any decrypts, so that a key can be replaced.
@@ -78,11 +80,32 @@ impl Keys {
     }
 
     /// Empty if there are none.
-    pub fn encrypt_secrets(&self, id: &str, secrets: &Sent) -> Result<String> {
-        if secrets.is_empty() { Ok(String::new()) } else { self.encrypt(id, &serde_json::json!(secrets).to_string()) }
+    pub fn encrypt_secrets(&self, id: &str, mut secrets: Sent, sender: &blake3::Hash) -> Result<String> {
+        if secrets.is_empty() {
+            return Ok(String::new());
+        }
+        secrets.insert(SENDER.into(), sender.to_string());
+        self.encrypt(id, &serde_json::json!(secrets).to_string())
     }
 
     pub fn decrypt_secrets(&self, id: &str, stored: &str) -> Result<Sent> {
+        let mut secrets = self.secrets_and_sender(id, stored)?;
+        secrets.remove(SENDER);
+        Ok(secrets)
+    }
+
+    /// For a run under this owner's name. Empty unless that very token is known to have sent them.
+    pub fn secrets_sent_by(&self, owner: &super::Owner, id: &str, stored: &str) -> Result<Sent> {
+        let mut secrets = self.secrets_and_sender(id, stored)?;
+        let is_own = match secrets.remove(SENDER) {
+            Some(sender) => sender == owner.token.to_string(),
+            // Releases before 0.4.0 kept only the name.
+            None => owner.name == default_name(&owner.token),
+        };
+        Ok(if is_own { secrets } else { Sent::new() })
+    }
+
+    fn secrets_and_sender(&self, id: &str, stored: &str) -> Result<Sent> {
         if stored.is_empty() {
             return Ok(Sent::new());
         }

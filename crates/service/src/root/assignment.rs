@@ -116,6 +116,10 @@ impl Assignment {
                 self.add_service_options(&mut command, site).arg(&self.state)
             }
         };
+        // A run that an earlier release accepted may get a root of that release, which reads only plain ones.
+        if self.edition >= Release::V0_4 {
+            briefing.encrypt_secrets(&crate::tokens::new_token()?, &mut command);
+        }
         briefing.write(&folder.briefing()).map_err(Error::cannot_write("brief the root"))?;
         let stdout = if briefing.outbox.is_some() {
             Report::Stdout.url(&self.state).into()
@@ -125,6 +129,7 @@ impl Assignment {
         command.env(offshoot_storage::OWN_STDOUT_VARIABLE, stdout);
         let action = format!("start the root in `{}`", command.get_current_dir().unwrap_or(&folder.path).display());
         spawn(command, folder, lock, !self.was_accepted_as_movable)
+            .inspect_err(|_| _ = fs::remove_file(folder.briefing()))
             .map(Root::Child)
             .map_err(Error::cannot_write(action))
     }
