@@ -1,15 +1,14 @@
 # item-label-shows-secret
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** A command lists URLs that hold a token, and an `each` fetches them. Each item has its URL as its
-  `label`, and names aren't masked. So the token is before every line of the run's `stderr`, in the log's headings, in the
-  events and in the last message, beside its own `***`.
-- **Likely cause.** a label goes into names as it is (crates/core/src/execution/names.rs:58). The root masks a log's text
-  (crates/engine/src/root/logs/masks.rs) and the outcome's `message` (crates/engine/src/root/live.rs:330), but no name.
-- **Elsewhere.** a report's file name keeps a secret, under `commands.reports`.
-- **Tried.** Nothing yet.
-- **A fix to try.** have the root mask names where it writes logs, events and status.
-- **Test.** `checks/open-bugs/tests/item-label-shows-secret`, which is expected to fail.
+- **Found by:** a model.
+- **How it showed:** A command lists URLs that hold a token, and an `each` fetches them. Each item has its URL as its `label`,
+  and names aren't masked. So the token is before every line of the run's `stderr`, in the log's headings, in the events and in
+  the last message, beside its own `***`.
+- **Cause:** A label went into names as it was.
+- **Fix:** Every engine gets the run's secrets with its first subgraph, and masks text where it is made. The round trip to the
+  root is gone. A label is masked before it is cut, and so is a report's file name.
+- **Test:** `checks/cases/item-label-shows-secret`.
+- **Cost:** Every engine of a run has its secrets in memory, which is closed to its commands. Before, it could ask for them.
+  Speed not measured. `--again` takes the masked name.

@@ -8,5 +8,5 @@ Status: fixed
 - **Cause.** The start was cut at a byte count. The engine holds back a part of the command's own secrets, but the root,
   which hides the run's others, saw only a part. After the gap the mask began anew.
 - **Fix.** The start ends with a whole line. The mask first reads what came before the end, twice as much as the longest
-  secret. Base64 of several lines that the gap cuts is still not recognised if it is of another command's secret.
+  secret.
 - **Test.** `contract::secrets::the_gap_in_a_logged_stdout_leaves_no_part_of_a_secret`, in `crates/cli/tests/runs`.

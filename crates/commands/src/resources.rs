@@ -62,6 +62,8 @@ pub struct Resources {
     pub attaching: Semaphore,
     /// The failures so far that didn't end the run, and whose folders were worth sending.
     pub spare_failures: std::sync::atomic::AtomicUsize,
+    /// Of the secrets that the last attempt hid. A run's attempts all hide the same.
+    last_forms: Mutex<(Vec<bytes::Bytes>, Arc<crate::SecretForms>)>,
     disk_jobs: Semaphore,
     removals: Semaphore,
     grown_pipes: Semaphore,
@@ -79,6 +81,7 @@ impl Resources {
             activity,
             workers,
             meters: Meters::default(),
+            last_forms: Mutex::new((Vec::new(), crate::SecretForms::new(&[]).into())),
             spare_folders: SpareFolders::default(),
             leave_host: OnceLock::new(),
             images,
@@ -113,6 +116,14 @@ impl Resources {
             guard.entrust(&workplace.folder);
         }
         Ok(workplace.folder.clone())
+    }
+
+    pub fn forms_of(&self, secrets: &[bytes::Bytes]) -> Arc<crate::SecretForms> {
+        let mut last = lock(&self.last_forms);
+        if last.0 != secrets {
+            *last = (secrets.into(), crate::SecretForms::new(secrets).into());
+        }
+        last.1.clone()
     }
 
     pub async fn remove_workplace(&self) {

@@ -25,20 +25,17 @@ pub struct Setup {
     /// Passed on to treatments.
     pub scratch: PathBuf,
     pub archive: Archive,
+    pub make_mask: crate::MakeMask,
 }
 
 /// Each secret, by the value that stands for it in the program.
 pub type Secrets = BTreeMap<Bytes, Bytes>;
-
-/// Hides all of a run's secrets in a text.
-pub type Mask = Box<dyn Fn(Bytes) -> Bytes + Send>;
 
 /// What the root starts with.
 pub struct Run {
     pub program: Program,
     pub arguments: Vec<Value>,
     pub secrets: Secrets,
-    pub mask: Mask,
     /// The journal of earlier incarnations.
     pub records: Box<dyn Iterator<Item = Result<Vec<u8>, String>>>,
     /// The engines that the run is expected to need, and when.
@@ -76,9 +73,11 @@ pub struct Engine {
 impl Engine {
     /// The root's id must leave room for the engines that it numbers after itself, and differ in each incarnation.
     pub fn root(setup: Setup, run: Run, now: Time) -> Result<Self, String> {
+        let secrets = Vec::from_iter(run.secrets.values().cloned());
         let ((coordinator, checkpoints), me) = (Coordinator::new(&setup, run, now)?, setup.me);
         let mut engine = Self::new(setup, me, Plans::clone(coordinator.plans()), checkpoints, now);
         engine.execution.placement_mut().share_grants(coordinator.grants());
+        engine.execution.secrets.learn(&secrets);
         engine.coordinator = Some(Box::new(coordinator));
         engine.execution.placement_mut().beat(false);
         engine.route();

@@ -24,6 +24,7 @@ mod engine;
 mod execution;
 mod grace;
 mod io;
+mod masking;
 mod outbox;
 mod placement;
 mod plan;
@@ -33,8 +34,9 @@ mod validation;
 mod wire;
 
 pub use checkpoints::{Digests, checksum};
-pub use engine::{Engine, Mask, Run, Secrets, Setup};
+pub use engine::{Engine, Run, Secrets, Setup};
 pub use io::*;
+pub use masking::{MakeMask, Mask};
 pub use offshoot_fleet::EngineId;
 pub use placement::Grantor;
 pub use plan::Dependence;

@@ -25,14 +25,21 @@ fn start(record: &[u8]) -> Result<Engine, String> {
     };
     let me = Peer { id: 0, address: ([127, 0, 0, 1], 1).into() };
     let archive = std::sync::Arc::new(Record::in_memory);
-    let setup =
-        Setup { me, pid: 1, nonce: 1, settings, registry: Default::default(), scratch: Default::default(), archive };
+    let setup = Setup {
+        me,
+        pid: 1,
+        nonce: 1,
+        settings,
+        registry: Default::default(),
+        scratch: Default::default(),
+        archive,
+        make_mask: |_| Box::new(|text| text),
+    };
     let records = Box::new([Ok(record.to_vec())].into_iter());
     let run = Run {
         program,
         arguments: vec![],
         secrets: Default::default(),
-        mask: Box::new(|text| text),
         records,
         forecast: Default::default(),
         seed: 0,

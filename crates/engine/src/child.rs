@@ -192,6 +192,7 @@ impl Child<'_> {
             nonce: getrandom::u64()?,
             settings: bootstrap.membership.settings,
             registry: (self.treatments)(store),
+            make_mask: crate::masking::make_mask,
             archive: crate::archive::in_folder(scratch),
             scratch: scratch.into(),
         };

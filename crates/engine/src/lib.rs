@@ -11,6 +11,7 @@ mod driver;
 mod folders;
 mod intermittent;
 mod mailbox;
+mod masking;
 mod network;
 mod process;
 mod questions;

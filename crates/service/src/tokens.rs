@@ -118,13 +118,13 @@ impl TokenFile {
 impl Line<'_> {
     fn listed(&self, right: Right) -> Listed {
         let hash = blake3::hash(self.token.as_bytes());
-        let name = self.name.map_or_else(|| default_name(&hash), String::from);
+        let name = self.name.map_or_else(|| default_name(&hash.to_hex()), String::from);
         Listed { hash, right, name, team: self.team.map(String::from) }
     }
 }
 
-pub fn default_name(hash: &blake3::Hash) -> String {
-    format!("token-{}", &hash.to_hex()[..8])
+pub fn default_name(hash: &str) -> String {
+    format!("token-{hash:.8}")
 }
 
 /// Each line is `TOKEN [NAME [TEAM]]`. A word that starts with `#` begins a comment.

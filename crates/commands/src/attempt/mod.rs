@@ -210,7 +210,7 @@ impl Attempt {
         let (feeders, feeds): (_, Vec<_>) = (0..input_count).map(|_| mpsc::unbounded_channel()).unzip();
         let [stdout, stderr, files] = [(); 3].map(|()| mpsc::unbounded_channel());
         let [allowed, interrupted, killed, abandoned, is_flawed, has_cut_service] = Default::default();
-        let secrets = Arc::new(SecretForms::new(&spec.secrets));
+        let secrets = resources.forms_of(&spec.hidden);
         let exited = (0..=spec.later_steps.len()).map(|_| SetOnce::new()).collect();
         let log_is_free = Notify::new();
         log_is_free.notify_one();

@@ -42,7 +42,7 @@ impl Output {
         let mut record = if self.logged {
             Record::All(Mask::new(attempt.secrets.clone()))
         } else {
-            Record::Last(Tail::new(&attempt.spec.secrets))
+            Record::Last(Tail::new(&attempt.spec.hidden))
         };
         if let Some(transcript) = &self.transcript {
             Box::pin(self.give_inherited(attempt, transcript, reads, &mut record)).await?;
@@ -139,7 +139,7 @@ impl Output {
     }
 
     fn is_masked(&self, attempt: &Attempt) -> bool {
-        self.name == CommandOutput::Stderr && !attempt.spec.secrets.is_empty()
+        self.name == CommandOutput::Stderr && !attempt.spec.hidden.is_empty()
     }
 
     /// Masking holds some bytes back and frees others, so its text is known before a request is taken for it.

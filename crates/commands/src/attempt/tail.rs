@@ -68,7 +68,7 @@ impl Tail {
             log(lines.into()).await;
         }
         if self.has_gap || logged < self.start.len() {
-            // A line that the gap cuts may have a part of any of the run's secrets, which the root wouldn't recognise.
+            // A line that the gap cuts may have a part of a secret that is too short to be recognised.
             unended_line.clear();
             mask = Mask::new(attempt.secrets.clone());
             mask.pass(end.split_to(end.len().saturating_sub(END_BYTES_MAX)));

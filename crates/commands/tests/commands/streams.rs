@@ -91,7 +91,7 @@ fn a_rejected_command_gives_its_whole_log_without_any_reader() {
 #[test]
 fn the_end_of_a_stdout_that_is_read_is_logged_if_the_command_fails_and_it_is_text() {
     let log = |script| {
-        let spec = CommandSpec { secrets: vec!["hunter2".into()], ..sh(script) };
+        let spec = CommandSpec { hidden: vec!["hunter2".into()], ..sh(script) };
         String::from_utf8(Bench::new().run(spec, vec![]).1.log).unwrap()
     };
     let numbers = |range: std::ops::RangeInclusive<u32>| String::from_iter(range.map(|n| format!("{n}\n")));

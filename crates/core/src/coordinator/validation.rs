@@ -54,7 +54,6 @@ impl Coordinator {
             | ToRoot::Log { .. }
             | ToRoot::Attach { .. }
             | ToRoot::MendLog { .. }
-            | ToRoot::Mask { .. }
             | ToRoot::Saved { .. }
             | ToRoot::LiveStopped { .. }
             | ToRoot::Leaving

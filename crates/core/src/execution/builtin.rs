@@ -9,7 +9,6 @@ use crate::execution::Execution;
 use crate::io::{Reserved, Stepped, Unstarted, Work};
 use crate::plan::Contents;
 use crate::streams::{Next, Part, ReaderId, Waiting};
-use crate::wire::ToRoot;
 use crate::{Action, Digests, Job, JobDone, Outcome, Status, Time, Wait};
 use offshoot_graph::{Failure, Location, Op, Piece, Shape, Type, Value, item};
 use offshoot_treatment::{Cost, Failing, Fault, Hidden, Input, Memory, Output, Reads, Role, Skim, Treatment, Want};
@@ -59,9 +58,6 @@ pub(crate) struct BuiltinRun {
     reserved: Option<Reserved>,
     /// What its last step took without having announced it.
     unforeseen_bytes: u64,
-    /// The message of a caught failure may quote a secret, and only the root knows them all.
-    masking: Option<u64>,
-    pub(super) masked: Option<String>,
 }
 
 impl BuiltinRun {
@@ -101,7 +97,7 @@ impl Execution {
         run
     }
 
-    pub(super) fn begin_builtin(&mut self, id: NodeId, name: &str, args: Vec<Value>) -> Result<(), Fault> {
+    pub(super) fn begin_builtin(&mut self, id: NodeId, name: &str, mut args: Vec<Value>) -> Result<(), Fault> {
         let unknown = || Fault::Failed(format!("this engine's binary has no treatment called `{name}`"));
         let start = self.registry.get(name).ok_or_else(unknown)?.clone();
         let (cost, role, reads) = (start.cost, start.role, start.reads);
@@ -110,6 +106,9 @@ impl Execution {
             self.raise_to_acknowledged(id);
         }
         self.note_if_stored_source(id);
+        if name == Hidden::Fail.name() || name == Hidden::Failure.name() {
+            args[0] = Value::string(self.secrets.masked(args[0].to_text()));
+        }
         let is_web = || matches!(Location::parse(args[0].as_bytes()), Ok(Location::Web(_)));
         if name == "read_secret_url" || (name == "read" && is_web()) {
             self.streams.note_download(self.nodes[id].outs[0]);
@@ -155,8 +154,6 @@ impl Execution {
             is_shedding: false,
             reserved: None,
             unforeseen_bytes: 0,
-            masking: None,
-            masked: None,
         };
         self.nodes[id].state = State::Builtin(Box::new(run));
         self.perform(id, Work::Start(Box::new(unstarted)), cost != Cost::Blocking, self.reserve(0, 0))?;
@@ -358,18 +355,6 @@ impl Execution {
 
     pub(super) fn halt_builtin(&mut self, run: &BuiltinRun) {
         run.idle_ticket.into_iter().for_each(|ticket| self.waiters.remove_idle(ticket));
-        run.masking.inspect(|request| _ = self.commands.end_masking(*request));
-    }
-
-    /// `None` until the root has answered.
-    fn masked(&mut self, id: NodeId, message: String) -> Option<String> {
-        if self.builtin(id).masking.is_none() {
-            let request = self.outbox.new_id();
-            self.builtin(id).masking = Some(request);
-            self.commands.begin_masking(request, id);
-            self.outbox.tell_root(ToRoot::Mask { id: request, text: message.into() });
-        }
-        self.builtin(id).masked.take()
     }
 
     /// Whether it holds a sink's end back for its `after`. Only a group's last cut includes such a step.
@@ -403,7 +388,7 @@ impl Execution {
                 self.hold(id, Outcome::of(&self.node_name(id), Status::Failed, &why), in_stream);
             }
             Some(Failing::Own(why)) => {
-                let Some(why) = self.masked(id, why) else { return };
+                let why = self.secrets.masked(why);
                 let failure = Failure::new(&self.node_name(id), &why, None).to_value();
                 let stamp = self.last_stamp(id);
                 self.streams.mark(self.nodes[id].outs[1], stamp);

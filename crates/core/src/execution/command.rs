@@ -33,8 +33,6 @@ const RETRY_PAUSE_MIN: Time = Time::from_millis(500);
 const RETRY_PAUSE_MAX: Time = Time::from_secs(60);
 /// How often a `once` command that waits for all of its input looks whether that has come.
 const WHOLE_INPUT_INTERVAL: Time = Time::from_millis(100);
-/// Far more than a failure's message takes, so that no secret in that part has been cut before it is masked.
-const LAST_LOGGED_BYTES_MAX: usize = 8 * Failure::LOG_BYTES_MAX;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Feed {
@@ -96,8 +94,6 @@ pub(crate) struct CommandRun {
     logging: bool,
     /// The end of the current or failed step's log, if a `try` would catch its failure.
     last_logged: Vec<u8>,
-    /// Whether that is with the root, which alone knows all of the run's secrets.
-    is_masking: bool,
     /// Whether it has been signalled because the run is ending, or its subgraph is moving.
     is_interrupted: bool,
     /// Since when it has waited for neither input nor a reader, if it does neither.
@@ -207,6 +203,7 @@ impl Execution {
             let name = format!("{} {:?}", self.node_name(id), self.item_numbers(id));
             spec.step = Some((name, self.needs_around(id)).into());
         }
+        spec.hidden = self.secrets.values();
         let places: Vec<Bytes> = command.secret_values(&mut spec).map(|place| place.clone()).collect();
         let piped = (0..).zip(spec.inputs()).filter(|(_, option)| option.row().kind != OptionKind::FileStream);
         let mut piped = Vec::from_iter(piped.map(|(input, _)| input));
@@ -240,7 +237,6 @@ impl Execution {
             stage: Stage::AwaitingSecrets(spec.into()),
             logging: false,
             last_logged: Vec::new(),
-            is_masking: false,
             is_interrupted: false,
             working_since: None,
             exit: None,
@@ -504,7 +500,6 @@ impl Execution {
     }
 
     pub(super) fn halt_command(&mut self, run: &CommandRun) {
-        self.commands.end_masking(run.id);
         if self.commands.remove(run.id) && run.is_spawned() {
             self.stop_command(run.id, None);
             if run.has_started() && run.cache_task.is_none() {
@@ -759,7 +754,7 @@ impl Execution {
             }
         }
         let State::Command(run) = &mut self.nodes[id].state else { return };
-        match run.exit.take_if(|_| !run.is_masking && run.feeds.iter().all(|&feed| feed == Feed::Over)) {
+        match run.exit.take_if(|_| run.feeds.iter().all(|&feed| feed == Feed::Over)) {
             None => {}
             Some(Exit::Own(outcome)) => {
                 self.note_end(id, &outcome);
@@ -885,7 +880,7 @@ impl Execution {
                 run.logging = true;
                 if run.on_failure == OnFailure::Catch && run.findings.failed_step.is_none() {
                     let log = [&run.last_logged[..], &text].concat();
-                    run.last_logged = log[log.len().saturating_sub(LAST_LOGGED_BYTES_MAX)..].into();
+                    run.last_logged = log[log.len().saturating_sub(Failure::LOG_BYTES_MAX)..].into();
                 }
                 return self.log(id, text);
             }
@@ -921,9 +916,6 @@ impl Execution {
                 if !matches!(outcome, Accepted(_) | Rejected(_) | TimedOut(_) | Failed(_)) {
                     return self.on_exit(id, outcome);
                 }
-                if !matches!(outcome, Accepted(_)) {
-                    self.have_log_masked(id);
-                }
                 self.command(id).exit = Some(Exit::Own(outcome));
                 return self.end_once_drained(id);
             }
@@ -940,26 +932,6 @@ impl Execution {
         }
         self.command(id).reading[output as usize] = false;
         out
-    }
-
-    fn have_log_masked(&mut self, id: NodeId) {
-        let run = self.command(id);
-        if !run.last_logged.is_empty() {
-            run.is_masking = true;
-            let (command, text) = (run.id, std::mem::take(&mut run.last_logged).into());
-            self.commands.begin_masking(command, id);
-            self.outbox.tell_root(ToRoot::Mask { id: command, text });
-        }
-    }
-
-    pub(super) fn on_masked(&mut self, command: u64, text: &[u8]) {
-        let Some(id) = self.commands.end_masking(command) else { return };
-        match &mut self.nodes[id].state {
-            State::Command(run) => (run.is_masking, run.last_logged) = (false, text.into()),
-            State::Builtin(run) => run.masked = Some(String::from_utf8_lossy(text).into()),
-            _ => unreachable!("a step that is halted no longer waits for this"),
-        }
-        self.wake(id);
     }
 
     fn on_exit(&mut self, id: NodeId, outcome: CommandOutcome) {

@@ -12,8 +12,6 @@ const ALLOWANCE_BYTES_A_SECOND: f64 = 65536.0;
 pub(super) struct Commands {
     /// The node that each running command belongs to.
     running: BTreeMap<u64, NodeId>,
-    /// The failed steps whose last lines are with the root.
-    masking: BTreeMap<u64, NodeId>,
     /// Those that were told to stop and aren't gone yet. Those of a run that has ended still log, under their names.
     stopped: BTreeMap<u64, Option<String>>,
     /// Whether a `worker` may have outlived its attempt here.
@@ -26,15 +24,8 @@ pub(super) struct Commands {
 
 impl Commands {
     pub fn new() -> Self {
-        let (running, masking, stopped) = Default::default();
-        Self {
-            running,
-            masking,
-            stopped,
-            has_workers: false,
-            has_recorder: false,
-            allowance_bytes: FIRST_ALLOWANCE_BYTES,
-        }
+        let (running, stopped) = Default::default();
+        Self { running, stopped, has_workers: false, has_recorder: false, allowance_bytes: FIRST_ALLOWANCE_BYTES }
     }
 
     pub fn use_recorder(&mut self) {
@@ -66,18 +57,6 @@ impl Commands {
     /// Of those that are running.
     pub fn nodes(&self) -> impl ExactSizeIterator<Item = NodeId> {
         self.running.values().copied()
-    }
-
-    pub fn begin_masking(&mut self, request: u64, node: NodeId) {
-        self.masking.insert(request, node);
-    }
-
-    pub fn end_masking(&mut self, request: u64) -> Option<NodeId> {
-        self.masking.remove(&request)
-    }
-
-    pub fn is_masking(&self) -> bool {
-        !self.masking.is_empty()
     }
 
     /// Without a name, what it still prints is dropped.

@@ -160,6 +160,7 @@ impl Execution {
             role,
             is_held: self.placement.hold(hand_off, attempt),
             premises,
+            secrets: if plans.is_empty() { Vec::new() } else { self.secrets.values() },
             plans,
             plan,
             place,

@@ -142,6 +142,7 @@ pub(crate) struct Execution {
     agenda: Agenda,
 
     plans: Plans,
+    pub secrets: crate::masking::KnownSecrets,
     frames: Counted<SlotMap<FrameId, Frame>, 2>,
     nodes: SlotMap<NodeId, Node>,
     budget: Budget,
@@ -223,6 +224,7 @@ impl Execution {
             events: VecDeque::new(),
             agenda: Agenda::default(),
             plans,
+            secrets: crate::masking::KnownSecrets::none(setup.make_mask),
             frames: Counted::default(),
             nodes: SlotMap::default(),
             waiters: memory::Waiters::default(),
@@ -307,7 +309,7 @@ impl Execution {
             let work = [self.guests.len(), self.lanes.len(), self.commands.nodes().len(), self.commits.len()];
             assert_eq!((maps, work, self.budget.frames.bytes() + self.budget.tables.bytes()), ([0; 4], [0; 4], 0));
             assert!(self.outbox.is_root() || self.checkpoints.is_empty());
-            assert!(self.lingering_eaches.is_empty() && self.freezes.is_empty() && !self.commands.is_masking());
+            assert!(self.lingering_eaches.is_empty() && self.freezes.is_empty());
             self.streams.assert_no_leftovers();
         }
     }

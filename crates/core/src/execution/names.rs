@@ -57,7 +57,7 @@ impl Execution {
     /// The same, from the arguments of an item's body.
     pub(super) fn label_for(&self, each: NodeId, arguments: &[Value]) -> Option<String> {
         let Op::Each { item_label: Some(label), .. } = &self.nodes[each].step().node.op else { return None };
-        let text = eval(label, arguments, LABEL_VALUE_BYTES_MAX).ok()?.to_text();
+        let text = self.secrets.masked(eval(label, arguments, LABEL_VALUE_BYTES_MAX).ok()?.to_text());
         // Brackets tell where an item's part of a name ends, and a name is one line.
         let plain = text.chars().take(LABEL_CHARACTERS_MAX).map(|character| match character {
             '[' => '(',

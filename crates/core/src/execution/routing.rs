@@ -245,7 +245,6 @@ impl Execution {
             FromRoot::Image { id, image } => self.on_image(id, image),
             FromRoot::Secrets { id, values } => self.on_secrets(id, values),
             FromRoot::Committed { id, accepted } => self.on_committed(id, accepted),
-            FromRoot::Masked { id, text } => self.on_masked(id, &text),
             FromRoot::StopLive(path) => self.stop_live_command(path),
             FromRoot::SaveLastOutput => self.begin_saving(),
             FromRoot::Report { query } => {

@@ -61,6 +61,7 @@ impl Execution {
         let mut needed = start.plans.iter().flat_map(|(_, plan)| plan.bodies()).chain([start.plan]);
         require(needed.all(|id| sent.contains(&id) || self.plans.contains_key(&id)), "a subgraph that lacks a part")?;
         require(self.arguments.has_all(from.id, start.plan, &start.args), "a subgraph that lacks an argument")?;
+        self.secrets.learn(&start.secrets);
         self.plans.extend(start.plans.iter().cloned());
         let plan = &self.plans[&start.plan];
         require(
@@ -131,7 +132,6 @@ impl Execution {
             | FromRoot::LogMended { id, .. }
             | FromRoot::Secrets { id, .. }
             | FromRoot::Image { id, .. }
-            | FromRoot::Masked { id, .. }
             | FromRoot::ClaimAgain { id }
             | FromRoot::ClaimLater { id }
             | FromRoot::Spent { id, .. }

@@ -253,6 +253,8 @@ pub(crate) type SharedName = (EngineId, u64);
 pub(crate) struct Start {
     /// Those that the delegate hasn't been sent yet.
     pub plans: Vec<(PlanId, Arc<Plan>)>,
+    /// With any of those, the run's secrets, for it to hide.
+    pub secrets: Vec<Bytes>,
     pub plan: PlanId,
     pub place: Place,
     /// The plan's own, and then the encoded value of each of `blocks`.
@@ -608,11 +610,6 @@ pub(crate) enum ToRoot {
         query: u64,
         found: bool,
     },
-    /// The end of a command's log, which is to become part of a failure's message.
-    Mask {
-        id: u64,
-        text: Bytes,
-    },
     /// Answers [`FromRoot::SaveLastOutput`], once that is acknowledged.
     Saved {
         had_live_command: bool,
@@ -749,10 +746,6 @@ pub(crate) enum FromRoot {
     /// This child is about to give way, so keep all that it reads for its next attempt.
     KeepInputs {
         engine: EngineId,
-    },
-    Masked {
-        id: u64,
-        text: Bytes,
     },
     /// The run is ending. Stop all work, but save what `once` and `live` commands have given.
     SaveLastOutput,

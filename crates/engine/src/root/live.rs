@@ -164,6 +164,7 @@ impl Live {
             nonce: getrandom::u64().map_err(std::io::Error::other).map_err(cannot("get random bytes"))?,
             settings,
             registry,
+            make_mask: crate::masking::make_mask,
             archive: crate::archive::in_folder(&folder),
             scratch: folder,
         };
@@ -173,12 +174,10 @@ impl Live {
         let may_be_resumed = launch.is_served && launch.ended.is_none();
         let interruption = Interruption::new(may_be_resumed.then(|| root.place.clone()), root.reception.clone());
         let cancelled = root.reception.is_cancelled().then(|| Outcome::new(Status::Cancelled, "the run was cancelled"));
-        let forms = Arc::new(offshoot_commands::SecretForms::new(&secrets));
         let run = Run {
             program,
             arguments,
             secrets: launch.secrets,
-            mask: Box::new(move |text| super::logs::masked_message(text, &forms).into()),
             records: Box::new(records.into_iter().flatten()),
             forecast,
             seed,
@@ -330,7 +329,7 @@ impl Live {
         }
         let cause = interruption.found().filter(|_| loss.is_none()).map(|(cause, _)| cause);
         let forms = Arc::new(offshoot_commands::SecretForms::new(&secrets));
-        outcome.message = super::logs::masked_message(outcome.message.into(), &forms);
+        outcome.message = crate::masking::masked_message(outcome.message.into(), &forms);
         // The service sends what is left after a failure.
         _ = reporting::send();
         if let Some(Err(error)) = checkpoints.filter(|_| outcome.status == Status::Succeeded).map(|all| all.clear()) {

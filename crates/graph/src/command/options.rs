@@ -77,8 +77,11 @@ macro_rules! options {
             /// One for each of them, if any has settings of its own.
             #[serde(skip_serializing_if = "Vec::is_empty")]
             pub step_settings: Vec<crate::StepSettings>,
-            /// The values that must not reach the log or `stderr`.
+            /// The secrets in its `env`.
             pub secrets: Vec<Bytes>,
+            /// The values that must not reach the log or `stderr`: all of the run's secrets.
+            #[serde(skip)]
+            pub hidden: Vec<Bytes>,
             /// Whether the graph reads `stdout`, `stderr` and `files`. An output that isn't read is never asked for.
             pub read: [bool; 3],
             /// Whether what it printed and kept is wanted even if it is rejected or times out.

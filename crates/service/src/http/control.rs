@@ -76,8 +76,10 @@ pub async fn rerun(
     headers: HeaderMap,
     Json(rerun): Json<Rerun>,
 ) -> Accepted {
-    let (queue, owner) =
-        (app.runs.queue()?, Owner { token: holder.hash, name: holder.name.clone(), team: holder.team.clone() });
+    let (queue, owner) = (
+        app.runs.queue()?,
+        Owner { token_hash: holder.hash.to_string(), name: holder.name.clone(), team: holder.team.clone() },
+    );
     let mut submission = queue.rerun(id, rerun, &owner).await?;
     submission.service_url = service_url(&queue.options, &headers);
     accept(&app, holder, &headers, Request::Submit(submission)).await
@@ -111,7 +113,8 @@ async fn accept(app: &App, Holder { name, team, hash, .. }: Holder, headers: &He
     };
     let submission = if let Request::Submit(submission) = &request { Some(submission) } else { None };
     app.runs.queue()?.options.teams.admit(&team, submission)?;
-    let (run, is_new) = app.runs.queue()?.accept(request, Owner { token: hash, name, team }, key).await?;
+    let (run, is_new) =
+        app.runs.queue()?.accept(request, Owner { token_hash: hash.to_string(), name, team }, key).await?;
     Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(run)))
 }
 

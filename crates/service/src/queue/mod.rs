@@ -403,7 +403,7 @@ impl Queue {
             ),
             Request::TakeOver(TakeOver { state }) => (state.clone(), Some(state.trim_end_matches('/').into()), None),
         };
-        let secrets = self.keys.encrypt_secrets(&id, secrets, &owner.token)?;
+        let secrets = self.keys.encrypt_secrets(&id, secrets, &owner.token_hash)?;
         Ok(NewRun {
             id,
             key,

@@ -116,7 +116,7 @@ impl Key {
 
 #[derive(Clone, Default)]
 pub struct Owner {
-    pub token: blake3::Hash,
+    pub token_hash: String,
     pub name: String,
     pub team: String,
 }

@@ -80,7 +80,7 @@ impl Keys {
     }
 
     /// Empty if there are none.
-    pub fn encrypt_secrets(&self, id: &str, mut secrets: Sent, sender: &blake3::Hash) -> Result<String> {
+    pub fn encrypt_secrets(&self, id: &str, mut secrets: Sent, sender: &str) -> Result<String> {
         if secrets.is_empty() {
             return Ok(String::new());
         }
@@ -98,9 +98,9 @@ impl Keys {
     pub fn secrets_sent_by(&self, owner: &super::Owner, id: &str, stored: &str) -> Result<Sent> {
         let mut secrets = self.secrets_and_sender(id, stored)?;
         let is_own = match secrets.remove(SENDER) {
-            Some(sender) => sender == owner.token.to_string(),
+            Some(sender) => sender == owner.token_hash,
             // Releases before 0.4.0 kept only the name.
-            None => owner.name == default_name(&owner.token),
+            None => owner.name == default_name(&owner.token_hash),
         };
         Ok(if is_own { secrets } else { Sent::new() })
     }

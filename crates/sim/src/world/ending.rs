@@ -72,7 +72,6 @@ impl World<'_> {
         let scenario = self.scenario;
         let size_of = |path: &[u8]| Some(scenario.inputs.get(str::from_utf8(path).ok()?)?.len() as u64);
         let run = Run {
-            mask: Box::new(|text| text),
             ended: None,
             program: scenario.program.clone(),
             arguments: scenario.arguments.clone(),

@@ -102,6 +102,7 @@ impl World<'_> {
             settings,
             registry,
             scratch: std::env::temp_dir(),
+            make_mask: |_| Box::new(|text| text),
             archive: std::sync::Arc::new(offshoot_core::Record::in_memory),
         }
     }

@@ -1,9 +1,8 @@
-//! Hides all the run's secrets in every command's log. A command's own engine knows only those that it was given, but
-//! a secret can also reach it as data.
+//! Hides the run's secrets in every log once more, as an engine masks each stream by itself, and a cached log is from
+//! another run.
 
 use super::limit::Part;
-use bytes::Bytes;
-use offshoot_commands::{MergedMask, SecretForms, masked};
+use offshoot_commands::{MergedMask, SecretForms};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -49,14 +48,4 @@ impl Masks {
         });
         parts
     }
-}
-
-/// Hides secrets in a failure's message, which may quote data. A quotation that was cut short may end in the start
-/// of one.
-pub fn masked_message(message: Bytes, forms: &Arc<SecretForms>) -> String {
-    const CUT: &str = "\"...";
-    // A whole secret may hold that mark.
-    let message = String::from_utf8_lossy(&masked(message, forms)).into_owned();
-    let parts = message.split(CUT).map(|part| masked(part.to_owned().into(), forms));
-    String::from_utf8_lossy(&Vec::from_iter(parts).join(CUT.as_bytes())).into()
 }

@@ -13,7 +13,6 @@ pub use attachments::Remains;
 pub use file::Entry as LogEntry;
 pub(super) use file::{MAGIC as LOG_MAGIC, leave_out_start, whole_records_bytes};
 pub(super) use limit::is_log_of;
-pub(super) use masks::masked_message;
 pub use numbering::Numbering;
 pub use reader::LogReader;
 pub use writer::{LogInput, LogWriter, Printed};

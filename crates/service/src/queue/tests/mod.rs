@@ -71,7 +71,7 @@ fn new_run(id: &str, team: &str) -> NewRun {
         key: None,
         digest: "digest".into(),
         name: id.into(),
-        owner: Owner { token: blake3::hash(b"token"), name: "owner".into(), team: team.into() },
+        owner: Owner { token_hash: "hash".into(), name: "owner".into(), team: team.into() },
         state_url: Some(format!("s3://test/{id}")),
         submission: Some(serde_json::json!(Submission::default()).to_string()),
         secrets: String::new(),

@@ -1,0 +1,37 @@
+//! Every engine knows all of its run's secrets, since any may reach it as data. So text is masked where it is made.
+
+use bytes::Bytes;
+
+/// Hides all of a run's secrets in a text.
+pub type Mask = Box<dyn Fn(Bytes) -> Bytes + Send>;
+pub type MakeMask = fn(&[Bytes]) -> Mask;
+
+pub(crate) struct KnownSecrets {
+    values: Vec<Bytes>,
+    make_mask: MakeMask,
+    mask: Option<Mask>,
+}
+
+impl KnownSecrets {
+    pub fn none(make_mask: MakeMask) -> Self {
+        Self { values: Vec::new(), make_mask, mask: None }
+    }
+
+    pub fn learn(&mut self, values: &[Bytes]) {
+        if self.mask.is_none() && !values.is_empty() {
+            (self.values, self.mask) = (values.into(), Some((self.make_mask)(values)));
+        }
+    }
+
+    pub fn values(&self) -> Vec<Bytes> {
+        self.values.clone()
+    }
+
+    /// For a text that wasn't cut short.
+    pub fn masked(&self, text: String) -> String {
+        let Some(mask) = &self.mask else { return text };
+        // No secret has a zero byte, so the text's end isn't taken for the start of one.
+        let shown = mask((text + "\0").into());
+        String::from_utf8_lossy(shown.strip_suffix(b"\0").unwrap_or(&shown)).into()
+    }
+}
