@@ -1,5 +1,6 @@
 //! Runs that carry on after their service's data was restored, or after a turn at another service.
 
+use crate::approvals::await_waiting;
 use crate::object_storage::seaweed;
 use crate::support::{CLEANING, Service, assert_contains, eventually};
 use std::io::{BufRead, BufReader, Write};
@@ -335,6 +336,32 @@ fn a_groups_run_that_is_queued_in_a_backup_goes_on_only_once_it_is_resumed() {
         }
         assert_eq!(service.command(&["submit", "--resume", &id, "--wait"], 0).0, "v1");
     }
+}
+
+#[test]
+fn a_groups_run_with_approvals_is_held_back_once_for_each_copy() {
+    let mut service = Service::new(&["--concurrency=0"]);
+    let steps = r#"let first = approval("first")
+        approval("second", after: [first]) | bytes() | stdout()"#;
+    service.write("p.flow", &format!("treatment main() {{ {steps} }}"));
+    let id = service.command(&["submit", "p.flow", "--group=site"], 0).0.trim().to_owned();
+    let copy = |service: &mut Service| {
+        service.kill();
+        service.shell("cp -a .offshoot new; rm -r .offshoot; mv new .offshoot");
+        service.start(&[]);
+    };
+    copy(&mut service);
+    service.expect(&id, "failed");
+    service.command(&["submit", "--resume", &id], 0);
+    await_waiting(&service, &id);
+    service.command(&["submit", "--approve", &id, "--approval=first"], 0);
+    eventually("the second approval", || {
+        await_waiting(&service, &id)["waits_for"].as_str()?.contains("second").then_some(())
+    });
+    copy(&mut service);
+    service.command(&["submit", "--approve", &id, "--approval=second"], 0);
+    service.expect(&id, "failed");
+    service.command(&["submit", "--resume", &id, "--wait"], 0);
 }
 
 #[test]

@@ -14,8 +14,6 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-/// In the folder of a run that has been held back in a copy, so that only a resume can have queued it again.
-const HELD: &str = "held";
 const ASK_PERIOD: Duration = Duration::from_millis(500);
 pub(super) const MAY_BE_OVERTAKEN: &str = "the data folder is a copy, so a later run of its group may have run since, and this \
     one could undo that. Resume it if none has";
@@ -55,16 +53,10 @@ impl Supervisor {
         if run.group.is_none() || run.cancelling || queue.is_shared() && !self.row.has_home {
             return false;
         }
-        // An answer or a time-out also queues a run, and says nothing of its group.
+        // An answer or a time-out also queues a run, and says nothing of its group. So it counts from when it stopped.
         let asked_at =
-            if self.row.has_waited && !self.folder.path.join(HELD).exists() { run.submitted_at } else { run.queued_at };
-        let mark = self.folder.path.join(HELD);
-        let look = move || {
-            let is_copied = queue.is_copied_since(&run.id, asked_at);
-            _ = is_copied.then(|| std::fs::write(mark, ""));
-            Ok(is_copied)
-        };
-        blocking(look).await.unwrap_or(true)
+            if self.row.has_waited { self.row.known_ending.unwrap_or(run.submitted_at) } else { run.queued_at };
+        blocking(move || Ok(queue.is_copied_since(&run.id, asked_at))).await.unwrap_or(true)
     }
 
     /// For a run that ends without a root that has seen its commands stop.
