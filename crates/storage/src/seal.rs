@@ -49,6 +49,13 @@ impl Store {
         seal.replaces.map_or(Ok(()), |number| remove(&root.folder, number)).map(|()| false)
     }
 
+    /// Whether a local state folder is a copy that was made after this Unix time.
+    pub fn is_copied_since(state: &Path, time_ns: i64) -> bool {
+        let header = || Some(crate::journal::read_if_begun(state, |_| {}).ok()??.0);
+        state.join(LOCK).metadata().is_ok_and(|lock| born_ns(&lock) > time_ns)
+            && header().is_some_and(|header| is_younger_than_its_run(state, header.created_ns))
+    }
+
     /// Makes a new run's state a copy from its start, since the run may have begun before in a state that is unknown.
     pub fn note_copy(&self) -> Result<()> {
         let root = self.root()?;

@@ -56,7 +56,13 @@ impl Supervisor {
         // An answer or a time-out also queues a run, and says nothing of its group. So it counts from when it stopped.
         let asked_at =
             if self.row.has_waited { self.row.known_ending.unwrap_or(run.submitted_at) } else { run.queued_at };
-        blocking(move || Ok(queue.is_copied_since(&run.id, asked_at))).await.unwrap_or(true)
+        let look = move || {
+            // A backup may have been put over the data folder, and a run that had begun has no seal in the queue.
+            let is_state_copied =
+                || offshoot_storage::Store::is_copied_since(run.state.as_ref(), (asked_at * 1e9) as i64);
+            Ok(queue.is_copied_since(&run.id, asked_at) || asked_at < queue.opened_at && is_state_copied())
+        };
+        blocking(look).await.unwrap_or(true)
     }
 
     /// For a run that ends without a root that has seen its commands stop.
