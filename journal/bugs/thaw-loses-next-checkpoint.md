@@ -1,18 +1,14 @@
 # thaw-loses-next-checkpoint
 
-Status: open
-Part: 3
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** After a root's death, a thawed command's next checkpoint is refused. If it is the one that a drain asks
+- **Found by:** a model.
+- **How it showed:** After a root's death, a thawed command's next checkpoint is refused. If it is the one that a drain asks
   for, it is never saved, and the command starts from nothing.
-- **Likely cause.** the new root knows no attempt for the step (crates/engine/src/root/checkpoints/mod.rs:60), and the thawed
-  session opens it again only after a failure (crates/checkpoints/src/session.rs:96). So the first save after every change of
-  root fails. It is tried again 5 s later, but not once the command has exited, since the closed channel ends that wait as if
-  a newer one had come (crates/commands/src/attempt/checkpoint/mod.rs:202).
-- **Elsewhere.** any passing failure of a command's last save is final, however much grace is left: also before a retry, and
-  after a timeout.
-- **Tried.** Nothing yet.
-- **A fix to try.** open the step again when the line changes, or let a root that knows no attempt accept the first. Retry a
-  last save until the grace ends.
-- **Test.** `checks/open-bugs/tests/thaw-loses-next-checkpoint`, which is expected to fail.
+- **Cause:** A new root refused an attempt that hadn't opened its step there, and a failed save wasn't tried again once the
+  command had exited.
+- **Fix:** A root that knows no attempt for a step takes the first that saves. A stopped command's last save is tried until its
+  grace ends, and any other's once more.
+- **Test:** `an_attempt_goes_on_saving_at_the_next_root_and_the_replaced_one_spoils_nothing`
+  (crates/engine/src/root/checkpoints/mod.rs).
+- **Cost:** A retry starts 5 s later if the last checkpoint's first save fails.

@@ -157,6 +157,11 @@ impl Driver {
         self.hand_in(digests.into_iter().chain([Input::Command { id, event }]));
     }
 
+    /// The root's.
+    pub fn incarnation(&self) -> u32 {
+        self.0.store.incarnation()
+    }
+
     /// Takes a message from another engine's store.
     pub fn hand_to_store(&self, from: Peer, message: Bytes) {
         self.in_background(move |driver| match driver.0.store.answer(&message) {

@@ -97,7 +97,9 @@ fn answer(driver: &Driver, question: Question) -> io::Result<Answer> {
         }
         Question::Checkpoint(step, attempt, request) => {
             let all = driver.with_wiring(|wiring| Some(wiring.root.as_ref()?.checkpoints.clone())).flatten();
-            all.ok_or(ErrorKind::NotConnected)?.answer(step, attempt, request).map(Answer::Checkpoint)
+            all.ok_or(ErrorKind::NotConnected)?
+                .answer(driver.incarnation(), step, attempt, request)
+                .map(Answer::Checkpoint)
         }
     }
 }

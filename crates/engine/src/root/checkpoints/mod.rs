@@ -1,7 +1,9 @@
 //! Keeps each command's newest checkpoint with the run's state.
 //!
-//! A step has a folder, which holds its packs under their hashes, and `manifest`, which is a hash and then what it is of.
+//! A step has a folder, which holds its packs under their hashes, and a manifest, which is a hash and then what it is of.
 //! Packs are durable before a manifest names them, and are removed only after a manifest that doesn't.
+//! In a bucket, manifests are named by their root's incarnation and a count, and the highest holds. So a replaced root's late
+//! write is void. A folder has a lock instead.
 
 mod place;
 mod turns;
@@ -10,10 +12,11 @@ use offshoot_checkpoints::{Digest, Manifest, Reply, Request};
 use offshoot_graph::StepId;
 use parking_lot::{Mutex, RwLock};
 use place::Place;
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 use turns::Turns;
 
@@ -24,6 +27,8 @@ const RETIRED_MAX: usize = 256;
 
 pub struct Checkpoints {
     place: Place,
+    /// Only a bucket's are counted.
+    manifests_written: Option<AtomicU64>,
     steps: Mutex<HashMap<StepId, Arc<RwLock<Step>>>>,
     /// Oldest first, each with its last attempt and its size.
     retired: Mutex<VecDeque<(StepId, u64, u64)>>,
@@ -38,6 +43,23 @@ struct Step {
     attempt: Option<u64>,
 }
 
+/// What a step's folder holds.
+#[derive(Default)]
+struct Contents {
+    /// Their names, by incarnation and count. That of 0.3.0 and before has neither.
+    manifests: BTreeMap<(u32, u64), String>,
+    packs: HashSet<Digest>,
+}
+
+fn rank_of(name: &str) -> Option<(u32, u64)> {
+    match name.strip_suffix(MANIFEST)? {
+        "" => Some((0, 0)),
+        rank => {
+            rank.strip_suffix('.')?.split_once('-').and_then(|(root, count)| root.parse().ok().zip(count.parse().ok()))
+        }
+    }
+}
+
 fn name_of(pack: &Digest) -> String {
     blake3::Hash::from_bytes(*pack).to_string()
 }
@@ -49,12 +71,13 @@ fn folder_of(step: StepId) -> String {
 impl Checkpoints {
     /// `state` is a folder or an `s3://` URL. Nothing is made there until a checkpoint comes.
     pub fn new(state: &Path) -> Self {
-        let (steps, retired, turns, is_cleared) = Default::default();
-        Self { place: Place::new(state), steps, retired, turns, is_cleared }
+        let (place, (steps, retired, turns, is_cleared)) = (Place::new(state), Default::default());
+        let manifests_written = matches!(place, Place::Bucket(_)).then(AtomicU64::default);
+        Self { place, manifests_written, steps, retired, turns, is_cleared }
     }
 
-    /// It blocks.
-    pub fn answer(&self, id: StepId, attempt: u64, request: Request) -> io::Result<Reply> {
+    /// `root` is the incarnation that answers. It blocks.
+    pub fn answer(&self, root: u32, id: StepId, attempt: u64, request: Request) -> io::Result<Reply> {
         let (is_cleared, folder) = (self.is_cleared.read(), &folder_of(id));
         let step = self.steps.lock().entry(id).or_default().clone();
         if matches!(request, Request::Put(..) | Request::Commit(_) | Request::Discard) && step.read().attempt.is_none()
@@ -72,8 +95,10 @@ impl Checkpoints {
             Request::TakeTurn => {}
             Request::EndTurn => self.turns.lock().end(attempt),
             Request::Open => {
-                step.write().attempt = Some(attempt);
-                return Ok(self.place.read(folder, MANIFEST)?.map_or(Reply::Missing, |sealed| unseal(&sealed)));
+                let mut step = step.write();
+                step.attempt = Some(attempt);
+                // Any root may read.
+                return self.manifest(folder, &self.contents(u32::MAX, folder)?);
             }
             Request::Get(pack) => {
                 return Ok(self.place.read(folder, &name_of(&pack))?.map_or(Reply::Missing, Reply::Pack));
@@ -88,46 +113,70 @@ impl Checkpoints {
             Request::Commit(manifest) => {
                 self.turns.lock().end(attempt);
                 let step = step.write();
-                require(&step).and_then(|()| self.commit(folder, &manifest))?;
+                require(&step).and_then(|()| self.commit(root, folder, &manifest))?;
             }
             Request::Discard => {
                 self.turns.lock().end(attempt);
                 let step = step.write();
-                require(&step).and_then(|()| self.discard(folder))?;
+                require(&step).and_then(|()| self.discard(root, folder))?;
             }
             Request::Retire => {
                 self.turns.lock().end(attempt);
                 step.write().attempt.get_or_insert(attempt);
-                self.retire(id, attempt)?;
+                self.retire(root, id, attempt)?;
             }
         }
         Ok(Reply::Done)
     }
 
-    fn commit(&self, folder: &str, manifest: &Manifest) -> io::Result<()> {
-        let mut is_needed = HashMap::<Digest, bool>::new();
-        self.place
-            .list(folder, |name, _| is_needed.extend(blake3::Hash::from_hex(name).map(|it| (it.into(), false))))?;
-        for pack in manifest.packs() {
-            *is_needed.get_mut(&pack).ok_or_else(|| io::Error::other("a part of it has left the run's state"))? = true;
+    /// It fails if a later root has saved there, so that this one removes nothing.
+    fn contents(&self, root: u32, folder: &str) -> io::Result<Contents> {
+        let mut contents = Contents::default();
+        self.place.list(folder, |name, _| {
+            contents.manifests.extend(rank_of(name).map(|rank| (rank, name.to_owned())));
+            contents.packs.extend(blake3::Hash::from_hex(name).map(Digest::from));
+        })?;
+        match contents.manifests.keys().any(|&(incarnation, _)| incarnation > root) {
+            true => Err(io::Error::other("another root has taken this one's place")),
+            false => Ok(contents),
+        }
+    }
+
+    fn manifest(&self, folder: &str, contents: &Contents) -> io::Result<Reply> {
+        let Some(name) = contents.manifests.values().next_back() else { return Ok(Reply::Missing) };
+        Ok(unseal(&self.place.read(folder, name)?.ok_or_else(|| io::Error::other("its manifest has just gone"))?))
+    }
+
+    fn commit(&self, root: u32, folder: &str, manifest: &Manifest) -> io::Result<()> {
+        let Contents { manifests, packs } = self.contents(root, folder)?;
+        if !manifest.packs().all(|pack| packs.contains(&pack)) {
+            return Err(io::Error::other("a part of it has left the run's state"));
         }
         let encoded = postcard::to_stdvec(manifest).expect("it is plain data");
+        let count = self.manifests_written.as_ref().map(|count| count.fetch_add(1, Relaxed));
+        let name = count.map_or(MANIFEST.into(), |count| format!("{root}-{count}.{MANIFEST}"));
         self.place.sync(folder)?;
-        self.place.write(folder, MANIFEST, [blake3::hash(&encoded).as_bytes(), &encoded[..]].concat().into())?;
+        self.place.write(folder, &name, [blake3::hash(&encoded).as_bytes(), &encoded[..]].concat().into())?;
         self.place.sync(folder)?;
-        self.place.remove(folder, is_needed.iter().filter(|(_, is_needed)| !**is_needed).map(|(it, _)| name_of(it)))
+        // This root may have been replaced during the write.
+        self.contents(root, folder)?;
+        self.place.remove(folder, manifests.into_values().filter(|it| *it != name))?;
+        self.remove_unnamed(folder, packs, manifest)
     }
 
-    fn discard(&self, folder: &str) -> io::Result<()> {
-        let mut unneeded = std::collections::HashSet::new();
-        self.place.list(folder, |name, _| unneeded.extend(blake3::Hash::from_hex(name).map(Digest::from)))?;
-        if let Some(Reply::Manifest(manifest)) = self.place.read(folder, MANIFEST)?.map(|sealed| unseal(&sealed)) {
-            manifest.packs().for_each(|pack| _ = unneeded.remove(&pack));
-        }
-        self.place.remove(folder, unneeded.iter().map(name_of))
+    fn discard(&self, root: u32, folder: &str) -> io::Result<()> {
+        let contents = self.contents(root, folder)?;
+        let manifest =
+            if let Reply::Manifest(it) = self.manifest(folder, &contents)? { it } else { Manifest::default() };
+        self.remove_unnamed(folder, contents.packs, &manifest)
     }
 
-    fn retire(&self, id: StepId, attempt: u64) -> io::Result<()> {
+    fn remove_unnamed(&self, folder: &str, mut packs: HashSet<Digest>, manifest: &Manifest) -> io::Result<()> {
+        manifest.packs().for_each(|pack| _ = packs.remove(&pack));
+        self.place.remove(folder, packs.iter().map(name_of))
+    }
+
+    fn retire(&self, root: u32, id: StepId, attempt: u64) -> io::Result<()> {
         let mut bytes = 0;
         self.place.list(&folder_of(id), |_, length| bytes += length)?;
         self.retired.lock().push_back((id, attempt, bytes));
@@ -135,7 +184,7 @@ impl Checkpoints {
             let Some(step) = self.steps.lock().get(&id).cloned() else { continue };
             let locked = step.write();
             if locked.attempt == Some(attempt) {
-                self.place.remove_folder(&folder_of(id))?;
+                self.contents(root, &folder_of(id)).and_then(|_| self.place.remove_folder(&folder_of(id)))?;
                 let mut steps = self.steps.lock();
                 // Otherwise a new attempt is opening it.
                 if Arc::strong_count(&step) == 2 {
@@ -170,29 +219,54 @@ mod tests {
 
     fn save(all: &Checkpoints, step: u16, attempt: u64, pack: u8) -> io::Result<Reply> {
         let step = u128::from(step).to_be_bytes();
-        all.answer(step, attempt, Request::Put([pack; 32], vec![pack].into()))?;
-        all.answer(step, attempt, Request::Commit(Manifest { files: vec![[pack; 32]], ..Manifest::default() }))
+        all.answer(1, step, attempt, Request::Put([pack; 32], vec![pack].into()))?;
+        all.answer(1, step, attempt, Request::Commit(Manifest { files: vec![[pack; 32]], ..Manifest::default() }))
     }
 
     #[test]
     fn only_the_latest_attempt_saves_and_only_its_newest_stays() {
         let state = tempfile::tempdir().unwrap();
         let all = Checkpoints::new(state.path());
-        let ask = |attempt, request| all.answer([0; 16], attempt, request).unwrap();
+        let ask = |attempt, request| all.answer(1, [0; 16], attempt, request).unwrap();
         assert_eq!(ask(1, Request::Open), Reply::Missing);
         [7, 8].into_iter().for_each(|pack| assert_eq!(save(&all, 0, 1, pack).unwrap(), Reply::Done));
         assert!(matches!(ask(2, Request::Open), Reply::Manifest(it) if it.files == [[8; 32]]));
         assert!(save(&all, 0, 1, 9).is_err());
         assert_eq!([7, 8].map(|pack| ask(2, Request::Get([pack; 32]))), [Reply::Missing, Reply::Pack(vec![8].into())]);
         let lacking = Manifest { files: vec![[7; 32]], ..Manifest::default() };
-        assert!(all.answer([0; 16], 2, Request::Commit(lacking)).is_err());
+        assert!(all.answer(1, [0; 16], 2, Request::Commit(lacking)).is_err());
+    }
+
+    #[test]
+    fn an_attempt_goes_on_saving_at_the_next_root_and_the_replaced_one_spoils_nothing() {
+        let state = tempfile::tempdir().unwrap();
+        let as_in_bucket = |()| Checkpoints { manifests_written: Some(0.into()), ..Checkpoints::new(state.path()) };
+        let [old, new] = [(); 2].map(as_in_bucket);
+        let ask = |request| new.answer(2, [0; 16], 1, request).unwrap();
+        let naming = |pack| Manifest { files: vec![[pack; 32]], ..Manifest::default() };
+        old.answer(1, [0; 16], 1, Request::Open).unwrap();
+        save(&old, 0, 1, 7).unwrap();
+        let first =
+            state.path().join(offshoot_storage::CHECKPOINTS_FOLDER).join(folder_of([0; 16])).join("1-0.manifest");
+        let written_late = std::fs::read(&first).unwrap();
+        // As 0.3.0 named it.
+        std::fs::rename(&first, first.with_file_name(MANIFEST)).unwrap();
+        assert_eq!(old.answer(1, [0; 16], 1, Request::Open).unwrap(), Reply::Manifest(naming(7)));
+        ask(Request::Put([8; 32], vec![8].into()));
+        ask(Request::Commit(naming(8)));
+        std::fs::write(first, written_late).unwrap();
+        assert!(save(&old, 0, 1, 9).is_err());
+        assert_eq!(ask(Request::Open), Reply::Manifest(naming(8)));
+        ask(Request::Discard);
+        assert_eq!([7, 8, 9].map(|pack| ask(Request::Get([pack; 32])) == Reply::Missing), [true, false, true]);
     }
 
     #[test]
     fn those_of_finished_commands_go_oldest_first_unless_the_command_runs_again() {
         let state = tempfile::tempdir().unwrap();
         let all = Checkpoints::new(state.path());
-        let ask = |step: usize, attempt, request| all.answer((step as u128).to_be_bytes(), attempt, request).unwrap();
+        let ask =
+            |step: usize, attempt, request| all.answer(1, (step as u128).to_be_bytes(), attempt, request).unwrap();
         for step in 0..3 {
             ask(step, 1, Request::Open);
             save(&all, step as u16, 1, 7).unwrap();
