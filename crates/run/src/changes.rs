@@ -241,8 +241,18 @@ fn may_stop_reading(script: &str) -> bool {
 
 /// As `v=$(a)$(b)` and `V=$(a) make` do.
 fn may_assign_before_more(line: &str) -> bool {
-    let Some((_, value)) = line.split_once('=') else { return false };
-    let goes_on = |rest: &str| rest.trim_start_matches(['"', ' ']).starts_with(|it| !";&|)}#".contains(it));
+    const OPENERS: [&str; 11] = ["", "if", "then", "elif", "else", "while", "until", "do", "time", "eval", "trap"];
+    let starts_command = |before: &str| {
+        let command = before.rsplit(|it| ";&|()`".contains(it)).next().unwrap_or_default();
+        let word = command.split_whitespace().nth_back(1).unwrap_or_default();
+        before.ends_with(']') || OPENERS.contains(&word.trim_matches(['{', '!', '"', '\'']))
+    };
+    line.match_indices('=').any(|(at, _)| starts_command(&line[..at]) && may_substitute_before_more(&line[at..]))
+}
+
+fn may_substitute_before_more(value: &str) -> bool {
+    let is_more = |it| !" ;&|)}#".contains(it);
+    let goes_on = |rest: &str| rest.trim_start_matches(is_more).trim_start_matches(['"', ' ']).starts_with(is_more);
     let value = value.replace("$((", "");
     value.matches("$(").count() + value.matches('`').count() / 2 > 1
         || value.split_once("$(").and_then(|(_, rest)| rest.split_once(')')).is_some_and(|(_, rest)| goes_on(rest))
@@ -286,4 +296,26 @@ fn may_compute_unread_value(run: &Usage) -> bool {
             node.op == Op::Value && node.args[0].can_fail()
                 || offshoot_lang::expressions(&mut node.clone()).into_iter().any(|expr| has_unused_part(expr))
         })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::may_assign_before_more;
+
+    #[test]
+    fn only_a_substitution_in_an_assignment_that_goes_on_has_changed() {
+        for line in ["v=$(a)$(b)", "A=1 B=\"$(a)/b\" make", "if V=$(a) make", "f() { v=($(a) `b`); }", "a && V=$(a) b"]
+        {
+            assert!(may_assign_before_more(line), "{line}");
+        }
+        for line in [
+            "out=$(pwd)/dist; make",
+            "export PATH=\"$(pwd)/bin:$PATH\"",
+            "make --jobs=$(nproc) all",
+            "echo \"version=$(a)\" > b",
+            "if [ a = \"$(b)\" ]; then",
+        ] {
+            assert!(!may_assign_before_more(line), "{line}");
+        }
+    }
 }

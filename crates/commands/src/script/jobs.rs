@@ -89,9 +89,11 @@ const SENDERS: [(&str, &str); 4] = [
     (
         "xargs",
         r#"builtin local _sh_at=1 _sh_input;
-        while ((_sh_at < $#)) && [[ ${!_sh_at} = [-0-9{]* ]]; do ((++_sh_at)); done;
-        if [[ ${!_sh_at-} != kill ]]; then command xargs "$@"; else _sh_input=$(command cat);
-            : "$(_sh_excuse _sh_listed "${@:_sh_at+1}" "$_sh_input" || :)"; command xargs "$@" <<<"$_sh_input"; fi"#,
+        while ((_sh_at < $#)) && [[ ${!_sh_at} = [-0-9]* ]]; do [[ ${!_sh_at} != -*I ]] || ((++_sh_at)); ((++_sh_at)); done;
+        if [[ ${!_sh_at-} != kill ]]; then command xargs "$@"; else
+            _sh_input=$_sh_note.${BASHPID-}.targets; command -p cat >|"$_sh_input";
+            : "$(_sh_excuse _sh_listed "${@:_sh_at+1}" "$(command -p tr '\0' ' ' <"$_sh_input")" || :)";
+            command xargs "$@" <"$_sh_input"; fi"#,
     ),
 ];
 

@@ -132,8 +132,7 @@ fn wrapped(script: &[u8], part: Part, rules: Rules) -> Result<Vec<u8>, String> {
     }
     job_ends.iter().for_each(|&end| replace(end..end, 0, &[jobs::ENROL]));
     for &Range { start, end } in &substitutions {
-        let is_lone_input = scan::is_lone_input(&script[start..end]);
-        replace(start..start, 2, &[STAGE_START, if is_lone_input { "command cat " } else { "" }]);
+        replace(start..start, 2, &[STAGE_START]);
         let role = match script[start - 2] {
             _ if script[start - 1] == b'`' => Role::Assigned,
             b'$' => Role::Assigned,
@@ -144,7 +143,11 @@ fn wrapped(script: &[u8], part: Part, rules: Rules) -> Result<Vec<u8>, String> {
         };
         replace(end..end, 3, &substitutions::end(role, tested.contains(&start)));
         if role == Role::Worker {
+            replace(start..start, 2, &[substitutions::CLOSE_SPARE_PIPE]);
             replace(end..end, 3, &[&substitutions::relay(start)]);
+        }
+        if scan::is_lone_input(&script[start..end]) {
+            replace(start..start, 2, &["command cat "]);
         }
     }
     edits.extend(inclusions.iter().flat_map(|it| inclusions::edits(&script[it.prefix.clone()], it)));

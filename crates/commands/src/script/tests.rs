@@ -265,6 +265,8 @@ fn a_signal_excuses_only_the_job_that_the_script_sent_it_to() {
         ("", "kill -HUP $!"),
         ("", "(kill $!)"),
         ("", "jobs -p | xargs -r kill -9"),
+        ("", "xargs -I @ kill @ < pid"),
+        ("", "printf '%s\\0' $! | xargs -0 kill"),
         ("| cat", "kill %%"),
         ("| cat", "kill $(jobs -p)"),
         ("| cat | cat", "kill -s KILL -- $(cat pid)"),
@@ -308,4 +310,10 @@ fn a_program_that_is_told_to_write_a_file_or_to_judge_is_no_printer() {
     let printers =
         ["tar c d", "tar -c -zf - d", "tar tf a", "gzip -dc a", "gzip -9", "dd if=a", "sort -u a", "jq -r .a"];
     assert_eq!(printers.into_iter().find(|it| !prints(it)), None);
+}
+
+#[test]
+fn a_daemon_that_a_substitution_starts_does_not_hold_up_its_reader() {
+    let start = "bash -c '{ read -t 100 <&3 || touch late; } &' > /dev/null 2>&1";
+    assert_results(&[(&format!("mkfifo go; exec 3<> go; cat <({start}); echo >&3; [ ! -e late ]"), 0, "")]);
 }
