@@ -13,4 +13,4 @@ Status: fixed
   (crates/builtins/src/files/untar/versions.rs) and `a_link_names_no_other_archives_file_however_many_came_before`
   (crates/filetree/src/unpacked.rs).
 - **Cost:** Such an `untar` has no checkpoint from about 50,000 entries to the archive's end, and its hard links fail from about
-  350,000. Laying out takes memory for each unpacked file.
+  2 million. Laying out takes memory for each unpacked file.

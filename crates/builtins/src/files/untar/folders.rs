@@ -12,6 +12,8 @@ const FOLDER_BYTES: usize = 96;
 const UNLISTED_FOLDERS_MAX: usize = 256 << 10;
 const PRIVATE_FOLDERS_MAX: usize = 256 << 10;
 const HASHED_FOLDER_BYTES: usize = 16;
+/// Past so many fileless folders, a file anywhere below one counts as its own.
+const FEW_FILELESS_FOLDERS: usize = 512;
 
 /// Outermost first, each with its path, mode and time.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -180,11 +182,11 @@ impl FilelessFolders {
             return;
         }
         let lacking = folders_without_modes(header);
-        if lacking.is_empty()
-            && header.kind != FileKind::Folder
-            && let Some(slash) = memchr::memrchr(b'/', &header.path)
-        {
-            self.0.remove(&short_hash(&header.path[..slash]));
+        if lacking.is_empty() && header.kind != FileKind::Folder {
+            let levels = if self.0.len() > FEW_FILELESS_FOLDERS { usize::MAX } else { 1 };
+            for slash in memchr::memrchr_iter(b'/', &header.path).take(levels) {
+                self.0.remove(&short_hash(&header.path[..slash]));
+            }
         }
         for (depth, folder) in lacking {
             self.0.get(&folder).into_iter().for_each(|&(mode, time)| describe_folder(header, depth, mode, time));

@@ -278,3 +278,18 @@ fn zeros_right_after_an_entrys_attributes_are_not_the_end() {
         made_by("echo 1 > a; echo 2 > b; tar cf sound -H pax a b; head -c 3072 sound > in; truncate -r sound in");
     folder.start_body(r#"read("in") | untar() | write_files("out")"#, "").ends("failed").assert_says("zeros in place");
 }
+
+#[test]
+fn folders_that_hold_only_folders_are_forgotten() {
+    let folder = made_by(
+        r#"python3 -c 'import tarfile
+with tarfile.open("in", "w:gz", format=tarfile.GNU_FORMAT, compresslevel=1) as archive:
+    for top in range(4600):
+        for depth in range(32):
+            entry = tarfile.TarInfo(str(top) + "/a" * depth)
+            entry.type = tarfile.DIRTYPE if depth < 31 else tarfile.REGTYPE
+            archive.addfile(entry)'"#,
+    );
+    let body = r#"read("in") | gunzip() | untar() | count() | to_json() | stdout()"#;
+    assert_eq!(folder.start_body(body, "--memory 64MiB").succeeds().text(), "4600\n");
+}
