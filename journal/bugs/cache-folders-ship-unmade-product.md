@@ -8,7 +8,8 @@ Status: fixed
 - **Promise.** CORE-1, CACHE-6 (docs/cache.md: "Products are this run's").
 - **Cause.** `Products::withheld_from` in crates/folders/src/products.rs lets a path in `required` come back, as "never
   left over", and `doubt` accepts it after a success although inputs have changed and the command has not touched it.
-- **Fix.** A named product stands untouched only if nothing has changed. Otherwise the command runs again without it, with every
-  input dated now.
+- **Fix.** A named product stands untouched only if nothing has changed. Otherwise the command runs again with only its
+  `dependency_folders`.
 - **Test.** `checks/cases/cache-folders-ship-unmade-product`.
-- **Cost.** A change that leaves a named product as it was, as one to a README does, costs a second attempt. Not timed.
+- **Cost.** A change that leaves a named product as it was, as one to a README does, costs a second attempt, which builds
+  everything. Not timed.

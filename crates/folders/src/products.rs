@@ -30,7 +30,7 @@ pub struct Products {
 /// How much of a version an attempt does without, since an earlier attempt was doubted.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Caution {
-    RemakeProducts,
+    DependenciesOnly,
     StartEmpty,
 }
 
@@ -59,7 +59,7 @@ pub fn doubt(root: &Path, expected: &[Expected]) -> Option<(Caution, String)> {
         let (caution, why) = match on_disk(root, path).symlink_metadata() {
             Err(_) => (Caution::StartEmpty, "as it did in the run that left them"),
             Ok(now) if *back == Some(offshoot_os::file_identity(&now).modified_ns) => {
-                (Caution::RemakeProducts, "which may be left over")
+                (Caution::DependenciesOnly, "which may be left over")
             }
             Ok(_) => return None,
         };

@@ -239,6 +239,9 @@ impl Visit {
             }
             _ => Ok(()),
         };
+        if self.wish.caution.is_some() {
+            objection.get_or_insert("its last attempt may have needed that".into());
+        }
         if self.wish.command.emits {
             objection.get_or_insert("`emit` would lack the files that aren't made again".into());
         }
@@ -253,7 +256,6 @@ impl Visit {
             _ if version.maker.command != self.maker.command => Some("the command or `env` changed"),
             _ if !version.maker.is_same_as(&self.maker) => Some("its `stdin` or `pipes` may differ"),
             _ if has_new_input => Some("one of them is new"),
-            _ if self.wish.caution.is_some() => Some("its last attempt may have needed that"),
             _ => lacks_some(products.withheld_from(&whole, inputs, false))
                 .then_some("not all that it made then comes back"),
         };
@@ -263,7 +265,7 @@ impl Visit {
         let changes = changed.len();
         drop(changed);
 
-        let mut wanted = products.withheld_from(&whole, inputs, novelty.is_some());
+        let mut wanted = products.withheld_from(&whole, inputs, false);
         let mut expected = Expected::all(&made, inputs, &wanted, changes > 0);
         drop(made);
         if !self.wish.command.can_run_again && !expected.is_empty() {
@@ -271,6 +273,7 @@ impl Visit {
             start_empty_for(&objection)?;
         }
         if objection.is_some() {
+            wanted = products.withheld_from(&whole, inputs, true);
             wanted = self.wish.dependencies_in(&wanted, &earlier);
             // An installer may not notice that a part of them is missing.
             let dependencies = self.wish.dependencies_in(&whole, &earlier);
