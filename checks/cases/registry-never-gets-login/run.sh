@@ -2,14 +2,8 @@
 # A registry asks for a login at `/v2/`, where Docker looks first, and answers 403 or 404 to an anonymous request for a
 # private manifest. The login is never sent, so an image that 0.3.0 pulled now fails the run, with a message that blames
 # the login.
-set -u
-OFFSHOOT=${OFFSHOOT:?}
-W=$(mktemp -d); chmod 755 "$W"; cd "$W" || exit 2
-export OFFSHOOT_SCRATCH=$W/scratch no_proxy=127.0.0.1
-PIDS=
-trap 'for p in $PIDS; do kill -9 $p 2>/dev/null; done; wait 2>/dev/null; cd /; rm -rf "$W"' EXIT
-bg() { "$@" & LAST=$!; PIDS="$PIDS $LAST"; }
-until_() { for _ in $(seq 200); do eval "$1" >/dev/null 2>&1 && return 0; sleep .1; done; echo "timed out: $1"; exit 2; }
+. "$(dirname "$0")/../lib.sh"
+export no_proxy=127.0.0.1
 cat > registry.py <<'P'
 import hashlib, io, json, os, tarfile
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer

@@ -27,6 +27,8 @@ pub const COPY_SOURCE: &str = "x-amz-copy-source";
 pub enum Trouble {
     /// The same request may get a better answer later.
     Passing(String),
+    /// The same, and this try is over: it wasn't sent, or the store has turned it away.
+    Declined(String),
     Silence,
     Lasting(String),
 }
@@ -64,7 +66,11 @@ pub fn judge(request: &Parts, answer: Response<Bytes>) -> Result<Response<Bytes>
         && request.method != Method::HEAD
         && !code.is_some_and(|code| code.starts_with("NoSuch"));
     if is_passing(head.status) || is_unproved || code.is_some_and(|code| PASSING_CODES.contains(&code)) {
-        return Err(Trouble::Passing(format!("the server answers {}: {reason}", head.status)));
+        // A gateway's 503 has no code, and may follow a request that it has passed on.
+        let is_declined = head.status == StatusCode::TOO_MANY_REQUESTS
+            || head.status == StatusCode::SERVICE_UNAVAILABLE && code.is_some();
+        let trouble = if is_declined { Trouble::Declined } else { Trouble::Passing };
+        return Err(trouble(format!("the server answers {}: {reason}", head.status)));
     }
     if head.status.is_success() {
         // The library goes by the status alone.

@@ -112,6 +112,20 @@ impl Bucket {
     where
         S: Stream<Item = io::Result<Bytes>> + Send + 'static,
     {
+        self.send_noting_doubt(request, len, body, || {}).await
+    }
+
+    /// The same, with a call after each failed try that may yet take effect.
+    pub async fn send_noting_doubt<S>(
+        &self,
+        request: Request<'_>,
+        len: u64,
+        body: impl Fn() -> S,
+        note_doubt: impl Fn(),
+    ) -> Result<Response<Bytes>>
+    where
+        S: Stream<Item = io::Result<Bytes>> + Send + 'static,
+    {
         let pair = |(name, value): &(&str, &str)| format!("{name}={}", utf8_percent_encode(value, IN_QUERY));
         let query = request.query.iter().map(pair).collect::<Vec<_>>().join("&");
         let url = format!("{}/{}?{query}", self.settings.endpoint, self.path_of(request.key));
@@ -122,7 +136,8 @@ impl Bucket {
         let signer = AwsAuthorizer::new(&keys, "s3", &self.settings.region).with_sign_payload(len == 0);
         signer.try_authorize(&mut signed, None)?;
 
-        let answer = exchange(&signed.into_parts().0, &self.signer, len, body).await.map_err(Error::other)?;
+        let answer =
+            exchange(&signed.into_parts().0, &self.signer, len, body, note_doubt).await.map_err(Error::other)?;
         let name = answer.headers().get(SERVER).map_or(&[][..], |name| name.as_bytes());
         self.server.get_or_init(|| Server::named(name, &self.settings.endpoint));
         let kind = match answer.status() {

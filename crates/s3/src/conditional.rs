@@ -35,17 +35,14 @@ impl Object {
     }
 
     pub async fn remove_if_unchanged(&self, old: &Head) -> Result<()> {
-        self.remove_noting_tries(old, || {}).await
+        self.remove_noting_doubt(old, || {}).await
     }
 
-    /// The same, with a call before each try. One that has failed may still reach the store.
-    pub async fn remove_noting_tries(&self, old: &Head, note_try: impl Fn()) -> Result<()> {
-        let body = || {
-            note_try();
-            stream::empty()
-        };
+    /// The same, with a call after each failed try that may still reach the store.
+    pub async fn remove_noting_doubt(&self, old: &Head, note_doubt: impl Fn()) -> Result<()> {
         let request = Request { method: Method::DELETE, key: self.key(), query: &[], headers: condition(Some(old)) };
-        self.was_unchanged("remove", self.bucket.send_with(request, 0, body).await).map(drop)
+        let answer = self.bucket.send_noting_doubt(request, 0, stream::empty, note_doubt).await;
+        self.was_unchanged("remove", answer).map(drop)
     }
 
     fn was_unchanged(&self, verb: &str, answer: Result<Response<Bytes>>) -> Result<bool> {

@@ -41,16 +41,18 @@ pub fn repeated_begins() -> u32 {
 }
 
 /// `body` gives `len` bytes, anew for each try. A lasting refusal is an answer, whose body is its reason.
+/// `note_doubt` is called after each failed try that may yet take effect.
 pub async fn exchange<S>(
     request: &Parts,
     signer: &Signer,
     len: u64,
     body: impl Fn() -> S,
+    note_doubt: impl Fn(),
 ) -> Result<Response<Bytes>, String>
 where
     S: Stream<Item = io::Result<Bytes>> + Send + 'static,
 {
-    let silences = AtomicU32::new(0);
+    let (silences, note_doubt) = (AtomicU32::new(0), &note_doubt);
     let (began, is_repeat) = (Instant::now(), AtomicBool::new(false));
     let once = || {
         let (body, is_repeat) = (body(), is_repeat.swap(true, Relaxed));
@@ -60,18 +62,22 @@ where
                 REPEATED_BEGINS.fetch_add(1, Relaxed);
             }
             let renewed = if is_repeat { signer.renew(request, began.elapsed()).await } else { None };
-            try_once(renewed.as_ref().unwrap_or(request), len, body, silence).await
+            let outcome = try_once(renewed.as_ref().unwrap_or(request), len, body, silence).await;
+            if let Err(Trouble::Passing(_) | Trouble::Silence) = outcome {
+                note_doubt();
+            }
+            outcome
         }
     };
     let is_worth_another = |trouble: &Trouble| match trouble {
         _ if limits::is_ending() => false,
-        Trouble::Passing(_) => true,
+        Trouble::Passing(_) | Trouble::Declined(_) => true,
         Trouble::Silence => silences.fetch_add(1, Relaxed) + 1 < SILENCES_MAX,
         Trouble::Lasting(_) => false,
     };
     once.retry(PAUSES).when(is_worth_another).await.inspect_err(limits::note_giving_up).map_err(|trouble| match trouble
     {
-        Trouble::Passing(why) | Trouble::Lasting(why) => why,
+        Trouble::Passing(why) | Trouble::Declined(why) | Trouble::Lasting(why) => why,
         Trouble::Silence => "the server doesn't answer".into(),
     })
 }
@@ -126,6 +132,7 @@ impl Progress {
         self.note();
         loop {
             match timeout(CHECK_PERIOD, &mut work).await {
+                Ok(Err(error)) if error.is_connect() => return Err(Trouble::Declined(explain(&error.without_url()))),
                 Ok(result) => return result.map_err(|error| Trouble::Passing(explain(&error.without_url()))),
                 Err(_) if self.0.lock().elapsed() >= limits::silence_max(silence) => return Err(Trouble::Silence),
                 Err(_) => {}
@@ -160,8 +167,8 @@ impl HttpService for Connector {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (request, body) = request.into_parts();
         let whole = || body.clone().into_data_stream().map_err(io::Error::other);
-        let answer =
-            exchange(&request, &self.0, body.content_length() as u64, || whole().map_ok(pieces).try_flatten()).await;
+        let in_pieces = || whole().map_ok(pieces).try_flatten();
+        let answer = exchange(&request, &self.0, body.content_length() as u64, in_pieces, || {}).await;
         let answer = answer.map_err(|why| HttpError::new_boxed(HttpErrorKind::Unknown, why.into()))?;
         Ok(answer.map(Into::into))
     }

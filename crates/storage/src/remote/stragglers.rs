@@ -27,9 +27,9 @@ fn fact(object: &Object, period: u64) -> u64 {
 
 impl Stragglers {
     pub fn remove(&self, root: &Root, object: &Object, head: &Head) -> Result<()> {
-        let tries = Cell::new(0);
-        let removed = wait(object.remove_noting_tries(head, || tries.set(tries.get() + 1)));
-        if tries.get() > 1 {
+        let is_in_doubt = Cell::new(false);
+        let removed = wait(object.remove_noting_doubt(head, || is_in_doubt.set(true)));
+        if is_in_doubt.get() {
             let fact = fact(object, period());
             self.0.lock().entry(fact).or_default().push(head.etag.clone());
             root.identities.lock().first_seen(&root.journal, fact, 0)?;
