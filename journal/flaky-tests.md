@@ -18,3 +18,8 @@ failure in CI isn't known.
 With all jobs at once, the load on 32 cores passed 180, and `writes_and_syncs_slower_than_the_lease_lose_no_engine`, whose lease is
 3 s, failed once. It wasn't traced further. The tests, the heavy tests and the fault campaigns now take turns. Each is as parallel
 within itself as before.
+
+## `checks/cases/unlabelled-publish-goes-back`
+
+On a quick machine it failed 4 times in 12. A state with no seal that is restored in its run's first second passes for the original
+(`DISK_CLOCK_LEAD_NS`). That is a bug of its own, `early-copy-publish-goes-back`. This case now restores after that second.
