@@ -64,9 +64,13 @@ impl SecretSearch {
 }
 
 /// Of all that the program gives a command but its inputs.
-fn identity(spec: &CommandSpec, needs: &Option<Needs>) -> [u8; 32] {
+fn identity(spec: &CommandSpec, needs: &Option<Needs>, mut secrets: Vec<Bytes>) -> [u8; 32] {
     let read = spec.cache_request.as_ref().map_or(spec.read, |request| request.outputs);
-    blake3::hash(&postcard::to_stdvec(&(spec.keyed(), read, needs)).expect("it is plain data")).into()
+    // All of the run's secrets are masked in `stderr`.
+    let [_, is_stderr_read, _] = read;
+    secrets.retain(|_| is_stderr_read);
+    secrets.sort();
+    blake3::hash(&postcard::to_stdvec(&(spec.keyed(), read, needs, secrets)).expect("it is plain data")).into()
 }
 
 impl Memento {
@@ -159,7 +163,7 @@ impl Execution {
         let Op::Command(command) = &self.nodes[id].step().node.op else { unreachable!("it is a command") };
         let subject = (command.is_cached() || command.may_be_reused()).then(|| Subject {
             step: self.step_id(id),
-            identity: identity(spec, &self.needs_around(id)),
+            identity: identity(spec, &self.needs_around(id), self.secrets.values()),
             awaited: self.body_provenance(id),
             cached_on: command.is_cached().then(offshoot_graph::platform),
         });

@@ -107,7 +107,7 @@ impl Saver {
         };
         let site = choose_site(attempt, folder).await.map_err(not_set_up)?;
         let (transcripts, origin) = restore(attempt, folder, site.clone(), kept.clone(), session.clone()).await?;
-        let mask = (!attempt.spec.secrets.is_empty()).then(|| Mask::new(attempt.secrets.clone()));
+        let mask = (!attempt.spec.hidden.is_empty()).then(|| Mask::new(attempt.secrets.clone()));
         let (Site { work, scratch, .. }, watched, glob) = (site.clone(), folders.clone(), patterns.glob.clone());
         let watch = move || {
             let watch = make_and_watch(&work, &watched)?;
