@@ -51,8 +51,10 @@ pub(super) fn relay(at: usize) -> String {
 }
 
 /// Bash leaves a second descriptor of the relay's pipe open. A daemon that got it would keep the reader from seeing an end.
-pub(super) const CLOSE_SPARE_PIPE: &str = "{ _sh_status=$? _sh_word=$_; for ((_sh_fd = 63; _sh_fd > 2; --_sh_fd)); do \
-    if [[ /dev/fd/$_sh_fd -ef /dev/fd/1 ]]; then builtin eval \"exec $_sh_fd>&-\"; builtin break; fi; done; \
+/// The loop is quoted, or bash would spread it over lines, and shift the numbers of those behind it.
+pub(super) const CLOSE_SPARE_PIPE: &str = "{ _sh_status=$? _sh_word=$_; \
+    builtin eval 'for ((_sh_fd = 63; _sh_fd > 2; --_sh_fd)); do \
+    if [[ /dev/fd/$_sh_fd -ef /dev/fd/1 ]]; then builtin eval \"exec $_sh_fd>&-\"; builtin break; fi; done'; \
     : \"$_sh_word\"; ((!_sh_status)) || (builtin exit $_sh_status) && ((1)); } 2>&-; ";
 
 /// Waits for that relay while it has no reader, for as long as [`DRAIN`] does.

@@ -128,7 +128,7 @@ fn a_pointer_comes_back_with_what_it_names() {
 fn a_kept_file_that_is_rewritten_all_the_time_lets_checkpoints_be_saved() {
     let folder = Folder::new();
     let script = r#"until [ -e "$LC_TEST_FOLDER/saved.released" ]; do
-            : > new; mv new state; for n in {1..5000}; do echo $n > status; done
+            : > new; mv new state; start=$SECONDS; while ((SECONDS == start)); do echo $((++n)) > status; done
         done"#;
     let body = format!(r#"sh('''{script}''', checkpoint: ["state"], keep: ["status"]).files | write_files("kept")"#);
     let run = folder.start_body(&body, "");
