@@ -1,0 +1,8 @@
+# silent-git-hangs-off-linux
+
+Status: open
+Part: 2
+
+- **Found by** a model, fixing [git-ssh-waits-for-ever](git-ssh-waits-for-ever.md), of which this is what is left.
+- **How it showed.** On systems other than Linux, a silent Git server can still hang a run. Known from the code only.
+- **Test.** None.

@@ -1,0 +1,26 @@
+# What the fixes after `25e31cf1` cost
+
+Release builds of `25e31cf1` (before) and `b96861f0` (after) took turns three times, the older first, with no warm-up. They ran on
+32 virtual cores of an AMD EPYC with no other work. Every answer was right.
+
+```sh
+cargo build --release -p offshoot
+python3 bench tree cat each-pool --runs 1
+```
+
+| Row | Figure | Before: every run | Median | After: every run | Median | Change |
+|---|---|---|---:|---|---:|---:|
+| `tree` | GB/s | 0.765, 1.26, 1.40 | 1.26 | 1.02, 1.00, 0.969 | 1.00 | −21% |
+| `tree` | CPU-s/GB | 22.7, 15.9, 15.0 | 15.9 | 16.1, 15.5, 16.4 | 16.1 | +1% |
+| `cat` | GB/s | 1.28, 1.24, 1.24 | 1.24 | 0.604, 0.643, 0.561 | 0.604 | **−51%** |
+| `cat` | GB/s of a shell's pipe | 1.17, 1.35, 1.12 | 1.17 | 1.31, 1.29, 1.04 | 1.29 | +10% |
+| `cat` | ÷ the pipe (target 1) | 1.09, 0.916, 1.11 | 1.09 | 0.463, 0.497, 0.541 | 0.497 | **−54%** |
+| `each-pool` | Items a second (target 20,000) | 35,550, 44,534, 42,475 | 42,475 | 38,491, 48,934, 46,873 | 46,873 | +10% |
+| The whole command | Seconds | 37.17, 30.14, 30.86 | 30.86 | 35.39, 33.53, 35.87 | 35.39 | +15% |
+| The whole command | CPU-seconds | 279.9, 238.2, 238.0 | 238.2 | 251.2, 245.9, 254.9 | 251.2 | +5% |
+
+- **`cat` runs at half its rate,** in all three runs, and now misses its target. The shell's pipe beside it didn't slow.
+- `tree`'s median fell, but lies within the older build's range, whose first run was slow. Three runs don't settle it.
+- `each-pool`'s ranges overlap.
+
+The commits in between weren't timed, so the loss isn't traced to one.

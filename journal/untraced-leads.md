@@ -1,0 +1,16 @@
+# Leads that models saw once, or only read
+
+- A worker that answers before it flushes a kept file gives a short file.
+- `m[a]=$(false) m[b]=$(true)` passes in `sh`.
+- An expired run returns after a restore as `succeeded`, with a broken download.
+- 0.3.0's cancels and uploads get no notes in the bucket, and the last replica to be upgraded decides the default token.
+- `read_git(".")` can't find a submodule at `../`. Served and local `logs` differed for binary output.
+- A patch's stamp in `dependency_folders` skips the patch, with exit 0.
+- A reader of both repeatable and other input may still thaw, and a replacement on another engine may meet a frozen attempt's lock.
+- A replaced, unsent checkpoint of over 1 GiB may fill its command's file system.
+- After a removal in doubt, a resumed root refuses that name for up to 30 minutes, even where `If-Match` works.
+- A briefing's secrets are hidden with a BLAKE3 key stream, where the service's own cipher would do.
+- At loads over 150, each once: `standby-reruns-ended-run` showed, and seed 6 of `checks/history` broke `last_lines_are_logged`. That
+  seed also broke `cancel_is_prompt` several times.
+- Tests that reviewers found looser: `outputs_are_whole` doesn't check that all shown bytes arrive, the history check's faultless runs
+  have no limit on silence, and two tests in `contract/cache_folders.rs` avoid what now forces a rebuild.
