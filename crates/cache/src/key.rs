@@ -36,6 +36,11 @@ fn fields(spec: &CommandSpec) -> Map<String, Value> {
     }
 }
 
+/// It then depends on all of the run's secrets.
+pub(crate) fn gives_masked_stderr(spec: &CommandSpec, request: &CacheRequest) -> bool {
+    !spec.hidden.is_empty() && matches!(request.outputs, [_, true, _])
+}
+
 impl Key {
     pub fn new(spec: &CommandSpec, request: &CacheRequest, around: &Circumstances<'_>) -> Self {
         // What has its default is left out, so that a new option changes no key.
@@ -44,6 +49,9 @@ impl Key {
         for (option, digest) in spec.inputs().iter().zip(around.inputs) {
             let part = parts.entry(option.row().name).or_insert(Value::Null);
             *part = json!([part.take(), digest]);
+        }
+        if gives_masked_stderr(spec, request) {
+            parts.insert("hidden".into(), json!(BTreeSet::from_iter(&spec.hidden)));
         }
         // The log hides secrets, and has `stdout` if that is unread.
         let others = [
@@ -88,6 +96,7 @@ fn known_as(field: &str) -> String {
         "argv" | "later_steps" | "scripts" => "the command".into(),
         "step_settings" => "a step's own settings".into(),
         "env" | "secrets" => "`env`".into(),
+        "hidden" => "the secrets that `stderr` hides".into(),
         "read" | "kept_form" => "what is read of it".into(),
         "engine" => "what it asks of its engine".into(),
         "granted" => "whether a host had its `tags` and `gpus`".into(),

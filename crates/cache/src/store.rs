@@ -160,8 +160,14 @@ impl Store {
         (scope, platform): (&str, &str),
     ) -> io::Result<Key> {
         let provided = self.provided(spec, request);
-        let salt =
-            if spec.secrets.is_empty() && provided.variables.is_empty() { Digest::default() } else { self.salt()? };
+        let salt = if spec.secrets.is_empty()
+            && !crate::key::gives_masked_stderr(spec, request)
+            && provided.variables.is_empty()
+        {
+            Digest::default()
+        } else {
+            self.salt()?
+        };
         Ok(Key::new(
             spec,
             request,
