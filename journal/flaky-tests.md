@@ -23,3 +23,11 @@ within itself as before.
 
 On a quick machine it failed 4 times in 12. A state with no seal that is restored in its run's first second passes for the original
 (`DISK_CLOCK_LEAD_NS`). That is a bug of its own, `early-copy-publish-goes-back`. This case now restores after that second.
+
+## Seed 158 of the simulator, with dormancy
+
+It began to fail as "the run hangs" after changes to the core. A `once` command fails while its root is dead, so its runner leaves,
+and this seed's orchestrator can't tell the next root so. That root waits by design for as long as the runner could lie dormant, 120 s,
+but the check called 80 s a hang. The check now adds that time, only while a dead runner is awaited.
+A second model agreed that the old check was wrong, and had the allowance kept from runs with a deadline. It still covers runners of
+replaceable commands, which should be awaited for only half a lease.

@@ -120,6 +120,13 @@ impl World<'_> {
         let lease = self.scenario.settings.lease;
         let idle = if stepped { self.now.saturating_sub(self.progress_at) } else { Time::MAX };
         let has_dormant_runners = self.check_dormant_runners()?;
+        // If nobody says that a `once` command's runner is gone, the root waits for as long as it could lie dormant.
+        let awaits_dead_runner = self.orchestrator.awaited_runners().any(|it| !self.runners.contains_key(&it));
+        let dormancy = if awaits_dead_runner && self.weather.deadline.is_none() {
+            offshoot_fleet::DORMANCY_MAX
+        } else {
+            Time::ZERO
+        };
         match &self.phase {
             Phase::Lingering if has_dormant_runners => {}
             Phase::Closing { outcome, age } if !self.journal.busy => self.close(&outcome.clone(), *age)?,
@@ -132,7 +139,9 @@ impl World<'_> {
             {
                 return Err(self.examine(Check::Liveness, "the run goes round in circles"));
             }
-            _ if idle > self.weather.deadline.unwrap_or_default() + lease * PATIENCE_LEASES + RETRY_PATIENCE => {
+            _ if idle
+                > self.weather.deadline.unwrap_or_default() + lease * PATIENCE_LEASES + RETRY_PATIENCE + dormancy =>
+            {
                 return Err(if self.weather.deadline.is_some() && self.orchestrator.has_denied {
                     self.examine(Check::Deadline, "the run waits past the deadline")
                 } else {

@@ -30,6 +30,10 @@ pub struct Orchestrator {
 }
 
 impl Orchestrator {
+    pub fn awaited_runners(&self) -> impl Iterator<Item = RunnerId> {
+        self.waking.values().copied()
+    }
+
     /// The requests that are neither released nor over.
     pub fn open(&self) -> Vec<EngineId> {
         self.queued.keys().chain(&self.placed).chain(self.waking.keys()).copied().collect()
