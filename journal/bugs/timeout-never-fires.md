@@ -1,15 +1,12 @@
 # timeout-never-fires
 
-Status: open
-Part: 2
+Status: fixed
 
 - **Found by** a model.
 - **How it showed.** A command with a `timeout` is stuck, and never reads its input. While that input is empty its clock
   stands still. Here the producer waits for it, so the run hangs.
-- **Likely cause.** (read) crates/commands/src/attempt/timeout.rs:59 stops the clock whenever an open input is empty.
-- **Elsewhere.** not tried: one of `pipes` that the command never opens.
-- **Tried.** Nothing yet.
-- **A fix to try.** on Linux, let the clock run if no thread of the tree is in a `read` of that pipe or in a `poll`. A
-  command with an event loop still can't be judged. A plain wall-clock limit would fail healthy commands behind slow
-  producers.
-- **Test.** `checks/open-bugs/tests/timeout-never-fires`, which is expected to fail.
+- **Cause.** An empty input was always taken for one that is awaited.
+- **Fix.** On Linux, a command also times out if none of its threads has woken for a whole `timeout`, and each is in a system call
+  that its inputs cannot end. What is left is [event-loop-escapes-timeout](event-loop-escapes-timeout.md).
+- **Test.** `a_command_that_is_stuck_beside_an_empty_input_times_out`, in `crates/commands`.
+- **Cost.** A few more reads of `/proc` for each sample of an idle command. Not measured.

@@ -159,7 +159,7 @@ async fn try_launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
             Err(error) => return Err(failure(&format!("its pipe `{name}` could not be made"), error)),
         }
     }
-    let mut timer = Timer::default();
+    let mut timer = Timer::new(attempt.is_sandboxed());
     folder.mounts.get().inspect(|mounts| timer.watch_reads(mounts.reads()));
     let mount_device = folder.mounts.get().and_then(|mounts| mounts.served.duplicate_device());
     let launch = Launch { has_mount_device: mount_device.is_some(), ..describe(attempt, step, argv, folder) };
@@ -203,11 +203,11 @@ impl Pipes {
         }
         let stdin = stdin.map(|stdin| (None, stdin));
         for (name, pipe) in stdin.into_iter().chain(named.into_iter().map(|(name, pipe)| (Some(name), pipe))) {
-            let pipe = Arc::new(pipe);
+            let (end, pipe) = (pipe.duplicate()?, Arc::new(pipe));
             if !spec.worker {
-                timer.watch_input(&pipe);
+                timer.watch_input(&pipe, end.identity());
             }
-            pipes.ends.push(pipe.duplicate()?);
+            pipes.ends.push(end);
             pipes.inputs.push(Input { writer: pipes.inputs.len(), pipe, name, unread: unread.take() });
         }
         Ok(pipes)

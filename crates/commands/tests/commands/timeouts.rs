@@ -43,6 +43,8 @@ fn waiting_for_input_a_reader_or_the_log_does_not_count() {
     let cases = [
         (CommandSpec { stdin: true, ..sh("cat") }, vec![data("late")]),
         (CommandSpec { pipes: vec!["p".into()], ..sh("cat p") }, vec![data("late")]),
+        (CommandSpec { stdin: true, ..sh("exec 3<&0; (cat <&3 &) | cat") }, vec![data("late")]),
+        (CommandSpec { stdin: true, ..sh("bash -c 'until read -t 0; do sleep 0.2; done'") }, vec![data("late")]),
         (sh("head -c 1000000 /dev/zero"), vec![]),
         (sh("head -c 1000000 /dev/zero >&2"), vec![]),
     ];
@@ -54,5 +56,17 @@ fn waiting_for_input_a_reader_or_the_log_does_not_count() {
     std::thread::sleep(TIMEOUT * 3);
     for (bench, (spec, inputs)) in benches.iter().zip(cases) {
         assert_eq!(bench.finish(1, inputs).0, Accepted(0), "{spec:?}");
+    }
+}
+
+#[test]
+fn a_command_that_is_stuck_beside_an_empty_input_times_out() {
+    for spec in [
+        CommandSpec { stdin: true, ..sh("sleep 300 | cat; cat") },
+        CommandSpec { pipes: vec!["p".into()], ..sh("sleep 300; cat p") },
+    ] {
+        let bench = Bench::new();
+        bench.runner.spawn(1, timed(spec));
+        assert_eq!(bench.finish(1, vec![]).0, TimedOut(143));
     }
 }

@@ -11,6 +11,7 @@ mod listeners;
 mod own_disk;
 mod privacy;
 mod renames;
+mod rest;
 mod starting;
 mod tether;
 #[cfg(unix)]
@@ -38,6 +39,7 @@ pub use listeners::{Listener, ServiceSign, listeners, may_still_send, sockets_of
 pub use own_disk::mount_own_disk;
 pub use privacy::{Exposure, conceal_memory, conceal_variables};
 pub use renames::{Change, RenameWatch};
+pub use rest::Rest;
 pub use starting::Starting;
 pub use system::line::{EngineLine, GuardLine};
 pub use system::pipe::{NamedPipe, PipeEnd, PipeReader, PipeWriter};
