@@ -65,11 +65,22 @@ pub(super) const JOB_OF: &str = r#"_sh_job_of() { IFS=$' \n' _sh_pid=$1 _sh_labe
 /// Notes what the script's own signals excuse: any status after a request to end, or else only death by that signal. The
 /// notes are files, since a subshell may send it. `_sh_excuse` takes a function that turns words into targets, and the words.
 pub(super) const EXCUSE: &str = r#"_sh_excuse() { IFS=$' \n' _sh_find=$1 _sh_sent=TERM _sh_list=$(builtin jobs -l); builtin shift; builtin set -f;
-    case ${1-} in
+    [[ $_sh_find != pgrep ]] || for _sh_word; do
+        builtin shift;
+        case ${_sh_option-}$_sh_word in
+            --signal) _sh_option=--signal=;;
+            --signal=*) _sh_sent=${_sh_word#*=} _sh_option=;;
+            -[0-9]* | -[A-Z][A-Z]* | -term | -kill | -int | -hup | -sig*) _sh_sent=${_sh_word#-};;
+            --echo | --count) ;;
+            -[cefinovx]*) [[ $_sh_word = -*[!cefinovx]?* ]] || _sh_word=${_sh_word//[ce]};
+                [[ $_sh_word = - ]] || builtin set -- "$@" "$_sh_word";;
+            *) builtin set -- "$@" "$_sh_word";;
+        esac;
+    done;
+    [[ $_sh_find = pgrep ]] || case ${1-} in
         -[0lL]) builtin return;;
-        -[PGUF] | -[PGUF][!A-Z]*) ;;
         -[A-Z1-9]* | -term | -kill | -int | -hup | -sig*) _sh_sent=${1#-}; builtin shift;;
-        --signal | -[sn]) [[ $_sh_find$1 = pgrep-? ]] || { _sh_sent=${2-}; builtin shift 2; };;
+        --signal | -[sn]) _sh_sent=${2-}; builtin shift 2;;
     esac;
     [[ $_sh_sent = [0-9]* ]] || _sh_sent=$(builtin kill -l "$_sh_sent") || builtin return;
     case $_sh_sent in 0) builtin return;; 2 | 3 | 9 | 15) _sh_sent=;; *) _sh_sent=$((128 + _sh_sent));; esac;
@@ -79,7 +90,20 @@ pub(super) const EXCUSE: &str = r#"_sh_excuse() { IFS=$' \n' _sh_find=$1 _sh_sen
     done; } 2>/dev/null;
     _sh_listed() { builtin printf '%s\n' "$@"; };
     _sh_called() { for _sh_word; do [[ $_sh_word = -* ]] || pgrep -x -- "${_sh_word::15}" || pidof "$_sh_word"; done; };
+    _sh_foresee() { until [[ ${1-kill} = *kill || $1 = *killall ]]; do builtin shift; done;
+        case ${1-} in *pkill) _sh_find=pgrep;; *killall) _sh_find=_sh_called;; *) _sh_find=_sh_listed;; esac;
+        _sh_excuse "$_sh_find" "${@:2}"; };
+    _sh_send() { { builtin local -; builtin set +x; } 2>&-; : "$(_sh_foresee "$@" || :)"; "$@"; }; _sh_sends=;
 "#;
+
+/// Goes before a sender that no function can stand for. A shell that has only imported the text leaves it out.
+pub(super) const SEND: &str = r#"${_sh_sends+"_sh_send"} "#;
+
+/// Whether a command's words, after any `env` or `sudo`, start with a program that sends signals.
+pub(super) fn is_sender(words: &[u8]) -> bool {
+    let mut names = words.split(u8::is_ascii_whitespace).filter_map(|word| word.rsplit(|&byte| byte == b'/').next());
+    matches!(names.find(|name| !matches!(*name, b"" | b"env" | b"sudo")), Some(b"kill" | b"pkill" | b"killall"))
+}
 
 /// The commands that send signals, each with the body of the function that takes its place.
 const SENDERS: [(&str, &str); 4] = [
@@ -88,12 +112,20 @@ const SENDERS: [(&str, &str); 4] = [
     ("killall", r#": "$(_sh_excuse _sh_called "$@" || :)"; command killall "$@""#),
     (
         "xargs",
-        r#"builtin local _sh_at=1 _sh_input;
-        while ((_sh_at < $#)) && [[ ${!_sh_at} = [-0-9]* ]]; do [[ ${!_sh_at} != -*I ]] || ((++_sh_at)); ((++_sh_at)); done;
-        if [[ ${!_sh_at-} != kill ]]; then command xargs "$@"; else
-            _sh_input=$_sh_note.${BASHPID-}.targets; command -p cat >|"$_sh_input";
-            : "$(_sh_excuse _sh_listed "${@:_sh_at+1}" "$(command -p tr '\0' ' ' <"$_sh_input")" || :)";
-            command xargs "$@" <"$_sh_input"; fi"#,
+        r#"builtin local _sh_at=0 _sh_input=$_sh_note.${BASHPID-}.targets _sh_word _sh_option= _sh_from=;
+        for _sh_word; do ((++_sh_at)); _sh_word=$_sh_option$_sh_word _sh_option=;
+            while [[ $_sh_word = -[0oprtx]?* ]]; do _sh_word=-${_sh_word:2}; done;
+            case $_sh_word in
+                -[aEdILnPs]) _sh_option=$_sh_word;;
+                --arg-file | --delimiter | --max-args | --max-procs | --max-chars) _sh_option=$_sh_word=;;
+                -a*) _sh_from=${_sh_word#-a};; --arg-file=*) _sh_from=${_sh_word#*=};; -*) ;; *) break;;
+            esac;
+        done;
+        if [[ /${_sh_word-} != */kill ]]; then command xargs "$@"; else
+            command -p cat -- "${_sh_from:--}" >|"$_sh_input" || builtin return;
+            : "$(_sh_excuse _sh_listed "${@:_sh_at+1}" "$(command -p tr '\0,' '  ' <"$_sh_input")" || :)";
+            if [[ $_sh_from ]]; then command xargs "${@:1:_sh_at-1}" -a "$_sh_input" "${@:_sh_at}";
+            else command xargs "$@" <"$_sh_input"; fi; fi"#,
     ),
 ];
 

@@ -131,6 +131,7 @@ fn wrapped(script: &[u8], part: Part, rules: Rules) -> Result<Vec<u8>, String> {
         replace(end..end, 1, &[&if checks { substitutions::check(&awaits) } else { String::new() }, "; } "]);
     }
     job_ends.iter().for_each(|&end| replace(end..end, 0, &[jobs::ENROL]));
+    outline.direct_senders.iter().for_each(|&start| replace(start..start, 5, &[jobs::SEND]));
     for &Range { start, end } in &substitutions {
         replace(start..start, 2, &[STAGE_START]);
         let role = match script[start - 2] {

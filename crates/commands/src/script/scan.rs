@@ -1,6 +1,7 @@
 //! Reads just enough of bash's grammar to find where the stages of pipelines lie, and where here-documents end.
 
 use super::has;
+use super::jobs::is_sender;
 use super::printers::{only_checks, printer};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -14,6 +15,8 @@ pub struct Outline {
     pub stages: Vec<Stage>,
     /// The place after each `&` that starts a job.
     pub job_ends: Vec<usize>,
+    /// Where each command starts that sends a signal past any function, as `command kill` and `/bin/kill` do.
+    pub direct_senders: Vec<usize>,
     /// The commands that have substitutions of their own.
     pub substituting: Vec<Range<usize>>,
     /// Where those start whose substitutions are in assignments.
@@ -41,6 +44,7 @@ impl Outline {
         let mut inclusions = self.inclusions.iter().rev().take_while(|it| it.prefix.start >= start);
         self.stages.last().is_some_and(|it| it.text.start >= start)
             || self.substitutions.last().is_some_and(|it| it.start >= start)
+            || self.direct_senders.iter().any(|&at| at >= start)
             || inclusions.any(|it| !it.is_by_variable)
     }
 }
@@ -414,6 +418,16 @@ impl<'t> Scanner<'t> {
         match printer(words).filter(|name| !self.functions.contains(name)) {
             Some(name) => self.printers.push((start, name)),
             None => self.last_effect = self.last_effect.max(Some(start)),
+        }
+        if is_sender(words) && !self.text[arguments..].starts_with(b"(") {
+            let before = self.text[prefix.clone()].trim_ascii_end();
+            match before.rsplit(u8::is_ascii_whitespace).next() {
+                Some(word @ (b"command" | b"builtin")) => {
+                    self.outline.direct_senders.push(start + before.len() - word.len())
+                }
+                _ if name.contains('/') || !is_sender(name.as_bytes()) => self.outline.direct_senders.push(prefix.end),
+                _ => {}
+            }
         }
         let is_by_variable = name.starts_with('$') && name != "$";
         let passed = self.text.get(arguments..words_end.unwrap_or(self.at)).unwrap_or_default();

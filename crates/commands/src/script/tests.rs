@@ -256,6 +256,13 @@ fn a_signal_excuses_only_the_job_that_the_script_sent_it_to() {
         (&format!("(sleep 600 & echo $! > pid); {work} kill -9 $(cat pid); touch go; wait"), 3, ""),
         (&format!("{work} kill -STOP $!; kill -s CONT $!; touch go; wait"), 3, ""),
         (&format!("{work} touch go & wait %1 %2"), 3, ""),
+        (
+            &format!(
+                "{work} /bin/kill -0 $!; echo $! > pid; pkill -F pid -0; xargs -a pid echo kill >&2; touch go; wait"
+            ),
+            3,
+            "",
+        ),
         (": skills; sh -c 'kill -9 $$' & wait", 137, ""),
         ("eval :; sh -c 'kill $$' & wait", 143, ""),
     ]);
@@ -267,6 +274,15 @@ fn a_signal_excuses_only_the_job_that_the_script_sent_it_to() {
         ("", "jobs -p | xargs -r kill -9"),
         ("", "xargs -I @ kill @ < pid"),
         ("", "printf '%s\\0' $! | xargs -0 kill"),
+        ("", "xargs -a pid kill"),
+        ("", "xargs -d '\\n' --max-args 1 /bin/kill < pid"),
+        ("", "pkill -e -F pid >&2"),
+        ("", "pkill -ecF pid --signal=HUP >&2"),
+        ("", "pkill -F pid -9"),
+        ("", "command kill $!"),
+        ("", "A=1 builtin kill %1"),
+        ("", "env kill -s HUP $!"),
+        ("", "/bin/kill $!"),
         ("| cat", "kill %%"),
         ("| cat", "kill $(jobs -p)"),
         ("| cat | cat", "kill -s KILL -- $(cat pid)"),
