@@ -9,7 +9,10 @@ Part: 1
 - **Likely cause.** crates/lang/src/emit/file_forms.rs:103 assumes that emitted files come in the order of their times. They
   now come in that of their declarations.
 - **Elsewhere.** (read) a kept folder whose name has an extension, at :109.
-- **Tried.** Nothing yet.
+- **Tried.** Three designs were weighed, and none was built. Holding a file until every older match is declared leaves a loss
+  while the group is delivered, since readers keep what they have from a `repeatable` command, and it holds an endless command's
+  files for ever. Counting times in the digest would end healthy runs as `diverged`. Dropping the exception for `emit` is whole,
+  but then no file is saved early.
 - **A fix to try.** fail a step whose declarations go back in time, or hold such files until it ends. The first attempt's
   times can't be had back.
 - **Mind.** both runs must succeed, so failing a step whose declarations go back in time gives no verdict. Hold back the

@@ -8,6 +8,7 @@ use offshoot_graph::CommandOutcome::{Failed, Killed, Lost, OverLimit, Rejected, 
 use offshoot_os::supervise::{is_shortage, mount_own_disk};
 use std::io::{self, Write};
 use std::path::Path;
+use std::sync::Mutex;
 use std::time::Duration;
 
 /// About what a command can fill, and free again, between two looks.
@@ -22,21 +23,32 @@ const PROBE_BYTES: usize = 256 << 10;
 
 /// The end of an attempt's log. Nothing else tells of one large request that was refused whole.
 #[derive(Default)]
-pub(super) struct LastWords(std::sync::Mutex<Vec<u8>>);
+pub(super) struct LastWords {
+    all: Mutex<Vec<u8>>,
+    /// The same, with what the current step has printed blanked out.
+    of_services: Mutex<Vec<u8>>,
+}
 
 impl LastWords {
     const BYTES: usize = 1024;
 
-    pub fn add(&self, text: &[u8]) {
-        let (mut kept, new) = (lock(&self.0), &text[text.len().saturating_sub(Self::BYTES)..]);
-        let excess = (kept.len() + new.len()).saturating_sub(Self::BYTES);
-        kept.drain(..excess);
-        kept.extend(new);
+    pub fn add(&self, text: &[u8], is_of_service: bool) {
+        let new = &text[text.len().saturating_sub(Self::BYTES)..];
+        let blanked = if is_of_service { new } else { &[0; Self::BYTES][..new.len()] };
+        for (mut kept, new) in [(lock(&self.all), new), (lock(&self.of_services), blanked)] {
+            let excess = (kept.len() + new.len()).saturating_sub(Self::BYTES);
+            kept.drain(..excess);
+            kept.extend(new);
+        }
+    }
+
+    pub fn forget_step(&self) {
+        lock(&self.all).clone_from(&lock(&self.of_services));
     }
 
     pub fn tell_of_full_disk(&self) -> bool {
         let words = b"No space left on device";
-        lock(&self.0).windows(words.len()).any(|it| it.eq_ignore_ascii_case(words))
+        lock(&self.all).windows(words.len()).any(|it| it.eq_ignore_ascii_case(words))
     }
 }
 

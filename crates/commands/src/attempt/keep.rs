@@ -12,6 +12,7 @@ use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use tokio::runtime::Handle;
 
 /// What a file costs in memory besides its header and body, so that a batch of empty files is bounded too.
@@ -79,11 +80,12 @@ impl Keep {
     pub async fn collect(self, attempt: &Attempt, site: Site, result: &Step<i64>, reads: &mut Reads) -> Step<()> {
         let (spec, Self { all, required, emitted }) = (&attempt.spec, self);
         let has_succeeded = attempt.has_succeeded(result);
+        let owes_files = has_succeeded || result.is_ok() && attempt.has_finished_work.load(Ordering::Relaxed);
         let (work, mut matched) = (&site.work, Ok(()));
         if attempt.has_container() && work.is_symlink() {
             return Err(CommandOutcome::Failed("it has put a link in the place of its working folder".into()));
         }
-        if has_succeeded && !required.is_empty() && !attempt.abandoned.initialized() {
+        if owes_files && !required.is_empty() && !attempt.abandoned.initialized() {
             let (work, kept, mut required) = (work.clone(), spec.keep.clone(), required);
             let missing = attempt
                 .resources
@@ -96,7 +98,8 @@ impl Keep {
                 })
                 .await
                 .map_err(uncollected)?;
-            matched = missing.map_or(Ok(()), |why| Err(CommandOutcome::Failed(why)));
+            let advice = if has_succeeded { "" } else { r#". Give a step that only tidies up `when: "always"`"# };
+            matched = missing.map_or(Ok(()), |why| Err(CommandOutcome::Failed(why + advice)));
         }
         let is_read = spec.read[CommandOutput::Files as usize] && (matched.is_ok() || spec.salvage);
         if !is_read || spec.keep.is_empty() && spec.keep_optional.is_empty() {

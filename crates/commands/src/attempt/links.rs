@@ -103,6 +103,18 @@ impl LinkCheck {
                 hops_left > 0 && self.is_lost(parts.as_path(), hops_left - 1)
             }
             Some(Component::Normal(name)) => self.site.around.join(name).symlink_metadata().is_ok(),
+            Some(Component::ParentDir) if hops_left > 0 => {
+                let Site { seen_at, around, .. } = &self.site;
+                let is_contained = self.additions.is_some();
+                let around =
+                    if is_contained { seen_at.parent().map(PathBuf::from) } else { around.canonicalize().ok() };
+                let (Some(mut above), mut rest) = (around, way) else { return false };
+                while let Ok(onward) = rest.strip_prefix("..") {
+                    above.pop();
+                    rest = onward;
+                }
+                self.is_lost(&above.join(rest), hops_left - 1)
+            }
             _ => false,
         }
     }

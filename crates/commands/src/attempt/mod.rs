@@ -59,6 +59,7 @@ use feeds::Feeds;
 use folder::Folder;
 use offshoot_graph::{CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec};
 use std::io::{self, ErrorKind};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 use tokio::sync::{Mutex, Notify, SetOnce, mpsc};
@@ -122,6 +123,8 @@ pub struct Attempt {
     exited: Vec<SetOnce<bool>>,
     /// Some step has ended with a status other than 0, even if that was accepted.
     is_flawed: SetOnce<()>,
+    /// A step without a `when` has given 0, as have all since, so no earlier one excuses a missing file.
+    has_finished_work: AtomicBool,
     has_cut_service: SetOnce<()>,
     /// A service has ended, which fails the current step. It is set only if steps follow a failure.
     service_failure: SetOnce<CommandOutcome>,
@@ -233,6 +236,7 @@ impl Attempt {
             abandoned,
             exited,
             is_flawed,
+            has_finished_work: false.into(),
             has_cut_service,
             disk_lack: SetOnce::new(),
             meter: Default::default(),
@@ -452,7 +456,11 @@ impl Attempt {
     }
 
     fn log(&self, text: Bytes) {
-        self.last_words.add(&text);
+        self.log_of(text, false);
+    }
+
+    fn log_of(&self, text: Bytes, is_of_service: bool) {
+        self.last_words.add(&text, is_of_service);
         if text.is_empty() { self.log_is_free.notify_one() } else { self.emit(CommandEvent::Log(text)) }
     }
 

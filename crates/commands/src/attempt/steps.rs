@@ -10,6 +10,7 @@ use crate::script;
 use bytes::Bytes;
 use offshoot_graph::{CommandEvent, CommandOutcome, Standing};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
@@ -71,6 +72,11 @@ impl Attempt {
                 remove_pipes(self, folder).await;
                 if self.abandoned.initialized() {
                     break;
+                }
+                // Only now is the last step's log whole.
+                if self.last_words.tell_of_full_disk() {
+                    Box::pin(self.blame_disk(folder, Ok(status))).await?;
+                    self.last_words.forget_step();
                 }
                 if matches!(failure, Some((failed, _)) if failed + 1 == step) {
                     self.tell_findings(None);
@@ -182,6 +188,9 @@ impl Attempt {
     fn conclude_step(&self, step: usize, result: &Step<i64>) {
         if *result != Ok(0) {
             self.is_flawed.set(()).ok();
+        }
+        if self.spec.step_settings.get(step).is_none_or(|own| own.when.is_none()) || *result != Ok(0) {
+            self.has_finished_work.store(*result == Ok(0), Ordering::Relaxed);
         }
         self.cut_off_if_unwanted(step, result);
         self.exited[step].set(result.is_ok()).ok();

@@ -1,7 +1,7 @@
 //! What `keep` asks for arrives, or the command fails.
 
 use crate::support::*;
-use offshoot_graph::{CommandOutcome::*, CommandSpec, FileHeader, FileKind, Piece};
+use offshoot_graph::{CommandOutcome::*, CommandSpec, FileHeader, FileKind, Piece, StepSettings, When};
 
 fn keeping(globs: &[&'static str], script: &str) -> CommandSpec {
     CommandSpec {
@@ -30,6 +30,7 @@ fn a_kept_link_to_a_result_that_is_not_kept_fails_the_command() {
         "mkdir made; ln -s \"$PWD/made\" link",
         "touch ~/made; ln -s ~/made link",
         "touch ~/made; ln -s ../home/made link",
+        "touch ~/made; ln -s \"../../$(basename \"${HOME%/*}\")/home/made\" link",
         "ln -s source between; ln -s between link",
     ] {
         assert!(bench.failure(keeping(&["link"], script), input("source")).contains("is a link to"), "{script}");
@@ -64,4 +65,20 @@ fn an_input_is_no_report() {
     let spec = CommandSpec { reports: vec!["*.xml".into()], ..keeping(&[], "true") };
     let log = Bench::new().run(spec, input("junit.xml")).1.log;
     assert!(String::from_utf8(log).unwrap().contains("no file matches"));
+}
+
+#[test]
+fn only_a_failure_of_the_last_step_without_a_when_excuses_a_missing_file() {
+    let outcome = |first, last, when| {
+        let settings = |when| StepSettings { is_wanted: true, when, env: vec![], secrets: vec![], timeout: None };
+        let (later_steps, step_settings) = (vec![sh(last).argv], vec![settings(None), settings(when)]);
+        let spec = CommandSpec { later_steps, step_settings, check: None, ..keeping(&["app"], first) };
+        Bench::new().run(spec, input("source")).0
+    };
+    assert!(matches!(outcome("false", "true", None), Failed(why) if why.contains("`app`")));
+    assert_eq!(outcome("false", "touch app", None), Accepted(0));
+    assert_eq!(outcome("true", "false", None), Accepted(1));
+    for when in [When::Always, When::Failed, When::Succeeded] {
+        assert_eq!(outcome("false", "true", Some(when)), Accepted(0), "{when:?}");
+    }
 }

@@ -54,9 +54,10 @@ fn a_command_that_fails_gives_only_what_it_declared() {
             assert_eq!(given(&call), format!("o/1.ts=one o/5.ts=five {is_ok}"), "{call}");
         }
     }
-    let call = r#"steps((a: '''echo half > 1.ts; exit 1''', b: '''echo later > t; mv t 2.ts'''),
+    let call = r#"steps((a: '''echo half > 1.ts; exit 1''', b: (run: '''echo later > t; mv t 2.ts''', when: "always")),
         emit: ["*.ts"], emit_when: "renamed", keep: ["never made"], check: false)"#;
     assert_eq!(given(call), "2.ts=later true");
+    assert_eq!(given(&call.replace(r#", when: "always""#, "")), "2.ts=later false");
 }
 
 #[test]
