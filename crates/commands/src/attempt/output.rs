@@ -11,13 +11,14 @@ use offshoot_graph::{CommandEvent, CommandOutput, Piece};
 use offshoot_os::supervise::PipeReader;
 use std::io;
 use std::sync::Arc;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OwnedSemaphorePermit};
 
 pub const LOG_BYTES_MAX: usize = 64 << 10;
 
 pub struct Output {
     pub name: CommandOutput,
     pub pipe: Arc<PipeReader>,
+    pub _width: Option<OwnedSemaphorePermit>,
     pub logged: bool,
     pub step: usize,
     /// If it is read, and the command has `checkpoint`.
