@@ -23,4 +23,12 @@ python3 bench tree cat each-pool --runs 1
 - `tree`'s median fell, but lies within the older build's range, whose first run was slow. Three runs don't settle it.
 - `each-pool`'s ranges overlap.
 
-The commits in between weren't timed, so the loss isn't traced to one.
+Much of `cat`'s loss came from [leaving output pipes at 64 KiB](bugs/vmsplice-output-corrupted.md). Two in each engine now start
+with 256 KiB. Builds with 16 codegen units, from just before and after that change, took turns three times:
+
+| Figure | Before: every run | Median | After: every run | Median |
+|---|---|---:|---|---:|
+| GB/s | 0.288, 0.614, 0.602 | 0.602 | 0.938, 0.925, 0.926 | 0.926 |
+| ÷ the pipe (target 1) | 0.244, 0.503, 0.453 | 0.453 | 0.748, 0.760, 0.715 | 0.748 |
+
+It still misses its target.
