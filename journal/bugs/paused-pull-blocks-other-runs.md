@@ -1,14 +1,12 @@
 # paused-pull-blocks-other-runs
 
-Status: open
-Part: 2
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** A run that is paused in the middle of a pull, as by Ctrl-Z, makes every other run that needs the layer
-  wait for ever.
-- **Likely cause.** crates/images/src/store.rs:213 and :250-258 wait for `HEX.pull` for ever.
-- **Elsewhere.** the shared lock at :203, behind a paused `remove_unused`.
-- **Tried.** Nothing yet.
-- **A fix to try.** wait only while the holder makes progress. Then unpack into a folder of one's own, and rename it if the
-  layer is still missing.
-- **Test.** `checks/open-bugs/tests/paused-pull-blocks-other-runs`, which is expected to fail.
+- **Found by:** a model.
+- **How it showed:** A run that is paused in the middle of a pull, as by Ctrl-Z, makes every other run that needs the layer wait
+  for ever.
+- **Cause:** A pull waited for the layer's lock without limit.
+- **Fix:** The holder moves the lock's time on each second. After 10 s without that, the next pulls into a folder of its own.
+  The first to finish names the layer.
+- **Test:** `checks/cases/paused-pull-blocks-other-runs`.
+- **Cost:** A thread for each pull.

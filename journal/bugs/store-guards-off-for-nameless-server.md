@@ -1,13 +1,11 @@
 # store-guards-off-for-nameless-server
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model, fixing a related bug.
-- **How it showed.** Behind a proxy that removes the `Server` header, a sink accepts keys that MinIO or SeaweedFS then hides
-  from globs (from reading, not yet shown).
-- **Likely cause.** `Server::named` (crates/s3/src/bucket.rs) guards only servers that have a name. The tests' scripted servers
-  have none, and need one first.
-- **Elsewhere.** The guards against the revived uploads of SeaweedFS (remote/upload.rs, remote/completion.rs) still need its
-  own name. The first was tried on unknown servers, and fails every upload to MinIO.
-- **Test.** None yet.
+- **Found by:** a model, fixing a related bug.
+- **How it showed:** Behind a proxy that removes the `Server` header, a sink accepts keys that MinIO or SeaweedFS then hides
+  from globs.
+- **Cause:** Only servers with a name were guarded.
+- **Fix:** One without a name gets the rules of both stores. For another guard, see `revived-upload-unnoticed-behind-proxy`.
+- **Test:** `checks/cases/store-guards-off-for-nameless-server`.
+- **Cost:** Such a server gets a listing for each object, and a look for each folder.

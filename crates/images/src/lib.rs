@@ -16,6 +16,7 @@ mod registry;
 mod seal;
 mod session;
 mod store;
+mod turn;
 
 pub use registry::pin;
 pub use store::{Store, Unpacked};

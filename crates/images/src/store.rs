@@ -2,15 +2,16 @@
 //!
 //! - `documents/HEX` is a manifest or a configuration. It is checked whenever it is read.
 //! - `layers/HEX` is an unpacked layer. It gets that name only once it is whole and synced.
-//! - `layers/HEX.seal` is a hash of that tree. A layer that no longer matches it is pulled again.
+//! - `layers/HEX.seal` has a hash of that tree from each who unpacked it. A layer that matches none is pulled again.
 //! - `layers/HEX.part` is one that is being unpacked or removed, or was when its process died.
 //! - `layers/HEX.lock` is locked, shared, by all who use the layer or wait for it. Its time is that of the last use.
-//! - `layers/HEX.pull` is locked by the one who pulls it.
+//! - `layers/HEX.pull` is locked by the one who pulls it. If that one stands still, the next has `pull1` and `part1`.
 //! - `layers/cover-HEX` is the cover of a list of layers. It is sealed, locked and removed like a layer.
 
 use crate::digest::Digest;
 use crate::manifest::{Config, Descriptor, Manifest};
 use crate::registry::{self, Registry};
+use crate::turn::Turn;
 use crate::{cover, layer, seal};
 use futures::{StreamExt, TryStreamExt};
 use offshoot_blobs::{Blob, Exchange};
@@ -27,7 +28,7 @@ const FOLDER_VARIABLE: &str = "OFFSHOOT_IMAGE_STORE";
 const CONFIG_BYTES_MAX: u64 = 4 << 20;
 const NESTED_INDEXES_MAX: usize = 8;
 const PULLS_AT_ONCE: usize = 4;
-const LOCK_LOOK_EVERY: Duration = Duration::from_millis(25);
+pub(crate) const LOCK_LOOK_EVERY: Duration = Duration::from_millis(25);
 const UNUSED_TIME_MAX: Duration = Duration::from_hours(14 * 24);
 
 pub struct Store {
@@ -212,7 +213,7 @@ type Fill = Box<dyn FnOnce(&Path) -> io::Result<()> + Send>;
 
 /// `prepare` is awaited only if the layer has to be made.
 async fn hold(folder: PathBuf, prepare: impl Future<Output = io::Result<Fill>>) -> io::Result<HeldLayer> {
-    let in_use = lock(&folder.with_extension("lock"), File::try_lock_shared).await?;
+    let in_use = lock_shared(&folder.with_extension("lock")).await?;
     in_use.set_modified(SystemTime::now())?;
     if !is_whole(folder.clone()).await? {
         make(folder.clone(), prepare).await?;
@@ -222,20 +223,29 @@ async fn hold(folder: PathBuf, prepare: impl Future<Output = io::Result<Fill>>) 
 }
 
 async fn make(folder: PathBuf, prepare: impl Future<Output = io::Result<Fill>>) -> io::Result<()> {
-    let turn = lock(&folder.with_extension("pull"), File::try_lock).await?;
+    let (turn, was_there) = (Turn::wait_for(&folder).await?, folder.exists());
+    let _pulse = turn.show_life()?;
     if is_whole(folder.clone()).await? {
         return Ok(());
     }
+    if was_there {
+        let (folder, part) = (folder.clone(), turn.part.clone());
+        tokio::task::spawn_blocking(move || set_aside(&folder, &part)).await??;
+    }
     let fill = prepare.await?;
     let replace = move || {
-        let (_turn, part) = (turn, folder.with_extension("part"));
-        remove_layer(&folder)?;
+        let (part, _turn) = (turn.part.clone(), turn);
+        remove_tree(&part)?;
         fs::create_dir(&part)?;
         let finish = |()| {
-            let mut seal = File::create(folder.with_extension("seal"))?;
+            let mut seal = File::options().append(true).create(true).open(folder.with_extension("seal"))?;
             seal.write_all(&seal::of_tree(&part)?)?;
             seal.sync_all()?;
-            fs::rename(&part, &folder)
+            match fs::rename(&part, &folder) {
+                // Another has overtaken this one.
+                Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => remove_tree(&part),
+                renamed => renamed,
+            }
         };
         fill(&part).and_then(finish).inspect_err(|_| _ = remove_tree(&part))
     };
@@ -244,25 +254,28 @@ async fn make(folder: PathBuf, prepare: impl Future<Output = io::Result<Fill>>) 
 
 /// A shortage is an error, since it says nothing of the layer.
 async fn is_whole(layer: PathBuf) -> io::Result<bool> {
-    let compare = move || Ok(fs::read(layer.with_extension("seal"))? == seal::of_tree(&layer)?);
+    let compare = move || {
+        let own = seal::of_tree(&layer)?;
+        Ok(fs::read(layer.with_extension("seal"))?.windows(own.len()).any(|seal| seal == own))
+    };
     let compared = tokio::task::spawn_blocking(compare).await?;
     compared.or_else(|error| if offshoot_os::supervise::is_shortage(&error) { Err(error) } else { Ok(false) })
 }
 
 /// It loses its name before any file, so whoever still uses it can tell.
-fn remove_layer(layer: &Path) -> io::Result<()> {
-    let part = layer.with_extension("part");
-    remove_tree(&part)?;
+fn set_aside(layer: &Path, part: &Path) -> io::Result<()> {
+    remove_tree(part)?;
     if layer.exists() {
-        fs::rename(layer, &part)?;
+        remove_tree(&layer.with_extension("seal"))?;
+        fs::rename(layer, part)?;
     }
-    remove_tree(&part)
+    Ok(())
 }
 
-async fn lock(path: &Path, try_lock: fn(&File) -> Result<(), TryLockError>) -> io::Result<File> {
+async fn lock_shared(path: &Path) -> io::Result<File> {
     let file = File::options().read(true).append(true).create(true).open(path)?;
     loop {
-        match try_lock(&file) {
+        match file.try_lock_shared() {
             Ok(()) => return Ok(file),
             Err(TryLockError::WouldBlock) => tokio::time::sleep(LOCK_LOOK_EVERY).await,
             Err(TryLockError::Error(error)) => return Err(error),
@@ -276,7 +289,11 @@ fn remove_unused(layers: &Path) {
         let in_use = File::open(&lock)?;
         if in_use.metadata()?.modified()?.elapsed().is_ok_and(|unused| unused > UNUSED_TIME_MAX) {
             in_use.try_lock()?;
-            remove_layer(&lock.with_extension(""))?;
+            let layer = lock.with_extension("");
+            let turns = Turn::take_all(&layer)?;
+            set_aside(&layer, &turns[0].part)?;
+            drop(in_use);
+            turns.iter().try_for_each(|turn| remove_tree(&turn.part))?;
         }
         Ok(())
     };

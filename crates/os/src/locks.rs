@@ -18,6 +18,9 @@ mod system {
     /// A byte that no other program locks by itself.
     const OWN_BYTE: libc::off_t = libc::off_t::MAX - 0x0ff5;
 
+    /// How many bytes of a folder stand for one name.
+    const RANGE: libc::off_t = 1 << 33;
+
     /// They lie apart, since the system merges locks that touch.
     fn byte_of(key: u32) -> libc::off_t {
         OWN_BYTE - 2 * libc::off_t::from(key)
@@ -59,18 +62,23 @@ mod system {
         ///
         /// A folder takes only shared locks. So each name has a range, each key locks a byte in it, and looks at the rest.
         pub fn try_take(folder: &std::path::Path, name: u16, key: u32) -> Option<Self> {
-            const RANGE: libc::off_t = 1 << 33;
             let lock = Self(File::open(folder).ok());
             let Some(folder) = &lock.0 else { return Some(lock) };
             let start = (libc::off_t::from(name) + 1) * RANGE;
             let own = start + 1 + libc::off_t::from(key);
-            let is_held = |bytes| {
-                on_bytes(folder, bytes, libc::F_OFD_GETLK, libc::F_WRLCK as _)
-                    .is_ok_and(|holder| holder.l_type != libc::F_UNLCK as libc::c_short && holder.l_len == 1)
-            };
+            let is_held = |bytes| has_holder(folder, bytes);
             _ = on_bytes(folder, (own, 1), libc::F_OFD_SETLK, libc::F_RDLCK as _);
             (!is_held((start, own - start)) && !is_held((own + 1, start + RANGE - own - 1))).then_some(lock)
         }
+
+        pub fn is_any_held(folder: &std::path::Path) -> bool {
+            File::open(folder).is_ok_and(|folder| has_holder(&folder, (RANGE, 0)))
+        }
+    }
+
+    fn has_holder(folder: &File, bytes: (libc::off_t, libc::off_t)) -> bool {
+        on_bytes(folder, bytes, libc::F_OFD_GETLK, libc::F_WRLCK as _)
+            .is_ok_and(|holder| holder.l_type != libc::F_UNLCK as libc::c_short && holder.l_len == 1)
     }
 
     impl Drop for NameLock {
@@ -106,6 +114,10 @@ mod system {
     impl NameLock {
         pub fn try_take(_folder: &std::path::Path, _name: u16, _key: u32) -> Option<Self> {
             Some(Self(None))
+        }
+
+        pub fn is_any_held(_folder: &std::path::Path) -> bool {
+            false
         }
     }
 

@@ -41,13 +41,13 @@ pub enum Server {
 }
 
 impl Server {
-    /// `None` for one that is known to take any key, or that has no name.
+    /// `None` for one that is known to take any key.
     fn named(name: &[u8], endpoint: &str) -> Option<Self> {
         let is = |known: &str| name.starts_with(known.as_bytes());
         let is_flat =
             ["AmazonS3", "UploadServer", "Ceph"].into_iter().any(is) || endpoint.ends_with(".r2.cloudflarestorage.com");
         let known = [Self::SeaweedFS, Self::MinIO].into_iter().find(|server| is(&format!("{server:?}")));
-        (!is_flat && !name.is_empty()).then_some(known.unwrap_or(Self::Unknown))
+        (!is_flat).then_some(known.unwrap_or(Self::Unknown))
     }
 
     pub fn may_be(self, other: Self) -> bool {

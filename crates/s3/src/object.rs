@@ -3,8 +3,9 @@
 use crate::answers::NO_REASON;
 use crate::bucket::{Bucket, Request, Server};
 use crate::error::{Error, ErrorKind, Result, unless};
+use crate::limits::REQUESTS_MAX;
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use http::Method;
 use http::header::CONTENT_TYPE;
 use object_store::path::Path;
@@ -14,8 +15,11 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 const FOLDER_TYPE: &str = "application/x-directory";
+/// A request that took longer to fail has met an outage, which a second would only wait out again.
+const REFUSAL_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// An object's own headers, by their names in lower case. Names and values are ASCII.
 pub type Metadata = BTreeMap<String, String>;
@@ -193,8 +197,14 @@ impl Object {
 
     /// The same for many objects in this one's bucket.
     pub async fn remove_all(&self, objects: impl IntoIterator<Item = Self>) {
-        let keys: Vec<_> = objects.into_iter().map(|object| Ok(object.key)).collect();
-        self.bucket.client.delete_stream(stream::iter(keys).boxed()).count().await;
+        let (objects, began) = (Vec::from_iter(objects), Instant::now());
+        let keys = Vec::from_iter(objects.iter().map(|object| Ok(object.key.clone())));
+        let answers: Vec<_> = self.bucket.client.delete_stream(stream::iter(keys).boxed()).collect().await;
+        // Not every store removes many at once.
+        if answers.iter().any(|answer| answer.is_err()) && began.elapsed() < REFUSAL_TIME_MAX {
+            let remove = |object: Self| async move { object.remove_if_unchanged(&Head::default()).await };
+            _ = stream::iter(objects).map(Ok).try_for_each_concurrent(REQUESTS_MAX, remove).await;
+        }
     }
 
     /// Makes the empty object `KEY/`, which by custom stands for a folder. The library can't name it. Some servers

@@ -119,6 +119,8 @@ impl Object {
         };
         let server = answer.headers().get(SERVER).map_or(&[][..], |name| name.as_bytes());
         ["AmazonS3", "MinIO", "SeaweedFS"].iter().any(|known| server.starts_with(known.as_bytes()))
+            // It would copy the ciphertext.
+            && (!server.starts_with(b"SeaweedFS") || self.bucket.settings.encryption.is_empty())
             && element(&String::from_utf8_lossy(answer.body()), "Status").is_none()
             && matches!(self.head().await, Ok(None))
             && self.remove_if_unchanged(&Head::default()).await.is_ok()

@@ -17,6 +17,7 @@ use tokio::sync::mpsc;
 
 /// Well within what one request may hold.
 const PART_BYTES: usize = 2 << 20;
+pub(crate) const OWNER_BITS: u32 = 0o700;
 const SPLIT_PARTS_AHEAD: usize = 8;
 /// Packing holds a thread, so it ends if its parts aren't taken. A client waits this long for a service to restart.
 const STALL_TIME_MAX: Duration = Duration::from_secs(600);
@@ -32,6 +33,8 @@ pub struct Packing {
     files: BTreeMap<PathBuf, PathBuf>,
     /// The folders above what was given. They go without their other content, for their modes and times.
     parents: BTreeMap<PathBuf, PathBuf>,
+    /// The name and the real path of each thing that was given.
+    pub(crate) given: Vec<(PathBuf, PathBuf)>,
     /// They come in place of `files`.
     pub(crate) backed_up: Option<BackedUpOutputs>,
     pub bytes: u64,
@@ -60,6 +63,7 @@ impl Packing {
         for parent in name.ancestors().skip(1).filter(|parent| !parent.as_os_str().is_empty()) {
             self.parents.insert(parent.into(), parent.canonicalize().map_err(about(parent))?);
         }
+        self.given.push((name.clone(), source.clone()));
         self.add(&source, name, &|path| !offshoot_filetree::is_own(path))
     }
 
@@ -149,10 +153,16 @@ impl Packing {
         archive.into_inner()?.flush()
     }
 
+    /// The run may have to make such a folder again, for an output.
+    fn omits_a_folder_in(&self, name: &Path, source: &Path) -> bool {
+        let is_omitted =
+            |entry: fs::DirEntry| !self.files.contains_key(&name.join(entry.file_name())) && entry.path().is_dir();
+        source.read_dir().map_or(true, |entries| entries.flatten().any(is_omitted))
+    }
+
     fn append_to(mut self, archive: &mut tar::Builder<impl Write>) -> io::Result<()> {
-        for (name, source) in std::mem::take(&mut self.parents) {
-            self.files.entry(name).or_insert(source);
-        }
+        self.parents.retain(|name, _| !self.files.contains_key(name));
+        self.files.extend(self.parents.clone());
         let mut first_names = HashMap::new();
         for (name, source) in self.files.iter().filter(|(name, _)| self.lists_top || !name.as_os_str().is_empty()) {
             append_comment(archive, self.tops.get(name).filter(|_| self.lists_top && source.is_file()))?;
@@ -166,7 +176,8 @@ impl Packing {
             } else if first != name {
                 append_link(archive, header_of(&file), tar::EntryType::Link, name, first)
             } else {
-                append_own(archive, &file, source, name)
+                let is_opened = self.parents.contains_key(name) && self.omits_a_folder_in(name, source);
+                append_own(archive, &file, source, name, if is_opened { OWNER_BITS } else { 0 })
             };
             appended.map_err(about(source))?;
             // The library copies to the file's end, whatever size it has put in the header.
@@ -274,8 +285,9 @@ fn append_own(
     file: &fs::Metadata,
     source: &Path,
     name: &Path,
+    added_rights: u32,
 ) -> io::Result<()> {
-    let mode = offshoot_os::mode_without_acl(source, file_mode(file))?;
+    let mode = offshoot_os::mode_without_acl(source, file_mode(file))? | added_rights;
     if mode == file_mode(file) {
         return archive.append_path_with_name(source, name);
     }

@@ -4,7 +4,7 @@
 use crate::archive;
 use bytes::Bytes;
 use offshoot_os::path_bytes;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Component, Path, PathBuf};
 
@@ -54,11 +54,23 @@ impl Contents {
         hasher.finalize().to_string()
     }
 
-    /// Takes out the files that a download of `outputs` into any folder would have put here, and gives their names.
-    pub fn remove_downloaded(&mut self, outputs: &Self) -> Vec<PathBuf> {
+    pub fn names(&self) -> impl Iterator<Item = &PathBuf> {
+        self.0.keys()
+    }
+
+    /// Takes out the files that a download of `outputs` has put here, and gives their names. Each is where
+    /// [`downloads`](crate::model::Origin::downloads) says, or at its output's own path, which the run can't have read.
+    pub fn remove_downloaded(
+        &mut self,
+        outputs: &Self,
+        downloads: &BTreeMap<String, BTreeSet<String>>,
+    ) -> Vec<PathBuf> {
+        let moves = downloads.iter().flat_map(|(here, own)| own.iter().map(move |own| (&**here, &**own)));
+        let moves = Vec::from_iter(moves.chain([("", "")]));
         let is_downloaded = |name: &Path, hash: &blake3::Hash| {
-            let mut ends = name.ancestors().filter_map(|folder| outputs.0.get(name.strip_prefix(folder).ok()?));
-            ends.any(|(_, output)| output == hash)
+            let output =
+                |(here, own): &(&str, &str)| outputs.0.get(&Path::new(own).join(name.strip_prefix(here).ok()?));
+            moves.iter().filter_map(output).any(|(_, output)| output == hash)
         };
         self.0.extract_if(.., |name, (_, hash)| is_downloaded(name, hash)).map(|(name, _)| name).collect()
     }

@@ -3,7 +3,7 @@
 //!
 //! The folders above an output aren't in the archive. They and the output's own path may be links of the submitter's.
 
-use crate::archive::{self, SPARING_COMMENT, about};
+use crate::archive::{self, OWNER_BITS, SPARING_COMMENT, about};
 use bytes::Bytes;
 use offshoot_filetree::{Folders, check_relative, real_place, remove_tree, saved_folder_mode};
 use offshoot_graph::{FileHeader, FileKind};
@@ -18,7 +18,6 @@ const STAGING_PREFIX: &str = ".download-offshoot-";
 const LOCK: &str = "lock";
 /// As on Linux.
 const LINKS_MAX: usize = 40;
-const OWNER_BITS: u32 = 0o700;
 const EXECUTE_BITS: u32 = 0o111;
 const READ_BITS: u32 = 0o444;
 

@@ -69,6 +69,12 @@ pub struct Origin {
     pub locale: Option<BTreeMap<String, String>>,
     /// A hash of what the upload holds. It tells a repeat once the earlier upload has expired.
     pub upload_digest: Option<String>,
+    /// For a repeat: the paths in the upload to which the run's outputs are downloaded, each with the outputs' own path.
+    #[serde(skip_serializing_if = "is_default")]
+    pub downloads: BTreeMap<String, BTreeSet<String>>,
+    /// For a repeat: it asks which run has the key, whatever that one's upload was.
+    #[serde(skip_serializing_if = "is_default")]
+    pub takes_any_upload: bool,
 }
 
 /// An origin is stored as this option, since replicas of 0.3.0 can read no submission with a further field.

@@ -134,7 +134,7 @@ pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packin
         match path {
             Some(path) if is_at_rest && output.is_partly_shown => {
                 if output.rolls {
-                    written.extend(OutputStatus::rolled_files(state, &path).map_err(unreadable)?);
+                    written.extend(output.rolled_files(state, &path).map_err(unreadable)?);
                 }
                 outputs.insert(path, true);
             }

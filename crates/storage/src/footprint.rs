@@ -347,7 +347,7 @@ pub fn recall(root: &Root, earlier: Audited) -> Result<Audited> {
     Ok(audited)
 }
 
-fn visit(root: &Root, mut work: impl FnMut(&Entry) -> Result<()>) -> Result<()> {
+pub fn visit(root: &Root, mut work: impl FnMut(&Entry) -> Result<()>) -> Result<()> {
     let mut outcome = Ok(());
     journal::read(&root.folder.path, |entry| {
         if outcome.is_ok() {

@@ -32,6 +32,14 @@ pub fn discard_staging(dir: &Path) -> Result<(), Error> {
     discard_unless(dir, |header| is_younger_than_its_run(dir, header.created_ns))
 }
 
+/// Removes the unacknowledged output that a dead root has left readable in object storage. The run can still be resumed.
+pub fn remove_pieces(dir: &Path) -> Result<(), Error> {
+    if Location::is_object(path_bytes(dir)) {
+        return Mirror::peek(dir, false)?.map_or(Ok(()), |copy| remove_pieces(copy.path()));
+    }
+    Ok(remote::remove_pieces_if(dir, || true)?)
+}
+
 fn discard_unless(dir: &Path, is_a_copy: impl Fn(&Header) -> bool) -> Result<(), Error> {
     let (mut places, mut has_objects) = (Vec::new(), false);
     let read = journal::read_if_begun(dir, |entry| match entry {

@@ -35,13 +35,14 @@ mod store;
 mod syncs;
 mod table;
 mod unsaved;
+mod uploaded;
 mod watches;
 
 pub use builtins::register;
 pub use copying::copy_to_store;
 pub use error::Error;
 pub use folder::{CHECKPOINTS_FOLDER, STATE_NAMES, STILL_GOING};
-pub use leftovers::{discard_staging, is_unborn};
+pub use leftovers::{discard_staging, is_unborn, remove_pieces};
 pub use own_folder::shared_paths::{keep_to_shared_paths, objection_to};
 pub use own_folder::{BackedUpOutputs, Content, Item, move_own_folder};
 pub use remote::reach::object as object_in_reach;

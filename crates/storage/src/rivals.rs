@@ -2,7 +2,8 @@
 
 use crate::encoding::key_of;
 use crate::error::{Result, fail};
-use crate::footprint::{check_last_output, check_outputs};
+use crate::footprint::{check_last_output, check_outputs, visit};
+use crate::journal::Entry;
 use crate::root::Root;
 use crate::sinks::was_seen;
 use crate::staging::Label;
@@ -10,7 +11,7 @@ use crate::syncs::folder_of;
 use offshoot_os::{NameLock, file_identity};
 use std::collections::BTreeSet;
 use std::fs::Metadata;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// The pauses between them come to half a minute. They are counted, so that a pause of this process uses up none.
@@ -34,6 +35,24 @@ pub fn lock_name(root: &Root, path: &Path) -> Result<NameLock> {
         "can't write `{}`: another run has stood still while replacing it. End that, and `resume`",
         path.display()
     ))
+}
+
+/// Waits for each run that has resolved to replace one of this one's files, so that a last look sees what it does.
+pub fn await_renames(root: &Root) -> Result<()> {
+    let (mut folder, mut is_busy) = (PathBuf::new(), false);
+    visit(root, |entry| {
+        let Entry::Written(paths) = entry else { return Ok(()) };
+        for (path, _) in paths.iter() {
+            if folder_of(&path) != folder {
+                folder = folder_of(&path).into();
+                is_busy = NameLock::is_any_held(&folder);
+            }
+            if is_busy {
+                lock_name(root, &path)?;
+            }
+        }
+        Ok(())
+    })
 }
 
 /// Call it before replacing `old`. If that may be another run's, it fails if such a run has replaced what this one wrote.

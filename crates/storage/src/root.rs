@@ -45,6 +45,7 @@ pub struct Root {
     pub lost_base: OnceLock<LostBase>,
     /// Its canonical path, if it holds what was uploaded for the run.
     pub uploaded: OnceLock<PathBuf>,
+    pub checked_uploads: crate::uploaded::Checked,
     /// If it is the run's own, and the state is in object storage.
     pub backup: Mutex<Option<Backup>>,
     /// The canonical path of the file that the user has the events copied to.
@@ -96,6 +97,7 @@ impl Root {
             base,
             lost_base: OnceLock::new(),
             uploaded: OnceLock::new(),
+            checked_uploads: crate::uploaded::Checked::new(&folder.path),
             backup: Mutex::default(),
             events_copy: OnceLock::new(),
             observer,
@@ -132,7 +134,8 @@ impl Root {
 
     /// The same for a source, which would otherwise pass for missing if the working directory is.
     pub fn locate_for_reading(&self, given: &[u8]) -> Result<PathBuf> {
-        self.check_base(given, false).map(|()| self.locate(given))
+        let path = self.check_base(given, false).map(|()| self.locate(given))?;
+        crate::uploaded::check_links(self, &path).map(|()| path)
     }
 
     fn check_base(&self, given: &[u8], writes: bool) -> Result<()> {

@@ -108,8 +108,24 @@ pub fn is_a_copy(root: &Root) -> Result<bool> {
     let was_local = root.incarnation > 1 && !root.folder.is_mirrored();
     match *root.seal.lock() {
         Some(seal) => Ok(identity(&root.folder, seal.number)? != Some(seal.identity)),
-        None => Ok(was_local && is_younger_than_its_run(&root.folder.path, root.created_ns)),
+        None if !was_local => Ok(false),
+        None => Ok(match root.identities.lock().get(birth())? {
+            Some(noted) => root.folder.path.join(LOCK).metadata().is_ok_and(|it| born_ns(&it) > noted.cast_signed()),
+            None => is_younger_than_its_run(&root.folder.path, root.created_ns),
+        }),
     }
+}
+
+/// Names the time at which the original's lock was made, by its disk's own clock.
+fn birth() -> u64 {
+    key_of(&"birth of the lock")
+}
+
+/// For a new run.
+pub fn note_birth(root: &Root) -> Result<()> {
+    let lock = root.folder.path.join(LOCK).metadata().ok().filter(|_| !root.folder.is_mirrored());
+    let Some(born) = lock.map(|lock| born_ns(&lock)) else { return Ok(()) };
+    root.identities.lock().first_seen(&root.journal, birth(), born.cast_unsigned()).map(drop)
 }
 
 /// The same for a state in object storage that hasn't been taken over.

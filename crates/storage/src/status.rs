@@ -5,8 +5,9 @@ use crate::error::{Context, Error};
 use crate::journal::{self, Entry, OpenSink};
 use crate::prefix::{Checkpoints, Prefix};
 use crate::remote::Mirror;
-use crate::sinks::{Kind, SinkState, labelled_parts, printed_part};
+use crate::sinks::{Kind, SinkState, labelled_parts, printed_part, rolling};
 use crate::staging::Label;
+use crate::uploaded::{checksum_at, replaced_content};
 use offshoot_graph::Location;
 use offshoot_os::{path_bytes, path_from_bytes, read_at};
 use std::collections::{BTreeSet, HashMap};
@@ -66,27 +67,13 @@ impl OutputStatus {
         Ok(places.into_values().collect())
     }
 
-    /// The files at or below `place` that a sink which [rolls](Self::rolls) has shown. The journal lists them only once
-    /// it is complete, so their labels tell. If none has one, as on some disks, all count.
-    pub fn rolled_files(state: &Path, place: &Path) -> Result<Vec<PathBuf>, Error> {
+    /// The files that an unfinished sink which [rolls](Self::rolls) has shown. Its path now leads to `place`.
+    pub fn rolled_files(&self, state: &Path, place: &Path) -> Result<Vec<PathBuf>, Error> {
         if Location::is_object(path_bytes(state)) {
-            let copy = Mirror::peek(state, false)?.map_or_else(|| journal::no_run(state), Ok)?;
-            return Self::rolled_files(copy.path(), place);
+            let copy = Mirror::peek(state, true)?.map_or_else(|| journal::no_run(state), Ok)?;
+            return self.rolled_files(copy.path(), place);
         }
-        let run_id = journal::read(state, |_| {})?.0.run_id;
-        let (mut files, mut unseen) = (Vec::new(), vec![place.to_owned()]);
-        while let Some(path) = unseen.pop() {
-            if !path.symlink_metadata().cant("read", &path)?.is_dir() {
-                files.push(path);
-                continue;
-            }
-            for entry in path.read_dir().cant("read", &path)? {
-                unseen.extend(Some(entry.cant("read", &path)?.path()).filter(|it| !offshoot_filetree::is_own(it)));
-            }
-        }
-        let has_label = |path: &PathBuf| matches!(Label::read(run_id, path), Ok(Some(_)));
-        let (labelled, others): (Vec<_>, _) = files.into_iter().partition(has_label);
-        Ok(if labelled.is_empty() { others } else { labelled })
+        Ok(rolling::shown_files(state, &self.place, place)?)
     }
 }
 
@@ -143,9 +130,11 @@ pub fn first_lacking<'a>(dir: &Path, places: &'a [(&Path, PathBuf)]) -> Result<O
         let content = if state.complete { state.received } else { Prefix::default() };
         matches!(state.kind, Kind::Append | Kind::File).then_some((state.id, (state.kind, content)))
     };
+    let mut replaced: HashMap<_, _> = places.iter().map(|(path, _)| (replaced_content(path), None)).collect();
     let (header, summary) = journal::read(copy.as_ref().map_or(dir, |copy| copy.path()), |entry| match entry {
         Entry::Written(paths) => files.extend(paths.iter()),
         Entry::Settled(state) => contents.extend(content(state)),
+        Entry::Source { key, identity } => _ = replaced.entry(*key).and_modify(|old| *old = Some(*identity)),
         _ => {}
     })?;
     contents.extend(summary.sinks.values().filter_map(|sink| content(&sink.published)));
@@ -161,7 +150,8 @@ pub fn first_lacking<'a>(dir: &Path, places: &'a [(&Path, PathBuf)]) -> Result<O
             Some((_, content)) => file.len() >= content.len && (has_label(here) || starts_with(here, *content)),
             None => !needs_proof || has_label(here),
         };
-        !here.symlink_metadata().is_ok_and(is_whole)
+        let is_uploaded = |old| !has_label(here) && checksum_at(here).is_ok_and(|now| now == old);
+        !here.symlink_metadata().is_ok_and(is_whole) || replaced[&replaced_content(path)].is_some_and(is_uploaded)
     };
     Ok(places.iter().find(|(path, here)| is_lacking(path, here)).map(|(_, here)| &**here))
 }

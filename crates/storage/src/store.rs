@@ -91,6 +91,7 @@ impl Store {
         let area = first_area(header.run_id, state, &path_from_bytes(&header.base));
         journal.append(&Entry::Area(path_bytes(&area)))?;
         let root = Root::new(folder, journal, &header, 1, vec![area], observer);
+        crate::seal::note_birth(&root)?;
         root.folder.path.ancestors().take(new_folders.max(1)).for_each(|made| root.unsynced.lock().name(made));
         Ok(Arc::new(Self::with(Some(root))))
     }
@@ -266,6 +267,7 @@ impl Store {
     pub fn check_outputs(&self) -> Result<(), Fault> {
         let root = self.root()?;
         footprint::check_replaced_are_unread(root)?;
+        crate::rivals::await_renames(root)?;
         footprint::check_outputs(root).and_then(|()| footprint::check_nothing_is_stranded(root))
     }
 
@@ -304,6 +306,9 @@ impl Store {
             remote::sweep(root);
             crate::seal::discard(root);
             root.folder.remove_data();
+        } else {
+            let is_ours = || root.folder.ownership(offshoot_s3::limits::FIRST_SILENCE_MAX) == Ownership::Ours;
+            _ = remote::remove_pieces_if(&root.folder.path, is_ours);
         }
         if succeeded { verdict } else { Ok(()) }
     }

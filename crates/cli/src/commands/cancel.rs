@@ -76,6 +76,9 @@ fn wind_up(state: &Path, treatments: Treatments<'_>) -> Result {
     let may_have_frozen_commands =
         || Ok::<_, Error>(Record::require(state)?.latest_options(state)?.parse()?.orchestrator != "local");
     if !offshoot_run::is_interrupted(state) || !(has_finally()? || may_have_frozen_commands()?) {
+        if let Err(error) = offshoot_storage::remove_pieces(state) {
+            say!("cannot look for unacknowledged objects: {error}");
+        }
         say!("the run is not running, so there is nothing to cancel");
         return Ok(());
     }

@@ -103,10 +103,10 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     args.service.with_client(async |client| {
         let (mut printed, is_submitted) = ([0; 2], submission.is_some());
         let Run { id, .. } = match (submission, args.resume, args.cancel) {
+            (Some(submission), ..) if !args.upload.is_empty() => {
+                client.upload_and_submit(packing, submission, args.key, args.download.as_deref()).await
+            }
             (Some(mut submission), ..) => {
-                if !args.upload.is_empty() {
-                    client.upload(packing, &mut submission).await?;
-                }
                 // Another replica may be given the run, and that isn't on this machine. An isolated run has only its own folder.
                 if args.directory.is_none()
                     && submission.directory.is_some()
@@ -228,7 +228,7 @@ fn submission(path: &str, args: &Args, treatments: Treatments<'_>) -> Result<Sub
         group: args.group.clone(),
         supersede: args.supersede,
         reuse: args.reuse.clone(),
-        origin: Origin { locale: Some(offshoot_os::own_locale()), upload_digest: None },
+        origin: Origin { locale: Some(offshoot_os::own_locale()), ..Origin::default() },
         ..Submission::default()
     })
 }

@@ -102,7 +102,7 @@ fn the_note_of_a_success_counts_only_if_it_is_the_last_roots() {
         replica.expect(&model, "succeeded");
         ask_store(&replica, &note, "-o of-first-root");
 
-        for (name, roots, status) in [("last", 1, "succeeded"), ("replaced", 2, "interrupted")] {
+        for (name, roots, status) in [("last", 1, "succeeded"), ("replaced", 2, "unknown")] {
             let id = begin(&replica, name, false);
             let note = note_of_success(&shared, &replica, &id);
             if roots == 2 {

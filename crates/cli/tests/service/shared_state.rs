@@ -150,7 +150,7 @@ fn a_local_folder_speaks_only_for_the_root_that_began_in_it() {
         assert_contains(Service::stopped().command(&["cancel", state], 1).1, "may still be running");
         drop(root);
         place.release("a");
-        assert!(earlier.command(&["status", state], 0).0.starts_with("interrupted"));
+        assert!(earlier.command(&["status", state], 0).0.starts_with("unknown"));
         earlier.command(&["resume", state], 0);
         assert_eq!(place.read("out"), "early\nlate\n");
     });

@@ -8,7 +8,7 @@ use offshoot_treatment::{Fails, Hidden, Registry, Role};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Contents(u32);
+pub(crate) struct Contents(u64);
 
 impl Contents {
     pub const COMMAND: Self = Self(1);
@@ -68,6 +68,9 @@ impl Contents {
     pub const CACHED: Self = Self(1 << 28);
     /// Only of a step itself: a hand-off that waits for a miss.
     pub const DEFERS: Self = Self(1 << 29);
+
+    /// A source or an approval, whose answer may depend on what has appeared.
+    pub const LOOKS_OUTSIDE: Self = Self(1 << 32);
 
     /// A command with `shared`.
     pub const SHARED: Self = Self(1 << 12);
@@ -236,6 +239,7 @@ impl<'a> Inventory<'a> {
             _ if matches!(Hidden::of(op), Some(Hidden::Fail | Hidden::Failure)) => Contents::FAIL,
             _ => match self.role(op) {
                 Role::Sink { live } => Contents::SINK.with(Contents::LIVE_SINK, live),
+                Role::Source if !Hidden::of(op).is_some_and(moves_own_data) => Contents::LOOKS_OUTSIDE,
                 Role::Pure | Role::Source => inside,
             },
         };
@@ -245,4 +249,8 @@ impl<'a> Inventory<'a> {
             .with(Contents::STDIN, is_stdin)
             .with(Contents::SHARED, shares)
     }
+}
+
+fn moves_own_data(source: Hidden) -> bool {
+    source.stages() || matches!(source, Hidden::Stored | Hidden::Follow | Hidden::Fetch)
 }

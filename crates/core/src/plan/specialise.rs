@@ -55,7 +55,7 @@ struct Demand {
     setback: Setback,
     nondeterministic_outside: bool,
     is_dealt_out: bool,
-    /// Whether a command or a sink depends on it.
+    /// Whether a command, a sink, a source or an approval depends on it.
     heeded: bool,
 }
 
@@ -327,10 +327,12 @@ impl Planner<'_> {
                     if Hidden::of(&node.op) == Some(Hidden::Until) { &node.inputs[1..] } else { &node.blocks[..] };
                 awaited.iter().for_each(|&wire| demands[wire as usize].feeds_once = true);
             }
+            let looks = self.release >= offshoot_graph::Release::V0_4 && contents.has(Contents::LOOKS_OUTSIDE);
+            let heeds = contents.has(Contents::COMMAND) || contents.has(Contents::SINK) || looks;
             if let Some(results) = node.output_for_items() {
                 let demand = &mut demands[results as usize];
                 demand.feeds_once |= contents.has(Contents::ONCE) || contents.has(Contents::KEEPS_GOING);
-                demand.heeded |= contents.has(Contents::COMMAND) || contents.has(Contents::SINK);
+                demand.heeded |= heeds;
             }
             // What a failed command read must still be there for `resume`, although it is acknowledged meanwhile.
             let stored = contents.has(Contents::ONCE)
@@ -338,9 +340,7 @@ impl Planner<'_> {
                 || self.wraps(node, Hidden::Store)
                 || feeds_once(node, &demands);
             reads(node).for_each(|wire| demands[wire as usize].feeds_once |= stored);
-            let asks = self.release >= offshoot_graph::Release::V0_4 && self.wraps(node, Hidden::Approval);
-            let has_effects = contents.has(Contents::COMMAND) || contents.has(Contents::SINK) || asks;
-            if has_effects || node.outputs.iter().any(|&wire| demands[wire as usize].heeded) {
+            if heeds || node.outputs.iter().any(|&wire| demands[wire as usize].heeded) {
                 reads(node).for_each(|wire| demands[wire as usize].heeded = true);
             }
             let passes_on = matches!(node.op, Op::Builtin { .. })

@@ -2,6 +2,7 @@
 
 mod cache;
 mod logs;
+mod repeats;
 mod upload;
 
 use crate::download::Delivery;

@@ -23,6 +23,7 @@ impl Queue {
     ) -> Result {
         let digest = earlier.origin.upload_digest.clone();
         if new.parts().next().is_none()
+            || new.origin.takes_any_upload
             || earlier.parts().eq(new.parts())
             || digest.is_some() && digest == new.origin.upload_digest
         {
@@ -37,7 +38,7 @@ impl Queue {
                 _ => Error::Invalid(format!("cannot compare the upload with that of run {}: {error}", run.id)),
             };
             let mut contents = read(Release::CURRENT, &new).map_err(failed)?;
-            let downloaded = contents.remove_downloaded(&queue.contents_of_outputs(&run)?);
+            let downloaded = contents.remove_downloaded(&queue.contents_of_outputs(&run)?, &new.origin.downloads);
             let digest = match read(edition, &earlier) {
                 // The parts of a run that has succeeded expire before it does.
                 Err(error) if error.kind() == io::ErrorKind::NotFound && digest.is_some() => digest,

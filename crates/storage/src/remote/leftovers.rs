@@ -43,7 +43,7 @@ pub(super) fn hidden_name(run_id: u64, number: u64) -> String {
     format!("{}{number:016x}", hidden_start(run_id))
 }
 
-fn hidden_start(run_id: u64) -> String {
+pub(super) fn hidden_start(run_id: u64) -> String {
     format!(".offshoot-{run_id:016x}-")
 }
 

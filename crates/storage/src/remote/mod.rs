@@ -7,6 +7,7 @@ mod batch;
 mod completion;
 pub mod download;
 pub mod endpoints;
+mod exposed;
 mod footprint;
 mod keeping;
 mod leftovers;
@@ -29,6 +30,7 @@ pub mod web;
 
 pub use batch::Batch;
 pub use completion::{Completion, at_once, check_given_again};
+pub use exposed::remove_pieces_if;
 pub use footprint::{Audit, Audited, Fact};
 pub use leftovers::{Leftovers, sweep, sweep_late};
 pub use lookout::look_out;

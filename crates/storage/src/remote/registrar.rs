@@ -186,7 +186,10 @@ fn reply(store: &Arc<Store>, question: Question) -> Result<Vec<u8>> {
         Question::Offers { bucket, offers } => {
             offers.into_iter().try_for_each(|offer| offers::add(root, &bucket, offer)).map(done)?
         }
-        Question::Offered { bucket, key, token } => return Ok(encode(&offers::find(root, &bucket, &key, token))),
+        Question::Offered { bucket, key, token } => {
+            super::exposed::note_if_piece(root, &key)?;
+            return Ok(encode(&offers::find(root, &bucket, &key, token)));
+        }
         Question::Misses { key, .. } if root.identities.lock().is_known(key)? => 0,
         Question::Misses { miss, .. } => miss.claim(root).map(done)?,
         Question::Hides { object, look } => root.misses.is_hidden(Path::new(&object), &look)?.into(),

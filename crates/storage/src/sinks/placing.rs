@@ -148,6 +148,7 @@ impl Placing<'_> {
         }
         if let Occupant::Foreign(old) = old {
             check_replaceable(path, old)?;
+            crate::uploaded::note_replaced(root, path, &ready)?;
             if is_of_a_rival(root, path, old) {
                 root.footprint.suspect_rival();
             }

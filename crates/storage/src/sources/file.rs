@@ -8,6 +8,7 @@ use crate::footprint::Paths;
 use crate::root::Root;
 use crate::staging::Label;
 use crate::store::Store;
+use crate::uploaded;
 use bytes::Bytes;
 use offshoot_filetree::locate;
 use offshoot_graph::FileLayout;
@@ -71,11 +72,9 @@ fn restorable_identity(metadata: &Metadata) -> u64 {
     key_of(&("uploaded", identity.size, identity.modified_ns.div_euclid(1_000_000_000)))
 }
 
-/// A file that was uploaded for the run is backed up with its state, and nobody else has a reason to touch it.
+/// A file that was uploaded for the run is backed up with its state. Its content is checked when it is opened.
 pub fn identity_in(root: &Root, path: &Path, metadata: &Metadata) -> u64 {
-    let is_uploaded =
-        root.uploaded.get().is_some_and(|folder| path.starts_with(folder) || path.starts_with(root.base()))
-            && file_identity(metadata).modified_ns < root.created_ns;
+    let is_uploaded = uploaded::name_of(root, path, metadata).is_some();
     if is_uploaded { restorable_identity(metadata) } else { identity(&root.relinked, metadata) }
 }
 
@@ -86,15 +85,23 @@ pub struct OpenFile {
     file: Option<File>,
     relinked: Arc<Relinked>,
     identity: u64,
+    /// The same with the change time, which that of an uploaded file lacks.
+    exact_identity: u64,
     pub len: u64,
 }
 
 impl OpenFile {
     pub fn open(root: &Root, path: &Path, identity: u64) -> Result<Self> {
-        let (file, mut source) = (
-            File::open(path).cant("read", path)?,
-            Self { path: path.to_owned(), file: None, relinked: root.relinked.clone(), identity, len: 0 },
-        );
+        let (file, relinked) = (File::open(path).cant("read", path)?, root.relinked.clone());
+        let mut source =
+            Self { path: path.to_owned(), file: None, relinked, identity, exact_identity: identity, len: 0 };
+        if root.uploaded.get().is_some()
+            && let metadata = file.metadata().cant("read", path)?
+            && restorable_identity(&metadata) == identity
+        {
+            uploaded::check_content(root, path, &metadata)?;
+            source.exact_identity = self::identity(&root.relinked, &metadata);
+        }
         source.len = source.check(&file)?;
         if source.len == 0 && !read_at(&file, 0, 1).cant("read", path)?.is_empty() {
             return fail(format!(
@@ -109,7 +116,7 @@ impl OpenFile {
 
     fn check(&self, file: &File) -> Result<u64> {
         let metadata = file.metadata().cant("read", &self.path)?;
-        if identity(&self.relinked, &metadata) == self.identity || restorable_identity(&metadata) == self.identity {
+        if identity(&self.relinked, &metadata) == self.exact_identity {
             Ok(metadata.len())
         } else {
             changed(self.path.display())

@@ -16,7 +16,7 @@ use std::sync::Arc;
 /// Up to this much is kept after it has been published, outside the quota.
 pub const SEGMENT_BYTES: u64 = 4 << 20;
 
-fn segments_path(state_folder: &Path, sink: u64) -> PathBuf {
+pub fn segments_path(state_folder: &Path, sink: u64) -> PathBuf {
     state_folder.join(DATA).join(format!("{sink:016x}"))
 }
 

@@ -49,3 +49,16 @@ fn what_is_staged_beside_a_state_folder_is_found_after_both_have_moved() {
     assert_eq!(std::fs::read(base.path().join("out")).unwrap(), b"acknowledged");
     assert_eq!(staged_files(base.path()).len(), 0);
 }
+
+#[test]
+fn a_copy_from_the_first_second_of_a_run_is_one_too() {
+    let base = tempfile::tempdir().unwrap();
+    let engine = Engine::create(base.path());
+    engine.save("write", 1, "out", &data(b"acknowledged")).unwrap();
+    drop(engine);
+    // For the clock that dates files to tick.
+    std::thread::sleep(Duration::from_millis(30));
+    copy_folder(&base.path().join("state"), &base.path().join("copy"));
+    assert_eq!(Engine::resume_at(&base.path().join("copy")).unwrap().0.store.is_a_copy(), Ok(true));
+    assert_eq!(Engine::resume(base.path()).0.store.is_a_copy(), Ok(false));
+}

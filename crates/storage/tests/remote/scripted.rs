@@ -105,7 +105,7 @@ fn serve(mut socket: TcpStream, answer: &mut impl FnMut(&str, Vec<u8>) -> Option
     let length = body.len() + usize::from(is_cut);
     let length = headers.strip_prefix("x-length: ").map_or(length, |text| text.trim().parse().unwrap());
     let range = format!("content-range: bytes 0-{}/{length}", length.saturating_sub(1));
-    let fixed = "etag: \"1\"\r\nlast-modified: Thu, 01 Jan 2026 00:00:00 GMT\r\nconnection: close";
+    let fixed = "etag: \"1\"\r\nlast-modified: Thu, 01 Jan 2026 00:00:00 GMT\r\nconnection: close\r\nserver: Ceph";
     let head = format!("HTTP/1.1 {status} Scripted\r\n{headers}{fixed}\r\n{range}\r\ncontent-length: {length}\r\n\r\n");
     let _ = socket.write_all(&[head.as_bytes(), if request.starts_with("HEAD") { &[] } else { &body }].concat());
 }

@@ -16,7 +16,7 @@ pub fn render(report: &Report) -> String {
     let mut run = match &report.phase {
         Phase::Ended(outcome) => json!(outcome),
         Phase::Silent(reason) => json!({ "message": reason }),
-        Phase::Running(_) | Phase::Interrupted => json!({}),
+        Phase::Running(_) | Phase::Interrupted | Phase::Unknown => json!({}),
     };
     let engines = if let Phase::Running(engines) = &report.phase { &engines[..] } else { &[] };
     run["status"] = report.phase.name().into();

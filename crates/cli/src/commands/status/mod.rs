@@ -46,6 +46,8 @@ enum Phase {
     Ended(Outcome),
     /// The root died.
     Interrupted,
+    /// The last root began in another folder or on another machine, and nothing here says whether it lives.
+    Unknown,
 }
 
 impl Phase {
@@ -54,6 +56,7 @@ impl Phase {
             Self::Running(_) | Self::Silent(_) => "running".into(),
             Self::Ended(outcome) => outcome.status.name().into(),
             Self::Interrupted => "interrupted".into(),
+            Self::Unknown => "unknown".into(),
         }
     }
 }
@@ -78,7 +81,11 @@ pub fn run(args: Args) -> Result {
     };
     let phase = match phase {
         // A root may die between the note of its success and its last words.
-        Phase::Interrupted => offshoot_run::success::find(state).ok().flatten().map_or(phase, Phase::Ended),
+        Phase::Interrupted => match offshoot_run::success::find(state) {
+            Ok(Some(outcome)) => Phase::Ended(outcome),
+            _ if is_here() => phase,
+            _ => Phase::Unknown,
+        },
         _ => phase,
     };
     let cache = cache::Lookups::read(events.as_deref().unwrap_or(&offshoot_engine::Root::events_path(state)));

@@ -14,9 +14,10 @@ pub fn render(report: &Report, state: &Path) -> String {
         Phase::Running(_) | Phase::Ended(offshoot_core::Outcome { status: Status::Succeeded, .. }) => vec![name],
         Phase::Silent(reason) => vec![format!("{name}, but {reason}")],
         Phase::Ended(outcome) => vec![format!("{name}: {}", outcome.message), crate::next_step::after(outcome, state)],
-        Phase::Interrupted if offshoot_run::folder::local(state) != state => {
-            vec![format!("{name}: the root engine died, unless it was started from another folder or machine"), resume]
-        }
+        Phase::Unknown => vec![
+            format!("{name}: the last root was started from another folder or machine, and may still be running"),
+            "Ask there, or ask its service. A `resume` would stop that root.".into(),
+        ],
         Phase::Interrupted => vec![format!("{name}: the root engine died"), resume],
     };
     lines.extend(approvals(&report.approvals));

@@ -53,7 +53,8 @@ fn header<'a>(head: &'a str, name: &str) -> Option<&'a str> {
 
 /// An answer's head. `status` may have whole headers after it.
 fn head(status: &str, len: usize) -> Vec<u8> {
-    format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: {len}\r\n\r\n").into()
+    let name = if status.contains("server: ") { "" } else { "\r\nserver: Ceph" };
+    format!("HTTP/1.1 {status}{name}\r\nconnection: close\r\ncontent-length: {len}\r\n\r\n").into()
 }
 
 fn reply(socket: &mut TcpStream, status: &str, body: &[u8]) -> std::io::Result<()> {

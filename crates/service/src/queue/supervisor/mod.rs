@@ -425,6 +425,11 @@ impl Supervisor {
     /// Ends a run whose root has stopped, with one more that runs only its `finally`.
     async fn wind_up(mut self, status: Status, message: String, last: &Stop) {
         if !(self.row.has_waited || self.has_root_to_replace().await || self.owes_finally().await) {
+            if last.ending.is_none() && !last.is_untried {
+                // A store that is away mustn't hold up the end.
+                let state = self.row.run.state.clone();
+                _ = std::thread::Builder::new().spawn(move || offshoot_storage::remove_pieces(state.as_ref()));
+            }
             let refusal = last.ending.as_ref().filter(|ending| ending.cause.is_none());
             return self.finish(status, message, refusal.map(|ending| ending.time)).await;
         }

@@ -112,22 +112,40 @@ impl JoinedPiece {
         }
     }
 
+    /// Fetches a range of it, and sends that as the end of `part`. Gives the part's ETag.
+    async fn send_along(
+        &self,
+        mut part: Part,
+        range: Range<u64>,
+        etag: &Option<String>,
+        whole: &Upload,
+        scratch: &Path,
+    ) -> Result<String> {
+        part.capacity = part.len + (range.end - range.start);
+        for start in range.clone().step_by(BLOCK_BYTES / 2) {
+            let block = start..range.end.min(start + BLOCK_BYTES as u64 / 2);
+            let read = fetch_version(&self.hidden, etag.clone(), Some(self.len), block).await?;
+            part.fill(&mut read.ok_or(Fault::StaleState)?.1, scratch)?;
+        }
+        unless_gone(part.send(whole).await)
+    }
+
     /// Gives the ETags of its parts.
     async fn copy(&mut self, staged: &Staged, whole: &Upload, scratch: &Path) -> Result<Vec<String>> {
         let (etag, mut etags) = (self.complete(staged).await?, Vec::new());
         let (filling_bytes, ranges) = (self.filling_bytes(), self.copied_ranges());
-        if let Some(mut short) = self.short.take() {
-            short.capacity = short.len + filling_bytes;
-            for start in (0..filling_bytes).step_by(BLOCK_BYTES / 2) {
-                let range = start..filling_bytes.min(start + BLOCK_BYTES as u64 / 2);
-                let read = fetch_version(&self.hidden, etag.clone(), Some(self.len), range).await?;
-                short.fill(&mut read.ok_or(Fault::StaleState)?.1, scratch)?;
-            }
-            etags.push(unless_gone(short.send(whole).await)?);
+        if let Some(short) = self.short.take() {
+            etags.push(self.send_along(short, 0..filling_bytes, &etag, whole, scratch).await?);
         }
         for range in ranges {
-            let copied = whole.copy_part(self.first_part + etags.len(), &self.hidden, range, etag.clone()).await;
-            etags.push(unless_gone(copied)?);
+            let index = self.first_part + etags.len();
+            etags.push(match whole.copy_part(index, &self.hidden, range.clone(), etag.clone()).await {
+                // For some pieces SeaweedFS compares another ETag than the one that it shows.
+                Err(error) if error.kind == ErrorKind::Changed => {
+                    self.send_along(Part::new(index, 0, scratch)?, range, &etag, whole, scratch).await?
+                }
+                copied => unless_gone(copied)?,
+            });
         }
         // Not every store heeds the condition on a copy, and an attempt that was given up may have used the key meanwhile.
         let is_own = self.hidden.head().await?.is_some_and(|head| stamp_of(&head.metadata) == Some(&staged.stamp));

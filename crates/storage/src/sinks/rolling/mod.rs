@@ -10,6 +10,7 @@ mod disk;
 mod playlists;
 mod record;
 mod rivalry;
+mod shown;
 
 use super::{Kind, Publisher, SinkState, Stager, not_staged, out_of_order};
 use crate::encoding::key_of;
@@ -28,6 +29,7 @@ use playlists::Playlists;
 pub use record::Record;
 pub use rivalry::{Sight, check_on_resume};
 use serde::{Deserialize, Serialize};
+pub use shown::shown_files;
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 

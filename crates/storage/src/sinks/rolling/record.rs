@@ -25,8 +25,13 @@ pub struct Record {
 impl Record {
     /// The record at `offset`, which moves on to the next.
     pub fn read(list: &mut Segments, offset: &mut u64) -> Result<Self> {
-        let Some((piece, next)) = sound_piece(|at, length| list.read(at, length), *offset)? else {
-            return lost_staging(&"an output", &list.path);
+        let path = list.path.clone();
+        Self::read_with(|at, length| list.read(at, length), &path, offset)
+    }
+
+    pub fn read_with(read: impl FnMut(u64, usize) -> Result<Vec<u8>>, list: &Path, offset: &mut u64) -> Result<Self> {
+        let Some((piece, next)) = sound_piece(read, *offset)? else {
+            return lost_staging(&"an output", list);
         };
         let (header, index, body, body_start, kept_from): (Bytes, _, _, _, _) = decode(piece.parts().1)?;
         *offset = next;

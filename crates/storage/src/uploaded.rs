@@ -1,0 +1,102 @@
+//! Checks on what was uploaded to a service for a run. Its folder may come back from a plain copy, which keeps neither
+//! labels nor change times, so these go by content.
+
+use crate::encoding::key_of;
+use crate::error::{Context, Result};
+use crate::prefix::{BLOCK_BYTES, Prefix, checksum};
+use crate::root::Root;
+use crate::sources::changed;
+use crate::sources::missing::is_absent;
+use crate::table::Table;
+use offshoot_os::{file_identity, path_bytes, read_at};
+use offshoot_treatment::Fault;
+use parking_lot::Mutex;
+use std::fs::{File, Metadata};
+use std::io;
+use std::path::Path;
+
+const CHECKS_AT_ONCE_MAX: usize = 16;
+
+/// The files whose content this root has checked, by their inodes and times.
+pub struct Checked {
+    files: Mutex<Table>,
+    /// Many readers of one file wait for the first.
+    turns: [Mutex<()>; CHECKS_AT_ONCE_MAX],
+}
+
+impl Checked {
+    pub fn new(state_folder: &Path) -> Self {
+        Self { files: Table::new(state_folder).into(), turns: Default::default() }
+    }
+}
+
+/// Its name in the upload, if it is from there.
+pub fn name_of<'a>(root: &Root, path: &'a Path, metadata: &Metadata) -> Option<&'a Path> {
+    let name = path.strip_prefix(root.uploaded.get()?).or(path.strip_prefix(root.base())).ok();
+    name.filter(|_| file_identity(metadata).modified_ns < root.created_ns)
+}
+
+/// Fails unless an uploaded file holds what it did when the run first opened it.
+pub fn check_content(root: &Root, path: &Path, metadata: &Metadata) -> Result<()> {
+    let (now, checked) = (file_identity(metadata), &root.checked_uploads);
+    let version = key_of(&(now.inode, now.size, now.modified_ns, now.changed_ns));
+    let _turn = checked.turns[version as usize % CHECKS_AT_ONCE_MAX].lock();
+    if checked.files.lock().get(version)?.is_none() {
+        let real = path.canonicalize().cant("read", path)?;
+        let key = key_of(&("uploaded content", path_bytes(name_of(root, &real, metadata).unwrap_or(&real))));
+        let content = checksum_at(&real).cant("read", path)?;
+        if !root.identities.lock().is_unchanged(&root.journal, key, content)? {
+            return changed(path.display());
+        }
+        checked.files.lock().insert(version, 0);
+    }
+    Ok(())
+}
+
+/// What is missing behind an uploaded link may be there for the submitter, so no `try` or `optional` may pass it over.
+pub fn check_links(root: &Root, path: &Path) -> Result<()> {
+    for part in path.ancestors().take_while(|part| root.uploaded.get().is_some() && is_absent(part)) {
+        let part = part.components().as_path();
+        let link = part.symlink_metadata().ok().filter(|it| it.is_symlink() && !root.footprint.has_written(part));
+        if let Some(name) = link.and_then(|link| name_of(root, part, &link)) {
+            return Err(Fault::Trouble(format!(
+                "the uploaded link `{}` leads nowhere at the service. Make it relative and --upload what it leads to \
+                 too, or leave it out",
+                name.display()
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Names the checksum of the uploaded file that an output has replaced.
+pub fn replaced_content(path: &Path) -> u64 {
+    key_of(&("replaced upload", path_bytes(path)))
+}
+
+/// Call it before `new` replaces what is at `path`, so that a download can tell if a backup brings that back.
+pub fn note_replaced(root: &Root, path: &Path, new: &Path) -> Result<()> {
+    let old = root
+        .uploaded
+        .get()
+        .filter(|own| path.starts_with(own) || path.starts_with(root.base()))
+        .and_then(|_| checksum_at(path).ok());
+    let len = |path: &Path| path.symlink_metadata().ok().map(|file| file.len());
+    let Some(old) = old.filter(|&old| len(new) != len(path) || checksum_at(new).ok() != Some(old)) else {
+        return Ok(());
+    };
+    root.identities.lock().first_seen(&root.journal, replaced_content(path), old).map(drop)
+}
+
+/// Of a plain file's content, or of a link's target.
+pub fn checksum_at(path: &Path) -> io::Result<u64> {
+    let metadata = path.symlink_metadata()?;
+    if !metadata.is_file() {
+        return Ok(!checksum(path_bytes(&path.read_link()?)));
+    }
+    let (file, mut content) = (File::open(path)?, Prefix::default());
+    for offset in (0..metadata.len()).step_by(BLOCK_BYTES) {
+        content = content.then(&read_at(&file, offset, (metadata.len() - offset).min(BLOCK_BYTES as u64) as usize)?);
+    }
+    Ok(content.crc)
+}

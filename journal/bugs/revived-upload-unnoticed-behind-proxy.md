@@ -1,0 +1,11 @@
+# revived-upload-unnoticed-behind-proxy
+
+Status: open
+Part: 3
+
+- **Found by** a model, fixing a related bug.
+- **How it showed.** Behind a proxy that hides SeaweedFS's name, an upload that is aborted while its first part is on the way
+  appears with the right bytes, but without its mode and time (from reading, not yet shown).
+- **Likely cause.** The guards in crates/storage/src/remote/upload.rs and completion.rs need the server's own name. The first
+  was tried on unknown servers, and fails every upload to MinIO.
+- **Test.** None yet.
