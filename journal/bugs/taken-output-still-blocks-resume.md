@@ -8,6 +8,7 @@ Part: 2
   has made a hard link to that file. No `resume` gets on.
 - **Likely cause.** crates/storage/src/sinks/tree.rs. The link is made from the file's final name.
 - **Elsewhere.** (from the journal, not tried) any taken file after a power loss.
-- **Tried.** Nothing yet.
+- **Tried.** A spare name in the staging area for each file whose links are in the same commit. The test still failed, probably
+  since the file is acknowledged before its link has arrived. Every file of an archive would then need one.
 - **A fix to try.** make the link in the staging area, before its file gets its name.
 - **Test.** `checks/open-bugs/tests/taken-output-still-blocks-resume`, which is expected to fail.

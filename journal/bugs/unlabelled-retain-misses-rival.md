@@ -1,12 +1,12 @@
 # unlabelled-retain-misses-rival
 
-Status: open
-Part: 1
+Status: fixed
 
 - **Found by:** a model, fixing a related bug.
 - **How it showed:** On a disk without extended attributes, two runs with `retain` can replace each other's files, and both
   succeed.
-- **Cause:** Nothing there tells a rival's file from an edited one, which `retain` promises to leave alone.
-- **Fix:** None yet. It takes a record of runs in the folder itself.
-- **Test:** checks/open-bugs/tests/unlabelled-retain-misses-rival, which is expected to fail.
-- **Cost:** None.
+- **Cause:** Nothing there told a rival's file from an edited one, which `retain` leaves alone.
+- **Fix:** The staging folder has the inode of each retained file. Another file with other bytes fails the run, as it does
+  without `retain`.
+- **Test:** `checks/cases/unlabelled-retain-misses-rival`.
+- **Cost:** On such a disk, a small file for each retained one. An editor that saves by renaming fails the run too.

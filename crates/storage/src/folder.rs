@@ -62,6 +62,8 @@ pub struct Folder {
     mirror: Option<Mirror>,
     pub quota: Quota,
     has_met_double: AtomicBool,
+    /// The lock that tells that root so.
+    giving_way: parking_lot::Mutex<Option<File>>,
 }
 
 /// A refused opening has no store to [close](Folder::close) it.
@@ -83,7 +85,7 @@ impl Folder {
             Err(TryLockError::Error(error)) => Err(error).cant("lock", &path)?,
         }
         let quota = Quota::new(size_of_tree(&path.join(DATA)).cant("read", &path)?);
-        Ok(Self { path, lock, mirror: None, quota, has_met_double: false.into() })
+        Ok(Self { path, lock, mirror: None, quota, has_met_double: false.into(), giving_way: None.into() })
     }
 
     pub fn mirrored(mirror: Mirror) -> Result<Self> {
@@ -105,9 +107,16 @@ impl Folder {
         self.mirror.as_ref().is_some_and(Mirror::is_newly_taken)
     }
 
-    /// Another root of this run is writing its outputs, so this one must leave it all that they share.
-    pub fn note_double(&self) {
-        self.has_met_double.store(true, SeqCst);
+    /// Another root of this run is writing its outputs. Says whether this one must leave it all that they share, which
+    /// falls to the first that locks their `area`.
+    pub fn gives_way(&self, area: Option<&PathBuf>, is_still_there: impl FnOnce() -> bool) -> bool {
+        let (mut held, lock) = (self.giving_way.lock(), area.and_then(|area| File::open(area).ok()));
+        let is_first = || !lock.as_ref().is_some_and(|lock| matches!(lock.try_lock(), Err(TryLockError::WouldBlock)));
+        if !self.has_met_double.load(SeqCst) && is_first() && is_still_there() {
+            self.has_met_double.store(true, SeqCst);
+            *held = lock;
+        }
+        self.has_met_double.load(SeqCst)
     }
 
     /// Only a mirrored folder can be taken over.

@@ -140,7 +140,7 @@ impl Root {
 
     fn check_base(&self, given: &[u8], writes: bool) -> Result<()> {
         crate::confinement::check_path(&self.locate(given))?;
-        crate::own_folder::shared_paths::check_shared(&path_from_bytes(given))?;
+        crate::own_folder::shared_paths::check_shared(&path_from_bytes(given), &self.base)?;
         match self.lost_base.get().filter(|lost| !(writes && lost.may_write) && path_from_bytes(given).is_relative()) {
             Some(LostBase { why, .. }) => Err(offshoot_treatment::Fault::Trouble(format!(
                 "can't use `{}`: {why}",

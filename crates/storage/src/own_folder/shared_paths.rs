@@ -27,17 +27,19 @@ pub fn objection_to(path: &Path, shared: &[PathBuf]) -> Option<String> {
     })
 }
 
-/// The same for where the links in a shared folder lead.
-fn objection_to_links(path: &Path, shared: &[PathBuf]) -> Option<String> {
-    shared.iter().find(|folder| path.has_root() && path.starts_with(folder))?;
-    let why = objection_to(&destination(path), &Vec::from_iter(shared.iter().map(|folder| destination(folder))))?;
+/// The same for where the links in a shared folder lead, or those in the working directory, `base`.
+fn objection_to_links(path: &Path, base: &Path, shared: &[PathBuf]) -> Option<String> {
+    let own = (!path.has_root()).then_some(base);
+    own.or(shared.iter().map(PathBuf::as_path).find(|folder| path.starts_with(folder)))?;
+    let allowed = Vec::from_iter(shared.iter().map(PathBuf::as_path).chain(own).map(destination));
+    let why = objection_to(&destination(&base.join(path)), &allowed)?;
     Some(format!("`{}` goes through a link. {why}", path.display()))
 }
 
-pub fn check_shared(path: &Path) -> Result<()> {
+pub fn check_shared(path: &Path, base: &Path) -> Result<()> {
     SHARED
         .get()
-        .and_then(|shared| objection_to(path, shared).or_else(|| objection_to_links(path, shared)))
+        .and_then(|shared| objection_to(path, shared).or_else(|| objection_to_links(path, base, shared)))
         .map_or(Ok(()), |why| Err(Fault::Trouble(why)))
 }
 
@@ -50,6 +52,8 @@ fn a_link_may_lead_only_to_another_shared_folder() {
     for (link, target) in [("shared", "disk"), ("disk/out", "../local"), ("disk/across", "../other")] {
         std::os::unix::fs::symlink(target, at(link)).unwrap();
     }
-    let is_refused = |path| objection_to_links(&at(path), &[at("shared"), at("other")]).is_some();
+    let is_refused = |path| objection_to_links(&at(path), &at("own"), &[at("shared"), at("other")]).is_some();
     assert_eq!(["shared/new", "shared/across/new", "shared/out/new"].map(is_refused), [false, false, true]);
+    let is_refused = |path: &str| objection_to_links(path.as_ref(), &at("shared"), &[at("other")]).is_some();
+    assert_eq!(["new", ".", "across/new", "out", "out/new"].map(is_refused), [false, false, false, true, true]);
 }

@@ -14,11 +14,12 @@ use offshoot_os::{FileIdentity, file_identity, read_at, start_writeback, try_loc
 use std::fs::{self, File, TryLockError};
 use std::io::Seek;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 /// Each time that a file has grown by this much, the disk is asked to catch up.
 const WRITEBACK_BYTES: u64 = 8 << 20;
 const LOCK_PAUSE: Duration = Duration::from_millis(50);
+const GIVING_WAY_TIME_MAX: Duration = Duration::from_secs(30);
 /// Of the lock that every run takes on an output.
 const COMMON_KEY: u32 = 0;
 
@@ -50,6 +51,7 @@ pub struct LockedFile(pub File, Purpose);
 impl LockedFile {
     /// `None` if the file is missing, and isn't to be made.
     pub fn open(root: &Root, path: &Path, purpose: Purpose, create: bool) -> Result<Option<Self>> {
+        let began = Instant::now();
         loop {
             match Self::try_open(path, purpose, create)? {
                 Ok(file) => return Ok(file),
@@ -57,7 +59,16 @@ impl LockedFile {
                 Err(_) if Label::is_of_another_run(root.run_id, path) => return replaced("another run", path),
                 Err(Contended::AnotherRun) => return fail(format!("another run is appending to `{}`", path.display())),
                 Err(Contended::SameRun) => {
-                    root.folder.note_double();
+                    // One that has given way may be just ending, or may stand still.
+                    let areas = if began.elapsed() < GIVING_WAY_TIME_MAX { root.areas.made() } else { Vec::new() };
+                    let is_still_there = || {
+                        std::thread::sleep(LOCK_PAUSE);
+                        Self::is_held(path, purpose)
+                    };
+                    if !root.folder.gives_way(areas.first(), is_still_there) {
+                        std::thread::sleep(LOCK_PAUSE);
+                        continue;
+                    }
                     return fail(format!(
                         "another root, with a copy of the state folder, is writing `{}`",
                         path.display()

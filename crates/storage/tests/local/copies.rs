@@ -62,3 +62,22 @@ fn a_copy_from_the_first_second_of_a_run_is_one_too() {
     assert_eq!(Engine::resume_at(&base.path().join("copy")).unwrap().0.store.is_a_copy(), Ok(true));
     assert_eq!(Engine::resume(base.path()).0.store.is_a_copy(), Ok(false));
 }
+
+#[cfg(unix)]
+#[test]
+fn of_two_roots_that_each_hold_an_output_only_one_gives_way() {
+    let base = tempfile::tempdir().unwrap();
+    let copy = Engine::resume_at(&copied(base.path())).unwrap().0;
+    let original = Engine::resume(base.path()).0;
+    let hold = |root: &Engine, place, name| {
+        root.start("write", place, &[name], None).and_then(|mut sink| sink.feed(&data(b"x")).map(|()| sink))
+    };
+    let (_own, copys) = (hold(&original, 2, "a").unwrap(), hold(&copy, 3, "b").unwrap());
+    assert_fails(hold(&copy, 2, "a"), "another root");
+    std::thread::scope(|scope| {
+        let waiter = scope.spawn(|| hold(&original, 3, "b").map(drop));
+        std::thread::sleep(Duration::from_millis(200));
+        drop((copys, copy));
+        assert_eq!(waiter.join().unwrap(), Ok(()));
+    });
+}

@@ -112,6 +112,16 @@ impl DiskOutlet {
     }
 }
 
+/// Holds the inode of a retained file that has no label, which tells an edit from another file.
+fn inode_note(staging: &Path, record: &Record) -> PathBuf {
+    staging.join(format!("{}.inode", record.index))
+}
+
+fn unlabelled_inode(path: &Path) -> Option<u64> {
+    Label::run_of(path).err()?;
+    path.symlink_metadata().ok().filter(fs::Metadata::is_file).map(|file| offshoot_os::file_identity(&file).inode)
+}
+
 impl Outlet for DiskOutlet {
     fn place(&self, record: &Record) -> Result<PathBuf> {
         Ok(if self.is_tree { self.target.join(path_from_bytes(&record.header.path)) } else { self.target.clone() })
@@ -146,6 +156,19 @@ impl Outlet for DiskOutlet {
             && Label::run_of(&path).is_err()
             && !root.areas.has_old_file(&path)
             && !has_body(&path, &record.header, record.body)?)
+    }
+
+    fn check_unlabelled(&self, root: &Root, record: &Record) -> Result<()> {
+        let path = self.place(record)?;
+        let Some(now) = unlabelled_inode(&path) else { return Ok(()) };
+        let staging = self.staging.clone().or(root.areas.find(&root.staging_in(self.dir(), self.first.id))?);
+        let noted = staging.and_then(|staging| fs::read(inode_note(&staging, record)).ok()?.try_into().ok());
+        if noted.is_some_and(|noted| u64::from_le_bytes(noted) != now)
+            && has_body(&path, &record.header, record.body) == Ok(false)
+        {
+            return replaced("another run or program", &path);
+        }
+        Ok(())
     }
 
     fn note_place(&self, root: &Root) -> Result<()> {
@@ -183,6 +206,9 @@ impl Outlet for DiskOutlet {
                 }
                 Ok(())
             })?;
+            if let Some(inode) = unlabelled_inode(placing.path).filter(|_| !record.is_version()) {
+                fs::write(inode_note(&staging, record), inode.to_le_bytes()).cant("write", placing.path)?;
+            }
         }
         // An earlier root may have died between its rename and its sync.
         names.iter().for_each(|(_, path)| syncs.name(path));
@@ -193,11 +219,13 @@ impl Outlet for DiskOutlet {
     }
 
     fn remove(&mut self, root: &Root, records: &[Record]) -> Result<()> {
-        let (_lock, mut syncs) = (self.lock(root)?, Syncs::default());
+        let (_lock, staging, mut syncs) = (self.lock(root)?, self.staging(root)?, Syncs::default());
         for record in records {
             let Ok(path) = real_place(&self.target, &record.header.path) else { continue };
             let _name = lock_name(root, &path)?;
             self.look(root, record)?.map_or(Ok(()), |sight| sight.check_is_no_rivals(root, self.first.id, &path))?;
+            self.check_unlabelled(root, record)?;
+            _ = fs::remove_file(inode_note(&staging, record));
             let is_own = |label: Option<Label>| label.is_some_and(|it| it.owner == self.label(record.index).owner);
             // A file that is written over in place, as by `cp`, keeps its label.
             if Label::read(root.run_id, &path).map_or(true, is_own)

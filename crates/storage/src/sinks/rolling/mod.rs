@@ -75,6 +75,11 @@ pub trait Outlet: Send + Sync {
         Ok(false)
     }
 
+    /// Fails if another file has been put in the place of a retained one, where no label says by whom.
+    fn check_unlabelled(&self, _root: &Root, _record: &Record) -> Result<()> {
+        Ok(())
+    }
+
     /// Records where its path leads, for later roots.
     fn note_place(&self, _root: &Root) -> Result<()> {
         Ok(())

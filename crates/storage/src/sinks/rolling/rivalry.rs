@@ -64,6 +64,7 @@ pub fn check_on_resume(root: &Root, sink: &OpenSink, lost: &LostDisks) -> Result
     let shown = Roll::of(acknowledged).kept_from..published.log.len;
     Rolling::new(root, acknowledged)?.for_each(shown, |outlet, record| {
         let place = outlet.place(record)?;
+        outlet.check_unlabelled(root, record)?;
         match outlet.look(root, record)? {
             Some(sight) => sight.check_is_no_rivals(root, published.id, &place),
             None => lost
@@ -87,6 +88,7 @@ impl Rolling {
     /// For a stream that has ended. A newer state of this run may have shown more of it.
     pub(super) fn check_nothing_is_ahead(&mut self, root: &Root, whole: &SinkState) -> Result<()> {
         self.for_each(Roll::of(whole).kept_from..whole.log.len, |outlet, record| {
+            outlet.check_unlabelled(root, record)?;
             match outlet.look(root, record)?.and_then(|sight| sight.index) {
                 Some(index) if index >= whole.files() => diverged(outlet.place(record)?.display()),
                 _ => Ok(()),
