@@ -10,7 +10,8 @@ Part: 2
   pass over one to read them. queue/moving.rs:44 marks the folder as moved before the first run is.
 - **Elsewhere.** any lasting error of one run in `move_files`. For a moved run that ends later, queue/supervisor/mod.rs:540
   retries the same packing for ever, so it never ends.
-- **Tried.** Nothing yet.
+- **Tried.** `PackedOutputs::save` now leaves outputs behind that it can't read, and the test no longer shows the bug. The other
+  lasting errors in `move_files` still stop the move, and the test needs one of those.
 - **A fix to try.** leave such a run's outputs behind, as for a failed listing. See also `unreadable-output-breaks-service`.
 - **Mind.** the fix of `unreadable-output-breaks-service` takes this trigger away, and the case then passes with the bug
   still there. Fix this one first, and give its test another lasting error.

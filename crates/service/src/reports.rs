@@ -10,7 +10,7 @@ use offshoot_engine::Endpoint;
 use offshoot_engine::reporting::{Notice, Outbox, Report};
 use offshoot_graph::Location;
 use offshoot_run::term::Term;
-use offshoot_s3::{Listed, Object, wait};
+use offshoot_s3::{Listed, Object, notes, wait};
 use offshoot_storage::series::{Series, SeriesWriter, report_url};
 use std::io;
 
@@ -112,15 +112,32 @@ pub fn restart_stdout(state: &str) -> io::Result<()> {
     wait(restart).map_err(io::Error::other)
 }
 
-/// Removes them from the store, with the backup of the run's own folder.
-pub fn remove(state: &str) -> Result {
+/// Removes them from the store, with the backup of the run's own folder. That is noted if it `is_final`, since no root will
+/// add to them again.
+pub fn remove(state: &str, is_final: bool) -> Result {
     use futures::TryStreamExt;
+    if is_final {
+        notes::write(&removal_url(state), b"yes".into()).map_err(Error::cannot("note a run's expiry"))?;
+    }
     let remove = async {
         let folder = Object::parse(report_url(state, ""))?;
         folder.remove_all(folder.list_tree("").map_ok(Listed::into_object).try_collect::<Vec<_>>().await?).await;
         offshoot_s3::Result::<_>::Ok(())
     };
     wait(remove).map_err(Error::cannot("remove a run's reports"))
+}
+
+/// A restored queue may have a run that has expired since. It blocks.
+pub fn check_not_removed(state: &str) -> Result {
+    if is_url(state) && notes::read(&removal_url(state)).map_err(Error::cannot("look for the run's expiry"))?.is_some()
+    {
+        return Err(Error::Conflict("the run has expired, as before a restore, and its output was removed".into()));
+    }
+    Ok(())
+}
+
+fn removal_url(state: &str) -> String {
+    format!("{state}/endings/expired")
 }
 
 /// Tells the store's failures from the disk's.

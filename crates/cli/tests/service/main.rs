@@ -13,6 +13,7 @@ mod endless;
 mod faults;
 mod forgotten;
 mod groups;
+mod hindsight;
 mod interruptions;
 mod machine;
 mod many_roots;

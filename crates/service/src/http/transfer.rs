@@ -79,6 +79,10 @@ pub async fn outputs(
     if let Ok(queue) = app.runs.queue() {
         queue.check_folder(&id).await?;
     }
+    if matches!(&outputs, Outputs::Loose(packing, _) if packing.backed_up.is_some()) {
+        let state = state.clone();
+        blocking(move || crate::reports::check_not_removed(&state)).await?;
+    }
     let parts = outputs.into_parts(state, permit)?;
     let headers = [
         ("content-type", "application/x-tar".into()),

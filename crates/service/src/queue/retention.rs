@@ -101,11 +101,12 @@ async fn fate(queue: Arc<Queue>, row: Row) -> Option<Fate> {
     let has_own_folder = queue.submission(&row.run.id).await.ok()?.is_none_or(|it| it.directory.is_none());
     let (row, folder) = (queue.located(row.clone()), queue.folder(&row.run.id));
     let key_note = KeyNote::of(&queue.options, row.key.as_ref());
+    let is_shared = queue.is_shared();
     let look = move || {
         if is_resumed_by_hand(&row, &folder)? {
             return Ok(None);
         }
-        if !row.is_kept_until_fetched() && has_own_folder && may_have_unfetched_outputs(&row, &folder)? {
+        if !row.is_kept_until_fetched() && has_own_folder && may_have_unfetched_outputs(&row, &folder, is_shared)? {
             return Ok(Some(Fate::KeepUntilFetched(row)));
         }
         // Before the row goes, or else a repeat could bring back a run whose files are being removed.
@@ -128,12 +129,12 @@ fn is_resumed_by_hand(row: &Row, folder: &RunFolder) -> Result<bool> {
     Ok(is_at_url == Some(true) || offshoot_engine::is_live(&folder.local_state).unwrap_or(false))
 }
 
-/// If they aren't known although the store answers, it may.
-fn may_have_unfetched_outputs(row: &Row, folder: &RunFolder) -> Result<bool> {
+/// If they aren't known although the store answers, it may. If the queue `is_shared`, another replica may have its folder.
+fn may_have_unfetched_outputs(row: &Row, folder: &RunFolder, is_shared: bool) -> Result<bool> {
     let look = || -> Result<_> {
         let is_fetched = row.receipt().is_some() && row.receipt() == Some(&receipt(&row.run)?);
         Ok(!is_fetched && !Outputs::find(&row.run, row.has_run, folder)?.is_empty()
-            || folder.path.exists() && has_any_beside_own_folder(&row.run)?)
+            || (is_shared || folder.path.exists()) && has_any_beside_own_folder(&row.run)?)
     };
     look().or_else(|_| {
         let answer = row.term_in_store().map(|term| Term::last(&term.state)).transpose();
@@ -166,7 +167,8 @@ pub async fn remove_from_store(queue: Arc<Queue>, Expired { id, state_url, term 
             if let Err(error) = offshoot_storage::discard_staging(state.as_ref()) {
                 log!("cannot remove what `{state}` has staged: {error}");
             }
-            crate::reports::remove(&state)?;
+            let may_have_succeeded = super::shows_success(term.as_ref(), &queue.folder(&id)).unwrap_or(true);
+            crate::reports::remove(&state, may_have_succeeded)?;
         }
         Ok(id)
     })
