@@ -10,6 +10,7 @@ Part: 2
   a loss seems to count a tenth toward `--attempts`, which would be 50 losses by default, and each arrival starts the
   deadline afresh (read).
 - **Elsewhere.** Any host whose engines arrive and then die, other than of a shortage (read).
-- **Tried.** Nothing yet.
+- **Tried.** Putting a host last for a run, for a minute for each engine there that the run released as `silent` or spared.
+  The case still failed, for a reason that is unknown, so the change was undone.
 - **A fix to try.** Put a host after the others for a run that has lost an engine there.
 - **Test.** `checks/open-bugs/tests/black-hole-host-chosen-again`, which is expected to fail.

@@ -1,12 +1,11 @@
 # dead-ipv6-hides-orchestrator
 
-Status: open
-Part: 3
+Status: fixed
 
 - **Found by** a model.
 - **How it showed.** If the first address of the orchestrator's name drops packets, its second is never tried. Needs nft, and
   isolate.
-- **Likely cause.** crates/orchestrator/src/transport.rs:165 tries addresses in turn, under one timeout.
-- **Tried.** Nothing yet.
-- **A fix to try.** give each address a short time of its own.
-- **Test.** `checks/open-bugs/tests/dead-ipv6-hides-orchestrator`, which is expected to fail.
+- **Cause.** A name's addresses were tried in turn, under one time-out.
+- **Fix.** Each has a head start of 250 ms, and then the next is tried too.
+- **Test.** `checks/cases/dead-ipv6-hides-orchestrator`.
+- **Cost.** None known.

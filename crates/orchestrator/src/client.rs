@@ -152,8 +152,8 @@ struct Task {
     on_notice: Arc<dyn Fn(Notice) + Send + Sync>,
     /// Those whose `Start` may have reached the orchestrator, until they are released.
     engines: BTreeMap<EngineId, HeldEngine>,
-    /// Those that were released to lie dormant, and when.
-    spared: BTreeMap<EngineId, Instant>,
+    /// Those that were released to lie dormant, with when, and their machines.
+    spared: BTreeMap<EngineId, (Instant, Option<crate::backend::Key>)>,
     /// The wakes that have had no answer.
     calls: BTreeMap<EngineId, RunnerId>,
     has_dormancy: bool,
@@ -193,8 +193,8 @@ impl Task {
 
     async fn greet(&mut self) -> io::Result<(Reader, Writer)> {
         let (mut reader, mut writer, _) = self.dialer.dial().await?;
-        let spared = |&engine| HeldEngine { engine, needs: Default::default(), machine: None, spared: true };
-        let engines = self.spared.keys().filter(|_| self.has_dormancy).map(spared);
+        let spared = |(&engine, &(_, machine))| HeldEngine { engine, needs: Default::default(), machine, spared: true };
+        let engines = self.spared.iter().filter(|_| self.has_dormancy).map(spared);
         let engines = engines.chain(self.engines.values().cloned()).collect();
         let age_ms = self.born.elapsed().as_millis() as u64;
         writer.send(&[Hello { engines, age_ms, ..self.hello.clone() }]).await?;
@@ -324,8 +324,8 @@ impl Task {
     fn follow(&mut self, order: DormancyOrder) -> Option<Request> {
         match order {
             DormancyOrder::Spare { engine } => {
-                self.spared.retain(|_, since| since.elapsed() < 2 * DORMANCY_MAX);
-                self.spared.insert(engine, Instant::now());
+                self.spared.retain(|_, (since, _)| since.elapsed() < 2 * DORMANCY_MAX);
+                self.spared.insert(engine, (Instant::now(), self.engines.get(&engine).and_then(|held| held.machine)));
                 None
             }
             DormancyOrder::Wake { engine, runner } => {

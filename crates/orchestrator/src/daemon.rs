@@ -6,10 +6,13 @@ use crate::{Departure, HostOptions, Service, ServiceOptions, run_host};
 use offshoot_os::StopSignals;
 use std::io::{self, Write};
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::runtime::Runtime;
 
 /// The scheduler is one task. The other worker is for connections.
 const RUNTIME_WORKERS: usize = 2;
+/// Enough for a standby to see that the lease is free.
+const MAKING_WAY_TIME: Duration = Duration::from_secs(2);
 
 /// Prints the service's URL on standard output, and serves until a stop signal. It fails only if it can't start.
 pub fn service_main(options: ServiceOptions, token: String, host_token: String) -> io::Result<()> {
@@ -33,14 +36,25 @@ async fn take_turns(premises: Arc<Premises>, lease: &str, mut signals: StopSigna
         _ = signals.next() => return Ok(()),
     };
     _ = writeln!(io::stdout(), "{}", premises.url()?);
-    let mandate = candidate.mandate();
     let outcome = tokio::select! {
-        error = candidate.campaign() => Err(error),
-        outcome = lead_when_elected(premises, mandate) => outcome,
+        outcome = keep_standing(&premises, &mut candidate) => outcome,
         _ = signals.next() => Ok(()),
     };
     candidate.resign().await;
     outcome
+}
+
+/// One that is elected and can't lead, as when its back end can't list, makes way for the others and then tries again.
+async fn keep_standing(premises: &Arc<Premises>, candidate: &mut Candidate) -> io::Result<()> {
+    loop {
+        let mandate = candidate.mandate();
+        tokio::select! {
+            error = candidate.campaign() => return Err(error),
+            Err(error) = lead_when_elected(premises.clone(), mandate) => log!("cannot lead: {error}"),
+        }
+        candidate.start_over().await?;
+        tokio::time::sleep(MAKING_WAY_TIME).await;
+    }
 }
 
 async fn lead_when_elected(premises: Arc<Premises>, mut mandate: Mandate) -> io::Result<()> {

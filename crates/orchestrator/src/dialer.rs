@@ -5,10 +5,14 @@ use crate::transport::{Reader, STEP_TIME_MAX, Writer, pause_before_reconnecting,
 use futures::stream::{FuturesUnordered, StreamExt};
 use rustls::pki_types::ServerName;
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
+
+/// How long each of a name's addresses is tried before the next is tried too.
+const HEAD_START: Duration = Duration::from_millis(250);
 
 /// With this machine's address on the way to the orchestrator.
 pub(crate) type Connection = (Reader, Writer, IpAddr);
@@ -111,7 +115,7 @@ impl Dialer {
     }
 
     async fn dial_one(&self, index: usize) -> io::Result<Connection> {
-        let socket = TcpStream::connect(&self.addresses[index]).await?;
+        let socket = connect_to_any(tokio::net::lookup_host(&self.addresses[index]).await?.collect()).await?;
         socket.set_nodelay(true)?;
         let local = socket.local_addr()?.ip();
         let (reader, writer) = match &self.tls {
@@ -122,6 +126,20 @@ impl Dialer {
             }
         };
         Ok((reader, writer, local))
+    }
+}
+
+async fn connect_to_any(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    let (mut untried, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
+    let mut failure = io::Error::other("its name has no address");
+    loop {
+        attempts.extend(untried.next().map(TcpStream::connect));
+        match tokio::time::timeout(HEAD_START, attempts.next()).await {
+            Ok(Some(Ok(socket))) => return Ok(socket),
+            Ok(Some(Err(error))) => failure = error,
+            Ok(None) => return Err(failure),
+            Err(_) => {}
+        }
     }
 }
 

@@ -18,7 +18,7 @@ const RUN_TIME_MAX: Duration = Duration::from_secs(600);
 /// The names of 100,000 engines, and more.
 const LISTING_BYTES_MAX: u64 = 16 << 20;
 const COMPLAINT_BYTES_MAX: u64 = 1024;
-/// A cloud's listings lag, so a new engine may be missing from this many before it counts as ended.
+/// A cloud's listings lag, so a new engine may be missing from this many before it counts as lost.
 const LISTING_LAG_PERIODS: u32 = 3;
 
 pub(crate) struct UserCommand {

@@ -94,10 +94,21 @@ pub(super) fn record(
     supervised.write_all(&serde_json::to_vec(&record)?)
 }
 
+fn living_record(folder: &Path) -> Option<(File, Record)> {
+    let file = open_plain(&folder.join(RECORD_FILE)).filter(|_| is_occupied(folder))?;
+    let record = serde_json::from_reader(io::BufReader::new((&file).take(RECORD_BYTES_MAX))).ok()?;
+    Some((file, record))
+}
+
+/// The GPUs of those of these engines that live, whoever started them.
+pub(crate) fn devices_held(scratch: &Path, by: impl Fn(&Key) -> bool) -> Vec<String> {
+    let records = folders(scratch).filter(|(key, _)| by(key)).filter_map(|(_, folder)| living_record(&folder));
+    records.flat_map(|(_, record)| record.devices).collect()
+}
+
 pub(super) fn orphans(scratch: &Path, owner: &str) -> Vec<Orphan> {
     let orphan = |(key, folder): (Key, PathBuf)| {
-        let file = open_plain(&folder.join(RECORD_FILE)).filter(|_| is_occupied(&folder))?;
-        let record: Record = serde_json::from_reader(io::BufReader::new((&file).take(RECORD_BYTES_MAX))).ok()?;
+        let (file, record) = living_record(&folder)?;
         let ours = record.version == RECORD_VERSION && record.owner == owner && file.try_lock().is_ok();
         ours.then_some(Orphan { key, record, folder, _supervised: file })
     };

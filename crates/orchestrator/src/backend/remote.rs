@@ -35,9 +35,6 @@ impl From<String> for Refusal {
 }
 
 pub(crate) trait Provider: Send + Sync + 'static {
-    /// Whether an engine that it no longer lists has surely ended.
-    const MISSING_HAS_ENDED: bool = true;
-
     /// Why it can never create such an engine.
     fn forbids(&self, _launch: &Launch) -> Option<String> {
         None
@@ -99,15 +96,15 @@ impl<P: Provider> Remote<P> {
         }
     }
 
-    /// A listing that shows all engines that existed at `time` had only these.
+    /// A listing that shows all engines that existed at `time` had only these. The others may only be cut off, so their
+    /// leases decide.
     pub fn listed(&self, time: Instant, keys: &HashSet<Key>) {
         let engines = self.engines.lock().unwrap();
         let missing =
             engines.iter().filter(|(key, it)| it.exists_since.is_some_and(|since| since < time) && !keys.contains(key));
         let missing: Vec<_> = missing.map(|(key, _)| *key).collect();
         drop(engines);
-        let note = if P::MISSING_HAS_ENDED { Self::ended } else { Self::lost_track };
-        missing.into_iter().for_each(|key| note(self, key, "it no longer exists".to_owned()));
+        missing.into_iter().for_each(|key| self.lost_track(key, "it no longer exists".to_owned()));
     }
 
     fn report(&self, report: Report) {

@@ -38,6 +38,7 @@ impl Mandate {
 
 pub(crate) struct Candidate {
     object: Object,
+    identity: String,
     election: Election,
     leads_until: watch::Sender<Duration>,
 }
@@ -65,8 +66,8 @@ impl Candidate {
                 "cannot use --leader-lease: its server ignores `If-Match` or `If-None-Match`",
             ));
         }
-        let election = Election::new(crate::transport::random()?, identity);
-        Ok(Self { object, election, leads_until: watch::Sender::default() })
+        let election = Election::new(crate::transport::random()?, identity.clone());
+        Ok(Self { object, identity, election, leads_until: watch::Sender::default() })
     }
 
     pub fn mandate(&self) -> Mandate {
@@ -91,10 +92,17 @@ impl Candidate {
     }
 
     /// Ends the mandate, and then gives the lease up. If that fails, a standby waits it out.
-    pub async fn resign(mut self) {
+    pub async fn resign(&mut self) {
         self.election.resign();
         self.leads_until.send_replace(self.election.leads_until());
         _ = self.round().await;
+    }
+
+    /// Resigns, and becomes a new candidate.
+    pub async fn start_over(&mut self) -> io::Result<()> {
+        self.resign().await;
+        self.election = Election::new(crate::transport::random()?, self.identity.clone());
+        Ok(())
     }
 
     async fn round(&mut self) -> Result<(), Failure> {

@@ -35,6 +35,8 @@ pub(super) struct Runner {
     /// If not, its run has given it up, but it may have yet to notice.
     pub has_reported: bool,
     is_spared: bool,
+    /// As it has reported. After a restart its session doesn't tell, since all runs' warm machines share one.
+    run_id: Option<String>,
 }
 
 impl<B: Backend> Scheduler<B> {
@@ -74,7 +76,6 @@ impl<B: Backend> Scheduler<B> {
             return false;
         }
         let was_known = engine.runner.replace(sleeper.runner).is_some();
-        self.set_run_id(key.session, sleeper.run);
         if was_known && last != key.engine && !self.dormancy.runners.contains_key(&key) {
             // Its posting went to a connection that was dead.
             self.post(key, sleeper.runner, sleeper.machine);
@@ -84,7 +85,8 @@ impl<B: Backend> Scheduler<B> {
             self.release(key, true);
             return false;
         }
-        self.runner(now, key).has_reported = true;
+        let runner = self.runner(now, key);
+        (runner.has_reported, runner.run_id) = (true, Some(sleeper.run));
         self.call_for(key).into_iter().for_each(|call| self.answer_call(call, key));
         true
     }
@@ -93,7 +95,12 @@ impl<B: Backend> Scheduler<B> {
         let until = now + self.reap_after + DORMANCY_MAX;
         self.dormancy.review_at.get_or_insert(until);
         self.changed = true;
-        self.dormancy.runners.entry(key).or_insert(Runner { until, has_reported: false, is_spared: false })
+        self.dormancy.runners.entry(key).or_insert(Runner {
+            until,
+            has_reported: false,
+            is_spared: false,
+            run_id: None,
+        })
     }
 
     /// Releases the engine, but leaves its process.
@@ -104,10 +111,23 @@ impl<B: Backend> Scheduler<B> {
         }
     }
 
+    /// For an engine that a greeting lists as spared.
+    pub(super) fn spare_again(&mut self, now: Duration, key: Key, machine: Option<Key>) {
+        // After a restart, one that had been woken is found under its machine's name.
+        let key = machine.filter(|it| it.session == key.session && self.engine(key).is_none()).unwrap_or(key);
+        self.spare(now, key);
+        let is_unknown = self.engine(key).is_none() && self.stock.engine_on(key).is_none();
+        if let Some(run) = self.runs.get_mut(&key.session).filter(|run| is_unknown && run.born_ms < 0) {
+            run.unfound_runners.insert(key.engine);
+        }
+    }
+
     pub(super) fn wake(&mut self, now: Duration, call: Key, runner: RunnerId) {
         let found = self.find_runner(call.session, runner);
         // After a restart, an engine doesn't say which runner it is until it falls dormant.
-        let is_unsure = |run: &Run| run.engines.values().any(|engine| engine.runner.is_none());
+        let is_unsure = |run: &Run| {
+            run.unfound_runners.contains(&runner) || run.engines.values().any(|engine| engine.runner.is_none())
+        };
         let mut candidates =
             self.roots_of(call.session).map(|it| it.1).chain(self.runs.values().filter(|run| run.id.is_empty()));
         let is_gone = found.is_none() && now >= self.gathering_time && !candidates.any(is_unsure);
@@ -171,15 +191,17 @@ impl<B: Backend> Scheduler<B> {
         self.dormancy.runners.remove(&key);
         self.dormancy.calls.remove(&key);
         self.dormancy.unwanted.remove(&key);
+        self.runs.entry(key.session).and_modify(|run| _ = run.unfound_runners.remove(&key.engine));
         self.call_for(key).into_iter().for_each(|call| self.refuse_call(call));
     }
 
     /// A root that ends its run speaks for those before it.
     pub(super) fn end_runners_of_earlier_roots(&mut self, session: Session) {
         let Some(born_ms) = self.runs.get(&session).map(|run| run.born_ms) else { return };
-        let earlier = self.roots_of(session).filter(|(_, run)| run.bootstrap.is_none() || run.born_ms < born_ms);
+        let earlier = self.roots_of(session).filter(|(_, run)| run.born_ms < born_ms);
         let engines = earlier.flat_map(|(session, run)| run.engines.keys().map(move |&engine| Key { session, engine }));
-        Vec::from_iter(engines).into_iter().for_each(|key| self.end_once_dormant(key));
+        let found = self.reported_runners(session).filter(|key| self.runs[&key.session].bootstrap.is_none());
+        Vec::from_iter(engines.chain(found)).into_iter().for_each(|key| self.end_once_dormant(key));
     }
 
     pub(super) fn end_overdue_runners(&mut self, now: Duration) {
@@ -218,7 +240,8 @@ impl<B: Backend> Scheduler<B> {
 
     /// A parent's successor should get the parent's place, and not that of a child which it is about to wake.
     fn frees_a_place(&self, session: Session, among: &Needs) -> bool {
-        self.roots_of(session).any(|(root, run)| {
+        let found = BTreeSet::from_iter(self.reported_runners(session).map(|key| key.session));
+        self.roots_of(session).chain(found.into_iter().map(|root| (root, &self.runs[&root]))).any(|(root, run)| {
             run.engines.iter().filter(|(_, it)| is_among(&it.needs, among)).any(|(&engine, it)| {
                 let is_orphan = run.absent_since.is_some() && it.confirmed;
                 it.stopping || is_orphan && !self.dormancy.runners.contains_key(&Key { session: root, engine })
@@ -237,6 +260,15 @@ impl<B: Backend> Scheduler<B> {
         sessions.filter_map(|session| Some((session, self.runs.get(&session)?)))
     }
 
+    /// Those that have said that they are of this session's run.
+    fn reported_runners(&self, session: Session) -> impl Iterator<Item = Key> {
+        self.dormancy.runners.iter().filter(move |(_, runner)| self.is_run_of(session, runner)).map(|(key, _)| *key)
+    }
+
+    fn is_run_of(&self, session: Session, runner: &Runner) -> bool {
+        self.runs.get(&session).is_some_and(|run| runner.run_id.as_ref() == Some(&run.id))
+    }
+
     fn are_one_run(&self, one: Session, other: Session) -> bool {
         let id = |session| self.runs.get(&session).map(|run| &run.id).filter(|id| !id.is_empty());
         one == other || id(one).is_some_and(|it| Some(it) == id(other))
@@ -245,15 +277,17 @@ impl<B: Backend> Scheduler<B> {
     /// Gives the engine that it last was.
     fn find_runner(&self, session: Session, runner: RunnerId) -> Option<Key> {
         let own = self.runs.get(&session).map(|run| (session, run));
-        own.into_iter().chain(self.roots_of(session)).find_map(|(session, run)| {
+        let known = own.into_iter().chain(self.roots_of(session)).find_map(|(session, run)| {
             let (&engine, _) = run.engines.iter().find(|(_, it)| it.runner == Some(runner) && !it.stopping)?;
             Some(Key { session, engine })
-        })
+        });
+        known.or_else(|| self.reported_runners(session).find(|key| self.held(*key).runner == Some(runner)))
     }
 
     fn call_for(&self, key: Key) -> Option<Key> {
         let runner = self.runs.get(&key.session)?.engines.get(&key.engine)?.runner?;
         let mut calls = self.dormancy.calls.iter().filter(|call| *call.1 == runner).map(|call| *call.0);
-        calls.find(|call| self.are_one_run(call.session, key.session))
+        let has_named = |session| self.dormancy.runners.get(&key).is_some_and(|it| self.is_run_of(session, it));
+        calls.find(|call| self.are_one_run(call.session, key.session) || has_named(call.session))
     }
 }

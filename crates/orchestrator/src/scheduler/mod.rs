@@ -186,6 +186,7 @@ impl<B: Backend> Scheduler<B> {
         run.bootstrap = Some(bootstrap);
         run.grace = Some(grace);
         run.closed = false;
+        run.unfound_runners.clear();
         if run.born_ms < 0 {
             self.limits.start_nothing_before(self.gathering_time);
         }
@@ -199,7 +200,7 @@ impl<B: Backend> Scheduler<B> {
         for HeldEngine { engine, needs, machine, spared } in held_engines.into_iter().take(ENGINES_PER_RUN_MAX) {
             let key = Key { session, engine };
             if spared {
-                self.spare(now, key);
+                self.spare_again(now, key, machine);
                 continue;
             }
             // A back end may have found it without learning its kind.
@@ -240,11 +241,12 @@ impl<B: Backend> Scheduler<B> {
         self.runs.entry(session).and_modify(|run| run.other_version = Some(version).filter(|it| it != VERSION));
     }
 
-    /// Takes a machine of an earlier stock back for its run. Says whether the back end has found it already.
+    /// Takes back a machine that an earlier orchestrator stocked or woke. Says whether the back end has found it already.
     fn adopt(&mut self, engine: Key, machine: Key, needs: &Needs) -> bool {
         let is_of_a_run = self.runs.get(&machine.session).is_some_and(|run| run.bootstrap.is_some());
         let is_found = self.engine(machine).is_some_and(|found| !found.stopping);
-        let is_adopted = !is_of_a_run && self.stock.adopt(engine, machine, needs.clone());
+        let was_woken = machine.session == engine.session && self.engine(machine).is_none_or(|it| it.runner.is_none());
+        let is_adopted = (was_woken || !is_of_a_run) && self.stock.adopt(engine, machine, needs.clone());
         if is_adopted {
             self.forget(machine);
         }
@@ -545,8 +547,11 @@ impl<B: Backend> Scheduler<B> {
             self.disconnect(now, key.session);
         }
         self.hold(key, Engine { needs, confirmed: true, stopping: false, runner: None, granted_at: None });
-        // A run that is here has claimed all the engines that it wants.
-        if self.runs.get(&key.session).is_some_and(|run| run.closed || run.absent_since.is_none()) {
+        let Some(run) = self.runs.get_mut(&key.session) else { return };
+        if run.unfound_runners.remove(&key.engine) && !run.closed {
+            self.spare(now, key);
+        } else if run.closed || run.absent_since.is_none() {
+            // A run that is here has claimed all the engines that it wants.
             self.release(key, false);
         }
     }

@@ -36,6 +36,8 @@ pub(super) struct Run {
     pub closed: bool,
     /// Each of these holds a place.
     pub engines: BTreeMap<EngineId, Engine>,
+    /// Those that it left dormant under an earlier orchestrator, and that the back end has yet to find.
+    pub unfound_runners: BTreeSet<EngineId>,
     /// When it was last asked for its idle engines.
     pub tidied_at: Option<Duration>,
     /// When it was asked for a working engine, if it has released none since.

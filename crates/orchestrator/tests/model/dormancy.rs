@@ -3,7 +3,7 @@
 use offshoot_fleet::{DORMANCY_MAX, Priority};
 use offshoot_graph::Needs;
 use offshoot_orchestrator::backend::{Backend, Key, Launch, Placement, Report};
-use offshoot_orchestrator::protocol::{Reply, Request, Session, VERSION};
+use offshoot_orchestrator::protocol::{HeldEngine, Reply, Request, Session, VERSION};
 use offshoot_orchestrator::scheduler::{REAP_AFTER, Scheduler};
 use offshoot_orchestrator::{LocalOptions, Sleeper};
 use std::time::Duration;
@@ -51,6 +51,17 @@ impl Rig {
         self.wait(Duration::from_millis(1));
         assert!(self.scheduler.connect(self.now, Session(session), Duration::ZERO, REAP_AFTER, [].into(), Vec::new()));
         self.scheduler.identify(Session(session), run.into(), String::new());
+    }
+
+    /// Greets as a root that is older than the scheduler, and has this one engine.
+    fn come_back(&mut self, engine: u64, machine: Option<Key>, spared: bool) {
+        let held = vec![HeldEngine { engine, needs: Needs::default(), machine, spared }];
+        assert!(self.scheduler.connect(self.now, FIRST.session, REAP_AFTER, REAP_AFTER, [].into(), held));
+        self.scheduler.identify(FIRST.session, "run".into(), String::new());
+    }
+
+    fn find(&mut self, key: Key) {
+        self.scheduler.report(self.now, Report::Found { key, needs: Needs::default() });
     }
 
     fn ask(&mut self, session: u64, request: Request) -> Vec<Reply> {
@@ -160,4 +171,44 @@ fn one_that_was_released_with_a_grace_is_ended_when_it_reports() {
     rig.ask(1, Request::Release { engine: FIRST.engine, unused: false, silent: false });
     rig.fall_dormant();
     assert_eq!(rig.stops(), [FIRST; 2]);
+}
+
+#[test]
+fn one_that_is_found_after_its_run_has_come_back_is_kept() {
+    for (engine, machine) in [(FIRST.engine, None), (5, Some(FIRST))] {
+        let mut rig = Rig::empty();
+        rig.come_back(engine, machine, true);
+        rig.find(FIRST);
+        rig.fall_dormant();
+        assert_eq!((rig.wakes(1), rig.stops()), (true, &[][..]));
+    }
+}
+
+#[test]
+fn one_that_was_woken_outlasts_a_restart_and_counts_once() {
+    for is_found_first in [false, true] {
+        let mut rig = Rig::empty();
+        if is_found_first {
+            rig.find(FIRST);
+        }
+        rig.come_back(7, Some(FIRST), false);
+        rig.find(FIRST);
+        assert_eq!((rig.scheduler.engines_held(), rig.stops()), (1, &[][..]));
+        rig.ask(1, Request::Release { engine: 7, unused: false, silent: false });
+        assert_eq!(rig.stops(), [FIRST]);
+    }
+}
+
+#[test]
+fn those_that_were_warm_stay_with_their_own_runs_after_a_restart() {
+    let (mut rig, other) = (Rig::empty(), Key { engine: 2, ..FIRST });
+    rig.find(FIRST);
+    rig.find(other);
+    rig.fall_dormant();
+    let sleeper = Sleeper { run: format!("another{VERSION}"), runner: FIRST.engine, machine: other };
+    rig.scheduler.admit_dormant(rig.now, sleeper, FIRST.engine);
+    rig.connect(2, "another");
+    rig.ask(2, Request::Close);
+    rig.connect(3, "run");
+    assert_eq!((rig.wakes(3), rig.stops()), (true, &[other][..]));
 }

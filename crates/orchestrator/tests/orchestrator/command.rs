@@ -57,8 +57,19 @@ async fn the_users_program_starts_stops_and_lists_engines() {
     orchestrator.restart().await;
     let left = machines(&stage, 1).await;
     assert!(kept.is_alive());
-    std::fs::remove_file(&left[0]).unwrap();
-    assert!(run.expect_exit(2).await.contains("no longer exists"));
+    let unlisted = stage.0.path().join("unlisted");
+    std::fs::rename(&left[0], &unlisted).unwrap();
+    let notice = loop {
+        match run.next_about(2).await {
+            Notice::Accepted { .. } => {}
+            Notice::Refused { reason, .. } if !reason.contains("no longer exists") => {}
+            notice => break notice,
+        }
+    };
+    assert_refused(notice, "no longer exists", false);
+    std::fs::rename(&unlisted, &left[0]).unwrap();
+    run.release(2);
+    machines(&stage, 0).await;
 
     run.start_eventually(3, Needs::default()).await;
     machines(&stage, 1).await;

@@ -137,3 +137,16 @@ async fn a_need_that_no_host_has_ever_met_is_refused_for_good() {
     }
     assert_refused(run.start(1000, gpus(1)).await, "no host has what it needs", false);
 }
+
+#[tokio::test]
+async fn a_gpu_that_another_agents_engine_holds_is_not_given_out() {
+    let (stage, orchestrator) = (Stage::new(), Orchestrator::start(words("--autoscaled", &[])).await);
+    let on = |tag: &str, count| Needs { tags: vec![tag.into()], ..gpus(count) };
+    let _old = join(&orchestrator, &stage, "--name old --tags old --gpu-devices 0");
+    let _new = join(&orchestrator, &stage, "--name new --tags new --gpu-devices 0,1");
+    let mut run = orchestrator.run();
+    for (engine, needs, devices) in [(1, on("new", 0), ""), (2, on("old", 1), "0"), (3, on("new", 1), "1")] {
+        run.start_eventually(engine, needs).await;
+        assert_eq!(stage.started(engine).await.devices, devices);
+    }
+}

@@ -40,7 +40,8 @@ impl Webhook {
         options.webhook_token_file.as_deref().map(read_tokens).transpose()?;
         let builder =
             client::builder_for(&url, None)?.timeout(ANSWER_TIME_MAX).redirect(reqwest::redirect::Policy::none());
-        let http = builder.build().map_err(Error::cannot("use the webhook"))?;
+        // A time-out doesn't drop an HTTP/2 connection, so one that has stalled would be used for ever.
+        let http = builder.pool_max_idle_per_host(0).build().map_err(Error::cannot("use the webhook"))?;
         Ok(Some(Self { http, url, token_file: options.webhook_token_file.clone(), news: Notify::new() }))
     }
 

@@ -11,6 +11,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 pub(super) const CALL_TIME_MAX: Duration = Duration::from_secs(30);
+/// All calls share a connection. It is pinged after this much silence, and dropped after as much again.
+const PING_TIME: Duration = Duration::from_secs(10);
 /// For a server that is shedding load.
 const RETRIES_MAX: usize = 10;
 const PAUSE_MAX: Duration = Duration::from_secs(10);
@@ -25,6 +27,7 @@ impl Api {
     pub fn new(url: &str, account: &Path) -> io::Result<Self> {
         let tls = offshoot_trust::web_client_config(Some(&account.join("ca.crt")))?;
         let builder = reqwest::Client::builder().tls_backend_preconfigured(tls);
+        let builder = builder.http2_keep_alive_interval(PING_TIME).http2_keep_alive_timeout(PING_TIME);
         let client = builder.https_only(true).no_proxy().timeout(CALL_TIME_MAX).build();
         let namespace = read_text(&account.join("namespace"))?;
         Ok(Self {

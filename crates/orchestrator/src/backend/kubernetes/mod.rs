@@ -82,8 +82,6 @@ impl Kubernetes {
 }
 
 impl Provider for Kubernetes {
-    const MISSING_HAS_ENDED: bool = false;
-
     fn forbids(&self, Launch { needs, version, .. }: &Launch) -> Option<String> {
         if version != VERSION && !self.image.contains(VERSION_MARK) {
             return Some(format!(
