@@ -41,6 +41,10 @@ finish_jobs() {
     for name in "${job_names[@]}"; do
         [ -e "$logs/$name.passed" ] || failed+=("$name")
     done
+    # A reader may be shown only the end of the output.
+    for name in "${failed[@]}"; do
+        grep -q '^Not started' "$logs/$name.log" || { printf '\n-- The end of %s\n' "$name"; tail -n 30 "$logs/$name.log"; }
+    done
     [ ${#failed[@]} = 0 ] || { printf '\n== Failed: %s. The logs are in %s.\n' "${failed[*]}" "$logs"; return 1; }
     printf '\n== Passed in %d s\n' $SECONDS
 }
