@@ -31,3 +31,22 @@ and this seed's orchestrator can't tell the next root so. That root waits by des
 but the check called 80 s a hang. The check now adds that time, only while a dead runner is awaited.
 A second model agreed that the old check was wrong, and had the allowance kept from runs with a deadline. It still covers runners of
 replaceable commands, which should be awaited for only half a lease.
+
+## Why a busy machine fails many tests at once
+
+A profile at a load of 200 had over half of the time in the kernel's `tasklist_lock`, which every fork, exit, wait and `ptrace` stop
+takes. On a virtual machine its waiters halt and are woken one by one, so the whole machine made about 600 processes and threads a
+second. Holding the tests to 8, 12 or 16 cores didn't help while compilers filled the others. So CI now compiles first, and then tests
+in two lanes. Tests under `strace` suffered most: two moved to the quiet lane, and the one of FUSE now stops only at the calls that it
+records. No assertion, lease or time limit changed. In that state, seed 67 of the history check was called hung after 20 s without an
+event, although its status showed bytes moving until the end.
+
+## The browser test of a download
+
+It expected nothing from a cancelled run, but a run at rest now gives what it has shown of a folder. It now expects nothing while the
+run is live, and exactly the shown file afterwards.
+
+## CI that never began
+
+An installation that had been cut off made `apt-get` refuse, so `.ci/tools` failed, and its message wasn't in the end of the output.
+It now finishes such an installation first, and a failed run ends with the end of each failed job's log.

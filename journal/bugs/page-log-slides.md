@@ -1,10 +1,10 @@
 # page-log-slides
 
-Status: open
-Part: 3
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** A growing log on the page moves on after you scroll up.
-- **Likely cause.** Not traced.
-- **Tried.** Nothing yet.
-- **Test.** None yet.
+- **Found by** a model, in Chromium.
+- **How it showed.** A growing log moved on after you scrolled up.
+- **Cause.** The last 1,000 lines were always the ones drawn.
+- **Fix.** The first line stays while the view isn't at its end.
+- **Test.** "a log that grows stays where it was scrolled to" (crates/service/web/tests/explanations.js).
+- **Cost.** None measured.

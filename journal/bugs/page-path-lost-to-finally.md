@@ -1,10 +1,10 @@
 # page-path-lost-to-finally
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** The page's critical path of a run with `finally` has only that.
-- **Likely cause.** Not traced.
-- **Tried.** Nothing yet.
-- **Test.** None yet.
+- **Found by** a model, in Chromium.
+- **How it showed.** The critical path of a run with `finally` had only that.
+- **Cause.** `finally` waits for all of `main`, which no connection shows.
+- **Fix.** The path goes on to what ended last in `main`.
+- **Test.** "the critical path goes on from `finally`" (crates/service/web/tests/explanations.js).
+- **Cost.** None measured.

@@ -91,6 +91,10 @@ pub fn reason(error: &serde_json::Error) -> String {
     message.rsplit_once(" at line ").map_or(&message[..], |(reason, _)| reason).into()
 }
 
+pub fn quoted(text: &str) -> String {
+    serde_json::Value::from(text).to_string()
+}
+
 /// JSON has only strings for keys. A map with other keys than text or whole numbers is a list of `[key, value]`.
 pub fn is_object_key(key: &Type) -> bool {
     matches!(key, Type::String | Type::Int | Type::Byte)

@@ -61,30 +61,50 @@ pub fn bind_arguments(program: &Program, arguments: &[String]) -> Result<Vec<Val
     if problems.is_empty() { Ok(values) } else { Err(problems.join("\n")) }
 }
 
-/// The parameters that these arguments leave to their defaults, each as `NAME=VALUE`, for people to read.
+/// The parameters that these arguments leave to their defaults, each as the `NAME=VALUE` that would give the same.
+/// `none` can only be left out, so it is `NAME` alone.
 pub fn default_arguments(program: &Program, arguments: &[String]) -> Result<Vec<String>, String> {
     let is_given = |name: &str| arguments.iter().any(|it| it.split_once('=').is_some_and(|(given, _)| given == name));
     let all = program.parameters.iter().zip(bind_arguments(program, arguments)?);
     let left = all.filter(|(parameter, _)| !is_given(&parameter.name));
-    Ok(left.map(|(Parameter { name, ty, .. }, value)| format!("{name}={}", spell(&value, ty))).collect())
+    Ok(left
+        .map(|(it, value)| to_text(&value, &it.ty).map_or(it.name.clone(), |text| format!("{}={text}", it.name)))
+        .collect())
 }
 
-fn spell(value: &Value, ty: &Type) -> String {
+fn to_text(value: &Value, ty: &Type) -> Option<String> {
+    match (value, ty) {
+        (_, Type::Option(item)) => to_text(value.as_slice().first()?, item),
+        (Value::String(_), _) => Some(value.to_text().to_string()),
+        (Value::Duration(_), _) => Some(format!("{}s", to_json(value, ty))),
+        _ => Some(to_json(value, ty)),
+    }
+}
+
+fn to_json(value: &Value, ty: &Type) -> String {
     let joined = |parts: &mut dyn Iterator<Item = String>| Vec::from_iter(parts).join(", ");
     match (value, ty) {
         (Value::Bool(value), _) => value.to_string(),
         (Value::Int(value), _) => value.to_string(),
         (Value::Float(value), _) => format!("{value:?}"),
-        (Value::Duration(value), _) => format!("{value:?}"),
-        (Value::String(_), _) => format!("{:?}", value.to_text()),
-        (_, Type::Option(item)) => value.as_slice().first().map_or("none".into(), |it| spell(it, item)),
-        (_, Type::List(item)) => format!("[{}]", joined(&mut value.as_slice().iter().map(|it| spell(it, item)))),
-        (_, Type::Map(key, item)) => {
-            let entry = |pair: &[Value]| format!("{}: {}", spell(&pair[0], key), spell(&pair[1], item));
+        (Value::Duration(value), _) => {
+            let seconds = format!("{}.{:09}", value.as_secs(), value.subsec_nanos());
+            seconds.trim_end_matches('0').trim_end_matches('.').into()
+        }
+        (Value::String(_), _) => json::quoted(&value.to_text()),
+        (_, Type::Option(item)) => value.as_slice().first().map_or("null".into(), |it| to_json(it, item)),
+        (_, Type::List(item)) => format!("[{}]", joined(&mut value.as_slice().iter().map(|it| to_json(it, item)))),
+        (_, Type::Map(key, item)) if json::is_object_key(key) => {
+            let name = |it: &Value| json::quoted(&to_text(it, key).unwrap_or_default());
+            let entry = |pair: &[Value]| format!("{}: {}", name(&pair[0]), to_json(&pair[1], item));
             format!("{{{}}}", joined(&mut value.as_slice().iter().map(Value::as_slice).map(entry)))
         }
+        (_, Type::Map(key, item)) => {
+            let entry = |pair: &[Value]| format!("[{}, {}]", to_json(&pair[0], key), to_json(&pair[1], item));
+            format!("[{}]", joined(&mut value.as_slice().iter().map(Value::as_slice).map(entry)))
+        }
         (_, Type::Record(fields)) => {
-            let field = |((name, ty), value): (&(String, Type), _)| format!("{name}: {}", spell(value, ty));
+            let field = |((name, ty), it): (&(String, Type), _)| format!("{}: {}", json::quoted(name), to_json(it, ty));
             format!("{{{}}}", joined(&mut fields.iter().zip(value.as_slice()).map(field)))
         }
         _ => unreachable!("a value is of its parameter's type"),

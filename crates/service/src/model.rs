@@ -318,7 +318,7 @@ pub struct RunProgram {
     pub files: BTreeMap<String, String>,
     /// Each is `NAME=VALUE`. Only a token that may submit gets them, since a URL among them may hold a password.
     pub parameters: Option<Vec<String>>,
-    /// The same for those that were left to their defaults, if the program still compiles.
+    /// The same for those that were left to their defaults, if the program still compiles. `none` is `NAME` alone.
     pub defaults: Option<Vec<String>>,
     /// The places of the secrets that were sent with it, such as `env:API_TOKEN`.
     pub secrets: Vec<String>,

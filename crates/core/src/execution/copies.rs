@@ -402,13 +402,20 @@ impl Execution {
         self.frames[frame].copies.get_mut(&wire).expect("it is kept").stage = Stage::Committing { replay };
     }
 
+    /// The step whose place a replay has taken. Any other node is itself.
+    pub(super) fn behind_replay(&self, id: NodeId) -> NodeId {
+        let Duty::Replay(wire) = self.nodes[id].step().duty else { return id };
+        let frame = &self.frames[self.nodes[id].frame];
+        frame.nodes[copying(&frame.plan, wire).producer as usize]
+    }
+
     /// If the node replays data that has no file, gives it again from its producer's last checkpoint.
     pub(super) fn replay_inline(&mut self, id: NodeId) -> bool {
         let Duty::Replay(wire) = self.nodes[id].step().duty else { return false };
         let frame = &self.frames[self.nodes[id].frame];
         let is_inline = frame.copies[&wire].store.is_none();
         if is_inline {
-            let producer = &self.nodes[frame.nodes[copying(&frame.plan, wire).producer as usize]];
+            let producer = &self.nodes[self.behind_replay(id)];
             let (stream, last) = (frame.streams[wire as usize], producer.checkpoints.last().expect("it is frozen"));
             self.streams.adopt_ending(stream, last.ending(producer.port_of(stream)));
         }

@@ -83,7 +83,8 @@ impl Execution {
             }
             match self.producers[stream] {
                 Producer::Node(id) => {
-                    let node = self.nodes.get(id)?;
+                    let id = self.nodes.contains_key(id).then(|| self.behind_replay(id))?;
+                    let node = &self.nodes[id];
                     if has_events(node.step()) {
                         found.insert(self.dependency(id, what));
                     } else {

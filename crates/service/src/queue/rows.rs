@@ -422,6 +422,7 @@ pub fn cancel(db: &dyn Db, replica: &str, id: &str, may_have_begun: bool) -> Res
             if may_have_begun || row.has_waited || row.terms == 0 && submission(db, id)?.is_none() =>
         {
             let sql = "UPDATE runs SET status = 'running', cancelling = TRUE, started_at = ?1,
+                queued_at = CASE status WHEN 'waiting' THEN ?1 ELSE queued_at END,
                 replica = CASE instr(?2, home) WHEN 1 THEN ?2 END,
                 turns = turns + 1, turn = ?3, first_turn = ?3, waits_for = NULL WHERE id = ?4 RETURNING *";
             let term = format!("{id}-{}-{}", row.terms + 1, random_hex(TERM_BYTES)?);

@@ -10,7 +10,8 @@
  * @typedef {{ runs: Run[], next: number | null }} RunPage
  * @typedef {{ name: string, bytes_in: number, bytes_out: number, waits_for: string | null, reason?: string,
  *   runs_on?: number }} Part
- * @typedef {{ path: string, acknowledged_bytes: number, complete: boolean, partly_shown?: boolean }} Output
+ * @typedef {{ path: string, acknowledged_bytes: number, complete: boolean, partly_shown?: boolean,
+ *   printed?: boolean }} Output
  * @typedef {{ engines: { engine: number, parts: Part[] }[], outputs: Output[], subgraph?: string | null }} Status
  * @typedef {{ id: number, parent: number | null, kind: string, label: string, name: string }} GraphPart
  * @typedef {{ from: number, to: number, kind: string, label: string }} GraphEdge

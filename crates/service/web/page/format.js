@@ -51,10 +51,11 @@ export function now() {
   return Date.now() / 1000;
 }
 
-/** @param {Run} run */
-export function timeTaken({ status, started_at, finished_at }) {
+/** A run that was resumed, or has waited for an approval, began long before its last start. @param {Run} run */
+export function timeTaken({ status, submitted_at, queued_at, started_at, finished_at }) {
   const end = status === "running" ? now() : finished_at;
-  return started_at === null || end === null ? "" : duration(end - started_at);
+  if (started_at === null || end === null) return "";
+  return queued_at > submitted_at ? `${duration(end - submitted_at)} with waits` : duration(end - started_at);
 }
 
 /** @param {number} count @param {string} noun */

@@ -39,6 +39,8 @@ export class LogView {
   #isDrawDue = false;
   /** Where the user has turned to, among the lines that match. @type {number | undefined} */
   #start;
+  /** The number of the first line that is drawn. It stays while the user has scrolled up. @type {number | undefined} */
+  #firstShown;
   #mustReveal = Boolean(here().line);
 
   /** @param {string} path @param {string} name @param {AbortSignal} signal */
@@ -127,7 +129,7 @@ export class LogView {
   /** @param {import("./address.js").Place} changes */
   #choose(changes) {
     amend(changes);
-    this.#start = undefined;
+    this.#start = this.#firstShown = undefined;
     this.#draw();
   }
 
@@ -198,12 +200,15 @@ export class LogView {
     show(this.#attempts, ...this.#attemptNumbers().map(attemptButton));
     const lines = this.#lines(find);
     const [last, wanted] = [lines.length - LINES_SHOWN_MAX, lines.findIndex(({ number }) => number === marked)];
-    const start = Math.max(0, Math.min(last, this.#start ?? (wanted < 0 ? last : wanted - LINES_SHOWN_MAX / 2)));
-    const shown = lines.slice(start, start + LINES_SHOWN_MAX);
-    this.#drawExtent(start, lines.length, find ? "matching line" : "line");
-
     const text = this.#text;
     const wasAtEnd = text.scrollHeight - text.scrollTop - text.clientHeight < 8;
+    const held = wasAtEnd || this.#mustReveal ? -1 : lines.findIndex(({ number }) => number === this.#firstShown);
+    const turnedTo = this.#start ?? (wanted < 0 ? last : wanted - LINES_SHOWN_MAX / 2);
+    const start = Math.max(0, Math.min(last, held < 0 ? turnedTo : held));
+    const shown = lines.slice(start, start + LINES_SHOWN_MAX);
+    this.#firstShown = shown[0]?.number;
+    this.#drawExtent(start, lines.length, find ? "matching line" : "line");
+
     const place = { run: here().run, step: this.name, attempt };
     const nothing = this.#whyEmpty(Boolean(find));
     let paint = createPainter();
@@ -234,7 +239,7 @@ export class LogView {
     const dropped = this.#sections().reduce((sum, { transcript }) => sum + transcript.dropped, 0);
     const turn = (/** @type {string} */ label, /** @type {number} */ to) => {
       const go = () => {
-        this.#start = to;
+        [this.#start, this.#firstShown] = [to, undefined];
         this.#draw();
         this.#text.scrollTop = label === "First" || label === "Later" ? 0 : this.#text.scrollHeight;
       };
@@ -244,7 +249,7 @@ export class LogView {
       this.#extent,
       html("span", {}, (end - start < count ? `Showing ${start + 1} to ${end} of ` : "") + counted(count, noun)),
       dropped ? `${dropped} earlier lines are only in the download.` : "",
-      this.#sections().some(({ transcript }) => transcript.isCut) ? "More was printed than --log-limit keeps." : "",
+      [...new Set(this.#sections().flatMap(({ transcript }) => [...transcript.cuts]))].join(" "),
       ...(start > 0 ? [turn("First", 0), turn("Earlier", start - LINES_SHOWN_MAX)] : []),
       ...(end < count ? [turn("Later", end), turn("Last", Infinity)] : []),
     );

@@ -33,7 +33,8 @@ export async function offerNewRun(path, signal) {
     "dialog",
     { class: "rerun", "aria-label": "New run" },
     html("h2", {}, "Run this program again"),
-    ...[...fields, ...hidden].map(({ name, input }) => html("label", {}, html("code", {}, name), input)),
+    ...fields.map(({ element }) => element),
+    ...hidden.map(({ name, input }) => html("label", {}, html("code", {}, name), input)),
     hidden.length
       ? html("p", { class: "faint" }, "A secret may stay empty if you sent it, and the run hasn't succeeded.")
       : "",
@@ -51,17 +52,18 @@ export async function offerNewRun(path, signal) {
   dialog.showModal();
 }
 
-/** A default counts for as long as its field is empty. @param {string} parameter `NAME=VALUE` @param {boolean} isGiven */
+/** The text counts as it stands, unless the default is chosen. @param {string} parameter `NAME=VALUE` @param {boolean} isGiven */
 function field(parameter, isGiven) {
   const [name] = parameter.split("=", 1);
   const value = parameter.slice(name.length + 1);
-  const input = html(
-    "textarea",
-    { rows: 1, "aria-label": name, placeholder: isGiven ? "" : value },
-    isGiven ? value : "",
-  );
+  const input = html("textarea", { rows: 1, "aria-label": name }, value);
+  const byDefault = html("input", { type: "checkbox", "aria-label": `Default ${name}` });
+  byDefault.checked = !isGiven;
+  input.addEventListener("input", () => (byDefault.checked = false));
   // The field has changed any line ends.
   const untouched = input.value;
-  const entries = () => (input.value !== untouched ? [[name, input.value]] : isGiven ? [[name, value]] : []);
-  return { name, input, entries };
+  const entries = () => (byDefault.checked ? [] : [[name, input.value === untouched ? value : input.value]]);
+  const choice = html("label", { class: "bar end" }, byDefault, "default");
+  const heading = html("div", { class: "bar" }, html("code", {}, name), choice);
+  return { element: html("div", { class: "parameter" }, heading, input), entries };
 }

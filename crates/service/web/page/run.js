@@ -66,6 +66,7 @@ class RunView {
   graph = html("div", { class: "scroll" });
   timeline = html("div", { class: "scroll" });
   outputs = html("div", { class: "scroll outputs" });
+  downloadNotice = html("span", { class: "trouble", role: "alert" });
   source = html("div", { class: "source" });
   history = new History();
   /** One for each root. @type {Waits[]} */
@@ -101,7 +102,7 @@ class RunView {
         amend({ [what]: text });
         this.drawTables();
       });
-    const trouble = html("span", { class: "trouble", role: "alert" });
+    const trouble = this.downloadNotice;
     const download = this.about.has_queue ? [trouble, action("Download", () => this.download(trouble), trouble)] : [];
     const waits = { starved: "waiting for input", wait: "waiting for an engine" };
     const fates = { busy: "running", good: "finished", stopped: "stopped", bad: "lost or failed" };
@@ -138,7 +139,7 @@ class RunView {
   async download(notice) {
     /** @type {Status | undefined} */
     const status = await this.ifSaved("status");
-    const outputs = status?.outputs ?? [];
+    const outputs = status?.outputs.filter((it) => !it.printed) ?? [];
     /** @type {Run} */
     const run = await call(this.path, this.signal);
     const isAtRest = run.status !== "running";
@@ -164,6 +165,7 @@ class RunView {
     if ((this.submittedAt ??= run.submitted_at) !== run.submitted_at) return this.startAfresh();
     this.drawHeading(run);
     const isDrawn = run.finished_at !== null && run.finished_at === this.drawnEnd;
+    if (!isDrawn && this.drawnEnd !== null) show(this.downloadNotice);
     if (!isDrawn) await this.readEvents();
     if (this.logs) this.logs.update(run, this.history.commands);
     else if (!isDrawn) await this.drawPanels(run);

@@ -7,8 +7,12 @@ const CONTROLS = /\x1b(?:\][^\x07\x1b]*(?:\x07|\x1b\\)|\[[0-?]*[ -/]*[@-ln-~]|[ 
 const COLOURS = /\x1b\[[0-?]*m/g;
 /** One of a sequence's settings. A colour from the table, or of three parts, takes several numbers. */
 const SETTING = /(?<=^|;)(?:[345]8;5;\d*|[345]8;2(?:;\d*){3}|[^;]*)/g;
-/** What the log has in place of text that it left out. */
-const CUT = /^\[offshoot: .*--log-limit/m;
+/** What the log has in place of text that it left out, and what its heading then says. @type {[RegExp, string][]} */
+const CUTS = [
+  [/^\[offshoot: .*--log-limit/m, "More was printed than --log-limit keeps."],
+  [/^(\[offshoot: the middle|The end) of its stdout/m, "Part of its stdout is left out, since it has no `log: true`."],
+  [/^\[offshoot: lines are missing/m, "Some lines were lost with an earlier root."],
+];
 
 export class Transcript {
   /** The last is still open. */
@@ -20,7 +24,8 @@ export class Transcript {
   /** How many lines are no longer held. */
   dropped = 0;
   letters = 0;
-  isCut = false;
+  /** @type {Set<string>} */
+  cuts = new Set();
 
   /** @param {string} text @param {number} [time] */
   add(text, time) {
@@ -29,7 +34,7 @@ export class Transcript {
     this.#lines[this.#lines.length - 1] += first;
     for (const line of rest) this.times[this.#lines.push(line) - 1] = time;
     this.letters += text.length;
-    this.isCut ||= CUT.test(text);
+    for (const [note, words] of CUTS) if (note.test(text)) this.cuts.add(words);
   }
 
   /** Forgets the older half of its lines. */

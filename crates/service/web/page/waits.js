@@ -9,6 +9,8 @@
 
 /** @param {Work} work */
 const endOf = (work) => work.ended ?? Infinity;
+/** @param {Work} work */
+const isCleanUp = (work) => work.name.startsWith("finally/");
 /** With its wait for an engine. @param {Work} work */
 const beginningOf = (work) => work.handOff?.requested ?? work.requested ?? work.started;
 
@@ -91,7 +93,7 @@ export class Waits {
         what: work.requested === undefined || isLeftEarly ? "place" : "files",
       });
       const around = life.outer ? [{ work: life.outer, until: life.outer.started, isStreamed: false }] : [];
-      const causes = [...around, ...this.#causesOf(work), ...own].filter(
+      const causes = [...around, ...this.#causesOf(work), ...own, ...this.#endOfMain(work)].filter(
         (cause) => cause.work === life.outer || !steps.has(cause.work),
       );
       isWhole = work.waitsFor !== null;
@@ -108,9 +110,15 @@ export class Waits {
   }
 
   /** What is stopped because the run has succeeded, or another command has failed, held nothing up. */
-  #last() {
+  #last(among = this.#all) {
     const isDecided = !this.#root.outcome || this.#all.some(({ isAtFault }) => isAtFault);
-    return this.#all.findLast(({ outcome }) => !isDecided || outcome !== "stopped");
+    return among.findLast(({ outcome }) => !isDecided || outcome !== "stopped");
+  }
+
+  /** All of `finally` waits for that. @param {Work} work @returns {Cause[]} */
+  #endOfMain(work) {
+    const last = isCleanUp(work) && this.#last(this.#all.filter((other) => !isCleanUp(other)));
+    return last && endOf(last) <= work.started ? [{ work: last, until: endOf(last), isStreamed: false }] : [];
   }
 
   /** @param {Work} work */

@@ -166,10 +166,14 @@ test("a download says which outputs it leaves out, and gives no empty archive", 
   const files = `range(2) | each(n => sh('''sleep $((N * 600)); seq 9''', env: { N: n }) | file("{n}"))`;
   await withPage(submitProgram("half", `${files} | write_files("dist")`, "--upload", "half.flow"), async (page) => {
     await see(page, ".outputs .badge", "18 B");
-    await press(page, "Cancel");
-    await see(page, ".heading .badge", "cancelled");
     await press(page, "Download");
     await see(page, ".trouble", /Nothing to download.*only finished outputs: dist/);
+    // Once the run is at rest, what it has shown of the folder comes too.
+    await press(page, "Cancel");
+    await see(page, ".heading .badge", "cancelled");
+    const [download] = await Promise.all([page.waitForEvent("download"), press(page, "Download")]);
+    const names = execFileSync("tar", ["-tf", await download.path()], { encoding: "utf8" });
+    assert.deepEqual(names.match(/dist\/\d/g), ["dist/0"]);
     await see(page, ".source", /here=.*Left to their defaults.*shards=4\ntags=\["a"\]/s);
     await photograph(page, "half");
   });
@@ -280,3 +284,42 @@ function luminance(colour) {
   const [red, green, blue] = colour.map((part) => (part <= 10 ? part / 3294.6 : ((part / 255 + 0.055) / 1.055) ** 2.4));
   return 0.2126 * red + 0.7152 * green + 0.0722 * blue;
 }
+
+test("a run that has only printed has nothing to download", async () => {
+  await withPage(submitProgram("printing", `"a" | bytes() | stdout()`), async (page) => {
+    await see(page, ".heading .badge", "succeeded");
+    await press(page, "Download");
+    await see(page, ".trouble", /^Nothing to download\.$/);
+  });
+});
+
+test("the critical path goes on from `finally` to what ended last before it", async () => {
+  const main = `let build = sh("true") on engine()\nlet test = sh("false", after: [build]) on engine()`;
+  runProgram("tidied", `${main} }\ntreatment finally() { let post = sh("true")`);
+  await withPage(await startServer("view", "tidied"), (page) =>
+    see(page, ".path", /^Critical path: build\/sh → test\/sh → finally\/post\/sh$/),
+  );
+});
+
+test("a log says that the middle of a failed command's stdout is left out, whatever is searched for", async () => {
+  runProgram("middle", `sh('''seq 90000; echo FAILED; seq 90000; exit 1''') | write("middle.log")`, "--quiet");
+  await withLog("middle", "sh", async (page) => {
+    await page.getByLabel("Search the log").fill("failed");
+    await see(page, ".log", "No line matches");
+    await see(page, ".extent", "Part of its stdout is left out");
+  });
+});
+
+test("a log that grows stays where it was scrolled to", async () => {
+  const script = `seq 1500 >&2; until [ -e "$HERE/grow" ]; do sleep 0.1; done; seq 1501 1800 >&2; sleep 600`;
+  const address = submitProgram("growing", `sh('''${script}''', env: { HERE: here })`);
+  await withPage(`${address}&step=sh`, async (page) => {
+    await see(page, ".extent", "Showing 501 to 1500 of 1500");
+    await page.locator(".log").evaluate((log) => (log.scrollTop = 100));
+    writeFileSync(join(folder, "grow"), "");
+    await see(page, ".extent", "of 1800");
+    assert.match(await page.locator(".extent").innerText(), /Showing 501 to 1500/);
+    await press(page, "Cancel");
+    await see(page, ".heading .badge", "cancelled");
+  });
+});

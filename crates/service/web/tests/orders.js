@@ -88,3 +88,30 @@ test("a step's failed tests are named, though another step ran after it", async 
     await see(page, ".steps .finding", "adds: <b>off by one");
   });
 });
+
+test("the time of a run that is cancelled as it waits for an approval has that wait, which wasn't in the queue", async () => {
+  await withPage(submitText("unanswered", `treatment main() { approval("go") }`), async (page) => {
+    await see(page, ".heading .badge", "waiting");
+    await page.getByRole("button", { name: "Cancel" }).click();
+    await see(page, ".facts", /In the queue0 msTook[^a-z]*[ms].* with waits/);
+  });
+});
+
+test("a new run takes each field as it stands, and a default only where that is chosen", async () => {
+  const program = `treatment main(note: Option<String>, end: String = "-rc1", tag: String = "a\\"b", wait: Duration = 1500ms,
+      ports: Map<Int, String> = [80: "http"], pair: { a: Int, b: Option<String> } = { a: 1, b: none }) {
+    items([{ note: note, end: end, tag: tag, wait: wait, ports: ports, pair: pair }]) | to_json() | stdout()
+  }`;
+  await withPage(submitText("fields", program, "note=first"), async (page) => {
+    await see(page, ".stdout", "first");
+    const before = JSON.parse(await page.locator(".stdout").innerText());
+    await page.getByRole("button", { name: "New run" }).click();
+    await page.getByLabel("Default note").check();
+    await page.getByLabel("end", { exact: true }).fill("");
+    for (const name of ["tag", "wait", "ports", "pair"]) await page.getByLabel(`Default ${name}`).uncheck();
+    await photograph(page, "fields");
+    await page.getByRole("button", { name: "Start" }).click();
+    await see(page, ".stdout", '"end":""');
+    assert.deepEqual(JSON.parse(await page.locator(".stdout").innerText()), { ...before, note: null, end: "" });
+  });
+});

@@ -39,6 +39,8 @@ struct Output<'a> {
     complete: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     partly_shown: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    printed: bool,
     staging: Option<std::borrow::Cow<'a, str>>,
 }
 
@@ -53,6 +55,7 @@ impl<'a> From<&'a OutputStatus> for Output<'a> {
             needed_bytes,
             complete: *complete,
             partly_shown: output.is_partly_shown,
+            printed: output.is_stdout,
             staging,
         }
     }

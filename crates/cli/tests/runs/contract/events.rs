@@ -192,6 +192,17 @@ fn a_command_says_which_steps_it_waits_for_through_built_ins_and_engines() {
 }
 
 #[test]
+fn a_command_waits_for_the_step_whose_saved_output_it_reads() {
+    let body = r#"let build = sh("echo a")
+        let saved = build | write("a")
+        let test = build | sh("cat", after: [saved]) on engine()"#;
+    let events = Folder::new().start_body(body, "").succeeds().events;
+    let test = events.of("command_started").into_iter().find(|it| it["name"] == "test/sh").unwrap();
+    let is_build = |it: &Value| it["name"] == "build" && it["what"] == "stream";
+    assert!(test["waits_for"].as_array().unwrap().iter().any(is_build), "{test}");
+}
+
+#[test]
 fn a_command_says_which_of_its_steps_began_and_why_it_failed() {
     let program = r#"treatment main() { steps((wait: "sleep 600", never: "true"), timeout: 100ms) }"#;
     let events = Folder::new().start(program, "").ends("failed").events;

@@ -61,7 +61,8 @@ fn every_file_of_a_large_commit_is_synced_through_fuse() {
     isolated(|_, folder| {
         shell(folder, "mkdir behind out");
         let mut daemon = folder.command("strace");
-        daemon.args(["-f", "-qq", "-y", "-e", "trace=fsync,fdatasync", "-o", "calls", "bindfs", "-f", "behind", "out"]);
+        daemon.args(["--seccomp-bpf", "-f", "-qq", "-y", "-e", "trace=fsync,fdatasync", "-o", "calls"]);
+        daemon.args(["bindfs", "-f", "behind", "out"]);
         let mut daemon = daemon.spawn().unwrap();
         wait_until("it was mounted", || folder.command("mountpoint").args(["-q", "out"]).status().unwrap().success());
         let body = r#"sh('''head -c 600 /dev/zero''') | chunks(1) | write_files("out/files")"#;
