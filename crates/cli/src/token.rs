@@ -32,11 +32,11 @@ fn read(path: &Path) -> std::io::Result<String> {
 }
 
 /// Keeps a token that has been read from the commands that this process leads to, as far as the system allows.
-/// Its `scratch` folder may not be there yet.
-pub fn hide(file: Option<&Path>, scratch: Option<&Path>) {
+/// The folders that it has `in_use` may not be there yet.
+pub fn hide(file: Option<&Path>, in_use: &[PathBuf]) {
     offshoot_os::keep_to_itself(&[TOKEN_VARIABLE, HOST_TOKEN_VARIABLE]);
     let Some(path) = file.filter(|path| *path != STANDARD_INPUT && path.is_file()).map(Path::to_owned) else { return };
-    match own_folder(&path, scratch) {
+    match own_folder(&path, in_use) {
         Some(folder) if offshoot_os::cover_file(&folder).is_ok() => return,
         _ if offshoot_os::cover_file(&path).is_err() => return warn_of_readable(&path),
         _ => say!(
@@ -54,11 +54,10 @@ pub fn hide(file: Option<&Path>, scratch: Option<&Path>) {
 }
 
 /// A file's folder, if it has no other use. Only a folder's cover outlasts the file's replacement.
-fn own_folder(file: &Path, scratch: Option<&Path>) -> Option<PathBuf> {
+fn own_folder(file: &Path, in_use: &[PathBuf]) -> Option<PathBuf> {
     let real = |path: &Path| std::path::absolute(path).map(|path| destination(&path)).ok();
     let folder = real(std::path::absolute(file).ok()?.parent()?)?;
-    let scratch = scratch.map_or_else(offshoot_os::disk_temp_dir, Path::to_owned);
-    let mut needed = [scratch, ".".into(), std::env::temp_dir()].into_iter().chain(std::env::home_dir());
+    let mut needed = in_use.iter().cloned().chain([".".into(), std::env::temp_dir()]).chain(std::env::home_dir());
     let is_needed = needed.any(|path| real(&path).is_none_or(|path| path.starts_with(&folder)));
     (!is_needed && !file.is_symlink() && folder.read_dir().ok()?.count() == 1).then_some(folder)
 }

@@ -57,7 +57,7 @@ pub struct Walk {
     share: Option<Share>,
     open: Vec<Folder>,
     was_empty: Option<WasEmpty>,
-    stops_at_links_out: bool,
+    may_look_in: fn(&Path) -> bool,
 }
 
 struct Folder {
@@ -113,16 +113,7 @@ impl Walk {
     pub(crate) fn new(glob: Glob, root: PathBuf, after: Vec<u8>) -> Self {
         let open = vec![Folder::new(Vec::new(), root.clone(), glob.start(), true)];
         let share = glob.confined.then(Share::default);
-        Self {
-            glob,
-            root,
-            after,
-            key_bytes_max: KEY_BYTES_MAX,
-            share,
-            open,
-            was_empty: None,
-            stops_at_links_out: false,
-        }
+        Self { glob, root, after, key_bytes_max: KEY_BYTES_MAX, share, open, was_empty: None, may_look_in: |_| true }
     }
 
     /// Holds fewer names than usual. Large folders are then listed more often.
@@ -135,9 +126,9 @@ impl Walk {
         Self { was_empty: Some(was_empty), ..self }
     }
 
-    /// If so, it fails at a link that leads out of its folders, and so tells nothing of what is there.
-    pub fn stopping_at_links_out(self, stops_at_links_out: bool) -> Self {
-        Self { stops_at_links_out, ..self }
+    /// It fails at a link to any other folder, and so tells nothing of what is there.
+    pub fn looking_only_in(self, may_look_in: fn(&Path) -> bool) -> Self {
+        Self { may_look_in, ..self }
     }
 
     /// Of the names that it holds, and could list again.
@@ -227,8 +218,8 @@ impl Walk {
         }
         let advance = if is_link { Glob::advance_through_link } else { Glob::advance };
         let (inside, is_named) = (advance(&self.glob, &outer.position, name), self.glob.names(&outer.position, name));
-        if is_forbidden && self.stops_at_links_out && inside.is_some() {
-            let why = "it is a link out of the glob's fixed folders, to a folder that `links_to` doesn't name";
+        if is_link && inside.is_some() && !(self.may_look_in)(&on_disk) {
+            let why = "it is a link to a folder that this run may not use";
             return Err(about(&path, io::Error::new(io::ErrorKind::PermissionDenied, why)));
         }
         Ok(inside.map(|position| Folder { is_forbidden, ..Folder::new(path, on_disk, position, is_named) }))
@@ -238,7 +229,10 @@ impl Walk {
     fn has_match_in(&self, outer: &Folder, name: &[u8]) -> bool {
         let Ok(inner) = self.enter(outer, name) else { return true };
         let walk = Self::new(self.glob.clone(), self.root.clone(), Vec::new());
-        Self { open: Vec::from_iter(inner), ..walk }.with_memory_bytes(0).next().is_some()
+        Self { open: Vec::from_iter(inner), may_look_in: self.may_look_in, ..walk }
+            .with_memory_bytes(0)
+            .next()
+            .is_some()
     }
 
     fn list(&self, folder: &mut Folder, on_disk: &Path, listed_to: &[u8], room: usize) -> io::Result<()> {

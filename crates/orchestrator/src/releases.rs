@@ -9,7 +9,7 @@ pub struct Releases {
     /// Keep a copy of this program here, as VERSION/offshoot, and use the others there for runs of their releases. Runs
     /// then finish through an upgrade
     #[arg(id = "releases", long, value_name = "DIR", env = "OFFSHOOT_RELEASES")]
-    folder: Option<PathBuf>,
+    pub folder: Option<PathBuf>,
     #[arg(skip)]
     earliest: &'static str,
 }

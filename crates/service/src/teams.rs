@@ -36,7 +36,11 @@ impl Teams {
     pub async fn of(tokens: &Tokens, queue: &Queue) -> Result<Self> {
         let mut roster = Roster::default();
         roster.catch_up(tokens, queue).await?;
-        Ok(Self(Mutex::new(roster)))
+        let (teams, mut writers) = (Self(Mutex::new(roster)), Vec::new());
+        for listed in tokens.writers().iter() {
+            writers.extend(teams.holder(listed.clone(), tokens, queue).await?);
+        }
+        queue.note_first_writers(writers).await.map(|()| teams)
     }
 
     /// The inner error says why the token can't be used.

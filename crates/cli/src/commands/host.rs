@@ -23,7 +23,9 @@ pub struct Args {
 pub fn run(mut args: Args) -> Result {
     let token = token::find(args.token_file.as_deref(), HOST_TOKEN_VARIABLE)?;
     let token = token.map_or_else(|| token::require(None, "a host"), Ok)?;
-    token::hide(args.token_file.as_deref(), args.options.scratch.as_deref());
+    let scratch = args.options.scratch.clone().unwrap_or_else(offshoot_os::disk_temp_dir);
+    let in_use = Vec::from_iter(args.options.releases.folder.clone().into_iter().chain([scratch]));
+    token::hide(args.token_file.as_deref(), &in_use);
     crate::isolation::prepare(&args.options.isolation, &mut args.options.releases, args.options.scratch.as_deref())?;
     args.options.root_keeper = offshoot_service::root_keeper(&args.options).map_err(Error::invalid)?;
     offshoot_orchestrator::host_main(args.options, token).map_err(Error::invalid)

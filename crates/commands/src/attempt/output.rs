@@ -11,9 +11,12 @@ use offshoot_graph::{CommandEvent, CommandOutput, Piece};
 use offshoot_os::supervise::PipeReader;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::{Mutex, OwnedSemaphorePermit};
 
 pub const LOG_BYTES_MAX: usize = 64 << 10;
+/// How long a line that ends like the start of a secret waits for the next.
+const WRAP_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct Output {
     pub name: CommandOutput,
@@ -48,11 +51,20 @@ impl Output {
         if let Some(transcript) = &self.transcript {
             Box::pin(self.give_inherited(attempt, transcript, reads, &mut record)).await?;
         }
+        let mut has_paused = false;
         loop {
+            let may_pause = !std::mem::take(&mut has_paused) && matches!(&record, Record::All(mask) if mask.is_open());
             tokio::select! {
                 biased;
                 _ = attempt.exited[self.step].wait() => break,
                 readable = self.pipe.readable() => if !readable? { break },
+                () = async { Box::pin(tokio::time::sleep(WRAP_PATIENCE)).await }, if may_pause => {
+                    if let Record::All(mask) = &mut record {
+                        self.show(attempt, reads, mask.pause()).await;
+                    }
+                    has_paused = true;
+                    continue;
+                }
             }
             self.carry_some(attempt, reads, &mut record).await?;
             tokio::task::coop::consume_budget().await;
@@ -63,6 +75,7 @@ impl Output {
             left = left.saturating_sub(self.carry_some(attempt, reads, &mut record).await?);
         }
         let rest = match record {
+            Record::All(mut mask) if mask.is_open() && *attempt.exited[self.step].wait().await => mask.finish(),
             Record::All(mut mask) => mask.flush(),
             Record::Last(_) if *attempt.exited[self.step].wait().await => Bytes::new(),
             // It hasn't failed, and all that it printed is saved.
@@ -72,12 +85,17 @@ impl Output {
                 Bytes::new()
             }
         };
-        if !rest.is_empty() {
-            attempt.turn_to_log().await;
-            attempt.log(rest.clone());
-            self.give_masked(attempt, reads, rest).await;
-        }
+        self.show(attempt, reads, rest).await;
         Ok(())
+    }
+
+    /// For what the mask had held back.
+    async fn show(&self, attempt: &Attempt, reads: &mut Reads, text: Bytes) {
+        if !text.is_empty() {
+            attempt.turn_to_log().await;
+            attempt.log(text.clone());
+            self.give_masked(attempt, reads, text).await;
+        }
     }
 
     /// What earlier attempts printed before the checkpoint. It is in their logs.

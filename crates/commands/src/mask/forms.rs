@@ -46,6 +46,14 @@ pub struct Found {
     pub is_open: bool,
     /// Or in that of a fragment.
     pub may_be_fragment: bool,
+    /// Or in what may come between two parts of a wrapped word.
+    pub may_wrap: bool,
+}
+
+impl Found {
+    pub fn is_unsettled(&self) -> bool {
+        self.is_open || self.may_be_fragment || self.may_wrap
+    }
 }
 
 impl SecretForms {
@@ -225,8 +233,8 @@ fn nothing_starts_in_text_that_is_passed_over() {
         let forms = SecretForms::new(&[secret.into()]);
         for rest in (0..log.len()).map(|at| &log[at..]).filter(|rest| forms.plain_length(rest) > 0) {
             for start in [rest, &rest[..2]] {
-                let Found { length, is_open, may_be_fragment } = forms.find_at_start(Vec::new, start);
-                assert_eq!((length, is_open, may_be_fragment), (0, false, false), "{start:?}");
+                let found = forms.find_at_start(Vec::new, start);
+                assert_eq!((found.length, found.is_unsettled()), (0, false), "{start:?}");
             }
             passed_over += 1;
         }

@@ -18,6 +18,15 @@ use wrapping::LOOK_BACK_BYTES;
 
 const MASK: &[u8] = b"***";
 
+/// What comes after the text so far.
+#[derive(Clone, Copy, PartialEq)]
+enum Next {
+    More,
+    Pause,
+    Cut,
+    End,
+}
+
 /// For one stream.
 pub struct Mask {
     forms: Arc<SecretForms>,
@@ -51,13 +60,24 @@ impl Mask {
             return data;
         }
         self.open.extend_from_slice(&data);
-        self.give(false)
+        self.give(Next::More)
     }
 
     /// Gives the rest. The start of a secret is hidden too, as the command may have been killed while printing it. If
     /// the secret does go on, so does the hiding.
     pub fn flush(&mut self) -> Bytes {
-        self.give(true)
+        self.give(Next::Cut)
+    }
+
+    /// Gives the rest of a text that wasn't cut short, and so may end like the start of a secret.
+    pub fn finish(&mut self) -> Bytes {
+        self.give(Next::End)
+    }
+
+    /// Gives what waits only for a next line, which a tool that wraps would have printed by now. If a secret does go on
+    /// there, its rest is hidden.
+    pub fn pause(&mut self) -> Bytes {
+        self.give(Next::Pause)
     }
 
     /// Whether what comes next could complete a secret.
@@ -71,7 +91,7 @@ impl Mask {
             let text = [&self.open, data].concat();
             (0..self.open.len()).any(|at| {
                 let found = self.forms.find_at_start(|| self.before(at), &text[at..]);
-                found.is_open || found.may_be_fragment || at + found.length > self.open.len()
+                found.is_unsettled() || at + found.length > self.open.len()
             })
         }
     }
@@ -82,7 +102,7 @@ impl Mask {
         [earlier, &self.open[at.saturating_sub(LOOK_BACK_BYTES)..at]].concat()
     }
 
-    fn give(&mut self, flushing: bool) -> Bytes {
+    fn give(&mut self, next: Next) -> Bytes {
         let (mut shown, mut secret_end, mut first_open) = (Vec::new(), self.secret, None);
         let mut at = 0;
         while at < self.open.len() {
@@ -94,11 +114,14 @@ impl Mask {
                 continue;
             }
             let found = self.forms.find_at_start(|| self.before(at), &self.open[at..]);
-            if found.is_open || found.may_be_fragment {
+            if found.is_unsettled() {
                 first_open.get_or_insert((at, secret_end.saturating_sub(at)));
-                if !flushing {
+                let is_mid_line = || {
+                    (found.is_open || found.may_be_fragment) && !self.open[at..].iter().any(|it| b"\r\n".contains(it))
+                };
+                if next == Next::More || next == Next::Pause && is_mid_line() {
                     break;
-                } else if found.is_open && self.open.len() - at >= PART_BYTES_MIN {
+                } else if next == Next::Cut && found.is_open && self.open.len() - at >= PART_BYTES_MIN {
                     secret_end = self.open.len();
                 }
             }
@@ -130,9 +153,8 @@ pub fn masked(text: Bytes, forms: &Arc<SecretForms>) -> Vec<u8> {
 
 /// The same for a name. It wasn't cut short, so it may end like the start of a secret.
 pub fn masked_name(name: &str, forms: &Arc<SecretForms>) -> String {
-    // No secret has a zero byte.
-    let shown = masked(format!("{name}\0").into(), forms);
-    String::from_utf8_lossy(shown.strip_suffix(b"\0").unwrap_or(&shown)).into()
+    let mut mask = Mask::new(forms.clone());
+    String::from_utf8_lossy(&[mask.pass(name.to_owned().into()), mask.finish()].concat()).into()
 }
 
 #[cfg(test)]
@@ -245,6 +267,27 @@ mod tests {
         assert_eq!(shown(&[SECRET], "x\nr0wXk3 q7Zr\nother q7Zr\n"), "x\nr0wXk3 q7Zr\nother q7Zr\n");
         let mut mask = Mask::new(Arc::new(SecretForms::new(&[SECRET.into()])));
         assert_eq!(mask.pass("a line that ends in q\n".into()), "a line that ends in q\n");
+    }
+
+    #[test]
+    fn a_secret_is_hidden_across_margins_even_if_they_look_like_it() {
+        const SECRET: &str = r"q7Zr0|wX\k 3";
+        for (start, rest) in (1..SECRET.len()).map(|cut| SECRET.split_at(cut)) {
+            for gap in ["\n| ", " \n", "\\\n", " │\r\n│ ", "'\n '", "\x1b(B\x1b[m", "\x1b[m\x0f"] {
+                let shown = shown(&[SECRET], &format!("<{start}{gap}{rest}>"));
+                let lead =
+                    if start.len() < PART_BYTES_MIN && gap.contains('\n') { &format!("{start}{gap}") } else { "" };
+                assert_eq!(shown, format!("<{lead}***>"));
+            }
+        }
+        assert_eq!(shown(&["password"], "pass, word"), "pass, word");
+    }
+
+    #[test]
+    fn a_pause_frees_whole_lines_and_the_end_frees_all() {
+        let mut mask = Mask::new(Arc::new(SecretForms::new(&["test-word".into()])));
+        assert_eq!([mask.pass("to test\n".into()), mask.pause()], ["to ", "test\n"]);
+        assert_eq!([mask.pass("-word test\ntest".into()), mask.pause(), mask.finish()], ["*** test\n", "", "test"]);
     }
 
     #[test]

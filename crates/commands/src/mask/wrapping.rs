@@ -2,8 +2,11 @@
 
 use super::forms::{Found, PART_BYTES_MIN};
 use super::openings::Openings;
+use std::collections::BTreeSet;
 
 const ESCAPE: u8 = 0x1b;
+const SHIFT_IN: u8 = 0x0f;
+/// Only these may follow a single byte, since a margin there would call for a closer look at most of any text.
 const GAP_OPENERS: [u8; 3] = [b'\n', b'\r', ESCAPE];
 const GAP_BYTES_MAX: usize = 128;
 /// How much of the text before a place can matter to what is found there.
@@ -34,57 +37,96 @@ impl Wrapped {
 
     /// `text` starts with its first byte.
     pub fn find(&self, before: impl Fn() -> Vec<u8>, text: &[u8], found: &mut Found) {
-        let (mut matched, mut at) = (self.start, 0);
-        while let Some((wanted, seen)) = self.word.get(matched).zip(text.get(at)) {
-            if wanted == seen {
-                (matched, at) = (matched + 1, at + 1);
-                continue;
+        // A margin may look like the word's next bytes, so there can be several readings. The shortest counts.
+        let (mut readings, mut next, mut own) = (BTreeSet::new(), Some((1, self.start + 1)), Found::default());
+        while let Some((at, matched)) = next.take().or_else(|| readings.pop_first()) {
+            match (self.word.get(matched), text.get(at)) {
+                (None, _) => {
+                    own = Found { length: at, ..Found::default() };
+                    break;
+                }
+                (_, None) => own.may_be_fragment = true,
+                (Some(wanted), Some(seen))
+                    if seen.is_ascii_alphanumeric() || at == 1 && !GAP_OPENERS.contains(seen) =>
+                {
+                    next = (wanted == seen).then_some((at + 1, matched + 1));
+                    if !readings.is_empty() {
+                        readings.extend(next.take());
+                    }
+                }
+                (Some(wanted), Some(seen)) => {
+                    readings.extend((wanted == seen).then_some((at + 1, matched + 1)));
+                    let may_end_line = self.start > 0 || matched >= PART_BYTES_MIN;
+                    for gap in Gap::all_at_start(&text[at..]).take_while(|gap| may_end_line || gap.is_only_codes()) {
+                        let end = at + gap.length;
+                        own.may_wrap |= end == text.len();
+                        // A line end may take the place of a space.
+                        let matches = matched..=matched + usize::from(gap.ends_line && *wanted == b' ');
+                        let goes_on = |&matched: &usize| {
+                            gap.is_whole() && self.word.get(matched).is_none_or(|it| Some(it) == text.get(end))
+                        };
+                        readings.extend(matches.filter(goes_on).map(|matched| (end, matched)));
+                    }
+                }
             }
-            let gap = Gap::at_start(&text[at..]);
-            if gap.length == 0 || gap.ends_line && self.start == 0 && matched < PART_BYTES_MIN {
-                return;
-            }
-            // A line end may take the place of a space.
-            (matched, at) = (matched + usize::from(gap.ends_line && *wanted == b' '), at + gap.length);
         }
-        match matched == self.word.len() {
-            _ if self.start > 0 && !self.follows(&before()) => {}
-            true => found.length = found.length.max(at),
-            false => found.may_be_fragment = true,
+        if (own.length > 0 || own.is_unsettled()) && (self.start == 0 || self.follows(&before())) {
+            found.length = found.length.max(own.length);
+            found.may_be_fragment |= own.may_be_fragment;
+            found.may_wrap |= own.may_wrap;
         }
     }
 
     fn follows(&self, before: &[u8]) -> bool {
         let lead = self.word[..self.start].trim_ascii_end();
         let mut rests = (0..before.len()).filter_map(|at| before[at..].strip_prefix(lead));
-        rests.any(|rest| Gap::at_start(rest) == Gap { length: rest.len(), ends_line: true })
+        rests.any(|rest| Gap::all_at_start(rest).any(|gap| gap.ends_line && gap.length == rest.len()))
     }
 }
 
-/// Colour codes, line ends, and the indentation after those. The text may end inside it.
-#[derive(Default, PartialEq)]
+/// A terminal's codes, or line ends with those and with margins around them. A margin has no ASCII letter or digit.
+#[derive(Clone, Copy, Default)]
 struct Gap {
     length: usize,
     ends_line: bool,
+    has_margin: bool,
 }
 
 impl Gap {
-    fn at_start(text: &[u8]) -> Self {
-        let (text, mut gap) = (&text[..text.len().min(GAP_BYTES_MAX + 1)], Self::default());
-        loop {
-            gap.length += match &text[gap.length..] {
-                [b'\n' | b'\r', ..] => {
-                    gap.ends_line = true;
-                    1
-                }
-                [b' ' | b'\t', ..] if gap.ends_line => 1,
-                [ESCAPE] => 1,
-                [ESCAPE, b'[', code @ ..] => {
-                    let numbers = code.iter().take_while(|byte| matches!(byte, b'0'..=b'?')).count();
-                    2 + code.len().min(numbers + 1)
-                }
-                _ => return if gap.length > GAP_BYTES_MAX { Self::default() } else { gap },
-            };
-        }
+    /// Each that the text starts with, or may if it goes on. The shortest comes first.
+    fn all_at_start(text: &[u8]) -> impl Iterator<Item = Self> {
+        let text = &text[..text.len().min(GAP_BYTES_MAX + 1)];
+        let all = std::iter::successors(Some(Self::default()), |gap| gap.extended_by(&text[gap.length..]));
+        all.skip(1).take_while(|gap| gap.length <= GAP_BYTES_MAX)
+    }
+
+    fn extended_by(mut self, text: &[u8]) -> Option<Self> {
+        let code_length = |start: usize, middle: std::ops::RangeInclusive<u8>| {
+            text.len().min(start + text[start..].iter().take_while(|byte| middle.contains(byte)).count() + 1)
+        };
+        self.length += match text {
+            [ESCAPE, b'[', ..] => code_length(2, b'0'..=b'?'),
+            [ESCAPE, ..] => code_length(1, b' '..=b'/'),
+            // Some terminals' code for plain text ends in this.
+            [SHIFT_IN, ..] => 1,
+            [b'\n' | b'\r', ..] => {
+                self.ends_line = true;
+                1
+            }
+            [byte, ..] if !byte.is_ascii_alphanumeric() => {
+                self.has_margin = true;
+                1
+            }
+            _ => return None,
+        };
+        Some(self)
+    }
+
+    fn is_only_codes(&self) -> bool {
+        !self.ends_line && !self.has_margin
+    }
+
+    fn is_whole(&self) -> bool {
+        self.ends_line || !self.has_margin
     }
 }

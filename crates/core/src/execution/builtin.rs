@@ -108,6 +108,8 @@ impl Execution {
         self.note_if_stored_source(id);
         if name == Hidden::Fail.name() || name == Hidden::Failure.name() {
             args[0] = Value::string(self.secrets.masked(args[0].to_text()));
+        } else if name == Hidden::Approval.name() {
+            args[1] = Value::string(self.secrets.masked(args[1].to_text()));
         }
         let is_web = || matches!(Location::parse(args[0].as_bytes()), Ok(Location::Web(_)));
         if name == "read_secret_url" || (name == "read" && is_web()) {

@@ -7,6 +7,7 @@
 //! A root that [reports](super::reporting) to the store also listens for other machines, with TLS from a second secret.
 
 use offshoot_core::{Reply, Request};
+use offshoot_graph::Confinement;
 use offshoot_run::folder::{self, CONTROL};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File, TryLockError};
@@ -50,6 +51,9 @@ pub struct Endpoint {
     secret: String,
     #[serde(default)]
     is_encrypted: bool,
+    /// Its root's. Releases before 0.4.0 told none.
+    #[serde(default)]
+    pub confinement: Option<Confinement>,
 }
 
 impl Endpoint {
@@ -170,7 +174,8 @@ async fn open(
             tokio::spawn(answer(socket, (secret, is_encrypted), ask.clone(), place));
         }
     };
-    Ok((Endpoint { version: VERSION, address, secret: secret.to_string(), is_encrypted }, accept))
+    let confinement = offshoot_storage::confinement::current().cloned();
+    Ok((Endpoint { version: VERSION, address, secret: secret.to_string(), is_encrypted, confinement }, accept))
 }
 
 async fn answer(

@@ -43,7 +43,7 @@ impl Queue {
         let earlier = earlier.ok_or_else(|| Error::Conflict("another service has this run's submission".into()))?;
         // Other parameters could send a secret anywhere.
         let mut kept = if run.owner == owner.name {
-            self.keys.secrets_sent_by(owner, &run.id, &kept)?
+            self.keys.secrets_sent_by(owner, self.is_known_by_name(owner).await?, &run.id, &kept)?
         } else {
             Default::default()
         };

@@ -12,6 +12,7 @@ mod local_paths;
 mod lookups;
 mod moving;
 mod new_ids;
+mod older_runs;
 mod opening;
 mod pairing;
 mod reasons;

@@ -3,7 +3,7 @@
 use super::database::{Address, Database, Db, News, values};
 use super::pairing::Pairing;
 use super::secrets::Keys;
-use super::{Queue, moving, replicas, rows};
+use super::{Queue, moving, older_runs, replicas, rows};
 use crate::changes::Signals;
 use crate::model::RunStatus;
 use crate::tokens::{TOKEN_FILE, new_token};
@@ -60,6 +60,9 @@ pub async fn open_earlier(options: &ServeOptions, keys: &Arc<Keys>) -> Result<Op
 async fn open_sqlite(options: &ServeOptions, keys: Arc<Keys>) -> Result<Database> {
     let database = Database::sqlite(&options.data.join(SQLITE_FILE))?;
     let isolates = options.teams.isolation.isolate;
+    if !isolates && older_runs::were_queued_in_isolation(&database, &options.data).await? {
+        database.write(|db| keep_runs_isolated(db, true)).await?;
+    }
     database.write(move |db| keep_runs_isolated(db, isolates)).await?;
     if database.write(move |db| keys.encrypt_plain(db)).await? {
         database.purge().await;

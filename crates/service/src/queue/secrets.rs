@@ -1,7 +1,7 @@
 //! Encrypts what the database keeps of secrets. The key is never in the database, so a dump of that gives none away.
 
 use super::database::{Db, from_json, values};
-use crate::tokens::{default_name, ensure_token_file, new_token, read_tokens};
+use crate::tokens::{ensure_token_file, new_token, read_tokens};
 use crate::{Error, Result, ServeOptions};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -95,12 +95,18 @@ impl Keys {
     }
 
     /// For a run under this owner's name. Empty unless that very token is known to have sent them.
-    pub fn secrets_sent_by(&self, owner: &super::Owner, id: &str, stored: &str) -> Result<Sent> {
+    pub fn secrets_sent_by(
+        &self,
+        owner: &super::Owner,
+        is_known_by_name: bool,
+        id: &str,
+        stored: &str,
+    ) -> Result<Sent> {
         let mut secrets = self.secrets_and_sender(id, stored)?;
         let is_own = match secrets.remove(SENDER) {
             Some(sender) => sender == owner.token_hash,
             // Releases before 0.4.0 kept only the name.
-            None => owner.name == default_name(&owner.token_hash),
+            None => is_known_by_name,
         };
         Ok(if is_own { secrets } else { Sent::new() })
     }

@@ -85,7 +85,7 @@ impl LocalGlob {
     }
 
     pub fn walk(&self, after: Option<&[u8]>) -> Walk {
-        self.glob.walk(&self.base, after).stopping_at_links_out(crate::confinement::current().is_some())
+        self.glob.walk(&self.base, after).looking_only_in(|folder| crate::confinement::check_path(folder).is_ok())
     }
 }
 

@@ -185,14 +185,15 @@ impl<'a> Hearing<'a> {
         status
     }
 
-    pub async fn end_log(&mut self) -> Step<()> {
+    pub async fn end_log(&mut self, has_answered: bool) -> Step<()> {
         if self.attempt.spec.log || !self.attempt.spec.read[0] {
             let result = std::mem::take(&mut self.result);
             self.note_all(&result).await?;
             self.result = result;
         }
         for output in [CommandOutput::Stdout, CommandOutput::Stderr] {
-            let rest = self.masks[output as usize].flush();
+            let mask = &mut self.masks[output as usize];
+            let rest = if has_answered { mask.finish() } else { mask.flush() };
             self.keep_masked(output, rest).await?;
         }
         self.save_log(&SetOnce::new()).await

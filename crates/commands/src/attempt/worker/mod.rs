@@ -125,7 +125,7 @@ impl Attempt {
         if self.spec.reports_exit && status.is_ok() && is_large {
             self.emit(CommandEvent::Exited);
         }
-        hearing.end_log().await?;
+        hearing.end_log(status.is_ok()).await?;
         if self.wants_outputs(&status) {
             let [stdout_reads, stderr_reads] = reads;
             let stderr = self.give(CommandOutput::Stderr, &hearing.stderr, stderr_reads);

@@ -34,6 +34,8 @@ pub struct Attachments {
     /// The latest of each running attempt.
     reports: BTreeMap<Attempt, Report>,
     failures: BTreeMap<Attempt, Failure>,
+    /// How many reports with a secret in their names each running attempt has begun.
+    masked_names: BTreeMap<Attempt, usize>,
 }
 
 /// A file that comes in pieces.
@@ -97,7 +99,13 @@ fn as_path(text: &str) -> PathBuf {
 
 impl Attachments {
     pub fn new(state: &Path) -> Self {
-        Self { state: state.into(), secrets: SecretForms::new(&[]).into(), reports: [].into(), failures: [].into() }
+        Self {
+            state: state.into(),
+            secrets: SecretForms::new(&[]).into(),
+            reports: [].into(),
+            failures: [].into(),
+            masked_names: [].into(),
+        }
     }
 
     /// A command's engine knows only the secrets in its `env`, but others can reach it as data.
@@ -111,7 +119,7 @@ impl Attachments {
             _ = self.save_failure((command.into(), attempt), piece);
             return String::new();
         };
-        let path = &masked_name(path, &self.secrets);
+        let path = &self.name_report((command.into(), attempt), path, piece.offset == 0);
         let file = self.state.join(REPORTS).join(as_path(command)).join(attempt.to_string()).join(as_path(path));
         match self.save_report((command.into(), attempt), &file, piece) {
             Err(error) if fs::remove_file(&file).is_ok() || piece.offset == 0 => {
@@ -121,10 +129,22 @@ impl Attachments {
         }
     }
 
+    /// Names that differ only in their secrets are told apart by a number.
+    fn name_report(&mut self, attempt: Attempt, path: &str, is_new: bool) -> String {
+        let masked = masked_name(path, &self.secrets);
+        if masked == path {
+            return masked;
+        }
+        let count = self.masked_names.entry(attempt).or_default();
+        *count += usize::from(is_new);
+        masked.replace("***", &format!("masked~{count}"))
+    }
+
     pub fn end(&mut self, command: &str, attempt: u32) {
         let attempt = (command.into(), attempt);
         self.reports.remove(&attempt);
         self.failures.remove(&attempt);
+        self.masked_names.remove(&attempt);
     }
 
     fn needs_free(&self, bytes: u64) -> io::Result<()> {
