@@ -11,3 +11,17 @@ pub struct Confinement {
     /// The machine's folders that its commands may read, besides those of its programs.
     pub exposed: Vec<PathBuf>,
 }
+
+impl Confinement {
+    /// Whether all of its places are in those of `other`.
+    pub fn has_places_within(&self, other: &Self) -> bool {
+        let is_in = |place: &str, outer: &str| {
+            place.strip_prefix(outer).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+        };
+        self.places.iter().all(|place| other.places.iter().any(|outer| is_in(place, outer)))
+    }
+
+    pub fn exposes_no_more_than(&self, other: &Self) -> bool {
+        self.exposed.iter().all(|folder| other.exposed.iter().any(|outer| folder.starts_with(outer)))
+    }
+}

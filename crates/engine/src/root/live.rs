@@ -54,6 +54,7 @@ pub struct Live {
     has_finally: bool,
     /// Commands' outputs may then hold one, so a success leaves none in the state.
     has_secrets: bool,
+    has_login: bool,
     past: Option<PastFile>,
     checkpoints: Option<Arc<Checkpoints>>,
 }
@@ -171,6 +172,7 @@ impl Live {
         let records = root.records.take().map(Records::read).transpose().map_err(cannot("copy the journal"))?;
         let is_endless = program.may_be_endless();
         let (has_finally, has_secrets) = (program.finally.is_some(), !secrets.is_empty());
+        let has_login = super::conclusion::has_login(&arguments);
         let may_be_resumed = launch.is_served && launch.ended.is_none();
         let interruption = Interruption::new(may_be_resumed.then(|| root.place.clone()), root.reception.clone());
         let cancelled = root.reception.is_cancelled().then(|| Outcome::new(Status::Cancelled, "the run was cancelled"));
@@ -250,6 +252,7 @@ impl Live {
                 reports_to,
                 has_finally,
                 has_secrets,
+                has_login,
                 past,
                 checkpoints: has_checkpoints.then_some(checkpoints),
             },
@@ -272,6 +275,7 @@ impl Live {
             reports_to,
             has_finally,
             has_secrets,
+            has_login,
             past,
             checkpoints,
         } = self;
@@ -335,7 +339,7 @@ impl Live {
         if let Some(Err(error)) = checkpoints.filter(|_| outcome.status == Status::Succeeded).map(|all| all.clear()) {
             crate::warn(format!("cannot remove the commands' checkpoints: {error}"));
         }
-        if outcome.status == Status::Succeeded && has_secrets {
+        if outcome.status == Status::Succeeded && (has_secrets || has_login) {
             super::conclusion::replace_records(&root.store, &outcome);
         }
         if outcome.status == Status::Succeeded

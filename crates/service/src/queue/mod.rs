@@ -20,6 +20,7 @@ mod recent_parts;
 mod repeats;
 mod replicas;
 mod retention;
+mod rights;
 mod root_quota;
 mod rows;
 mod run_notes;
@@ -180,6 +181,7 @@ impl Queue {
         }
         let adoption = Arc::new(queue.adopting.clone().write_owned().await);
         for row in queue.claims().await? {
+            queue.end_root_with_withdrawn_rights(&queue.located(row.clone()).run).await?;
             supervisor::start(&queue, row, Some(adoption.clone()));
         }
         tokio::spawn(queue.clone().keep_dispatching());

@@ -14,10 +14,12 @@ pub use resumptions::Resumption;
 use crate::folder::RunFolder;
 use crate::{Error, Result, blocking};
 use offshoot_core::Request;
-use offshoot_run::Ending;
+use offshoot_graph::Release;
+use offshoot_run::{Ending, Record};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::path::Path;
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
 
@@ -102,8 +104,8 @@ impl Root {
                 return how;
             }
             let state = folder.local_state.clone();
-            let request = if is_told { Request::Status } else { Request::CancelMain };
-            if let Ok(Ok(Some(_))) = blocking(move || Ok(offshoot_engine::ask_root(&state, request))).await {
+            let ask = move || Ok(if is_told { takes(&state, Request::Status) } else { takes_cancel(&state) });
+            if blocking(ask).await.unwrap_or(false) {
                 (is_told, heard) = (true, Instant::now());
             } else if heard.elapsed() > CANCEL_SILENCE_MAX {
                 _ = self.pid().map(offshoot_os::kill_process);
@@ -119,6 +121,20 @@ impl Root {
             Self::Found { lock, pid, .. } => pid.filter(|_| is_held(lock).unwrap_or(false)),
         }
     }
+}
+
+fn takes(state: &Path, request: Request) -> bool {
+    matches!(offshoot_engine::ask_root(state, request), Ok(Some(_)))
+}
+
+/// A root of the first 0.1.0 hangs up on `CancelMain`. It is asked twice, as a later one may have been starting.
+fn takes_cancel(state: &Path) -> bool {
+    let may_be_early =
+        || Record::read(state).is_ok_and(|it| it.is_some_and(|it| it.sources.release() == Release::V0_1Early));
+    takes(state, Request::CancelMain)
+        || takes(state, Request::Status)
+            && may_be_early()
+            && (takes(state, Request::CancelMain) || takes(state, Request::Cancel))
 }
 
 /// An error says nothing about the root.

@@ -59,6 +59,14 @@ impl Journal {
     }
 
     pub fn compact(&self, snapshot: impl IntoIterator<Item: AsRef<[u8]>>) -> Result<()> {
+        self.compact_and_revise(snapshot, |_| {})
+    }
+
+    fn compact_and_revise(
+        &self,
+        snapshot: impl IntoIterator<Item: AsRef<[u8]>>,
+        revise_run: impl FnOnce(&mut Vec<u8>),
+    ) -> Result<()> {
         let logs = &mut *self.logs.write();
         let ledger = match &logs.ledger {
             Some(ledger) => ledger,
@@ -84,7 +92,10 @@ impl Journal {
             }
         })?;
         ledger.sync()?;
-        summary.header.iter_mut().for_each(|header| header.ledger_len = ledger.len());
+        if let Some(header) = &mut summary.header {
+            header.ledger_len = ledger.len();
+            revise_run(&mut header.run);
+        }
         let next = Log::open(&self.folder, NEXT_JOURNAL, 0, |_| Ok(()))?;
         let incarnation = summary.incarnation;
         summary
@@ -99,6 +110,15 @@ impl Journal {
 
     pub fn close(&self) {
         self.logs.read().journal.close();
+    }
+}
+
+impl crate::Store {
+    /// As [`Self::compact`], for a run that needs nothing more. What it recorded as it began can be revised too.
+    pub fn conclude(&self, last_record: &[u8], revise_run: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
+        let root = self.root()?;
+        let compact = || root.journal.compact_and_revise([last_record], revise_run);
+        if root.keeps_records { root.folder.quota.while_freeing(compact) } else { Ok(()) }
     }
 }
 

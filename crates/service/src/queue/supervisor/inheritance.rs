@@ -74,6 +74,7 @@ impl Supervisor {
         mut endpoint: Option<Endpoint>,
     ) -> Option<Outcome> {
         if self.folder.is_of_term(&keeper) {
+            persist(|| self.queue.end_root_with_withdrawn_rights(&self.row.run)).await;
             if let Some(root) = self.find_root().await {
                 self.watch(root, false).await;
             }
@@ -83,7 +84,7 @@ impl Supervisor {
         // The rest of a lease is for the next root to start in.
         let patience = SILENCE_MAX.min(self.lease().await * 3 / 4);
         let mut deadline = claimed + patience.saturating_sub(replicas::SILENCE_MAX);
-        let mut misses = 0u32;
+        let (mut misses, mut vetted) = (0u32, None);
         loop {
             let left = deadline.saturating_duration_since(Instant::now());
             let request = if self.row.run.cancelling { Request::CancelMain } else { Request::Status };
@@ -92,6 +93,12 @@ impl Supervisor {
             let pause_end = Instant::now() + ASK_PERIOD.min(left);
             let reply = async { endpoint.clone()?.ask_if_reached_in(wait, request).await.ok() }.await;
             if reply.is_some_and(|reply| !self.waits_for_its_replica(&reply)) {
+                if let Some(root) = endpoint.as_ref().filter(|_| vetted != endpoint) {
+                    if self.queue.has_withdrawn_rights(&self.row.run, root, false).await {
+                        return None;
+                    }
+                    vetted = endpoint.clone();
+                }
                 let is_watched = self.queue.options.orchestrator.is_some() && patience >= WATCH_PATIENCE_MIN;
                 (deadline, misses) = (self.listen_to(endpoint.clone().filter(|_| is_watched)).await + patience, 0);
             } else {
