@@ -1,14 +1,12 @@
 # isolation-hides-upgraded-runs
 
-Status: open
-Part: 3
+Status: fixed
 
 - **Found by** a model.
 - **How it showed.** A service of the first 0.1.0 is upgraded and given --isolate, as the shipped unit does. Its runs have no
   team, so the token that submitted them gets 404, and can't download or cancel them.
-- **Likely cause.** crates/service/src/queue/database/schema/2.sql:3 gives them the team '', which no token has, so
-  `only_team` (isolation.rs) hides them from all that may submit.
-- **Tried.** Nothing yet.
-- **A fix to try.** give such runs to the token that the service had then, where that can be known. Don't open them to every
-  team. A read token should still see them (not tried), so this may be judged no bug.
-- **Test.** `checks/open-bugs/tests/isolation-hides-upgraded-runs`, which is expected to fail.
+- **Cause.** The first 0.1.0 noted no team.
+- **Fix.** If all tokens that may submit are of one team at this release's first start, that team gets such runs. With several,
+  nothing tells whose they are, so only read tokens see them.
+- **Test.** `checks/cases/isolation-hides-upgraded-runs`.
+- **Cost.** None.

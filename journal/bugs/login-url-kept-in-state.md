@@ -1,17 +1,12 @@
 # login-url-kept-in-state
 
-Status: open
-Part: 1
+Status: fixed
 
 - **Found by** a model.
 - **How it showed.** A signed URL is given to `read` as a parameter. Messages leave its signature out, but the state folder
   keeps it in plain text, even after a success.
-- **Likely cause.** (read) crates/run/src/record.rs:25 stores the arguments as they are.
-- **Elsewhere.** not tried: `s3://` state, and a service's database.
-- **Tried.** Nothing yet.
-- **A fix to try.** refuse a password in a URL, and name `read_secret_url`. Refusing every query would hurt more users than
-  it helps, since most are harmless, so go by well-known names such as `signature` and `token`. `resume` needs the URL, so it
-  can't just be dropped.
-- **Mind.** don't refuse. The manual allows such a URL, and `url-secret-in-last-message` needs `read` to fetch one with a
-  password and `?signature=`. It can leave the state once the run has succeeded.
-- **Test.** `checks/open-bugs/tests/login-url-kept-in-state`, which is expected to fail.
+- **Cause.** The run's record kept its arguments for good.
+- **Fix.** The compaction that ends a successful run with secrets also takes passwords and queries out of the web addresses in
+  its arguments. Until then `resume` needs them, and a service needs its submission for a rerun.
+- **Test.** `checks/cases/login-url-kept-in-state`, and `only_the_logins_and_queries_of_web_addresses_go`.
+- **Cost.** One compaction at the end of such a run. Not timed.

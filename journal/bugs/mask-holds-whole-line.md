@@ -1,13 +1,12 @@
 # mask-holds-whole-line
 
-Status: open
-Part: 2
+Status: fixed
 
 - **Found by** a model, testing the fixes of secrets, tokens and isolation.
 - **How it showed.** A `live` command prints the whole line `ready to test` on `stderr`, and the run's password starts with
   `test`. Its reader doesn't get the line until it prints more, so a command that waits for that reader's work stalls.
-- **Promise.** SEC-3 (docs/secrets.md says only that the possible start of a secret is held back).
-- **Likely cause.** A regression from 4c4bfc6a, which 567b8450 spread to commands without secrets. `Wrapped::find` in
-  crates/commands/src/mask/wrapping.rs stays open over a line end with no time limit. To mend it, hold nothing at a line end:
-  show a lead of up to 7 bytes, and hide the rest by `follows`, as for leads of up to 3 now.
-- **Test.** `checks/open-bugs/tests/mask-holds-whole-line`, which is expected to fail.
+- **Cause.** The wait for the rest of a wrapped secret had no end.
+- **Fix.** After half a second of silence, whole lines are given out. If the secret does go on, its rest is hidden. Holding
+  nothing would have shown up to 7 bytes of every wrapped secret.
+- **Test.** `checks/cases/mask-holds-whole-line`, and `a_pause_frees_whole_lines_and_the_end_frees_all`.
+- **Cost.** Up to 7 bytes show if a tool pauses that long at a line end inside a secret.

@@ -4,9 +4,11 @@ Status: open
 Part: 1
 
 - **Found by** a model, testing the fixes of secrets, tokens and isolation.
-- **How it showed.** 0.3.0 with --isolate accepts a run. If this release is then started without that option, it runs that
-  team's program as root with no sandbox. Needs root and slirp4netns.
+- **How it showed.** 0.3.0 with --isolate accepts a run, but has begun none with that option. If this release is then
+  started without it, it runs that team's program as root with no sandbox. Needs root and slirp4netns.
 - **Promise.** ISO-2.
 - **Likely cause.** A form of queued-run-escapes-isolation. `keep_runs_isolated` in crates/service/src/queue/opening.rs goes by
   a setting that 0.3.0 never wrote to SQLite.
+- **Tried.** The service now goes by the state of the last run that 0.3.0 began, and refuses to start if that was isolated
+  (`checks/cases/upgrade-keeps-queued-runs-isolated`). If it began none, nothing in its data tells.
 - **Test.** `checks/open-bugs/tests/upgrade-unisolates-queued-run`, which is expected to fail.
