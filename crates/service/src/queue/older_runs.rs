@@ -13,11 +13,13 @@ use std::path::Path;
 
 /// A setting with the hashes of each name's tokens at this release's first start. It is encrypted.
 const FIRST_TOKENS: &str = "first tokens";
+/// And with their team, if they had only one.
+const FIRST_TEAM: &str = "first team";
 
 type HashesByName = BTreeMap<String, BTreeSet<String>>;
 
 impl Queue {
-    /// Only the first call ever counts. Runs that have no team go to that of the `writers`, if they have only one.
+    /// Only the first `writers` ever count. If they have one team, it gets the runs that isolation would hide from all.
     pub async fn note_first_writers(&self, writers: Vec<Holder>) -> Result {
         let (mut hashes, mut teams) = (HashesByName::new(), BTreeSet::new());
         for Holder { name, team, hash, .. } in writers {
@@ -25,13 +27,14 @@ impl Queue {
             teams.insert(team);
         }
         let hashes = self.keys.encrypt(FIRST_TOKENS, &serde_json::json!(hashes).to_string())?;
+        let isolates = self.options.teams.isolation.isolate;
         let note = move |db: &dyn Db| {
-            if setting(db, FIRST_TOKENS)?.is_some() {
-                return Ok(());
-            } else if let Some(only) = teams.first().filter(|_| teams.len() == 1) {
-                db.execute("UPDATE runs SET team = ?1 WHERE team = ''", values![only])?;
+            if setting(db, FIRST_TOKENS)?.is_none() {
+                set(db, FIRST_TOKENS, &hashes)?;
+                teams.iter().filter(|_| teams.len() == 1).try_for_each(|only| set(db, FIRST_TEAM, only))?;
             }
-            set(db, FIRST_TOKENS, &hashes)
+            let heir = setting(db, FIRST_TEAM)?.filter(|_| isolates);
+            heir.map_or(Ok(()), |team| db.execute("UPDATE runs SET team = ?1 WHERE team = ''", values![team]))
         };
         self.database.write(note).await
     }
