@@ -23,5 +23,8 @@ command=$(api 7001 "runs/$old/stdout")
 begin sink.flow "$W/granted/old"; old=$id; stop $LAST
 serve 7001 --resumes 0 --isolate --expose "$W/gates"; begin sink.flow "$W/granted/new"; await
 [ "$(status 7001 "$id")" = failed ] && [ ! -e granted/new ] || { echo "the control's sink wasn't refused"; exit 99; }
+begin command.flow "$W/private"; old=$id; root=$(cat "d7001/runs/$id/root.pid"); stop $LAST
+serve 7001 --isolate --expose "$W/gates" --allow "$W/granted"; await
+[ "$(cat "d7001/runs/$id/root.pid")" = "$root" ] || { echo "a root that had lost no right was replaced"; exit 1; }
 echo "expected a sandbox and no file; got: the command printed '$command', and the withdrawn folder has '$(ls granted)'"
 [ "$command" = sandboxed ] && [ ! -e granted/old ]

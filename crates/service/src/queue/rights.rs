@@ -1,17 +1,22 @@
 //! A root keeps the rights that it started with. So one that has more than the service now gives is replaced.
 
 use super::Queue;
+use crate::folder::RunFolder;
 use crate::model::Run;
 use crate::root::Root;
 use crate::{Result, blocking};
 use offshoot_engine::Endpoint;
 use offshoot_run::Record;
+use std::path::Path;
 
 impl Queue {
     /// What is exposed on another machine is that machine's choice.
     pub(super) async fn has_withdrawn_rights(&self, run: &Run, root: &Endpoint, is_here: bool) -> bool {
         let Some(allowed) = self.options.teams.confinement_of(&run.team) else { return false };
-        if let Some(own) = &root.confinement {
+        if let Some(mut own) = root.confinement.clone() {
+            // Every root adds the run's own folder.
+            let work = RunFolder::at(run.id.clone().into()).work();
+            own.places.retain(|place| !Path::new(place).ends_with(&work));
             return !own.has_places_within(&allowed) || is_here && !own.exposes_no_more_than(&allowed);
         }
         let state = run.state.clone();
