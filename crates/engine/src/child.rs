@@ -35,10 +35,7 @@ type Treatments<'a> = &'a dyn Fn(Arc<Store>) -> Registry;
 /// because it was cut off. The process must then exit, which ends any treatment that is still blocked.
 pub fn run_child(ticket: &Ticket, treatments: Treatments<'_>) -> io::Result<Option<String>> {
     let bootstrap = read_bootstrap(&ticket.bootstrap)?;
-    // A host that isolates does so for any run, and chooses what sandboxes see of it.
-    let of_run = bootstrap.confinement.clone();
-    let of_host = ticket.exposed.clone().map(|exposed| Confinement { exposed, ..of_run.clone().unwrap_or_default() });
-    of_host.or(of_run).into_iter().for_each(offshoot_storage::confinement::confine);
+    confinement(ticket, &bootstrap).into_iter().for_each(offshoot_storage::confinement::confine);
     offshoot_os::lead_own_session();
     ticket.hold_scratch()?;
     offshoot_filetree::mark_own(&ticket.scratch)?;
@@ -54,6 +51,17 @@ pub fn run_child(ticket: &Ticket, treatments: Treatments<'_>) -> io::Result<Opti
     let orphaned = Child { runtime, ticket, own_disk, treatments, mailbox, folder_line, stop_signals }.serve(bootstrap);
     _ = offshoot_filetree::remove_tree(&ticket.scratch);
     orphaned
+}
+
+/// A host that isolates does so for any run, and chooses what sandboxes see of it.
+fn confinement(ticket: &Ticket, bootstrap: &Bootstrap) -> Option<Confinement> {
+    let of_run = bootstrap.confinement.clone();
+    ticket.exposed.clone().map(|exposed| Confinement { exposed, ..of_run.clone().unwrap_or_default() }).or(of_run)
+}
+
+/// Whether this process's commands see no more than a later root allows. Their sandboxes can't be changed.
+fn is_sandboxed_within(allowed: &Confinement) -> bool {
+    offshoot_storage::confinement::current().is_some_and(|own| own.exposes_no_more_than(allowed))
 }
 
 /// An engine that is started twice on one machine must leave the first one's folder alone.
@@ -128,6 +136,10 @@ impl Child<'_> {
                 return Ok(orphaned);
             };
             (engine, bootstrap) = (posting.engine, read_bootstrap(&posting.bootstrap)?);
+            if !confinement(self.ticket, &bootstrap).iter().all(is_sandboxed_within) {
+                self.runtime.block_on(runner.shutdown(false));
+                return Ok(orphaned);
+            }
             (driver_folder, kept) = (self.ticket.scratch.join(format!("engine-{engine}")), Some((runner, Some(tapes))));
             offshoot_os::create_private_dir(&driver_folder)?;
         }

@@ -29,14 +29,8 @@ pub fn runner(
 }
 
 /// Cache requests go to the root's cache. An error is the last event of one that couldn't begin.
-pub fn carry_out(wiring: &mut Wiring, id: u64, mut order: CommandOrder) -> Result<(), CommandEvent> {
+pub fn carry_out(wiring: &mut Wiring, id: u64, order: CommandOrder) -> Result<(), CommandEvent> {
     if let Some(tapes) = &mut wiring.tapes {
-        // A dormant command thaws only if it has the sandbox that a new one would get.
-        if let CommandOrder::Tape(offshoot_core::TapeOrder::Begin { basis, .. }) = &mut order
-            && let Some(confinement) = offshoot_storage::confinement::current()
-        {
-            *basis = blake3::keyed_hash(basis, format!("{:?}", confinement.exposed).as_bytes()).into();
-        }
         tapes.order(offshoot_os::now(), id, order, &wiring.runner);
         return Ok(());
     }
