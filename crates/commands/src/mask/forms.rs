@@ -48,6 +48,8 @@ pub struct Found {
     pub may_be_fragment: bool,
     /// Or in what may come between two parts of a wrapped word.
     pub may_wrap: bool,
+    /// That of such a word so far, once it is too long to be chance.
+    pub sure_length: usize,
 }
 
 impl Found {

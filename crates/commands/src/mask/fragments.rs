@@ -6,7 +6,7 @@ use bytes::Bytes;
 /// Shorter ones turn up in other text by chance.
 pub const FRAGMENT_BYTES: usize = 8;
 /// In a URL or a file, shorter words are those of its format, such as `https` or `BEGIN`.
-const TOKEN_BYTES_MIN: usize = 16;
+pub const TOKEN_BYTES_MIN: usize = 16;
 
 /// In order.
 pub struct Fragments(Vec<[u8; FRAGMENT_BYTES]>);

@@ -121,9 +121,11 @@ impl Mask {
                 };
                 if next == Next::More || next == Next::Pause && is_mid_line() {
                     break;
-                } else if next == Next::Cut && found.is_open && self.open.len() - at >= PART_BYTES_MIN {
-                    secret_end = self.open.len();
                 }
+                // A command that succeeds may have cut a secret itself.
+                let start_bytes_min = if next == Next::Cut { PART_BYTES_MIN } else { fragments::TOKEN_BYTES_MIN };
+                let is_start = found.is_open && self.open.len() - at >= start_bytes_min;
+                secret_end = if is_start { self.open.len() } else { secret_end.max(at + found.sure_length) };
             }
             secret_end = secret_end.max(at + found.length);
             if at >= self.given {
@@ -288,6 +290,21 @@ mod tests {
         let mut mask = Mask::new(Arc::new(SecretForms::new(&["test-word".into()])));
         assert_eq!([mask.pass("to test\n".into()), mask.pause()], ["to ", "test\n"]);
         assert_eq!([mask.pass("-word test\ntest".into()), mask.pause(), mask.finish()], ["*** test\n", "", "test"]);
+    }
+
+    #[test]
+    fn a_long_start_stays_hidden_at_a_pause_and_at_the_end() {
+        let mut mask =
+            Mask::new(Arc::new(SecretForms::new(&["q7Zr0wXk3Lm9Pd2B".into(), "db://app:hunter22@host".into()])));
+        let lines = ["q7Zr0wX\n", "k3Lm9Pd\n"].map(|line| [mask.pass(line.into()), mask.pause()].concat());
+        assert_eq!(lines.concat(), b"q7Zr0wX\n***\n");
+        assert_eq!([mask.pass("at db://app:hunter22@".into()), mask.finish()].concat(), b"at ***");
+    }
+
+    #[test]
+    fn ruled_lines_are_no_wrapped_key() {
+        let mut mask = Mask::new(Arc::new(SecretForms::new(&["-----BEGIN KEY-----".into()])));
+        assert!(mask.pass(("-".repeat(79) + "\n").repeat(2).into()).len() > 150);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Recognises a secret that a tool has wrapped or coloured, so that its parts may be too short to be known by themselves.
 
 use super::forms::{Found, PART_BYTES_MIN};
+use super::fragments::FRAGMENT_BYTES;
 use super::openings::Openings;
 use std::collections::BTreeSet;
 
@@ -40,6 +41,9 @@ impl Wrapped {
         // A margin may look like the word's next bytes, so there can be several readings. The shortest counts.
         let (mut readings, mut next, mut own) = (BTreeSet::new(), Some((1, self.start + 1)), Found::default());
         while let Some((at, matched)) = next.take().or_else(|| readings.pop_first()) {
+            if matched >= FRAGMENT_BYTES {
+                own.sure_length = at;
+            }
             match (self.word.get(matched), text.get(at)) {
                 (None, _) => {
                     own = Found { length: at, ..Found::default() };
@@ -57,7 +61,10 @@ impl Wrapped {
                 (Some(wanted), Some(seen)) => {
                     readings.extend((wanted == seen).then_some((at + 1, matched + 1)));
                     let may_end_line = self.start > 0 || matched >= PART_BYTES_MIN;
-                    for gap in Gap::all_at_start(&text[at..]).take_while(|gap| may_end_line || gap.is_only_codes()) {
+                    // Every dash of a ruled line would otherwise have countless readings.
+                    let may_have_marks = self.word[self.start..matched].iter().any(u8::is_ascii_alphanumeric);
+                    let fits = |gap: &Gap| (may_end_line || gap.is_only_codes()) && (may_have_marks || !gap.has_marks);
+                    for gap in Gap::all_at_start(&text[at..]).take_while(fits) {
                         let end = at + gap.length;
                         own.may_wrap |= end == text.len();
                         // A line end may take the place of a space.
@@ -74,6 +81,7 @@ impl Wrapped {
             found.length = found.length.max(own.length);
             found.may_be_fragment |= own.may_be_fragment;
             found.may_wrap |= own.may_wrap;
+            found.sure_length = found.sure_length.max(own.sure_length);
         }
     }
 
@@ -90,6 +98,8 @@ struct Gap {
     length: usize,
     ends_line: bool,
     has_margin: bool,
+    /// Its margin isn't blank.
+    has_marks: bool,
 }
 
 impl Gap {
@@ -115,6 +125,7 @@ impl Gap {
             }
             [byte, ..] if !byte.is_ascii_alphanumeric() => {
                 self.has_margin = true;
+                self.has_marks |= !byte.is_ascii_whitespace();
                 1
             }
             _ => return None,
