@@ -1,13 +1,13 @@
 # cache-folders-notes-outlast-product
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model, fixing the caches.
-- **How it showed.** A tool notes by content, in one of its `cache_folders`, what it has put in a product that doesn't come back.
+- **Found by:** a model, fixing the caches.
+- **How it showed:** A tool notes by content, in one of its `cache_folders`, what it has put in a product that doesn't come back.
   It then makes that product with only the changed part, with exit 0, or fails for lack of it.
-- **Promise.** CACHE-6, CORE-1.
-- **Likely cause.** `Visit::restore` in crates/folders/src/visit.rs dates every input now, which such a tool ignores, and `doubt`
-  in products.rs sees only that the path exists. Refusing such versions would end it, and leave no cache to any build with a
-  wildcard or a report.
-- **Test.** `checks/open-bugs/tests/cache-folders-notes-outlast-product`, which is expected to fail.
+- **Cause:** A version came back without some of what its run had made. Every input was dated now, which such a tool ignores.
+- **Fix:** Only the `dependency_folders` of such a version come back. A missing report doesn't count, since it tells only of its
+  own run.
+- **Test:** `checks/cases/cache-folders-notes-outlast-product`.
+- **Cost:** A command gains nothing from `cache_folders` if a wildcard or folder of `keep` matches a product, or if it leaves a
+  file outside them. The log names that file. Speed not measured.

@@ -8,5 +8,7 @@ Part: 1
   now carries on from `ckpt/9` with the output of `ckpt/10`, and the run succeeds with repeated lines.
 - **Promise.** SPOT-1, as the manual of 0.3.0 gave it.
 - **Likely cause.** `Chosen::among` (crates/checkpoints/src/matches.rs) saves the last eight matches, on purpose. The upgrade
-  steps must say that a command has to choose the newest.
+  steps say that a command has to choose the newest.
+- **Tried.** No fix exists that keeps the other one. This command makes the very renames of one whose `ckpt/10` names or completes
+  `ckpt/9`, and only the command knows which it is.
 - **Test.** `checks/open-bugs/tests/earlier-checkpoints-mislead-old-programs`, which is expected to fail.

@@ -1,11 +1,10 @@
 //! What can be known of this machine's part in the result of a command that runs on it.
 
-use offshoot_graph::CommandSpec;
+use offshoot_graph::{CommandSpec, HostProgram};
 use offshoot_os::supervise::PASS_ENV_VARIABLE;
 use offshoot_os::{FileIdentity, file_identity, os_str_bytes, os_string_from_bytes, path_from_bytes};
 use std::collections::{BTreeMap, HashMap};
 use std::env;
-use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, SystemTime};
@@ -38,33 +37,39 @@ pub struct Machine(Mutex<Programs>);
 struct Programs {
     hashes: HashMap<FileIdentity, Digest>,
     /// What each name first led to on each `PATH`, and whether it has led to anything else since.
-    found: HashMap<(PathBuf, OsString), (Option<Digest>, bool)>,
+    found: HashMap<HostProgram, (Option<Digest>, bool)>,
 }
 
 impl Machine {
     pub fn provides(&self, spec: &CommandSpec) -> Provided {
         let mut known = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let steps = (0..=spec.later_steps.len()).filter(|step| spec.image.is_none() && !spec.scripts.contains(step));
-        let (programs, changes): (_, Vec<bool>) = steps.map(|step| known.of_step(spec, step)).unzip();
+        let (programs, changes): (_, Vec<bool>) = spec.host_programs().into_iter().map(|it| known.look_at(it)).unzip();
         Provided { programs, variables: passed_variables(), has_changed: changes.contains(&true) }
     }
+
+    /// The hash of its file, if it has one. `None` if that may have changed `since`.
+    pub fn steady_hash(&self, program: HostProgram, since: SystemTime) -> Option<Option<Digest>> {
+        let since_ns = since.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_nanos() as i64;
+        let (hash, has_changed) = self.0.lock().unwrap_or_else(PoisonError::into_inner).look_at(program.clone());
+        let metadata = find(&program).and_then(|file| file.metadata().ok());
+        (!has_changed && metadata.is_none_or(|it| file_identity(&it).changed_ns <= since_ns)).then_some(hash)
+    }
+}
+
+fn find(program: &HostProgram) -> Option<PathBuf> {
+    let (name, path) = (path_from_bytes(&program.name), program.path.as_deref().map(os_string_from_bytes));
+    let path = path.or_else(|| env::var_os("PATH")).filter(|_| name.components().count() == 1).unwrap_or_default();
+    let can_run = |file: &PathBuf| {
+        file.is_absolute() && file.metadata().is_ok_and(|it| it.is_file() && offshoot_os::file_mode(&it) & 0o111 != 0)
+    };
+    env::split_paths(&path).map(|folder| folder.join(&name)).chain([name.clone()]).find(can_run)
 }
 
 impl Programs {
     /// With whether it has changed.
-    fn of_step(&mut self, spec: &CommandSpec, step: usize) -> (Option<Digest>, bool) {
-        let name = [&spec.argv].into_iter().chain(&spec.later_steps).nth(step).and_then(|argv| argv.first());
-        let name = name.map(|name| path_from_bytes(name)).unwrap_or_default();
-        let mut own = spec.env.iter().chain(spec.step_settings.get(step).into_iter().flat_map(|it| &it.env));
-        let path = own.rfind(|(name, _)| name == "PATH").map(|(_, path)| os_string_from_bytes(path));
-        let path = path.or_else(|| env::var_os("PATH")).filter(|_| name.components().count() == 1).unwrap_or_default();
-        let can_run = |file: &PathBuf| {
-            file.is_absolute()
-                && file.metadata().is_ok_and(|it| it.is_file() && offshoot_os::file_mode(&it) & 0o111 != 0)
-        };
-        let file = env::split_paths(&path).map(|folder| folder.join(&name)).chain([name.clone()]).find(can_run);
-        let hash = file.and_then(|file| self.hash(&file));
-        let (first, has_changed) = self.found.entry((name, path)).or_insert((hash, false));
+    fn look_at(&mut self, program: HostProgram) -> (Option<Digest>, bool) {
+        let hash = find(&program).and_then(|file| self.hash(&file));
+        let (first, has_changed) = self.found.entry(program).or_insert((hash, false));
         *has_changed |= *first != hash;
         (hash, *has_changed)
     }

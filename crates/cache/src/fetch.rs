@@ -124,6 +124,12 @@ impl Handler {
             return Ok(Err("a variable that is passed on has changed"));
         }
         let inputs = self.digests()?;
+        let programs = self.spec.host_programs();
+        let is_same = |program| earlier.had_same(program, &shared.store.machine);
+        if shared.store.is_here(&self.about) && !programs.iter().cloned().all(is_same) {
+            return Ok(Err("the program's file has changed"));
+        }
+        shared.notebook.lock().see_programs(programs);
         let name = format!("{identity:?}{inputs:?}");
         if shared.store.spoilt.lock().contains(&name) {
             return Ok(Err(UNREADABLE));

@@ -8,13 +8,16 @@ pub mod index;
 mod writer;
 
 use index::{Indexed, short_hash};
+use offshoot_blobs::Machine;
 use offshoot_core::{AttemptId, EngineId, Event, Finished, Subject};
-use offshoot_graph::{CacheRequest, Provenance, StepId};
+use offshoot_graph::{CacheRequest, HostProgram, Provenance, StepId};
 use offshoot_os::Locale;
 use serde::{Deserialize, Serialize};
 use std::collections::{HashMap, HashSet};
 use std::io::{BufReader, Read};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::SystemTime;
 use std::{fs, io};
 use writer::Writer;
 
@@ -23,6 +26,8 @@ pub const FOLDER: &str = "finished-1";
 const NOTE_BYTES_MAX: usize = 16 << 20;
 /// About half of that in notes of starts. Beyond it, only those that take a result back are noted.
 const STARTS_MAX: usize = 100_000;
+/// The commands that start any further ones aren't reused.
+const PROGRAMS_MAX: usize = 1000;
 /// A new number retires all notes.
 const SEAL_CONTEXT: &str = "offshoot reuse notes 8";
 
@@ -67,6 +72,8 @@ enum Note {
     End,
     /// The step was given this result of the earlier run. With none, it may start from now on.
     Verdict(StepId, Option<Provenance>),
+    /// The short hashes of a [`HostProgram`], and of [`Machine::steady_hash`] if it has one.
+    Program(u64, Option<u64>),
 }
 
 impl Note {
@@ -98,6 +105,8 @@ pub struct Noted {
     pub unfinished: HashMap<StepId, u64>,
     /// Whether some attempts are missing from those.
     pub has_gap: bool,
+    /// As in [`Note::Program`]. `None` unless all of its notes agree.
+    pub programs: HashMap<u64, Option<u64>>,
     /// The steps that it ran itself, or was about to.
     started: HashSet<StepId>,
     owners: HashMap<Provenance, StepId>,
@@ -161,6 +170,7 @@ impl Noted {
             Note::Doubt(step) => self.has_gap |= self.finished.remove(&step).is_some(),
             Note::Gap => (self.has_gap, self.lacks_verdicts) = (true, true),
             Note::End => {}
+            Note::Program(name, hash) => _ = self.programs.entry(name).or_insert(hash).take_if(|it| Some(*it) != hash),
             Note::Verdict(step, None) => _ = self.started.insert(step),
             Note::Verdict(step, Some(result)) => _ = self.owners.insert(result, step),
         }
@@ -185,6 +195,10 @@ pub struct Notebook {
     incarnation: u64,
     around: Around,
     writer: Option<Writer>,
+    machine: Arc<Machine>,
+    began: SystemTime,
+    /// Each is noted when it is first heard of, and again at the end.
+    programs: HashSet<HostProgram>,
     running: HashMap<AttemptId, Attempt>,
     /// For each step of those, the attempt that started last. Word of an earlier one's end may come after that.
     latest: HashMap<StepId, AttemptId>,
@@ -217,6 +231,9 @@ impl Notebook {
             subgraphs: HashMap::new(),
             finished_in: HashMap::new(),
             writer: None,
+            machine: Arc::default(),
+            began: SystemTime::now(),
+            programs: HashSet::new(),
             running: HashMap::new(),
             latest: HashMap::new(),
             bytes: noted.bytes,
@@ -235,7 +252,8 @@ impl Notebook {
         notebook
     }
 
-    pub fn start(&mut self, id: AttemptId, name: String, Subject { step, identity, awaited, .. }: Subject) {
+    pub fn start(&mut self, id: AttemptId, name: String, Subject { step, identity, awaited, programs, .. }: Subject) {
+        self.see_programs(programs);
         let attempt = Attempt { name, step, identity, awaited };
         self.running.insert(id, attempt.clone());
         self.latest.insert(step, id);
@@ -246,6 +264,22 @@ impl Notebook {
         } else {
             self.note_gap();
         }
+    }
+
+    pub fn see_programs(&mut self, programs: Vec<HostProgram>) {
+        for program in programs {
+            if self.programs.len() < PROGRAMS_MAX && self.programs.insert(program.clone()) {
+                self.note_program(program);
+            }
+        }
+    }
+
+    fn note_program(&mut self, program: HostProgram) {
+        let (machine, began) = (self.machine.clone(), self.began);
+        self.writer().append(move || {
+            let note = Note::Program(short_hash(&program), machine.steady_hash(program, began).map(short_hash));
+            postcard::to_stdvec(&note).expect("it is plain data")
+        });
     }
 
     fn note_gap(&mut self) {
@@ -327,7 +361,7 @@ impl Notebook {
         let encoded = postcard::to_stdvec(note).unwrap_or_default();
         self.bytes += note.charge(encoded.len());
         if !encoded.is_empty() {
-            self.writer().append(encoded);
+            self.writer().append(|| encoded);
         }
     }
 
@@ -342,6 +376,7 @@ impl Notebook {
     /// Without `keeps`, what all of the run's roots wrote is removed.
     pub fn close(&mut self, keeps: bool) {
         if self.bytes > 0 {
+            std::mem::take(&mut self.programs).into_iter().for_each(|program| self.note_program(program));
             self.note(&Note::End);
         }
         self.writer.take().into_iter().for_each(Writer::close);
@@ -361,7 +396,13 @@ mod tests {
     }
 
     fn start(notebook: &mut Notebook, step: u8, attempt: u64) {
-        let subject = Subject { step: [step; 16], identity: [0; 32], awaited: Provenance::NONE, cached_on: None };
+        let subject = Subject {
+            step: [step; 16],
+            identity: [0; 32],
+            awaited: Provenance::NONE,
+            cached_on: None,
+            programs: Vec::new(),
+        };
         notebook.start((0, attempt), "sh".into(), subject);
     }
 

@@ -6,15 +6,16 @@
 use crate::entry::{Outputs, times_of};
 use crate::notes::index::{Indexed, around_items, short_hash};
 use crate::notes::{Around, Notebook, Noted};
+use offshoot_blobs::Machine;
 use offshoot_core::Finished;
-use offshoot_graph::{CacheRequest, FileTime, Piece, Provenance, StreamDigest};
+use offshoot_graph::{CacheRequest, FileTime, HostProgram, Piece, Provenance, StreamDigest};
 use offshoot_storage::{StoredStream, last_root, local_folder};
 use parking_lot::Mutex;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 /// How far back along a line of runs that each reused the last a large output is looked for.
 const EARLIER_RUNS_MAX: usize = 32;
@@ -28,6 +29,8 @@ type Settled = HashMap<[u8; 32], (StoredStream, Vec<FileTime>)>;
 pub struct Earlier {
     state: PathBuf,
     pub around: Around,
+    /// As in [`Noted`].
+    programs: HashMap<u64, Option<u64>>,
     /// In order.
     results: Vec<Indexed>,
     /// The steps that left no result, as in [`Noted`]. `None` if its notes lack some.
@@ -45,7 +48,12 @@ impl Earlier {
         let mut results = Vec::from_iter(noted.finished.into_values());
         results.retain(|_| noted.around.locale == *locale);
         results.sort_unstable();
-        Self { state, around: noted.around, results, unfinished, settled: OnceLock::new() }
+        Self { state, around: noted.around, programs: noted.programs, results, unfinished, settled: OnceLock::new() }
+    }
+
+    pub fn had_same(&self, program: HostProgram, machine: &Machine) -> bool {
+        let then = self.programs.get(&short_hash(&program)).copied().flatten();
+        then.is_some() && then == machine.steady_hash(program, SystemTime::now()).map(short_hash)
     }
 
     /// Those that the request's step may take if its inputs fit, or why no inputs would.

@@ -60,7 +60,7 @@ pub struct Store {
     blobs: OnceLock<io::Result<BlobStore>>,
     folder_salt: OnceLock<Digest>,
     pub patience: Patience,
-    machine: offshoot_blobs::Machine,
+    pub machine: offshoot_blobs::Machine,
     /// Of `s3://` paths.
     pub endpoint: String,
     /// For what hits read ahead.

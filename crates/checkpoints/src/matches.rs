@@ -10,13 +10,15 @@ use offshoot_os::{file_identity, path_from_bytes};
 use std::fs::{self, Metadata};
 use std::io::{self, ErrorKind};
 use std::path::{Component, Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 pub const MATCHES_MAX: usize = 8;
 /// Earlier ones are left out rather than bring a checkpoint near its limit.
 const TOGETHER_BYTES_MAX: u64 = PACKS_MAX as u64 * PACK_BYTES / 8 * 7;
-/// A folder is looked at again after this long, so that a removal that was under way shows.
+/// A folder is looked at again once it has rested for this long, so that a removal that was under way shows.
 const SECOND_LOOK_AFTER: Duration = Duration::from_millis(50);
+/// A disk whose times are all multiples of this can't tell how long that is.
+const COARSE_TICK_NS: i64 = 10_000_000;
 /// A program may close a file, and so write its end, just after it has renamed it.
 const CLOSING_NS: i64 = 100_000_000;
 
@@ -69,6 +71,12 @@ impl Look {
         it.placed_ns.min(file_identity(&self.top).changed_ns)
     }
 
+    fn rest_left_at(&self, now_ns: i64) -> Duration {
+        let rested_ns = now_ns.saturating_sub(self.file_written_ns.max(self.folder_written_ns)).max(0);
+        let rested_ns = if now_ns % COARSE_TICK_NS == 0 { 0 } else { rested_ns };
+        SECOND_LOOK_AFTER.saturating_sub(Duration::from_nanos(rested_ns as u64))
+    }
+
     fn is_as_renamed(&self, it: &Match) -> bool {
         let slack = if self.top.is_dir() { 0 } else { CLOSING_NS };
         self.file_written_ns.max(self.folder_written_ns) <= self.renamed_ns(it) + slack
@@ -79,23 +87,25 @@ impl Look {
 pub struct Chosen {
     looks: Vec<(PathBuf, Look)>,
     pub renamed_ns: i64,
-    /// Whether an earlier one has just gone, perhaps to make way for a later one.
-    pub lacks_any: bool,
+    /// The earlier ones that have just gone, perhaps to make way for a later one.
+    gone: Vec<PathBuf>,
+    /// The disk's time just before they were chosen, and this process's.
+    chosen_at: (i64, Instant),
 }
 
 impl Chosen {
     /// Takes the newest, which is last, and the earlier ones that are still as they were.
-    pub fn among(work: &Path, matches: &[Match]) -> io::Result<Self> {
+    pub fn among(work: &Path, matches: &[Match], now_ns: i64) -> io::Result<Self> {
         let (newest, earlier) = matches.split_last().ok_or(ErrorKind::NotFound)?;
         let look = Look::at(&work.join(&newest.path))?;
         if !look.is_as_renamed(newest) {
             return Err(changed(&newest.path));
         }
-        let (renamed_ns, mut lacks_any) = (look.renamed_ns(newest), false);
+        let (renamed_ns, mut gone) = (look.renamed_ns(newest), Vec::new());
         let sound = earlier.iter().rev().filter_map(|it| match Look::at(&work.join(&it.path)) {
             Ok(look) => look.is_as_renamed(it).then(|| Ok((it.path.clone(), look))),
             Err(error) if is_gone(&error) => {
-                lacks_any |= !it.has_left;
+                gone.extend((!it.has_left).then(|| it.path.clone()));
                 None
             }
             Err(error) => Some(Err(error)),
@@ -105,7 +115,7 @@ impl Chosen {
         while looks.len() > 1 && looks.iter().map(|(_, look)| look.bytes).sum::<u64>() > TOGETHER_BYTES_MAX {
             looks.pop();
         }
-        Ok(Self { looks, renamed_ns, lacks_any })
+        Ok(Self { looks, renamed_ns, gone, chosen_at: (now_ns, Instant::now()) })
     }
 
     /// Whether the newest is a folder whose last change may be a removal from it, and not its rename. Its parent has changed
@@ -122,8 +132,8 @@ impl Chosen {
         self.looks.iter().map(|(path, _)| path)
     }
 
-    /// Also says whether it has left out one that the command is removing. `seen_work` is the working folder as that sees it.
-    pub fn take(&self, site: &Site, seen_work: &Path) -> io::Result<(Tree, bool)> {
+    /// Also gives those that it lacks since the command has removed them. `seen_work` is the working folder as that sees it.
+    pub fn take(&self, site: &Site, seen_work: &Path) -> io::Result<(Tree, Vec<PathBuf>)> {
         let (mut tree, mut are_whole) = (Tree::new(site)?, Vec::new());
         for (path, look) in &self.looks {
             are_whole.push(match add_whole(&mut tree, path, look.top.is_dir()) {
@@ -131,13 +141,17 @@ impl Chosen {
                 added => added.map(|()| true)?,
             });
         }
-        if self.looks.iter().any(|(_, look)| look.top.is_dir()) {
-            std::thread::sleep(SECOND_LOOK_AFTER);
-        }
-        for ((path, look), is_whole) in self.looks.iter().zip(&mut are_whole) {
+        let (mut lacking, (chosen_ns, chosen)) = (self.gone.clone(), self.chosen_at);
+        // The oldest is the first to be removed.
+        for ((path, look), is_whole) in self.looks.iter().zip(&mut are_whole).rev() {
             let original = site.work.join(path);
-            *is_whole &= !look.top.is_dir() || Look::at(&original).is_ok_and(|now| now.version == look.version);
+            if *is_whole && look.top.is_dir() {
+                std::thread::sleep(look.rest_left_at(chosen_ns).saturating_sub(chosen.elapsed()));
+                *is_whole = Look::at(&original)
+                    .is_ok_and(|now| (now.version, now.folder_written_ns) == (look.version, look.folder_written_ns));
+            }
             if !*is_whole {
+                lacking.push(path.clone());
                 tree.remove(path)?;
             }
             await_renames(&original);
@@ -148,7 +162,7 @@ impl Chosen {
         } else if look.top.is_symlink() && !leads_within(&tree, newest, seen_work) {
             return Err(io::Error::other("it is a link to no checkpoint. Rename the file or folder itself"));
         }
-        tree.finish().map(|()| (tree, are_whole.contains(&false)))
+        tree.finish().map(|()| (tree, lacking))
     }
 }
 

@@ -25,15 +25,15 @@ pub struct Snapshot {
     pub paths: Vec<PathBuf>,
     pub(crate) matches: Tree,
     pub kept: Arc<KeptFiles>,
-    /// Whether a checkpoint that was made while it was being taken may have left a mark on it.
-    pub may_be_mixed: bool,
+    /// The earlier matches that were removed before they could be taken.
+    pub lacking: Vec<PathBuf>,
 }
 
 /// They serve again if a match gets another name.
 pub struct KeptFiles {
     whereabouts: Mutex<Whereabouts>,
     /// Whether matches are among them, which may be later checkpoints.
-    has_matches: bool,
+    pub has_matches: bool,
 }
 
 pub(crate) enum Whereabouts {
@@ -67,7 +67,7 @@ pub struct Order {
 impl Snapshot {
     /// `seen_work` is the working folder as the command sees it.
     pub fn take(site: &Site, seen_work: &Path, kept: &Kept, order: Order) -> io::Result<Self> {
-        let chosen = Chosen::among(&site.work, &order.matches)?;
+        let chosen = Chosen::among(&site.work, &order.matches, order.now_ns)?;
         let is_late = order.kept.is_none() && order.now_ns > chosen.renamed_ns + LATE_NS;
         if let Some(newest) = order.matches.last().filter(|it| is_late && chosen.may_be_cut(it.placed_ns)) {
             return Err(changed(&newest.path));
@@ -87,8 +87,7 @@ impl Snapshot {
             };
             io::Result::Ok((matches.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?, kept?))
         })?;
-        let may_be_mixed = chosen.lacks_any || matches.1 || kept.has_matches;
-        Ok(Self { paths: chosen.paths().cloned().collect(), matches: matches.0, kept, may_be_mixed })
+        Ok(Self { paths: chosen.paths().cloned().collect(), matches: matches.0, kept, lacking: matches.1 })
     }
 
     pub fn path(&self) -> &Path {

@@ -184,3 +184,15 @@ fn an_outage_of_the_root_or_its_store_is_waited_out() {
     first.root.lock().unwrap().faults = [[ErrorKind::TimedOut; 3], [ErrorKind::Other; 3]].concat();
     assert!(first.next().restored().path("ckpt/1/a").exists());
 }
+
+/// A command may remove it at any moment. One prompt try is enough, however busy the machine is.
+#[test]
+fn a_folder_that_has_rested_is_taken_without_a_pause() {
+    let (attempt, pause) = (Attempt::new(Arc::default()), std::time::Duration::from_millis(50));
+    let Order { matches, previous_ns, .. } = attempt.checkpoint();
+    assert!((0..500).any(|_| {
+        let order = Order { matches: matches.clone(), kept: None, previous_ns, now_ns: attempt.now_ns() };
+        let (began, _snapshot) = (std::time::Instant::now(), attempt.take(order).unwrap());
+        began.elapsed() < pause
+    }));
+}

@@ -30,6 +30,37 @@ pub fn changed(inputs: &Tree, earlier: Option<&Tree>) -> BTreeSet<Bytes> {
     inputs.iter().filter(|input| input.1.time > first || differs(input)).map(|(path, _)| path.clone()).collect()
 }
 
+/// The inputs that will be dated before one which came with the same time. Moving them up would rebuild all of a checkout.
+pub fn untied(inputs: &Tree, changed: &BTreeSet<Bytes>, earlier: &Tree) -> Vec<Bytes> {
+    let rank = |path| earlier.get(path).filter(|_| !changed.contains(path)).map_or(i64::MAX, |then| then.time);
+    let files = || inputs.iter().filter(|(_, input)| input.content != Content::Folder);
+    let mut latest = BTreeMap::new();
+    for (path, input) in files() {
+        let latest = latest.entry(input.time).or_insert(i64::MIN);
+        *latest = rank(path).max(*latest);
+    }
+    files().filter(|(path, input)| rank(path) < latest[&input.time]).map(|(path, _)| path.clone()).collect()
+}
+
+/// Each gets the time that it had in `earlier`, or is moved up to stay after those that it came after. Moving one back could
+/// hide it from a product.
+fn date_unchanged(inputs: &mut Tree, changed: &BTreeSet<Bytes>, earlier: &Tree, step_ns: i64) {
+    let unchanged = inputs.iter_mut().filter(|(path, _)| !changed.contains(*path));
+    let mut known = Vec::from_iter(unchanged.filter_map(|(path, input)| Some((input, earlier.get(path)?.time))));
+    known.sort_by_key(|(input, _)| input.time);
+    let mut latest = i64::MIN;
+    for tied in known.chunk_by_mut(|a, b| a.0.time == b.0.time) {
+        let before = latest;
+        for (input, then) in tied {
+            input.time = *then;
+            if input.content != Content::Folder {
+                input.time = if *then > before { *then } else { before.saturating_add(step_ns) };
+                latest = latest.max(input.time);
+            }
+        }
+    }
+}
+
 /// When the `changed` inputs can all have a later second than any in a `version`. Some tools compare whole seconds.
 pub fn earliest_start(inputs: &Tree, changed: &BTreeSet<Bytes>, version: [&Tree; 2], clock: Clock) -> i64 {
     let seconds = version.into_iter().flat_map(Tree::iter).map(|(_, entry)| whole_second(entry.time));
@@ -43,15 +74,12 @@ fn whole_second(time: i64) -> i64 {
     time.saturating_sub(time.rem_euclid(SECOND_NS))
 }
 
-/// The `changed` inputs are dated now, in the order that they had, and later than all else. Any other gets the time that it
-/// had in `earlier`, if it is there.
+/// The `changed` inputs are dated now, in the order that they had, and later than all else. The others keep their order too.
 ///
 /// Nothing is left later than now, or what the command writes would seem older than what it is made from. So times
 /// from a clock that is ahead are moved back, in their order.
 pub fn date(inputs: &mut Tree, changed: &BTreeSet<Bytes>, earlier: &Tree, kept: &mut Tree, clock: Clock) {
-    for (path, input) in inputs.iter_mut().filter(|(path, _)| !changed.contains(*path)) {
-        input.time = earlier.get(path).map_or(input.time, |then| then.time);
-    }
+    date_unchanged(inputs, changed, earlier, clock.step_ns);
     let inputs = inputs.iter_mut().map(|(path, input)| (changed.contains(path), &mut input.time));
     let mut dated: Vec<_> = inputs.chain(kept.iter_mut().map(|(_, entry)| (false, &mut entry.time))).collect();
     let mut moves: BTreeMap<_, _> = dated.iter().map(|(is_changed, time)| ((*is_changed, **time), **time)).collect();
@@ -98,6 +126,15 @@ mod tests {
         date(&mut inputs, &earlier, &mut kept);
 
         assert_eq!((times(&inputs), times(&kept)), (vec![NOW, 20, NOW - STEP_NS, NOW - STEP_NS], vec![40]));
+    }
+
+    #[test]
+    fn unchanged_inputs_are_moved_up_into_their_new_order() {
+        let earlier = tree(&[("a", 1, 10), ("b", 1, 20), ("c", 1, 5000)]);
+        let mut inputs = tree(&[("a", 1, 2), ("b", 1, 1), ("c", 1, 3)]);
+        date(&mut inputs, &earlier, &mut Tree::default());
+
+        assert_eq!(times(&inputs), [20 + STEP_NS, 20, 5000]);
     }
 
     #[test]

@@ -1,8 +1,8 @@
 //! The files that are taken from a command's folder, which must be those that it would leave if it started empty.
 //!
 //! An untouched file may be up to date or left over, and only the tool knows which. So what a pattern could pick up doesn't
-//! come back, and nor does what was left outside the folders. The tool's notes of all that are then false. So every input is
-//! dated now, and a success counts only if it has made each of those files again.
+//! come back, and nor does what was left outside the folders. The tool's notes of all that would be false, so only
+//! dependencies come back then. A success counts only if it has made each of those files, and each report, again.
 
 use crate::protocol::Digest;
 use crate::scan::{on_disk, shown};
@@ -81,6 +81,15 @@ impl Products {
             required: keep.iter().map(as_path).collect(),
             patterns: blake3::hash(&patterns).into(),
         })
+    }
+
+    /// One that a tool may count on, and make only in part if it lacks it. A report tells only of the run that writes it.
+    pub(crate) fn first_needed<'a>(&self, lacking: &'a [Expected]) -> Option<&'a Bytes> {
+        let is_report = |path: &[u8]| {
+            let is_in = |glob: &Glob| [false, true].into_iter().any(|is_folder| glob.matches_as(path, is_folder));
+            is_in(&self.reports) && !is_in(&self.kept)
+        };
+        lacking.iter().map(|it| &it.path).find(|path| !path.strip_prefix(WORK).is_some_and(is_report))
     }
 
     /// The part of a version's folders that may come back.

@@ -4,7 +4,7 @@ use crate::blobs::{Carrier, damaged};
 use crate::choice::{self, Choice, REWRITTEN};
 use crate::products::{self, Caution, Expected};
 use crate::protocol::{Digest, Line, Opened, Reply, Request, unexpected};
-use crate::scan::{Hashes, about, on_disk};
+use crate::scan::{Hashes, about, on_disk, shown};
 use crate::secrets::Secrets;
 use crate::slot::{self, SLOTS_MAX, Slot};
 use crate::tree::{Content, Tree, ancestors, parent};
@@ -52,7 +52,7 @@ pub struct Visit {
     parent: Option<(Digest, bool)>,
     /// Whether the command has the folders. Meanwhile its [`Lists`] are on the disk.
     has_folders: bool,
-    expects_products: bool,
+    has_checks: bool,
     /// Whether what the command started from may have been dropped since. A save finds that out.
     pub is_dropped: bool,
     kept_bytes: u64,
@@ -61,17 +61,30 @@ pub struct Visit {
 struct Restored {
     bytes: u64,
     report: String,
-    expected: Vec<Expected>,
+    checks: Checks,
     /// Those that the folders may hold once the command has had them.
     secrets: Secrets,
 }
 
+/// What a success must bear out.
+#[derive(Default, Serialize, Deserialize)]
+struct Checks {
+    expected: Vec<Expected>,
+    /// As from [`dating::untied`]. None may have been made anew.
+    untied: Vec<Bytes>,
+}
+
 #[derive(Serialize, Deserialize)]
 struct Lists {
-    expected: Vec<Expected>,
+    checks: Checks,
     /// As the command got them, once they are dated.
     inputs: Tree,
     input_hashes: Hashes,
+}
+
+fn has_content(root: &Path, path: &Bytes, content: &Content) -> bool {
+    let now = Hashes::default().scan(root, std::slice::from_ref(path), 1);
+    now.is_ok_and(|now| now.get(path).is_some_and(|now| now.content == *content))
 }
 
 impl Visit {
@@ -117,7 +130,7 @@ impl Visit {
             cache,
             parent: None,
             has_folders: false,
-            expects_products: false,
+            has_checks: false,
             is_dropped: false,
             kept_bytes: 0,
         }))
@@ -159,10 +172,11 @@ impl Visit {
         let (given, mut chosen) = (inputs.clone(), None);
         let restored = self.restore(&mut inputs, &mut chosen);
         self.parent = chosen.map(|id| (id, restored.as_ref().is_err_and(|why| why.kind() == damaged().kind())));
-        let (report, expected) = match restored {
-            Ok(Restored { bytes, report, expected, secrets }) => {
-                (self.kept_bytes, self.maker.secrets, self.expects_products) = (bytes, secrets, !expected.is_empty());
-                (report, expected)
+        let (report, checks) = match restored {
+            Ok(Restored { bytes, report, checks, secrets }) => {
+                (self.kept_bytes, self.maker.secrets) = (bytes, secrets);
+                self.has_checks = !checks.expected.is_empty() || !checks.untied.is_empty();
+                (report, checks)
             }
             Err(why) => {
                 if let Err(why) = remove_tree(&self.slot.kept()) {
@@ -170,7 +184,7 @@ impl Visit {
                 }
                 inputs = given.clone();
                 dating::date(&mut inputs, &BTreeSet::new(), &Tree::default(), &mut Tree::default(), self.slot.clock()?);
-                (format!("they start empty, since {why}"), Vec::new())
+                (format!("they start empty, since {why}"), Checks::default())
             }
         };
         if let Some(scope) = self.cache.as_ref().ok().and_then(|cache| cache.scopes.first()) {
@@ -197,7 +211,7 @@ impl Visit {
             }
         }
         drop(given);
-        let lists = postcard::to_stdvec(&Lists { expected, inputs, input_hashes }).map_err(io::Error::other)?;
+        let lists = postcard::to_stdvec(&Lists { checks, inputs, input_hashes }).map_err(io::Error::other)?;
         fs::write(self.slot.lists(), lists)?;
         self.has_folders = true;
         Ok(report)
@@ -249,17 +263,28 @@ impl Visit {
         let mut whole = Some(carrier.tree(&version.kept)?).filter(|it| it.is_within(folders)).ok_or_else(damaged)?;
         let earlier = carrier.tree(&Vec::from_iter(version.inputs.iter().map(|(page, _)| *page)))?;
         let (products, made) = (&self.wish.command.products, carrier.tree(&version.given)?);
-        let lacks_some = |back: Tree| !Expected::all(&made, inputs, &back, false).is_empty();
+        let can_run_again = self.wish.command.can_run_again;
+        let is_checked = objection.is_none() && can_run_again;
+        let lacking = Expected::all(&made, inputs, &products.withheld_from(&whole, inputs, false), false);
+        if let Some(path) = products.first_needed(&lacking) {
+            objection.get_or_insert(format!("they were made with {}, which doesn't come back", shown(path)));
+            start_empty_for(&objection)?;
+        }
+        let lacks_report = !lacking.is_empty();
+        drop(lacking);
         // `make` notices none of these.
         let novelty = match () {
             _ if objection.is_some() => Some("only the dependencies are back"),
             _ if version.maker.command != self.maker.command => Some("the command or `env` changed"),
             _ if !version.maker.is_same_as(&self.maker) => Some("its `stdin` or `pipes` may differ"),
             _ if has_new_input => Some("one of them is new"),
-            _ => lacks_some(products.withheld_from(&whole, inputs, false))
-                .then_some("not all that it made then comes back"),
+            _ if lacks_report => Some("its reports don't come back"),
+            _ if can_run_again => None,
+            _ => (!dating::untied(inputs, &dating::changed(inputs, Some(&earlier)), &earlier).is_empty())
+                .then_some("some have one time, and must keep it"),
         };
         let changed = dating::changed(inputs, novelty.is_none().then_some(&earlier));
+        let untied = dating::untied(inputs, &changed, &earlier);
         let start = dating::earliest_start(inputs, &changed, [&earlier, &whole], self.slot.clock()?);
         dating::date(inputs, &changed, &earlier, &mut whole, self.slot.await_time(start)?);
         let changes = changed.len();
@@ -280,7 +305,7 @@ impl Visit {
             if wanted.len() < dependencies.len() {
                 wanted = Tree::default();
             }
-            expected.clear();
+            expected.retain(|_| is_checked);
         }
         drop(earlier);
         let part = (wanted.len() < whole.len()).then_some(wanted);
@@ -295,7 +320,12 @@ impl Visit {
         };
         let (bytes, fetched) = (wanted.bytes(), carrier.moved_bytes.into_inner());
         let report = format!("{how}. {bytes} bytes are back, for {fetched} fetched");
-        Ok(Restored { bytes, report, expected, secrets: self.maker.secrets.after(&version.maker.secrets) })
+        Ok(Restored {
+            bytes,
+            report,
+            checks: Checks { expected, untied },
+            secrets: self.maker.secrets.after(&version.maker.secrets),
+        })
     }
 
     /// As [`restore::restore`], in the slot.
@@ -317,13 +347,22 @@ impl Visit {
 
     /// Follows the command's end. Says what another attempt should do without, and why, if this one is in doubt.
     pub fn doubt(&self) -> io::Result<Option<(Caution, String)>> {
-        if !self.expects_products {
+        if !self.has_checks {
             return Ok(None);
         }
-        // They are the start of the lists.
-        let (expected, _): (Vec<Expected>, _) =
-            postcard::take_from_bytes(&fs::read(self.slot.lists())?).map_err(io::Error::other)?;
-        Ok(products::doubt(&self.root(), &expected))
+        let (Lists { checks, inputs, input_hashes }, root) = (self.lists()?, self.root());
+        let is_remade = |path: &&Bytes| {
+            input_hashes.is_touched(&root, path)
+                && inputs.get(path).is_some_and(|input| !has_content(&root, path, &input.content))
+        };
+        Ok(products::doubt(&root, &checks.expected).or_else(|| {
+            let path = shown(checks.untied.iter().find(is_remade)?);
+            Some((Caution::DependenciesOnly, format!("it changed {path}, which may only have seemed out of date")))
+        }))
+    }
+
+    fn lists(&self) -> io::Result<Lists> {
+        postcard::from_bytes(&fs::read(self.slot.lists())?).map_err(io::Error::other)
     }
 
     /// Follows the command's success. It says what it did, for the log, if there was anything to do.
@@ -333,16 +372,14 @@ impl Visit {
     }
 
     fn send(&mut self) -> io::Result<String> {
-        let Lists { mut inputs, input_hashes, .. } =
-            postcard::from_bytes(&fs::read(self.slot.lists())?).map_err(io::Error::other)?;
+        let Lists { mut inputs, input_hashes, .. } = self.lists()?;
         let root = self.root();
         // What was built from an input that the command rewrote isn't built from that input.
         for (path, input) in inputs.iter_mut() {
             if !input_hashes.is_touched(&root, path) {
                 continue;
             }
-            let now = Hashes::default().scan(&root, std::slice::from_ref(path), 1);
-            let is_same = now.is_ok_and(|now| now.get(path).is_some_and(|now| now.content == input.content));
+            let is_same = has_content(&root, path, &input.content);
             if let Content::File { hashes, .. } = &mut input.content {
                 *hashes = [if is_same { Digest::default() } else { REWRITTEN }].into();
             }

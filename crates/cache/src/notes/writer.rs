@@ -14,7 +14,7 @@ const GATHER: Duration = Duration::from_millis(20);
 type Waiter = mpsc::Sender<io::Result<()>>;
 
 enum Order {
-    Append(Vec<u8>),
+    Append(Box<dyn FnOnce() -> Vec<u8> + Send>),
     Sync(Waiter),
 }
 
@@ -39,8 +39,9 @@ impl Writer {
         Self { orders, hurry, thread: std::thread::Builder::new().spawn(work).ok() }
     }
 
-    pub fn append(&self, note: Vec<u8>) {
-        _ = self.orders.send(Order::Append(note));
+    /// `note` may block.
+    pub fn append(&self, note: impl FnOnce() -> Vec<u8> + Send + 'static) {
+        _ = self.orders.send(Order::Append(Box::new(note)));
     }
 
     pub fn sync(&self) -> impl FnOnce() -> io::Result<()> + use<> {
@@ -70,6 +71,7 @@ fn write(
         for order in [first].into_iter().chain(orders.try_iter()) {
             match order {
                 Order::Append(note) => {
+                    let note = note();
                     file.write_all(&[&(note.len() as u32).to_le_bytes()[..], &seal(&note), &note].concat())?
                 }
                 Order::Sync(waiter) => waiters.push(waiter),

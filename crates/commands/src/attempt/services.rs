@@ -76,12 +76,12 @@ impl Services {
             let stopped_at = if gives_files { attempt.next_tick(folder).await } else { Ok(0) };
             signals.unwanted.set(()).ok();
             let ended = async {
-                let flaw = watch.await.unwrap_or(Err(KILLED))?.filter(|_| gives_files);
-                if let Some(flaw) = flaw {
-                    refuse_late_files(attempt, folder, stopped_at?, &flaw).await
-                } else {
-                    Ok(())
+                let Some(flaw) = watch.await.unwrap_or(Err(KILLED))? else { return Ok(()) };
+                attempt.has_cut_service.set(()).ok();
+                if !attempt.spec.cache_folders.is_empty() && !is_moot {
+                    attempt.say(&format!("[cache_folders: they are not saved, since {flaw}]")).await;
                 }
+                if gives_files { refuse_late_files(attempt, folder, stopped_at?, &flaw).await } else { Ok(()) }
             };
             result = ended.await.and(result);
         }

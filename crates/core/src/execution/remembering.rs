@@ -166,6 +166,7 @@ impl Execution {
             identity: identity(spec, &self.needs_around(id), self.secrets.values()),
             awaited: self.body_provenance(id),
             cached_on: command.is_cached().then(offshoot_graph::platform),
+            programs: spec.host_programs(),
         });
         if let Some((request, subject)) = spec.cache_request.as_mut().zip(subject.as_ref()) {
             (request.identity, request.step, request.awaited) = (subject.identity, subject.step, subject.awaited);

@@ -16,6 +16,7 @@ pub struct Subject {
     pub awaited: Provenance,
     /// Its engine's system and processor, if it has `cache: true`.
     pub cached_on: Option<String>,
+    pub programs: Vec<offshoot_graph::HostProgram>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -3,6 +3,7 @@
 mod cache_request;
 mod events;
 mod findings;
+mod host_program;
 mod kinds;
 mod limits;
 mod options;
@@ -12,6 +13,7 @@ mod steps;
 pub use cache_request::{CacheRequest, CacheTask, StepId, platform, waits_for_miss};
 pub use events::{CachedChunk, CachedPart, CommandEvent, CommandOutcome, CommandOutput};
 pub use findings::{AttachedFile, Attachment, FailedTest, Findings, Tests};
+pub use host_program::HostProgram;
 pub use kinds::{Bodies, EmitWhen, OptionKind, Service, ServiceProgram};
 pub use limits::{Lack, Limits, Usage};
 pub use options::{CommandOption, CommandSpec, OptionRow, SavedOutput, SharedTree};

@@ -176,3 +176,20 @@ fn a_shared_link_keeps_its_time() {
     );
     assert_eq!(run(&folder), "1500000000\n");
 }
+
+#[test]
+fn an_input_is_not_made_anew_from_a_changed_one_that_has_its_time() {
+    for options in ["", ", once: true"] {
+        let folder = with_program(&format!(
+            r#"sh("mkdir -p t; [ ! rules -nt table ] || cp rules table; cat table",
+                files: read_files("in/*"), cache_folders: ["t"]{options}) | stdout()"#
+        ));
+        for rules in ["old", "new"] {
+            for (name, content) in [("in/rules", rules), ("in/table", "shipped")] {
+                folder.write(name, content);
+                offshoot_os::set_modified(&folder.path(name), 1 << 60).unwrap();
+            }
+            assert_eq!(run(&folder), "shipped");
+        }
+    }
+}

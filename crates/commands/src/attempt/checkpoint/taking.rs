@@ -30,6 +30,9 @@ pub struct Taker<'a> {
     kept: Option<(u64, Arc<KeptFiles>)>,
     /// The matches of the snapshot being taken that nothing has been renamed over.
     unreplaced: HashSet<PathBuf>,
+    /// Those that were removed before any further rename, and so not for a later checkpoint's sake.
+    given_up: HashSet<PathBuf>,
+    has_heard_rename: bool,
     /// Of that snapshot, and until when it may be raised.
     interruption: Option<(Interruption, Instant)>,
     interruptions: u32,
@@ -45,6 +48,8 @@ impl<'a> Taker<'a> {
             recent,
             kept,
             unreplaced,
+            given_up: HashSet::new(),
+            has_heard_rename: false,
             interruption,
             interruptions,
             removals,
@@ -80,6 +85,7 @@ impl<'a> Taker<'a> {
     async fn take(&mut self, matches: Vec<Match>, printed: Option<[u64; 2]>) -> io::Result<io::Result<Taken>> {
         let (saver, serial, previous_ns) = (self.saver, self.recent.serial, self.recent.placed_ns[0]);
         self.unreplaced = matches.iter().map(|it| it.path.clone()).collect();
+        (self.given_up, self.has_heard_rename) = Default::default();
         let outdated = self.kept.take_if(|(of, _)| *of != serial);
         self.remove(outdated).await?;
         let (site, globs, kept) = (self.next_site(), saver.kept.clone(), self.kept.clone().map(|(_, kept)| kept));
@@ -92,8 +98,9 @@ impl<'a> Taker<'a> {
             Ok(snapshot) => snapshot,
             Err(error) => return Ok(Err(error)),
         };
+        let may_be_mixed = snapshot.kept.has_matches || !snapshot.lacking.iter().all(|it| self.given_up.contains(it));
         let is_overtaken = !snapshot.paths.iter().all(|it| self.unreplaced.contains(it))
-            || snapshot.may_be_mixed && (self.recent.is_due || self.recent.serial != serial);
+            || may_be_mixed && (self.recent.is_due || self.recent.serial != serial);
         let mut verdict = if is_overtaken { Err(io::Error::other("it was replaced too soon")) } else { Ok(()) };
         if verdict.is_ok() && self.kept.as_ref().is_none_or(|(_, kept)| !Arc::ptr_eq(kept, &snapshot.kept)) {
             let kept = snapshot.kept.clone();
@@ -171,7 +178,13 @@ impl<'a> Taker<'a> {
             all => all?,
         };
         for heard in all {
+            if let Heard::Left { path, rename: None } = &heard
+                && !self.has_heard_rename
+            {
+                self.given_up.extend(self.unreplaced.get(path).cloned());
+            }
             if let Heard::Renamed(rename) = &heard {
+                self.has_heard_rename = true;
                 self.unreplaced.remove(&rename.path);
                 if let Some(other) = self.recent.reversed_by(rename).map(|it| work.join(it))
                     && on_thread(move || other.symlink_metadata().is_ok()).await

@@ -2,8 +2,8 @@
 //!
 //! A step has a folder, which holds its packs under their hashes, and a manifest, which is a hash and then what it is of.
 //! Packs are durable before a manifest names them, and are removed only after a manifest that doesn't.
-//! In a bucket, manifests are named by their root's incarnation and a count, and the highest holds. So a replaced root's late
-//! write is void. A folder has a lock instead.
+//! In a bucket, each name starts with its root's incarnation and a count, and the highest holds. So no name is used twice, and
+//! a write or removal that arrives late is void. A folder has a lock instead.
 
 mod place;
 mod turns;
@@ -28,7 +28,7 @@ const RETIRED_MAX: usize = 256;
 pub struct Checkpoints {
     place: Place,
     /// Only a bucket's are counted.
-    manifests_written: Option<AtomicU64>,
+    writes: Option<AtomicU64>,
     steps: Mutex<HashMap<StepId, Arc<RwLock<Step>>>>,
     /// Oldest first, each with its last attempt and its size.
     retired: Mutex<VecDeque<(StepId, u64, u64)>>,
@@ -41,23 +41,25 @@ pub struct Checkpoints {
 struct Step {
     /// The one attempt that may change it.
     attempt: Option<u64>,
+    /// As they were last listed for a reader.
+    pack_names: Mutex<HashMap<Digest, Names>>,
 }
+
+/// Those of one thing's copies, by incarnation and count. In a folder, and up to 0.3.0, they have neither.
+type Names = BTreeMap<(u32, u64), String>;
 
 /// What a step's folder holds.
 #[derive(Default)]
 struct Contents {
-    /// Their names, by incarnation and count. That of 0.3.0 and before has neither.
-    manifests: BTreeMap<(u32, u64), String>,
-    packs: HashSet<Digest>,
+    manifests: Names,
+    packs: HashMap<Digest, Names>,
 }
 
-fn rank_of(name: &str) -> Option<(u32, u64)> {
-    match name.strip_suffix(MANIFEST)? {
-        "" => Some((0, 0)),
-        rank => {
-            rank.strip_suffix('.')?.split_once('-').and_then(|(root, count)| root.parse().ok().zip(count.parse().ok()))
-        }
-    }
+/// With the rest of the name.
+fn rank_of(name: &str) -> Option<((u32, u64), &str)> {
+    let Some((rank, rest)) = name.split_once('.') else { return Some(((0, 0), name)) };
+    let (root, count) = rank.split_once('-')?;
+    Some((root.parse().ok().zip(count.parse().ok())?, rest))
 }
 
 fn name_of(pack: &Digest) -> String {
@@ -72,8 +74,8 @@ impl Checkpoints {
     /// `state` is a folder or an `s3://` URL. Nothing is made there until a checkpoint comes.
     pub fn new(state: &Path) -> Self {
         let (place, (steps, retired, turns, is_cleared)) = (Place::new(state), Default::default());
-        let manifests_written = matches!(place, Place::Bucket(_)).then(AtomicU64::default);
-        Self { place, manifests_written, steps, retired, turns, is_cleared }
+        let writes = matches!(place, Place::Bucket(_)).then(AtomicU64::default);
+        Self { place, writes, steps, retired, turns, is_cleared }
     }
 
     /// `root` is the incarnation that answers. It blocks.
@@ -100,12 +102,10 @@ impl Checkpoints {
                 // Any root may read.
                 return self.manifest(folder, &self.contents(u32::MAX, folder)?);
             }
-            Request::Get(pack) => {
-                return Ok(self.place.read(folder, &name_of(&pack))?.map_or(Reply::Missing, Reply::Pack));
-            }
+            Request::Get(pack) => return self.pack(&step.read(), folder, &pack),
             Request::Put(pack, content) => {
-                let step = step.read();
-                match require(&step).and_then(|()| self.place.write(folder, &name_of(&pack), content)) {
+                let (step, name) = (step.read(), self.next_name(root, &name_of(&pack)));
+                match require(&step).and_then(|()| self.place.write(folder, &name, content)) {
                     Err(error) if error.kind() == io::ErrorKind::StorageFull => return Ok(Reply::Full),
                     written => written?,
                 }
@@ -113,6 +113,7 @@ impl Checkpoints {
             Request::Commit(manifest) => {
                 self.turns.lock().end(attempt);
                 let step = step.write();
+                *step.pack_names.lock() = HashMap::new();
                 require(&step).and_then(|()| self.commit(root, folder, &manifest))?;
             }
             Request::Discard => {
@@ -129,14 +130,36 @@ impl Checkpoints {
         Ok(Reply::Done)
     }
 
-    /// It fails if a later root has saved there, so that this one removes nothing.
+    fn next_name(&self, root: u32, of: &str) -> String {
+        self.writes.as_ref().map_or(of.into(), |count| format!("{root}-{}.{of}", count.fetch_add(1, Relaxed)))
+    }
+
+    fn pack(&self, step: &Step, folder: &str, pack: &Digest) -> io::Result<Reply> {
+        let read = || {
+            let name = step.pack_names.lock().get(pack).and_then(|names| names.values().next_back().cloned());
+            name.map_or(Ok(None), |name| self.place.read(folder, &name))
+        };
+        if let Some(content) = read()? {
+            return Ok(Reply::Pack(content));
+        }
+        *step.pack_names.lock() = self.contents(u32::MAX, folder)?.packs;
+        Ok(read()?.map_or(Reply::Missing, Reply::Pack))
+    }
+
+    /// It fails if a later root has written there, so that this one removes nothing.
     fn contents(&self, root: u32, folder: &str) -> io::Result<Contents> {
-        let mut contents = Contents::default();
+        let (mut contents, mut is_replaced) = (Contents::default(), false);
         self.place.list(folder, |name, _| {
-            contents.manifests.extend(rank_of(name).map(|rank| (rank, name.to_owned())));
-            contents.packs.extend(blake3::Hash::from_hex(name).map(Digest::from));
+            let Some((rank, rest)) = rank_of(name) else { return };
+            let names = match blake3::Hash::from_hex(rest) {
+                Ok(pack) => contents.packs.entry(pack.into()).or_default(),
+                Err(_) if rest == MANIFEST => &mut contents.manifests,
+                Err(_) => return,
+            };
+            names.insert(rank, name.to_owned());
+            is_replaced |= rank.0 > root;
         })?;
-        match contents.manifests.keys().any(|&(incarnation, _)| incarnation > root) {
+        match is_replaced {
             true => Err(io::Error::other("another root has taken this one's place")),
             false => Ok(contents),
         }
@@ -149,12 +172,11 @@ impl Checkpoints {
 
     fn commit(&self, root: u32, folder: &str, manifest: &Manifest) -> io::Result<()> {
         let Contents { manifests, packs } = self.contents(root, folder)?;
-        if !manifest.packs().all(|pack| packs.contains(&pack)) {
+        if !manifest.packs().all(|pack| packs.contains_key(&pack)) {
             return Err(io::Error::other("a part of it has left the run's state"));
         }
         let encoded = postcard::to_stdvec(manifest).expect("it is plain data");
-        let count = self.manifests_written.as_ref().map(|count| count.fetch_add(1, Relaxed));
-        let name = count.map_or(MANIFEST.into(), |count| format!("{root}-{count}.{MANIFEST}"));
+        let name = self.next_name(root, MANIFEST);
         self.place.sync(folder)?;
         self.place.write(folder, &name, [blake3::hash(&encoded).as_bytes(), &encoded[..]].concat().into())?;
         self.place.sync(folder)?;
@@ -171,9 +193,11 @@ impl Checkpoints {
         self.remove_unnamed(folder, contents.packs, &manifest)
     }
 
-    fn remove_unnamed(&self, folder: &str, mut packs: HashSet<Digest>, manifest: &Manifest) -> io::Result<()> {
-        manifest.packs().for_each(|pack| _ = packs.remove(&pack));
-        self.place.remove(folder, packs.iter().map(name_of))
+    fn remove_unnamed(&self, folder: &str, mut packs: HashMap<Digest, Names>, manifest: &Manifest) -> io::Result<()> {
+        for pack in manifest.packs().collect::<HashSet<_>>() {
+            packs.get_mut(&pack).and_then(Names::pop_last);
+        }
+        self.place.remove(folder, packs.into_values().flat_map(Names::into_values))
     }
 
     fn retire(&self, root: u32, id: StepId, attempt: u64) -> io::Result<()> {
@@ -240,7 +264,7 @@ mod tests {
     #[test]
     fn an_attempt_goes_on_saving_at_the_next_root_and_the_replaced_one_spoils_nothing() {
         let state = tempfile::tempdir().unwrap();
-        let as_in_bucket = |()| Checkpoints { manifests_written: Some(0.into()), ..Checkpoints::new(state.path()) };
+        let as_in_bucket = |()| Checkpoints { writes: Some(0.into()), ..Checkpoints::new(state.path()) };
         let [old, new] = [(); 2].map(as_in_bucket);
         let ask = |request| new.answer(2, [0; 16], 1, request).unwrap();
         let naming = |pack| Manifest { files: vec![[pack; 32]], ..Manifest::default() };
@@ -259,6 +283,23 @@ mod tests {
         assert_eq!(ask(Request::Open), Reply::Manifest(naming(8)));
         ask(Request::Discard);
         assert_eq!([7, 8, 9].map(|pack| ask(Request::Get([pack; 32])) == Reply::Missing), [true, false, true]);
+    }
+
+    #[test]
+    fn a_removal_that_arrives_late_spares_a_later_pack_with_the_same_bytes() {
+        let state = tempfile::tempdir().unwrap();
+        let all = Checkpoints { writes: Some(0.into()), ..Checkpoints::new(state.path()) };
+        let (folder, mut doomed) = (folder_of([0; 16]), Vec::new());
+        save(&all, 0, 1, 7).unwrap();
+        all.place.list(&folder, |name, _| doomed.push(name.to_owned())).unwrap();
+        [8, 7].into_iter().for_each(|pack| assert_eq!(save(&all, 0, 1, pack).unwrap(), Reply::Done));
+        let folder = state.path().join(offshoot_storage::CHECKPOINTS_FOLDER).join(folder);
+        doomed.iter().for_each(|name| _ = std::fs::remove_file(folder.join(name)));
+        // As 0.3.0 named it.
+        std::fs::write(folder.join(name_of(&[9; 32])), [9]).unwrap();
+        for pack in [7, 9] {
+            assert_eq!(all.answer(1, [0; 16], 1, Request::Get([pack; 32])).unwrap(), Reply::Pack(vec![pack].into()));
+        }
     }
 
     #[test]
