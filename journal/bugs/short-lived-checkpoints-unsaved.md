@@ -9,3 +9,4 @@ Part: 3
 - **Likely cause.** `Chosen::take` (crates/checkpoints/src/matches.rs) counts a folder as whole only once it has rested for that
   long, since its removal may have begun.
 - **Test.** `checks/open-bugs/tests/short-lived-checkpoints-unsaved`, which is expected to fail.
+  A busy machine can slow the command enough to hide it.

@@ -11,7 +11,7 @@ use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 const PACKS_AT_ONCE: usize = 4;
@@ -226,8 +226,10 @@ impl Upload<'_> {
     }
 
     fn send(&mut self) -> io::Result<()> {
+        let begun = Mutex::new(HashSet::new());
+        let is_first = |digest| begun.lock().unwrap_or_else(PoisonError::into_inner).insert(digest);
         let put = |pack: &Bytes| match blake3::hash(pack).into() {
-            digest if self.known.contains(&digest) => Ok(digest),
+            digest if self.known.contains(&digest) || !is_first(digest) => Ok(digest),
             digest => self.session.ask(Request::Put(digest, pack.clone())).map(|_| digest),
         };
         let digests = in_parallel(&self.waiting, put)?;

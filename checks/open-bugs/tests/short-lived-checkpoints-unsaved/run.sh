@@ -11,6 +11,6 @@ F
 echo 'treatment main(at: String, n: String) { exec(["python3", "{at}/job.py", n, at], checkpoint: ["ckpt/*"]) on engine() }' > p.flow
 try() { "$OFFSHOOT" run p.flow at="$W" n=$1 2> said || exit 2; saves=$(grep -c 'checkpoint: saved' said); }
 try 1000; usual=$saves; [ $usual -ge 4 ] || { echo "the control, which removes none, had $usual saves"; exit 2; }
-try 2
+try 1
 echo "expected about $usual saves, as when it removes none; got $saves, and $(grep -c "isn't saved" said) warnings"
 [ $((saves * 2)) -ge $usual ]

@@ -271,7 +271,7 @@ mod tests {
         old.answer(1, [0; 16], 1, Request::Open).unwrap();
         save(&old, 0, 1, 7).unwrap();
         let first =
-            state.path().join(offshoot_storage::CHECKPOINTS_FOLDER).join(folder_of([0; 16])).join("1-0.manifest");
+            state.path().join(offshoot_storage::CHECKPOINTS_FOLDER).join(folder_of([0; 16])).join("1-1.manifest");
         let written_late = std::fs::read(&first).unwrap();
         // As 0.3.0 named it.
         std::fs::rename(&first, first.with_file_name(MANIFEST)).unwrap();
