@@ -183,6 +183,7 @@ impl Ready {
         options.events.iter().for_each(|path| root.store().note_events_copy(path));
         let is_crowded = briefing.as_ref().is_some_and(|briefing| briefing.bulletin.is_some());
         let progress = (!options.quiet).then(|| Progress::start(&root, state, is_crowded));
+        let request = briefing.as_ref().and_then(|briefing| briefing.request);
         let launch = Launch {
             ended,
             secrets,
@@ -212,7 +213,7 @@ impl Ready {
             locale: record.locale.unwrap_or_else(offshoot_os::own_locale),
             umask,
             ignores_images: options.ignore_images,
-            settings: options.settings(),
+            settings: offshoot_core::Settings { request, ..options.settings() },
             memory_bytes: options.memory,
             log_bytes_max: options.log_limit,
             seed: options.local.seed.unwrap_or_else(|| fastrand::u64(..)),

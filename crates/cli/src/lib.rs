@@ -64,6 +64,18 @@ impl Treatments<'_> {
         registry
     }
 
+    /// The version of the binary's own, if the program calls any.
+    fn version_for(self, program: &graph::Program) -> Result<Option<String>> {
+        let mut own = Registry::default();
+        (self.extra)(&mut own);
+        let is_own =
+            |node: &graph::Node| matches!(&node.op, graph::Op::Builtin { name, .. } if own.get(name).is_some());
+        if !program.graphs.iter().flat_map(|graph| &graph.nodes).any(is_own) {
+            return Ok(None);
+        }
+        offshoot_engine::own_version().map_err(Error::failed_to("read this program's file"))
+    }
+
     /// For checking programs.
     fn detached(self) -> Registry {
         self.on(Store::detached())

@@ -13,6 +13,7 @@ fn start(record: &[u8]) -> Result<Engine, String> {
     let settings = Settings {
         again: Vec::new(),
         is_state_a_copy: false,
+        request: None,
         single: true,
         lease: Time::from_secs(10),
         attempts: 1,

@@ -30,7 +30,7 @@ pub use root::events::EventFile;
 pub use root::logs::{LogEntry, LogReader, Remains};
 pub use root::reporting;
 pub use root::{Launch, Orchestrator, REPLACED, Root, Successor};
-pub use version::note_own_treatments;
+pub use version::{note_own_treatments, own_version};
 
 /// Tells the user. It may be called under the core's lock.
 fn warn(message: impl std::fmt::Display) {

@@ -14,16 +14,21 @@ pub fn note_own_treatments(own: &Registry) {
     }
 }
 
-/// Offshoot's version, and that of any other treatments. If they have none, the binary's hash stands for it.
+/// Offshoot's version, and that of any other treatments.
 pub(crate) fn version() -> io::Result<String> {
     let offshoot = env!("CARGO_PKG_VERSION");
+    Ok(own_version()?.map_or(offshoot.into(), |own| format!("{offshoot} with treatments of {own}")))
+}
+
+/// That of the binary's own treatments, if it has any. If they have no version, the binary's hash stands for it.
+pub fn own_version() -> io::Result<Option<String>> {
     Ok(match OWN_VERSION.get() {
-        None => offshoot.into(),
-        Some(Some(own)) => format!("{offshoot} with treatments of version {own:.100}"),
+        None => None,
+        Some(Some(own)) => Some(format!("version {own:.100}")),
         Some(None) => {
             let binary = std::fs::File::open(offshoot_os::follow_program(std::env::current_exe()?))?;
             let hash = blake3::Hasher::new().update_reader(binary)?.finalize();
-            format!("{offshoot} with treatments of build {}", &hash.to_hex()[..16])
+            Some(format!("build {}", &hash.to_hex()[..16]))
         }
     })
 }

@@ -33,6 +33,8 @@ pub struct Briefing {
     pub allowed_secrets: Option<Vec<String>>,
     /// The run is to end like this, and only its `finally` is to run.
     pub ended: Option<Outcome>,
+    /// As in [`offshoot_core::Settings`].
+    pub request: Option<u64>,
     /// If the run's state is in object storage.
     #[serde(rename = "turn")]
     pub term: Option<Term>,

@@ -7,8 +7,9 @@ use crate::error::{Error, Result};
 use crate::{Options, Record};
 use offshoot_graph::CommandOption::{self, Cache, CacheFolders, Emit, Keep, KeepOptional, Live, Once};
 use offshoot_graph::Release::{self, V0_1, V0_2};
-use offshoot_graph::{Command, Expr, Graph, NeedsExpr, Node, Op, Program, Shape, Type, Value};
+use offshoot_graph::{Command, Expr, Graph, GraphId, NeedsExpr, Node, Op, Program, Shape, Type, Value};
 use offshoot_treatment::Hidden;
+use std::collections::BTreeSet;
 
 struct Change {
     /// The first release with the new meaning.
@@ -64,10 +65,7 @@ const CHANGES: &[Change] = &[
     Change {
         since: Release::V0_3,
         what: "`s3://` paths together with `on` and a sink",
-        is_used: |run| {
-            let is_hand_off = |op: &Op| matches!(op, Op::Scope { place, .. } if *place != offshoot_graph::Place::Here);
-            run.mentions(&["s3://"]) && run.calls(&["write", "write_files"]) && run.has_op(is_hand_off)
-        },
+        is_used: |run| run.mentions(&["s3://"]) && run.calls(&["write", "write_files"]) && run.has_op(is_hand_off),
     },
     Change {
         since: Release::V0_3,
@@ -134,6 +132,16 @@ const CHANGES: &[Change] = &[
         is_used: |run| {
             run.has_script(|it| it.contains("<(") || it.contains(">(") || it.lines().any(may_assign_before_more))
         },
+    },
+    Change {
+        since: Release::V0_4,
+        what: "an `approval` beside a `repeatable` command",
+        is_used: |run| run.calls(&[Hidden::Approval.name()]) && run.has_option(&[CommandOption::Repeatable]),
+    },
+    Change {
+        since: Release::V0_4,
+        what: "an `each` with `after` whose items pass an outer source on",
+        is_used: may_pass_snapshot_to_items,
     },
 ];
 
@@ -273,6 +281,41 @@ fn may_read_part_of_an_each(run: &Usage) -> bool {
     run.has_op(|op| matches!(op, Op::Each { .. }))
         && (run.commands().count() > 0 || run.calls(&[Hidden::Fail.name()]))
         && (run.calls(&["take", "first", "zip"]) || run.has_option(&[CommandOption::Stdin, CommandOption::Pipes]))
+}
+
+fn may_pass_snapshot_to_items(run: &Usage) -> bool {
+    let passes_files_on = |node: &Node| {
+        let port = node.outputs.iter().position(|&wire| Some(wire) == node.output_for_items());
+        port.is_some_and(|port| may_forward_files(run.program, &node.op, port, &mut BTreeSet::new()))
+    };
+    run.calls(&["read_files", "read_git"]) && run.has_op(is_hand_off) && run.nodes().any(passes_files_on)
+}
+
+/// Whether an output may hold an input's files, unread. A graph's output that has been `seen` before counts as one that does.
+fn may_forward_files(program: &Program, op: &Op, port: usize, seen: &mut BTreeSet<(GraphId, usize)>) -> bool {
+    let bodies = match *op {
+        Op::Scope { body, .. } | Op::Each { body, .. } => vec![body],
+        Op::If { then, otherwise, .. } => vec![then, otherwise],
+        _ => return is_call(op, &["concat", Hidden::Copy.name(), Hidden::Enter.name()]),
+    };
+    bodies.into_iter().any(|id| {
+        let graph = &program.graphs[id as usize];
+        if !seen.insert((id, port)) {
+            return true;
+        }
+        let mut wires = BTreeSet::from_iter(graph.outputs.get(port).copied());
+        for node in graph.nodes.iter().rev() {
+            let mut wanted = node.outputs.iter().enumerate().filter(|(_, wire)| wires.contains(wire));
+            if wanted.any(|(port, _)| may_forward_files(program, &node.op, port, seen)) {
+                wires.extend(&node.inputs);
+            }
+        }
+        wires.range(..graph.inputs).any(|&wire| graph.wires[wire as usize] == Shape::Stream(Type::File))
+    })
+}
+
+fn is_hand_off(op: &Op) -> bool {
+    matches!(op, Op::Scope { place, .. } if *place != offshoot_graph::Place::Here)
 }
 
 fn may_import_finally(run: &Usage) -> bool {

@@ -173,6 +173,7 @@ impl Options {
             grace,
             again,
             is_state_a_copy: false,
+            request: None,
             policy,
             limits,
         }

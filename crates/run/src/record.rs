@@ -44,6 +44,9 @@ pub struct Record {
     /// Each later root must [announce](crate::take_overs) itself.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub announces_take_overs: bool,
+    /// The version of the binary's own treatments, if the program calls any. Releases before 0.4.0 stored none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub treatments: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]

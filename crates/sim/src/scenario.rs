@@ -188,6 +188,7 @@ impl Scenario {
         let settings = Settings {
             again: Vec::new(),
             is_state_a_copy: false,
+            request: None,
             single: dice.percent(2),
             lease,
             attempts: 1000,

@@ -111,6 +111,14 @@ pub fn resume(
             "this run is isolated, so only a service with --isolate can carry it on. Use `offshoot submit --resume` there",
         ));
     }
+    if let Some(first) = record.treatments.as_ref().filter(|_| ended.is_none() && succeeded.is_none())
+        && let Some(own) = treatments.version_for(&program)?.filter(|own| own != first)
+    {
+        return Err(Error::invalid(format!(
+            "this run began with treatments of {first}, and this binary has those of {own}\nNothing was changed. Finish it \
+             with the first, or start a new run"
+        )));
+    }
     let mut merged = record.latest_options(state)?;
     let changed = merged.override_with(given);
     let options = offshoot_run::Options { again, ..merged.parse()? };

@@ -81,6 +81,7 @@ fn prepare(args: &Args, options: Options, id: String, state: &Path, treatments: 
         is_isolated: briefing.as_ref().is_some_and(|briefing| briefing.confinement.is_some()),
         url: args.url.clone().unwrap_or_default(),
         announces_take_overs: briefing.as_ref().is_some_and(|briefing| briefing.bulletin.is_some()),
+        treatments: treatments.version_for(&program)?,
     };
     crate::own_run::begin(state, &record, briefing.is_some());
     record.check_unchanged(&program)?;

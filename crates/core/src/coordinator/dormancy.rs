@@ -91,12 +91,6 @@ impl Dormancy {
         self.runners.values().flat_map(|runner| runner.tokens.values()).any(|(token, _)| token.place == place)
     }
 
-    /// Whether the command would lie dormant if this subgraph around it left its engine.
-    pub fn outlives(&self, command: &Path, subgraph: &Path) -> bool {
-        let (place, length) = (without_keys(command), without_keys(subgraph).len());
-        self.tokens().any(|token| token.place == place && token.hand_off_length > length)
-    }
-
     fn retire_runner(&mut self, runner: RunnerId) {
         self.retired.extend(self.runners.remove(&runner).into_iter().flat_map(|runner| runner.tokens.into_values()));
     }

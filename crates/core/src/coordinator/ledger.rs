@@ -14,6 +14,8 @@ const RESTARTS_MAX: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Ledger {
+    /// The last that the journal has.
+    request: Option<u64>,
     /// The size of the last rewritten journal, and of what has been added since.
     compacted_bytes: usize,
     added_bytes: usize,
@@ -28,6 +30,12 @@ pub(super) struct Ledger {
     restarts: u32,
     /// When a commit last had anything new.
     pub progressed_at: Time,
+}
+
+/// What failed is tried again, so nothing that saw the failure stands.
+fn forget_failures(checkpoints: &mut CheckpointStore) {
+    let saw_failure = |it: &Checkpoint| it.ins.iter().chain(&it.outs).any(|pos| pos.end == End::Failed);
+    checkpoints.remove(&[], |checkpoint, _| checkpoint.uncaught.unfinished || saw_failure(checkpoint));
 }
 
 impl Coordinator {
@@ -75,16 +83,22 @@ impl Coordinator {
                     Entry::Image { name, pinned } => _ = self.images.pinned.insert(name, pinned),
                     Entry::Token(token) => self.dormancy.add(self.now, token, vec![self.outbox.me.id]),
                     Entry::Spent(token) => _ = self.dormancy.remove(token),
+                    Entry::Request(request) => {
+                        self.ledger.request = request;
+                        forget_failures(&mut checkpoints);
+                    }
                     Entry::Claim(path) => self.once.started_before.insert(path),
                     Entry::Unfinished(path, Some(name)) => _ = self.once.unfinished.insert(path, name),
                     Entry::Unfinished(path, None) => _ = self.once.unfinished.remove(&path),
                 }
             }
         }
-        // What failed is tried again, so nothing that saw the failure stands.
-        let saw_failure =
-            |checkpoint: &Checkpoint| checkpoint.ins.iter().chain(&checkpoint.outs).any(|pos| pos.end == End::Failed);
-        checkpoints.remove(&[], |checkpoint, _| checkpoint.uncaught.unfinished || saw_failure(checkpoint));
+        let keeps_going = self.plans[&0].steps.iter().any(|step| step.contents.has(Contents::KEEPS_GOING));
+        let request = self.settings.request.filter(|_| keeps_going);
+        let is_another_request = std::mem::replace(&mut self.ledger.request, request) != request;
+        if is_another_request || request.is_none() {
+            forget_failures(&mut checkpoints);
+        }
         // This root has checked no staged data, so a sink that waits for its commit must start, and can't be stood in for.
         let hides_sink = |outer: &Checkpoint| outer.inner.iter().any(|(_, inner)| inner.sink == Some(Staging::OnRoot));
         checkpoints.remove(&[], |checkpoint, committed| !committed && hides_sink(checkpoint));
@@ -93,6 +107,9 @@ impl Coordinator {
         }
         if is_new {
             self.journal(JournalOrder::Append { record: encode([Entry::Layout(layout), Entry::Orphans(None)]) });
+        }
+        if is_another_request {
+            self.journal(JournalOrder::Append { record: encode([Entry::Request(request)]) });
         }
         // One whose end is known wasn't cut off, and can be committed with no other claim.
         let has_ended = |path: &Path, _: &mut String| checkpoints.checkpoints(path).last().is_some_and(|it| it.done);
@@ -128,7 +145,7 @@ impl Coordinator {
             let names =
                 self.once.unfinished.iter().map(|(path, name)| Entry::Unfinished(path.clone(), Some(name.clone())));
             let head = [Entry::Layout(self.layout()), Entry::Orphans(self.orphans.journalled)].into_iter().chain(names);
-            let head = head.chain(self.images.entries());
+            let head = head.chain(self.images.entries()).chain(self.ledger.request.map(Some).map(Entry::Request));
             let head = head.chain(self.dormancy.tokens().map(Entry::Token));
             let records =
                 [vec![Record::in_memory(encode(head))], self.once.records(), execution.checkpoints().records()]

@@ -249,11 +249,10 @@ impl Coordinator {
         self.journal(JournalOrder::SaveLastOutput(self.saving.is_some() || !self.once.stopping.is_empty()));
     }
 
-    /// Leaves out those on engines further down that will lie dormant instead.
+    /// Also those on engines further down. Frozen there, they might never thaw, and so never give their last output.
     fn stop_live_commands_in(&mut self, subgraph: &Path) {
         let inside = self.once.running.iter().filter(|(path, _)| path.starts_with(subgraph));
-        let stopped = inside.filter(|(path, _)| !self.dormancy.outlives(path, subgraph));
-        let stopped = stopped.filter_map(|(path, engine)| Some((path.clone(), self.members.get(engine)?.peer)));
+        let stopped = inside.filter_map(|(path, engine)| Some((path.clone(), self.members.get(engine)?.peer)));
         for (path, to) in Vec::from_iter(stopped) {
             self.once.stopping.insert(path.clone());
             self.review_quota();

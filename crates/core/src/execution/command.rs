@@ -782,6 +782,14 @@ impl Execution {
             }
             // It may have ended well, but the run's end has no result of it to wait for.
             self.command(id).exit = None;
+            if self.command(id).on_failure == OnFailure::Catch {
+                self.drop_unfinished_file(id);
+                if end != End::Caught(0) {
+                    // It is from outside the `try`, which passes it on to the readers once it sees `failures` end so.
+                    let end = |port| if port == CommandOutput::Failures as usize { end } else { End::Full };
+                    return self.finish_ports(id, end, Bytes::new(), Cut::new());
+                }
+            }
             return self.fail_command(id, "its input failed", None);
         }
         if self.command(id).on_failure == OnFailure::Catch {

@@ -6,8 +6,9 @@
 use super::{NodeId, State};
 use crate::checkpoints::{Cut, End, Pos, Uncaught};
 use crate::execution::Execution;
+use crate::plan::Contents;
 use bytes::Bytes;
-use offshoot_graph::{Failure, Op};
+use offshoot_graph::{CommandOutput, Failure, Op};
 use offshoot_treatment::{Hidden, Role};
 
 impl Execution {
@@ -19,6 +20,10 @@ impl Execution {
     pub(super) fn fail_step(&mut self, id: NodeId, failure: Failure, unfinished: bool) {
         self.nodes[id].uncaught = Uncaught::new(failure, unfinished);
         self.skip(id, if unfinished { End::Failed } else { End::Refused });
+        if self.nodes[id].done && self.nodes[id].step().contents.has(Contents::KEEPS_GOING) {
+            // Its failure has been announced, so a root that dies now shouldn't take it along.
+            self.flush_at_once(id);
+        }
     }
 
     /// Whether a failure of the node's can't be down to the world outside.
@@ -36,7 +41,8 @@ impl Execution {
         let node = &self.nodes[id];
         let blocks = node.readers[..node.blocks_ended].iter().map(|&reader| self.streams.pos(reader).end);
         let awaited = node.step().after.map(|step| &self.nodes[self.frames[node.frame].nodes[step as usize]]);
-        let awaited = awaited.and_then(|awaited| Some(awaited.checkpoints.last()?.outs.first()?.end));
+        let port = if self.gates_failures(id) { CommandOutput::Failures as usize } else { 0 };
+        let awaited = awaited.and_then(|awaited| Some(awaited.checkpoints.last()?.outs.get(port)?.end));
         let Some(end) = blocks.chain(awaited).max().filter(|end| end.is_failure()) else { return false };
         for out in node.outs.clone() {
             self.streams.make_local(out);

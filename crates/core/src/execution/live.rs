@@ -29,8 +29,19 @@ impl Execution {
         let node = &self.nodes[id];
         let awaited = node.step().after.map(|step| self.frames[node.frame].nodes[step as usize]);
         awaited.is_some_and(|it| {
-            self.is_live(it) && matches!(&self.nodes[it].state, State::Command(run) if run.has_started())
+            self.is_live(it)
+                && matches!(&self.nodes[it].state, State::Command(run) if run.has_started())
+                && !self.gates_failures(id)
         })
+    }
+
+    /// Whether it is the gate to a command's stored `failures`. A store keeps no kind of end, so the gate passes that on.
+    pub(super) fn gates_failures(&self, id: NodeId) -> bool {
+        let (steps, gate) = (&self.nodes[id].plan.steps, self.nodes[id].step());
+        let command = gate.after.map(|step| &steps[step as usize].node);
+        let failures = command.and_then(|it| it.outputs.get(CommandOutput::Failures as usize));
+        failures
+            .is_some_and(|&wire| steps.iter().any(|it| it.node.inputs == [wire] && it.node.blocks == gate.node.blocks))
     }
 
     pub(super) fn wake_followers(&mut self, id: NodeId) {
@@ -72,6 +83,15 @@ impl Execution {
             self.go_back(id, Going::ToRollBack, |checkpoint| checkpoint.progress() <= acknowledged);
         }
         is_ahead
+    }
+
+    /// Nothing after the last checkpoint has been committed, so only the store has had any of it.
+    pub(super) fn drop_unfinished_file(&mut self, id: NodeId) {
+        let (node, port) = (&self.nodes[id], CommandOutput::Files as usize);
+        let whole = node.checkpoints.last().map_or(Pos::START, |last| last.outs[port]);
+        if self.streams.head(node.outs[port]).offset > whole.offset {
+            self.streams.roll_back(node.outs[port], whole);
+        }
     }
 
     /// `files` is checkpointed only between files, so that another attempt never appends to half of one.

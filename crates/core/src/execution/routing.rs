@@ -189,14 +189,7 @@ impl Execution {
                 );
                 self.fail(Outcome::of(&self.stream_name(stream), Status::OverLimit, &message));
             }
-            NoRoomToCompare(stream) => {
-                let message = format!(
-                    "it ran again, and the spool ({} bytes) can't hold its output until that has been compared with what it \
-                     gave before: raise --spool",
-                    self.streams.spool_quota()
-                );
-                self.fail(Outcome::of(&self.stream_name(stream), Status::OverLimit, &message));
-            }
+            NoRoomToCompare(stream) => self.on_no_room_to_compare(stream),
             RemadeTooOften(stream, times) => {
                 let message =
                     format!("its output was made again {times} times, and each time the spool lost part of it");

@@ -28,6 +28,9 @@ pub struct Settings {
     pub again: Vec<String>,
     /// The journal is from a copy of the run's state, so any of those commands may have started without its knowledge.
     pub is_state_a_copy: bool,
+    /// Tells one request to run or resume from the next, if a service may start several roots for it. Failures under
+    /// `keep_going` stand until it changes.
+    pub request: Option<u64>,
     pub policy: Policy,
     pub limits: Limits,
 }

@@ -70,6 +70,11 @@ impl Streams {
         self.streams[id].is_withheld = !self.streams[id].head.ended();
     }
 
+    pub fn stop_withholding(&mut self, id: StreamId) {
+        self.streams[id].is_withheld = false;
+        self.touch(id);
+    }
+
     /// Keeps the stream for a reader that gives its place to an earlier step. If the spool has already failed it in that,
     /// the two can neither run together nor take turns.
     pub fn deposit(&mut self, id: StreamId) {

@@ -23,6 +23,8 @@ pub(crate) enum Entry {
     /// An attempt may be thawed, until this is spent.
     Token(Token),
     Spent(crate::TokenId),
+    /// The run goes on for this [request](crate::Settings::request). What failed before it is tried again.
+    Request(Option<u64>),
 }
 
 /// Whether the record of a commit lets a `once` or `live` command start.

@@ -22,6 +22,7 @@ impl Queue {
             edition: row.edition,
             has_run: row.has_run,
             again: row.again.clone(),
+            request: Some(run.queued_at.to_bits()),
             term: row.term_in_store(),
             prefix: options.state.clone(),
             has_replicas: self.is_shared(),

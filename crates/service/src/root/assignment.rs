@@ -48,6 +48,8 @@ pub struct Assignment {
     pub edition: Release,
     pub has_run: bool,
     pub again: Vec<String>,
+    /// As in a [`Briefing`].
+    pub request: Option<u64>,
     /// If the state is in object storage.
     pub term: Option<Term>,
     /// The service's `--state`.
@@ -169,6 +171,8 @@ impl Assignment {
         Briefing {
             secrets: self.submission.as_ref().map(|submission| submission.secrets.clone()).unwrap_or_default(),
             ended: if let StartMode::WindUp(outcome) = &self.mode { Some(outcome.clone()) } else { None },
+            // A root of an earlier release couldn't read it in the journal.
+            request: self.request.filter(|_| self.edition >= Release::V0_4),
             term: self.term.clone(),
             own_directory: Some((own_directory, folder.work())),
             has_own_directory: self.submission.as_ref().is_some_and(|submission| submission.directory.is_none()),

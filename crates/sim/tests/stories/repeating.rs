@@ -162,3 +162,28 @@ fn a_once_command_reads_remade_output_only_after_it_has_been_compared() {
         });
     }
 }
+
+#[test]
+fn nothing_is_saved_of_remade_output_that_differs_though_only_its_start_is_read() {
+    for place in ["", "on engine()"] {
+        story(&format!(
+            r#"
+            let build = exec(["liar", "prelude=3000", "differs_from=10", "same_length=1", "works_ms=5000"], repeatable: true) {place}
+            let test = exec(["test"], after: [build])
+            let gate = exec(["gate"], after: [test])
+            build | exec(["pack", "head=20"], after: [gate]) | write("out")
+            "#
+        ))
+        .tell(|run| {
+            run.keep_running("gate");
+            run.until(|run| run.starts("gate") == 1);
+            run.wait_ms(20_000);
+
+            run.kill(run.root());
+            run.let_exit("gate");
+            run.await_ending(Status::Diverged);
+
+            assert_eq!(run.acknowledged("out"), 0);
+        });
+    }
+}

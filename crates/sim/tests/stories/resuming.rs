@@ -84,3 +84,28 @@ fn a_held_hand_off_that_is_moved_lets_none_inside_it_start() {
         run.wait_ms(500);
     });
 }
+
+#[test]
+fn a_failure_under_keep_going_stands_for_the_next_root_of_the_same_request() {
+    for place in ["", "on engine()", "on pool(size: 1)"] {
+        story(&format!(
+            r#"
+            range(3) | each(n => exec(["test{{n}}", "prelude=9", "failures={{n % 2}}"]) {place} | write("report{{n}}"), keep_going: true)
+            exec(["other"])
+            "#
+        ))
+        .with(|it| it.settings.request = Some(1))
+        .tell(|run| {
+            run.keep_running("other");
+            run.until(|run| run.starts("test1") == 1 && run.successes("test2") == 1);
+            for _ in 0..2 {
+                run.wait_ms(20_000);
+                run.kill(run.root());
+            }
+            run.let_exit("other");
+            run.await_ending(offshoot_core::Status::Failed);
+
+            assert_eq!(run.starts("test1"), 1);
+        });
+    }
+}

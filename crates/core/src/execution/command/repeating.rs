@@ -1,11 +1,12 @@
 //! Compares a `repeatable` command that runs again with its finished attempt. Readers check only what they have read,
-//! but steps that went by its status rest on all that it gave. New output reaches a `once` or `live` command only
-//! after it has been compared.
+//! but steps that went by its status rest on all that it gave. So new output reaches its readers only after it has
+//! been compared, if the spool can hold it.
 
 use super::STREAMS;
 use crate::checkpoints::{End, Pos, Update};
-use crate::execution::{Execution, NodeId};
+use crate::execution::{Execution, NodeId, Producer};
 use crate::streams::StreamId;
+use crate::{Outcome, Status};
 use offshoot_graph::CommandOutput;
 
 impl Execution {
@@ -40,12 +41,22 @@ impl Execution {
     }
 
     pub(super) fn withhold_if_repeated(&mut self, id: NodeId) {
-        for (out, _) in self.earlier_ends(id) {
-            let node = &self.nodes[id];
-            if node.plan.wires[node.step().node.outputs[node.port_of(out)] as usize].feeds_once {
-                self.streams.withhold(out);
-            }
+        self.earlier_ends(id).into_iter().for_each(|(out, _)| self.streams.withhold(out));
+    }
+
+    /// Running again is also how a reader gets what the spool couldn't keep, so only `once` and `live` commands refuse it.
+    pub(in crate::execution) fn on_no_room_to_compare(&mut self, out: StreamId) {
+        let Producer::Node(id) = self.producers[out] else { return };
+        let node = &self.nodes[id];
+        if !node.plan.wires[node.step().node.outputs[node.port_of(out)] as usize].feeds_once {
+            return self.streams.stop_withholding(out);
         }
+        let message = format!(
+            "it ran again, and the spool ({} bytes) can't hold its output until that has been compared with what it gave \
+             before: raise --spool",
+            self.streams.spool_quota()
+        );
+        self.fail(Outcome::of(&self.stream_name(out), Status::OverLimit, &message));
     }
 
     /// For an attempt that has given all of its output.

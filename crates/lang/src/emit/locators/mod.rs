@@ -29,7 +29,7 @@ pub fn introduce(program: &mut Program, entries: &[(GraphId, Vec<Option<Value>>)
     let tops = Vec::from_iter(entries.iter().map(|(id, _)| *id as usize));
     // What earlier releases have stored are places in the streams of files.
     let snapshots = if program.release >= Release::V0_3 {
-        snapshots::allow(&mut wiring, &texts, &local, &tops, program.release)
+        snapshots::allow(&mut wiring, &texts, &local, &tops)
     } else {
         Vec::new()
     };

@@ -3,40 +3,27 @@
 use super::known_text::KnownTexts;
 use super::wiring::{DISTANCE_MAX, Reader, Step, Wire, Wiring, builtin_name, is_hand_off};
 use crate::emit::local_paths::LocalPaths;
-use offshoot_graph::{CommandOption, Expr, Location, Op, Release, Value, WireId};
+use offshoot_graph::{CommandOption, Expr, Location, Op, Value, WireId};
 use offshoot_treatment::Hidden;
 use std::collections::BTreeSet;
 
 /// Where one source's files go.
 struct Trace<'a> {
     wiring: &'a Wiring,
-    /// A stored run must go on with the snapshots that it began with.
-    release: Release,
     seen: BTreeSet<(Wire, bool)>,
     reaches_other_engine: bool,
     reaches_cached_command: bool,
 }
 
 /// Gives the sources that it has marked.
-pub fn allow(
-    wiring: &mut Wiring,
-    texts: &KnownTexts,
-    local: &LocalPaths,
-    entries: &[usize],
-    release: Release,
-) -> Vec<Step> {
+pub fn allow(wiring: &mut Wiring, texts: &KnownTexts, local: &LocalPaths, entries: &[usize]) -> Vec<Step> {
     let judge = |step: Step| {
         let node = wiring.node(step);
         // What each item reads for itself is seldom read again, and such items take turns on a full link.
         let runs_once = callers(wiring, step.0).all(|caller| !matches!(wiring.node(caller).op, Op::Each { .. }))
             && entries.contains(&callers(wiring, step.0).last().unwrap_or(step).0);
-        let mut trace = Trace {
-            wiring,
-            release,
-            seen: BTreeSet::new(),
-            reaches_other_engine: false,
-            reaches_cached_command: false,
-        };
+        let mut trace =
+            Trace { wiring, seen: BTreeSet::new(), reaches_other_engine: false, reaches_cached_command: false };
         // What a program reads inside a hand-off, it may have the right to read only there.
         let is_listed_by_root = Location::is_object(texts.of(step.0, &node.args[0]).folder())
             && !callers(wiring, step.0).any(|caller| is_hand_off(wiring.node(caller)));
@@ -84,9 +71,9 @@ impl Trace<'_> {
             Reader::Node { node, port } => ((graph, node), port),
             Reader::Output(port) => {
                 let caller = wiring.only_caller(graph)?;
-                let (node, has_marked_them) = (wiring.node(caller), self.release < Release::V0_4);
+                let node = wiring.node(caller);
                 let reaches_items = node.output_for_items() == Some(node.outputs[port]);
-                return (!reaches_items || has_marked_them).then(|| vec![(caller.0, node.outputs[port])]);
+                return (!reaches_items).then(|| vec![(caller.0, node.outputs[port])]);
             }
         };
         let node = wiring.node(step);
