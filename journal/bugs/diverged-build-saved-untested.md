@@ -1,12 +1,13 @@
 # diverged-build-saved-untested
 
-Status: open
-Part: 1
+Status: fixed
 
 - **Found by** a model, testing the comparison of a `repeatable` command with its finished attempt.
 - **How it showed.** A `repeatable` build runs again and differs. A step that needs only its start has its output saved before
   the run ends as `diverged`, and the next `resume` exits with 0 and keeps that untested output.
-- **Promise.** CORE-2, CORE-6.
-- **Likely cause.** `withhold_if_repeated` (crates/core/src/execution/command/repeating.rs) holds output back only for `once`
-  and `live` commands, not for sinks. Nothing records that a comparison failed or is still owed.
-- **Test.** `checks/open-bugs/tests/diverged-build-saved-untested`, which is expected to fail.
+- **Cause.** What a finished `repeatable` command gave again was held back only for `once` and `live` commands.
+- **Fix.** It is held back for every reader until it has been compared. [Output that the spool can't
+  hold](diverged-build-past-spool-saved.md) is left.
+- **Test.** `nothing_is_saved_of_remade_output_that_differs_though_only_its_start_is_read`
+  (crates/sim/tests/stories/repeating.rs).
+- **Cost.** Readers no longer work alongside such a second attempt. Speed not measured.

@@ -1,12 +1,13 @@
 # hand-off-drops-nested-live-output
 
-Status: open
-Part: 1
+Status: fixed
 
 - **Found by** a model, testing moves of `live` commands.
 - **How it showed.** `hand-off` moves a block off the root, and a `live` command in it has run for 2 s on an engine of its own.
   What it prints while it stops is thrown away, and the run exits with 0.
-- **Promise.** CMD-9, LIVE-1.
-- **Likely cause.** `stop_live_commands_in` (crates/core/src/coordinator/once.rs) skips a command that `outlives` the move. But
-  the engines below a block that runs at its owner are released, and don't lie dormant.
-- **Test.** `checks/open-bugs/tests/hand-off-drops-nested-live-output`, which is expected to fail.
+- **Cause.** A move spared a protected `live` command on an engine further down, which was to lie dormant. That engine was
+  released instead.
+- **Fix.** A move stops every `live` command with `restart` in the subgraph, on whichever engine, and waits until its last
+  output is saved.
+- **Test.** `checks/cases/hand-off-drops-nested-live-output`.
+- **Cost.** Such a command starts again when an engine above it moves, where it could sometimes thaw.

@@ -1,17 +1,13 @@
 # killed-producer-ends-stdin
 
-Status: open
-Part: 1
+Status: fixed
 
 - **Found by** a model.
 - **How it showed.** The producer of `stdin()` is killed a second before the root. Nothing was acknowledged, yet `resume`
   refuses the whole input, and without one it saves the part with exit 0.
-- **Likely cause.** crates/storage/src/sources/intake.rs:297. A saved end is final, whether or not anything acknowledged
-  rests on it.
-- **Elsewhere.** if the root lives, it saves the part with exit 0, as any program in a pipe would. No fix is possible there:
-  a pipe doesn't say why it ended.
-- **Tried.** Nothing yet.
-- **A fix to try.** take the saved end back if `resume` is given more, unless an output or a `once` command rests on it.
-- **Mind.** SRC-2 promises this very refusal, so its words change with the fix. An input that differs must still be refused,
-  as in `default-resume-skips-other-stdin`.
-- **Test.** `checks/open-bugs/tests/killed-producer-ends-stdin`, which is expected to fail.
+- **Cause.** A saved end was final, whether or not anything rested on it.
+- **Fix.** More input takes the end back, and the run's work starts afresh, unless it has [done something for
+  good](unrelated-output-keeps-stdin-end.md). With no input the saved part still counts as the whole, since a pipe doesn't say
+  why it ended.
+- **Test.** `resume_takes_a_saved_end_back_as_often_as_it_is_given_more` (crates/cli/tests/runs/faults/input.rs).
+- **Cost.** The saved input may now have frames after an end.

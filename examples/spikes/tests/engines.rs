@@ -7,7 +7,7 @@ mod places;
 use serde_json::Value;
 use std::fmt::Write as _;
 use std::io::{BufRead, BufReader};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 /// Several times what lies between two marks.
@@ -77,17 +77,33 @@ fn a_wrong_parameter_fails_the_run_in_the_treatments_own_words() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("spikes: the window must be from 1 to 1000, not 0"));
 }
 
-#[test]
-fn an_engine_of_another_build_is_refused() {
-    let folder = tempfile::tempdir_in(places::disk()).unwrap();
-    std::fs::write(folder.path().join("readings"), "").unwrap();
-    let other = folder.path().join("other");
+fn other_build(folder: &Path) -> PathBuf {
+    let other = folder.join("other");
     // Other processes write it, so that no child of this one inherits it while it is open.
     let mut copy = Command::new("sh");
     copy.args(["-c", r#"cp "$0" "$1" && echo >> "$1""#]).arg(places::built().join("spikes")).arg(&other);
     assert!(copy.status().unwrap().success());
+    other
+}
+
+#[test]
+fn only_the_build_that_began_a_run_resumes_it() {
+    let folder = tempfile::tempdir_in(places::disk()).unwrap();
+    assert_eq!(spikes(folder.path(), "source=readings --state state").output().unwrap().status.code(), Some(1));
+    std::fs::write(folder.path().join("readings"), "").unwrap();
+    let resume = |build| Command::new(build).args(["resume", "state"]).current_dir(&folder).output().unwrap();
+    let refused = resume(other_build(folder.path()));
+    let is_named = String::from_utf8_lossy(&refused.stderr).contains("began with treatments of build");
+    assert!(refused.status.code() == Some(2) && is_named, "{refused:?}");
+    assert!(resume(places::built().join("spikes")).status.success());
+}
+
+#[test]
+fn an_engine_of_another_build_is_refused() {
+    let folder = tempfile::tempdir_in(places::disk()).unwrap();
+    std::fs::write(folder.path().join("readings"), "").unwrap();
     let token = ("OFFSHOOT_TOKEN", "the-token-of-a-test-orchestrator");
-    let mut orchestrator = Command::new(other);
+    let mut orchestrator = Command::new(other_build(folder.path()));
     orchestrator.args("orchestrator --backend local --listen 127.0.0.1:0 --scratch scratch".split(' '));
     let mut orchestrator = orchestrator.current_dir(&folder).envs([token]).stdout(Stdio::piped()).spawn().unwrap();
     let url = BufReader::new(orchestrator.stdout.take().unwrap()).lines().next().unwrap().unwrap();

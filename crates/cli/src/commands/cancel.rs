@@ -88,6 +88,6 @@ fn wind_up(state: &Path, treatments: Treatments<'_>) -> Result {
     }
     let cancelled = Outcome::new(Status::Cancelled, "the run was cancelled");
     let Outcome { message, .. } =
-        resume::resume(state, Default::default(), Vec::new(), None, None, Some(cancelled.clone()), treatments)?;
+        resume::resume(state, Default::default(), Default::default(), None, Some(cancelled.clone()), treatments)?;
     if message == cancelled.message { Ok(()) } else { Err(Error::failed(message)) }
 }

@@ -22,16 +22,26 @@ Examples:
 pub struct Args {
     #[command(flatten)]
     state: StateArg,
+    #[command(flatten)]
+    answers: Answers,
+    #[command(flatten)]
+    options: GivenOptions,
+    #[command(flatten)]
+    served: Served,
+}
+
+// What only the user can tell. A doc comment would replace the command's own in its help.
+#[derive(clap::Args, Default)]
+pub struct Answers {
     /// Let this `once` or `live` command run another time, although it has started before. It may be repeated
     #[arg(long, value_name = "NAME")]
     again: Vec<String>,
     /// How many bytes of `stdout` a pipe's reader has got. `resume` asks for it if the run can't know
     #[arg(long, value_name = "BYTES")]
     stdout_offset: Option<u64>,
-    #[command(flatten)]
-    options: GivenOptions,
-    #[command(flatten)]
-    served: Served,
+    /// The run's `stdin()` is empty. `resume` asks for it, since that looks like a forgotten input
+    #[arg(long)]
+    empty_stdin: bool,
 }
 
 pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
@@ -46,7 +56,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
         .briefing(state)
         .and_then(|briefing| {
             let ended = briefing.as_ref().and_then(|briefing| briefing.ended.clone());
-            resume(state, args.options, args.again, args.stdout_offset, briefing, ended, treatments)
+            resume(state, args.options, args.answers, briefing, ended, treatments)
         })
         .map_err(|error| reject(events_to_end(state, events, &error).as_deref(), true, error))
         .map_err(|error| args.served.reject(state, error))
@@ -88,8 +98,7 @@ fn stored_events_path(state: &Path) -> Option<PathBuf> {
 pub fn resume(
     state: &Path,
     given: GivenOptions,
-    again: Vec<String>,
-    stdout_offset: Option<u64>,
+    Answers { again, stdout_offset, empty_stdin }: Answers,
     briefing: Option<Briefing>,
     ended: Option<Outcome>,
     treatments: Treatments<'_>,
@@ -101,6 +110,7 @@ pub fn resume(
     let (mut successor, mut record, program) =
         Successor::new(state, given.parse()?.timeout, compile).map_err(Error::invalid)?;
     successor.pipe_reader = offshoot_storage::PipeReader::of(&program, stdout_offset);
+    successor.accepts_empty_input = empty_stdin;
     // Another root may have ended just before this one had the lock.
     let succeeded = success(state, briefing.is_some());
     if let Some(cancelled) = ended.clone().filter(|_| briefing.is_none() && !offshoot_run::is_interrupted(state)) {

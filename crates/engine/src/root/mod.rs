@@ -14,6 +14,7 @@ mod ownership;
 mod ports;
 mod reception;
 mod records;
+mod reopening;
 pub mod reporting;
 mod rolling;
 mod scratch;
@@ -149,6 +150,7 @@ pub struct Successor {
     must_announce: bool,
     _downloads: KeptDownloads,
     pub pipe_reader: offshoot_storage::PipeReader,
+    pub accepts_empty_input: bool,
 }
 
 impl Successor {
@@ -176,6 +178,7 @@ impl Successor {
                 must_announce: record.announces_take_overs,
                 _downloads,
                 pipe_reader: Default::default(),
+                accepts_empty_input: false,
             },
             record,
             accepted,
@@ -197,8 +200,8 @@ impl Successor {
     }
 
     fn open(self, term: Option<&Term>, only_ends: bool, timeout: Option<Duration>) -> Result<Root, Outcome> {
-        let (Self { presence, process, reception, state, run_id, must_announce, _downloads, pipe_reader }, events) =
-            (self, Events::default());
+        let Self { presence, process, reception, state, run_id, must_announce, _downloads, pipe_reader, .. } = self;
+        let events = Events::default();
         let invalid = |message: String| Outcome::new(Status::Invalid, message);
         let url = state.to_str().filter(|url| Location::is_object(url.as_bytes())).map(|url| url.trim_end_matches('/'));
         let unreadable = |error: offshoot_s3::Error| invalid(error.to_string());
@@ -234,11 +237,13 @@ impl Successor {
             true => Err(Fault::OverLimit("the run reached its --timeout while it waited for standard input".into())),
             false => Ok(!reception.is_cancelled()),
         };
-        let opened = opened.and_then(|(store, _)| match only_ends || success.is_some() {
-            true => Ok(store),
-            false => store.check_input(may_wait).map(|()| store).map_err(offshoot_storage::Error::Run),
+        let opened = opened.and_then(|(store, _)| {
+            let checked = if only_ends || success.is_some() { Ok(()) } else { store.check_input(may_wait) };
+            let Err(refusal) = checked else { return Ok((store, records)) };
+            let records = reopening::take_end_back(&store, &state, records, refusal);
+            Ok((store, records.map_err(offshoot_storage::Error::Run)?))
         });
-        let store = opened.map_err(|error| match error {
+        let (store, records) = opened.map_err(|error| match error {
             offshoot_storage::Error::Folder(message) => invalid(message),
             offshoot_storage::Error::Run(fault) => {
                 Scratch::prepare(None, &folder::local(&state)).remove();
@@ -250,6 +255,9 @@ impl Successor {
             conclusion::replace_records(&store, &success);
             offshoot_run::success::note(&state, &run_id, Some(store.incarnation()), &success).map_err(unreadable)?;
             return Err(success);
+        }
+        if self.accepts_empty_input {
+            store.accept_empty_input();
         }
         // The first note may have expired while this process stood still.
         announce().map_err(unreadable)?;

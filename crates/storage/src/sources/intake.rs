@@ -3,14 +3,15 @@
 //! Bytes that a root had read and not yet saved die with it, so what is left of the same pipe can't be trusted. If the
 //! input hadn't ended, a resumed run wants it again from its start, and checks it against the log. If it
 //! had, none is needed, but any that is given is checked too: that end may have been its producer's death.
+//! More input takes the end back, while nothing is acknowledged. So an end counts only as the log's last frame.
 
 use super::tape::Tape;
 use crate::error::{Context, Result, fail};
 use crate::folder::{DATA, Folder};
-use crate::journal::{Journal, frames};
+use crate::journal::{self, Entry, Journal, frames};
 use crate::quota::Writing;
 use crate::root::Root;
-use crate::store::OutputEvent;
+use crate::store::{OutputEvent, Store};
 use blake3::Hasher;
 use bytes::{Buf, Bytes};
 use offshoot_os::create_private_dir;
@@ -55,6 +56,9 @@ struct State {
     fault: Option<Fault>,
     /// Whether the process has been signalled, so that an end of the input may be its producer's death.
     is_signalled: bool,
+    is_said_to_be_empty: bool,
+    /// What this root is given beyond the saved end, and the hash of all before it.
+    rest: Option<(Input, Hasher)>,
 }
 
 pub enum Arrival {
@@ -62,6 +66,37 @@ pub enum Arrival {
     Data(Bytes, u64),
     NothingYet,
     End,
+}
+
+impl Store {
+    /// For a resumed run: an empty input is what the run was given, and not one that was forgotten.
+    pub fn accept_empty_input(&self) {
+        self.root().iter().for_each(|root| root.stdin.state.lock().is_said_to_be_empty = true);
+    }
+
+    /// Whether [`Self::check_input`] has only found more input, and no sink can rest on the saved end.
+    pub fn may_reopen_input(&self) -> Result<bool> {
+        let root = self.root()?;
+        let state = root.stdin.state.lock();
+        if state.rest.is_none() || state.opened.as_ref().is_none_or(|(log, _)| log.is_trimmed()) {
+            return Ok(false);
+        }
+        let mut has_acknowledged = false;
+        let (_, summary) =
+            journal::read(&root.folder.path, |entry| has_acknowledged |= matches!(entry, Entry::Settled(_)))?;
+        Ok(!has_acknowledged && summary.sinks.values().all(|sink| sink.acknowledged.is_first()))
+    }
+
+    /// Takes the saved end back. The journal must have no record of a step that has seen it.
+    pub fn reopen_input(&self) -> Result<()> {
+        let State { opened: Some((log, last_tag)), rest: Some((_, hasher)), .. } =
+            &mut *self.root()?.stdin.state.lock()
+        else {
+            return fail("`stdin` has nothing after its saved end");
+        };
+        *last_tag = Some(BEGIN);
+        log.append(&[BEGIN], || digest(hasher)).and_then(|()| log.sync())
+    }
 }
 
 impl Intake {
@@ -114,9 +149,14 @@ impl Intake {
         let (log, last_tag) = state.opened.take().map_or_else(|| open(root), Ok)?;
         let has_begun = last_tag.is_some() || log.input_bytes() > 0;
         if last_tag != Some(END) {
-            let copier = self.copier(root, &log, state.input.take(), false);
-            let (intake, is_resumed) = (self.clone(), root.incarnation > 1);
-            let run = move || copier.run(has_begun, is_resumed).unwrap_or_else(|fault| intake.fail(fault));
+            let (copier, rest) = (self.copier(root, &log, state.input.take(), false), state.rest.take());
+            // `resume` with no input mustn't pass for an input that was empty.
+            let (intake, needs_input) = (self.clone(), root.incarnation > 1 && !state.is_said_to_be_empty);
+            let copy = move || match rest {
+                Some((input, hasher)) => Copier { input, hasher, ..copier }.copy_rest(false),
+                None => copier.run(has_begun, needs_input),
+            };
+            let run = move || copy().unwrap_or_else(|fault| intake.fail(fault));
             std::thread::Builder::new().name("stdin".into()).spawn(run).cant("start reading", Path::new("stdin"))?;
         }
         Ok(state.log.insert(log).clone())
@@ -167,7 +207,7 @@ impl Intake {
         }
         let mut frame = Bytes::from(log.read(offset)?);
         let next = offset + (frames::HEADER_BYTES + frame.len()) as u64;
-        Ok(if frame.get_u8() == END { Arrival::End } else { Arrival::Data(frame, next) })
+        Ok(if frame.get_u8() == END && next == log.len() { Arrival::End } else { Arrival::Data(frame, next) })
     }
 }
 
@@ -187,20 +227,23 @@ struct Copier {
     had_ended: bool,
 }
 
-impl Copier {
-    fn digest(&self) -> u128 {
-        u128::from_le_bytes(*self.hasher.finalize().as_bytes().first_chunk().expect("it has 32 bytes"))
-    }
+fn digest(hasher: &Hasher) -> u128 {
+    u128::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("it has 32 bytes"))
+}
 
-    fn run(mut self, has_begun: bool, is_resumed: bool) -> Result<()> {
-        // `resume` with no input mustn't pass for an input that was empty.
-        let mut is_silent_resume = self.skip_saved()? == 0 && is_resumed;
+impl Copier {
+    fn run(mut self, has_begun: bool, needs_input: bool) -> Result<()> {
+        let needs_input = self.skip_saved()? == 0 && needs_input;
         if !has_begun {
             // Before anything is taken from the pipe, so that a resumed run knows that something may be missing.
             self.journal.sync()?;
-            self.log.append(&[BEGIN], || self.digest())?;
+            self.log.append(&[BEGIN], || digest(&self.hasher))?;
             self.log.sync()?;
         }
+        self.copy_rest(needs_input)
+    }
+
+    fn copy_rest(mut self, mut needs_input: bool) -> Result<()> {
         let mut frame = vec![MORE; 1 + FRAME_BYTES_MAX];
         loop {
             self.wait_for_readers()?;
@@ -208,17 +251,17 @@ impl Copier {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 length => length.cant("read", Path::new("stdin"))?,
             };
-            if length == 0 && is_silent_resume {
-                return self.not_repeated("is empty");
+            if length == 0 && needs_input {
+                return self.not_repeated("is empty. If the input was empty too, say so with `--empty-stdin`");
             }
-            is_silent_resume = false;
+            needs_input = false;
             if length == 0 && !self.intake.is_true_end() {
                 return Ok(());
             }
             let is_wanted = || self.intake.state.lock().fault.clone().map_or(Ok(()), Err);
             self.folder.quota.wait_for_room(Writing::Stdin, || "`stdin`".into(), is_wanted)?;
             self.folder.quota.add((frames::HEADER_BYTES + 1 + length) as u64);
-            self.log.append(if length == 0 { &[END] } else { &frame[..=length] }, || self.digest())?;
+            self.log.append(if length == 0 { &[END] } else { &frame[..=length] }, || digest(&self.hasher))?;
             self.hasher.update(&frame[1..=length]);
             // A reader that has just found nothing is waiting by the time that this lock is free.
             drop(self.intake.state.lock());
@@ -237,7 +280,12 @@ impl Copier {
         self.input = Box::new(Read::chain(io::Cursor::new(byte), self.input));
         let length = self.skip_saved()?;
         match self.input.read_exact(&mut byte) {
-            Ok(()) => self.not_repeated(&format!("goes on after {length} bytes")),
+            Ok(()) => {
+                let refusal = self.not_repeated(&format!("goes on after {length} bytes"));
+                self.intake.state.lock().rest =
+                    Some((Box::new(Read::chain(io::Cursor::new(byte), self.input)), self.hasher));
+                refusal
+            }
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(()),
             Err(error) => Err(error).cant("read", Path::new("stdin")),
         }
@@ -277,7 +325,7 @@ impl Copier {
         *skipped += io::copy(&mut dropped, &mut self.hasher).cant("read", Path::new("stdin"))?;
         match self.log.digest_before(*skipped) {
             _ if *skipped < to => self.not_repeated(&format!("ends after {skipped} bytes")),
-            Some(digest) if digest != self.digest() => {
+            Some(saved) if saved != digest(&self.hasher) => {
                 self.not_repeated(&format!("differs in its first {skipped} bytes"))
             }
             _ => Ok(()),

@@ -82,9 +82,63 @@ fn an_input_that_cannot_be_read_is_not_an_empty_one() {
 }
 
 #[test]
+fn resume_takes_a_saved_end_back_as_often_as_it_is_given_more() {
+    let folder = Folder::new();
+    let body = r#"
+        let size = stdin() | count()
+        "{size}" | bytes() | sh("cat; hold reader") | write("out")"#;
+    let mut run = folder.start_body(body, "");
+    for (starts, input) in [(1, ""), (2, "first ")] {
+        offer(&mut run, input.as_bytes());
+        run.until_held("reader", starts);
+        run = folder.resume(&run.crash().0, "");
+    }
+    offer(&mut run, b"first second");
+    run.until_held("reader", 3);
+    let (state, _) = run.crash();
+    folder.release("reader");
+    let mut resumed = folder.resume(&state, "");
+    offer(&mut resumed, b"");
+    resumed.succeeds();
+    assert_eq!(folder.text("out"), "12");
+}
+
+#[test]
+fn resume_takes_an_empty_input_only_if_it_is_told_to() {
+    let folder = Folder::new();
+    let mut run = folder.start_body("stdin() | write(\"out\")\nsh(\"hold other\")", "");
+    run.until_held("other", 1);
+    let (state, _) = run.crash();
+    folder.release("other");
+    let mut refused = folder.resume(&state, "");
+    offer(&mut refused, b"");
+    refused.ends("failed").assert_says("`--empty-stdin`");
+    let mut resumed = folder.resume(&state, "--empty-stdin");
+    offer(&mut resumed, b"");
+    resumed.succeeds();
+    assert_eq!(folder.text("out"), "");
+}
+
+#[test]
+fn resume_refuses_more_input_than_a_once_command_was_given() {
+    let folder = Folder::new();
+    let mut run = folder.start_body(r#"stdin() | sh("cat > /dev/null; hold reader", once: true)"#, "");
+    offer(&mut run, b"first ");
+    run.until_held("reader", 1);
+    let mut refused = folder.resume(&run.crash().0, "");
+    offer(&mut refused, b"first second");
+    refused.ends("failed").assert_says("goes on after 6 bytes");
+}
+
+const RESTS_ON_END: &str = r#"
+    let input = stdin()
+    let copy = input | write("copy")
+    input | sh("cat; hold reader", after: [copy]) | write("out")"#;
+
+#[test]
 fn resume_refuses_more_input_than_there_was_before_its_saved_end() {
     let folder = Folder::new();
-    let mut run = folder.start_body(r#"stdin() | sh("cat; hold reader") | write("out")"#, "");
+    let mut run = folder.start_body(RESTS_ON_END, "");
     offer(&mut run, b"first ");
     run.until_held("reader", 1);
     let (state, _) = run.crash();
@@ -163,7 +217,7 @@ fn input_that_was_dropped_is_not_asked_for_before_a_nested_reader_has_its_engine
 #[test]
 fn resume_waits_for_an_input_that_is_slow_to_begin_until_it_is_stopped() {
     let folder = Folder::new();
-    let mut run = folder.start_body(r#"stdin() | sh("cat; hold reader") | write("out")"#, "");
+    let mut run = folder.start_body(RESTS_ON_END, "");
     offer(&mut run, b"first ");
     run.until_held("reader", 1);
     let (state, _) = run.crash();

@@ -1,18 +1,18 @@
 #!/bin/bash
-# A `repeatable` build passes its test. The run fails later, a tool changes, and `resume` builds again. A step that needs only the
-# start of the build has its result saved before the two builds are compared, and `resume` ends with exit 0 and untested output.
+# A `repeatable` build that is larger than the spool passes its test. A tool changes, and `resume` builds again. A step that needs only
+# the start of the build has its result saved before the two builds are compared.
 . "$(dirname "$0")/../lib.sh"
 try() {
     cat > p.flow <<END
 treatment main(at: String) {
-    let build = sh('''yes \$(cat "\$AT/tool") | head -c 3000000; sleep 3''', env: { AT: at }, repeatable: true)
+    let build = sh('''yes \$(cat "\$AT/tool") | head -c 300000000; sleep 3''', env: { AT: at }, repeatable: true)
     let test = sh('''grep -x tested "\$AT/tool"''', env: { AT: at }, after: [build])
     let gate = sh('''sleep 3; [ -e "\$AT/go" ]''', env: { AT: at }, after: [test])
     build | sh("$1", after: [gate]) | write("out")
 }
 END
     rm -rf state go out; echo tested > tool
-    "$OFFSHOOT" run -q p.flow at="$W" --state state 2> log; [ $? = 1 ] && grep -q gate log || exit 2
+    "$OFFSHOOT" run -q p.flow at="$W" --state state --spool 8MiB --memory 64MiB 2> log; [ $? = 1 ] && grep -q gate log || exit 2
     echo broken > tool; touch go; "$OFFSHOOT" resume -q state 2> log; codes=$?
     [ $codes = 0 ] || { "$OFFSHOOT" resume -q state 2> log; codes+=" and then $?"; }
     ! grep -qs broken out
