@@ -4,8 +4,8 @@
 OLD=${OFFSHOOT_25E31CF:-}; [ -x "$OLD" ] || exit 2
 cat > p.flow <<END
 treatment main() {
-    let build = sh('''cat "$W/tool"; seq 500000''', repeatable: true) on engine()
-    let approved = approval("release", after: [build], timeout: 1h)
+    let build = range(3) | each(n => sh('''cat "$W/tool"; seq 500000''', repeatable: true), width: 1)
+    let approved = approval("release", after: [build | count()], timeout: 1h)
     build | sh('''cat > "$W/deployed"''', after: [approved], once: true)
 }
 END

@@ -1,23 +1,27 @@
 #!/bin/bash
-# A `live` command in a `try` declares a small segment and a large one. Its feed turns out to be damaged while the large one is on
-# its way. No part of that may be saved, and the run must succeed.
+# A `live` command in a `try` cuts a feed into segments, and declares each when it is whole. The feed turns out to be damaged while
+# a segment is on its way. No part of that may be saved, and the run must succeed.
 . "$(dirname "$0")/../lib.sh"
-is_on_its_way() { find state/data -size +1M | grep .; }
-for place in '' 'on engine()'; do
-    cat > p.flow <<END
+cat > p.flow <<'END'
 treatment main() {
     let recording = try {
-        stdin() | gunzip() | sh('''
-            echo whole > new; mv new 1.ts; until [ -e "$W/out/1.ts" ]; do sleep .1; done
-            truncate -s 30000000 new; mv new 2.ts; cat
-        ''', live: true, emit: ["*.ts"], emit_when: "renamed") $place
+        read("feed.gz") | gunzip() | sh('''
+            split -d -b 16000000 --filter='cat > new; [ "$(wc -c < new)" != 16000000 ] || mv new "$FILE.ts"'
+        ''', live: true, emit: ["*.ts"], emit_when: "renamed") on engine()
     }
     recording.files | write_files("out")
     "{recording.ok}\n" | bytes() | stdout()
 }
 END
-    rm -rf out state
-    ok=$({ echo feed | gzip; until_ is_on_its_way; echo damaged feed; } | "$OFFSHOOT" run -q p.flow --state state --timeout 120s)
-    got="$? $ok $(cat out/1.ts)$(find out -name 2.ts ! -size 30000000c)"
-    [ "$got" = "0 false whole" ] || { echo "$place: expected '0 false whole'; got '$got'"; exit 1; }
+# A feed of $1 bytes, followed by $2.
+try() {
+    { yes | head -c "$1" | gzip -1; printf %s "$2"; } > feed.gz
+    rm -rf out .offshoot; mkdir out; ok=$("$OFFSHOOT" run -q p.flow); rc=$?
+    torn=$(find out -name '*.ts' ! -size 16000000c -printf '%f of %s bytes')
+}
+try 33000000 ""; [ "$rc $ok $torn$(ls out | wc -l)" = "0 true 2" ] || { echo "control, with a sound feed: $rc $ok $torn"; exit 99; }
+for round in $(seq 6); do
+    try $((32000000 + (round % 6 + 1) * 1000000)) damage; [ "$rc $ok $torn" = "0 false " ] || break
 done
+echo "expected exit 0, ok=false and only segments of 16000000 bytes; got exit $rc, ok=$ok and ${torn:-no other}, in round $round"
+[ "$rc $ok $torn" = "0 false " ]
