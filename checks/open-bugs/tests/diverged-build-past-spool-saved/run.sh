@@ -5,7 +5,7 @@
 try() {
     cat > p.flow <<END
 treatment main(at: String) {
-    let build = sh('''yes \$(cat "\$AT/tool") | head -c 300000000; sleep 3''', env: { AT: at }, repeatable: true)
+    let build = sh('''yes \$(cat "\$AT/tool") | head -c 60000000; sleep 3''', env: { AT: at }, repeatable: true)
     let test = sh('''grep -x tested "\$AT/tool"''', env: { AT: at }, after: [build])
     let gate = sh('''sleep 3; [ -e "\$AT/go" ]''', env: { AT: at }, after: [test])
     build | sh("$1", after: [gate]) | write("out")
