@@ -1,12 +1,12 @@
 # unchosen-gunzip-fails-run
 
-Status: open
-Part: 3
+Status: fixed
 
 - **Found by** a model, testing the fix of early-reader-takes-damaged-gzip.
 - **How it showed.** A `gunzip` that only an untaken branch reads fails the run on input that isn't gzip, if a `take` is behind
   it. In 0.3.0 that run succeeded. Move the `gunzip` into the branch.
-- **Promise.** LANG-2.
-- **Likely cause.** `find_checks` in `crates/lang/src/emit/checksums.rs` follows a stream into branches, but `add_check` puts
-  the reader of all of it outside them, where it always runs.
-- **Test.** `checks/open-bugs/tests/unchosen-gunzip-fails-run`, which is expected to fail.
+- **Cause.** The reader that waits for the checksum stood beside the `gunzip`, where it always runs.
+- **Fix.** If only branches use the data, that reader is moved into them (`crates/lang/src/emit/branch_checks.rs`). What is left
+  is [unchosen-gunzip-behind-each-fails](unchosen-gunzip-behind-each-fails.md).
+- **Test.** `a_checksum_counts_only_if_a_branch_that_reads_the_data_is_taken`, in `crates/cli/tests/runs`.
+- **Cost.** One more step for each check. Time was not measured.

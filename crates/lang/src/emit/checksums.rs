@@ -1,5 +1,6 @@
 //! Has compressed data read as far as its checksum, although its readers may stop sooner.
 
+use super::branch_checks::{self, add_wire};
 use super::crossings::{Crossing, reach_by_calls};
 use super::wiring::{may_not_end, stops_reading};
 use super::{Owner, walk};
@@ -27,6 +28,7 @@ pub fn read_on(graphs: &mut Graphs) {
     for ((id, at), check) in find_checks(graphs).into_iter().rev() {
         add_check(&mut graphs[id as usize].0, at, check);
     }
+    branch_checks::place(graphs);
 }
 
 fn nodes(graphs: &Graphs) -> impl Iterator<Item = (GraphId, usize, &Node)> {
@@ -95,10 +97,8 @@ fn find_checks(graphs: &Graphs) -> BTreeMap<(GraphId, usize), Check> {
 }
 
 fn add_check(graph: &mut Graph, at: usize, check: Check) {
-    let mut wire = |shape| {
-        graph.wires.push(shape);
-        graph.wires.len() as WireId - 1
-    };
+    let mut checked = graph.nodes[at].clone();
+    let mut wire = |shape| add_wire(graph, shape);
     let step = |name: &str, input, output| {
         let op = Op::Builtin { name: name.into(), lambdas: Vec::new() };
         Node {
@@ -110,8 +110,8 @@ fn add_check(graph: &mut Graph, at: usize, check: Check) {
             outputs: vec![output],
         }
     };
-    let mut checked = graph.nodes[at].clone();
-    let (taken, count) = (wire(Shape::Stream(Type::Byte)), wire(Shape::Block(Type::Int)));
+    let [taken, end] = [(); 2].map(|()| wire(Shape::Stream(Type::Byte)));
+    let count = wire(Shape::Block(Type::Int));
     let again = (check == Check::Before).then(|| {
         let outputs = vec![std::mem::replace(&mut checked.outputs[0], wire(Shape::Stream(Type::Byte)))];
         Node { blocks: [&checked.blocks[..], &[count]].concat(), outputs, ..checked.clone() }
@@ -119,5 +119,9 @@ fn add_check(graph: &mut Graph, at: usize, check: Check) {
     let [none, all] = [0, i64::MAX].map(|bytes| Expr::Const(Value::Int(bytes)).into());
     let (blocks, args) = (checked.blocks.clone(), vec![Expr::If(checked.args[0].clone().into(), none, all)]);
     let take = Node { blocks, args, ..step("take", checked.outputs[0], taken) };
-    graph.nodes.splice(at..=at, [checked, take, step("count", taken, count)].into_iter().chain(again));
+    // Only the end travels to where the reader is placed.
+    let skip = Node { args: vec![Expr::Const(Value::Int(i64::MAX))], ..step("skip", taken, end) };
+    let mut reader = step("count", end, count);
+    reader.inputs.extend((check == Check::Beside).then_some(checked.outputs[0]));
+    graph.nodes.splice(at..=at, [checked, take, skip, reader].into_iter().chain(again));
 }

@@ -5,6 +5,7 @@
 //! arguments and inputs, and numbers everything as [`offshoot_graph::Program`] says.
 
 mod approvals;
+mod branch_checks;
 mod catching;
 mod checksums;
 mod coverage;

@@ -273,6 +273,29 @@ fn a_reader_that_stops_early_does_not_miss_a_wrong_checksum() {
 }
 
 #[test]
+fn a_checksum_counts_only_if_a_branch_that_reads_the_data_is_taken() {
+    let folder = made_by(
+        "seq 3000000 | gzip -1 > sound; cp sound damaged; echo plain > plain
+         printf 0000 | dd of=damaged bs=1 seek=$(($(stat -c %s sound) - 8)) conv=notrunc",
+    );
+    for choice in [
+        "let unpacked = raw | gunzip()\n let data = if CHOSEN { unpacked } else { other }",
+        "let unpacked = raw | gunzip() | take(2)\n let data = if CHOSEN { unpacked } else { other }",
+        "let unpacked = raw | gunzip() on engine()\n let data = if !CHOSEN { other } else { unpacked | take(2) }",
+    ] {
+        let start = |name, is_chosen: bool| {
+            let choice = choice.replace("CHOSEN", &format!("((range(1) | count()) == {})", u8::from(is_chosen)));
+            let inputs = format!("let raw = read({name:?})\n let other = read(\"plain\")");
+            folder.start_body(&format!("{inputs}\n {choice}\n data | take(1) | stdout()"), "")
+        };
+        start("damaged", true).ends("failed").assert_says("damaged");
+        for (name, is_chosen, printed) in [("sound", true, "1"), ("plain", false, "p"), ("damaged", false, "p")] {
+            assert_eq!(start(name, is_chosen).succeeds().text(), printed, "{choice}");
+        }
+    }
+}
+
+#[test]
 fn zeros_right_after_an_entrys_attributes_are_not_the_end() {
     let folder =
         made_by("echo 1 > a; echo 2 > b; tar cf sound -H pax a b; head -c 3072 sound > in; truncate -r sound in");
