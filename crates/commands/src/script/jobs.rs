@@ -122,8 +122,8 @@ const SENDERS: [(&str, &str); 4] = [
             esac;
         done;
         if [[ /${_sh_word-} != */kill ]]; then command xargs "$@"; else
-            command -p cat -- "${_sh_from:--}" >|"$_sh_input" || builtin return;
-            : "$(_sh_excuse _sh_listed "${@:_sh_at+1}" "$(command -p tr '\0,' '  ' <"$_sh_input")" || :)";
+            PATH=/usr/bin:/bin:${PATH-} command cat -- "${_sh_from:--}" >|"$_sh_input" || builtin return;
+            : "$(_sh_excuse _sh_listed "${@:_sh_at+1}" "$(PATH=/usr/bin:/bin:${PATH-} command tr '\0,' '  ' <"$_sh_input")" || :)";
             if [[ $_sh_from ]]; then command xargs "${@:1:_sh_at-1}" -a "$_sh_input" "${@:_sh_at}";
             else command xargs "$@" <"$_sh_input"; fi; fi"#,
     ),
