@@ -1,17 +1,117 @@
-//! Runs of which more is known elsewhere than in their service's data folder.
+//! Runs that have gone on behind their queue's back: elsewhere while they waited, or since its backup.
 
+use crate::approvals::await_waiting;
 use crate::object_storage::seaweed;
 use crate::replicas::with_shared;
-use crate::support::{Service, answer, assert_contains, eventually};
+use crate::support::{Process, Service, answer, assert_contains, eventually};
 
+const DEPLOY: &str = r#"
+    let check = sh('''echo >> "$G.starts"; while [ -e "$G.hold" ]; do sleep 0.05; done''', env: { G: gate }, after: [go])
+    sh('''echo >> "$G.deployed"; [ ! -e "$G.fail" ]''', env: { G: gate }, once: true, after: [check])"#;
+const AT_ONCE: &str = r#"exec(["true"])"#;
+const APPROVAL: &str = r#"approval("go")"#;
 /// A file may be renamed while it copies.
 const BACK_UP: &str = "until cp -a .offshoot backup; do rm -rf backup; done";
 const RESTORE: &str = "rm -r .offshoot; cp -a backup .offshoot; rm -r backup";
+
+fn deploy(service: &Service, go: &str) -> String {
+    service.write("p.flow", &format!("treatment main(gate: String) {{ let go = {go} {DEPLOY} }}"));
+    service.command(&["submit", "p.flow", &service.gate("a")], 0).0.trim().into()
+}
 
 fn restart(service: &mut Service, script: &str, options: &[&str]) {
     service.kill();
     service.shell(script);
     service.start(options);
+}
+
+fn stopped_with_waiting_run(options: &[&str]) -> (Service, String) {
+    let mut service = Service::new(options);
+    service.write("a.hold", "");
+    let id = deploy(&service, APPROVAL);
+    await_waiting(&service, &id);
+    service.kill();
+    (service, id)
+}
+
+#[test]
+fn a_waiting_run_that_went_on_by_hand_is_not_taken_back() {
+    let (mut service, id) = stopped_with_waiting_run(&[]);
+    let state = service.run_path(&id, "state").display().to_string();
+    service.command(&["submit", "--approve", &state], 0);
+    let mut root = Process(service.offshoot(&["resume", &state, "--orchestrator=local"]).spawn().unwrap());
+    service.await_starts("a", 1);
+    service.command(&["cancel", &state], 0);
+    root.exit_code();
+    service.release("a");
+    service.start(&[]);
+    assert_contains(&service.expect(&id, "failed")["message"], "took it over");
+    assert_eq!(service.read("a.deployed"), "");
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_waiting_run_that_went_on_at_another_service_is_not_taken_back() {
+    const STATE: &str = "--state=s3://test/left-waiting";
+    seaweed::with_bucket(|| {
+        let ((mut first, id), second) = (stopped_with_waiting_run(&[STATE]), Service::new(&[STATE]));
+        let state = format!("s3://test/left-waiting/{id}");
+        second.command(&["submit", "--approve", &state], 0);
+        let heir = second.command(&["submit", "--resume", &state], 0).0;
+        first.await_starts("a", 1);
+        second.command(&["submit", "--cancel", heir.trim(), "--wait"], 130);
+        first.release("a");
+        first.start(&[STATE]);
+        assert_contains(&first.expect(&id, "failed")["message"], "took it over");
+        assert_eq!(first.read("a.deployed"), "");
+    });
+}
+
+fn again_is_not_restored(options: &[&str]) {
+    let mut service = Service::new(options);
+    service.write("a.fail", "");
+    let id = deploy(&service, AT_ONCE);
+    service.expect(&id, "failed");
+    restart(&mut service, "true", &[options, &["--concurrency=0"]].concat());
+    service.command(&["submit", "--resume", &id, "--again", "sh"], 0);
+    for script in [BACK_UP, RESTORE] {
+        restart(&mut service, script, options);
+        let run = service.expect(&id, "failed");
+        assert_eq!(service.read("a.deployed"), "\n\n", "{run}");
+    }
+}
+
+#[test]
+fn a_backup_does_not_bring_back_a_spent_again() {
+    again_is_not_restored(&[]);
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_backup_does_not_bring_back_an_again_that_the_store_knows_to_be_spent() {
+    seaweed::with_bucket(|| again_is_not_restored(&["--state=s3://test/spent"]));
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_restored_folder_does_not_undo_a_cancel() {
+    const STATE: &str = "--state=s3://test/undone";
+    seaweed::with_bucket(|| {
+        for (before, after) in [(0, 0), (0, 1), (1, 1)] {
+            let mut service = Service::new(&[STATE, &format!("--concurrency={before}")]);
+            service.write("a.hold", "");
+            let id = deploy(&service, AT_ONCE);
+            service.await_starts("a", before);
+            restart(&mut service, BACK_UP, &[STATE, &format!("--concurrency={after}")]);
+            service.await_starts("a", after);
+            service.command(&["submit", "--cancel", &id, "--wait"], 130);
+            service.release("a");
+            restart(&mut service, RESTORE, &[STATE]);
+            service.expect(&id, "cancelled");
+            assert_eq!(service.read("a.deployed"), "");
+            service.command(&["submit", "--resume", &id, "--wait"], 0);
+        }
+    });
 }
 
 #[test]

@@ -171,3 +171,15 @@ fn an_isolated_runs_root_waits_for_a_host_that_isolates() {
         assert!(!replica.run_path(&id, "").exists() && !replica.read("service.log").contains("\"plain\""));
     });
 }
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_roots_own_commands_see_what_its_host_passes_on() {
+    with_shared(|shared| {
+        let fleet = Fleet::start(&shared, &[]);
+        let _host =
+            Process(fleet.host_command("a", "1").arg("--pass-env=REGION").env("REGION", "east").spawn().unwrap());
+        fleet.replica.write("p.flow", r#"treatment main() { sh("echo $REGION") | stdout() }"#);
+        assert_eq!(fleet.replica.command(&["submit", "--wait", "p.flow", "--upload=p.flow"], 0).0, "east\n");
+    });
+}

@@ -465,7 +465,7 @@ impl Queue {
     pub async fn resume(self: &Arc<Self>, id: &str, again: Vec<String>) -> Result<Run> {
         let row = self.row(id).await?;
         let (run, folder) = (row.run.clone(), self.folder(id));
-        let was_cancelled = !run.cancelling && self.is_cancel_noted(&row).await?;
+        let was_cancelled = self.is_shared() && !run.cancelling && self.is_cancel_noted(&row).await?;
         if was_cancelled {
             self.remove_note(RunNote::Cancel, id).await?;
         }

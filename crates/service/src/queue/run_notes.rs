@@ -1,5 +1,5 @@
 //! What replicas note of a run in their bucket before they confirm it, since a restored database may lack it. Without
-//! replicas there are no such notes.
+//! replicas only a cancel is noted, and only if the store answers promptly.
 
 use super::database::{Db, from_json};
 use super::rows::{self, Row};
@@ -62,7 +62,8 @@ impl Queue {
         id: &str,
         call: impl FnOnce(&str) -> offshoot_s3::Result<T> + Send + 'static,
     ) -> Result<T> {
-        let Some(prefix) = self.options.shared_state() else { return Ok(T::default()) };
+        let prefix = self.options.state.as_ref().filter(|_| self.is_shared() || matches!(note, RunNote::Cancel));
+        let Some(prefix) = prefix else { return Ok(T::default()) };
         let url = match note {
             RunNote::Cancel => format!("{prefix}/.offshoot/cancels/{id}"),
             RunNote::Parts => format!("{prefix}/.offshoot/parts/{id}"),
@@ -74,7 +75,12 @@ impl Queue {
 
     pub(super) async fn note_cancel(&self, row: &Row) -> Result {
         let json = serde_json::to_vec(&Stage::of(row)).expect("a stage is plain data");
-        self.with_note(RunNote::Cancel, &row.run.id, |url| notes::write(url, json)).await
+        let note = self.with_note(RunNote::Cancel, &row.run.id, |url| notes::write(url, json));
+        if self.is_shared() {
+            return note.await;
+        }
+        _ = tokio::time::timeout(super::GLANCE_TIME_MAX, note).await;
+        Ok(())
     }
 
     /// Whether it has been cancelled, and not resumed since.

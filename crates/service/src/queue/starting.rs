@@ -56,6 +56,7 @@ impl Queue {
             listen: self.options.root_address(),
             default_cache: self.options.data.join("cache"),
             host_scratch: None,
+            pass_env: &[],
             bulletin: self.is_shared().then(|| replicas::bulletin_path(self)),
             shared_paths: &self.options.shared_path,
             // A store knows that itself, unless the run was moved there.

@@ -9,6 +9,7 @@ use crate::{Error, Result, TOKEN_VARIABLE, reports, reuse};
 use offshoot_core::Outcome;
 use offshoot_engine::reporting::Report;
 use offshoot_graph::{Confinement, Release};
+use offshoot_os::supervise::PASS_ENV_VARIABLE;
 use offshoot_run::Briefing;
 use offshoot_run::residence::has_begun;
 use offshoot_run::term::Term;
@@ -76,6 +77,8 @@ pub struct Site<'a> {
     pub listen: IpAddr,
     pub default_cache: PathBuf,
     pub host_scratch: Option<PathBuf>,
+    /// A host's `--pass-env`.
+    pub pass_env: &'a [String],
     /// Of the runs under the service's `--state`.
     pub bulletin: Option<PathBuf>,
     pub shared_paths: &'a [PathBuf],
@@ -213,6 +216,7 @@ impl Assignment {
         command.args(self.no_cache.then_some("--no-cache"));
         command.env(offshoot_orchestrator::protocol::TEAM_VARIABLE, &self.team);
         command.env(offshoot_orchestrator::protocol::PRIORITY_VARIABLE, self.priority.to_string());
+        command.envs((!site.pass_env.is_empty()).then(|| (PASS_ENV_VARIABLE, site.pass_env.join(","))));
         command.arg("--cache-limit").arg(format!("{}B", self.cache_limit));
         command.arg("--log-limit").arg(format!("{}B", self.log_limit));
         command.arg("--listen").arg(site.listen.to_string()).arg("--")

@@ -202,6 +202,7 @@ impl Keeper {
             listen,
             default_cache: self.data.join("cache"),
             host_scratch: self.data.parent().map(Path::to_owned),
+            pass_env: &self.options.pass_env,
             bulletin: Some(bulletin),
             shared_paths: &[],
             may_have_begun: false,

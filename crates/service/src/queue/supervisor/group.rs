@@ -47,22 +47,9 @@ impl Supervisor {
         }
     }
 
-    /// Whether it was queued before the data folder was copied, so that the original may have gone on without it.
     pub(super) async fn may_be_overtaken(&self) -> bool {
-        let (queue, run) = (self.queue.clone(), self.row.run.clone());
-        if run.group.is_none() || run.cancelling || queue.is_shared() && !self.row.has_home {
-            return false;
-        }
-        // An answer or a time-out also queues a run, and says nothing of its group. So it counts from when it stopped.
-        let asked_at =
-            if self.row.has_waited { self.row.known_ending.unwrap_or(run.submitted_at) } else { run.queued_at };
-        let look = move || {
-            // A backup may have been put over the data folder, and a run that had begun has no seal in the queue.
-            let is_state_copied =
-                || offshoot_storage::Store::is_copied_since(run.state.as_ref(), (asked_at * 1e9) as i64);
-            Ok(queue.is_copied_since(&run.id, asked_at) || asked_at < queue.opened_at && is_state_copied())
-        };
-        blocking(look).await.unwrap_or(true)
+        let (run, is_in_own_folder) = (&self.row.run, !self.queue.is_shared() || self.row.has_home);
+        run.group.is_some() && !run.cancelling && is_in_own_folder && self.is_copied_since_asked().await
     }
 
     /// For a run that ends without a root that has seen its commands stop.

@@ -40,7 +40,7 @@ impl Supervisor {
             return Some(ending);
         }
         if is_take_over {
-            if !self.succeed_earlier_terms(&own).await {
+            if !self.succeed_terms_from(own.named(self.row.first_term.clone()), &own).await {
                 return Some(Outcome::new(Status::Failed, TAKEN_OVER));
             }
             // A root may have begun just before its term ended.
@@ -145,8 +145,7 @@ impl Supervisor {
     }
 
     /// Makes this term the heir of the last one before it. False if the run has been resumed by hand instead.
-    async fn succeed_earlier_terms(&mut self, own: &Term) -> bool {
-        let mut term = own.named(self.row.first_term.clone());
+    pub(super) async fn succeed_terms_from(&mut self, mut term: Term, own: &Term) -> bool {
         while term != *own {
             // A term is in the database before it is in the store. So if `term` is a later one, this finds out.
             self.refresh().await;
@@ -173,8 +172,9 @@ impl Supervisor {
         persist(remove).await;
     }
 
-    async fn keeper(&self) -> Option<Term> {
-        in_store("look for the run's last root", &self.row.term_in_store()?, |own| Term::last(&own.state)).await
+    pub(super) fn keeper(&self) -> impl Future<Output = Option<Term>> + use<> {
+        let own = self.row.term_in_store();
+        async move { in_store("look for the run's last root", &own?, |own| Term::last(&own.state)).await }
     }
 
     pub(super) async fn holds_run(&self) -> bool {
@@ -203,7 +203,7 @@ impl Supervisor {
     }
 }
 
-async fn ending_of(term: &Term) -> Option<Outcome> {
+pub async fn ending_of(term: &Term) -> Option<Outcome> {
     in_store("look for the run's ending", term, Term::ending).await
 }
 

@@ -1,6 +1,7 @@
 //! Sees one run through from its place in the queue to its end, over as many roots as that takes.
 
 mod group;
+mod hindsight;
 mod inheritance;
 mod on_host;
 mod release;
@@ -173,7 +174,14 @@ async fn heir_of(term: &Term) -> Option<Heir> {
 
 impl Supervisor {
     async fn run(mut self, mut adoption: Option<Adoption>) {
-        let mut is_bereft = false;
+        let (mut is_bereft, mut is_adopted) = (false, adoption.is_some());
+        if self.row.has_waited && (self.queue.is_shared() || !self.folder.has_had_root()) {
+            // Its `stdout` needs no mending, and the store may be away.
+            adoption = None;
+            if self.has_left_while_waiting(is_adopted).await {
+                return self.finish(Status::Failed, TAKEN_OVER.into(), None).await;
+            }
+        }
         if self.queue.is_shared() {
             self.leave_to_its_release().await;
             self.recall_cancel().await;
@@ -187,12 +195,15 @@ impl Supervisor {
         }
         loop {
             self.refresh().await;
-            let how = match adoption.take() {
+            let how = match std::mem::take(&mut is_adopted).then(|| adoption.take()) {
                 _ if std::mem::take(&mut is_bereft) => Ok(WAS_SILENT.into()),
-                Some(adoption) => self.adopt(Some(adoption)).await,
+                Some(adoption) => self.adopt(adoption).await,
                 // The database is older than the run's folder, as after it was restored.
                 None if self.is_first && self.folder.path.exists() => self.adopt(None).await,
                 None if self.folder.has_had_root() && self.find_root().await.is_some() => self.adopt(None).await,
+                None if let Some(Outcome { status, message, .. }) = self.recall_ending().await => {
+                    return self.finish(status, shortened(message), Some(crate::now())).await;
+                }
                 None if self.may_be_overtaken().await => {
                     let stop = self.examine(Ok(NEVER_STARTED.into())).await;
                     return self.wind_up(Status::Failed, group::MAY_BE_OVERTAKEN.into(), &stop).await;
@@ -355,6 +366,7 @@ impl Supervisor {
             self.is_first = !self.has_root_elsewhere;
             self.refresh().await;
         }
+        self.forget_spent_again().await;
         if self.row.run.cancelling {
             return Ok(NEVER_STARTED.into());
         }
