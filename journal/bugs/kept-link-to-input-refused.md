@@ -1,12 +1,12 @@
 # kept-link-to-input-refused
 
-Status: open
-Part: 3
+Status: fixed
 
 - **Found by** a model, comparing ordinary builds with 0.3.0.
-- **How it showed.** `npm ci` with `keep: ["node_modules"]` fails if a workspace has a `bin`. Its link leads to an unchanged
-  input, which counts as made by the command since npm has set its mode again. A hard link to it does the same. It worked
-  in 0.3.0.
-- **Promise.** FILE-1. docs/files.md and the upgrade step refuse only a link to "something which the command made".
-- **Likely cause.** `is_dropped` in `crates/commands/src/attempt/links.rs` goes by the time of change.
-- **Test.** `checks/open-bugs/tests/kept-link-to-input-refused`, which is expected to fail.
+- **How it showed.** `npm ci` with `keep: ["node_modules"]` failed if a workspace had a `bin`.
+- **Cause.** npm sets the mode of the link's target again. The check of links went by the time of change, so that input counted
+  as made by the command.
+- **Fix.** For links, a file that was there at the start and hasn't been written to is an input. That takes a disk with times of
+  birth.
+- **Test.** checks/cases/kept-link-to-input-refused.
+- **Cost.** None measured.

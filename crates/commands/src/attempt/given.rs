@@ -25,13 +25,28 @@ impl Given {
     /// `path` starts from the working folder.
     pub fn includes(&self, path: &Path, metadata: &Metadata) -> bool {
         let identity = file_identity(metadata);
-        let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        let was_there = born.map(|born| (born.as_nanos() as i64) < self.start_ns);
+        let was_there = self.was_there(metadata);
         let is_shared = self.has_shared_files && name_count(metadata) > 1 && identity.modified_ns < self.start_ns;
         let is_only_touched =
             if metadata.is_dir() { was_there == Some(true) } else { is_shared && was_there != Some(false) };
-        (identity.changed_ns < self.start_ns || is_only_touched)
-            && !self.cache_folders.iter().any(|folder| path.starts_with(folder))
+        (identity.changed_ns < self.start_ns || is_only_touched) && !self.is_cached(path)
+    }
+
+    /// Also true of an input that the command has only given a mode or another name.
+    pub fn includes_contents(&self, path: &Path, metadata: &Metadata) -> bool {
+        let is_unwritten =
+            self.was_there(metadata) == Some(true) && file_identity(metadata).modified_ns < self.start_ns;
+        self.includes(path, metadata) || is_unwritten && !self.is_cached(path)
+    }
+
+    /// Some disks don't tell.
+    fn was_there(&self, metadata: &Metadata) -> Option<bool> {
+        let born = metadata.created().ok()?.duration_since(UNIX_EPOCH).ok()?;
+        Some((born.as_nanos() as i64) < self.start_ns)
+    }
+
+    fn is_cached(&self, path: &Path) -> bool {
+        self.cache_folders.iter().any(|folder| path.starts_with(folder))
     }
 }
 

@@ -131,6 +131,6 @@ impl LinkCheck {
         };
         let is_kept = |glob: &Glob| glob.matches_as(&name, metadata.is_dir()) || metadata.is_dir() && gives_part(glob);
         let could_travel = metadata.is_file() || metadata.is_dir() || metadata.is_symlink();
-        could_travel && !self.given.includes(path, &metadata) && !self.globs.iter().any(is_kept)
+        could_travel && !self.given.includes_contents(path, &metadata) && !self.globs.iter().any(is_kept)
     }
 }

@@ -1,0 +1,10 @@
+# unnoted-cancel-undone-by-restore
+
+Status: open
+Part: 1
+
+- **Found by** a model, reading a fix.
+- **How it showed.** A queued run is cancelled while its service, which has no replicas, can't reach the bucket. Restoring an
+  earlier backup starts it.
+- **Likely cause.** Only the database knows of that cancel.
+- **Test.** None yet.
