@@ -36,21 +36,23 @@ pub fn name_of<'a>(root: &Root, path: &'a Path, metadata: &Metadata) -> Option<&
     name.filter(|_| file_identity(metadata).modified_ns < root.created_ns)
 }
 
-/// Fails unless an uploaded file holds what it did when the run first opened it.
-pub fn check_content(root: &Root, path: &Path, metadata: &Metadata) -> Result<()> {
+/// Fails unless an uploaded file holds what it did when the run first opened it. Gives its checksum.
+pub fn check_content(root: &Root, path: &Path, metadata: &Metadata) -> Result<u64> {
     let (now, checked) = (file_identity(metadata), &root.checked_uploads);
     let version = key_of(&(now.inode, now.size, now.modified_ns, now.changed_ns));
     let _turn = checked.turns[version as usize % CHECKS_AT_ONCE_MAX].lock();
-    if checked.files.lock().get(version)?.is_none() {
-        let real = path.canonicalize().cant("read", path)?;
-        let key = key_of(&("uploaded content", path_bytes(name_of(root, &real, metadata).unwrap_or(&real))));
-        let content = checksum_at(&real).cant("read", path)?;
-        if !root.identities.lock().is_unchanged(&root.journal, key, content)? {
-            return changed(path.display());
-        }
-        checked.files.lock().insert(version, 0);
+    let known = checked.files.lock().get(version)?;
+    if let Some(content) = known {
+        return Ok(content);
     }
-    Ok(())
+    let real = path.canonicalize().cant("read", path)?;
+    let key = key_of(&("uploaded content", path_bytes(name_of(root, &real, metadata).unwrap_or(&real))));
+    let content = checksum_at(&real).cant("read", path)?;
+    if !root.identities.lock().is_unchanged(&root.journal, key, content)? {
+        return changed(path.display());
+    }
+    checked.files.lock().insert(version, content);
+    Ok(content)
 }
 
 /// What is missing behind an uploaded link may be there for the submitter, so no `try` or `optional` may pass it over.
@@ -94,9 +96,13 @@ pub fn checksum_at(path: &Path) -> io::Result<u64> {
     if !metadata.is_file() {
         return Ok(!checksum(path_bytes(&path.read_link()?)));
     }
-    let (file, mut content) = (File::open(path)?, Prefix::default());
-    for offset in (0..metadata.len()).step_by(BLOCK_BYTES) {
-        content = content.then(&read_at(&file, offset, (metadata.len() - offset).min(BLOCK_BYTES as u64) as usize)?);
+    checksum_of(&File::open(path)?, metadata.len())
+}
+
+pub fn checksum_of(file: &File, len: u64) -> io::Result<u64> {
+    let mut content = Prefix::default();
+    for offset in (0..len).step_by(BLOCK_BYTES) {
+        content = content.then(&read_at(file, offset, (len - offset).min(BLOCK_BYTES as u64) as usize)?);
     }
     Ok(content.crc)
 }

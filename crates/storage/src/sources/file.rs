@@ -17,7 +17,7 @@ use offshoot_treatment::{Input, Output, Start, Treatment, Want};
 use std::fs::{self, File, Metadata};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 /// Any number of sources may wait for their readers, but only this many hold a descriptor meanwhile.
 const HELD_FILES_MAX: usize = 256;
@@ -86,23 +86,26 @@ pub struct OpenFile {
     relinked: Arc<Relinked>,
     identity: u64,
     /// The same with the change time, which that of an uploaded file lacks.
-    exact_identity: u64,
+    exact_identity: AtomicU64,
+    /// The checksum of an uploaded file.
+    content: Option<u64>,
     pub len: u64,
 }
 
 impl OpenFile {
     pub fn open(root: &Root, path: &Path, identity: u64) -> Result<Self> {
         let (file, relinked) = (File::open(path).cant("read", path)?, root.relinked.clone());
-        let mut source =
-            Self { path: path.to_owned(), file: None, relinked, identity, exact_identity: identity, len: 0 };
-        if root.uploaded.get().is_some()
-            && let metadata = file.metadata().cant("read", path)?
-            && restorable_identity(&metadata) == identity
-        {
-            uploaded::check_content(root, path, &metadata)?;
-            source.exact_identity = self::identity(&root.relinked, &metadata);
-        }
-        source.len = source.check(&file)?;
+        let metadata = file.metadata().cant("read", path)?;
+        let (exact_identity, len) = (self::identity(&relinked, &metadata), metadata.len());
+        let content = if root.uploaded.get().is_some() && restorable_identity(&metadata) == identity {
+            Some(uploaded::check_content(root, path, &metadata)?)
+        } else if exact_identity == identity {
+            None
+        } else {
+            return changed(path.display());
+        };
+        let exact_identity = AtomicU64::new(exact_identity);
+        let mut source = Self { path: path.to_owned(), file: None, relinked, identity, exact_identity, content, len };
         if source.len == 0 && !read_at(&file, 0, 1).cant("read", path)?.is_empty() {
             return fail(format!(
                 "can't read `{}`: its content isn't fixed. Use `stdin()` or a command",
@@ -114,13 +117,21 @@ impl OpenFile {
         Ok(source)
     }
 
-    fn check(&self, file: &File) -> Result<u64> {
+    /// Fails if it has changed. Gives `false` for an uploaded file of which only the change time has moved.
+    fn is_untouched(&self, file: &File) -> Result<bool> {
         let metadata = file.metadata().cant("read", &self.path)?;
-        if identity(&self.relinked, &metadata) == self.exact_identity {
-            Ok(metadata.len())
-        } else {
-            changed(self.path.display())
+        let now = identity(&self.relinked, &metadata);
+        if now == self.exact_identity.load(Relaxed) {
+            return Ok(true);
         }
+        if self.content.is_none()
+            || restorable_identity(&metadata) != self.identity
+            || self.content != Some(uploaded::checksum_of(file, self.len).cant("read", &self.path)?)
+        {
+            return changed(self.path.display());
+        }
+        self.exact_identity.store(now, Relaxed);
+        Ok(false)
     }
 
     /// `offset` is in the body, which leaves the holes out.
@@ -135,10 +146,13 @@ impl OpenFile {
             Some(held) => held,
             None => &File::open(&self.path).cant("read", &self.path)?,
         };
-        let data = read_at(file, offset, length).cant("read", &self.path)?;
-        // A writer changes the times before the bytes, so checking afterwards covers what was just read.
-        self.check(file)?;
-        if data.len() < length { changed(self.path.display()) } else { Ok(data) }
+        loop {
+            let data = read_at(file, offset, length).cant("read", &self.path)?;
+            // A writer changes the times before the bytes, so checking afterwards covers what was just read.
+            if self.is_untouched(file)? {
+                return if data.len() < length { changed(self.path.display()) } else { Ok(data) };
+            }
+        }
     }
 }
 
