@@ -2,7 +2,7 @@
 //!
 //! - `documents/HEX` is a manifest or a configuration. It is checked whenever it is read.
 //! - `layers/HEX` is an unpacked layer. It gets that name only once it is whole and synced.
-//! - `layers/HEX.seal` has a hash of that tree from each who unpacked it. A layer that matches none is pulled again.
+//! - `layers/HEX.seal` has a hash of that tree, or one from each pull that raced. A layer that matches none is pulled again.
 //! - `layers/HEX.part` is one that is being unpacked or removed, or was when its process died.
 //! - `layers/HEX.lock` is locked, shared, by all who use the layer or wait for it. Its time is that of the last use.
 //! - `layers/HEX.pull` is locked by the one who pulls it. If that one stands still, the next has `pull1` and `part1`.
@@ -237,19 +237,33 @@ async fn make(folder: PathBuf, prepare: impl Future<Output = io::Result<Fill>>) 
         let (part, _turn) = (turn.part.clone(), turn);
         remove_tree(&part)?;
         fs::create_dir(&part)?;
-        let finish = |()| {
-            let mut seal = File::options().append(true).create(true).open(folder.with_extension("seal"))?;
-            seal.write_all(&seal::of_tree(&part)?)?;
-            seal.sync_all()?;
-            match fs::rename(&part, &folder) {
-                // Another has overtaken this one.
-                Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => remove_tree(&part),
-                renamed => renamed,
-            }
-        };
-        fill(&part).and_then(finish).inspect_err(|_| _ = remove_tree(&part))
+        fill(&part).and_then(|()| put_in_place(&part, &folder)).inspect_err(|_| _ = remove_tree(&part))
     };
     tokio::task::spawn_blocking(replace).await?
+}
+
+/// Seals `part` and makes it the layer, unless another pull has overtaken this one.
+fn put_in_place(part: &Path, layer: &Path) -> io::Result<()> {
+    let (hash, seal_path) = (seal::of_tree(part)?, layer.with_extension("seal"));
+    if layer.exists() {
+        return remove_tree(part);
+    }
+    let append_hash = |path: &Path| -> io::Result<()> {
+        let mut file = File::options().append(true).create(true).open(path)?;
+        file.write_all(&hash)?;
+        file.sync_all()
+    };
+    append_hash(&seal_path)?;
+    match fs::rename(part, layer) {
+        Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => return remove_tree(part),
+        renamed => renamed?,
+    }
+    // 0.3.0 takes a layer with two hashes for a damaged one.
+    if fs::read(&seal_path)? != hash {
+        append_hash(part)?;
+        fs::rename(part, &seal_path)?;
+    }
+    Ok(())
 }
 
 /// A shortage is an error, since it says nothing of the layer.
