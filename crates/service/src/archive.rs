@@ -17,7 +17,6 @@ use tokio::sync::mpsc;
 
 /// Well within what one request may hold.
 const PART_BYTES: usize = 2 << 20;
-pub(crate) const OWNER_BITS: u32 = 0o700;
 const SPLIT_PARTS_AHEAD: usize = 8;
 /// Packing holds a thread, so it ends if its parts aren't taken. A client waits this long for a service to restart.
 const STALL_TIME_MAX: Duration = Duration::from_secs(600);
@@ -153,16 +152,10 @@ impl Packing {
         archive.into_inner()?.flush()
     }
 
-    /// The run may have to make such a folder again, for an output.
-    fn omits_a_folder_in(&self, name: &Path, source: &Path) -> bool {
-        let is_omitted =
-            |entry: fs::DirEntry| !self.files.contains_key(&name.join(entry.file_name())) && entry.path().is_dir();
-        source.read_dir().map_or(true, |entries| entries.flatten().any(is_omitted))
-    }
-
     fn append_to(mut self, archive: &mut tar::Builder<impl Write>) -> io::Result<()> {
-        self.parents.retain(|name, _| !self.files.contains_key(name));
-        self.files.extend(self.parents.clone());
+        for (name, source) in std::mem::take(&mut self.parents) {
+            self.files.entry(name).or_insert(source);
+        }
         let mut first_names = HashMap::new();
         for (name, source) in self.files.iter().filter(|(name, _)| self.lists_top || !name.as_os_str().is_empty()) {
             append_comment(archive, self.tops.get(name).filter(|_| self.lists_top && source.is_file()))?;
@@ -176,8 +169,7 @@ impl Packing {
             } else if first != name {
                 append_link(archive, header_of(&file), tar::EntryType::Link, name, first)
             } else {
-                let is_opened = self.parents.contains_key(name) && self.omits_a_folder_in(name, source);
-                append_own(archive, &file, source, name, if is_opened { OWNER_BITS } else { 0 })
+                append_own(archive, &file, source, name)
             };
             appended.map_err(about(source))?;
             // The library copies to the file's end, whatever size it has put in the header.
@@ -285,9 +277,8 @@ fn append_own(
     file: &fs::Metadata,
     source: &Path,
     name: &Path,
-    added_rights: u32,
 ) -> io::Result<()> {
-    let mode = offshoot_os::mode_without_acl(source, file_mode(file))? | added_rights;
+    let mode = offshoot_os::mode_without_acl(source, file_mode(file))?;
     if mode == file_mode(file) {
         return archive.append_path_with_name(source, name);
     }

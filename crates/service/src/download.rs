@@ -3,7 +3,7 @@
 //!
 //! The folders above an output aren't in the archive. They and the output's own path may be links of the submitter's.
 
-use crate::archive::{self, OWNER_BITS, SPARING_COMMENT, about};
+use crate::archive::{self, SPARING_COMMENT, about};
 use bytes::Bytes;
 use offshoot_filetree::{Folders, check_relative, real_place, remove_tree, saved_folder_mode};
 use offshoot_graph::{FileHeader, FileKind};
@@ -19,6 +19,7 @@ const LOCK: &str = "lock";
 /// As on Linux.
 const LINKS_MAX: usize = 40;
 const EXECUTE_BITS: u32 = 0o111;
+const OWNER_BITS: u32 = 0o700;
 const READ_BITS: u32 = 0o444;
 
 pub(crate) struct Delivery {
