@@ -1,12 +1,12 @@
 # upgrade-briefs-in-plain-text
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model, testing the fixes of secrets, tokens and isolation.
-- **How it showed.** The secrets of a run that 0.3.0 accepted are in `briefing.json` as plain text until its root has read them,
-  even if that root is of this release.
-- **Promise.** SEC-12.
-- **Likely cause.** What is left of briefing-keeps-plain-secret. `Assignment` in crates/service/src/root/assignment.rs calls
-  `encrypt_secrets` by the run's edition, and not by the release of the root that it starts.
-- **Test.** `checks/open-bugs/tests/upgrade-briefs-in-plain-text`, which is expected to fail.
+- **Found by** a model, testing the fixes of secrets.
+- **How it showed.** The secrets of a run that 0.3.0 had accepted were written to `briefing.json` as plain text when its root
+  started.
+- **Cause.** Encryption went by the release that accepted the run.
+- **Fix.** It also goes by the release of the root that is started. Only a root of 0.3.0, which can read no other, gets plain
+  ones.
+- **Test.** checks/cases/upgrade-briefs-in-plain-text.
+- **Cost.** None measured.

@@ -45,11 +45,18 @@ impl Queue {
     }
 
     /// It blocks.
-    pub(super) fn start_root(&self, assignment: &Assignment, submitted_at: f64, program: &Path) -> Result<Root> {
+    pub(super) fn start_root(
+        &self,
+        assignment: &Assignment,
+        submitted_at: f64,
+        program: &Path,
+        release: &str,
+    ) -> Result<Root> {
         let seal = seal::path(&self.options.data, &assignment.id);
         assignment.start(&Site {
             folder: self.folder(&assignment.id),
             program,
+            release,
             uploads: &self.uploads,
             orchestrator: &self.engines.url,
             token_file: &self.engines.token_file,

@@ -71,6 +71,8 @@ pub struct Assignment {
 pub struct Site<'a> {
     pub folder: RunFolder,
     pub program: &'a Path,
+    /// That program's version.
+    pub release: &'a str,
     pub uploads: &'a Uploads,
     pub orchestrator: &'a str,
     pub token_file: &'a Path,
@@ -122,7 +124,7 @@ impl Assignment {
             }
         };
         // A run that an earlier release accepted may get a root of that release, which reads only plain ones.
-        if self.edition >= Release::V0_4 {
+        if self.edition >= Release::V0_4 || site.release == offshoot_orchestrator::protocol::VERSION {
             briefing.encrypt_secrets(&crate::tokens::new_token()?, &mut command);
         }
         briefing.write(&folder.briefing()).map_err(Error::cannot_write("brief the root"))?;

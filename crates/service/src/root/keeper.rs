@@ -196,6 +196,7 @@ impl Keeper {
         job.assignment.start(&Site {
             folder: stay.folder(),
             program: &program,
+            release: &job.release,
             uploads: &Uploads::at(&stay.path, Some(&stay.prefix), job.upload_max)?,
             orchestrator: &self.options.url,
             token_file: &token_file,

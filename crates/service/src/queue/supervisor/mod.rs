@@ -407,8 +407,8 @@ impl Supervisor {
             }
         }
         self.spend_again().await;
-        let starter = queue.clone();
-        let root = blocking(move || starter.start_root(&assignment, submitted_at, &program)).await?;
+        let (starter, release) = (queue.clone(), self.row.release.clone());
+        let root = blocking(move || starter.start_root(&assignment, submitted_at, &program, &release)).await?;
         drop(permit);
         resumption.into_iter().for_each(|it| it.end_once_begun(self.folder.clone()));
         // The run's folder exists now, for those who follow its files.

@@ -13,11 +13,11 @@ OLD=${OFFSHOOT_25E31CF:-}; [ -x "$OLD" ] || exit 2
 export OFFSHOOT_SERVICE_TOKEN=0123456789abcdef0123456789abcdef; (umask 077; echo $OFFSHOOT_SERVICE_TOKEN > token)
 echo "treatment main(key: Secret) { sh('''true''', env: { KEY: key }) }" > p.flow
 api() { curl -sf -m 10 -H "Authorization: Bearer $OFFSHOOT_SERVICE_TOKEN" "127.0.0.1:7410/v1/$1"; }
-copy() { local text=; until [ -n "$text" ]; do read -r text 2> /dev/null < "$1"; done; echo "$text" > seen; }
 try() {
     rm -f seen; bg "$1" serve --data "$2" --token-file token --concurrency 0 > log 2>&1; until_ 'api runs'
     id=$(KEY=made-up-5f3a9c1e "$1" submit p.flow key=env:KEY --upload p.flow) || exit 2; kill $LAST; wait $LAST
-    bg copy "$2/runs/$id/briefing.json"
+    # The root removes only its own name for the file.
+    mkdir -p "$2/runs/$id"; touch seen; ln seen "$2/runs/$id/briefing.json"
     bg "$OFFSHOOT" serve --data "$2" --token-file token > log 2>&1; until_ "api runs/$id | grep succeeded"
     kill $LAST; wait $LAST; [ -s seen ] || exit 2
     ! grep -q made-up-5f3a9c1e seen
