@@ -9,4 +9,5 @@ Status: fixed
 - **Fix.** It is reported as unaccounted for, like a pod that has vanished. Its lease decides, and it is stopped once its run
   releases it.
 - **Test.** `the_users_program_starts_stops_and_lists_engines` (crates/orchestrator/tests/orchestrator/command.rs).
-- **Cost.** The work of a machine that has really died always waits for its lease.
+- **Cost.** The work of a machine that has really died always waits for its lease. If it had a protected `once` command, the run
+  also waits up to two minutes for it to come back before it fails.

@@ -26,7 +26,6 @@ use tokio::time::{Instant, sleep_until};
 const MEMORY_PER_ENGINE: u64 = 256 << 20;
 /// After a shortage no engine starts for this long, so that work with nowhere else to go doesn't spend its attempts at once.
 const SHORTAGE_PAUSE: Duration = Duration::from_secs(4);
-const BUSY_GPU_POLL_PERIOD: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct HostOptions {
@@ -116,10 +115,6 @@ pub type Departures = mpsc::UnboundedReceiver<Departure>;
 pub async fn run_host(options: HostOptions, token: String, mut departures: Departures) -> io::Result<()> {
     let dialer = Dialer::new(&options.url, &token, HOSTS_NAME)?;
     let mut agent = Agent::new(options, token, &dialer)?;
-    tokio::select! {
-        () = agent.outwait_other_gpu_users() => {}
-        Some(departure) = departures.recv() => agent.leave(departure),
-    }
     let (mut welcomed, mut failures) = (false, 0u32);
     while !agent.is_done() {
         let join = agent.join_message();
@@ -356,17 +351,6 @@ impl Agent {
         let mut held = folder::devices_held(self.processes.scratch(), |key| !self.engines.contains_key(key));
         held.retain(|device| self.options.gpu_devices.contains(device));
         held
-    }
-
-    /// An agent that has taken engines over can't wait, since the orchestrator must hear of those.
-    async fn outwait_other_gpu_users(&mut self) {
-        let held = self.gpus_held_by_others();
-        if self.engines.is_empty() && !held.is_empty() {
-            log!("will join once another agent's engines have freed these GPUs: {}", held.join(","));
-            while !self.gpus_held_by_others().is_empty() {
-                tokio::time::sleep(BUSY_GPU_POLL_PERIOD).await;
-            }
-        }
     }
 
     fn gpu_users(&self, device: &String) -> Vec<Key> {

@@ -104,7 +104,13 @@ impl<P: Provider> Remote<P> {
             engines.iter().filter(|(key, it)| it.exists_since.is_some_and(|since| since < time) && !keys.contains(key));
         let missing: Vec<_> = missing.map(|(key, _)| *key).collect();
         drop(engines);
-        missing.into_iter().for_each(|key| self.lost_track(key, "it no longer exists".to_owned()));
+        for key in missing {
+            match self.wish(key, Wish::Run) {
+                // Its run has released it, so its place needn't be held for the rest of its grace.
+                Some(Wish::End(_)) => _ = self.wish(key, Wish::Kill),
+                _ => self.lost_track(key, "it no longer exists".to_owned()),
+            }
+        }
     }
 
     fn report(&self, report: Report) {
