@@ -23,8 +23,9 @@ python3 bench tree cat each-pool --runs 1
 - `tree`'s median fell, but lies within the older build's range, whose first run was slow. Three runs don't settle it.
 - `each-pool`'s ranges overlap.
 
-Much of `cat`'s loss came from [leaving output pipes at 64 KiB](bugs/vmsplice-output-corrupted.md). Two in each engine now start
-with 256 KiB. Builds with 16 codegen units, from just before and after that change, took turns three times:
+Much of `cat`'s loss came from [leaving output pipes at 64 KiB](bugs/vmsplice-output-corrupted.md). Two in each engine once started
+with 256 KiB, which [was undone](bugs/wide-pipe-corrupts-vmsplice.md), so the loss stands.
+Builds with 16 codegen units, from just before and after the widening, took turns three times:
 
 | Figure | Before: every run | Median | After: every run | Median |
 |---|---|---:|---|---:|

@@ -57,7 +57,6 @@ Pipe sizes were tried in turn, three times each, with 4 GiB through `cat`:
 | 1 MiB | 1.77, 2.07, 2.37 |
 
 With default pipes the runner is slower than a shell. Above 256 KiB the differences are within the noise. Linux gives a
-user 64 MiB of pipes by default, so an input grows to 512 KiB only after carrying 1 MiB, and at most 8 do in one engine. An
-output [must keep its size](bugs/vmsplice-output-corrupted.md), so two in each engine start with 256 KiB.
+user 64 MiB of pipes by default, so a pipe grows to 512 KiB only after carrying 1 MiB, and at most 16 do in one engine.
 `vmsplice` would save a copy, but wasn't tried: a command that splices its input onwards keeps referring to the pages
 after the engine has reused them.

@@ -9,5 +9,5 @@ Status: fixed
 - **Fix.** An output is read straight from its pipe, which keeps its size. So does the run's standard input. Sizing every pipe
   before the start would use up a user's allowance for pipes.
 - **Test.** `pages_that_a_writer_lends_are_read_before_it_may_fill_them_again`, in `crates/commands`.
-- **Cost.** Fast output comes in pieces of 256 KiB for two commands of an engine and 64 KiB for others, down from 512 KiB, and its
+- **Cost.** Fast output comes in pieces of 64 KiB, down from 512 KiB, and its
   writer waits during each copy. See [the measurements](../costs-of-0.4.0.md).

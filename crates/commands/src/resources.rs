@@ -5,12 +5,11 @@ use crate::guard::Guard;
 use crate::runner::lock;
 use crate::shortage::Activity;
 use crate::workplace::Workplace;
-use offshoot_os::supervise::PipeReader;
 use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// Each takes a thread while it runs.
 const DISK_JOBS_MAX: usize = 4;
@@ -24,9 +23,6 @@ const BUSY_PIPE_BYTES: usize = 1 << 20;
 const GROWN_PIPE_BYTES: usize = 1 << 20;
 /// Linux allows a user 64 MiB of pipes by default, and gives tiny ones beyond that.
 const GROWN_PIPES_MAX: usize = 8;
-/// An output can't grow once it proves busy, so a few start out wide.
-const WIDE_OUTPUTS_MAX: usize = 2;
-const WIDE_OUTPUT_BYTES: usize = 256 << 10;
 
 pub struct Resources {
     /// Where the first command makes the workplace.
@@ -71,7 +67,6 @@ pub struct Resources {
     disk_jobs: Semaphore,
     removals: Semaphore,
     grown_pipes: Semaphore,
-    wide_outputs: Arc<Semaphore>,
 }
 
 impl Resources {
@@ -108,7 +103,6 @@ impl Resources {
             disk_jobs,
             removals,
             grown_pipes,
-            wide_outputs: Semaphore::new(WIDE_OUTPUTS_MAX).into(),
         }
     }
 
@@ -156,11 +150,6 @@ impl Resources {
     ) {
         let _turn = self.removals.acquire().await;
         on_thread(move || is_spared(&folder) || offshoot_filetree::remove_tree(&folder).is_ok()).await;
-    }
-
-    /// Gives the place that the pipe takes, if one was free.
-    pub fn widen(&self, output: &PipeReader) -> Option<OwnedSemaphorePermit> {
-        self.wide_outputs.clone().try_acquire_owned().ok().filter(|_| output.widen(WIDE_OUTPUT_BYTES))
     }
 
     pub fn pipe_growth(&self) -> PipeGrowth<'_> {

@@ -198,9 +198,7 @@ impl Pipes {
             if spec.timeout_of(step).is_some() || spec.worker {
                 timer.watch_output(&end)?;
             }
-            let is_data = !logged && !spec.worker && !matches!(step, SERVICE | PROBE);
-            let _width = if is_data { attempt.resources.widen(&pipe) } else { None };
-            pipes.outputs.push(Output { name, pipe: Arc::new(pipe), _width, logged, step, transcript: None });
+            pipes.outputs.push(Output { name, pipe: Arc::new(pipe), logged, step, transcript: None });
             pipes.ends.push(end);
         }
         let stdin = stdin.map(|stdin| (None, stdin));

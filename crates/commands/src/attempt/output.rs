@@ -12,7 +12,7 @@ use offshoot_os::supervise::PipeReader;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{Mutex, OwnedSemaphorePermit};
+use tokio::sync::Mutex;
 
 pub const LOG_BYTES_MAX: usize = 64 << 10;
 /// How long a line that ends like the start of a secret waits for the next.
@@ -21,7 +21,6 @@ const WRAP_PATIENCE: Duration = Duration::from_millis(500);
 pub struct Output {
     pub name: CommandOutput,
     pub pipe: Arc<PipeReader>,
-    pub _width: Option<OwnedSemaphorePermit>,
     pub logged: bool,
     pub step: usize,
     /// If it is read, and the command has `checkpoint`.

@@ -17,7 +17,7 @@ pub struct PipeEnd(pub(in crate::supervise) OwnedFd);
 pub struct PipeWriter(OwnEnd);
 
 /// The engine's end of a command's output. A writer may lend its own pages with `vmsplice`, and fill them again once the
-/// pipe has given them up. So this pipe has no porch, and keeps the size that it has when its command starts.
+/// pipe has given them up. So this pipe has no porch, and keeps its size.
 pub struct PipeReader(OwnEnd);
 
 struct OwnEnd {
@@ -109,11 +109,6 @@ impl PipeReader {
         make_named(path)?;
         let reader = OwnEnd::new(open(path, OFlags::RDONLY)?, Interest::READABLE)?;
         Ok((Self(reader), PipeEnd(open(path, OFlags::WRONLY)?)))
-    }
-
-    /// Call it only before its command starts. Gives whether the system allowed it.
-    pub fn widen(&self, bytes: usize) -> bool {
-        kernel::grow_pipe(self.0.pipe.get_ref(), bytes)
     }
 
     /// Waits for bytes, and gives false if none can come any more.

@@ -102,10 +102,6 @@ impl PipeReader {
         Err(no_named_pipes())
     }
 
-    pub fn widen(&self, _bytes: usize) -> bool {
-        false
-    }
-
     pub async fn readable(&self) -> io::Result<bool> {
         loop {
             match peek(&self.0) {
