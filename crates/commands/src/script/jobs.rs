@@ -118,12 +118,14 @@ const SENDERS: [(&str, &str); 4] = [
             case $_sh_word in
                 -[aEdILnPs]) _sh_option=$_sh_word;;
                 --arg-file | --delimiter | --max-args | --max-procs | --max-chars) _sh_option=$_sh_word=;;
+                --) [[ ! $_sh_from ]] || break;;
                 -a*) _sh_from=${_sh_word#-a};; --arg-file=*) _sh_from=${_sh_word#*=};; -*) ;; *) break;;
             esac;
         done;
         if [[ /${_sh_word-} != */kill ]]; then command xargs "$@"; else
-            PATH=/usr/bin:/bin:${PATH-} command cat -- "${_sh_from:--}" >|"$_sh_input" || builtin return;
-            : "$(_sh_excuse _sh_listed "${@:_sh_at+1}" "$(PATH=/usr/bin:/bin:${PATH-} command tr '\0,' '  ' <"$_sh_input")" || :)";
+            command "$(command -pv cat || builtin echo cat)" -- "${_sh_from:--}" >|"$_sh_input" || builtin return;
+            : "$(_sh_excuse _sh_listed "${@:_sh_at+1}"
+                "$(command "$(command -pv tr || builtin echo tr)" '\0,' '  ' <"$_sh_input")" || :)";
             if [[ $_sh_from ]]; then command xargs "${@:1:_sh_at-1}" -a "$_sh_input" "${@:_sh_at}";
             else command xargs "$@" <"$_sh_input"; fi; fi"#,
     ),

@@ -421,10 +421,13 @@ impl<'t> Scanner<'t> {
         }
         if is_sender(words) && !self.text[arguments..].starts_with(b"(") {
             let before = self.text[prefix.clone()].trim_ascii_end();
+            let keywords = has(before, "command") + has(before, "builtin");
             match before.rsplit(u8::is_ascii_whitespace).next() {
-                Some(word @ (b"command" | b"builtin")) => {
+                Some(word @ (b"command" | b"builtin")) if keywords == 1 => {
                     self.outline.direct_senders.push(start + before.len() - word.len())
                 }
+                // No function would be found behind one.
+                _ if keywords > 0 => {}
                 _ if name.contains('/') || !is_sender(name.as_bytes()) => self.outline.direct_senders.push(prefix.end),
                 _ => {}
             }

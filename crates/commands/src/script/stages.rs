@@ -13,7 +13,8 @@ const COMPLAINT: &str = "builtin echo \"a stage of a pipeline was cut off: 10 s 
 
 /// The next reader must see its end first. An input that has ended costs no process.
 pub(super) const DRAIN: &str = "[[ ! -o pipefail ]] || { exec >&-; ! builtin read -r -d '' -n 1 -t 10 _sh_word \
-    || PATH=/usr/bin:/bin:${PATH-} command timeout 10 head -c 268435456 >/dev/null 2>&1 || :; }; ";
+    || command \"$(command -pv timeout || builtin echo timeout)\" 10 \"$(command -pv head || builtin echo head)\" \
+    -c 268435456 >/dev/null 2>&1 || :; }; ";
 
 pub(super) fn edits(stage: &Stage, rules: Rules) -> Vec<Edit> {
     if stage.is_job && rules.signals_jobs && rules.sends_uncaught_signals {

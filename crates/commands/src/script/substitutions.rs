@@ -26,7 +26,7 @@ const PRELUDE: &str = concat!(
 
 /// An exported function has no note to write.
 pub(super) const NOTE: &str = "[[ ! ${_sh_note-} ]] || builtin echo $_sh_status >> \"$_sh_note\" \
-    || PATH=/usr/bin:/bin:${PATH-} command chmod u+x \"$_sh_note\" 2>/dev/null || :; ";
+    || command -p chmod u+x \"$_sh_note\" 2>/dev/null || command chmod u+x \"$_sh_note\" 2>/dev/null || :; ";
 pub(super) const SIGNAL: &str = "[[ ! ${_sh_note-} ]] || builtin kill -URG ${_sh_nearest-} $$ || :; ";
 
 /// Follows a command with a [`Role::Assigned`] or a [`Role::Worker`].
@@ -64,7 +64,7 @@ pub(super) fn await_relay(at: usize) -> String {
          && IFS= builtin read -r _sh_relay <\"${{_sh_note-}}.$BASHPID.relay{at}\" \
          && while [[ -p /proc/$_sh_relay/fd/1 ]] && builtin read -t 0 0>>\"/proc/$_sh_relay/fd/1\"; do \
          ((SECONDS < _sh_until)) || {{ _sh_late=1 _sh_status=141; {NOTE}break; }}; \
-         PATH=/usr/bin:/bin:${{PATH-}} command sleep 0.01 || :; done; \
+         command -p sleep 0.01 || command sleep 0.01 || :; done; \
          [[ ! $_sh_late ]]; }} 2>&- || builtin echo \"a process substitution was still at work 10 s after its reader had \
          stopped. Send its output to a file, or end it with || true\" >&2 || :; {{ "
     )
