@@ -375,7 +375,9 @@ impl Queue {
         self.database.read(move |db| shares::check_room(db, &asker, queued_max)).await?;
         let (proposed, noted) = (fresh.clone(), upload.clone());
         let (id, earlier) = blocking(move || note.propose(proposed, &digest, noted)).await?;
-        if let Some((earlier, new)) = earlier.zip(upload) {
+        if let Some((earlier, mut new)) = earlier.zip(upload) {
+            // A forgotten run comes back with this upload.
+            new.origin.takes_any_upload = false;
             let state = format!("{}/{id}", self.options.shared_state().unwrap_or_default());
             let run = Run { id: id.clone(), team: team.into(), state, ..Run::default() };
             self.check_same_upload(run, Release::CURRENT, earlier, new).await?;
