@@ -147,7 +147,9 @@ pub fn note_end_by_hand(state: &str, incarnation: u32, outcome: &Outcome) -> Res
 /// Whether the run's last root was started by hand, and isn't known to have ended.
 pub fn is_held_by_hand(state: &str) -> crate::error::Result<bool> {
     use crate::error::Error;
-    if Term::last(state).map_err(Error::invalid)?.is_none_or(|keeper| keeper.name != BY_HAND) {
+    let Some(keeper) = Term::last(state).map_err(Error::invalid)? else { return Ok(false) };
+    // An earlier root's write of `keeper` may land late, but an heir is never overwritten.
+    if keeper.name != BY_HAND && keeper.heir().map_err(Error::invalid)? != Some(Heir::ByHand) {
         return Ok(false);
     }
     let Some((record, incarnation)) = offshoot_storage::last_root(state.as_ref()).map_err(Error::invalid)? else {

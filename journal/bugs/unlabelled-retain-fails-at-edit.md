@@ -1,0 +1,11 @@
+# unlabelled-retain-fails-at-edit
+
+Status: open
+Part: 3
+
+- **Found by** a model, testing the fix of `unlabelled-retain-misses-rival`.
+- **How it showed.** On a disk without extended attributes, `sed -i` on a file that `write_files(retain:)` has shown fails the
+  run. In 0.3.0, and on other disks, the run goes on and the file stays.
+- **Promise.** OUT-18.
+- **Likely cause.** `check_unlabelled` (crates/storage/src/sinks/rolling/disk.rs) takes any new inode for another run's file.
+- **Test.** `checks/open-bugs/tests/unlabelled-retain-fails-at-edit`, which is expected to fail.
