@@ -265,7 +265,7 @@ pub struct LocalListing {
 }
 
 enum Body {
-    File(OpenFile, FileLayout),
+    File(Box<OpenFile>, FileLayout),
     Held(Bytes),
 }
 
@@ -371,7 +371,7 @@ impl LocalListing {
             let path = Bytes::copy_from_slice(path_bytes(crate::own_folder::portable(path)));
             return Ok(self.hold(Locator::File { path, identity, holes, range: 0..len }.to_record()));
         }
-        self.body = Body::File(file, FileLayout { holes, ..FileLayout::default() });
+        self.body = Body::File(Box::new(file), FileLayout { holes, ..FileLayout::default() });
         Ok(len)
     }
 }
