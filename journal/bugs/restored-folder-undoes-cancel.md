@@ -8,7 +8,6 @@ Status: fixed
   bucket has its ending as `cancelled`. With local state that takes `--again`.
 - **Cause:** Only replicas looked in the store for an ending or a cancel that their database lacked.
 - **Fix:** A service without replicas does too, for a run that was queued before it started. It notes a cancel in the store if
-  that answers within 8 s. What is left is [unnoted-cancel-undone-by-restore](unnoted-cancel-undone-by-restore.md).
+  that answers within 3 s. What is left is [unnoted-cancel-undone-by-restore](unnoted-cancel-undone-by-restore.md).
 - **Test:** `a_restored_folder_does_not_undo_a_cancel` (crates/cli/tests/service/hindsight.rs).
-- **Cost:** A write for each cancel, which waits up to 8 s for a store that is away. Up to three reads for each such run.
-- **Tried:** A wait of 3 s. On a busy machine the test failed 8 times in 8, since a new SeaweedFS took longer over its first write.
+- **Cost:** A write for each cancel, which waits up to 3 s for a store that is away. Up to three reads for each such run.

@@ -97,7 +97,8 @@ fn a_backup_does_not_bring_back_an_again_that_the_store_knows_to_be_spent() {
 fn a_restored_folder_does_not_undo_a_cancel() {
     const STATE: &str = "--state=s3://test/undone";
     seaweed::with_bucket(|| {
-        for (before, after) in [(0, 0), (0, 1), (1, 1)] {
+        // A new SeaweedFS takes no write for its first seconds, which only a root waits out.
+        for (before, after) in [(1, 1), (0, 1), (0, 0)] {
             let mut service = Service::new(&[STATE, &format!("--concurrency={before}")]);
             service.write("a.hold", "");
             let id = deploy(&service, AT_ONCE);

@@ -1,5 +1,5 @@
 //! What replicas note of a run in their bucket before they confirm it, since a restored database may lack it. Without
-//! replicas only a cancel is noted, and only if the store answers in time.
+//! replicas only a cancel is noted, and only if the store answers promptly.
 
 use super::database::{Db, from_json};
 use super::rows::{self, Row};
@@ -10,10 +10,6 @@ use offshoot_core::Status;
 use offshoot_s3::notes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use std::time::Duration;
-
-/// A store's first write may take seconds, but a cancel must be answered while the store is away.
-const LONE_NOTE_TIME_MAX: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy)]
 pub enum RunNote {
@@ -83,7 +79,7 @@ impl Queue {
         if self.is_shared() {
             return note.await;
         }
-        _ = tokio::time::timeout(LONE_NOTE_TIME_MAX, note).await;
+        _ = tokio::time::timeout(super::GLANCE_TIME_MAX, note).await;
         Ok(())
     }
 
