@@ -33,3 +33,13 @@ Builds with 16 codegen units, from just before and after the widening, took turn
 | ÷ the pipe (target 1) | 0.244, 0.503, 0.453 | 0.453 | 0.748, 0.760, 0.715 | 0.748 |
 
 It still misses its target.
+
+## At 94ac5cdf
+
+The same method, against 25e31cf. Only `cat`'s ranges don't overlap.
+
+| Row | Figure | Before: every run | Median | After: every run | Median | Change |
+|---|---|---|---:|---|---:|---:|
+| `tree` | GB/s | 0.799, 1.44, 1.29 | 1.29 | 1.06, 1.07, 1.04 | 1.06 | −18% |
+| `cat` | GB/s | 1.25, 1.30, 1.29 | 1.29 | 0.608, 0.619, 0.658 | 0.619 | **−52%** |
+| `each-pool` | Items a second | 39,272, 49,550, 40,856 | 40,856 | 38,518, 34,857, 47,223 | 38,518 | −6% |

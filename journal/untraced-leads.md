@@ -14,3 +14,12 @@
   seed also broke `cancel_is_prompt` several times.
 - Tests that reviewers found looser: `outputs_are_whole` doesn't check that all shown bytes arrive, the history check's faultless runs
   have no limit on silence, and two tests in `contract/cache_folders.rs` avoid what now forces a rebuild.
+
+## From testers of 1a3d258c and f31efaff
+
+- A download over a file of mode 755 leaves it 644, while `run` keeps 755.
+- A kept link to an input folder that the command has filled passes, without those files.
+- After a database restore forgets a resume, `submit --cancel` gave 0 while the root carried on. It was seen once.
+- After a resume, `waits_for` left out a finished producer of a stream.
+- A late write of `keeper` may mislead its other readers, as it did [retention](bugs/late-keeper-frees-hand-resume.md).
+- More are in [the promise check of the core](promise-check-of-the-core.md).
