@@ -3,6 +3,7 @@
 //! The command's words are put in an array. A function hands them to this same program, which prints shell code that
 //! replaces them with words for the wrapped text. They go on its input, since they may hold secrets.
 
+use super::jobs::DIRECT_SIGNS;
 use super::own_name;
 use super::scan::Inclusion;
 use super::{Edit, Part, Rules, unwrapped, wrapped};
@@ -30,7 +31,7 @@ pub fn edits(prefix_text: &[u8], Inclusion { prefix, end, is_piped, .. }: &Inclu
     [(prefix.clone(), 5, START.into()), (*end..*end, 0, after)]
 }
 
-/// Defines the function. Text that can hold neither a pipeline nor another inclusion costs no process.
+/// Defines the function. Text that can hold no pipeline, direct sender or other inclusion costs no process.
 pub(super) fn hook(rules: Rules) -> Vec<u8> {
     let flags = [
         (SIGNALS_JOBS, rules.signals_jobs),
@@ -40,12 +41,15 @@ pub(super) fn hook(rules: Rules) -> Vec<u8> {
     let settings = String::from_iter(flags.iter().filter(|flag| flag.1).map(|(name, _)| format!("{name}=1 ")));
     let start = "_sh_hook=_sh_wrap; _sh_wrap() { local _sh_code; \
         case ${_sh_words[0]-} in eval | trap | source | .) ;; *) return $_sh_status;; esac; \
-        case \"${_sh_words[0]}:${_sh_words[*]:1}\" in \
-        [et]*:*[\\|\\&.]* | [et]*:*[\\<\\>]\\(* | [et]*:*eval* | *source* | .:*) \
+        case \"${_sh_words[0]}:${_sh_words[*]:1}\" in ";
+    let senders = String::from_iter(DIRECT_SIGNS.map(|sign| format!("[et]*:*{sign}*kill* | ")));
+    let call = "[et]*:*[\\|\\&.]* | [et]*:*[\\<\\>]\\(* | [et]*:*eval* | *source* | .:*) \
         _sh_code=$(exec 60<&0; builtin printf '%s\\0' \"${_sh_words[@]}\" | ";
     let end = b" script 2>/dev/null) || _sh_code=";
     [
         start.as_bytes(),
+        senders.as_bytes(),
+        call.as_bytes(),
         settings.as_bytes(),
         own_name::SETTING.as_bytes(),
         &program(),

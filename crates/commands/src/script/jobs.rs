@@ -3,6 +3,9 @@
 //! Bash keeps only the last stage's status of a job that has ended. So a failed stage leaves a file, named after the shell
 //! that started the job and the job's number there. And a bare `wait` gives no status at all, so a function takes its place.
 
+use super::has;
+use super::scan::{is_in_name, unquoted};
+
 /// Follows each `&`.
 pub(super) const ENROL: &str = " { _sh_jobs[$!]=${BASHPID-}.${_sh_count-0} _sh_count=$((${_sh_count-0} + 1)); } 2>&-; ";
 
@@ -90,7 +93,7 @@ pub(super) const EXCUSE: &str = r#"_sh_excuse() { IFS=$' \n' _sh_find=$1 _sh_sen
     done; } 2>/dev/null;
     _sh_listed() { builtin printf '%s\n' "$@"; };
     _sh_called() { for _sh_word; do [[ $_sh_word = -* ]] || pgrep -x -- "${_sh_word::15}" || pidof "$_sh_word"; done; };
-    _sh_foresee() { until [[ ${1-kill} = *kill || $1 = *killall ]]; do builtin shift; done;
+    _sh_foresee() { until [[ ${1-} != *=* && ( ${1-kill} = *kill || $1 = *killall ) ]]; do builtin shift; done;
         case ${1-} in *pkill) _sh_find=pgrep;; *killall) _sh_find=_sh_called;; *) _sh_find=_sh_listed;; esac;
         _sh_excuse "$_sh_find" "${@:2}"; };
     _sh_send() { { builtin local -; builtin set +x; } 2>&-; : "$(_sh_foresee "$@" || :)"; "$@"; }; _sh_sends=;
@@ -99,11 +102,34 @@ pub(super) const EXCUSE: &str = r#"_sh_excuse() { IFS=$' \n' _sh_find=$1 _sh_sen
 /// Goes before a sender that no function can stand for. A shell that has only imported the text leaves it out.
 pub(super) const SEND: &str = r#"${_sh_sends+"_sh_send"} "#;
 
-/// Whether a command's words, after any `env` or `sudo`, start with a program that sends signals.
+/// Whether a command's words run a program that sends signals. They may start with the options of `command`, and with
+/// `env` or `sudo` and their settings.
 pub(super) fn is_sender(words: &[u8]) -> bool {
-    let mut names = words.split(u8::is_ascii_whitespace).filter_map(|word| word.rsplit(|&byte| byte == b'/').next());
-    matches!(names.find(|name| !matches!(*name, b"" | b"env" | b"sudo")), Some(b"kill" | b"pkill" | b"killall"))
+    let words = unquoted(words);
+    let mut is_launched = false;
+    for word in words.split(u8::is_ascii_whitespace) {
+        match word.rsplit(|&byte| byte == b'/').next().unwrap_or_default() {
+            _ if is_launched && (word.starts_with(b"-") || word.contains(&b'=')) => {}
+            b"" | b"-p" | b"--" => {}
+            b"env" | b"sudo" => is_launched = true,
+            name => return matches!(name, b"kill" | b"pkill" | b"killall"),
+        }
+    }
+    false
 }
+
+/// Whether a command gives `$!` to `kill`, or assigns it to a variable that a `kill` of the script is given.
+pub(super) fn kills_newest_job(command: &[u8], script: &[u8]) -> bool {
+    let Some(at) = memchr::memmem::find(command, b"$!") else { return false };
+    let mentions = |text: &[u8], name: &[u8]| text.split(|&byte| !is_in_name(byte)).any(|word| word == name);
+    let variable = command[..at].rsplit(|&byte| !is_in_name(byte)).find(|word| !word.is_empty());
+    let mut kills = script.split(|byte| b"\n;&|".contains(byte)).filter(|it| mentions(it, b"kill"));
+    mentions(&command[..at], b"kill")
+        || has(&command[..at], "=") > 0 && variable.is_some_and(|name| kills.any(|it| mentions(it, name)))
+}
+
+/// A sender that no function can stand for has one of these before it.
+pub(super) const DIRECT_SIGNS: [&str; 5] = ["/", "command", "builtin", "env", "sudo"];
 
 /// The commands that send signals, each with the body of the function that takes its place.
 const SENDERS: [(&str, &str); 4] = [
@@ -112,13 +138,13 @@ const SENDERS: [(&str, &str); 4] = [
     ("killall", r#": "$(_sh_excuse _sh_called "$@" || :)"; command killall "$@""#),
     (
         "xargs",
-        r#"builtin local _sh_at=0 _sh_input=$_sh_note.${BASHPID-}.targets _sh_word _sh_option= _sh_from=;
+        r#"builtin local _sh_at=0 _sh_input=$_sh_note.${BASHPID-}.targets _sh_word _sh_option= _sh_from= _sh_end=;
         for _sh_word; do ((++_sh_at)); _sh_word=$_sh_option$_sh_word _sh_option=;
             while [[ $_sh_word = -[0oprtx]?* ]]; do _sh_word=-${_sh_word:2}; done;
             case $_sh_word in
                 -[aEdILnPs]) _sh_option=$_sh_word;;
                 --arg-file | --delimiter | --max-args | --max-procs | --max-chars) _sh_option=$_sh_word=;;
-                --) [[ ! $_sh_from ]] || break;;
+                --) _sh_end=$_sh_at;;
                 -a*) _sh_from=${_sh_word#-a};; --arg-file=*) _sh_from=${_sh_word#*=};; -*) ;; *) break;;
             esac;
         done;
@@ -126,7 +152,8 @@ const SENDERS: [(&str, &str); 4] = [
             command "$(command -pv cat || builtin echo cat)" -- "${_sh_from:--}" >|"$_sh_input" || builtin return;
             : "$(_sh_excuse _sh_listed "${@:_sh_at+1}"
                 "$(command "$(command -pv tr || builtin echo tr)" '\0,' '  ' <"$_sh_input")" || :)";
-            if [[ $_sh_from ]]; then command xargs "${@:1:_sh_at-1}" -a "$_sh_input" "${@:_sh_at}";
+            if [[ $_sh_from ]]; then
+                _sh_end=${_sh_end:-$_sh_at}; command xargs "${@:1:_sh_end-1}" -a "$_sh_input" "${@:_sh_end}";
             else command xargs "$@" <"$_sh_input"; fi; fi"#,
     ),
 ];

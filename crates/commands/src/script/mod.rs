@@ -124,7 +124,8 @@ fn wrapped(script: &[u8], part: Part, rules: Rules) -> Result<Vec<u8>, String> {
     let mut replace = |place, order, parts: &[&str]| edits.push((place, order, parts.concat().into()));
     let is_relayed = |start: &usize| outline.working.contains(start) && !tested_sources.contains(start);
     for &Range { start, end } in &substituting {
-        let awaited = outline.working.range(start..end).filter(|at| is_relayed(at));
+        // Waiting for a server would keep the script from the `kill` that ends it.
+        let awaited = outline.working.range(start..end).filter(|at| is_relayed(at) && !outline.servers.contains(at));
         let awaits = String::from_iter(awaited.map(|&at| substitutions::await_relay(at)));
         let checks = outline.assignments.contains(&start) || !awaits.is_empty();
         replace(start..start, 4, &[substitutions::ARM]);

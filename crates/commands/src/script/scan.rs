@@ -1,7 +1,7 @@
 //! Reads just enough of bash's grammar to find where the stages of pipelines lie, and where here-documents end.
 
 use super::has;
-use super::jobs::is_sender;
+use super::jobs::{DIRECT_SIGNS, is_sender, kills_newest_job};
 use super::printers::{only_checks, printer};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -28,6 +28,8 @@ pub struct Outline {
     pub substitutions: Vec<Range<usize>>,
     /// Where each `<(...)` starts that may do more than print, and whose failure counts.
     pub working: BTreeSet<usize>,
+    /// Where those start whose `$!` the script gives to `kill`.
+    pub servers: BTreeSet<usize>,
     /// Where those start that a command sources whose status is tested.
     pub tested_sources: Vec<usize>,
     /// Whether it may run pipelines that none of those leads to.
@@ -152,7 +154,7 @@ pub fn starts_with_inclusion(value: &[u8]) -> bool {
     )
 }
 
-fn unquoted(word: &[u8]) -> Vec<u8> {
+pub fn unquoted(word: &[u8]) -> Vec<u8> {
     let (mut plain, mut quote, mut bytes) = (Vec::new(), None, word.iter().copied().peekable());
     while let Some(byte) = bytes.next() {
         match (quote, byte) {
@@ -170,7 +172,7 @@ fn ends_word(byte: &u8) -> bool {
     b" \t\n;&|()<>".contains(byte)
 }
 
-fn is_in_name(byte: u8) -> bool {
+pub fn is_in_name(byte: u8) -> bool {
     byte.is_ascii_alphanumeric() || byte == b'_'
 }
 
@@ -267,6 +269,7 @@ impl<'t> Scanner<'t> {
     /// Commands, up to and with `closer`. A branch of a `case` leaves what ends it.
     fn list(&mut self, closer: &str) -> Scanned {
         let (mut is_condition, mut is_negated) = (matches!(closer, "fi" | "done"), false);
+        let mut newest = None;
         loop {
             self.gaps()?;
             let is_over = match closer {
@@ -288,9 +291,11 @@ impl<'t> Scanner<'t> {
                 is_negated = true;
             } else if !self.sees("&&") && !self.sees("&>") && self.eat("&") {
                 self.outline.job_ends.push(self.at);
+                newest = None;
             } else if !(self.eat(";") || self.eat("||") || self.eat("&&")) {
                 let start = self.at;
                 self.nested(Self::pipeline)?;
+                newest = self.follow_newest(newest, start);
                 let is_tested = std::mem::take(&mut is_negated) || is_condition || self.sees("||") || self.sees("&&");
                 let is_function = self.text[..start].trim_ascii_end().ends_with(b"()");
                 if is_tested && !is_function {
@@ -300,6 +305,23 @@ impl<'t> Scanner<'t> {
                 }
             }
         }
+    }
+
+    /// Gives the start of the `<(...)` that `$!` stands for after the pipeline at `from`, from the one before it.
+    fn follow_newest(&mut self, newest: Option<usize>, from: usize) -> Option<usize> {
+        let text = self.text.get(from..self.at)?;
+        if self.outline.job_ends.last().is_some_and(|&end| end > from) {
+            return None;
+        } else if has(text, "<(") + has(text, ">(") > 0 {
+            let Range { start, end } = *self.outline.substitutions.last()?;
+            let before = self.text.get(from..start)?.strip_suffix(b"<(")?;
+            let may_be_in_subshell = before.iter().chain(self.text.get(end..self.at)?).any(|it| b"|(`".contains(it));
+            return (!may_be_in_subshell).then_some(start);
+        }
+        self.outline.servers.extend(newest.filter(|_| kills_newest_job(text, self.text)));
+        let includes = self.outline.inclusions.last().is_some_and(|it| it.prefix.start >= from);
+        let is_function = |word| str::from_utf8(word).is_ok_and(|word| self.functions.contains(word));
+        newest.filter(|_| !includes && !text.split(ends_word).any(is_function))
     }
 
     /// A test never sees a substitution's failure, so that fails the script unless it says `|| true`. Bash then turns `-e` off
@@ -398,7 +420,7 @@ impl<'t> Scanner<'t> {
 
     fn simple_command(&mut self) -> Scanned {
         let start = self.at;
-        self.prefix()?;
+        let first_keyword = self.prefix()?;
         let mut captures = self.captures.split_off(self.captures.partition_point(|it| it.start < start));
         if self.sees("#") || self.rest().first().is_none_or(ends_word) {
             captures.pop();
@@ -420,23 +442,16 @@ impl<'t> Scanner<'t> {
             None => self.last_effect = self.last_effect.max(Some(start)),
         }
         if is_sender(words) && !self.text[arguments..].starts_with(b"(") {
-            let before = self.text[prefix.clone()].trim_ascii_end();
-            let keywords = has(before, "command") + has(before, "builtin");
-            match before.rsplit(u8::is_ascii_whitespace).next() {
-                Some(word @ (b"command" | b"builtin")) if keywords == 1 => {
-                    self.outline.direct_senders.push(start + before.len() - word.len())
-                }
-                // No function would be found behind one.
-                _ if keywords > 0 => {}
-                _ if name.contains('/') || !is_sender(name.as_bytes()) => self.outline.direct_senders.push(prefix.end),
-                _ => {}
-            }
+            let is_program = name.contains('/') || !is_sender(name.as_bytes());
+            // No function would be found behind a keyword.
+            self.outline.direct_senders.extend(first_keyword.or(is_program.then_some(prefix.end)));
         }
         let is_by_variable = name.starts_with('$') && name != "$";
         let passed = self.text.get(arguments..words_end.unwrap_or(self.at)).unwrap_or_default();
         self.outline.passes_inclusion |= starts_with_inclusion(passed) && passed != b"." && !passed.starts_with(b". -");
         let may_hold_code = match &name[..] {
             "eval" | "source" | "." => true,
+            "trap" if has(words, "kill") > 0 && DIRECT_SIGNS.iter().any(|sign| has(words, sign) > 0) => true,
             "trap" => words.iter().any(|byte| b"|$`(.".contains(byte)) || has(words, "eval") + has(words, "source") > 0,
             _ => is_by_variable,
         };
@@ -475,10 +490,12 @@ impl<'t> Scanner<'t> {
         Ok(())
     }
 
-    /// Passes what may come before a command's name.
-    fn prefix(&mut self) -> Scanned {
+    /// Passes what may come before a command's name, and gives the place of the first `command` or `builtin`.
+    fn prefix(&mut self) -> Result<Option<usize>, Stop> {
+        let mut first_keyword = None;
         loop {
             self.blanks();
+            let start = self.at;
             let (rest, descriptor) = (self.rest(), descriptor_length(self.rest()));
             let name = rest.iter().take_while(|&&byte| is_in_name(byte)).count();
             if matches!(rest[descriptor..], [b'<' | b'>', next, ..] if next != b'(') {
@@ -486,8 +503,10 @@ impl<'t> Scanner<'t> {
                 self.redirection()?;
             } else if name > 0 && matches!(rest[name..], [b'=', ..] | [b'+', b'=', ..]) {
                 self.word()?;
-            } else if !(self.eat_keyword("command") || self.eat_keyword("builtin")) {
-                return Ok(());
+            } else if self.eat_keyword("command") || self.eat_keyword("builtin") {
+                first_keyword.get_or_insert(start);
+            } else {
+                return Ok(first_keyword);
             }
         }
     }

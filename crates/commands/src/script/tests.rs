@@ -263,6 +263,7 @@ fn a_signal_excuses_only_the_job_that_the_script_sent_it_to() {
             3,
             "",
         ),
+        (&format!("{work} command -v kill $! >&2; env A=1 echo kill $! >&2; touch go; wait"), 3, ""),
         (": skills; sh -c 'kill -9 $$' & wait", 137, ""),
         ("eval :; sh -c 'kill $$' & wait", 143, ""),
     ]);
@@ -283,6 +284,11 @@ fn a_signal_excuses_only_the_job_that_the_script_sent_it_to() {
         ("", "A=1 builtin kill %1"),
         ("", "env kill -s HUP $!"),
         ("", "/bin/kill $!"),
+        ("", "\"/bin/kill\" $!"),
+        ("", "command -p kill $!"),
+        ("", "command builtin kill $!"),
+        ("", "env -- A=pkill kill $!"),
+        ("", "xargs -a pid -- kill"),
         ("| cat", "kill %%"),
         ("| cat", "kill $(jobs -p)"),
         ("| cat | cat", "kill -s KILL -- $(cat pid)"),
@@ -332,4 +338,28 @@ fn a_program_that_is_told_to_write_a_file_or_to_judge_is_no_printer() {
 fn a_daemon_that_a_substitution_starts_does_not_hold_up_its_reader() {
     let start = "bash -c '{ read -t 100 <&3 || touch late; } &' > /dev/null 2>&1";
     assert_results(&[(&format!("mkfifo go; exec 3<> go; cat <({start}); echo >&3; [ ! -e late ]"), 0, "")]);
+}
+
+#[test]
+fn a_substitution_that_the_script_goes_on_to_kill_is_not_waited_for() {
+    let start = "mkfifo go; exec 3<> go; server() { echo 80; read -t 100 <&3; }; read port < <(server)";
+    for stop in ["kill $!", "echo | cat; kill $!", "pid=$!; true & kill $pid"] {
+        assert_results(&[(&format!("{start}; {stop}; echo >&3; echo $port"), 0, "80")]);
+    }
+}
+
+#[test]
+fn a_substitution_is_not_taken_for_a_job_that_comes_before_or_after_it() {
+    for script in [
+        "a & head <(check) | cat; kill $!",
+        "a & x=$(head <(check)); kill $!",
+        "a & (head <(check)); kill $!",
+        "head <(check); a & kill $!",
+        "a & job=$!; head <(check); pid=$!; kill $job",
+        "head <(check); { a & kill $!; }",
+        "f() { a & }; head <(check); f; kill $!",
+        "head <(check); . lib; kill $!",
+    ] {
+        assert!(super::scan::outline(script.as_bytes()).is_ok_and(|it| it.servers.is_empty()), "{script}");
+    }
 }

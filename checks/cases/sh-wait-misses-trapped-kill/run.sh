@@ -1,5 +1,5 @@
 #!/bin/bash
-# A script stops its own job with a form of `kill` that isn't noticed, and its `wait` fails.
+# `wait` excuses a job that its script has stopped, in a `trap` or `eval` or with a rarer form of `kill`.
 set -u
 W=$(mktemp -d); cd "$W" || exit 2
 trap 'cd /; rm -rf "$W"' EXIT
