@@ -1,17 +1,16 @@
 # changed-secret-unmasked
 
-Status: open
-Part: 1
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** A step writes a secret into a file, and a later one prints that, masked, and fails. `resume` is given
+- **Found by:** a model.
+- **How it showed:** A step writes a secret into a file, and a later one prints that, masked, and fails. `resume` is given
   another value for the secret. The step gets the saved file again, and the log now shows the first value.
-- **Likely cause.** crates/run/src/secrets.rs:44 reads the secrets afresh, and only those values are masked. Nothing notices
-  that saved outputs were made with others.
-- **Elsewhere.** a service's own secret that is replaced while a run waits for an approval; a command's checkpoint.
-- **Tried.** Nothing yet.
-- **A fix to try.** keep a slow, salted hash of each secret. If one has changed while a saved output of a step that had it is
-  still needed, refuse unless the user agrees.
-- **Mind.** a `resume` with a renewed secret is ordinary, and must go on working. Refuse only if a saved output that is still
-  needed was seen to hold the old value, as `--reuse` already finds out.
-- **Test.** `checks/open-bugs/tests/changed-secret-unmasked`, which is expected to fail.
+- **Cause:** Each root read the secrets afresh, and masked only those values.
+- **Fix:** The root searches its records and stored streams for each secret, its lines, words and JSON strings, and its base64.
+  What it finds goes in the journal before the data is acknowledged, and later roots mask that too. A secret that no saved output
+  holds is noted nowhere, and the notes go with the outputs when the run succeeds. A checkpoint needs none, since a command with
+  another secret doesn't get it. Other forms remain: [packed-secret-unmasked-after-change](packed-secret-unmasked-after-change.md).
+- **Test:** `a_replaced_secret_stays_hidden_while_saved_outputs_hold_it` (crates/cli/tests/runs/contract/secrets.rs), and the test
+  in crates/storage/src/sightings.rs.
+- **Cost:** A new kind of journal entry, and one search through what a run with secrets stores. Speed not measured. If an output
+  holds a secret in base64, the journal has it as text until the run succeeds.

@@ -1,7 +1,10 @@
 //! Hides secrets in the messages and names that the core makes.
 
 use bytes::Bytes;
-use offshoot_commands::{SecretForms, masked};
+use offshoot_commands::{SecretForms, masked, secret_signs};
+use offshoot_core::Secrets;
+use offshoot_storage::Store;
+use offshoot_treatment::Fault;
 use std::sync::Arc;
 
 /// It also closes this engine's memory to its commands, which may not have been given those secrets.
@@ -11,6 +14,14 @@ pub fn make_mask(secrets: &[Bytes]) -> offshoot_core::Mask {
     }
     let forms = Arc::new(SecretForms::new(secrets));
     Box::new(move |text| masked_message(text, &forms).into())
+}
+
+/// Adds what the run's saved data holds of values that have since been replaced, at places that no parameter can name.
+pub fn with_earlier_secrets(mut secrets: Secrets, store: &Store) -> Result<Secrets, Fault> {
+    let signs = secret_signs(&Vec::from_iter(secrets.values().cloned()));
+    let earlier = store.look_for_secrets(signs.clone())?.into_iter().filter(|text| !signs.contains_key(text));
+    secrets.extend(earlier.enumerate().map(|(number, text)| (format!("earlier:{number}").into(), text.into())));
+    Ok(secrets)
 }
 
 /// Hides secrets in a failure's message, which may quote data. A quotation that was cut short may end in the start

@@ -27,6 +27,7 @@ mod remote;
 mod rivals;
 mod root;
 mod seal;
+mod sightings;
 mod sinks;
 mod sources;
 mod staging;

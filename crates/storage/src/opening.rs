@@ -143,6 +143,7 @@ impl Recalled {
         let mut root = Root::new(folder, journal, &header, summary.incarnation + 1, areas, observer);
         (root.uploaded, root.relinked, root.seal) = (uploaded, relinked.into(), Arc::new(summary.seal.into()));
         root.placed = placed;
+        *root.sightings.noted.lock() = std::mem::take(&mut summary.sighted);
         (*root.identities.lock(), *root.sinks.lock(), *root.closed_folders.lock()) = (identities, sinks, closed);
         Ok(Self { root, summary, run: header.run, untidy, last_acks })
     }

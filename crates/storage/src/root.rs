@@ -71,6 +71,7 @@ pub struct Root {
     pub seal: Arc<Mutex<Option<Seal>>>,
     /// By their places.
     pub secrets: OnceLock<BTreeMap<Bytes, Bytes>>,
+    pub sightings: crate::sightings::Sightings,
     pub stdin: Arc<Intake>,
     pub stdout: Arc<Printer>,
 }
@@ -117,6 +118,7 @@ impl Root {
             leftovers: Leftovers::default(),
             seal: Arc::default(),
             secrets: OnceLock::new(),
+            sightings: Default::default(),
             stdin: Arc::default(),
             stdout: Arc::default(),
         }

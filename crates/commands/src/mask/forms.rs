@@ -9,7 +9,7 @@ use base64::Engine;
 use base64::prelude::{BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD};
 use bytes::Bytes;
 use serde_json::Value;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Hiding anything shorter, such as a lone brace, would garble the log and hide nothing.
 pub const PART_BYTES_MIN: usize = 4;
@@ -60,15 +60,9 @@ impl Found {
 
 impl SecretForms {
     pub fn new(secrets: &[Bytes]) -> Self {
-        let mut values: Vec<Vec<u8>> = secrets.iter().map(|secret| secret.to_vec()).collect();
-        for json in secrets.iter().filter_map(|secret| serde_json::from_slice(secret).ok()) {
-            add_strings(json, &mut values);
-        }
         let mut forms = BTreeSet::new();
-        for value in &values {
-            // Each line counts too, since tools indent lines and change their ends.
-            let lines = value.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii);
-            forms.extend(lines.chain([&value[..]]).map(|text| Form { text: text.into(), wraps: false }));
+        for value in &values(secrets) {
+            forms.extend(lines(value).chain([&value[..]]).map(|text| Form { text: text.into(), wraps: false }));
             // Tools drop its last line end, or find one in its file that it doesn't have here.
             forms.extend(in_base64(value).chain(in_base64(value.trim_ascii())).map(|text| Form { text, wraps: true }));
         }
@@ -198,6 +192,32 @@ fn spellings(text: &[u8], opener: u8) -> Vec<(usize, String)> {
         }
         _ => Vec::new(),
     }
+}
+
+/// Each secret, and the strings of those that are JSON.
+fn values(secrets: &[Bytes]) -> Vec<Vec<u8>> {
+    let mut values = Vec::from_iter(secrets.iter().map(|secret| secret.to_vec()));
+    for json in secrets.iter().filter_map(|secret| serde_json::from_slice(secret).ok()) {
+        add_strings(json, &mut values);
+    }
+    values
+}
+
+/// Each counts by itself, since tools indent lines and change their ends.
+fn lines(value: &[u8]) -> impl Iterator<Item = &[u8]> {
+    value.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii)
+}
+
+/// What shows that data holds a secret or a part of one, each with the text that it gives away.
+pub fn secret_signs(secrets: &[Bytes]) -> BTreeMap<Vec<u8>, Vec<u8>> {
+    let mut signs = BTreeMap::new();
+    for value in &values(secrets) {
+        let encoded = in_base64(value.trim_ascii()).filter(|letters| letters.len() >= FRAGMENT_BYTES);
+        signs.extend(encoded.map(|letters| (letters, value.clone())));
+        let parts = lines(value).chain(secret_words(value)).chain([&value[..]]);
+        signs.extend(parts.filter(|part| part.len() >= PART_BYTES_MIN).map(|part| (part.into(), part.into())));
+    }
+    signs
 }
 
 fn add_strings(json: Value, strings: &mut Vec<Vec<u8>>) {

@@ -12,6 +12,7 @@ use super::{Launch, Orchestrator, Ports, Root, Scratch, journal};
 use crate::commands;
 use crate::driver::{Driver, Ending, Wiring};
 use crate::intermittent::{self, Sender};
+use crate::masking::with_earlier_secrets;
 use crate::network::{Bootstrap, FLUSH_WAIT_MAX, Membership};
 use offshoot_cache::{Custody, Dispatcher, Hooks, Patron};
 use offshoot_core::{Engine, EngineId, Input, JournalOrder, Outcome, Run, Setup, Status};
@@ -137,7 +138,8 @@ impl Live {
             if settings.single { Default::default() } else { offshoot_fleet::forecast(&program, &arguments, &size_of) };
         let past = launch.past.filter(|_| forecast.can_learn());
         past.iter().for_each(|past| forecast.recall(past.load()));
-        let secrets = Vec::from_iter(launch.secrets.values().cloned());
+        let hidden = with_earlier_secrets(launch.secrets, &root.store).map_err(|fault| Outcome::from(fault).message)?;
+        let secrets = Vec::from_iter(hidden.values().cloned());
         let (state, incarnation) = (&root.state, incarnation.into());
         let custody = match root.store.can_be_taken_over() {
             _ if settings.is_state_a_copy => Custody::Copied,
@@ -179,7 +181,7 @@ impl Live {
         let run = Run {
             program,
             arguments,
-            secrets: launch.secrets,
+            secrets: hidden,
             records: Box::new(records.into_iter().flatten()),
             forecast,
             seed,

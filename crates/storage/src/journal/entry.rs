@@ -113,6 +113,8 @@ pub enum Entry<'a> {
         record: &'a [u8],
         acks: Vec<SinkState>,
     },
+    /// A secret, or a part of one, that a record or a stored stream holds.
+    Sighted(Vec<u8>),
 }
 
 impl Entry<'_> {
@@ -168,6 +170,7 @@ pub struct Summary {
     pub piping: Option<Piping>,
     pub printed_file: Option<PrintedFile>,
     pub seal: Option<Seal>,
+    pub sighted: BTreeSet<Vec<u8>>,
     pub sinks: BTreeMap<u64, OpenSink>,
 }
 
@@ -222,6 +225,7 @@ impl Summary {
             Entry::Settled(state) => drop(self.sinks.remove(&state.id)),
             Entry::PrintingTo(file) => self.printed_file = Some(*file),
             Entry::Sealed(seal) => self.seal = Some(*seal),
+            Entry::Sighted(text) => _ = self.sighted.insert(text.clone()),
             Entry::Printed(offset) => self.printed = *offset,
             Entry::Piped(offset, piping) => (self.printed, self.piping) = (self.printed.max(*offset), Some(*piping)),
             Entry::Revoked => {
@@ -260,6 +264,7 @@ impl Summary {
             .chain(self.printed_file.map(Entry::PrintingTo))
             .chain(self.piping.map(|piping| Entry::Piped(0, piping)))
             .chain(self.seal.map(Entry::Sealed))
+            .chain(self.sighted.into_iter().map(Entry::Sighted))
             .chain(sinks)
             .chain(self.has_succeeded.then_some(Entry::Succeeded))
     }

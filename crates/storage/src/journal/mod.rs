@@ -65,7 +65,7 @@ impl Journal {
     fn compact_and_revise(
         &self,
         snapshot: impl IntoIterator<Item: AsRef<[u8]>>,
-        revise_run: impl FnOnce(&mut Vec<u8>),
+        revise: impl FnOnce(&mut Summary),
     ) -> Result<()> {
         let logs = &mut *self.logs.write();
         let ledger = match &logs.ledger {
@@ -94,8 +94,8 @@ impl Journal {
         ledger.sync()?;
         if let Some(header) = &mut summary.header {
             header.ledger_len = ledger.len();
-            revise_run(&mut header.run);
         }
+        revise(&mut summary);
         let next = Log::open(&self.folder, NEXT_JOURNAL, 0, |_| Ok(()))?;
         let incarnation = summary.incarnation;
         summary
@@ -117,7 +117,13 @@ impl crate::Store {
     /// As [`Self::compact`], for a run that needs nothing more. What it recorded as it began can be revised too.
     pub fn conclude(&self, last_record: &[u8], revise_run: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
         let root = self.root()?;
-        let compact = || root.journal.compact_and_revise([last_record], revise_run);
+        let revise = |summary: &mut Summary| {
+            summary.sighted.clear();
+            if let Some(header) = &mut summary.header {
+                revise_run(&mut header.run);
+            }
+        };
+        let compact = || root.journal.compact_and_revise([last_record], revise);
         if root.keeps_records { root.folder.quota.while_freeing(compact) } else { Ok(()) }
     }
 }

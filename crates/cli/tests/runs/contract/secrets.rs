@@ -49,6 +49,26 @@ fn a_key_printed_a_byte_at_a_time_is_in_no_log_or_record() {
 }
 
 #[test]
+fn a_replaced_secret_stays_hidden_while_saved_outputs_hold_it() {
+    for (save, show) in [("cat", "cat"), ("base64", "base64 -d"), ("cat <(seq 200000) -", "tail -1")] {
+        let program = r#"treatment main(word: Secret) {
+            let login = sh('''echo "user:$WORD" | SAVE > config''', env: { WORD: word }, keep: ["config"], once: true)
+            sh('''SHOW config >&2; [ "$WORD" = third-one ]''', files: login.files, env: { WORD: word }) on engine()
+        }"#;
+        let (folder, first) = (Folder::new(), "q7Zr0wXk3mPv");
+        folder.write("word", first);
+        let state =
+            folder.start(&program.replace("SAVE", save).replace("SHOW", show), "word=file:word").ends("failed").state;
+        for (word, status) in [("second-one", "failed"), ("third-one", "succeeded")] {
+            folder.write("word", word);
+            assert_hidden("a message", folder.resume(&state, "").ends(status).stderr.as_bytes());
+        }
+        assert!(folder.ask(&format!("logs {state}")).contains("user:***"));
+        folder.files(".").iter().for_each(|path| assert_hidden(path, &folder.read(path)));
+    }
+}
+
+#[test]
 fn resume_reads_a_secret_again() {
     let program = r#"treatment main(word: Secret) {
         sh('''[ "$WORD" = right ]; printf '<%s>' "$WORD"''', env: { WORD: word }) on engine() | write("out")
