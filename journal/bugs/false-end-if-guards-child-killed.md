@@ -9,7 +9,9 @@ Part: 1
 - **Likely cause.** crates/os/src/supervise/unix/trees.rs:74. Those three hold the pipe's only writing ends, and the kernel
   kills only the first process group.
 - **Elsewhere.** `pipes` (read).
-- **Tried.** Nothing yet.
+- **Tried.** In a prototype, leaving the pipe's writing end in flight in a socket that the command inherits. `cat` under
+  `timeout` then sees no end once every other holder has closed it. But a program that closes inherited descriptors still does,
+  and the others wait for ever, so it wasn't built.
 - **A fix to try.** let the kernel end the tree where it can, with the guard as first process of a PID namespace. Without
   such rights no fix is possible, since any holder can be killed too.
 - **Mind.** in a PID namespace a command's `$$` is no longer the machine's number for it. That breaks pid files, and cases

@@ -9,7 +9,8 @@ Part: 1
 - **Likely cause.** crates/commands/src/guard/server.rs:31. Only a death by SIGTERM is held back for the guard's own signal,
   and only for 0.3 s.
 - **Elsewhere.** any outside SIGTERM to such a command alone.
-- **Tried.** Nothing yet.
+- **Tried.** Comparing what a parent sees of `exit 0` with and without a handled SIGTERM, on Linux. The answer of `waitid`, the
+  pending signals in `/proc` and `ru_nsignals` are the same.
 - **A fix to try.** no whole fix is possible without tracing the command's signals, since its exit looks like any other. It
   can be narrowed: drop a result that is neither acknowledged nor cached if the guard is signalled soon after, at the cost of
   a wait.
