@@ -15,6 +15,7 @@ pub(super) const NOTE_FAILURE: &str = "[[ $_sh_status = 0 || ! -o pipefail || ! 
 
 /// A job that the script has signalled counts only if it is the last that `wait` names. A status with the job still there
 /// means that a trap has run, or that the job is disowned. Before 5.1, bash can't say which job `wait -n` has reported.
+/// The jobs are listed in a file if the disk has room, since a `$(...)` isn't told of those that have ended.
 pub(super) const WAIT: &str = r#"wait() { { builtin local - _sh_job _sh_last=0 _sh_first=0 _sh_file _sh_named=$#; builtin set +x; } 2>&-;
     if [[ ${1-} = -n && :${2-} != :-* ]] && ((BASH_VERSINFO * 100 + BASH_VERSINFO[1] > 500)); then
         builtin wait -p _sh_job "$@" || _sh_last=$?; [[ ${_sh_job-} ]] && builtin unset "_sh_jobs[$_sh_job]"; builtin return $_sh_last;
@@ -22,7 +23,8 @@ pub(super) const WAIT: &str = r#"wait() { { builtin local - _sh_job _sh_last=0 _
         _sh_wait "$@"; builtin return $_sh_last;
     fi;
     ((_sh_named)) || builtin set -- "${!_sh_jobs[@]}";
-    [[ $* != *%* ]] || builtin local _sh_list="$(builtin jobs -l)";
+    [[ $* != *%* ]] || { builtin local _sh_list; _sh_file=$_sh_note.${BASHPID-}.jobs;
+        builtin jobs -l 2>&- >|"$_sh_file" && _sh_list=$(<"$_sh_file") && [[ $_sh_list ]] || _sh_list=$(builtin jobs -l); };
     [[ $* != *%* ]] || for _sh_job; do
         builtin shift; builtin set -- "$@" "$([[ $_sh_job = %* ]] && _sh_job_of "$_sh_job" || builtin echo "$_sh_job")";
     done;

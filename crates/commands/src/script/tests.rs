@@ -256,6 +256,7 @@ fn a_signal_excuses_only_the_job_that_the_script_sent_it_to() {
         (&format!("(sleep 600 & echo $! > pid); {work} kill -9 $(cat pid); touch go; wait"), 3, ""),
         (&format!("{work} kill -STOP $!; kill -s CONT $!; touch go; wait"), 3, ""),
         (&format!("{work} touch go & wait %1 %2"), 3, ""),
+        (&format!("{work} a=$!; touch go & while [[ -e /proc/$a || -e /proc/$! ]]; do :; done; wait %1 %2"), 3, ""),
         (
             &format!(
                 "{work} /bin/kill -0 $!; echo $! > pid; pkill -F pid -0; xargs -a pid echo kill >&2; touch go; wait"
