@@ -1,14 +1,14 @@
 # cache-folders-skip-relink
 
-Status: open
-Part: 1
+Status: fixed
 
 - **Found by** a model, testing `cache_folders`.
 - **How it showed.** A Makefile changes an input that is a link, as with `ln -sf prod config`, or the mode of an input, and notes
   that with a stamp in one of its `cache_folders`. The next run gets the stamp beside the unchanged input, and builds with the
   wrong file or mode, with exit 0.
-- **Promise.** CACHE-6, CORE-1 (docs/cache.md: "Nor is a version used whose command changed or removed an input").
-- **Likely cause.** `Visit::send` in `crates/folders/src/visit.rs` marks an input `REWRITTEN` only if it is a plain file whose
-  bytes differ. `Hashes::is_touched` in scan.rs knows no links, and modes aren't compared. A remainder of
-  `cache-folders-skip-patch`.
-- **Test.** `checks/open-bugs/tests/cache-folders-skip-relink`, which is expected to fail.
+- **Cause.** A version noted an input as rewritten only if it was a plain file whose bytes differed.
+- **Fix.** The kind of every input is compared too, with its mode or target. That takes in links and folders.
+- **Test.** `they_start_empty_after_a_command_changed_the_target_kind_or_mode_of_an_input`
+  (crates/cli/tests/runs/contract/cache_folders.rs).
+- **Cost.** A command that changes an input's mode in every run, as `chmod -R u+w .` can, gets only its `dependency_folders`
+  back. One more system call for each input.

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use std::collections::HashMap;
 use std::io;
 
-/// A version has this for the hash of an input that its command changed or removed.
+/// A version has a file with this hash for an input, of any kind, that its command changed or removed.
 pub const REWRITTEN: Digest = [u8::MAX; 32];
 
 #[derive(Debug, PartialEq)]

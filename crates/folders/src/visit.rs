@@ -7,7 +7,7 @@ use crate::protocol::{Digest, Line, Opened, Reply, Request, unexpected};
 use crate::scan::{Hashes, about, on_disk, shown};
 use crate::secrets::Secrets;
 use crate::slot::{self, SLOTS_MAX, Slot};
-use crate::tree::{Content, Tree, ancestors, parent};
+use crate::tree::{Content, Entry, Tree, ancestors, parent};
 use crate::version::{Draft, Maker, Version};
 use crate::wish::Wish;
 use crate::{dating, restore};
@@ -85,6 +85,17 @@ struct Lists {
 fn has_content(root: &Path, path: &Bytes, content: &Content) -> bool {
     let now = Hashes::default().scan(root, std::slice::from_ref(path), 1);
     now.is_ok_and(|now| now.get(path).is_some_and(|now| now.content == *content))
+}
+
+/// Whether it still has its kind, and its mode or target.
+fn has_form(root: &Path, path: &Bytes, entry: &Entry) -> bool {
+    let place = on_disk(root, path);
+    let is_kind = match &entry.content {
+        Content::Link { target } => return place.read_link().is_ok_and(|now| offshoot_os::path_bytes(&now) == target),
+        Content::File { .. } => fs::Metadata::is_file,
+        Content::Folder => fs::Metadata::is_dir,
+    };
+    place.symlink_metadata().is_ok_and(|now| is_kind(&now) && offshoot_os::file_mode(&now) == entry.mode)
 }
 
 impl Visit {
@@ -376,12 +387,11 @@ impl Visit {
         let root = self.root();
         // What was built from an input that the command rewrote isn't built from that input.
         for (path, input) in inputs.iter_mut() {
-            if !input_hashes.is_touched(&root, path) {
-                continue;
-            }
-            let is_same = has_content(&root, path, &input.content);
-            if let Content::File { hashes, .. } = &mut input.content {
-                *hashes = [if is_same { Digest::default() } else { REWRITTEN }].into();
+            let is_touched = input_hashes.is_touched(&root, path);
+            if !has_form(&root, path, input) || is_touched && !has_content(&root, path, &input.content) {
+                input.content = Content::File { hashes: [REWRITTEN].into(), len: 0 };
+            } else if is_touched && let Content::File { hashes, .. } = &mut input.content {
+                *hashes = [Digest::default()].into();
             }
         }
         let given = self.wish.command.products.list(&root, &inputs, |path| self.wish.loses(path), self.entries_max)?;

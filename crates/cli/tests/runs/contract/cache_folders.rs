@@ -194,6 +194,25 @@ fn an_input_inside_a_folder_wins_and_one_that_the_command_rewrote_for_a_while_co
 }
 
 #[test]
+fn they_start_empty_after_a_command_changed_the_target_kind_or_mode_of_an_input() {
+    for (change, second) in [
+        ("ln -sf a link; chmod u+r a empty", ""),
+        ("ln -sf b link", "made"),
+        ("rm link; cp a link", "made"),
+        ("rm link", "made"),
+        ("chmod u+x a", "made"),
+        ("chmod 701 empty", "made"),
+        ("rmdir empty", "made"),
+    ] {
+        let folder = sources();
+        std::os::unix::fs::symlink("a", folder.path("src/link")).unwrap();
+        fs::create_dir(folder.path("src/empty")).unwrap();
+        let script = format!("if ! test -e target; then mkdir target; {change}; echo made; fi");
+        assert_eq!([(); 2].map(|()| build(&folder, &script, "").0), ["made", second], "{change}");
+    }
+}
+
+#[test]
 fn they_are_kept_apart_by_scope_program_step_and_kind_of_engine() {
     let folder = Folder::new();
     let call = format!(r#"sh('''{COUNT}''', cache_folders: ["./target/"])"#);
