@@ -5,6 +5,7 @@ use crate::backend::{Backend, Key};
 use crate::protocol::{Reply, Session};
 use offshoot_fleet::{EngineId, Priority};
 use offshoot_graph::Needs;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 pub(super) const REVIEW_PERIOD: Duration = Duration::from_millis(250);
@@ -30,6 +31,7 @@ impl<B: Backend> Scheduler<B> {
         heads.sort();
         let mut heads: Vec<_> = heads.into_iter().map(|(rank, among, at)| (rank, among.clone(), at)).collect();
         heads.dedup_by(|later, earlier| later.1 == earlier.1);
+        let mut unyielding = BTreeSet::new();
         for (rank, among, granted_at) in heads.into_iter().take(KINDS_REVIEWED_MAX) {
             let since = self.runs[&rank.key.session].waiting(rank.key.engine).since;
             let wait = Wait {
@@ -40,12 +42,14 @@ impl<B: Backend> Scheduler<B> {
                 stalled: now - since.max(granted_at),
             };
             if wait.waited >= PATIENCE {
-                self.make_room(now, &wait, &among);
+                unyielding.extend(self.make_room(now, &wait, &among));
             }
             if wait.essential && wait.stalled >= PATIENCE {
                 self.clear_a_machine(rank.key);
             }
         }
+        // Only now, since it may grant one of the heads.
+        unyielding.into_iter().for_each(|session| self.lend_kept_room(now, session));
     }
 
     /// The run's own engines may be spread so that no machine has room, though there is enough in all.
@@ -61,7 +65,8 @@ impl<B: Backend> Scheduler<B> {
         }
     }
 
-    fn make_room(&mut self, now: Duration, wait: &Wait, among: &Needs) {
+    /// Gives the runs that have been asked for an engine before, and have given none.
+    fn make_room(&mut self, now: Duration, wait: &Wait, among: &Needs) -> Vec<Session> {
         let holders = self.runs.iter().map(|(&session, run)| Holder { session, run, held: run.held_among(among) });
         let holders: Vec<_> = holders.filter(|holder| holder.held > 0 && holder.session != wait.session).collect();
         let rested = |at: Option<Duration>| at.is_none_or(|at| at + RESPITE <= now);
@@ -71,6 +76,7 @@ impl<B: Backend> Scheduler<B> {
             .filter(|holder| rested(holder.run.tidied_at))
             .map(|holder| (holder.session, Priority::Ahead))
             .collect();
+        let mut unyielding = Vec::new();
         if wait.waited >= PATIENCE + REVIEW_PERIOD {
             let waiter = &self.runs[&wait.session];
             let candidates =
@@ -83,6 +89,10 @@ impl<B: Backend> Scheduler<B> {
                 .filter(|holder| wait.essential && wait.stalled >= patience && holder.run.is_stuck())
                 .map(|holder| (holder.run.seniority(), holder.session))
                 .filter(|place| *place > (waiter.seniority(), wait.session));
+            if wait.essential && wait.stalled >= patience + RESPITE {
+                let pressed_in_vain = candidates().filter(|holder| holder.run.pressed_at.is_some());
+                unyielding.extend(pressed_in_vain.map(|holder| holder.session));
+            }
             let fair_share = waiter.held_among(among) + 1;
             let is_gathering = wait.essential && self.is_gathering(wait.session);
             let has_too_many = |holder: &Holder| match holder.run.team == waiter.team || is_gathering {
@@ -103,6 +113,21 @@ impl<B: Backend> Scheduler<B> {
                 *(if up_to == Priority::Ahead { &mut run.tidied_at } else { &mut run.pressed_at }) = Some(now);
             }
             self.reply(session, Reply::Reclaim { among: among.clone(), up_to });
+        }
+        unyielding
+    }
+
+    /// A stuck run that keeps its engines must finish before they are free, so room that is kept for others is no use to them.
+    fn lend_kept_room(&mut self, now: Duration, session: Session) {
+        for (needs, rank) in self.runs[&session].ranks(session) {
+            let may_be_kept = self.queues.keys().any(|other| *other != needs);
+            if may_be_kept
+                && rank.priority.0 == Priority::Essential
+                && self.limits.next_start() <= now
+                && self.limits.full(&needs, |_| 0).is_none()
+            {
+                self.try_grant(now, rank, &needs, &[]);
+            }
         }
     }
 }

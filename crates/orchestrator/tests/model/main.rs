@@ -1,6 +1,7 @@
 //! Real brokers and a real scheduler, around modelled runs, on a simulated clock. One seed replays a whole case.
 
 mod dormancy;
+mod kept_room;
 mod programs;
 mod restarts;
 mod run;
