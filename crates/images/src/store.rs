@@ -11,7 +11,7 @@
 use crate::digest::Digest;
 use crate::manifest::{Config, Descriptor, Manifest};
 use crate::registry::{self, Registry};
-use crate::turn::Turn;
+use crate::turn::{SILENCE_MAX, Turn};
 use crate::{cover, layer, seal};
 use futures::{StreamExt, TryStreamExt};
 use offshoot_blobs::{Blob, Exchange};
@@ -22,7 +22,7 @@ use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 const FOLDER_VARIABLE: &str = "OFFSHOOT_IMAGE_STORE";
 const CONFIG_BYTES_MAX: u64 = 4 << 20;
@@ -213,8 +213,7 @@ type Fill = Box<dyn FnOnce(&Path) -> io::Result<()> + Send>;
 
 /// `prepare` is awaited only if the layer has to be made.
 async fn hold(folder: PathBuf, prepare: impl Future<Output = io::Result<Fill>>) -> io::Result<HeldLayer> {
-    let in_use = lock_shared(&folder.with_extension("lock")).await?;
-    in_use.set_modified(SystemTime::now())?;
+    let in_use = mark_in_use(&folder.with_extension("lock")).await?;
     if !is_whole(folder.clone()).await? {
         make(folder.clone(), prepare).await?;
     }
@@ -286,26 +285,36 @@ fn set_aside(layer: &Path, part: &Path) -> io::Result<()> {
     Ok(())
 }
 
-async fn lock_shared(path: &Path) -> io::Result<File> {
-    let file = File::options().read(true).append(true).create(true).open(path)?;
-    loop {
+/// It goes on without the lock while a removal stands still. Should that yet take the layer, its image no longer stands.
+async fn mark_in_use(lock: &Path) -> io::Result<File> {
+    let (file, began) = (File::options().read(true).append(true).create(true).open(lock)?, Instant::now());
+    file.set_modified(SystemTime::now())?;
+    while began.elapsed() < SILENCE_MAX {
         match file.try_lock_shared() {
             Ok(()) => return Ok(file),
             Err(TryLockError::WouldBlock) => tokio::time::sleep(LOCK_LOOK_EVERY).await,
             Err(TryLockError::Error(error)) => return Err(error),
         }
     }
+    let same = file.try_clone()?;
+    std::thread::Builder::new().spawn(move || same.lock_shared()).map(|_| file)
 }
 
 /// What can't be removed now is tried again after the next pull. Lock files stay, since others may have them open.
 fn remove_unused(layers: &Path) {
     let remove = |lock: PathBuf| -> io::Result<()> {
         let in_use = File::open(&lock)?;
-        if in_use.metadata()?.modified()?.elapsed().is_ok_and(|unused| unused > UNUSED_TIME_MAX) {
+        let is_unused =
+            || io::Result::Ok(in_use.metadata()?.modified()?.elapsed().is_ok_and(|it| it > UNUSED_TIME_MAX));
+        if is_unused()? {
             in_use.try_lock()?;
             let layer = lock.with_extension("");
             let turns = Turn::take_all(&layer)?;
-            set_aside(&layer, &turns[0].part)?;
+            remove_tree(&turns[0].part)?;
+            // Someone may have come for it meanwhile, and not have waited.
+            if is_unused()? {
+                set_aside(&layer, &turns[0].part)?;
+            }
             drop(in_use);
             turns.iter().try_for_each(|turn| remove_tree(&turn.part))?;
         }

@@ -45,3 +45,31 @@ fn a_command_whose_store_is_deleted_runs_again() {
         assert_eq!(site.text("out").trim(), "1", "{options}");
     }
 }
+
+#[test]
+#[ignore = "needs root, docker-registry and a static busybox"]
+fn a_command_runs_again_if_a_file_has_gone_from_a_layer_that_its_engine_holds() {
+    let site = Site::new(ORDINARY_USER);
+    site.push(&[Layer::busybox(), Layer::default().file("a/b", "one").file("a/c", "two")]);
+    let body = format!(
+        r#"let first = exec(["sh", "-c", ":"]) on engine(image: image)
+        let damage = sh('''rm "$LAYERS"/*/a/c''', env: {{ LAYERS: {:?} }}, after: [first])
+        exec(["sh", "-c", "cat /a/*"], after: [damage]).stdout on engine(image: image) | write("out")"#,
+        site.path(".cache/offshoot/images/layers")
+    );
+    site.start(&body, "--single").ends_with(0);
+    assert_eq!(site.text("out"), "onetwo");
+}
+
+#[test]
+#[ignore = "needs root, docker-registry and a static busybox"]
+fn a_removal_that_stands_still_does_not_keep_a_run_from_that_layer() {
+    let site = Site::new(ORDINARY_USER);
+    site.push_version("one");
+    assert_eq!(site.output(crate::pulling::VERSION, ""), "one");
+    let layer = site.path(site.shell("dirname .cache/offshoot/images/layers/*/version").trim());
+    let locks = ["lock", "pull"].map(|kind| std::fs::File::open(layer.with_extension(kind)).unwrap());
+    locks.iter().for_each(|file| file.lock().unwrap());
+    std::fs::remove_file(layer.with_extension("seal")).unwrap();
+    assert_eq!(site.output(crate::pulling::VERSION, ""), "one");
+}

@@ -77,8 +77,7 @@ impl Attempt {
 
     /// What was done in a container counts only if its image and its network were there to the end.
     pub(super) async fn confirm_image(&self, container: Option<&Arc<Container>>) -> Step<()> {
-        // A cached result would outlive the damage.
-        if let Some(image) = container.and_then(|it| it.image.as_ref()).filter(|_| self.spec.cache) {
+        if let Some(image) = container.and_then(|it| it.image.as_ref()) {
             let mut shortage = Shortage::new(&self.resources.activity);
             while let Err(error) = image.check_again().await {
                 shortage.wait(&error).await?;
