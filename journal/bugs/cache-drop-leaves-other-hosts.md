@@ -10,6 +10,7 @@ remove them.
 
 **Cause.** Nothing lists the hosts that have copies, and `drop` can't reach them.
 
-**Fix.** None yet.
+**Tried.** Only on paper. No fix is whole: `drop` has no way to a host, and a host may be off. Engines could remove the copies
+when they next serve that cache, but that leaves every host that doesn't.
 
 **Test.** `checks/open-bugs/tests/cache-drop-leaves-other-hosts`.

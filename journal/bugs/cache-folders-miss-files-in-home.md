@@ -10,4 +10,8 @@ Part: 1
 - **Promise.** CACHE-6, CORE-1 (docs/cache.md: if a file "was left outside the folders", "every input is dated now").
 - **Likely cause.** `Products::list` in `crates/folders/src/products.rs` looks for such files only below `work/`. A remainder of
   `cache-folders-still-partial`.
+- **Tried.** Treating those files like the ones that are left in the working folder, by putting `HOME` there. `cargo build` then
+  compiled from nothing in each of three runs, since it leaves `~/.cargo/.global-cache`. So that fix ends the manual's own
+  incremental build, and any with a log in `$TMPDIR`, and wasn't made. Nothing tells such a file from one that a stamp stands
+  for.
 - **Test.** `checks/open-bugs/tests/cache-folders-miss-files-in-home`, which is expected to fail.

@@ -10,7 +10,7 @@ of a host other than the root's.
 
 **Cause.** What a script starts can't be known, and a hand-off's key is needed before it has an engine.
 
-**Fix.** None is possible without running the command. A hash of all of `PATH` would lose most hits, and still miss
+**Tried.** No fix is possible without running the command. A hash of all of `PATH` would lose most hits, and still miss
 libraries. An `image` puts the tools in the key.
 
 **Test.** `checks/open-bugs/tests/cache-ignores-tools-of-scripts`.

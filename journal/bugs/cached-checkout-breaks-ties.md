@@ -11,8 +11,9 @@ Part: 1
 **Cause.** The ties of a fresh checkout are down to chance, so a cached command gets its files with none, and the key
 says so.
 
-**Fix.** None yet. The key must stand for what the command is given, so keeping the ties puts them in it, and fresh
-clones then seldom hit: see `cache-misses-fresh-checkout`. Nothing tells a chance tie from a meant one.
-`shared-files-lose-ties` was the other half.
+**Tried.** Measuring what keeping the ties would cost. The key must stand for what the command is given, so it would have them.
+Five clones of one commit, with 1,784 files compared, had five patterns of ties, so none would have hit. That brings back
+`cache-misses-fresh-checkout`, and so wasn't built. Nothing tells a chance tie from a meant one. `shared-files-lose-ties` was
+the other half.
 
 **Test.** `checks/open-bugs/tests/cached-checkout-breaks-ties`.

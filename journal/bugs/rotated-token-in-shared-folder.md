@@ -9,4 +9,7 @@ Part: 1
 - **Promise.** SEC-8 (CAV-C2 admits it).
 - **Likely cause.** What is left of rotated-token-readable. `hide` in crates/cli/src/token.rs covers such a file again only
   every 50 ms.
+- **Tried.** Covering the whole folder, which is kept for a folder with no other use. No fix exists for one that commands need:
+  the new token is first written there under a name that the agent can't know, and can be read before any rename. What is left
+  is to refuse such a file, which would stop every agent that has its token in its working folder.
 - **Test.** `checks/open-bugs/tests/rotated-token-in-shared-folder`, which is expected to fail.
