@@ -43,7 +43,7 @@ _CHANGED_AFTER = {
     },
     "25e31cf": {
         "exclusions beside both `keep` and `keep_optional`": ["!", r"\bkeep:", r"\bkeep_optional:"],
-        "an `approval` beside a `repeatable` command": [r"\bapproval\(", r"\brepeatable:"],
+        "an `approval` that waits for a `repeatable` command": [r"\bapproval\(", r"\brepeatable:"],
         "an `each` with `after` whose items pass an outer source on": [r"\bafter: \w+ =>", r"\bread_(files|git)\("],
         "`steps` with an input": [r"\| steps\("],
         "a script's `wait` for several programs": [r"(\n *|[;&] )wait\b(?! \$!)"],

@@ -8,4 +8,7 @@ Part: 1
   takes the next file of that name (from reading, not yet shown).
 - **Likely cause.** `Stragglers::remove` records a removal only once a try has failed. See
   [minio-late-delete-takes-new-segment](minio-late-delete-takes-new-segment.md).
+- **Tried.** Two designs, neither built. Journalling each removal before it is sent makes the state grow, which `retain` promises
+  not to. A new root could instead doubt the removals of the commit that it finishes. But then an ordinary take-over fails a run
+  for 30 minutes if its names come again, and a paused root may still sign its request later than that.
 - **Test.** None yet.

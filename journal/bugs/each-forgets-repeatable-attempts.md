@@ -1,14 +1,13 @@
 # each-forgets-repeatable-attempts
 
-Status: open
-Part: 1
+Status: fixed
 
 - **Found by** a model, testing the comparison of a `repeatable` command with its finished attempt, inside an `each`.
 - **How it showed.** An `each` builds three packages with a `repeatable` command, and their tests pass. The run fails later, a
   tool changes, and `resume` builds the first one differently. A `once` command deploys it untested, with exit 0.
-- **Promise.** CORE-2, CORE-6.
-- **Likely cause.** `forget_items` (crates/core/src/execution/each.rs) drops the checkpoints of joined items, so `earlier_ends`
-  (crates/core/src/execution/command/repeating.rs) has nothing to compare or withhold. The fixes of
-  `unread-repeatable-output-unchecked` and `once-reads-output-before-check` thus hold only for the last items. If a saved
-  checksum does reveal the difference, the `once` command has read the new bytes before the run ends as `diverged`.
-- **Test.** `checks/open-bugs/tests/each-forgets-repeatable-attempts`, which is expected to fail.
+- **Cause.** An `each` dropped the checkpoints of its joined items, so there was nothing to compare with.
+- **Fix.** If several steps may read what comes of an `each`, it keeps the checkpoints of its items, and the end of each
+  `repeatable` command in them is recorded at once, however small its output. A lone reader checks all that it has acted on by
+  itself.
+- **Test.** `an_item_that_was_joined_long_ago_is_compared_when_it_runs_again` (crates/sim/tests/stories/repeating.rs).
+- **Cost.** The journal grows with the items of such an `each`, unless they come from `stdin()` or `live` output. Not measured.

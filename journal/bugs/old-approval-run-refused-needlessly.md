@@ -1,11 +1,11 @@
 # old-approval-run-refused-needlessly
 
-Status: open
-Part: 3
+Status: fixed
 
 - **Found by** a model, testing the fix of [old-run-rebuilds-after-approval](old-run-rebuilds-after-approval.md).
 - **How it showed.** `resume` refuses a run of 0.3.0 that has an `approval` and any `repeatable` command, even one that has
   nothing to do with the approval. `cancel` doesn't run its `finally` either.
-- **Promise.** UPG-1, whose list of changes is wider here than it need be.
-- **Likely cause.** Its entry in `CHANGES` (crates/run/src/changes.rs) asks only whether the program has both.
-- **Test.** `checks/open-bugs/tests/old-approval-run-refused-needlessly`, which is expected to fail.
+- **Cause.** The list of changes asked only whether the program has both.
+- **Fix.** The compiler says whether an approval waits for a `repeatable` command, by the rule that it has for new runs.
+- **Test.** `checks/cases/old-approval-run-refused-needlessly`.
+- **Cost.** None known.

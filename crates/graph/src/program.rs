@@ -22,6 +22,9 @@ pub struct Program {
     pub finally: Option<GraphId>,
     /// The one that began its run.
     pub release: Release,
+    /// Whether an approval waits for a `repeatable` command. Only an earlier release's can.
+    #[serde(skip)]
+    pub approves_unsaved_output: bool,
 }
 
 impl Program {

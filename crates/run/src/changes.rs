@@ -135,8 +135,8 @@ const CHANGES: &[Change] = &[
     },
     Change {
         since: Release::V0_4,
-        what: "an `approval` beside a `repeatable` command",
-        is_used: |run| run.calls(&[Hidden::Approval.name()]) && run.has_option(&[CommandOption::Repeatable]),
+        what: "an `approval` that waits for a `repeatable` command",
+        is_used: |run| run.program.approves_unsaved_output,
     },
     Change {
         since: Release::V0_4,

@@ -148,7 +148,7 @@ impl<'a> Frontier<'a> {
 
     fn need_of_step(&mut self, level: &Level, at: usize, port: usize) -> u64 {
         let (step, plans) = (&level.plan.steps[at], self.plans);
-        if self.floor(level, at, 0).is_some_and(|it| it.done) {
+        if self.floor(level, at, 0).is_some_and(|it| it.done && !it.owes_rest_of(level.plan, step, port)) {
             return u64::MAX;
         }
         let Some(input) = port.checked_sub(step.node.blocks.len()) else { return 0 };

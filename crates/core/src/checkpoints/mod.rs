@@ -29,8 +29,9 @@ pub(crate) use tokens::{Token, Tokens};
 pub(crate) use uncaught::Uncaught;
 pub(crate) use validation::{Territory, validate_ending, validate_files};
 
+use crate::plan::{Plan, Step, reads};
 use bytes::Bytes;
-use offshoot_graph::{Piece, Provenance};
+use offshoot_graph::{Op, Piece, Provenance};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -107,6 +108,14 @@ impl Checkpoint {
     /// Whether `resume` would run its step, or one inside it, again.
     pub fn holds_unfinished(&self) -> bool {
         self.uncaught.unfinished || self.inner.iter().any(|(_, inner)| inner.uncaught.unfinished)
+    }
+
+    /// Whether it is of a command that has finished before this input, whose rest may yet fail. No other reader has that end
+    /// on a deterministic connection.
+    pub fn owes_rest_of(&self, plan: &Plan, step: &Step, port: usize) -> bool {
+        matches!(step.node.op, Op::Command(_))
+            && self.ins[port].end == End::Short
+            && reads(&step.node).nth(port).is_some_and(|wire| !plan.wires[wire as usize].nondeterministic)
     }
 
     pub fn ending(&self, port: usize) -> Ending {

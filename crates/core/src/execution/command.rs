@@ -2,6 +2,7 @@
 
 mod basis;
 mod losses;
+mod reading_on;
 mod repeating;
 mod thawing;
 
@@ -686,14 +687,19 @@ impl Execution {
         if self.command(id).is_cached() {
             return true;
         }
-        let (is_caught, risks) = (self.command(id).on_failure == OnFailure::Catch, self.input_risks(id, input));
+        let (on_failure, has_failed_uncaught) = (self.command(id).on_failure, self.has_failed_uncaught(id));
+        self.does_rest_count(id, input, on_failure, has_failed_uncaught)
+    }
+
+    fn does_rest_count(&self, id: NodeId, input: usize, on_failure: OnFailure, has_failed_uncaught: bool) -> bool {
+        let (is_caught, risks) = (on_failure == OnFailure::Catch, self.input_risks(id, input));
         let has_begun = self.streams.pos(self.nodes[id].inputs()[input]).offset > 0;
         let may_fail = risks.has(Contents::FALLIBLE) || (risks.has(Contents::FALLIBLE_START) && !has_begun);
         let may_break_off = risks.has(Contents::BREAKS_OFF) && !risks.has(Contents::UNCHECKED);
         let may_not_begin = risks.has(Contents::STILLBORN) && !has_begun;
         risks.has(Contents::SEARCH)
             || (is_caught && (may_break_off || may_not_begin))
-            || (may_fail && !self.has_failed_uncaught(id))
+            || (may_fail && !has_failed_uncaught)
     }
 
     fn drain(&mut self, id: NodeId, input: usize) {
@@ -753,8 +759,9 @@ impl Execution {
                 self.drain(id, input);
             }
         }
+        let ends_early = self.put_off_rest_of_inputs(id);
         let State::Command(run) = &mut self.nodes[id].state else { return };
-        match run.exit.take_if(|_| run.feeds.iter().all(|&feed| feed == Feed::Over)) {
+        match run.exit.take_if(|_| ends_early || run.feeds.iter().all(|&feed| feed == Feed::Over)) {
             None => {}
             Some(Exit::Own(outcome)) => {
                 self.note_end(id, &outcome);
@@ -960,8 +967,7 @@ impl Execution {
                 } else {
                     Value::List(run.statuses.drain(..).chain([last]).collect())
                 };
-                self.give_last(id, CommandOutput::Status, &status);
-                return self.record_finished_attempt(id);
+                return self.give_last(id, CommandOutput::Status, &status);
             }
             CommandOutcome::Lost if self.nodes[id].step().restarts() => {
                 self.note_process_lost(id);

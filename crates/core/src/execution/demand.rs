@@ -237,6 +237,7 @@ impl Execution {
             State::Builtin(_) | State::Command(_) => self.need_of_frame(frame, trace),
             State::Scope(_) if self.dry.holds(id) => self.need_of_frame(frame, trace),
             State::Waiting if !is_input => self.need_of_frame(frame, trace),
+            State::Finished { .. } if !node.owed_inputs.is_empty() => self.need_of_frame(frame, trace),
             State::Holding(held) if held.is_needed => Need::Next,
             State::Waiting | State::Scope(_) | State::Holding(_) | State::Finished { .. } => Need::Unsure,
         }

@@ -21,7 +21,7 @@ use super::{FrameId, NodeId, State};
 use crate::checkpoints::{Checkpoint, Cut, End, Pos, Stamp, Uncaught, Update};
 use crate::execution::Execution;
 use crate::execution::Producer;
-use crate::plan::{Contents, PlanId};
+use crate::plan::{Contents, PlanId, bodies};
 use crate::streams::{ReaderId, StreamId};
 use crate::{Outcome, Status};
 use bytes::Bytes;
@@ -471,7 +471,9 @@ impl Execution {
         let node = &self.nodes[id];
         // What they have stored is found by their checkpoints when they are retired.
         let will_retire = node.step().contents.has(Contents::ONCE) && self.holds_source_back(id);
-        node.step().acknowledges && (!node.outs.is_empty() || node.step().nondeterministic || will_retire)
+        let keeps_attempts = bodies(&node.step().node.op).any(|body| self.plans[&body].keeps_attempts);
+        (keeps_attempts && !node.outs.is_empty())
+            || node.step().acknowledges && (!node.outs.is_empty() || node.step().nondeterministic || will_retire)
     }
 
     /// Whether a rollback of the stream of items leaves those that were joined alone.

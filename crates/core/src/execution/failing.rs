@@ -26,6 +26,18 @@ impl Execution {
         }
     }
 
+    /// For a node whose output is needed again. A command that has failed and keeps going ends the same way with no output,
+    /// since another attempt might pass. Nothing is saved of what came before such a failure. Says whether it did.
+    pub(super) fn repeat_failure(&mut self, id: NodeId) -> bool {
+        let (node, step) = (&self.nodes[id], self.nodes[id].step());
+        let keeps_going = matches!(step.node.op, Op::Command(_)) && step.contents.has(Contents::KEEPS_GOING);
+        let Some(failure) = node.uncaught.first().filter(|_| keeps_going).cloned() else { return false };
+        self.set_done(id, false);
+        self.nodes[id].outs.iter().for_each(|&out| self.streams.roll_back(out, Pos::START));
+        self.fail_step(id, failure, true);
+        true
+    }
+
     /// Whether a failure of the node's can't be down to the world outside.
     pub(super) fn fails_on_data_alone(&self, id: NodeId) -> bool {
         let (node, reaches_out) = (&self.nodes[id], [Hidden::Fetch, Hidden::Ranges, Hidden::Stage, Hidden::StagePiece]);
@@ -42,7 +54,13 @@ impl Execution {
         let blocks = node.readers[..node.blocks_ended].iter().map(|&reader| self.streams.pos(reader).end);
         let awaited = node.step().after.map(|step| &self.nodes[self.frames[node.frame].nodes[step as usize]]);
         let port = if self.gates_failures(id) { CommandOutput::Failures as usize } else { 0 };
-        let awaited = awaited.and_then(|awaited| Some(awaited.checkpoints.last()?.outs.get(port)?.end));
+        let awaited = awaited.and_then(|awaited| {
+            let (last, contents) = (awaited.checkpoints.last()?, awaited.step().contents);
+            // A `once` command may have been saved before an input of it failed.
+            let ins = last.ins.iter().filter(|_| contents.has(Contents::ONCE) && !contents.has(Contents::LIVE));
+            let own = last.outs.get(port)?.end;
+            ins.map(|pos| pos.end).find(|end| end.is_failure() && !own.is_failure()).or(Some(own))
+        });
         let Some(end) = blocks.chain(awaited).max().filter(|end| end.is_failure()) else { return false };
         for out in node.outs.clone() {
             self.streams.make_local(out);

@@ -180,6 +180,9 @@ impl Execution {
     pub(super) fn is_past_gate(&self, id: NodeId) -> bool {
         let node = &self.nodes[id];
         let Some(member) = node.step().after else { return true };
+        if self.node_at(node.frame, member).is_some_and(|it| !self.nodes[it].owed_inputs.is_empty()) {
+            return false;
+        }
         let Some(number) = node.plan.steps[member as usize].group else { return true };
         let (group, state) = (&node.plan.groups[number as usize], &self.frames[node.frame].groups[number as usize]);
         let is_done = |step: u32| {

@@ -66,6 +66,8 @@ pub(super) struct Node {
     pub lapses: u8,
     /// Once it has finished, what failed in it.
     pub uncaught: Uncaught,
+    /// If it is a command that has finished before these inputs. It is done once it has passed over their rest.
+    pub owed_inputs: Vec<usize>,
     pub done: bool,
     pub done_at: Time,
     /// How long the commands in it have run.
@@ -146,6 +148,7 @@ impl Execution {
             losses: 0,
             lapses: 0,
             uncaught: Uncaught::default(),
+            owed_inputs: Vec::new(),
             done: false,
             done_at: self.now,
             worked: Time::ZERO,
@@ -381,7 +384,9 @@ impl Execution {
         self.halt(id);
         self.release_pools(id);
         (0..self.nodes[id].outs.len()).for_each(|port| self.end_output(id, port, end(port), stamp));
-        (0..self.nodes[id].readers.len()).for_each(|at| self.streams.stop(self.nodes[id].readers[at]));
+        let node = &self.nodes[id];
+        let is_owed = |reader| node.owed_inputs.iter().any(|&input| node.inputs()[input] == reader);
+        node.readers.iter().filter(|&&reader| !is_owed(reader)).for_each(|&reader| self.streams.stop(reader));
         self.nodes[id].drop_values();
         self.nodes[id].state = State::Finished { state, sinks };
         self.conclude(id);
@@ -392,8 +397,9 @@ impl Execution {
         if self.nodes[id].step().contents.has(Contents::COMMAND) {
             self.note_contest_step(id);
         }
-        let count = self.nodes[id].readers.len();
+        let (count, reads_on) = (self.nodes[id].readers.len(), self.read_owed_inputs(id));
         if self.nodes[id].done
+            || (reads_on && self.nodes[id].checkpoints.last().is_some_and(|last| last.done))
             || (0..count).filter(|&at| self.streams.finish_reading(self.nodes[id].readers[at])).count() < count
         {
             return;
@@ -411,8 +417,10 @@ impl Execution {
         checkpoint.uncaught = self.uncaught_of(id);
         // A sink that was skipped has nothing to acknowledge.
         checkpoint.sink.take_if(|_| checkpoint.state.is_empty());
+        self.mark_owed_inputs(id, &mut checkpoint);
         self.add_checkpoint(id, checkpoint);
-        self.set_done(id, true);
+        self.set_done(id, !reads_on);
+        self.record_finished_attempt(id);
     }
 
     /// A checkpoint at the node's present positions.

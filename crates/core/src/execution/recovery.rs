@@ -96,6 +96,7 @@ impl Execution {
             let reader = self.nodes[id].readers[at];
             self.streams.stop_at(reader, pos);
         }
+        self.restore_owed_inputs(id, checkpoint);
         self.nodes[id].drop_values();
         self.nodes[id].uncaught = checkpoint.uncaught.clone();
         self.nodes[id].state = State::Finished { state: checkpoint.state.clone(), sinks: checkpoint.inner.clone() };
@@ -135,7 +136,7 @@ impl Execution {
             self.streams.clear_rollback(reader);
         }
         let node = &mut self.nodes[id];
-        node.uncaught = Default::default();
+        (node.uncaught, node.owed_inputs) = Default::default();
         if node.is_scope() {
             // Its checkpoints are only cuts of what is inside it, which may now start from earlier ones.
             node.checkpoints.clear();
@@ -190,6 +191,9 @@ impl Execution {
     }
 
     pub(super) fn go_back_for_reader(&mut self, id: NodeId, out: StreamId, offset: u64) {
+        if self.repeat_failure(id) {
+            return;
+        }
         let node = &self.nodes[id];
         if node.is_scope() {
             self.reset(id);

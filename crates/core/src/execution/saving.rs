@@ -41,6 +41,11 @@ impl Execution {
         let running: Vec<NodeId> = commands.iter().copied().filter(|&id| self.has_process(id)).collect();
         self.stop_commands_but(&running);
         running.into_iter().for_each(|id| self.interrupt(id));
+        for &id in &commands {
+            if matches!(&self.nodes[id].state, State::Command(run) if run.is_accepted()) {
+                self.wake(id);
+            }
+        }
         let had_live_command = commands.iter().any(|&id| self.is_live(id));
         self.saving =
             Some(Saving { commands, had_live_command, is_reported: false, stored_bytes: self.stored_bytes() });

@@ -55,6 +55,9 @@ pub(crate) struct Plan {
     pub output_producers: Vec<Terminal>,
     /// Whether it is inside an item that its `each` may stop once nobody needs it.
     pub is_optional: bool,
+    /// Whether it is inside an item that may run again for one reader, after another has acted on its output. The ends of its
+    /// `repeatable` commands are then kept, to be compared with.
+    pub keeps_attempts: bool,
     /// Of its number and all the rest. Only the root makes plans, so one that matches needs no other check.
     pub digest: u64,
 }
@@ -197,7 +200,8 @@ impl Step {
 impl Plan {
     pub fn compute_digest(&self, id: PlanId) -> u64 {
         let Self { values, wires, inputs, outputs, steps, groups, input_readers, output_producers, .. } = self;
-        let traits = (self.release, self.standing, self.blanket, self.has_gates, self.is_copier, self.is_optional);
+        let flags = [self.blanket, self.has_gates, self.is_copier, self.is_optional, self.keeps_attempts];
+        let traits = (self.release, self.standing, flags);
         digest_of(&(id, values, wires, inputs, outputs, steps, traits, groups, input_readers, output_producers))
     }
 

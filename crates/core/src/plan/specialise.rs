@@ -31,6 +31,8 @@ struct Context {
     is_linked: bool,
     /// Whether the nearest hand-off around it waits for a miss.
     is_deferred: bool,
+    /// See [`Plan::keeps_attempts`].
+    keeps_attempts: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,6 +59,8 @@ struct Demand {
     is_dealt_out: bool,
     /// Whether a command, a sink, a source or an approval depends on it.
     heeded: bool,
+    /// Whether a reader may pass what it makes of it to several steps.
+    forks_later: bool,
 }
 
 struct Planner<'a> {
@@ -180,6 +184,7 @@ impl Planner<'_> {
             has_gates: false,
             is_copier: context.is_copier,
             is_optional: context.is_optional,
+            keeps_attempts: context.keeps_attempts,
             groups: vec![],
             input_readers: vec![],
             output_producers: vec![],
@@ -305,7 +310,7 @@ impl Planner<'_> {
             let demand = &mut demands[wire as usize];
             (demand.feeds_once, demand.at_risk, demand.nondeterministic_outside) =
                 (used.feeds_once, used.at_risk, used.nondeterministic);
-            demand.heeded = used.heeded;
+            (demand.heeded, demand.forks_later) = (used.heeded, true);
         }
         for (demand, setback) in
             demands.iter_mut().zip(setbacks::find(&draft.graph, &self.inventory, &context.input_setbacks))
@@ -347,6 +352,11 @@ impl Planner<'_> {
                 && node.outputs.iter().any(|&wire| demands[wire as usize].is_dealt_out);
             if passes_on || (contents.has(Contents::EACH) && contents.has(Contents::COMMAND)) {
                 node.inputs.iter().for_each(|&wire| demands[wire as usize].is_dealt_out = true);
+            }
+            for (port, &wire) in (0..).zip(&node.inputs) {
+                let may_fork_inside = super::bodies(&node.op).any(|body| !self.is_wrapper(body))
+                    && !self.leads_to_one_command(node, port);
+                demands[wire as usize].forks_later |= may_fork_inside || forks(node, &demands);
             }
             // `each` keeps what its items may need again.
             if !matches!(node.op, Op::Each { .. }) {
@@ -430,6 +440,9 @@ impl Planner<'_> {
         let nondeterministic = if composite { nondeterministic_in } else { varies }
             || uses.iter().flatten().any(|used| used.nondeterministic);
         if composite {
+            let is_remade = !nondeterministic && matches!(node.op, Op::Each { .. });
+            let keeps_attempts =
+                contents.has(Contents::COMMAND) && (outer.keeps_attempts || is_remade && forks(&node, demands));
             node.outputs.retain(|&wire| wires[wire as usize].read);
             let inputs = node.inputs.iter().map(|&wire| &wires[wire as usize]);
             let (nondeterministic_inputs, itemised_inputs) =
@@ -449,6 +462,7 @@ impl Planner<'_> {
                 is_copier: false,
                 is_linked: outer.is_linked || node.output_for_items().is_some(),
                 is_deferred: defers.unwrap_or(outer.is_deferred),
+                keeps_attempts,
             };
             self.plan_bodies(&mut node, context, wires);
         }
@@ -504,4 +518,10 @@ impl Planner<'_> {
 
 fn feeds_once(node: &Node, demands: &[Demand]) -> bool {
     node.outputs.iter().any(|&wire| demands[wire as usize].feeds_once)
+}
+
+/// Whether several steps may read what comes of a node. One may then need it again after another has acted on it.
+fn forks(node: &Node, demands: &[Demand]) -> bool {
+    let outputs = || node.outputs.iter().map(|&wire| demands[wire as usize]);
+    outputs().any(|it| it.forks_later) || outputs().map(|it| it.readers).sum::<u32>() > 1
 }

@@ -39,7 +39,7 @@ mod visibility;
 
 use crate::diagnostics::{Diagnostic, Diagnostics, Span};
 use crate::editor::Notes;
-use crate::emit::{Builder, Draft, bind_to_approvals, finish};
+use crate::emit::{Builder, Draft, approves_unsaved_output, bind_to_approvals, finish};
 use crate::limits::{TYPE_NESTING_MAX, TYPE_PARTS_MAX, WORK_MAX};
 use crate::syntax::ast;
 use declarations::Declarations;
@@ -170,9 +170,14 @@ pub fn check(
         registry,
         checker.diagnostics.release(),
     ) {
-        Ok(graphs) => {
-            Some(Program { graphs, finally: finally.map(|_| 1), main: 0, parameters, release: Release::CURRENT })
-        }
+        Ok(graphs) => Some(Program {
+            graphs,
+            finally: finally.map(|_| 1),
+            main: 0,
+            parameters,
+            release: Release::CURRENT,
+            approves_unsaved_output: approves_unsaved_output(&checker.builder),
+        }),
         Err(why) => checker.fail(Diagnostic::unplaced(format!("the compiler has made a mistake: {why}"))),
     }
 }

@@ -187,3 +187,32 @@ fn nothing_is_saved_of_remade_output_that_differs_though_only_its_start_is_read(
         });
     }
 }
+
+#[test]
+fn an_item_that_was_joined_long_ago_is_compared_when_it_runs_again() {
+    let places = [("", ""), ("on pool(size: 1)", ""), ("", "on engine()")];
+    for ((inner, outer), bytes) in places.into_iter().flat_map(|it| [(it, 3), (it, 3000)]) {
+        story(&format!(
+            r#"
+            let build = range(3) | each(n => exec(
+                if n == 0 {{ ["liar", "prelude={bytes}", "differs_from=0", "same_length=1"] }} else {{ ["build{{n}}", "prelude=3000"] }},
+                repeatable: true,
+            ).stdout {inner}, width: 1) {outer}
+            let test = exec(["test"], after: [build | count()])
+            let gate = exec(["gate"], after: [test])
+            build | exec(["deploy", "once=1"], after: [gate], once: true)
+            "#
+        ))
+        .tell(|run| {
+            run.keep_running("gate");
+            run.until(|run| run.starts("gate") == 1);
+            run.wait_ms(20_000);
+
+            run.kill(run.root());
+            run.let_exit("gate");
+            run.await_ending(Status::Diverged);
+
+            assert_eq!(run.starts("deploy"), 0);
+        });
+    }
+}

@@ -109,3 +109,29 @@ fn a_failure_under_keep_going_stands_for_the_next_root_of_the_same_request() {
         });
     }
 }
+
+#[test]
+fn a_failure_under_keep_going_stands_although_the_output_before_it_is_needed_again() {
+    for place in ["", "on engine()", "on pool(size: 2)"] {
+        story(&format!(
+            r#"
+            range(2)
+                | each(n => exec(["test{{n}}", "prelude=600", "failures={{n}}"]).stdout {place}, width: 2, keep_going: true)
+                | write("log")
+            "#
+        ))
+        .with(|it| it.settings.request = Some(1))
+        .tell(|run| {
+            run.keep_running("test0");
+            run.until(|run| run.starts("test1") == 1);
+            for _ in 0..2 {
+                run.wait_ms(20_000);
+                run.kill(run.root());
+            }
+            run.let_exit("test0");
+            run.await_ending(offshoot_core::Status::Failed);
+
+            assert_eq!(run.starts("test1"), 1);
+        });
+    }
+}

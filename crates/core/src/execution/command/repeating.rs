@@ -7,14 +7,15 @@ use crate::checkpoints::{End, Pos, Update};
 use crate::execution::{Execution, NodeId, Producer};
 use crate::streams::StreamId;
 use crate::{Outcome, Status};
-use offshoot_graph::CommandOutput;
+use offshoot_graph::{CommandOutput, Op};
 
 impl Execution {
-    /// Passes a command's last checkpoint up ahead of its status and its ends. A hand-off that finished would drop it.
-    pub(super) fn record_finished_attempt(&mut self, id: NodeId) {
+    /// Passes a command's last checkpoint up ahead of its status and its ends. A finished hand-off or item would drop it.
+    pub(in crate::execution) fn record_finished_attempt(&mut self, id: NodeId) {
         let node = &self.nodes[id];
         let may_be_remade = |output| self.streams.whole(node.outs[output as usize]).is_none();
-        if node.done && !node.step().nondeterministic && STREAMS.into_iter().any(may_be_remade) {
+        let is_repeatable = matches!(node.step().node.op, Op::Command(_)) && !node.step().nondeterministic;
+        if is_repeatable && (node.plan.keeps_attempts || STREAMS.into_iter().any(may_be_remade)) {
             self.flush_at_once(id);
         }
     }
