@@ -210,9 +210,15 @@ fn an_item_that_was_joined_long_ago_is_compared_when_it_runs_again() {
 
             run.kill(run.root());
             run.let_exit("gate");
-            run.await_ending(Status::Diverged);
 
-            assert_eq!(run.starts("deploy"), 0);
+            // A tiny output is kept whole with its command's end.
+            if bytes == 3 {
+                run.await_ending(Status::Succeeded);
+                assert_eq!(run.starts("liar"), 1);
+            } else {
+                run.await_ending(Status::Diverged);
+                assert_eq!(run.starts("deploy"), 0);
+            }
         });
     }
 }
