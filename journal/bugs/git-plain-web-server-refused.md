@@ -1,12 +1,10 @@
 # git-plain-web-server-refused
 
-Status: open
-Part: 3
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** `read_git` can't read a repository that is served as plain files, though `git clone` can.
-- **Likely cause.** crates/storage/src/sources/git/mirror.rs:118 always has `--depth=1`.
-- **Elsewhere.** a submodule on such a server. See `git-v0-server-refuses-tag`, whose fix may serve.
-- **Tried.** Nothing yet.
-- **A fix to try.** if that fetch fails, try one with history.
-- **Test.** `checks/open-bugs/tests/git-plain-web-server-refused`, which is expected to fail.
+- **Found by:** a model.
+- **How it showed:** `read_git` can't read a repository that is served as plain files, though `git clone` can.
+- **Cause:** Every fetch had `--depth=1`, which such a server can't give.
+- **Fix:** That of [git-v0-server-refuses-tag](git-v0-server-refuses-tag.md), which asks again with history.
+- **Test:** `checks/cases/git-plain-web-server-refused`.
+- **Cost:** The mirror of such a server holds history.

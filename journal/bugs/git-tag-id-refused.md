@@ -1,14 +1,11 @@
 # git-tag-id-refused
 
-Status: open
-Part: 3
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** When an annotated tag is pushed, a server's hook is told the tag's own id. `read_git` fails for that, so
+- **Found by:** a model.
+- **How it showed:** When an annotated tag is pushed, a server's hook is told the tag's own id. `read_git` fails for that, so
   releases don't build.
-- **Likely cause.** crates/storage/src/sources/git/remote.rs:144 takes any id for a commit's, and mirror.rs:112-119 fetches
-  it into a branch.
-- **Elsewhere.** `git-v0-server-refuses-tag` is in the same fetch.
-- **Tried.** Nothing yet.
-- **A fix to try.** fetch outside `refs/heads`, and use `ID^{commit}`.
-- **Test.** `checks/open-bugs/tests/git-tag-id-refused`, which is expected to fail.
+- **Cause:** Any id was fetched into a branch, which can hold only a commit.
+- **Fix:** It is fetched into another kind of ref, and followed to its commit.
+- **Test:** `an_annotated_tags_id_gives_its_commit_also_from_the_mirror` (crates/cli/tests/runs/transfers/git.rs).
+- **Cost:** Three more local calls of `git` for each new commit. Speed not measured.

@@ -1,15 +1,13 @@
 # submodule-url-with-user-refused
 
-Status: open
-Part: 3
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** read_git refuses a commit whose submodule URL has a user name and no password, as Bitbucket and Azure
+- **Found by:** a model.
+- **How it showed:** read_git refuses a commit whose submodule URL has a user name and no password, as Bitbucket and Azure
   DevOps hand out.
-- **Likely cause.** crates/storage/src/sources/git/remote.rs:132 applies the rule for a program's addresses (:99-105) to a
-  commit's.
-- **Elsewhere.** a submodule on `url`'s own server gets no token if it is inside one from another server, since :139 passes
-  the login on only from parent to child.
-- **Tried.** Nothing yet.
-- **A fix to try.** drop a submodule URL's user. Choose the login by the first URL's origin, at every depth.
-- **Test.** `checks/open-bugs/tests/submodule-url-with-user-refused`, which is expected to fail.
+- **Cause:** The rule for a program's addresses was applied to a commit's. The token also passed only from parent to child, so a
+  submodule on the program's own server lacked it inside one from another.
+- **Fix:** The user is dropped from a submodule's web URL. The token goes by the origin of the program's URL, at every depth.
+- **Test:** `a_submodule_is_found_beside_its_parent_and_gets_the_login_only_on_that_server`
+  (crates/storage/src/sources/git/remote.rs).
+- **Cost:** None.

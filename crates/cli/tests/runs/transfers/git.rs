@@ -35,6 +35,45 @@ fn branches_tags_and_commits_come_with_their_submodules() {
 }
 
 #[test]
+fn an_annotated_tags_id_gives_its_commit_also_from_the_mirror() {
+    let folder = repositories();
+    let tag = with_git(&folder.path("app.git"), "git rev-parse v1");
+    let words = format!("url=app.git revision={} --scratch scratch --cache cache", tag.trim());
+    for change in [":", "mkdir away; mv *.git away"] {
+        with_git(folder.root(), change);
+        assert_eq!(folder.run(PROGRAM, &words).text(), format!("{LISTED}1\nlibrary\n"), "{change}");
+    }
+}
+
+#[test]
+fn a_server_of_protocol_0_gives_commits_that_are_behind_its_tips() {
+    let folder = repositories();
+    let script = "git checkout -q --detach; for n in 3 4; do echo $n > version; git commit -qm $n version; done
+        git update-ref refs/pull/7/head HEAD; git rev-parse HEAD~; git checkout -q main";
+    let in_no_branch = with_git(&folder.path("app.git"), script);
+    folder.write("settings", "[protocol]\nversion = 0\n");
+    folder.write("p.flow", PROGRAM);
+    let read = |revision: &str| {
+        let mut run = folder.command(&crate::places::binary());
+        run.args(["run", "p.flow", "-q", "url=app.git", "--scratch", "scratch", "--cache", "cache"]);
+        run.arg(format!("revision={revision}")).env("GIT_CONFIG_GLOBAL", folder.path("settings")).output().unwrap()
+    };
+    for (revision, version) in [("main", 2), ("v1", 1), (in_no_branch.trim(), 3)] {
+        let output = read(revision);
+        assert_eq!(output.stdout, format!("{LISTED}{version}\nlibrary\n").as_bytes(), "{output:?}");
+    }
+    assert_eq!(read(&"1".repeat(40)).status.code(), Some(1));
+}
+
+#[test]
+fn a_wrong_id_costs_no_fetch_of_history() {
+    let folder = repositories();
+    let words = format!("url=app.git revision={} --scratch scratch --cache cache", "1".repeat(40));
+    folder.start(PROGRAM, &words).ends("failed").assert_says("can't read the repository");
+    assert_eq!(with_git(folder.root(), "find scratch/osb1-*/mirror-*/objects -type f"), "");
+}
+
+#[test]
 fn a_branch_that_moves_is_one_commit_for_every_call_and_after_resume() {
     let folder = repositories();
     let body = r#"let first = sh("cat version; hold first", files: read_git("app.git", "main"))

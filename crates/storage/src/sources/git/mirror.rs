@@ -1,27 +1,38 @@
-//! A bare repository with the commits that runs on this machine have read, and their LFS files, but not their history.
+//! A bare repository with the commits that runs on this machine have read, and their LFS files.
 //!
 //! It leaves the host's store while it is used, so nothing rests on a lock. Runs take turns only to save a fetch.
 
-use super::lfs;
 use super::remote::{Remote, is_commit_id};
+use super::{fetch, lfs};
 use crate::encoding::key_of;
 use crate::error::{Context, Result};
 use offshoot_filetree::remove_tree;
 use offshoot_graph::FileTime;
 use offshoot_os::path_from_bytes;
 use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
-
-/// A commit replaces the last whose id starts alike, so that git can drop old ones.
-const REF_DIGITS: usize = 1;
+use std::sync::Arc;
+use std::time::Duration;
 
 /// Another run may be frozen, or have a slow server.
-const TURN_WAIT_MAX: std::time::Duration = std::time::Duration::from_secs(15);
+const TURN_WAIT_MAX: Duration = Duration::from_secs(15);
 
 /// Calls for one repository wait for each other, or all but one would fetch it anew.
-static TURNS: [Mutex<()>; 16] = [const { Mutex::new(()) }; 16];
+static TURNS: Mutex<BTreeMap<u64, Arc<Mutex<Patience>>>> = Mutex::new(BTreeMap::new());
+
+/// How long the next call waits for another run. Once a wait has been in vain, none does until the mirror is found free.
+struct Patience(Duration);
+
+impl Patience {
+    fn await_turn(&mut self, store: &offshoot_blobs::Store, key: u64) -> Option<File> {
+        let turn = store.await_turn(key, self.0);
+        self.0 = if turn.is_some() { TURN_WAIT_MAX } else { Duration::ZERO };
+        turn
+    }
+}
 
 pub struct Commit {
     pub time: FileTime,
@@ -49,8 +60,9 @@ pub fn check_out(
     tree: &Path,
 ) -> Result<Commit> {
     let key = key_of(&(&remote.url, commit.len()));
-    let _turn = TURNS[key as usize % TURNS.len()].lock();
-    let _turn_on_host = store.await_turn(key, TURN_WAIT_MAX);
+    let turn = TURNS.lock().entry(key).or_insert_with(|| Mutex::new(Patience(TURN_WAIT_MAX)).into()).clone();
+    let mut patience = turn.lock();
+    let _turn_on_host = patience.await_turn(store, key);
     let afresh = || {
         let folder = tempfile::tempdir_in(scratch).cant("make a folder in", scratch)?;
         Mirror { remote, folder: folder.path(), scratch }.check_out(commit, tree)
@@ -91,8 +103,8 @@ impl Mirror<'_> {
         File::open(&path).map(BufReader::new).cant("read", &path)
     }
 
-    fn check_out(&self, commit: &str, tree: &Path) -> Result<Commit> {
-        self.fetch(commit)?;
+    fn check_out(&self, id: &str, tree: &Path) -> Result<Commit> {
+        let commit = &fetch::commit(self, id)?;
         let (index, lfs_settings) = (self.scratch.join("index"), lfs::prepare(self, commit)?);
         _ = fs::remove_file(&index);
         remove_tree(tree).and_then(|()| fs::create_dir(tree)).cant("make", tree)?;
@@ -110,20 +122,6 @@ impl Mirror<'_> {
         let seconds = self.git(&["log", "-1", "--no-show-signature", "--format=%ct", commit, "--"])?;
         let time = seconds.trim().parse().unwrap_or(0_i64).saturating_mul(1_000_000_000);
         Ok(Commit { time, submodules: self.submodules(commit)? })
-    }
-
-    fn fetch(&self, commit: &str) -> Result<()> {
-        let name = format!("refs/heads/{}", &commit[..REF_DIGITS]);
-        if !self.folder.join("HEAD").exists() {
-            let format = if commit.len() == 40 { "--object-format=sha1" } else { "--object-format=sha256" };
-            self.git(&["init", "--quiet", "--bare", "--template=", format])?;
-        }
-        if !self.git(&["rev-parse", "--verify", &name]).is_ok_and(|known| known.trim() == commit) {
-            let options = ["fetch", "--quiet", "--depth=1", "--no-tags", "--no-recurse-submodules", "--"];
-            self.git(&[&options[..], &[&self.remote.url, &format!("+{commit}:{name}")]].concat())?;
-        }
-        // Git LFS reads its `.lfsconfig` there.
-        self.git(&["symbolic-ref", "HEAD", &name]).map(drop)
     }
 
     /// As in a clone, one that `.gitmodules` leaves out or marks `update = none` stays empty.
@@ -159,4 +157,18 @@ impl Mirror<'_> {
         }
         Ok(modules)
     }
+}
+
+#[cfg(unix)]
+#[test]
+fn a_busy_mirror_is_waited_for_once() {
+    let base = tempfile::tempdir().unwrap();
+    let store = offshoot_blobs::Store::new(base.path(), String::new(), None);
+    let other_run = store.await_turn(1, Duration::ZERO).unwrap();
+    let mut patience = Patience(Duration::from_millis(1));
+    assert!(patience.await_turn(&store, 1).is_none());
+    assert_eq!(patience.0, Duration::ZERO);
+    other_run.unlock().unwrap();
+    assert!(patience.await_turn(&store, 1).is_some());
+    assert_eq!(patience.0, TURN_WAIT_MAX);
 }

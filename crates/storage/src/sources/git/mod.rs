@@ -2,6 +2,7 @@
 //!
 //! The whole tree is on the scratch disk before its first byte is given, so damage to a mirror is found in time.
 
+mod fetch;
 mod lfs;
 mod mirror;
 mod remote;
@@ -70,7 +71,7 @@ impl Checkout {
     }
 
     fn fill(&mut self, store: &Store) -> Result<FileTime> {
-        let fill = || check_out(store, &self.remote, &self.commit, (self.folder.path(), &self.tree()), 0);
+        let fill = || check_out(store, [&self.remote; 2], &self.commit, (self.folder.path(), &self.tree()), 0);
         let time = self.time.map_or_else(fill, Ok)?;
         Ok(*self.time.insert(time))
     }
@@ -96,10 +97,10 @@ fn resolve(root: &Root, remote: &Remote, revision: &str, scratch: &Path) -> Resu
     words.map(|word| Ok(format!("{:0WORD_DIGITS$x}", word?))).collect()
 }
 
-/// With its submodules. Both folders are canonical. Gives the commit's time.
+/// With its submodules. Both folders are canonical. `first` is the repository that the program names. Gives the commit's time.
 fn check_out(
     store: &Store,
-    remote: &Remote,
+    [first, remote]: [&Remote; 2],
     commit: &str,
     (scratch, tree): (&Path, &Path),
     depth: usize,
@@ -113,7 +114,13 @@ fn check_out(
         if !place.canonicalize().is_ok_and(|real| real == place && real != tree && real.is_dir()) {
             return fail(format!("the path of the submodule `{shown}` of `{}` is no plain folder", remote.url));
         }
-        check_out(store, &remote.submodule(&module.url)?, &module.commit, (scratch, &place), depth + 1)?;
+        check_out(
+            store,
+            [first, &remote.submodule(&module.url, first)?],
+            &module.commit,
+            (scratch, &place),
+            depth + 1,
+        )?;
     }
     Ok(found.time)
 }

@@ -11,7 +11,7 @@ use offshoot_treatment::Fault;
 use reqwest::Url;
 use std::io::ErrorKind;
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 use std::time::Duration;
 
 const SCHEMES: [&str; 5] = ["https", "http", "ssh", "git", "file"];
@@ -73,6 +73,12 @@ fn is_path(address: &str) -> bool {
     address.split_once(':').is_none_or(|(start, _)| start.contains(['/', '\\']) || cfg!(windows) && start.len() == 1)
 }
 
+/// Some hosts put the name of whoever copies a URL in it.
+fn without_web_user(address: &str) -> String {
+    let web = Url::parse(address).ok().filter(|url| url.scheme().starts_with("http") && !url.username().is_empty());
+    web.and_then(|mut url| url.set_username("").ok().map(|()| url.into())).unwrap_or_else(|| address.into())
+}
+
 pub fn is_commit_id(text: &str) -> bool {
     matches!(text.len(), 40 | 64) && text.bytes().all(|byte| byte.is_ascii_hexdigit())
 }
@@ -123,8 +129,8 @@ impl Remote {
         is_path(&self.url) || self.url.to_ascii_lowercase().starts_with("file:")
     }
 
-    /// `address` is as in `.gitmodules`. The login goes only to the same server.
-    pub fn submodule(&self, address: &str) -> Result<Self> {
+    /// `address` is as in `.gitmodules`. It gets the login of `first` only on that one's server.
+    pub fn submodule(&self, address: &str, first: &Self) -> Result<Self> {
         let (mut base, mut rest, mut joint) = (self.url.trim_end_matches('/'), address, "/");
         while let Some((step @ ("." | ".."), after)) = rest.split_once('/') {
             if let Some(cut) = base.rfind(['/', ':']).filter(|_| step == "..") {
@@ -132,17 +138,18 @@ impl Remote {
             }
             rest = after;
         }
-        let module = Self::at(&if rest == address { address.into() } else { format!("{base}{joint}{rest}") })?;
+        let module =
+            Self::at(&if rest == address { without_web_user(address) } else { format!("{base}{joint}{rest}") })?;
         if module.is_local() && !self.is_local() {
             return fail(format!(
                 "`{}` has a submodule at `{}`, which is on this machine's disk",
                 self.url, module.url
             ));
         }
-        Ok(Self { login: self.login.clone().filter(|_| module.origin == self.origin), ..module })
+        Ok(Self { login: first.login.clone().filter(|_| module.origin == first.origin), ..module })
     }
 
-    /// Asks the server, unless it is a commit's id.
+    /// Asks the server, unless it is the id of a commit or a tag.
     pub fn resolve(&self, revision: &str, scratch: &Path) -> Result<String> {
         if is_commit_id(revision) {
             return Ok(revision.into());
@@ -208,12 +215,20 @@ impl Remote {
 
     /// Gives what it prints.
     pub fn run(&self, git: &mut Command) -> Result<Vec<u8>> {
-        let output = match offshoot_os::supervise::run_tethered(git, SILENCE_MAX) {
+        self.printed_in(self.output_of(git)?)
+    }
+
+    pub fn output_of(&self, git: &mut Command) -> Result<Output> {
+        match offshoot_os::supervise::run_tethered(git, SILENCE_MAX) {
             Err(error) if error.kind() == ErrorKind::TimedOut => {
-                return self.refuse(&format!("nothing has come for {SILENCE_MAX:?}"));
+                self.refuse(&format!("nothing has come for {SILENCE_MAX:?}"))
             }
-            output => output.map_err(|error| Fault::Trouble(format!("`read_git` can't start `git`: {error}")))?,
-        };
+            output => output.map_err(|error| Fault::Trouble(format!("`read_git` can't start `git`: {error}"))),
+        }
+    }
+
+    /// It fails if `git` did.
+    pub fn printed_in(&self, output: Output) -> Result<Vec<u8>> {
         if output.status.success() {
             return Ok(output.stdout);
         }
@@ -252,15 +267,22 @@ mod tests {
             ("https://a.test/app", "../../b.test/lib", "https://b.test/lib", false),
             ("https://a.test/app", "http://a.test/lib", "http://a.test/lib", false),
             ("https://a.test/app", "git@a.test:lib", "git@a.test:lib", false),
+            ("https://a.test/app", "https://team@a.test/lib", "https://a.test/lib", true),
+            ("https://a.test/app", "https://a.test@b.test/lib", "https://b.test/lib", false),
+            ("https://a.test/app", "ssh://git@a.test/lib", "ssh://git@a.test/lib", false),
         ] {
-            let module = Remote { login: login.clone(), ..Remote::at(parent).unwrap() }.submodule(address).unwrap();
+            let first = Remote { login: login.clone(), ..Remote::at(parent).unwrap() };
+            let module = first.submodule(address, &first).unwrap();
+            assert!(module.submodule("https://a.test/inner", &first).unwrap().login.is_some());
+            assert!(module.submodule("https://b.test/inner", &first).unwrap().login.is_none());
             assert_eq!((&*module.url, module.login.is_some()), (url, has_login));
         }
         let parent = Remote::at("git@a.test:app").unwrap();
-        assert_eq!(parent.submodule("../lib").unwrap().url, "git@a.test:lib");
+        assert_eq!(parent.submodule("../lib", &parent).unwrap().url, "git@a.test:lib");
+        assert!(parent.submodule("https://me:word@a.test/lib", &parent).is_err());
         for address in ["/srv/lib", "lib", "file:///srv/lib", "ext::true", "https::x://y", "-oa:b", "ftp://a.test/lib"]
         {
-            assert!(parent.submodule(address).is_err(), "{address}");
+            assert!(parent.submodule(address, &parent).is_err(), "{address}");
         }
     }
 }
