@@ -1,11 +1,12 @@
 # s3-ca-bundle-ignored
 
-Status: open
-Part: 3
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** AWS_CA_BUNDLE is ignored, and the refused certificate is then tried again for half a minute.
-- **Likely cause.** crates/s3/src/exchange.rs `client`; every error of a connection counts as passing.
-- **Tried.** Nothing yet.
-- **A fix to try.** read the variable, or name `SSL_CERT_FILE` in the message.
-- **Test.** `checks/open-bugs/tests/s3-ca-bundle-ignored`, which is expected to fail.
+- **Found by:** a model.
+- **How it showed:** AWS_CA_BUNDLE is ignored, and the refused certificate is then tried again for half a minute.
+- **Cause:** The client trusted only the machine's certificates.
+- **Fix:** It also trusts those of `AWS_CA_BUNDLE`, or of the profile's `ca_bundle`. A certificate that is refused is still
+  tried again, since one that is being replaced may pass later.
+- **Test:** `checks/cases/s3-ca-bundle-ignored`, and `added_authorities_are_read_only_for_a_handshake_and_vouch_for_no_stranger`
+  (crates/trust/tests/handshakes.rs).
+- **Cost:** None.

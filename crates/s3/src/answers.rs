@@ -9,15 +9,23 @@ use http::header::AUTHORIZATION;
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, Method, Response, StatusCode};
 
-/// These may come with a status that otherwise means a lasting refusal, or with 200.
-const PASSING_CODES: [&str; 7] = [
+/// These may come with a status that otherwise means a lasting refusal, or with 200. Some are the token service's.
+const PASSING_CODES: [&str; 15] = [
     "ConditionalRequestConflict",
+    "IDPCommunicationError",
     "InternalError",
     "OperationAborted",
     "PriorRequestNotComplete",
+    "RequestLimitExceeded",
+    "RequestThrottled",
+    "RequestThrottledException",
     "RequestTimeout",
     "ServiceUnavailable",
     "SlowDown",
+    "ThrottledException",
+    "Throttling",
+    "ThrottlingException",
+    "TooManyRequestsException",
 ];
 /// Stands for the body of a lasting refusal that has none, as after a `HEAD`.
 pub const NO_REASON: &str = "it gives no reason";
@@ -120,5 +128,15 @@ fn drop_foreign_text(headers: &mut HeaderMap) {
     let foreign = headers.iter().filter(|(_, value)| value.to_str().is_err());
     for name in foreign.map(|(name, _)| name.clone()).collect::<Vec<HeaderName>>() {
         headers.remove(name);
+    }
+}
+
+#[test]
+fn a_busy_token_service_is_asked_again() {
+    let (request, ()) = http::Request::post("/").body(()).unwrap().into_parts();
+    for (code, passes) in [("Throttling", true), ("IDPCommunicationError", true), ("ExpiredTokenException", false)] {
+        let body = format!("<ErrorResponse><Error><Code>{code}</Code></Error></ErrorResponse>");
+        let answer = Response::builder().status(400).body(body.into()).unwrap();
+        assert_eq!(matches!(judge(&request, answer), Err(Trouble::Passing(_))), passes, "{code}");
     }
 }

@@ -6,6 +6,7 @@
 use crate::answers::{Trouble, expected_document, judge};
 use crate::error::explain;
 use crate::limits::{self, CHECK_PERIOD, FIRST_SILENCE_MAX, PAUSES, SILENCES_MAX};
+use crate::settings::ca_bundle;
 use crate::signer::Signer;
 use backon::Retryable;
 use bytes::Bytes;
@@ -143,7 +144,7 @@ impl Progress {
 
 fn client() -> Result<&'static reqwest::Client, Trouble> {
     static CLIENT: LazyLock<Result<reqwest::Client, String>> = LazyLock::new(|| {
-        let tls = offshoot_trust::client_config(None).map_err(|error| error.to_string())?;
+        let tls = offshoot_trust::client_config_adding(ca_bundle()).map_err(|error| error.to_string())?;
         let builder = reqwest::Client::builder().user_agent("offshoot").redirect(reqwest::redirect::Policy::none());
         // Over HTTP/2 all transfers would share one connection.
         let builder = builder.http1_only().tls_backend_preconfigured(tls);

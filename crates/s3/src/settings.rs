@@ -7,6 +7,7 @@ use crate::error::{Error, Result};
 use crate::profile::Profile;
 use crate::renewal::Source;
 use object_store::aws::AmazonS3Builder;
+use std::path::PathBuf;
 
 const DEFAULT_REGION: &str = "us-east-1";
 
@@ -38,6 +39,12 @@ pub struct Settings {
 
 pub fn variable(name: &str) -> Option<String> {
     std::env::var(name).ok().filter(|value| !value.is_empty())
+}
+
+/// A file of further authorities to trust.
+pub fn ca_bundle() -> Option<PathBuf> {
+    let from_profile = || Profile::open(&variable("AWS_PROFILE")?).ok()?.setting("ca_bundle");
+    variable("AWS_CA_BUNDLE").or_else(from_profile).map(PathBuf::from)
 }
 
 impl Settings {

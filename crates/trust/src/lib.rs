@@ -5,7 +5,7 @@ mod refusal;
 mod verifier;
 
 pub use identity::server_config;
-pub use verifier::client_config;
+pub use verifier::{client_config, client_config_adding};
 
 use rustls::ClientConfig;
 use rustls::crypto::CryptoProvider;

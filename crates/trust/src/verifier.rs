@@ -19,15 +19,21 @@ type Authorities = Arc<dyn ServerCertVerifier>;
 
 /// Trusts the certificates in a PEM file, or else the system's, and those that they have signed.
 pub fn client_config(authorities: Option<&Path>) -> io::Result<ClientConfig> {
-    let verifier = Verifier {
-        file: authorities.map(Path::to_owned),
-        loaded: Mutex::new(None),
-        algorithms: provider().signature_verification_algorithms,
-    };
+    let verifier = Verifier::new(authorities.map(Path::to_owned));
     // The system's wait for a first handshake: they are slow to load, and a small container has none.
     if authorities.is_some() {
         verifier.load()?;
     }
+    config_with(verifier)
+}
+
+/// Trusts the system's certificates, and also those in a PEM file. That needn't be readable where the system's will do.
+pub fn client_config_adding(authorities: Option<PathBuf>) -> io::Result<ClientConfig> {
+    let fallback = authorities.is_some().then(|| Verifier::new(None).into());
+    config_with(Verifier { fallback, ..Verifier::new(authorities) })
+}
+
+fn config_with(verifier: Verifier) -> io::Result<ClientConfig> {
     let builder = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
     let builder = builder.map_err(io::Error::other)?.dangerous();
     Ok(builder.with_custom_certificate_verifier(Arc::new(verifier)).with_no_client_auth())
@@ -38,6 +44,8 @@ struct Verifier {
     file: Option<PathBuf>,
     loaded: Mutex<Option<Arc<Trusted>>>,
     algorithms: WebPkiSupportedAlgorithms,
+    /// It may accept what this one refuses.
+    fallback: Option<Box<Self>>,
 }
 
 #[derive(Debug)]
@@ -49,6 +57,15 @@ struct Trusted {
 }
 
 impl Verifier {
+    fn new(file: Option<PathBuf>) -> Self {
+        Self {
+            file,
+            loaded: Mutex::new(None),
+            algorithms: provider().signature_verification_algorithms,
+            fallback: None,
+        }
+    }
+
     fn load(&self) -> io::Result<Arc<Trusted>> {
         let (authorities, listed): (Authorities, _) = match &self.file {
             Some(file) => {
@@ -103,8 +120,14 @@ impl ServerCertVerifier for Verifier {
         if let Some(Ok(verified)) = recent.as_deref().map(verify) {
             return Ok(verified);
         }
-        let current = self.load().map_err(refusal::failure)?;
-        verify(&current).map_err(|error| refusal::explain(error, self.file.as_deref()))
+        let explain = |error| refusal::explain(error, self.file.as_deref());
+        let verdict = self.load().map_err(refusal::failure).and_then(|current| verify(&current).map_err(explain));
+        match &self.fallback {
+            Some(fallback) if verdict.is_err() => {
+                fallback.verify_server_cert(certificate, intermediates, name, ocsp, now).or(verdict)
+            }
+            _ => verdict,
+        }
     }
 
     fn verify_tls12_signature(

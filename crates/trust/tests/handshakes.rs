@@ -1,6 +1,6 @@
 //! Handshakes in memory, with certificates in files.
 
-use offshoot_trust::{client_config, server_config};
+use offshoot_trust::{client_config, client_config_adding, server_config};
 use rcgen::{BasicConstraints, CertificateParams, IsCa, Issuer, KeyPair, date_time_ymd};
 use rustls::client::Resumption;
 use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
@@ -111,6 +111,17 @@ fn a_client_follows_a_replaced_authority() {
     assert_contains(meet(&client, &server, NAME), "neither it nor its authority");
     files.copy("new", "trusted");
     assert_eq!(meet(&client, &server, NAME), "trusted");
+}
+
+#[test]
+fn added_authorities_are_read_only_for_a_handshake_and_vouch_for_no_stranger() {
+    let files = Files::new();
+    let client = client_config_adding(Some(files.at("added"))).unwrap();
+    files.issue("stranger", leaf(), None);
+    assert_contains(meet(&client, &files.server("stranger"), NAME), "cannot read certificates from");
+    files.issue("server", leaf(), Some(&files.issue("added", authority(), None)));
+    assert_eq!(meet(&client, &files.server("server"), NAME), "trusted");
+    assert_contains(meet(&client, &files.server("stranger"), NAME), "neither it nor its authority");
 }
 
 #[test]
