@@ -11,10 +11,15 @@ use std::io;
 use std::os::unix::fs::{FileTypeExt, MetadataExt, chown};
 use std::path::{Path, PathBuf};
 
-/// `merged` are the folders that are seen at one path, from the top down. `cover` is that path in the cover, and is made only
+/// A new number retires the covers that have been made.
+pub const GENERATION: u8 = 2;
+
+/// `stacked` are the folders that layers have at one path, from the top down. `cover` is that path in the cover, and is made only
 /// if it is needed.
-pub fn make(merged: &[PathBuf], cover: &Path) -> io::Result<()> {
-    let Some(highest) = merged.first() else { return Ok(()) };
+pub fn make(stacked: &[PathBuf], cover: &Path) -> io::Result<()> {
+    let Some(highest) = stacked.first() else { return Ok(()) };
+    // An opaque folder hides what is in the lower ones, but not their mode and owner.
+    let merged = stacked.split_inclusive(|folder| hides_all_below(folder)).next().unwrap_or_default();
     let (mut subfolders, mut has_whiteout) = (BTreeSet::new(), false);
     for folder in merged {
         for entry in folder.read_dir()? {
@@ -25,9 +30,9 @@ pub fn make(merged: &[PathBuf], cover: &Path) -> io::Result<()> {
         }
     }
     for name in subfolders {
-        make(&merged_at(merged, &name)?, &cover.join(name))?;
+        make(&stacked_at(merged, &name)?, &cover.join(name))?;
     }
-    let described = merged.iter().find(|folder| !is_implied(folder)).unwrap_or(highest);
+    let described = stacked.iter().find(|folder| !is_implied(folder)).unwrap_or(highest);
     if described != highest || has_whiteout && merged.len() == 1 || cover.try_exists()? {
         let metadata = described.metadata()?;
         fs::create_dir_all(cover)?;
@@ -41,18 +46,15 @@ pub fn make(merged: &[PathBuf], cover: &Path) -> io::Result<()> {
 }
 
 /// No link is followed: like a file or a whiteout, it hides the folders below it.
-fn merged_at(parents: &[PathBuf], name: &OsStr) -> io::Result<Vec<PathBuf>> {
-    let mut merged = Vec::new();
+fn stacked_at(parents: &[PathBuf], name: &OsStr) -> io::Result<Vec<PathBuf>> {
+    let mut stacked = Vec::new();
     for path in parents.iter().map(|parent| parent.join(name)) {
         match path.symlink_metadata() {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => return Err(error),
             Ok(metadata) if !metadata.is_dir() => break,
-            Ok(_) => merged.push(path.clone()),
-        }
-        if hides_all_below(&path) {
-            break;
+            Ok(_) => stacked.push(path),
         }
     }
-    Ok(merged)
+    Ok(stacked)
 }

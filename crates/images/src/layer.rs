@@ -19,7 +19,7 @@ const WHITEOUT_PREFIX: &[u8] = b".wh.";
 /// After the prefix: the folder hides all that lower layers have in it.
 const OPAQUE_NAME: &[u8] = b".wh..opq";
 const OPAQUE_ATTRIBUTE: &str = "user.overlay.opaque";
-/// On a folder that the archive has no entry for. Overlayfs ignores it, and shows no attribute with its own prefix.
+/// On a folder that the archive has no entry or whiteout for. Overlayfs ignores it, and shows no attribute with its own prefix.
 const IMPLIED_ATTRIBUTE: &str = "user.overlay.offshoot.implied";
 /// An entry's names and attributes are read into memory.
 const HEADER_BYTES_MAX: u64 = 1 << 20;
@@ -166,12 +166,13 @@ impl Layer {
         match (self.open_folder(path), path.parent().zip(path.file_name())) {
             (Err(Errno::NOENT | Errno::NOTDIR), Some((above, name))) => {
                 let above = self.make_folders(above)?;
-                if kind_of(&above, name)?.is_some_and(|kind| kind != FileType::CharacterDevice) {
+                let replaced = kind_of(&above, name)?;
+                if replaced.is_some_and(|kind| kind != FileType::CharacterDevice) {
                     return Err(io::Error::other("it is below a file, or a link that leads out of its layer"));
                 }
                 make_folder(&above, name)?;
                 let folder = self.open_folder(path)?;
-                mark(&folder, IMPLIED_ATTRIBUTE).map(|()| folder)
+                if replaced.is_some() { Ok(folder) } else { mark(&folder, IMPLIED_ATTRIBUTE).map(|()| folder) }
             }
             (opened, _) => Ok(opened?),
         }
@@ -208,10 +209,7 @@ fn remove(parent: &File, name: &OsStr) -> io::Result<()> {
 fn make_folder(parent: &File, name: &OsStr) -> io::Result<()> {
     let replaced = kind_of(parent, name)?;
     if replaced == Some(FileType::Directory) {
-        return match fs::fremovexattr(open_subfolder(parent, name)?, IMPLIED_ATTRIBUTE) {
-            Err(Errno::NODATA) => Ok(()),
-            removed => removed.map_err(unmarked),
-        };
+        return clear_mark(&open_subfolder(parent, name)?, IMPLIED_ATTRIBUTE);
     }
     remove(parent, name)?;
     fs::mkdirat(parent, name, Mode::RWXU)?;
@@ -223,7 +221,10 @@ fn make_folder(parent: &File, name: &OsStr) -> io::Result<()> {
 fn white_out(parent: &File, name: &OsStr) -> io::Result<()> {
     match kind_of(parent, name)? {
         None => fs::mknodat(parent, name, FileType::CharacterDevice, Mode::empty(), 0).map_err(unmarked),
-        Some(FileType::Directory) => mark(&open_subfolder(parent, name)?, OPAQUE_ATTRIBUTE),
+        Some(FileType::Directory) => {
+            let folder = open_subfolder(parent, name)?;
+            mark(&folder, OPAQUE_ATTRIBUTE).and_then(|()| clear_mark(&folder, IMPLIED_ATTRIBUTE))
+        }
         Some(_) => Ok(()),
     }
 }
@@ -234,6 +235,13 @@ fn open_subfolder(parent: &File, name: &OsStr) -> io::Result<File> {
 
 fn mark(folder: &File, attribute: &str) -> io::Result<()> {
     fs::fsetxattr(folder, attribute, b"y", XattrFlags::empty()).map_err(unmarked)
+}
+
+fn clear_mark(folder: &File, attribute: &str) -> io::Result<()> {
+    match fs::fremovexattr(folder, attribute) {
+        Err(Errno::NODATA) => Ok(()),
+        removed => removed.map_err(unmarked),
+    }
 }
 
 fn unmarked(error: Errno) -> io::Error {

@@ -202,6 +202,7 @@ impl Store {
     async fn cover(&self, layers: &[HeldLayer]) -> io::Result<HeldLayer> {
         let folders = Vec::from_iter(layers.iter().map(|layer| layer.folder.clone()));
         let names = PathBuf::from_iter(folders.iter().filter_map(|folder| folder.file_name()));
+        let names = names.join(cover::GENERATION.to_string());
         let name = format!("cover-{}", Digest::of(offshoot_os::path_bytes(&names)).hex());
         let fill: Fill = Box::new(move |part| cover::make(&folders, part));
         hold(self.folder.join("layers").join(name), async { Ok(fill) }).await

@@ -98,3 +98,17 @@ fn rare_forms_of_layer_give_what_they_describe() {
         );
     }
 }
+
+#[test]
+#[ignore = "needs root, docker-registry and a static busybox"]
+fn an_unlisted_folder_keeps_its_mode_if_it_is_emptied_but_not_if_it_is_deleted() {
+    let lower = ["t/emptied", "t/emptied/inner", "t/deleted"].into_iter().fold(Layer::busybox(), Layer::folder);
+    let paths = ["t/emptied/.wh..wh..opq", "t/emptied/inner/new", "t/deleted/new/file", "t/.wh.deleted"];
+    let site = Site::new(ROOT);
+    site.push(&[
+        lower.file("t/emptied/old", ""),
+        paths.iter().fold(Layer::default(), |layer, path| layer.file(path, "")),
+    ]);
+    let step = r#"exec(["sh", "-c", "cd /t; echo $(stat -c %n:%a * */*)"]).stdout on engine(image: image)"#;
+    assert_eq!(site.output(step, ""), "deleted:755 emptied:555 deleted/new:755 emptied/inner:755\n");
+}
