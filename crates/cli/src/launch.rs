@@ -47,6 +47,18 @@ impl Served {
         self.briefing.is_some()
     }
 
+    /// A cancel ends the wait for the object store, which then fails the start. A service goes by that failure's cause.
+    pub fn allow_for_cancel(&self, error: Error) -> Error {
+        match !self.is_served() && offshoot_engine::was_cancelled_awaiting_store() {
+            true => {
+                let message =
+                    format!("the run was cancelled while it waited for its store: {}", error.outcome().message);
+                Error { status: Status::Cancelled, ..Error::invalid(message) }
+            }
+            false => error,
+        }
+    }
+
     /// Tells the service why its root never began. No other root uses a folder that a service keeps.
     pub fn reject(&self, state: &Path, error: Error) -> Error {
         if self.is_served() {

@@ -58,6 +58,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
             let ended = briefing.as_ref().and_then(|briefing| briefing.ended.clone());
             resume(state, args.options, args.answers, briefing, ended, treatments)
         })
+        .map_err(|error| args.served.allow_for_cancel(error))
         .map_err(|error| reject(events_to_end(state, events, &error).as_deref(), true, error))
         .map_err(|error| args.served.reject(state, error))
         .map_err(|error| advise(error, state, &args.served))?;

@@ -21,6 +21,7 @@ mod scratch;
 
 pub use ownership::REPLACED;
 pub use ports::Ports;
+pub use reception::was_cancelled_awaiting_store;
 
 use crate::process::Process;
 use control::Control;

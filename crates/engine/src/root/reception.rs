@@ -6,8 +6,16 @@ use offshoot_os::{Stderr, Stop};
 use offshoot_storage::Store;
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 use tokio::sync::oneshot;
+
+static WAS_CANCELLED_BEFORE_CORE: AtomicBool = AtomicBool::new(false);
+
+/// Whether this process was cancelled before its core ran, and has given up a request to the object store.
+pub fn was_cancelled_awaiting_store() -> bool {
+    WAS_CANCELLED_BEFORE_CORE.load(Relaxed) && offshoot_s3::limits::has_met_outage()
+}
 
 #[derive(Clone, Default)]
 pub struct Reception(Arc<Mutex<State>>);
@@ -63,6 +71,7 @@ impl Reception {
         state.is_cancelled = true;
         Stderr::end_patience_at(Instant::now());
         if state.core.is_none() {
+            WAS_CANCELLED_BEFORE_CORE.store(true, Relaxed);
             offshoot_s3::limits::stop_waiting();
         }
         state.core.clone()

@@ -62,3 +62,23 @@ fn a_silent_server_does_not_hold_up_a_resume_that_is_stopped() {
     run.ends("cancelled");
     assert_eq!(asks.load(SeqCst), 2);
 }
+
+#[test]
+fn a_signal_cancels_a_root_that_waits_to_open_its_state() {
+    for words in ["resume s3://test/state", "run p.flow --state s3://test/state"] {
+        let (asked, asks) = std::sync::mpsc::channel();
+        let server = serve(move |_, _, socket| {
+            _ = asked.send(());
+            std::io::copy(socket, &mut std::io::sink()).map(drop)
+        });
+        let folder = Folder::new();
+        folder.write("p.flow", "treatment main() {}");
+        let mut command = folder.command(&crate::places::binary());
+        command.envs([("AWS_ENDPOINT_URL", &*server), ("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "key")]);
+        let root = command.args(words.split(' ')).stderr(std::process::Stdio::piped()).spawn().unwrap();
+        wait_until("it asks the store", || asks.try_recv().is_ok());
+        folder.signal(root.id(), processes::Signal::TERM);
+        let output = root.wait_with_output().unwrap();
+        assert_eq!(output.status.code(), Some(130), "{output:?}");
+    }
+}
