@@ -6,7 +6,7 @@ use bytes::Bytes;
 use offshoot_graph::FileTime;
 use offshoot_os::{file_identity, file_mode, name_count, path_bytes};
 use offshoot_storage::{BackedUpOutputs, Content};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{self, BufWriter, Read, Write};
 use std::path::{Component, Path, PathBuf};
 use std::sync::mpsc::SyncSender;
@@ -25,6 +25,11 @@ const SYNCS_MAX: usize = 256;
 /// The comments of an entry that is an output by itself, and of one that `append` has made without `replace: true`.
 pub(crate) const OUTPUT_COMMENT: &[u8] = b"offshoot: output";
 pub(crate) const SPARING_COMMENT: &[u8] = b"offshoot: append";
+/// That of a folder in a tree which holds nothing but the way to other outputs.
+pub(crate) const WAY_COMMENT: &[u8] = b"offshoot: way";
+
+/// By the names of their entries.
+type Comments = HashMap<PathBuf, &'static [u8]>;
 
 /// The files of an archive, by their names in it.
 #[derive(Default)]
@@ -156,9 +161,9 @@ impl Packing {
         for (name, source) in std::mem::take(&mut self.parents) {
             self.files.entry(name).or_insert(source);
         }
-        let mut first_names = HashMap::new();
+        let (mut first_names, comments) = (HashMap::new(), self.comments());
         for (name, source) in self.files.iter().filter(|(name, _)| self.lists_top || !name.as_os_str().is_empty()) {
-            append_comment(archive, self.tops.get(name).filter(|_| self.lists_top && source.is_file()))?;
+            append_comment(archive, comments.get(name))?;
             let name = if name.as_os_str().is_empty() { Path::new(".") } else { name };
             let file = source.symlink_metadata().map_err(about(source))?;
             let (identity, is_shared) = (version_of(&file), file.is_file() && name_count(&file) > 1);
@@ -177,7 +182,34 @@ impl Packing {
                 return Err(about(source)(io::Error::other("it changed while it was read")));
             }
         }
-        self.backed_up.map_or(Ok(()), |outputs| append_backed_up(archive, outputs, &self.tops, self.lists_top))
+        self.backed_up.map_or(Ok(()), |outputs| append_backed_up(archive, outputs, &comments, self.lists_top))
+    }
+
+    fn comments(&self) -> Comments {
+        let mut comments = Comments::new();
+        if !self.lists_top {
+            return comments;
+        }
+        let is_top = |name: &Path| self.tops.contains_key(name);
+        let backed_up = self.backed_up.iter().flat_map(|outputs| &outputs.items);
+        let on_disk = self.files.iter().filter(|(name, _)| is_top(name)).map(|(name, source)| (name, source.is_file()));
+        let in_backup = backed_up.clone().map(|(name, item, _)| (name, matches!(item.content, Content::File(_))));
+        let mut ways = HashSet::new();
+        for (name, is_file) in on_disk.chain(in_backup.filter(|(name, _)| is_top(name))) {
+            let is_in_tree = name.ancestors().skip(1).any(is_top);
+            if is_in_tree {
+                ways.extend(name.ancestors().skip(1).take_while(|above| !is_top(above)));
+            }
+            if is_file || is_in_tree {
+                comments.insert(name.clone(), if self.tops[name] { SPARING_COMMENT } else { OUTPUT_COMMENT });
+            }
+        }
+        comments.extend(ways.iter().map(|way| (way.into(), WAY_COMMENT)));
+        let names = self.files.keys().chain(backed_up.map(|(name, ..)| name));
+        for of_tree in names.filter(|name| !ways.contains(name.as_path())) {
+            of_tree.ancestors().take_while(|above| !is_top(above)).for_each(|above| _ = comments.remove(above));
+        }
+        comments
     }
 }
 
@@ -215,7 +247,7 @@ impl<W: Write> Write for Severable<W> {
 fn append_backed_up(
     archive: &mut tar::Builder<impl Write>,
     outputs: BackedUpOutputs,
-    tops: &HashMap<PathBuf, bool>,
+    comments: &Comments,
     lists_top: bool,
 ) -> io::Result<()> {
     let parts = outputs.bodies.map(|bytes| bytes.map_err(io::Error::other));
@@ -223,7 +255,7 @@ fn append_backed_up(
         (Joined { parts, current: Bytes::new(), may_end: Default::default() }, HashMap::new());
     for (name, item, len) in outputs.items.iter().filter(|(name, ..)| lists_top || !name.as_os_str().is_empty()) {
         let name = if name.as_os_str().is_empty() { Path::new(".") } else { name };
-        append_comment(archive, tops.get(name).filter(|_| lists_top && matches!(item.content, Content::File(_))))?;
+        append_comment(archive, comments.get(name))?;
         let mut header = tar::Header::new_gnu();
         header.set_mode(item.mode);
         header.set_mtime(item.modified_ns.div_euclid(1_000_000_000).cast_unsigned());
@@ -248,9 +280,8 @@ fn append_backed_up(
     Ok(())
 }
 
-fn append_comment(archive: &mut tar::Builder<impl Write>, spares: Option<&bool>) -> io::Result<()> {
-    let comment = spares.map(|spares| if *spares { SPARING_COMMENT } else { OUTPUT_COMMENT });
-    comment.map_or(Ok(()), |comment| archive.append_pax_extensions([("comment", comment)]))
+fn append_comment(archive: &mut tar::Builder<impl Write>, comment: Option<&&[u8]>) -> io::Result<()> {
+    comment.map_or(Ok(()), |&comment| archive.append_pax_extensions([("comment", comment)]))
 }
 
 /// Empty if it has none.

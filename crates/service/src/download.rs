@@ -3,10 +3,10 @@
 //!
 //! The folders above an output aren't in the archive. They and the output's own path may be links of the submitter's.
 
-use crate::archive::{self, SPARING_COMMENT, about};
+use crate::archive::{self, SPARING_COMMENT, WAY_COMMENT, about};
 use bytes::Bytes;
 use offshoot_filetree::{Folders, check_relative, real_place, remove_tree, saved_folder_mode};
-use offshoot_graph::{FileHeader, FileKind};
+use offshoot_graph::{FileHeader, FileKind, FileTime};
 use offshoot_os::{file_identity, file_mode, path_bytes, path_from_bytes};
 use std::collections::{BTreeSet, HashSet};
 use std::fs;
@@ -31,6 +31,19 @@ pub(crate) struct Delivery {
     swept: HashSet<PathBuf>,
 }
 
+/// An output that is a folder.
+struct Tree {
+    folders: Folders,
+    /// Of the last entry in it, and the folders above that.
+    times: Vec<Option<FileTime>>,
+}
+
+impl Tree {
+    fn at(path: &Path) -> Self {
+        Self { folders: Folders::new(path.into(), saved_folder_mode), times: Vec::new() }
+    }
+}
+
 impl Delivery {
     pub fn new(folder: &Path) -> Self {
         Self { folder: folder.into(), links: HashSet::new(), unsynced: BTreeSet::new(), swept: HashSet::new() }
@@ -39,10 +52,9 @@ impl Delivery {
     /// Returns once all is on disk. It may be repeated after a failure.
     pub fn deliver(&mut self, parts: impl Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {
         offshoot_os::create_dir(&self.folder).map_err(about(&self.folder))?;
-        // The output that is a folder, by its name with a `/` at the end.
-        let mut tree: Option<(Vec<u8>, Folders)> = None;
-        // Of the last entry in it, and the folders above that.
-        let mut times = Vec::new();
+        // Those that the last entry is in, outermost first, by their names with a `/` at the end. `None` is for a link of
+        // the submitter's on the way from a tree to other outputs.
+        let mut trees = Vec::<(Vec<u8>, Option<Tree>)>::new();
         archive::read(parts, |archive| {
             for entry in archive.entries()? {
                 let mut entry = entry?;
@@ -50,17 +62,20 @@ impl Delivery {
                 let name = entry.path_bytes();
                 let name = name.strip_suffix(b"/").unwrap_or(&name).to_vec();
                 if name == b"." {
-                    tree = Some((Vec::new(), Folders::new(self.folder.clone(), saved_folder_mode)));
+                    trees = vec![(Vec::new(), Some(Tree::at(&self.folder)))];
                     continue;
                 }
                 check_relative(&name).map_err(io::Error::other)?;
                 let (path, is_folder) =
                     (self.folder.join(path_from_bytes(&name)), entry.header().entry_type().is_dir());
-                tree.take_if(|(top, _)| !name.starts_with(top));
+                while trees.pop_if(|(top, _)| !name.starts_with(top)).is_some() {}
+                let leaves_tree = is_folder && !comment.is_empty() && path.is_symlink();
+                let tree =
+                    trees.last_mut().and_then(|(top, tree)| Some((top, tree.as_mut()?))).filter(|_| !leaves_tree);
                 let is_plain = entry.header().entry_type().is_file() || entry.header().entry_type().is_gnu_sparse();
                 let is_output = is_plain && (tree.is_none() || !comment.is_empty());
-                match &mut tree {
-                    Some((top, folders)) => {
+                match tree {
+                    Some((top, Tree { folders, times })) => {
                         let kind = if is_folder { FileKind::Folder } else { FileKind::File };
                         let mut header =
                             FileHeader::new(name[top.len()..].to_vec(), kind, entry.header().mode()? & 0o7777);
@@ -71,7 +86,7 @@ impl Delivery {
                         folders.enter(&header, |_| ())
                     }
                     None if is_folder => self.make_way(&path).map(|()| {
-                        tree = Some(([&name[..], b"/"].concat(), Folders::new(path.clone(), saved_folder_mode)));
+                        trees.push(([&name[..], b"/"].concat(), (comment != WAY_COMMENT).then(|| Tree::at(&path))));
                     }),
                     None => self.make_way(path.parent().unwrap_or(&self.folder)),
                 }
@@ -84,7 +99,7 @@ impl Delivery {
             }
             Ok(())
         })?;
-        drop(tree);
+        trees.into_iter().rev().for_each(drop);
         // The folder itself may be new, and those above it needn't be open to this user.
         std::path::absolute(&self.folder)?.ancestors().skip(1).for_each(|above| _ = offshoot_os::sync_dir(above));
         self.unsynced.iter().try_for_each(|folder| offshoot_os::sync_dir(folder).map_err(about(folder)))

@@ -45,6 +45,24 @@ fn a_download_goes_through_the_submitters_link_to_an_outputs_folder() {
 }
 
 #[test]
+fn a_link_in_a_trees_folder_is_followed_only_for_other_outputs() {
+    let service = with_program(
+        r#"treatment main(name: String) {
+            bytes("a") | file(name) | write_files("o")
+            bytes("b") | write("o/logs/new/b")
+            bytes("c") | file("in/c") | write_files("o/site")
+        }"#,
+    );
+    service.shell("mkdir o logs site; ln -s ../logs ../site o");
+    service.command(&["submit", "p.flow", "name=z/a", "--download", "."], 0);
+    assert_eq!(["o/z/a", "logs/new/b", "site/in/c"].map(|name| service.read(name)), ["a", "b", "c"]);
+    for name in ["name=logs/a", "name=logs/new/a"] {
+        assert_contains(service.command(&["submit", "p.flow", name, "--download", "."], 1).1, "link");
+    }
+    service.shell("test ! -e logs/a && test ! -e logs/new/a");
+}
+
+#[test]
 fn special_modes_link_targets_and_early_times_go_up_and_come_back() {
     let service = with_program(COPY);
     service.shell(&format!(
