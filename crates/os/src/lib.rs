@@ -13,6 +13,7 @@ mod locks;
 mod machine;
 mod memory;
 mod names;
+mod nfs4_acl;
 mod predecessor;
 mod process;
 mod random;
@@ -51,6 +52,7 @@ pub use names::{
     HOME_VARIABLES, Locale, TEMPORARY_VARIABLES, is_in_locale, is_of_locale, os_str_bytes, os_string_from_bytes,
     own_locale, path_bytes, path_from_bytes,
 };
+pub use nfs4_acl::{bits_denied_by_nfs4_acl, bits_denied_by_nfs4_acl_text};
 pub use predecessor::{has_vigil_ended, keep_vigil, lock_after_predecessor, outwait};
 pub use process::{kill_process, raise_open_file_limit, reserve_descriptors, sign, signer, terminate_process};
 pub use random::random_id;

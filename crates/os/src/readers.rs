@@ -14,40 +14,13 @@ pub fn mode_without_acl(path: &Path, mode: u32) -> io::Result<u32> {
         getxattr(path, name, &mut acl[..]).map(|length| acl[..length].to_vec())
     };
     let denied = match read("system.posix_acl_access") {
-        Err(Errno::NOTSUP) => read("system.nfs4_acl").map(|acl| bits_denied_by_nfs4_acl(&acl).unwrap_or(0o077)),
+        Err(Errno::NOTSUP) => read("system.nfs4_acl").map(|acl| crate::bits_denied_by_nfs4_acl(&acl)),
         posix => posix.map(|acl| bits_denied_by_acl(&acl)),
     };
     match denied {
         Err(Errno::NODATA | Errno::NOTSUP | Errno::NOSYS) => Ok(mode),
         denied => Ok(mode & !denied?),
     }
-}
-
-/// `None` unless it has the form of RFC 7530, section 6.2.1.
-#[cfg(target_os = "linux")]
-fn bits_denied_by_nfs4_acl(mut acl: &[u8]) -> Option<u32> {
-    const ALLOW: u32 = 0;
-    const DENY: u32 = 1;
-    const INHERIT_ONLY: u32 = 0x8;
-    const READ_WRITE_EXECUTE: [u32; 3] = [0x1, 0x2, 0x20];
-    let number = |rest: &mut &[u8]| Some(u32::from_be_bytes(rest.split_off(..4)?.try_into().ok()?));
-    // For each right, the first entry that speaks of it decides.
-    let (mut allowed, mut denied) = (0, 0);
-    for _ in 0..number(&mut acl)? {
-        let [kind, flags, mask, length] = [number(&mut acl)?, number(&mut acl)?, number(&mut acl)?, number(&mut acl)?];
-        let who = &acl.split_off(..(length as usize).next_multiple_of(4))?[..length as usize];
-        let rights = READ_WRITE_EXECUTE.iter().fold(0, |rights, bit| rights << 1 | u32::from(mask & bit != 0));
-        let (for_group, for_all) = (rights << 3, rights << 3 | rights);
-        match (kind, who) {
-            _ if flags & INHERIT_ONLY != 0 || who == b"OWNER@" => {}
-            (ALLOW, b"GROUP@") => allowed |= for_group,
-            (ALLOW, b"EVERYONE@") => allowed |= for_all,
-            (DENY, b"GROUP@") => denied |= for_group & !allowed,
-            (DENY, _) => denied |= for_all & !allowed,
-            _ => {}
-        }
-    }
-    Some(denied | 0o077 & !allowed)
 }
 
 /// Other systems' ACLs leave the mode as it is.
@@ -138,22 +111,4 @@ pub fn is_link_loop(error: &io::Error) -> bool {
     #[cfg(windows)]
     const CODE: i32 = windows_sys::Win32::Foundation::ERROR_CANT_RESOLVE_FILENAME as i32;
     error.kind() == io::Error::from_raw_os_error(CODE).kind()
-}
-
-#[cfg(target_os = "linux")]
-#[test]
-fn an_nfs4_acl_narrows_a_mode_by_whom_it_shuts_out() {
-    let denied = |entries: &[(u32, &str)]| {
-        let mut acl = (entries.len() as u32).to_be_bytes().to_vec();
-        for &(kind, who) in entries {
-            acl.extend([kind, 0, 0x23, who.len() as u32].into_iter().flat_map(u32::to_be_bytes).chain(who.bytes()));
-            acl.resize(acl.len().next_multiple_of(4), 0);
-        }
-        bits_denied_by_nfs4_acl(&acl)
-    };
-    assert_eq!(denied(&[(0, "OWNER@"), (0, "EVERYONE@")]), Some(0));
-    assert_eq!(denied(&[(1, "eve@site"), (0, "EVERYONE@")]), Some(0o077));
-    assert_eq!(denied(&[(0, "GROUP@"), (1, "guests@site"), (0, "EVERYONE@")]), Some(0o007));
-    assert_eq!(denied(&[(0, "OWNER@"), (0, "ana@site")]), Some(0o077));
-    assert_eq!(bits_denied_by_nfs4_acl(&[0, 0, 0, 1]), None);
 }

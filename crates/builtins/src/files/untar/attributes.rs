@@ -3,7 +3,7 @@
 use super::damaged;
 use bytes::Bytes;
 use offshoot_graph::FileTime;
-use offshoot_os::{bits_denied_by_acl, bits_denied_by_acl_text};
+use offshoot_os::{bits_denied_by_acl, bits_denied_by_acl_text, bits_denied_by_nfs4_acl, bits_denied_by_nfs4_acl_text};
 use offshoot_treatment::Fault;
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +48,10 @@ pub fn read(mut content: &[u8], names: &mut Names, details: &mut Details, extras
             b"mtime" => details.time = given.and_then(time),
             b"SCHILY.acl.access" => extras.denied_bits |= bits_denied_by_acl_text(&String::from_utf8_lossy(value)),
             b"SCHILY.xattr.system.posix_acl_access" => extras.denied_bits |= bits_denied_by_acl(value),
+            b"SCHILY.acl.ace" if given.is_some() => {
+                extras.denied_bits |= bits_denied_by_nfs4_acl_text(&String::from_utf8_lossy(value));
+            }
+            b"SCHILY.xattr.system.nfs4_acl" if given.is_some() => extras.denied_bits |= bits_denied_by_nfs4_acl(value),
             b"GNU.dumpdir" => extras.is_incremental = true,
             b"GNU.sparse.name" => details.real_path = given.map(Bytes::copy_from_slice),
             b"GNU.sparse.size" | b"GNU.sparse.realsize" => details.real_size = Some(number(value)?),

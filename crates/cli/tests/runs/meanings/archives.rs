@@ -120,6 +120,31 @@ fn an_archived_acl_narrows_the_mode() {
 }
 
 #[test]
+fn so_does_an_archived_nfs4_acl() {
+    let usual = "owner@:rwpaARWcCos::allow,group@:raRcs::allow,everyone@:r-----a-R-c--s:-------:allow";
+    let files = [
+        (format!("acl.ace={usual}"), "644"),
+        (format!("acl.ace=group:everyone:d::deny:12,user:eve:r:fi:deny:7,{usual}"), "644"),
+        (format!("acl.ace=user:eve:r::deny:7,{usual}"), "600"),
+        (format!("acl.ace=group@:r::allow,group:guests:r::deny:7,{usual}"), "640"),
+        ("acl.ace=everyone@:read_data:allow".into(), "600"),
+        ("xattr.system.nfs4_acl=damaged".into(), "600"),
+    ];
+    let mut archive = tar::Builder::new(Vec::new());
+    for (name, (attribute, _)) in files.iter().enumerate() {
+        let ((key, value), mut header) = (attribute.split_once('=').unwrap(), tar::Header::new_ustar());
+        archive.append_pax_extensions([(&*format!("SCHILY.{key}"), value.as_bytes())]).unwrap();
+        header.set_mode(0o644);
+        header.set_size(0);
+        archive.append_data(&mut header, name.to_string(), std::io::empty()).unwrap();
+    }
+    let folder = crate::support::Folder::new();
+    folder.write("in.tar", archive.into_inner().unwrap());
+    folder.start_body(r#"read("in.tar") | untar() | tar() | write("out.tar")"#, "").succeeds();
+    assert_eq!(Vec::from_iter(shell(&folder, "tar xpf out.tar; stat -c %a [0-9]").lines()), files.map(|it| it.1));
+}
+
+#[test]
 fn folders_of_an_incremental_archive_keep_their_modes_and_are_not_empty() {
     for form in ["pax", "gnu"] {
         let folder = made_by(&format!(
